@@ -1,0 +1,75 @@
+// Package chunk defines chunk identifiers, references and body verification.
+package chunk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// MaxSize is the largest chunk size that a cluster can be configured with.
+const MaxSize = 16 << 20
+
+var (
+	// ErrMissing means that a node has no copy of a body.
+	ErrMissing = errors.New("body is missing")
+	// ErrCorrupt means that a body does not match its reference.
+	ErrCorrupt = errors.New("body is corrupt")
+)
+
+// Epoch numbers a shard's upload periods. A shard accepts new references only from its open epochs.
+type Epoch uint32
+
+// ID names the body of one upload attempt: epoch (4 bytes), sequence (8) and random bits (8), big-endian.
+type ID [20]byte
+
+// NewID returns a chunk ID. The sequence, usually a timestamp, only makes ID order approximate disk order.
+func NewID(epoch Epoch, sequence, randomBits uint64) (id ID) {
+	binary.BigEndian.PutUint32(id[:], uint32(epoch))
+	binary.BigEndian.PutUint64(id[4:], sequence)
+	binary.BigEndian.PutUint64(id[12:], randomBits)
+	return id
+}
+
+// Epoch returns the epoch in which the chunk was uploaded.
+func (id ID) Epoch() Epoch { return Epoch(binary.BigEndian.Uint32(id[:])) }
+
+// Compare orders IDs as their storage keys are ordered.
+func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Reference identifies a body and the bytes that it must have.
+type Reference struct {
+	_    struct{} `cbor:",toarray"`
+	ID   ID
+	Size uint32
+	Hash Hash
+}
+
+// NewReference returns the reference of body under id.
+func NewReference(id ID, body []byte) Reference {
+	return Reference{ID: id, Size: uint32(len(body)), Hash: ComputeHash(body)}
+}
+
+// Verify returns an error wrapping ErrCorrupt unless body has the size and hash of r.
+func (r Reference) Verify(body []byte) error {
+	if len(body) != int(r.Size) {
+		return fmt.Errorf("chunk %s: size %d, expected %d: %w", r.ID, len(body), r.Size, ErrCorrupt)
+	}
+	if actual := ComputeHash(body); actual != r.Hash {
+		return fmt.Errorf("chunk %s: hash %x, expected %x: %w", r.ID, actual, r.Hash, ErrCorrupt)
+	}
+	return nil
+}
+
+// Stored is a reference together with the replicas that confirmed a durable copy of its body.
+type Stored struct {
+	_         struct{} `cbor:",toarray"`
+	Reference Reference
+	Receipts  []cluster.ReplicaID
+}

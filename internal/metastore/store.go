@@ -1,0 +1,126 @@
+// Package metastore opens the node's Pebble database and defines its key spaces.
+package metastore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kavrel/kavrel/internal/codec"
+)
+
+// FormatVersion is the version of the key layout and of the rows in it.
+const FormatVersion = 1
+
+// ErrNewerFormat means that the database was written by a later release.
+var ErrNewerFormat = errors.New("disk format is newer than this release supports")
+
+// Config configures Open.
+type Config struct {
+	FileSystem vfs.FS
+	Directory  string
+	// MemoryBytes is shared by the block cache and the memtables.
+	MemoryBytes int64
+	Logger      *slog.Logger
+	// OnFatalError is called when Pebble cannot continue, for example after a failed sync.
+	// It must not return. Nil panics.
+	OnFatalError func(error)
+}
+
+// Store is the node's metadata database. All writes share one write-ahead log,
+// so a synced write also makes every earlier write durable.
+type Store struct {
+	*pebble.DB
+	// Options are those that the database was opened with.
+	Options   *pebble.Options
+	Directory string
+}
+
+// Open opens or creates the database.
+func Open(config Config) (*Store, error) {
+	logger := pebbleLogger{config.Logger, config.OnFatalError}
+	options := &pebble.Options{
+		FS:                          config.FileSystem,
+		Logger:                      logger,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   config.MemoryBytes,
+		MemTableSize:                uint64(min(max(config.MemoryBytes/8, 256<<10), 32<<20)),
+		MemTableStopWritesThreshold: 6,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       200,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	options.EnsureDefaults()
+	database, err := pebble.Open(config.Directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
+	}
+	store := &Store{DB: database, Options: options, Directory: config.Directory}
+	if err := store.checkFormat(); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return store, nil
+}
+
+func (s *Store) checkFormat() error {
+	key := SpaceNode.MakeNamedKey("format")
+	var version int
+	switch isFound, err := GetRow(s, key, &version); {
+	case err != nil:
+		return err
+	case !isFound:
+		return s.Set(key, codec.Marshal(FormatVersion), pebble.Sync)
+	case version > FormatVersion:
+		return fmt.Errorf("%s has format %d, expected at most %d: %w", s.Directory, version, FormatVersion, ErrNewerFormat)
+	}
+	return nil
+}
+
+// GetRow decodes the value of key into row and reports whether the key exists. A nil row skips decoding.
+func GetRow(reader pebble.Reader, key []byte, row any) (isFound bool, err error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, fmt.Errorf("read key %x: %w", key, err)
+	}
+	defer closer.Close()
+	if row == nil {
+		return true, nil
+	}
+	return true, codec.Unmarshal(value, row)
+}
+
+// NewPrefixIterator returns an iterator over the keys that start with prefix.
+func NewPrefixIterator(reader pebble.Reader, prefix []byte) (*pebble.Iterator, error) {
+	return reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: GetPrefixEnd(prefix)})
+}
+
+type pebbleLogger struct {
+	logger       *slog.Logger
+	onFatalError func(error)
+}
+
+func (l pebbleLogger) Infof(format string, values ...any) {
+	l.logger.Debug(fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Errorf(format string, values ...any) {
+	l.logger.Error(fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Fatalf(format string, values ...any) {
+	err := fmt.Errorf("metadata store: "+format, values...)
+	if l.onFatalError != nil {
+		l.onFatalError(err)
+	}
+	panic(err)
+}
