@@ -1,0 +1,175 @@
+// Package adminapi defines the JSON documents of the admin API and its client.
+// The documents are also the output of the commands' --json flag, so fields are only ever added.
+package adminapi
+
+// Health summarizes a cluster or a group.
+type Health string
+
+// Health values, best first.
+const (
+	// HealthHealed means that every target voter answers, is complete and has the same non-joint configuration.
+	HealthHealed Health = "healed"
+	// HealthHealing means that a majority of the voters is complete, but not all of them.
+	HealthHealing Health = "healing"
+	// HealthAtRisk means that requests are served, but fewer than a majority of the voters is complete.
+	HealthAtRisk Health = "at_risk"
+	// HealthUnavailable means that a group has no leader or no answering majority.
+	HealthUnavailable Health = "unavailable"
+	// HealthLost means that no answering replica has a good copy of some committed chunk.
+	HealthLost Health = "lost"
+	// HealthUninitialized means that the asked node is not a member of a cluster yet.
+	HealthUninitialized Health = "uninitialized"
+)
+
+// Status is the document of `kavrel status --json`.
+type Status struct {
+	Summary
+	Nodes []NodeStatus `json:"nodes"`
+	// Control is nil while Health is HealthUninitialized.
+	Control *GroupStatus `json:"control,omitempty"`
+	// Shards is indexed by shard number.
+	Shards []GroupStatus `json:"shards"`
+}
+
+// Summary is the part of Status whose size does not grow with the cluster.
+type Summary struct {
+	Health   Health `json:"health"`
+	IsHealed bool   `json:"healed"`
+	// AskedNode is the name of the node that assembled the document.
+	AskedNode  string `json:"asked_node"`
+	ClusterID  string `json:"cluster_id,omitempty"`
+	MapVersion uint64 `json:"map_version"`
+	// IsMapCurrent is false if the control group did not confirm the asked node's map.
+	IsMapCurrent bool `json:"map_current"`
+	// NodeCount leaves out wiped and removed incarnations.
+	NodeCount          int `json:"node_count"`
+	AnsweringNodeCount int `json:"answering_node_count"`
+	ShardCount         int `json:"shard_count"`
+	// ShardCounts has the number of shards for each Health that occurs.
+	ShardCounts map[Health]int `json:"shard_counts"`
+	// MovingShardCount is the number of shards with a planned move or a retiring member.
+	MovingShardCount int `json:"moving_shard_count"`
+	// ObjectCount, ChunkCount and LogicalBytes count each shard once, however many copies it has.
+	ObjectCount  int64         `json:"object_count"`
+	ChunkCount   int64         `json:"chunk_count"`
+	LogicalBytes int64         `json:"logical_bytes"`
+	Repair       RepairSummary `json:"repair"`
+	Scrub        ScrubSummary  `json:"scrub"`
+	// Problems is ordered by severity. Long lists of similar problems are cut short.
+	Problems []Problem `json:"problems"`
+}
+
+// RepairSummary is the backlog of all voters that answered.
+type RepairSummary struct {
+	MissingBodies int64 `json:"missing_bodies"`
+	MissingBytes  int64 `json:"missing_bytes"`
+	// LostChunks counts committed chunks of which no answering replica has a good copy.
+	LostChunks      int64   `json:"lost_chunks"`
+	BodiesPerSecond float64 `json:"bodies_per_second"`
+	BytesPerSecond  float64 `json:"bytes_per_second"`
+	// EstimatedSeconds is the time that the slowest node needs at its recent rate. It is nil if unknown.
+	EstimatedSeconds *float64 `json:"estimated_seconds"`
+}
+
+// ScrubSummary bounds the time until silent corruption is found.
+type ScrubSummary struct {
+	// EstimatedPassSeconds is the time that the fullest disk needs for one pass at the scrub rate.
+	EstimatedPassSeconds float64 `json:"estimated_pass_seconds"`
+	// CorruptBodies counts the bad copies that were found since the nodes started.
+	CorruptBodies int64 `json:"corrupt_bodies"`
+}
+
+// Severity ranks a Problem.
+type Severity string
+
+// Severities.
+const (
+	SeverityCritical Severity = "critical"
+	SeverityWarning  Severity = "warning"
+)
+
+// Problem is something that is wrong now.
+type Problem struct {
+	Severity Severity `json:"severity"`
+	// Code is a stable identifier of the kind of problem.
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	// Action says what the operator can do. It is empty if the cluster needs no help.
+	Action string `json:"action,omitempty"`
+}
+
+// NodeStatus describes one node incarnation. Wiped and removed ones are listed only while a group refers to them.
+type NodeStatus struct {
+	// ID changes when the node's data directory is wiped; Name does not.
+	ID          string `json:"id"`
+	Name        string `json:"name"`
+	Zone        string `json:"zone"`
+	PeerAddress string `json:"peer_address"`
+	// State is "active", "draining", "lost" or "gone".
+	State           string `json:"state"`
+	IsGatewayOnly   bool   `json:"gateway_only,omitempty"`
+	IsInMaintenance bool   `json:"in_maintenance,omitempty"`
+	IsAnswering     bool   `json:"answering"`
+	// Error says why the node did not answer. The fields below it are then empty.
+	Error   string `json:"error,omitempty"`
+	Version string `json:"version,omitempty"`
+	// ReplicaCount and LeaderCount count shard replicas, not the control group's.
+	ReplicaCount         int          `json:"replica_count"`
+	LeaderCount          int          `json:"leader_count"`
+	MissingBodies        int64        `json:"missing_bodies"`
+	MissingBytes         int64        `json:"missing_bytes"`
+	RepairBytesPerSecond float64      `json:"repair_bytes_per_second"`
+	Disks                []DiskStatus `json:"disks,omitempty"`
+}
+
+// DiskStatus describes one body directory.
+type DiskStatus struct {
+	Directory     string `json:"directory"`
+	State         string `json:"state"`
+	CapacityBytes int64  `json:"capacity_bytes"`
+	FreeBytes     int64  `json:"free_bytes"`
+	// UsedBytes is LiveBytes plus record headers, alignment and garbage that is not freed yet.
+	UsedBytes int64 `json:"used_bytes"`
+	LiveBytes int64 `json:"live_bytes"`
+	BodyCount int64 `json:"body_count"`
+}
+
+// GroupStatus describes a shard or the control group.
+type GroupStatus struct {
+	// Group is the shard number or "control".
+	Group  string `json:"group"`
+	Health Health `json:"health"`
+	// Reason says why the group is not healed.
+	Reason string `json:"reason,omitempty"`
+	// Leader is the name of the leader's node, or empty.
+	Leader   string          `json:"leader,omitempty"`
+	IsMoving bool            `json:"moving,omitempty"`
+	Replicas []ReplicaStatus `json:"replicas"`
+}
+
+// Role is a replica's part in its group's newest known configuration.
+type Role string
+
+// Roles.
+const (
+	RoleVoter Role = "voter"
+	// RoleOutgoing is a voter of the previous voter set only.
+	RoleOutgoing Role = "outgoing"
+	RoleLearner  Role = "learner"
+	RoleRetiring Role = "retiring"
+	// RolePlanned is a target node that is not a member yet.
+	RolePlanned Role = "planned"
+)
+
+// ReplicaStatus describes one member of a group.
+type ReplicaStatus struct {
+	// Node is the node's name.
+	Node          string `json:"node"`
+	NodeID        string `json:"node_id"`
+	Role          Role   `json:"role"`
+	IsAnswering   bool   `json:"answering"`
+	IsComplete    bool   `json:"complete"`
+	AppliedIndex  uint64 `json:"applied_index"`
+	MissingBodies int64  `json:"missing_bodies,omitempty"`
+	MissingBytes  int64  `json:"missing_bytes,omitempty"`
+}
