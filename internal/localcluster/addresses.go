@@ -1,0 +1,44 @@
+package localcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+const (
+	// Random base ports keep all three ranges below 32768, where Linux starts its ephemeral ports.
+	minRandomBasePort   = 14000
+	maxRandomBasePort   = 32768 - 3*PortRangeSize
+	maxAddressAttempts  = 20
+	portRangeCount      = 3
+	spareNodeProbeCount = 4
+)
+
+// ChooseFreeAddresses sets Host and BasePort so that clusters started in parallel do not collide: a random
+// base port whose ranges are free for NodeCount nodes and, on Linux, a random loopback address.
+func (c *Config) ChooseFreeAddresses() error {
+	var err error
+	for range maxAddressAttempts {
+		c.Host, c.BasePort = chooseLoopbackHost(), minRandomBasePort+rand.IntN(maxRandomBasePort-minRandomBasePort)
+		if err = c.probePorts(); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("no free ports for %d nodes in %d attempts: %w", c.NodeCount, maxAddressAttempts, err)
+}
+
+func (c *Config) probePorts() error {
+	for rangeIndex := range portRangeCount {
+		for nodeIndex := range c.NodeCount + spareNodeProbeCount {
+			port := c.BasePort + rangeIndex*PortRangeSize + nodeIndex
+			listener, err := net.Listen("tcp", net.JoinHostPort(c.Host, strconv.Itoa(port)))
+			if err != nil {
+				return err
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}
