@@ -1,10 +1,13 @@
 package cluster
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Map is the state of the control group. A published Map and all that it refers to are immutable.
 type Map struct {
-	// Version increases by one with each update.
+	// Version increases with each update.
 	Version   uint64           `cbor:"1,keyasint,omitempty"`
 	ClusterID ID               `cbor:"2,keyasint,omitempty"`
 	ChunkSize int              `cbor:"3,keyasint,omitempty"`
@@ -17,6 +20,8 @@ type Map struct {
 	Buckets map[string]*Bucket `cbor:"8,keyasint,omitempty"`
 	// AccessKeys is keyed by access key ID. It does not hold the root key.
 	AccessKeys map[string]*AccessKey `cbor:"9,keyasint,omitempty"`
+	// ClusterVersion is the protocol version that every node supports. It gates new log commands.
+	ClusterVersion uint32 `cbor:"10,keyasint,omitempty"`
 }
 
 // MapSource provides a node's copy of the map.
@@ -35,6 +40,12 @@ type Settings struct {
 	ScrubBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
 	// ReplaceAfter is how long a node may be down before its replicas are rebuilt elsewhere.
 	ReplaceAfter time.Duration `cbor:"3,keyasint,omitempty"`
+	// SpreadAfter is the longest estimated rebuild that a wiped node of a small cluster performs alone.
+	SpreadAfter time.Duration `cbor:"4,keyasint,omitempty"`
+	// IsRebalancePaused stops the moves that even out the load and reverts those in progress.
+	IsRebalancePaused bool `cbor:"5,keyasint,omitempty"`
+	// IsUpgradeHeld keeps Map.ClusterVersion unchanged, so that nodes can return to the previous release.
+	IsUpgradeHeld bool `cbor:"6,keyasint,omitempty"`
 }
 
 // NodeState is the life cycle state of one node incarnation.
@@ -52,6 +63,13 @@ const (
 	NodeGone
 )
 
+func (s NodeState) String() string {
+	if s > NodeGone {
+		return "unknown"
+	}
+	return [...]string{"active", "draining", "lost", "gone"}[s]
+}
+
 // Node describes one node incarnation.
 type Node struct {
 	ID            NodeID    `cbor:"1,keyasint,omitempty"`
@@ -62,6 +80,44 @@ type Node struct {
 	IsGatewayOnly bool      `cbor:"6,keyasint,omitempty"`
 	// IsDown is the failure detector's verdict. It is a hint and never affects safety.
 	IsDown bool `cbor:"7,keyasint,omitempty"`
+	// IsInMaintenance keeps a down node from becoming NodeLost. The node receives no new replicas.
+	IsInMaintenance bool `cbor:"8,keyasint,omitempty"`
+	// IsDrainRequested outlasts NodeLost, so that a returning node resumes its drain.
+	IsDrainRequested bool `cbor:"9,keyasint,omitempty"`
+	// IsRemoved distinguishes a NodeGone that the operator removed from one that was wiped.
+	IsRemoved bool `cbor:"10,keyasint,omitempty"`
+	// HasJoined is set once the node has persisted a map, so a later start without one reveals an old disk.
+	HasJoined bool `cbor:"11,keyasint,omitempty"`
+	// SupportedVersion is the highest Map.ClusterVersion that the node's release implements.
+	SupportedVersion uint32 `cbor:"12,keyasint,omitempty"`
+	// GoneUnixMilli is when the node became NodeGone.
+	GoneUnixMilli int64 `cbor:"13,keyasint,omitempty"`
+}
+
+// MoveReason says why a placement is not settled.
+type MoveReason uint8
+
+// Move reasons. All but MoveRebuild are planned: every outgoing voter still has its data.
+const (
+	// MoveNone marks a settled placement.
+	MoveNone MoveReason = iota
+	// MoveRebuild replaces voters on lost or gone nodes.
+	MoveRebuild
+	// MoveDrain takes a voter off a draining node.
+	MoveDrain
+	// MoveRebalance evens out the replica counts of nodes.
+	MoveRebalance
+	// MoveRedundancy adjusts the voter count or separates voters that share a zone.
+	MoveRedundancy
+	// MoveRevert returns to the settled nodes after a cancelled move.
+	MoveRevert
+)
+
+func (r MoveReason) String() string {
+	if r > MoveRevert {
+		return "unknown"
+	}
+	return [...]string{"none", "rebuild", "drain", "rebalance", "redundancy", "revert"}[r]
 }
 
 // Placement is where the control group expects a group's voters. The group's leader changes the membership
@@ -71,10 +127,69 @@ type Placement struct {
 	Version uint64 `cbor:"1,keyasint,omitempty"`
 	// Nodes are the target voters. The first is the preferred leader.
 	Nodes []NodeID `cbor:"2,keyasint,omitempty"`
-	// PreviousNodes may still host members. It is empty once the placement is settled.
+	// PreviousNodes were targets since the placement was last settled, and may still host members.
+	// They may overlap Nodes. It is empty exactly when the placement is settled.
 	PreviousNodes []NodeID `cbor:"3,keyasint,omitempty"`
 	// StartPosition is the first position of the shard's range, which ends where the next shard's begins.
 	StartPosition uint64 `cbor:"4,keyasint,omitempty"`
+	// SourceNodes were the voters when the placement was last settled. It is empty once it is settled again.
+	SourceNodes []NodeID   `cbor:"5,keyasint,omitempty"`
+	Reason      MoveReason `cbor:"6,keyasint,omitempty"`
+}
+
+// IsSettled reports whether the group's membership is known to match Nodes.
+func (p *Placement) IsSettled() bool { return len(p.PreviousNodes) == 0 }
+
+// ListHosts returns each node that may host a member once, Nodes first. The caller owns the result.
+func (p *Placement) ListHosts() []NodeID {
+	hosts := slices.Clone(p.Nodes)
+	for _, node := range p.PreviousNodes {
+		if !slices.Contains(hosts, node) {
+			hosts = append(hosts, node)
+		}
+	}
+	return hosts
+}
+
+// Retarget returns the next version of p. MoveNone only reorders Nodes, so a settled placement stays settled.
+func (p *Placement) Retarget(nodes []NodeID, reason MoveReason) *Placement {
+	next := *p
+	next.Version++
+	next.Nodes = nodes
+	if reason != MoveNone {
+		next.Reason, next.PreviousNodes = reason, p.ListHosts()
+		if p.IsSettled() {
+			next.SourceNodes = p.Nodes
+		}
+	}
+	return &next
+}
+
+// Settle returns p without the record of its move.
+func (p *Placement) Settle() *Placement {
+	return &Placement{Version: p.Version, Nodes: p.Nodes, StartPosition: p.StartPosition}
+}
+
+// IteratePlacements yields the placement of the control group and then that of each shard.
+func (m *Map) IteratePlacements(yield func(GroupID, *Placement) bool) {
+	if !yield(ControlGroup, m.Control) {
+		return
+	}
+	for index, placement := range m.Shards {
+		if !yield(GroupID(index), placement) {
+			return
+		}
+	}
+}
+
+// FindNode returns the incarnation of the named node that is not gone, or nil.
+func (m *Map) FindNode(name string) *Node {
+	for _, node := range m.Nodes {
+		if node.Name == name && node.State != NodeGone {
+			return node
+		}
+	}
+	return nil
 }
 
 // GetPlacement returns the placement of group, or nil if the map has no such group.
