@@ -12,6 +12,96 @@ type Bucket struct {
 	CreatedUnixMilli int64 `cbor:"4,keyasint,omitempty"`
 	// Revision increases with each change of the bucket's record.
 	Revision uint64 `cbor:"5,keyasint,omitempty"`
+	// Versioning is the mode that every shard has applied, and the one that clients are told.
+	Versioning Versioning `cbor:"6,keyasint,omitempty"`
+	// PendingVersioning, unless zero, is the mode that the reconciler is delivering to the shards.
+	// A pending change is completed or superseded, but never withdrawn.
+	PendingVersioning Versioning `cbor:"7,keyasint,omitempty"`
+	// DeletionAttempt, unless zero, is the Revision at which the deletion in progress began.
+	DeletionAttempt uint64 `cbor:"8,keyasint,omitempty"`
+	// IsDeletionCanceled means that the reconciler is unsealing the shards to undo DeletionAttempt.
+	IsDeletionCanceled bool            `cbor:"9,keyasint,omitempty"`
+	ObjectLock         ObjectLock      `cbor:"10,keyasint,omitempty"`
+	LifecycleRules     []LifecycleRule `cbor:"11,keyasint,omitempty"`
+	CORSRules          []CORSRule      `cbor:"12,keyasint,omitempty"`
+	Tags               []Tag           `cbor:"13,keyasint,omitempty"`
+	// IsPublicRead allows reads without a signature.
+	IsPublicRead bool `cbor:"14,keyasint,omitempty"`
+}
+
+// GetTargetVersioning returns the mode that shards must use at this Revision.
+func (b *Bucket) GetTargetVersioning() Versioning {
+	if b.PendingVersioning != VersioningOff {
+		return b.PendingVersioning
+	}
+	return b.Versioning
+}
+
+// Versioning is a bucket's versioning mode. A bucket never returns to VersioningOff.
+type Versioning uint8
+
+// Versioning modes.
+const (
+	VersioningOff Versioning = iota
+	VersioningEnabled
+	VersioningSuspended
+)
+
+// RetentionMode is an object lock retention mode, spelled as in S3. Empty means "no retention".
+type RetentionMode string
+
+// Retention modes.
+const (
+	RetentionGovernance RetentionMode = "GOVERNANCE"
+	RetentionCompliance RetentionMode = "COMPLIANCE"
+)
+
+// ObjectLock is a bucket's object lock configuration. It requires VersioningEnabled and cannot be disabled.
+type ObjectLock struct {
+	IsEnabled bool `cbor:"1,keyasint,omitempty"`
+	// DefaultMode, unless empty, gives each new version a retention of DefaultDays or DefaultYears.
+	DefaultMode  RetentionMode `cbor:"2,keyasint,omitempty"`
+	DefaultDays  int           `cbor:"3,keyasint,omitempty"`
+	DefaultYears int           `cbor:"4,keyasint,omitempty"`
+}
+
+// Tag is one bucket or object tag.
+type Tag struct {
+	Key   string `cbor:"1,keyasint,omitempty"`
+	Value string `cbor:"2,keyasint,omitempty"`
+}
+
+// LifecycleRule expires the versions and uploads that match its filter. A zero field sets no filter or action.
+type LifecycleRule struct {
+	ID        string `cbor:"1,keyasint,omitempty"`
+	IsEnabled bool   `cbor:"2,keyasint,omitempty"`
+
+	Prefix string `cbor:"3,keyasint,omitempty"`
+	Tags   []Tag  `cbor:"4,keyasint,omitempty"`
+	// SizeGreaterThan is a pointer because zero is a filter: it excludes empty objects.
+	SizeGreaterThan *int64 `cbor:"5,keyasint,omitempty"`
+	SizeLessThan    int64  `cbor:"6,keyasint,omitempty"`
+
+	// ExpirationDays and ExpirationUnixMilli delete the current version, by age or from a date on.
+	ExpirationDays      int   `cbor:"7,keyasint,omitempty"`
+	ExpirationUnixMilli int64 `cbor:"8,keyasint,omitempty"`
+	// ExpiresDeleteMarkers removes a delete marker that is the only version of its key.
+	ExpiresDeleteMarkers bool `cbor:"9,keyasint,omitempty"`
+	// NoncurrentDays removes noncurrent versions, except for the newest NewerNoncurrentVersions of each key.
+	NoncurrentDays          int `cbor:"10,keyasint,omitempty"`
+	NewerNoncurrentVersions int `cbor:"11,keyasint,omitempty"`
+	// AbortUploadDays aborts multipart uploads by their age.
+	AbortUploadDays int `cbor:"12,keyasint,omitempty"`
+}
+
+// CORSRule allows cross-origin requests from browsers.
+type CORSRule struct {
+	ID             string   `cbor:"1,keyasint,omitempty"`
+	AllowedOrigins []string `cbor:"2,keyasint,omitempty"`
+	AllowedMethods []string `cbor:"3,keyasint,omitempty"`
+	AllowedHeaders []string `cbor:"4,keyasint,omitempty"`
+	ExposeHeaders  []string `cbor:"5,keyasint,omitempty"`
+	MaxAgeSeconds  int      `cbor:"6,keyasint,omitempty"`
 }
 
 // AccessKey is an S3 credential and its scope.

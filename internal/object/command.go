@@ -1,0 +1,196 @@
+package object
+
+import (
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// MaxChunksPerCommand is the largest number of chunks in one Content.
+const MaxChunksPerCommand = 256
+
+// RequestID identifies a request across its proposals. The zero value disables deduplication and the check of
+// Command.Epoch. It suits only idempotent commands: bucket commands, aborts, WriteOff and maintenance commands.
+type RequestID [16]byte
+
+// BucketState is what a command tells a shard about its bucket. A shard keeps the state with the highest Revision.
+type BucketState struct {
+	_          struct{} `cbor:",toarray"`
+	ID         cluster.BucketID
+	Revision   uint64
+	Versioning cluster.Versioning
+}
+
+// NewBucketState returns the state that commands on bucket carry.
+func NewBucketState(bucket *cluster.Bucket) BucketState {
+	return BucketState{ID: bucket.ID, Revision: bucket.Revision, Versioning: bucket.GetTargetVersioning()}
+}
+
+// Command is one entry of a shard's log. Exactly one of the operations, the pointer fields, is set.
+type Command struct {
+	RequestID RequestID `cbor:"1,keyasint,omitzero"`
+	// Epoch is the shard's epoch at the first proposal of the request. Later proposals must repeat it.
+	Epoch chunk.Epoch `cbor:"2,keyasint,omitempty"`
+	// IsRequestIDDerived means that the client chose RequestID, so that another gateway may have proposed the
+	// request with another Epoch. The shard then looks for its result in every open epoch.
+	IsRequestIDDerived bool `cbor:"3,keyasint,omitempty"`
+	// UnixMilli is the proposer's wall clock time.
+	UnixMilli int64       `cbor:"4,keyasint,omitempty"`
+	Bucket    BucketState `cbor:"5,keyasint"`
+	// Key is the object key of every operation that concerns one key.
+	Key string `cbor:"6,keyasint,omitempty"`
+
+	Put             *Put             `cbor:"7,keyasint,omitempty"`
+	Delete          *Delete          `cbor:"8,keyasint,omitempty"`
+	AppendChunks    *Content         `cbor:"9,keyasint,omitempty"`
+	AbortAttempt    *AbortAttempt    `cbor:"10,keyasint,omitempty"`
+	ReplaceMetadata *ReplaceMetadata `cbor:"11,keyasint,omitempty"`
+	UpdateVersion   *UpdateVersion   `cbor:"12,keyasint,omitempty"`
+	CreateUpload    *CreateUpload    `cbor:"13,keyasint,omitempty"`
+	PutPart         *PutPart         `cbor:"14,keyasint,omitempty"`
+	CompleteUpload  *CompleteUpload  `cbor:"15,keyasint,omitempty"`
+	AbortUpload     *AbortUpload     `cbor:"16,keyasint,omitempty"`
+
+	SyncBucket   *SyncBucket   `cbor:"17,keyasint,omitempty"`
+	SealBucket   *SealBucket   `cbor:"18,keyasint,omitempty"`
+	UnsealBucket *UnsealBucket `cbor:"19,keyasint,omitempty"`
+	// WriteOff removes the version or multipart upload that a ChunkOwner query returned, ignoring object lock.
+	// It does not use Bucket and Key.
+	WriteOff *ChunkOwner `cbor:"20,keyasint,omitempty"`
+
+	AdvanceEpoch   *AdvanceEpoch   `cbor:"21,keyasint,omitempty"`
+	CollectGarbage *CollectGarbage `cbor:"22,keyasint,omitempty"`
+	ExpireAttempts *ExpireAttempts `cbor:"23,keyasint,omitempty"`
+	Expire         *Expire         `cbor:"24,keyasint,omitempty"`
+}
+
+// GetContent returns the content that the command carries, or nil.
+func (c *Command) GetContent() *Content {
+	switch {
+	case c.Put != nil:
+		return &c.Put.Content
+	case c.PutPart != nil:
+		return &c.PutPart.Content
+	}
+	return c.AppendChunks
+}
+
+// AttemptID names a pending attempt: the chunks that one PUT or part has committed so far. The shard assigns it.
+type AttemptID uint64
+
+// Content is a run of consecutive chunks of one object or part.
+//
+// A body of few chunks needs one command, with zero Attempt and Offset. A larger one is sent in order: the first
+// AppendChunks has zero Attempt and returns Result.Attempt, which later AppendChunks commands and the final Put or
+// PutPart name. Each AppendChunks needs its own random RequestID. An attempt expires an hour after its last append.
+type Content struct {
+	Attempt AttemptID `cbor:"1,keyasint,omitempty"`
+	// Offset is the number of bytes that precede Chunks. It must equal the size of the attempt.
+	Offset int64 `cbor:"2,keyasint,omitempty"`
+	// Chunks may be empty. No chunk may have size zero.
+	Chunks []chunk.Stored `cbor:"3,keyasint,omitempty"`
+}
+
+// Put makes Content the current version of the key. The result has VersionID and ModifiedUnixMilli.
+type Put struct {
+	Content  Content  `cbor:"1,keyasint,omitempty"`
+	ETag     string   `cbor:"2,keyasint,omitempty"`
+	Checksum Checksum `cbor:"3,keyasint,omitempty"`
+	// Attributes.Lock must already include the bucket's default: see Lock.WithDefaultRetention.
+	Attributes Attributes `cbor:"4,keyasint,omitempty"`
+	Conditions Conditions `cbor:"5,keyasint,omitempty"`
+}
+
+// Delete deletes up to MaxPageSize keys or versions. The result has one element of Deleted for each item.
+type Delete struct {
+	Items              []DeleteItem `cbor:"1,keyasint,omitempty"`
+	BypassesGovernance bool         `cbor:"2,keyasint,omitempty"`
+}
+
+// DeleteItem names a key or one of its versions. Deleting an absent one succeeds, whatever the conditions.
+type DeleteItem struct {
+	Key        string     `cbor:"1,keyasint,omitempty"`
+	VersionID  VersionID  `cbor:"2,keyasint,omitempty"`
+	Conditions Conditions `cbor:"3,keyasint,omitempty"`
+}
+
+// AbortAttempt releases the chunks of a pending attempt. It has no effect once the attempt is committed.
+type AbortAttempt struct {
+	Attempt AttemptID `cbor:"1,keyasint,omitempty"`
+}
+
+// ReplaceMetadata copies the current version onto itself with new attributes, without new chunks. It is refused
+// with ErrVersionChanged or ErrCopyRequired. The result has ModifiedUnixMilli, ETag and Checksum.
+type ReplaceMetadata struct {
+	// Sequence is that of the version which the gateway has read.
+	Sequence   Sequence   `cbor:"1,keyasint,omitempty"`
+	Attributes Attributes `cbor:"2,keyasint,omitempty"`
+	Conditions Conditions `cbor:"3,keyasint,omitempty"`
+}
+
+// UpdateVersion changes the tags or the lock of a version in place. The result has VersionID.
+type UpdateVersion struct {
+	// VersionID is zero for the current version.
+	VersionID VersionID `cbor:"1,keyasint,omitempty"`
+	// ReplacesTags makes Tags, which may be empty, the tags of the version.
+	ReplacesTags bool  `cbor:"2,keyasint,omitempty"`
+	Tags         []Tag `cbor:"3,keyasint,omitempty"`
+	// Retention is nil, and LegalHold is empty, for "unchanged".
+	Retention          *Retention `cbor:"4,keyasint,omitzero"`
+	LegalHold          LegalHold  `cbor:"5,keyasint,omitempty"`
+	BypassesGovernance bool       `cbor:"6,keyasint,omitempty"`
+}
+
+// CreateUpload starts a multipart upload. The result has Upload.
+type CreateUpload struct {
+	Attributes        Attributes        `cbor:"1,keyasint,omitempty"`
+	ChecksumAlgorithm ChecksumAlgorithm `cbor:"2,keyasint,omitempty"`
+	// IsFullObjectChecksum requires a CRC. It is implied by ChecksumCRC64NVME.
+	IsFullObjectChecksum bool `cbor:"3,keyasint,omitempty"`
+}
+
+// PutPart makes Content a part of an upload, replacing any part with that number. The result has ModifiedUnixMilli.
+type PutPart struct {
+	UploadID UploadID `cbor:"1,keyasint,omitzero"`
+	Number   int      `cbor:"2,keyasint,omitempty"`
+	Content  Content  `cbor:"3,keyasint,omitempty"`
+	ETag     string   `cbor:"4,keyasint,omitempty"`
+	// Checksum must have the upload's algorithm if both have one. A part without it yields an object without one.
+	Checksum Checksum `cbor:"5,keyasint,omitempty"`
+}
+
+// CompleteUpload makes the listed parts the current version of the key. The result has VersionID,
+// ModifiedUnixMilli, ETag, Checksum and Size. A repetition with the same parts returns the same result.
+type CompleteUpload struct {
+	UploadID UploadID `cbor:"1,keyasint,omitzero"`
+	// Parts have Number, ETag (with or without quotes) and optionally Checksum.
+	Parts      []Part     `cbor:"2,keyasint,omitempty"`
+	Conditions Conditions `cbor:"3,keyasint,omitempty"`
+	// ExpectedChecksum and ExpectedSize are verified if they are set.
+	ExpectedChecksum Checksum `cbor:"4,keyasint,omitempty"`
+	ExpectedSize     *int64   `cbor:"5,keyasint,omitempty"`
+	// DefaultRetention is used if the upload was created without a retention.
+	DefaultRetention Retention `cbor:"6,keyasint,omitempty"`
+}
+
+// AbortUpload releases the parts of a multipart upload. After CompleteUpload it returns ErrNoSuchUpload.
+type AbortUpload struct {
+	UploadID UploadID `cbor:"1,keyasint,omitzero"`
+}
+
+// SyncBucket only delivers Command.Bucket, such as a new versioning mode.
+type SyncBucket struct{}
+
+// SealBucket makes the shard refuse writes to the bucket. It fails with ErrBucketNotEmpty if the shard holds a
+// version, and with ErrStaleCommand if the attempt was undone.
+type SealBucket struct {
+	// Attempt is cluster.Bucket.DeletionAttempt.
+	Attempt uint64 `cbor:"1,keyasint,omitempty"`
+	// MapVersion is the version of a map that has the bucket. Once a later map lacks the bucket,
+	// the deletion is final and the shard collects the bucket's multipart uploads.
+	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// UnsealBucket undoes every SealBucket with this or an earlier attempt, including those that arrive later.
+type UnsealBucket struct {
+	Attempt uint64 `cbor:"1,keyasint,omitempty"`
+}

@@ -1,0 +1,27 @@
+package object
+
+// Result is the outcome of a Command. Each operation documents the fields that it sets.
+type Result struct {
+	// Error is nil on success. A command that failed changed no version and no upload.
+	Error *Error `cbor:"1,keyasint,omitempty"`
+	// VersionID is zero if the response must not carry a version ID.
+	VersionID         VersionID      `cbor:"2,keyasint,omitempty"`
+	ModifiedUnixMilli int64          `cbor:"3,keyasint,omitempty"`
+	ETag              string         `cbor:"4,keyasint,omitempty"`
+	Checksum          Checksum       `cbor:"5,keyasint,omitempty"`
+	Size              int64          `cbor:"6,keyasint,omitempty"`
+	Attempt           AttemptID      `cbor:"7,keyasint,omitempty"`
+	Upload            *Upload        `cbor:"8,keyasint,omitempty"`
+	Deleted           []DeleteResult `cbor:"9,keyasint,omitempty"`
+	// IsRepeated means that an earlier command had this result, and that the chunks of this one were not referenced.
+	IsRepeated bool `cbor:"10,keyasint,omitempty"`
+}
+
+// DeleteResult is the outcome for one DeleteItem.
+type DeleteResult struct {
+	Error *Error `cbor:"1,keyasint,omitempty"`
+	// VersionID is that of the new delete marker, or the one that the item named.
+	VersionID VersionID `cbor:"2,keyasint,omitempty"`
+	// IsDeleteMarker means that a delete marker was created or removed.
+	IsDeleteMarker bool `cbor:"3,keyasint,omitempty"`
+}
