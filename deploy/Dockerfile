@@ -1,0 +1,18 @@
+# From the repository root: docker build -f deploy/Dockerfile -t kavrel .
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+ARG TARGETARCH
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /out/kavrel ./cmd/kavrel && mkdir /out/data
+
+FROM scratch
+COPY --from=build /out/kavrel /usr/local/bin/kavrel
+COPY --from=build --chown=65532:65532 /out/data /data
+USER 65532:65532
+ENV PATH=/usr/local/bin KAVREL_DATA_DIR=/data KAVREL_ADMIN_ADDR=:13000
+VOLUME /data
+EXPOSE 9000 11000 13000
+ENTRYPOINT ["kavrel"]
+CMD ["server"]

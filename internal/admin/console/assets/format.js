@@ -1,0 +1,57 @@
+// Formatting and DOM helpers. All text enters the page through textContent, never as markup.
+
+export const getElement = (id) => document.getElementById(id);
+
+export function createElement(tag, text = "", className = "") {
+  const element = document.createElement(tag);
+  element.textContent = text;
+  element.className = className;
+  return element;
+}
+
+export const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+
+export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+
+export const formatHealth = (health) => health.replace("_", " ");
+
+export function formatBytes(size) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
+  const exponent = size < 1 ? 0 : Math.floor(Math.log2(size) / 10);
+  const value = size / 1024 ** exponent;
+  return `${value.toFixed(exponent > 0 && value < 10 ? 1 : 0)} ${units[exponent]}`;
+}
+
+export function formatSeconds(seconds) {
+  if (seconds < 1) return `${(seconds * 1000).toFixed(seconds < 0.01 ? 1 : 0)} ms`;
+  if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 172800) return `${(seconds / 3600).toFixed(1)} hours`;
+  return `${(seconds / 86400).toFixed(1)} days`;
+}
+
+const maxRowCount = 100;
+
+// fillTable replaces the table's content. columns maps each heading to a function from an item to its text.
+export function fillTable(table, columns, items) {
+  const createRow = (tag, texts) => {
+    const row = createElement("tr");
+    row.append(...texts.map((text) => createElement(tag, text)));
+    return row;
+  };
+  const rows = items.slice(0, maxRowCount).map((item) => createRow("td", Object.values(columns).map((getText) => getText(item))));
+  table.replaceChildren(createRow("th", Object.keys(columns)), ...rows);
+  if (items.length === 0) table.createCaption().textContent = "None";
+  if (items.length > maxRowCount) table.createCaption().textContent = `First ${maxRowCount} of ${formatCount(items.length)}`;
+}
+
+// prepareCanvas sizes and clears the canvas, and returns a context that draws in CSS pixels.
+export function prepareCanvas(canvas, height) {
+  canvas.style.height = `${height}px`;
+  canvas.width = canvas.clientWidth * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  const context = canvas.getContext("2d");
+  context.scale(devicePixelRatio, devicePixelRatio);
+  context.font = "11px system-ui, sans-serif";
+  return context;
+}

@@ -1,0 +1,45 @@
+// Line plots of the last five minutes.
+import { getColor, prepareCanvas } from "./format.js";
+
+export const plotWindowMillis = 5 * 60 * 1000;
+
+// drawPlot draws one line for each entry of series, which maps a label to a property of the samples.
+export function drawPlot(canvas, samples, series, formatValue) {
+  const [left, top, bottom] = [68, 24, 124];
+  const context = prepareCanvas(canvas, bottom + 18);
+  const right = canvas.clientWidth - 2;
+  const latest = samples.at(-1) ?? { time: 0 };
+  const values = samples.flatMap((sample) => Object.values(series).map((property) => sample[property] ?? 0));
+  const maximum = Math.max(0, ...values) * 1.1;
+  const spanMillis = Math.max(60000, latest.time - (samples[0]?.time ?? 0));
+
+  context.fillStyle = getColor("muted");
+  context.fillText(`${Math.round(spanMillis / 1000)} s ago`, left, bottom + 14);
+  context.textAlign = "right";
+  context.fillText("now", right, bottom + 14);
+  for (const fraction of maximum > 0 ? [0, 0.5, 1] : [0]) {
+    const y = bottom - fraction * (bottom - top);
+    context.fillStyle = getColor("muted");
+    context.fillText(formatValue(maximum * fraction), left - 6, y + 4);
+    context.fillStyle = getColor("line");
+    context.fillRect(left, y, right - left, 1);
+  }
+
+  context.textAlign = "left";
+  context.lineWidth = 1.5;
+  let legendX = 0;
+  const legends = Object.entries(series).map(([label, property], index) => {
+    context.strokeStyle = context.fillStyle = getColor(`series-${index}`);
+    context.beginPath();
+    for (const sample of samples.filter((sample) => sample[property] !== undefined)) {
+      const x = right - ((latest.time - sample.time) / spanMillis) * (right - left);
+      context.lineTo(x, bottom - (sample[property] / (maximum || 1)) * (bottom - top));
+    }
+    context.stroke();
+    const legend = `${label} ${latest[property] === undefined ? "–" : formatValue(latest[property])}`;
+    context.fillText(legend, legendX, 10);
+    legendX += context.measureText(legend).width + 10;
+    return legend;
+  });
+  canvas.setAttribute("aria-label", legends.join(", "));
+}
