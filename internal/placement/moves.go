@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func (p *planner) hasMoveCapacity(node *nodeLoad) bool { return node.moveCount < p.moveLimit }
+
+func (p *planner) areAllUp(voters []cluster.NodeID) bool {
+	return !slices.ContainsFunc(voters, func(id cluster.NodeID) bool { return !p.nodes[id].isUp() })
+}
+
+// adjustGroup starts at most one planned move that drains a voter, corrects the voter count or separates zones.
+func (p *planner) adjustGroup(group cluster.GroupID, placement *cluster.Placement) {
+	if !placement.IsSettled() {
+		return
+	}
+	voters := placement.Nodes
+	for _, id := range voters {
+		if node := p.nodes[id]; node.State == cluster.NodeDraining && p.moveVoter(group, node, cluster.MoveDrain, p.eligible) {
+			return
+		}
+	}
+	if !p.areAllUp(voters) {
+		return
+	}
+	if len(voters) < p.getVoterCount(group) {
+		if target := p.chooseTarget(group, voters, p.eligible); target != nil && p.hasMoveCapacity(target) {
+			p.addMove(group, append(slices.Clip(voters), target.ID), cluster.MoveRedundancy)
+		}
+		return
+	}
+	// Of the voters whose zone has most voters, this is the one with most replicas.
+	surplus := p.nodes[slices.MaxFunc(voters, func(a, b cluster.NodeID) int {
+		return cmp.Or(
+			cmp.Compare(p.countZonePeers(p.nodes[a], voters), p.countZonePeers(p.nodes[b], voters)),
+			cmp.Compare(p.nodes[a].replicaCount, p.nodes[b].replicaCount))
+	})]
+	if len(voters) > max(p.getVoterCount(group), ShardVoterCount) {
+		p.addMove(group, subtract(voters, []cluster.NodeID{surplus.ID}), cluster.MoveRedundancy)
+	} else if p.zoneCount > 1 && p.countZonePeers(surplus, voters) > 0 {
+		p.moveVoter(group, surplus, cluster.MoveRedundancy, p.eligible)
+	}
+}
+
+// moveVoter plans to replace source by the best of candidates and reports whether it did. It waits for a
+// best target that is busy, because a worse one would cost a second move later.
+func (p *planner) moveVoter(group cluster.GroupID, source *nodeLoad, reason cluster.MoveReason, candidates []*nodeLoad) bool {
+	placement := p.m.GetPlacement(group)
+	if !placement.IsSettled() || p.movedGroups[group] || !p.hasMoveCapacity(source) {
+		return false
+	}
+	peers := subtract(placement.Nodes, []cluster.NodeID{source.ID})
+	if !p.areAllUp(peers) {
+		return false
+	}
+	target := p.chooseTarget(group, peers, candidates)
+	if target == nil || target == source || !p.hasMoveCapacity(target) {
+		return false
+	}
+	zoneGain := p.countZonePeers(source, peers) - p.countZonePeers(target, peers)
+	if reason == cluster.MoveRedundancy && zoneGain <= 0 || reason == cluster.MoveRebalance && zoneGain < 0 {
+		return false
+	}
+	p.addMove(group, keepSlots(placement.Nodes, append(peers, target.ID)), reason)
+	return true
+}
+
+// balanceReplicas moves replicas from the fullest nodes to nodes that have at least two fewer.
+func (p *planner) balanceReplicas() {
+	sources := slices.Clone(p.eligible)
+	for len(sources) > 0 {
+		source := slices.MaxFunc(sources, func(a, b *nodeLoad) int { return cmp.Compare(a.replicaCount, b.replicaCount) })
+		candidates := filter(p.eligible, func(node *nodeLoad) bool {
+			return node.replicaCount < source.replicaCount-1 && p.hasMoveCapacity(node)
+		})
+		if len(candidates) == 0 {
+			return
+		}
+		isMoved := slices.ContainsFunc(source.groups, func(group cluster.GroupID) bool {
+			return p.moveVoter(group, source, cluster.MoveRebalance, candidates)
+		})
+		if !isMoved {
+			sources = slices.DeleteFunc(sources, func(node *nodeLoad) bool { return node == source })
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// nodeLoad is a storage node and its share of the shards, including the moves planned so far.
+type nodeLoad struct {
+	*cluster.Node
+	index, zoneIndex int
+	// groups are the shards that named the node when planning began.
+	groups                    []cluster.GroupID
+	replicaCount, leaderCount int
+	// moveCount counts unsettled moves from or to the node, and rebuildCount the rebuilds to it.
+	moveCount, rebuildCount int
+}
+
+func (n *nodeLoad) isLost() bool { return n.State == cluster.NodeLost || n.State == cluster.NodeGone }
+
+func (n *nodeLoad) isUp() bool { return !n.IsDown && !n.isLost() }
+
+func (n *nodeLoad) isEligible() bool {
+	return n.State == cluster.NodeActive && !n.IsDown && !n.IsInMaintenance
+}
+
+// planner holds the working state of one planning run.
+type planner struct {
+	m         *cluster.Map
+	options   Options
+	moveLimit int
+	nodes     map[cluster.NodeID]*nodeLoad
+	// eligible lists the nodes that may receive a replica, ordered by ID.
+	eligible []*nodeLoad
+	// zoneCount counts the zones with a node that is not gone. A zone that is down still counts.
+	zoneCount int
+	// stayingCount counts the nodes that are neither gone nor being drained.
+	stayingCount   int
+	unsettledCount int
+	// sharedCounts is the matrix of how many shards two nodes share. It is built on first use.
+	sharedCounts []uint16
+	moves        []Move
+	movedGroups  map[cluster.GroupID]bool
+}
+
+func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
+	p := &planner{
+		m: m, options: options, moveLimit: moveLimit,
+		nodes:       make(map[cluster.NodeID]*nodeLoad, len(m.Nodes)),
+		movedGroups: map[cluster.GroupID]bool{},
+	}
+	zoneIndexes := map[string]int{}
+	for id, node := range m.Nodes {
+		if node.IsGatewayOnly {
+			continue
+		}
+		load := &nodeLoad{Node: node, index: len(p.nodes), zoneIndex: -1}
+		p.nodes[id] = load
+		if node.State == cluster.NodeGone {
+			continue
+		}
+		if _, isKnown := zoneIndexes[node.Zone]; !isKnown {
+			zoneIndexes[node.Zone] = len(zoneIndexes)
+		}
+		load.zoneIndex = zoneIndexes[node.Zone]
+		if !node.IsDrainRequested {
+			p.stayingCount++
+		}
+		if load.isEligible() {
+			p.eligible = append(p.eligible, load)
+		}
+	}
+	p.zoneCount = len(zoneIndexes)
+	slices.SortFunc(p.eligible, func(a, b *nodeLoad) int { return cmp.Compare(a.ID, b.ID) })
+	for group, placement := range m.IteratePlacements {
+		p.addPlacement(group, placement)
+	}
+	return p
+}
+
+func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placement) {
+	if !placement.IsSettled() {
+		p.unsettledCount++
+		p.countMove(placement.SourceNodes, placement.Nodes, placement.Reason)
+	}
+	if group == cluster.ControlGroup {
+		return
+	}
+	for slot, id := range placement.Nodes {
+		node := p.nodes[id]
+		node.groups = append(node.groups, group)
+		node.replicaCount++
+		if slot == 0 {
+			node.leaderCount++
+		}
+	}
+}
+
+func (p *planner) countMove(from, to []cluster.NodeID, reason cluster.MoveReason) {
+	for _, id := range subtract(from, to) {
+		p.nodes[id].moveCount++
+	}
+	for _, id := range subtract(to, from) {
+		p.nodes[id].moveCount++
+		if reason == cluster.MoveRebuild {
+			p.nodes[id].rebuildCount++
+		}
+	}
+}
+
+func (p *planner) addMove(group cluster.GroupID, voters []cluster.NodeID, reason cluster.MoveReason) {
+	placement := p.m.GetPlacement(group)
+	p.countMove(placement.Nodes, voters, reason)
+	if group != cluster.ControlGroup {
+		p.buildSharedCounts()
+		for _, id := range placement.Nodes {
+			p.nodes[id].replicaCount--
+		}
+		for _, id := range voters {
+			p.nodes[id].replicaCount++
+		}
+		p.addSharedCounts(placement.Nodes, -1)
+		p.addSharedCounts(voters, 1)
+	}
+	p.movedGroups[group] = true
+	p.moves = append(p.moves, Move{Group: group, Version: placement.Version, Nodes: voters, Reason: reason})
+}
+
+func (p *planner) buildSharedCounts() {
+	if p.sharedCounts != nil {
+		return
+	}
+	p.sharedCounts = make([]uint16, len(p.nodes)*len(p.nodes))
+	for _, placement := range p.m.Shards {
+		p.addSharedCounts(placement.Nodes, 1)
+	}
+}
+
+func (p *planner) addSharedCounts(voters []cluster.NodeID, difference int) {
+	for _, first := range voters {
+		row := p.sharedCounts[p.nodes[first].index*len(p.nodes):]
+		for _, second := range voters {
+			row[p.nodes[second].index] += uint16(difference)
+		}
+	}
+}
+
+func (p *planner) getVoterCount(group cluster.GroupID) int {
+	if group == cluster.ControlGroup && p.stayingCount >= largeControlNodeCount {
+		return largeControlVoterCount
+	}
+	return min(ShardVoterCount, p.stayingCount)
+}
+
+// countZonePeers returns how many other voters are in the zone of node. Gone nodes are in no zone.
+func (p *planner) countZonePeers(node *nodeLoad, voters []cluster.NodeID) int {
+	count := 0
+	for _, id := range voters {
+		if id != node.ID && node.zoneIndex >= 0 && p.nodes[id].zoneIndex == node.zoneIndex {
+			count++
+		}
+	}
+	return count
+}
+
+// isZoneRuleStrict reports whether group waits instead of placing two voters in one zone.
+// The control group never waits, because all other repairs depend on it.
+func (p *planner) isZoneRuleStrict(group cluster.GroupID) bool {
+	return group != cluster.ControlGroup && p.zoneCount >= ShardVoterCount
+}
+
+func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster.NodeID) bool {
+	return !slices.Contains(peers, node.ID) && (!p.isZoneRuleStrict(group) || p.countZonePeers(node, peers) == 0)
+}
+
+// chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
+// in the same zone, fewer incoming rebuilds, fewer replicas, and fewer shards shared with the peers.
+func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad) *nodeLoad {
+	p.buildSharedCounts()
+	peerLoads := make([]*nodeLoad, len(peers))
+	for index, id := range peers {
+		peerLoads[index] = p.nodes[id]
+	}
+	isStrict := p.isZoneRuleStrict(group)
+	var best *nodeLoad
+	var bestCost [5]int
+	for _, candidate := range candidates {
+		zonePeerCount, sharedCount := 0, 0
+		for _, peer := range peerLoads {
+			if peer.zoneIndex == candidate.zoneIndex {
+				zonePeerCount++
+			}
+			sharedCount += int(p.sharedCounts[peer.index*len(p.nodes)+candidate.index])
+		}
+		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) {
+			continue
+		}
+		cost := [...]int{zonePeerCount, candidate.rebuildCount, candidate.replicaCount, sharedCount, hashPair(group, candidate.ID)}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = candidate, cost
+		}
+	}
+	return best
+}
+
+// hashPair breaks ties differently for each group.
+func hashPair(group cluster.GroupID, node cluster.NodeID) int {
+	const multiplier = 0x9e3779b97f4a7c15
+	value := (uint64(node)*multiplier ^ uint64(group)) * multiplier
+	return int((value ^ value>>32) * multiplier >> 33)
+}
+
+// subtract returns the elements of nodes that are not in excluded.
+func subtract(nodes, excluded []cluster.NodeID) []cluster.NodeID {
+	return filter(nodes, func(id cluster.NodeID) bool { return !slices.Contains(excluded, id) })
+}
+
+func filter[Element any](elements []Element, isKept func(Element) bool) []Element {
+	var kept []Element
+	for _, element := range elements {
+		if isKept(element) {
+			kept = append(kept, element)
+		}
+	}
+	return kept
+}
+
+// keepSlots orders voters so that those in previous keep their index, and with it their leader preference.
+func keepSlots(previous, voters []cluster.NodeID) []cluster.NodeID {
+	added := subtract(voters, previous)
+	ordered := make([]cluster.NodeID, 0, len(voters))
+	for _, id := range previous {
+		if slices.Contains(voters, id) {
+			ordered = append(ordered, id)
+		} else if len(added) > 0 {
+			ordered, added = append(ordered, added[0]), added[1:]
+		}
+	}
+	return append(ordered, added...)
+}
