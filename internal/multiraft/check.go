@@ -1,0 +1,185 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const probeTimeout = 3 * time.Second
+
+var probeMethod = peer.Method[probeRequest, probeAnswer]{Name: "raft.probe", Class: transport.ClassMetadata}
+
+type probeRequest struct {
+	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
+}
+
+// probeAnswer is a node's state in one group. It is zero if the node has no replica.
+type probeAnswer struct {
+	Term       uint64             `cbor:"1,keyasint,omitempty"`
+	Last       EntryID            `cbor:"2,keyasint"`
+	Membership cluster.Membership `cbor:"3,keyasint"`
+}
+
+// startupCheck keeps a replica that may have forgotten entries or votes from electing a leader that lacks them.
+//
+// The replica first takes part in nothing and asks enough voters to intersect every majority that it belonged to.
+// It then moves past every term in which it may have voted. Until its log has caught up, it supports
+// no candidate behind the best answer, and no candidate at all if it is known to have been rolled back.
+type startupCheck struct {
+	isRolledBack bool
+	isAnswered   bool
+	// best and term are valid once isAnswered is true.
+	best EntryID
+	term uint64
+	// leaderMessage is the newest one that arrived before the answers.
+	leaderMessage *raftpb.Message
+	cancel        context.CancelFunc
+}
+
+// SkipVoter makes the start-up check proceed without node, as it does for a wiped node.
+// Entries that only node and this replica's lost state held are then lost.
+func (g *Group) SkipVoter(node cluster.NodeID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !slices.Contains(g.skippedNodes, node) {
+		g.skippedNodes = append(g.skippedNodes, node)
+	}
+}
+
+func (h *Host) probe(ctx context.Context, node cluster.NodeID, group cluster.GroupID) (*probeAnswer, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return probeMethod.Call(ctx, h.config.Endpoint, node, &probeRequest{Group: group})
+}
+
+func (h *Host) handleProbe(ctx context.Context, _ cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
+	group := h.GetGroup(request.Group)
+	if group == nil {
+		return &probeAnswer{}, nil
+	}
+	return callInGroup(ctx, group, func() *probeAnswer {
+		return &probeAnswer{Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership}
+	})
+}
+
+// startCheck replaces any running check. The replica will move past minimumTerm.
+func (g *Group) startCheck(isRolledBack bool, minimumTerm uint64) {
+	g.cancelCheck()
+	ctx, cancel := context.WithCancel(g.ctx)
+	check := &startupCheck{isRolledBack: isRolledBack, cancel: cancel}
+	g.check = check
+	survey := &survey{group: g, membership: g.storage.membership, answers: map[cluster.NodeID]*probeAnswer{}}
+	g.tasks.Go(func() {
+		survey.run(ctx, func(result surveyResult) {
+			result.term = max(result.term, minimumTerm)
+			g.post(func() { g.handleSurveyResult(check, result) })
+		})
+	})
+}
+
+func (g *Group) cancelCheck() {
+	if g.check != nil && g.check.cancel != nil {
+		g.check.cancel()
+	}
+	g.check = nil
+	g.setAwaitedNodes(nil)
+}
+
+func (g *Group) setAwaitedNodes(nodes []cluster.NodeID) {
+	if !slices.Equal(g.status.Load().AwaitedNodes, nodes) {
+		g.updateStatus(func(status *Status) { status.AwaitedNodes = nodes })
+	}
+}
+
+func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
+	if check != g.check {
+		return
+	}
+	g.setAwaitedNodes(result.awaitedNodes)
+	if !result.isComplete {
+		return
+	}
+	check.best = result.best
+	state := &g.storage.state
+	if !check.isAnswered {
+		if !g.waitForWrites() {
+			return
+		}
+		// The new term also makes the leader step down, which resets what it believes this replica has.
+		// A learner has cast no vote that counts, so it spares the leader that election.
+		term := max(state.Term, result.term)
+		if result.isVoter || check.isRolledBack {
+			term++
+		}
+		state.Term, state.Vote = term, uint64(g.replica)
+		check.isAnswered, check.term = true, term
+		g.election.campaignCount = 0
+		g.restartRaft()
+	} else if !g.isCaughtUp() {
+		return
+	}
+	g.host.writer.submit(logWrite{group: g, state: new(*state), isCheckEnded: g.endCheckIfCaughtUp()})
+	if message := check.leaderMessage; message != nil {
+		check.leaderMessage = nil
+		g.stepPeerMessage(message)
+	}
+}
+
+func (g *Group) isCaughtUp() bool {
+	last := g.storage.state.Last
+	return g.check.isAnswered && last.Compare(g.check.best) >= 0 && (!g.check.isRolledBack || last.Term >= g.check.term)
+}
+
+// endCheckIfCaughtUp reports whether the check ends with the write that is being prepared.
+func (g *Group) endCheckIfCaughtUp() bool {
+	if g.check == nil || !g.isCaughtUp() {
+		return false
+	}
+	g.cancelCheck()
+	return true
+}
+
+// mayElect reports whether this replica may support a candidate, itself included, whose log ends at last.
+func (g *Group) mayElect(last EntryID) bool {
+	return g.check == nil || g.check.isAnswered && !g.check.isRolledBack && last.Compare(g.check.best) >= 0
+}
+
+func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
+	if g.check != nil && !g.check.isAnswered {
+		if isLeaderMessage(message) && message.GetType() != raftpb.MsgSnap {
+			g.check.leaderMessage = message
+			g.lastLeaderNode.Store(uint64(cluster.ReplicaID(message.GetFrom()).Node()))
+		}
+		return false
+	}
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return g.mayElect(EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
+	case raftpb.MsgTimeoutNow:
+		return g.mayElect(g.storage.state.Last)
+	case raftpb.MsgHeartbeat:
+		// A heartbeat commits only what this replica has acknowledged, so the replica has forgotten entries.
+		if message.GetCommit() > g.storage.state.Last.Index && message.GetTerm() >= g.storage.state.Term {
+			g.logger.Warn("the log is behind what this replica acknowledged; it will not vote until it has caught up",
+				"last_index", g.storage.state.Last.Index, "acknowledged_index", message.GetCommit())
+			g.startRolledBackCheck(message.GetTerm())
+			return false
+		}
+	}
+	return true
+}
+
+func (g *Group) startRolledBackCheck(leaderTerm uint64) {
+	// An earlier write may delete the row of the previous check.
+	g.waitForWrites()
+	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, checkRow{IsRolledBack: true}))
+	g.host.requireNoError(g.host.syncMetadata())
+	g.startCheck(true, leaderTerm)
+}

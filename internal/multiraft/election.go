@@ -1,0 +1,131 @@
+package multiraft
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	// leaderTimeout is how long a follower waits for a silent leader.
+	leaderTimeout = 1500 * time.Millisecond
+	// quorumTimeout is how long a leader stays in office without hearing from a majority.
+	quorumTimeout = 2 * time.Second
+	// voteTimeout is how long a replica that has voted waits for the winner, before backoff.
+	voteTimeout = 200 * time.Millisecond
+	// campaignStagger separates the first campaigns of a group's voters, which avoids most split votes.
+	campaignStagger = 25 * time.Millisecond
+	// maxCampaignBackoff bounds the wait between failed campaigns.
+	maxCampaignBackoff = time.Second
+	// maxCaughtUpLag is how many committed entries a follower may lack and still count as caught up.
+	maxCaughtUpLag = 256
+)
+
+// election drives campaigns. Followers never tick Raft, so an idle follower costs one timer.
+type election struct {
+	timer         *time.Timer
+	leaderContact time.Time
+	// campaignCount is the number of campaigns since a leader was last known.
+	campaignCount int
+}
+
+// TransferLeadership asks target to take over. It does nothing unless this replica leads.
+func (g *Group) TransferLeadership(target cluster.ReplicaID) {
+	g.post(func() {
+		if g.status.Load().IsLeader {
+			g.raft.TransferLeader(uint64(target))
+		}
+	})
+}
+
+// ListCaughtUpMembers returns the other members that are receiving the log and lack few committed entries.
+// It is empty unless this replica leads.
+func (g *Group) ListCaughtUpMembers(ctx context.Context) ([]cluster.ReplicaID, error) {
+	return callInGroup(ctx, g, g.listCaughtUpMembers)
+}
+
+func (g *Group) listCaughtUpMembers() (members []cluster.ReplicaID) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member := cluster.ReplicaID(id)
+		if member != g.replica && progress.State == tracker.StateReplicate && progress.Match > 0 &&
+			progress.Match+maxCaughtUpLag >= g.storage.state.Commit && !g.host.config.Endpoint.IsSuspected(member.Node()) {
+			members = append(members, member)
+		}
+	})
+	return members
+}
+
+func (g *Group) tickLeader() {
+	if g.raft.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	g.raft.Tick()
+	if g.host.writer.isStalled() {
+		candidates := g.listCaughtUpMembers()
+		if index := slices.IndexFunc(candidates, g.storage.membership.IsVoter); index >= 0 {
+			g.raft.TransferLeader(uint64(candidates[index]))
+		}
+	}
+}
+
+func (g *Group) recordLeaderContact() { g.election.leaderContact = time.Now() }
+
+// suspectLeader gives up a leader on node, so that this replica grants pre-votes and soon campaigns.
+// After a false alarm, the other follower ignores the pre-vote and the next heartbeat restores the leader.
+func (g *Group) suspectLeader(node cluster.NodeID) {
+	if cluster.ReplicaID(g.raft.BasicStatus().Lead).Node() == node {
+		_ = g.raft.ForgetLeader()
+	}
+}
+
+func (g *Group) resetElectionTimer(state *raft.SoftState) {
+	switch {
+	case state.RaftState == raft.StateLeader:
+		g.election.campaignCount = 0
+		g.election.timer.Stop()
+	case state.Lead != raft.None:
+		g.election.campaignCount = 0
+		g.election.timer.Reset(leaderTimeout)
+	case state.RaftState == raft.StateFollower && g.election.campaignCount == 0 && !g.isAwaitingWinner():
+		rank := max(slices.Index(g.storage.membership.Voters, g.replica), 0)
+		g.scheduleCampaign(campaignStagger * time.Duration(rank))
+	default:
+		g.scheduleCampaign(voteTimeout)
+	}
+}
+
+// isAwaitingWinner reports whether this replica has voted for another one that has not appended in that term.
+func (g *Group) isAwaitingWinner() bool {
+	state := g.storage.state
+	return state.Vote != raft.None && state.Vote != uint64(g.replica) && state.Last.Term < state.Term
+}
+
+// scheduleCampaign arms the timer for delay, plus jitter that grows with each failed campaign.
+func (g *Group) scheduleCampaign(delay time.Duration) {
+	jitter := min(campaignStagger/2<<min(2*g.election.campaignCount, 16), maxCampaignBackoff)
+	g.election.timer.Reset(delay + jitter/2 + rand.N(jitter/2))
+}
+
+func (g *Group) handleElectionTimer() {
+	status := g.status.Load()
+	switch remaining := leaderTimeout - time.Since(g.election.leaderContact); {
+	case status.IsLeader:
+	case status.Leader != 0 && remaining > 0:
+		g.election.timer.Reset(remaining)
+	case status.Leader != 0:
+		g.suspectLeader(status.Leader.Node())
+	default:
+		g.election.campaignCount++
+		// A vote that is not durable yet has not been sent, so a slow disk must not start another term.
+		if g.mayElect(g.storage.state.Last) && g.storage.membership.IsVoter(g.replica) && g.pendingWriteCount.Load() == 0 {
+			_ = g.raft.Campaign()
+		}
+		g.scheduleCampaign(voteTimeout / 2)
+	}
+}

@@ -1,0 +1,318 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+// maxInboxLength bounds a group's queued peer messages (dropped on overflow), proposals and reads (refused).
+const maxInboxLength = 8192
+
+// Status is a replica's view of its group.
+type Status struct {
+	ID cluster.ReplicaID
+	// Leader is zero during an election.
+	Leader   cluster.ReplicaID
+	IsLeader bool
+	// Membership has generation zero until a new replica has installed its first snapshot.
+	Membership   cluster.Membership
+	AppliedIndex uint64
+	// AwaitedNodes are the voters without whose answer the start-up check cannot finish.
+	AwaitedNodes []cluster.NodeID
+	// Changed is closed when a field other than AppliedIndex changes.
+	Changed chan struct{}
+}
+
+// inbox is the work that other goroutines have queued for a group.
+type inbox struct {
+	messages, storageResponses []*raftpb.Message
+	proposals                  []*proposal
+	reads                      []*readRequest
+	tasks                      []func()
+	isTickDue                  bool
+}
+
+// Group is the node's replica of one Raft group.
+type Group struct {
+	host    *Host
+	id      cluster.GroupID
+	replica cluster.ReplicaID
+	machine StateMachine
+	logger  *slog.Logger
+	ctx     context.Context
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	// exited is closed when the group's goroutine has returned.
+	exited chan struct{}
+
+	status            atomic.Pointer[Status]
+	appliedIndex      atomic.Uint64
+	pendingWriteCount atomic.Int32
+	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.
+	lastLeaderNode atomic.Uint64
+	writesDone     chan struct{}
+	wakeup         chan struct{}
+	// incomingSnapshot holds the transfer in progress, or nil. Taking the value locks it.
+	incomingSnapshot chan *incomingSnapshot
+
+	mutex        sync.Mutex
+	inbox        inbox
+	skippedNodes []cluster.NodeID
+
+	// Only the group's goroutine uses the remaining fields.
+	raft      *raft.RawNode
+	storage   storage
+	check     *startupCheck
+	election  election
+	proposals proposalTable
+	reads     readQueue
+	// snapshotTargets are the replicas to which a snapshot is being sent.
+	snapshotTargets map[cluster.ReplicaID]bool
+	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
+	receivedSnapshotPath string
+	scratch              []byte
+}
+
+func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
+	g := &Group{
+		host:             host,
+		id:               id,
+		machine:          host.config.NewStateMachine(id),
+		exited:           make(chan struct{}),
+		writesDone:       make(chan struct{}, 1),
+		wakeup:           make(chan struct{}, 1),
+		incomingSnapshot: make(chan *incomingSnapshot, 1),
+		storage:          storage{host: host, group: id},
+		snapshotTargets:  map[cluster.ReplicaID]bool{},
+	}
+	g.incomingSnapshot <- nil
+	var check *checkRow
+	for _, row := range []namedRow{
+		{rowReplica, &g.replica}, {rowHardState, &g.storage.state}, {rowApplied, &g.storage.applied},
+		{rowTruncated, &g.storage.truncated}, {rowMembership, &g.storage.membership}, {rowCheck, &check},
+	} {
+		if _, err := metastore.GetRow(host.config.Metadata, makeRowKey(id, row.name), row.value); err != nil {
+			return nil, fmt.Errorf("load group %s: %w", id, err)
+		}
+	}
+	if err := g.machine.Load(host.config.Metadata); err != nil {
+		return nil, fmt.Errorf("load state of group %s: %w", id, err)
+	}
+	// A change of the commit index alone is not written.
+	g.storage.state.Commit = max(g.storage.state.Commit, g.storage.applied.Index)
+	g.logger = host.config.Logger.With("group", id.String(), "replica", g.replica.String())
+	g.ctx, g.cancel = context.WithCancel(host.ctx)
+	g.appliedIndex.Store(g.storage.applied.Index)
+	g.status.Store(&Status{ID: g.replica, Membership: g.storage.membership, Changed: make(chan struct{})})
+	if check != nil {
+		g.check = &startupCheck{isRolledBack: check.IsRolledBack}
+	}
+	return g, nil
+}
+
+// ID returns the group's ID.
+func (g *Group) ID() cluster.GroupID { return g.id }
+
+// GetStateMachine returns the value that Config.NewStateMachine created for this replica.
+func (g *Group) GetStateMachine() StateMachine { return g.machine }
+
+// Context ends when the replica stops, which happens before its rows are deleted.
+func (g *Group) Context() context.Context { return g.ctx }
+
+// GetStatus returns the replica's current view without blocking.
+func (g *Group) GetStatus() *Status {
+	status := *g.status.Load()
+	status.AppliedIndex = g.appliedIndex.Load()
+	return &status
+}
+
+// GetLastEntry returns the end of the replica's log.
+func (g *Group) GetLastEntry(ctx context.Context) (EntryID, error) {
+	return callInGroup(ctx, g, func() EntryID { return g.storage.state.Last })
+}
+
+func (g *Group) updateStatus(update func(*Status)) {
+	previous := g.status.Load()
+	status := *previous
+	update(&status)
+	status.Changed = make(chan struct{})
+	g.status.Store(&status)
+	close(previous.Changed)
+}
+
+func (g *Group) start() { g.tasks.Go(g.run) }
+
+// stop returns once the group has no goroutine and, unless the host is closing, no write in progress.
+func (g *Group) stop() {
+	g.cancel()
+	g.tasks.Wait()
+	g.waitForWrites()
+	g.discardSnapshot(<-g.incomingSnapshot)
+}
+
+// waitForWrites reports whether all submitted log writes became durable before the host closed.
+func (g *Group) waitForWrites() bool {
+	for g.pendingWriteCount.Load() > 0 {
+		select {
+		case <-g.host.ctx.Done():
+			return false
+		case <-g.writesDone:
+		}
+	}
+	return true
+}
+
+func (g *Group) enqueue(add func(*inbox)) {
+	g.mutex.Lock()
+	add(&g.inbox)
+	g.mutex.Unlock()
+	signal(g.wakeup)
+}
+
+func (g *Group) deliver(message *raftpb.Message) {
+	g.enqueue(func(in *inbox) { in.messages, _ = appendBounded(in.messages, message) })
+}
+
+func appendBounded[T any](queue []T, item T) (_ []T, isAdded bool) {
+	if len(queue) >= maxInboxLength {
+		return queue, false
+	}
+	return append(queue, item), true
+}
+
+// post runs task on the group's goroutine.
+func (g *Group) post(task func()) { g.enqueue(func(in *inbox) { in.tasks = append(in.tasks, task) }) }
+
+// callInGroup runs task on the group's goroutine and returns its result.
+func callInGroup[T any](ctx context.Context, g *Group, task func() T) (T, error) {
+	result := make(chan T, 1)
+	g.post(func() { result <- task() })
+	return awaitResult(ctx, g, result)
+}
+
+func awaitResult[T any](ctx context.Context, g *Group, result <-chan T) (value T, err error) {
+	select {
+	case value = <-result:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-g.ctx.Done():
+		return value, ErrStopped
+	}
+}
+
+func (g *Group) run() {
+	defer close(g.exited)
+	g.election.timer = time.NewTimer(leaderTimeout)
+	defer g.election.timer.Stop()
+	g.restartRaft()
+	if g.check != nil {
+		g.startCheck(g.check.isRolledBack, 0)
+	}
+	var in inbox
+	for {
+		g.processReady()
+		select {
+		case <-g.ctx.Done():
+			return
+		case <-g.election.timer.C:
+			g.handleElectionTimer()
+		case <-g.wakeup:
+			g.mutex.Lock()
+			in, g.inbox = g.inbox, in
+			g.mutex.Unlock()
+			g.processInbox(&in)
+		}
+	}
+}
+
+// processInbox handles the queued work and leaves in empty.
+func (g *Group) processInbox(in *inbox) {
+	for _, response := range in.storageResponses {
+		// Raft returns an error only for a replica that is no longer a member.
+		_ = g.raft.Step(response)
+	}
+	for _, message := range in.messages {
+		g.stepPeerMessage(message)
+	}
+	if in.isTickDue {
+		g.tickLeader()
+	}
+	g.propose(in.proposals)
+	g.reads.add(in.reads)
+	for _, task := range in.tasks {
+		// A task sees a storage and a status that reflect every message stepped so far.
+		g.processReady()
+		task()
+	}
+	*in = inbox{
+		messages: resetSlice(in.messages), storageResponses: resetSlice(in.storageResponses),
+		proposals: resetSlice(in.proposals), reads: resetSlice(in.reads),
+	}
+}
+
+func resetSlice[T any](items []T) []T {
+	clear(items)
+	return items[:0]
+}
+
+func (g *Group) stepPeerMessage(message *raftpb.Message) {
+	if !g.isAdmittedByCheck(message) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		// A leader that asks for a vote has stepped down.
+		g.suspectLeader(cluster.ReplicaID(message.GetFrom()).Node())
+	case raftpb.MsgReadIndex:
+		if !g.canConfirmReads() {
+			return
+		}
+	}
+	// Raft returns an error only for a response from a replica that is no longer a member.
+	_ = g.raft.Step(message)
+	if isLeaderMessage(message) && message.GetTerm() >= g.storage.state.Term {
+		g.recordLeaderContact()
+	}
+}
+
+// restartRaft rebuilds the Raft node from storage, as a restart of the process would. No write is in progress.
+func (g *Group) restartRaft() {
+	g.enqueue(func(in *inbox) { in.storageResponses = nil })
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(g.replica),
+		HeartbeatTick:             1,
+		ElectionTick:              int(quorumTimeout / heartbeatInterval),
+		Storage:                   &g.storage,
+		Applied:                   g.storage.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             256 << 10,
+		MaxCommittedSizePerReady:  1 << 20,
+		MaxUncommittedEntriesSize: 16 << 20,
+		MaxInflightMsgs:           512,
+		MaxInflightBytes:          2 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(g.logger),
+	})
+	g.host.requireNoError(err)
+	g.raft = node
+	g.handleRoleChange(&raft.SoftState{RaftState: raft.StateFollower})
+}
+
+// newRaftLogger logs at debug level, because elections are routine. Panics keep their message.
+func newRaftLogger(logger *slog.Logger) raft.Logger {
+	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+}

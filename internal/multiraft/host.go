@@ -1,0 +1,226 @@
+// Package multiraft runs many Raft groups on one node, with one shared, group-committed log.
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/peer"
+)
+
+const (
+	heartbeatInterval         = 500 * time.Millisecond
+	defaultRetainedEntryCount = 8192
+)
+
+var (
+	// ErrNotLeader means that the request had no effect, because the replica does not lead or knows no leader.
+	ErrNotLeader = errors.New("replica is not the leader")
+	// ErrOutcomeUnknown means that leadership was lost after the proposal, which may still be committed.
+	ErrOutcomeUnknown = errors.New("leadership was lost before the entry was applied")
+	// ErrStopped means that the replica was removed or the node is stopping.
+	ErrStopped = errors.New("replica is stopped")
+	// ErrStaleMembership means that another membership change was applied first.
+	ErrStaleMembership = errors.New("membership change is out of date")
+)
+
+// Entry is a committed proposal.
+type Entry struct {
+	Index uint64
+	// Membership is the configuration in force at Index.
+	Membership cluster.Membership
+	Data       []byte
+}
+
+// StateMachine is the replicated state of one group. Its replicated rows are those under
+// metastore.SpaceState.MakeGroupKey(group). One goroutine calls all its methods, and none may wait for a peer.
+type StateMachine interface {
+	// Load reads the state at start and after a snapshot. The state is empty before the first snapshot.
+	Load(reader pebble.Reader) error
+	// Apply writes the effect of entry to an indexed batch. An error stops the node.
+	Apply(batch *pebble.Batch, entry Entry) (result any, err error)
+	// NotifyCommitted is called once the batch of the preceding Apply calls is visible to readers.
+	NotifyCommitted()
+}
+
+// Config configures Open.
+type Config struct {
+	Endpoint        *peer.Endpoint
+	Metadata        *metastore.Store
+	Maps            cluster.MapSource
+	NewStateMachine func(cluster.GroupID) StateMachine
+	// RuntimeFileSystem and RuntimeDirectory hold the sync marker, which is valid only for BootID.
+	RuntimeFileSystem vfs.FS
+	RuntimeDirectory  string
+	BootID            string
+	// RetainedEntryCount is the number of applied entries that truncation keeps. Zero selects the default.
+	RetainedEntryCount uint64
+	Logger             *slog.Logger
+	// OnFatalError is called when metadata cannot be read or written. It must not return. Nil panics.
+	OnFatalError func(error)
+}
+
+// Host owns the replicas of one node.
+type Host struct {
+	config Config
+	node   cluster.NodeID
+	writer *logWriter
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// creations holds leaders' messages for replicas that do not exist yet. On overflow they are dropped.
+	creations chan envelope
+	// lifecycle, a semaphore of one, serializes the creation and destruction of replicas.
+	lifecycle chan struct{}
+	// snapshotSlots bounds the outgoing snapshots.
+	snapshotSlots chan struct{}
+
+	mutex  sync.RWMutex
+	groups map[cluster.GroupID]*Group
+}
+
+// Open loads the node's replicas, registers the peer methods and starts the groups.
+func Open(config Config) (*Host, error) {
+	if config.RetainedEntryCount == 0 {
+		config.RetainedEntryCount = defaultRetainedEntryCount
+	}
+	h := &Host{
+		config:        config,
+		node:          config.Endpoint.Node(),
+		creations:     make(chan envelope, 256),
+		lifecycle:     make(chan struct{}, 1),
+		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
+		groups:        map[cluster.GroupID]*Group{},
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	if err := h.load(); err != nil {
+		h.cancel()
+		return nil, err
+	}
+	config.Endpoint.Receive(raftMethod, h.receiveMessage)
+	config.Endpoint.OnDisconnect(h.handleDisconnect)
+	probeMethod.Handle(config.Endpoint, h.handleProbe)
+	snapshotMethod.HandleWithBodies(config.Endpoint, h.handleSnapshotPage)
+	h.tasks.Go(func() { h.writer.run(h.ctx) })
+	h.tasks.Go(h.runTicker)
+	h.tasks.Go(h.runCreations)
+	h.tasks.Go(h.runRemovalChecks)
+	for _, group := range h.ListGroups() {
+		group.start()
+	}
+	return h, nil
+}
+
+func (h *Host) load() error {
+	ids, err := listStoredGroups(h.config.Metadata)
+	if err != nil {
+		return err
+	}
+	if err := h.resetSnapshotDirectory(); err != nil {
+		return err
+	}
+	marker, err := openMarker(h.config, h.node, ids)
+	if err != nil {
+		return err
+	}
+	h.writer = newLogWriter(h, marker)
+	for _, id := range ids {
+		if h.groups[id], err = loadGroup(h, id); err != nil {
+			return errors.Join(err, marker.close())
+		}
+	}
+	return nil
+}
+
+// Close stops every group. It does not transfer leadership.
+func (h *Host) Close() error {
+	h.cancel()
+	h.lifecycle <- struct{}{}
+	for _, group := range h.ListGroups() {
+		group.stop()
+	}
+	h.tasks.Wait()
+	return h.writer.marker.close()
+}
+
+// GetGroup returns the node's replica of group, or nil.
+func (h *Host) GetGroup(group cluster.GroupID) *Group {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.groups[group]
+}
+
+// ListGroups returns the node's replicas in group order.
+func (h *Host) ListGroups() []*Group {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	groups := make([]*Group, 0, len(h.groups))
+	for _, id := range slices.Sorted(maps.Keys(h.groups)) {
+		groups = append(groups, h.groups[id])
+	}
+	return groups
+}
+
+// GetSyncLatency returns the smoothed duration of recent log syncs, or zero if there was none in the last second.
+func (h *Host) GetSyncLatency() time.Duration { return h.writer.getSyncLatency() }
+
+// runTicker ticks all leaders together, so that their heartbeats to one node share a write.
+func (h *Host) runTicker() {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		h.mutex.RLock()
+		for _, group := range h.groups {
+			if group.status.Load().IsLeader {
+				group.enqueue(func(in *inbox) { in.isTickDue = true })
+			}
+		}
+		h.mutex.RUnlock()
+	}
+}
+
+func (h *Host) handleDisconnect(node cluster.NodeID) {
+	for _, group := range h.ListGroups() {
+		if group.status.Load().Leader.Node() == node {
+			group.post(func() { group.suspectLeader(node) })
+		}
+	}
+}
+
+// syncMetadata makes every earlier metadata write durable.
+func (h *Host) syncMetadata() error { return h.config.Metadata.LogData(nil, pebble.Sync) }
+
+// requireNoError stops the node after a metadata error, because a replica cannot skip a write or an entry.
+func (h *Host) requireNoError(err error) {
+	if err == nil {
+		return
+	}
+	err = fmt.Errorf("raft storage: %w", err)
+	if h.config.OnFatalError != nil {
+		h.config.OnFatalError(err)
+	}
+	panic(err)
+}
+
+func isLeaderMessage(message *raftpb.Message) bool {
+	kind := message.GetType()
+	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+}

@@ -1,0 +1,198 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+const removalCheckInterval = 5 * time.Second
+
+// Bootstrap creates this node's replica of a new group. It does nothing if the node has or had a replica of it.
+// writeInitialState, if not nil, must write the same rows on every voter.
+func (h *Host) Bootstrap(group cluster.GroupID, membership cluster.Membership, writeInitialState func(*pebble.Batch) error) error {
+	replica := membership.FindMember(h.node)
+	if replica == 0 {
+		return fmt.Errorf("bootstrap group %s: node %s is not among %v", group, h.node, membership.Voters)
+	}
+	return h.createReplica(group, replica, func(batch *pebble.Batch) error {
+		for _, row := range listInitialRows(EntryID{Term: 1, Index: 1}, hardState{Term: 1}, membership) {
+			if err := setRow(batch, group, row.name, row.value); err != nil {
+				return err
+			}
+		}
+		if writeInitialState == nil {
+			return nil
+		}
+		return writeInitialState(batch)
+	})
+}
+
+// RunWithoutReplica calls action unless the node has a replica of group, and creates none until action returns.
+func (h *Host) RunWithoutReplica(group cluster.GroupID, action func() error) error {
+	return h.runLifecycleStep(func() error {
+		if h.GetGroup(group) != nil {
+			return nil
+		}
+		return action()
+	})
+}
+
+func (h *Host) runLifecycleStep(step func() error) error {
+	select {
+	case <-h.ctx.Done():
+		return ErrStopped
+	case h.lifecycle <- struct{}{}:
+	}
+	defer func() { <-h.lifecycle }()
+	return step()
+}
+
+// runCreations creates an empty replica for each leader that addresses a new replica ID on this node.
+func (h *Host) runCreations() {
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case received := <-h.creations:
+			replica := cluster.ReplicaID(received.message.GetTo())
+			if err := h.createReplica(received.group, replica, nil); !errors.Is(err, ErrStopped) {
+				h.requireNoError(err)
+			}
+			if group := h.GetGroup(received.group); group != nil && group.replica == replica {
+				group.deliver(received.message)
+			}
+		}
+	}
+}
+
+// createReplica does nothing if the node has or had that replica or a later one. Every new replica runs the
+// start-up check, because a disk that was restored to before the replica's creation looks the same.
+func (h *Host) createReplica(id cluster.GroupID, replica cluster.ReplicaID, writeState func(*pebble.Batch) error) error {
+	return h.runLifecycleStep(func() error {
+		if existing := h.GetGroup(id); existing != nil {
+			if existing.replica >= replica {
+				return nil
+			}
+			// A leader adds a node only after the node's previous replica has been removed.
+			if err := h.destroyReplica(existing); err != nil {
+				return err
+			}
+		}
+		var destroyedGeneration uint32
+		_, err := metastore.GetRow(h.config.Metadata, makeRowKey(id, rowTombstone), &destroyedGeneration)
+		if err != nil || replica.Generation() <= destroyedGeneration {
+			return err
+		}
+		batch := h.config.Metadata.NewBatch()
+		defer batch.Close()
+		err = errors.Join(setRow(batch, id, rowReplica, replica), setRow(batch, id, rowCheck, checkRow{}))
+		if err == nil && writeState != nil {
+			err = writeState(batch)
+		}
+		if err == nil {
+			// The replica's first message depends on a later, synced write.
+			err = batch.Commit(pebble.NoSync)
+		}
+		if err != nil {
+			return fmt.Errorf("create replica %s of group %s: %w", replica, id, err)
+		}
+		group, err := loadGroup(h, id)
+		if err != nil {
+			return err
+		}
+		h.mutex.Lock()
+		h.groups[id] = group
+		h.mutex.Unlock()
+		group.start()
+		return nil
+	})
+}
+
+// destroyReplica deletes the log and the state of a removed replica. The caller holds h.lifecycle.
+func (h *Host) destroyReplica(group *Group) error {
+	group.stop()
+	h.mutex.Lock()
+	delete(h.groups, group.id)
+	h.mutex.Unlock()
+	batch := h.config.Metadata.NewBatch()
+	defer batch.Close()
+	for _, space := range []metastore.Space{metastore.SpaceGroup, metastore.SpaceLog, metastore.SpaceState} {
+		prefix := space.MakeGroupKey(group.id)
+		if err := batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil); err != nil {
+			return err
+		}
+	}
+	if err := setRow(batch, group.id, rowTombstone, group.replica.Generation()); err != nil {
+		return err
+	}
+	group.logger.Info("destroying a removed replica")
+	return batch.Commit(pebble.Sync)
+}
+
+// runRemovalChecks destroys the replicas that a committed membership no longer contains.
+// A removed replica is usually not sent the entry that removes it, so it has to ask.
+func (h *Host) runRemovalChecks() {
+	for sleep(h.ctx, removalCheckInterval) {
+		for _, group := range h.ListGroups() {
+			if !h.isRemoved(group) {
+				continue
+			}
+			err := h.runLifecycleStep(func() error {
+				if h.GetGroup(group.id) != group {
+					return nil
+				}
+				return h.destroyReplica(group)
+			})
+			if !errors.Is(err, ErrStopped) {
+				h.requireNoError(err)
+			}
+		}
+	}
+}
+
+func (h *Host) isRemoved(group *Group) bool {
+	isExcludedBy := func(membership cluster.Membership) bool {
+		return membership.Generation >= group.replica.Generation() && membership.FindMember(h.node) != group.replica
+	}
+	status := group.GetStatus()
+	if isExcludedBy(status.Membership) {
+		return true
+	}
+	return status.Leader == 0 && slices.ContainsFunc(h.listPeers(group.id, status.Membership), func(node cluster.NodeID) bool {
+		answer, err := h.probe(h.ctx, node, group.id)
+		return err == nil && isExcludedBy(answer.Membership)
+	})
+}
+
+// listPeers returns the other nodes that membership or the cluster map associates with group.
+func (h *Host) listPeers(group cluster.GroupID, membership cluster.Membership) []cluster.NodeID {
+	var nodes []cluster.NodeID
+	for _, member := range membership.ListMembers() {
+		nodes = append(nodes, member.Node())
+	}
+	if clusterMap := h.config.Maps.GetMap(); clusterMap != nil {
+		if placement := clusterMap.GetPlacement(group); placement != nil {
+			nodes = slices.Concat(nodes, placement.Nodes, placement.PreviousNodes)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == h.node })
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,153 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// diskStallTimeout is how long one sync may take before the node gives up its leaderships.
+const diskStallTimeout = 2 * time.Second
+
+// logWrite is one group's append. Its responses are delivered once it and every earlier write is durable.
+type logWrite struct {
+	group *Group
+	// state is nil if the write only orders its responses.
+	state   *hardState
+	entries []*raftpb.Entry
+	// isCheckEnded deletes the group's rowCheck.
+	isCheckEnded bool
+	responses    []*raftpb.Message
+}
+
+// logWriter makes the appends of all groups durable with one sync per batch.
+// Raft's flow control bounds the queue: a leader limits its uncommitted bytes and its messages in flight.
+type logWriter struct {
+	host    *Host
+	marker  *marker
+	wakeup  chan struct{}
+	scratch []byte
+
+	mutex sync.Mutex
+	queue []logWrite
+	// syncStart is zero unless a sync is running.
+	syncStart, syncEnd time.Time
+	syncLatency        time.Duration
+}
+
+func newLogWriter(host *Host, marker *marker) *logWriter {
+	return &logWriter{host: host, marker: marker, wakeup: make(chan struct{}, 1)}
+}
+
+func (w *logWriter) submit(write logWrite) {
+	write.group.pendingWriteCount.Add(1)
+	w.mutex.Lock()
+	w.queue = append(w.queue, write)
+	w.mutex.Unlock()
+	signal(w.wakeup)
+}
+
+func (w *logWriter) run(ctx context.Context) {
+	var writes []logWrite
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.wakeup:
+		}
+		w.mutex.Lock()
+		writes, w.queue = w.queue, writes[:0]
+		w.mutex.Unlock()
+		w.host.requireNoError(w.persist(writes))
+		for _, write := range writes {
+			w.complete(write)
+		}
+		clear(writes)
+	}
+}
+
+func (w *logWriter) persist(writes []logWrite) error {
+	batch := w.host.config.Metadata.NewBatch()
+	defer batch.Close()
+	for _, write := range writes {
+		if err := write.addTo(batch); err != nil {
+			return err
+		}
+	}
+	if batch.Empty() {
+		return nil
+	}
+	w.mutex.Lock()
+	w.syncStart = time.Now()
+	w.mutex.Unlock()
+	err := w.marker.commit(batch)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.syncEnd = time.Now()
+	w.syncLatency += (w.syncEnd.Sub(w.syncStart) - w.syncLatency) / 8
+	w.syncStart = time.Time{}
+	return err
+}
+
+func (write logWrite) addTo(batch *pebble.Batch) (err error) {
+	id := write.group.id
+	for _, entry := range write.entries {
+		key := makeEntryKey(id, entry.GetIndex())
+		operation := batch.SetDeferred(len(key), proto.Size(entry))
+		copy(operation.Key, key)
+		_, marshalErr := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(operation.Value[:0], entry)
+		err = errors.Join(err, marshalErr, operation.Finish())
+	}
+	if write.state != nil {
+		err = errors.Join(err, setRow(batch, id, rowHardState, write.state))
+	}
+	if write.isCheckEnded {
+		err = errors.Join(err, batch.Delete(makeRowKey(id, rowCheck), nil))
+	}
+	return err
+}
+
+// complete sends the responses for other replicas directly, which saves a hop through the group's goroutine.
+func (w *logWriter) complete(write logWrite) {
+	group := write.group
+	local := write.responses[:0]
+	for _, response := range write.responses {
+		if response.GetTo() == uint64(group.replica) {
+			local = append(local, response)
+		} else {
+			w.scratch, _ = w.host.send(group.id, response, w.scratch)
+		}
+	}
+	group.enqueue(func(in *inbox) { in.storageResponses = append(in.storageResponses, local...) })
+	if group.pendingWriteCount.Add(-1) == 0 {
+		signal(group.writesDone)
+	}
+}
+
+func (w *logWriter) isStalled() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !w.syncStart.IsZero() && time.Since(w.syncStart) > diskStallTimeout
+}
+
+func (w *logWriter) getSyncLatency() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if time.Since(w.syncEnd) > time.Second {
+		return 0
+	}
+	return w.syncLatency
+}
+
+// signal leaves one token in a channel of capacity one.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

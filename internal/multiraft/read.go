@@ -1,0 +1,107 @@
+package multiraft
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// readRetryInterval is how long a ReadIndex round may stay unanswered, since Raft drops requests silently.
+const readRetryInterval = 400 * time.Millisecond
+
+type readRequest struct {
+	ctx   context.Context
+	index uint64
+	err   error
+	done  chan struct{}
+}
+
+// readQueue batches reads behind one ReadIndex round at a time.
+// A read joins only a round that starts after its arrival.
+type readQueue struct {
+	// waiting have no round yet, inFlight belong to round, and confirmed wait for apply.
+	waiting, inFlight, confirmed []*readRequest
+	// round is random, so that it is unique across retries and restarts.
+	round      uint64
+	roundStart time.Time
+}
+
+// ReadIndex returns once the local state includes every entry that was committed before the call.
+// It works on any member, and returns ErrNotLeader if no leader confirms the read.
+func (g *Group) ReadIndex(ctx context.Context) (uint64, error) {
+	request := &readRequest{ctx: ctx, done: make(chan struct{})}
+	var isAdded bool
+	g.enqueue(func(in *inbox) { in.reads, isAdded = appendBounded(in.reads, request) })
+	if !isAdded {
+		return 0, fmt.Errorf("group %s has %d queued reads: %w", g.id, maxInboxLength, transport.ErrOverloaded)
+	}
+	if _, err := awaitResult(ctx, g, request.done); err != nil {
+		return 0, err
+	}
+	return request.index, request.err
+}
+
+// canConfirmReads reports whether this replica leads and has applied an entry of its own term.
+// The Raft library omits the second condition for a sole voter.
+func (g *Group) canConfirmReads() bool {
+	return g.status.Load().IsLeader && g.storage.applied.Term == g.raft.BasicStatus().GetTerm()
+}
+
+func (g *Group) requestReadIndex() {
+	q := &g.reads
+	if len(q.inFlight) > 0 && time.Since(q.roundStart) > readRetryInterval {
+		q.waiting = slices.DeleteFunc(append(q.waiting, q.inFlight...), isAbandoned)
+		q.inFlight = resetSlice(q.inFlight)
+	}
+	if len(q.waiting) == 0 || len(q.inFlight) > 0 {
+		return
+	}
+	if status := g.status.Load(); status.Leader == 0 {
+		q.failUnconfirmed()
+	} else if !status.IsLeader || g.canConfirmReads() {
+		q.waiting, q.inFlight = q.inFlight, q.waiting
+		q.round, q.roundStart = rand.Uint64(), time.Now()
+		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.round))
+	}
+}
+
+func isAbandoned(request *readRequest) bool { return request.ctx.Err() != nil }
+
+func (q *readQueue) add(requests []*readRequest) { q.waiting = append(q.waiting, requests...) }
+
+func (q *readQueue) confirm(states []raft.ReadState) {
+	for _, state := range states {
+		if len(state.RequestCtx) != 8 || binary.BigEndian.Uint64(state.RequestCtx) != q.round {
+			continue
+		}
+		for _, request := range q.inFlight {
+			request.index = state.Index
+		}
+		q.confirmed, q.inFlight = append(q.confirmed, q.inFlight...), resetSlice(q.inFlight)
+	}
+}
+
+func (q *readQueue) release(appliedIndex uint64) {
+	q.confirmed = slices.DeleteFunc(q.confirmed, func(request *readRequest) bool {
+		if request.index > appliedIndex {
+			return isAbandoned(request)
+		}
+		close(request.done)
+		return true
+	})
+}
+
+func (q *readQueue) failUnconfirmed() {
+	for _, request := range append(q.waiting, q.inFlight...) {
+		request.err = ErrNotLeader
+		close(request.done)
+	}
+	q.waiting, q.inFlight = nil, nil
+}

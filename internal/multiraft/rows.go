@@ -1,0 +1,97 @@
+package multiraft
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+// Suffixes of a group's rows in metastore.SpaceGroup, in key order.
+const (
+	rowApplied    = 'a' // EntryID
+	rowCheck      = 'c' // checkRow; present until the start-up check has ended
+	rowHardState  = 'h' // hardState
+	rowMembership = 'm' // cluster.Membership at the applied index
+	rowReplica    = 'r' // cluster.ReplicaID; present exactly while the replica exists
+	rowSnapshot   = 's' // index of the latest installed snapshot
+	rowTruncated  = 't' // EntryID of the entry before the first one in the log
+	rowTombstone  = 'x' // generation of the newest destroyed replica
+)
+
+// EntryID identifies a log entry.
+type EntryID struct {
+	_     struct{} `cbor:",toarray"`
+	Term  uint64
+	Index uint64
+}
+
+// Compare orders logs by their last entries, as a Raft election does.
+func (id EntryID) Compare(other EntryID) int {
+	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.Index, other.Index))
+}
+
+// hardState is written with each append. Log rows above Last.Index are obsolete and never read.
+type hardState struct {
+	_      struct{} `cbor:",toarray"`
+	Term   uint64
+	Vote   uint64
+	Commit uint64
+	Last   EntryID
+}
+
+type checkRow struct {
+	// IsRolledBack means that the replica is known to have forgotten synced writes.
+	IsRolledBack bool `cbor:"1,keyasint,omitempty"`
+}
+
+func makeRowKey(group cluster.GroupID, row byte) []byte {
+	return metastore.SpaceGroup.MakeGroupKey(group, row)
+}
+
+func makeEntryKey(group cluster.GroupID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(metastore.SpaceLog.MakeGroupKey(group), index)
+}
+
+func setRow(writer pebble.Writer, group cluster.GroupID, row byte, value any) error {
+	return writer.Set(makeRowKey(group, row), codec.Marshal(value), pebble.NoSync)
+}
+
+type namedRow struct {
+	name  byte
+	value any
+}
+
+// listInitialRows returns, in key order, the rows of a replica whose state is exactly that at entry.
+func listInitialRows(entry EntryID, state hardState, membership cluster.Membership) []namedRow {
+	state.Commit, state.Last = entry.Index, entry
+	return []namedRow{
+		{rowApplied, entry}, {rowHardState, state}, {rowMembership, membership},
+		{rowSnapshot, entry.Index}, {rowTruncated, entry},
+	}
+}
+
+// GetSnapshotIndex returns the index of the latest snapshot that the node's replica of group installed,
+// or zero if the replica is absent or has no state yet.
+func GetSnapshotIndex(reader pebble.Reader, group cluster.GroupID) (index uint64, err error) {
+	_, err = metastore.GetRow(reader, makeRowKey(group, rowSnapshot), &index)
+	return index, err
+}
+
+func listStoredGroups(reader pebble.Reader) (groups []cluster.GroupID, err error) {
+	iterator, err := metastore.NewPrefixIterator(reader, []byte{byte(metastore.SpaceGroup)})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if iterator.Key()[metastore.GroupPrefixSize] == rowReplica {
+			groups = append(groups, metastore.ParseGroup(iterator.Key()))
+		}
+	}
+	return groups, errors.Join(iterator.Error(), iterator.Close())
+}

@@ -1,0 +1,191 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/peer"
+)
+
+// incomingSnapshot is a table file that is being filled. A group has at most one; a new transfer replaces it.
+type incomingSnapshot struct {
+	transferID, nextSequence uint64
+	path                     string
+	// writer is nil once the file is complete.
+	writer *sstable.Writer
+}
+
+func (h *Host) getSnapshotDirectory() string {
+	return h.config.Metadata.Options.FS.PathJoin(h.config.Metadata.Directory, "snapshots")
+}
+
+// resetSnapshotDirectory deletes the transfers that a crash interrupted.
+func (h *Host) resetSnapshotDirectory() error {
+	fileSystem := h.config.Metadata.Options.FS
+	if err := fileSystem.RemoveAll(h.getSnapshotDirectory()); err != nil {
+		return err
+	}
+	return fileSystem.MkdirAll(h.getSnapshotDirectory(), 0o700)
+}
+
+func (h *Host) createTable() (path string, writer *sstable.Writer, err error) {
+	store := h.config.Metadata
+	path = store.Options.FS.PathJoin(h.getSnapshotDirectory(), fmt.Sprintf("%016x.sst", rand.Uint64()))
+	file, err := store.Options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", nil, fmt.Errorf("create snapshot table: %w", err)
+	}
+	// Writing back in small steps keeps the final sync from delaying the log.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: snapshotPageSize})
+	options := store.Options.MakeWriterOptions(0, store.TableFormat())
+	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
+}
+
+func (h *Host) handleSnapshotPage(ctx context.Context, from cluster.NodeID, page *snapshotPage, bodies []*buffer.Buffer) (*peer.Empty, []*buffer.Buffer, error) {
+	group := h.GetGroup(page.Group)
+	if group == nil || group.replica != page.To {
+		return nil, nil, fmt.Errorf("node %s has no replica %s of group %s", h.node, page.To, page.Group)
+	}
+	if len(bodies) != 1 || page.From.Node() != from || page.Term == 0 || len(page.Membership.Voters) == 0 {
+		return nil, nil, fmt.Errorf("malformed snapshot page with %d bodies from node %s", len(bodies), from)
+	}
+	incoming, err := awaitResult(ctx, group, group.incomingSnapshot)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { group.incomingSnapshot <- incoming }()
+	if page.Sequence == 0 {
+		group.discardSnapshot(incoming)
+		if incoming, err = group.beginSnapshot(page.TransferID); err != nil {
+			return nil, nil, err
+		}
+	}
+	if incoming == nil || incoming.transferID != page.TransferID || incoming.nextSequence != page.Sequence {
+		return nil, nil, fmt.Errorf("page %d belongs to no running snapshot transfer", page.Sequence)
+	}
+	if err = incoming.addPage(page.Group, bodies[0].Bytes()); err == nil && page.IsLast {
+		err = group.finishSnapshot(incoming, page)
+	}
+	if err != nil || page.IsLast {
+		group.discardSnapshot(incoming)
+		incoming = nil
+	}
+	return &peer.Empty{}, nil, err
+}
+
+func (g *Group) beginSnapshot(transferID uint64) (*incomingSnapshot, error) {
+	path, writer, err := g.host.createTable()
+	if err != nil {
+		return nil, err
+	}
+	// The range deletion removes the previous state, but not the rows of its own table.
+	prefix := metastore.SpaceState.MakeGroupKey(g.id)
+	return &incomingSnapshot{transferID: transferID, path: path, writer: writer},
+		writer.DeleteRange(prefix, metastore.GetPrefixEnd(prefix))
+}
+
+func (s *incomingSnapshot) addPage(group cluster.GroupID, encoded []byte) (err error) {
+	s.nextSequence++
+	key := metastore.SpaceState.MakeGroupKey(group)
+	for len(encoded) > 0 {
+		var suffix, value []byte
+		if suffix, encoded, err = parseField(encoded); err != nil {
+			return err
+		}
+		if value, encoded, err = parseField(encoded); err != nil {
+			return err
+		}
+		key = append(key[:metastore.GroupPrefixSize], suffix...)
+		if err := s.writer.Set(key, value); err != nil {
+			return fmt.Errorf("write snapshot row: %w", err)
+		}
+	}
+	return nil
+}
+
+// finishSnapshot offers the complete file to Raft, which ignores it if the replica has caught up otherwise.
+func (g *Group) finishSnapshot(incoming *incomingSnapshot, page *snapshotPage) error {
+	writer := incoming.writer
+	incoming.writer = nil
+	if err := writer.Close(); err != nil {
+		return fmt.Errorf("finish snapshot table: %w", err)
+	}
+	// Neither the caller's cancellation nor a stop may delete the file while it is being ingested.
+	done := make(chan struct{})
+	g.post(func() {
+		defer close(done)
+		g.receivedSnapshotPath = incoming.path
+		g.stepPeerMessage(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: new(uint64(page.From)), To: new(uint64(page.To)), Term: new(page.Term),
+			Snapshot: makeSnapshot(page.Entry, page.Membership),
+		})
+		g.processReady()
+		g.receivedSnapshotPath = ""
+	})
+	select {
+	case <-done:
+		return nil
+	case <-g.exited:
+		return ErrStopped
+	}
+}
+
+// discardSnapshot deletes what is left of a transfer. The next start removes any file that this fails to.
+func (g *Group) discardSnapshot(incoming *incomingSnapshot) {
+	if incoming == nil {
+		return
+	}
+	if incoming.writer != nil {
+		_ = incoming.writer.Close()
+	}
+	_ = g.host.config.Metadata.Options.FS.Remove(incoming.path)
+}
+
+// installSnapshot atomically replaces the state and the log. It returns false if the host closed first.
+func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
+	if !g.waitForWrites() {
+		return false
+	}
+	entry := EntryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+	var membership cluster.Membership
+	g.host.requireNoError(codec.Unmarshal(snapshot.GetData(), &membership))
+	g.host.requireNoError(g.ingestSnapshot(listInitialRows(entry, g.storage.state, membership)))
+	g.storage.applied, g.storage.truncated, g.storage.state.Last = entry, entry, entry
+	g.storage.membership, g.storage.cache = membership, nil
+	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
+	g.appliedIndex.Store(entry.Index)
+	g.updateStatus(func(status *Status) { status.Membership = membership })
+	g.recordLeaderContact()
+	g.logger.Debug("installed a snapshot", "index", entry.Index)
+	return true
+}
+
+// ingestSnapshot leaves the obsolete log rows to the next truncation.
+func (g *Group) ingestSnapshot(rows []namedRow) error {
+	path, writer, err := g.host.createTable()
+	if err != nil {
+		return err
+	}
+	for _, row := range rows {
+		err = errors.Join(err, writer.Set(makeRowKey(g.id, row.name), codec.Marshal(row.value)))
+	}
+	if err = errors.Join(err, writer.Close()); err != nil {
+		return fmt.Errorf("write snapshot table: %w", err)
+	}
+	// An ingested table is durable at once, so the unsynced writes before it must be too.
+	if err := g.host.syncMetadata(); err != nil {
+		return err
+	}
+	return g.host.config.Metadata.Ingest(context.Background(), []string{path, g.receivedSnapshotPath})
+}

@@ -1,0 +1,132 @@
+package multiraft
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	maxOutgoingSnapshotCount = 8
+	snapshotPageSize         = 512 << 10
+	// snapshotPageTimeout bounds the lack of progress, not the whole transfer.
+	snapshotPageTimeout = 2 * time.Minute
+)
+
+var snapshotMethod = peer.Method[snapshotPage, peer.Empty]{Name: "raft.snapshot", Class: transport.ClassRepair}
+
+// snapshotPage describes one body of state rows. Each row is a length-prefixed key without the group's prefix
+// and a length-prefixed value.
+type snapshotPage struct {
+	Group      cluster.GroupID    `cbor:"1,keyasint,omitempty"`
+	From       cluster.ReplicaID  `cbor:"2,keyasint,omitempty"`
+	To         cluster.ReplicaID  `cbor:"3,keyasint,omitempty"`
+	Term       uint64             `cbor:"4,keyasint,omitempty"`
+	Entry      EntryID            `cbor:"5,keyasint"`
+	Membership cluster.Membership `cbor:"6,keyasint"`
+	TransferID uint64             `cbor:"7,keyasint,omitempty"`
+	Sequence   uint64             `cbor:"8,keyasint,omitempty"`
+	IsLast     bool               `cbor:"9,keyasint,omitempty"`
+}
+
+func makeSnapshot(entry EntryID, membership cluster.Membership) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Data:     codec.Marshal(membership),
+		Metadata: &raftpb.SnapshotMetadata{Index: new(entry.Index), Term: new(entry.Term), ConfState: makeConfState(membership)},
+	}
+}
+
+// startSnapshotTransfer sends the state at the current applied index, which may be later than Raft asked for.
+func (g *Group) startSnapshotTransfer(message *raftpb.Message) {
+	target := cluster.ReplicaID(message.GetTo())
+	if g.snapshotTargets[target] {
+		return
+	}
+	g.snapshotTargets[target] = true
+	page := snapshotPage{
+		Group: g.id, From: g.replica, To: target, Term: message.GetTerm(),
+		Entry: g.storage.applied, Membership: g.storage.membership, TransferID: rand.Uint64(),
+	}
+	rows := g.host.config.Metadata.NewSnapshot()
+	g.tasks.Go(func() {
+		status := raft.SnapshotFinish
+		if err := errors.Join(g.sendSnapshot(rows, page), rows.Close()); err != nil {
+			g.logger.Debug("snapshot transfer failed", "target", target.String(), "error", err)
+			status = raft.SnapshotFailure
+		}
+		g.post(func() {
+			delete(g.snapshotTargets, target)
+			g.raft.ReportSnapshot(uint64(target), status)
+		})
+	})
+}
+
+func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage) (err error) {
+	select {
+	case <-g.ctx.Done():
+		return ErrStopped
+	case g.host.snapshotSlots <- struct{}{}:
+	}
+	defer func() { <-g.host.snapshotSlots }()
+	iterator, err := metastore.NewPrefixIterator(rows, metastore.SpaceState.MakeGroupKey(g.id))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	var encoded []byte
+	for iterator.First(); !page.IsLast; page.Sequence++ {
+		for encoded = encoded[:0]; iterator.Valid() && len(encoded) < snapshotPageSize; iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			encoded = appendField(appendField(encoded, iterator.Key()[metastore.GroupPrefixSize:]), value)
+		}
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+		if !g.status.Load().IsLeader {
+			return ErrNotLeader
+		}
+		page.IsLast = !iterator.Valid()
+		if err := g.sendSnapshotPage(page, encoded); err != nil {
+			return fmt.Errorf("send page %d: %w", page.Sequence, err)
+		}
+	}
+	return nil
+}
+
+func (g *Group) sendSnapshotPage(page snapshotPage, encoded []byte) error {
+	ctx, cancel := context.WithTimeout(g.ctx, snapshotPageTimeout)
+	defer cancel()
+	body := buffer.Copy(encoded)
+	defer body.Release()
+	_, _, err := snapshotMethod.CallWithBodies(ctx, g.host.config.Endpoint, page.To.Node(), &page, body)
+	return err
+}
+
+func appendField(encoded, field []byte) []byte {
+	return append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
+}
+
+func parseField(encoded []byte) (field, rest []byte, err error) {
+	size, sizeLength := binary.Uvarint(encoded)
+	if sizeLength <= 0 || size > uint64(len(encoded)-sizeLength) {
+		return nil, nil, fmt.Errorf("snapshot field of %d bytes exceeds the remaining %d", size, len(encoded))
+	}
+	return encoded[sizeLength:][:size], encoded[sizeLength:][size:], nil
+}

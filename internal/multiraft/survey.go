@@ -1,0 +1,133 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	minProbeRetryInterval = 20 * time.Millisecond
+	maxProbeRetryInterval = time.Second
+)
+
+// surveyResult summarizes the answers so far.
+type surveyResult struct {
+	isComplete   bool
+	awaitedNodes []cluster.NodeID
+	// isVoter is whether this replica votes in the newest membership.
+	isVoter bool
+	term    uint64
+	best    EntryID
+}
+
+// survey collects the answers of one start-up check on its own goroutine.
+type survey struct {
+	group *Group
+	// membership is the newest one known.
+	membership    cluster.Membership
+	answers       map[cluster.NodeID]*probeAnswer
+	replacedNodes []cluster.NodeID
+}
+
+// run reports a result after each answer until ctx ends. It continues after the result is complete,
+// because the holder of the best log may be wiped before this replica has caught up.
+func (s *survey) run(ctx context.Context, report func(surveyResult)) {
+	type reply struct {
+		node   cluster.NodeID
+		answer *probeAnswer
+		err    error
+	}
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for interval := minProbeRetryInterval; ; interval = min(2*interval, maxProbeRetryInterval) {
+		report(s.summarize())
+		nodes := s.listNodesToProbe()
+		replies := make(chan reply, len(nodes))
+		for _, node := range nodes {
+			probes.Go(func() {
+				answer, err := s.group.host.probe(ctx, node, s.group.id)
+				replies <- reply{node, answer, err}
+			})
+		}
+		for range nodes {
+			received := <-replies
+			s.record(received.node, received.answer, received.err)
+			report(s.summarize())
+		}
+		if !sleep(ctx, interval) {
+			return
+		}
+	}
+}
+
+func (s *survey) listNodesToProbe() []cluster.NodeID {
+	nodes := s.group.host.listPeers(s.group.id, s.membership)
+	if leader := cluster.NodeID(s.group.lastLeaderNode.Load()); leader != 0 && !slices.Contains(nodes, leader) {
+		nodes = append(nodes, leader)
+	}
+	return slices.DeleteFunc(nodes, s.isSkipped)
+}
+
+func (s *survey) record(node cluster.NodeID, answer *probeAnswer, err error) {
+	if errors.Is(err, transport.ErrReplaced) {
+		s.replacedNodes = append(s.replacedNodes, node)
+	}
+	if err != nil {
+		return
+	}
+	// Only the first answer counts as the log to reach, since a busy group's end keeps moving.
+	if s.answers[node] == nil {
+		s.answers[node] = answer
+	}
+	if answer.Membership.Generation > s.membership.Generation {
+		s.membership, s.answers[node] = answer.Membership, answer
+	}
+}
+
+// isSkipped reports whether node was wiped, removed or skipped by the operator. An absent node is not skipped.
+func (s *survey) isSkipped(node cluster.NodeID) bool {
+	clusterMap := s.group.host.config.Maps.GetMap()
+	s.group.mutex.Lock()
+	defer s.group.mutex.Unlock()
+	return slices.Contains(s.replacedNodes, node) || slices.Contains(s.group.skippedNodes, node) ||
+		clusterMap != nil && clusterMap.IsGone(node)
+}
+
+func (s *survey) summarize() surveyResult {
+	self := s.group.replica
+	result := surveyResult{isComplete: s.membership.Generation >= self.Generation(), isVoter: s.membership.IsVoter(self)}
+	for node, answer := range s.answers {
+		result.term = max(result.term, answer.Term)
+		if answer.Last.Compare(result.best) > 0 && !s.isSkipped(node) {
+			result.best = answer.Last
+		}
+	}
+	for _, voters := range [][]cluster.ReplicaID{s.membership.Voters, s.membership.OutgoingVoters} {
+		var absentNodes []cluster.NodeID
+		answerCount := 0
+		for _, voter := range voters {
+			switch node := voter.Node(); {
+			case node == self.Node() || s.isSkipped(node):
+			case s.answers[node] != nil:
+				answerCount++
+			default:
+				absentNodes = append(absentNodes, node)
+			}
+		}
+		// This many other voters include one from every majority, even if this replica belonged to it.
+		requiredCount := len(voters) - len(voters)/2
+		if answerCount < requiredCount && len(absentNodes) > 0 {
+			result.isComplete = false
+			result.awaitedNodes = append(result.awaitedNodes, absentNodes...)
+		}
+	}
+	slices.Sort(result.awaitedNodes)
+	result.awaitedNodes = slices.Compact(result.awaitedNodes)
+	return result
+}

@@ -1,0 +1,51 @@
+// Package node wires the components of one server together and shuts them down in order.
+package node
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// Config configures Run and Start.
+type Config struct {
+	Name, Zone string
+	// DataDirectory holds the metadata. BodyDirectories defaults to its subdirectory "bodies".
+	DataDirectory   string
+	BodyDirectories []string
+	// RuntimeDirectory holds the sync marker. It must not be restored together with DataDirectory.
+	RuntimeDirectory string
+	// AdvertiseAddress defaults to PeerAddress.
+	PeerAddress, AdvertiseAddress, S3Address, AdminAddress string
+	JoinAddresses                                          []string
+	// S3Domains are the base domains of virtual-host addressing.
+	S3Domains                      []string
+	TLSCertificateFile, TLSKeyFile string
+	IsGatewayOnly                  bool
+	MemoryBytes                    int64
+	RepairBytesPerSecond           int64
+	// ClusterSecrets and RootKeys list the current value first and then the others that are accepted.
+	ClusterSecrets [][]byte
+	RootKeys       []cluster.AccessKey
+	Logger         *slog.Logger
+}
+
+// Environment is everything that a node uses outside its own memory. Run uses the operating system's.
+type Environment struct {
+	Network                               transport.Network
+	MetadataFileSystem, RuntimeFileSystem vfs.FS
+	BodyFileSystem                        disk.FileSystem
+	// BootID changes whenever the machine restarts.
+	BootID string
+	// OnFatalError is called when the metadata disk fails. It must not return.
+	OnFatalError func(error)
+}
+
+// Entry points, defined in node.go:
+//
+//	Run(ctx, Config) error: serves until ctx ends, then stops gracefully.
+//	Start(Config, Environment) (*Node, error); (*Node).Close() error.

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// Peer methods that a gateway calls.
+var (
+	// GetRoute is answered by any member from its local state.
+	GetRoute = peer.Method[RouteRequest, RouteResponse]{Name: "shard.route", Class: transport.ClassMetadata}
+	// StoreBody takes one body, verifies it, and answers once it is durable.
+	StoreBody = peer.Method[StoreRequest, StoreResponse]{Name: "shard.store", Class: transport.ClassBody}
+	// ReadBody returns one unverified body, or RefusalMissingBody.
+	ReadBody = peer.Method[BodyRequest, BodyResponse]{Name: "shard.read", Class: transport.ClassBody}
+	// ReportBadBody makes the holder recheck its copy and replace it if it is bad.
+	ReportBadBody = peer.Method[BodyRequest, peer.Empty]{Name: "shard.bad", Class: transport.ClassMetadata}
+	// Propose is served by the leader and answers after apply. An error means that the outcome is unknown.
+	Propose = peer.Method[ProposeRequest, ProposeResponse]{Name: "shard.propose", Class: transport.ClassMetadata}
+	// Query is served by the leader after ReadIndex.
+	Query = peer.Method[QueryRequest, QueryResponse]{Name: "shard.query", Class: transport.ClassMetadata}
+	// QueryWithBody is Query that also returns the result's first chunk, unverified, if the leader has it.
+	QueryWithBody = peer.Method[QueryRequest, QueryResponse]{Name: "shard.query-body", Class: transport.ClassBody}
+	// QueryMany runs queries on several shards of one node concurrently.
+	QueryMany = peer.Method[QueryManyRequest, QueryManyResponse]{Name: "shard.query-many", Class: transport.ClassBody}
+)
+
+// Refusal says why a request had no effect.
+type Refusal uint8
+
+// Refusals.
+const (
+	RefusalNone Refusal = iota
+	// RefusalNoReplica means that the node has no initialized replica of the shard.
+	RefusalNoReplica
+	// RefusalNotLeader means that the replica does not lead the shard. Route.Leader may name the leader.
+	RefusalNotLeader
+	// RefusalNotTarget means that the replica is retiring and takes no new bodies.
+	RefusalNotTarget
+	// RefusalMissingBody means that the replica lacks the body. It fetches that body next.
+	RefusalMissingBody
+	// RefusalDiskFull means that the node has no room for the body.
+	RefusalDiskFull
+)
+
+// Route is one replica's view of its shard. It is a hint: apply checks receipts and epochs again.
+type Route struct {
+	Membership cluster.Membership `cbor:"1,keyasint"`
+	// Leader is zero during an election.
+	Leader          cluster.ReplicaID `cbor:"2,keyasint,omitempty"`
+	Epoch           chunk.Epoch       `cbor:"3,keyasint,omitempty"`
+	OldestOpenEpoch chunk.Epoch       `cbor:"4,keyasint,omitempty"`
+}
+
+// RouteRequest is the argument of GetRoute.
+type RouteRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+}
+
+// RouteResponse is the result of GetRoute. Route is nil with RefusalNoReplica.
+type RouteResponse struct {
+	Refusal Refusal `cbor:"1,keyasint,omitempty"`
+	Route   *Route  `cbor:"2,keyasint,omitempty"`
+}
+
+// StoreRequest is the argument of StoreBody.
+type StoreRequest struct {
+	Shard     cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	Reference chunk.Reference `cbor:"2,keyasint"`
+}
+
+// StoreResponse is the result of StoreBody. Route is set only with RefusalNotTarget.
+type StoreResponse struct {
+	Refusal Refusal `cbor:"1,keyasint,omitempty"`
+	Route   *Route  `cbor:"2,keyasint,omitempty"`
+	// Receipt is the replica that now has a durable copy.
+	Receipt cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
+}
+
+// BodyRequest is the argument of ReadBody and ReportBadBody.
+type BodyRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	ID    chunk.ID        `cbor:"2,keyasint"`
+}
+
+// BodyResponse is the result of ReadBody.
+type BodyResponse struct {
+	Refusal Refusal `cbor:"1,keyasint,omitempty"`
+}
+
+// ProposeRequest is the argument of Propose.
+type ProposeRequest struct {
+	Shard   cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	Command *object.Command `cbor:"2,keyasint,omitempty"`
+}
+
+// ProposeResponse is the result of Propose. A refusal means that nothing was proposed.
+// Route is nil only with RefusalNoReplica.
+type ProposeResponse struct {
+	Refusal Refusal        `cbor:"1,keyasint,omitempty"`
+	Route   *Route         `cbor:"2,keyasint,omitempty"`
+	Result  *object.Result `cbor:"3,keyasint,omitempty"`
+}
+
+// QueryRequest is the argument of Query and QueryWithBody.
+type QueryRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	Query *object.Query   `cbor:"2,keyasint,omitempty"`
+	// CachedChunk suppresses the body of QueryWithBody if it is the result's first chunk.
+	CachedChunk *chunk.ID `cbor:"3,keyasint,omitempty"`
+}
+
+// QueryResponse is the result of a query. Route is nil only with RefusalNoReplica.
+type QueryResponse struct {
+	Refusal Refusal             `cbor:"1,keyasint,omitempty"`
+	Route   *Route              `cbor:"2,keyasint,omitempty"`
+	Result  *object.QueryResult `cbor:"3,keyasint,omitempty"`
+}
+
+// QueryManyRequest is the argument of QueryMany.
+type QueryManyRequest struct {
+	Requests []QueryRequest `cbor:"1,keyasint,omitempty"`
+}
+
+// QueryManyResponse has one response per request, in order. Only a refusal carries a Route.
+type QueryManyResponse struct {
+	Responses []QueryResponse `cbor:"1,keyasint,omitempty"`
+}
