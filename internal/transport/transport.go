@@ -1,76 +1,299 @@
 // Package transport carries requests and one-way messages between nodes over mutually authenticated connections.
+//
+// A connection has one class and one direction: the dialer sends requests and one-way messages, and the acceptor
+// sends responses. Locks are taken in the order remoteNode.mutex, Transport.mutex, connection.mutex, and none is
+// held across I/O.
 package transport
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
-
-	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// Class selects a set of connections, so that small messages never wait behind bodies.
-type Class uint8
-
-// Traffic classes.
 const (
-	// ClassMetadata carries Raft messages and other small requests.
-	ClassMetadata Class = iota
-	// ClassBody carries client bodies and large responses.
-	ClassBody
-	// ClassRepair carries backfill and snapshots.
-	ClassRepair
+	defaultMemoryBytes = 256 << 20
+	// maxHandshakeCount bounds the accepted connections that have not authenticated yet. Further ones are closed.
+	maxHandshakeCount = 2048
+	acceptRetryDelay  = 50 * time.Millisecond
 )
 
-var (
-	// ErrUnreachable means that the request was not sent.
-	ErrUnreachable = errors.New("node is unreachable")
-	// ErrConnectionLost means that the request may or may not have been handled.
-	ErrConnectionLost = errors.New("connection lost")
-	// ErrOverloaded means that a bounded queue refused the request before it was handled.
-	ErrOverloaded = errors.New("node is overloaded")
-	// ErrReplaced means that the node's address is served by a later incarnation of it. It wraps ErrUnreachable.
-	ErrReplaced = errors.Join(ErrUnreachable, errors.New("node was replaced"))
-)
+var errClosed = errors.New("transport is closed")
 
-// Network creates sockets.
-type Network interface {
-	Listen(address string) (net.Listener, error)
-	Dial(ctx context.Context, address string) (net.Conn, error)
+// Transport is one node's connection to its peers. Its methods are safe for concurrent use.
+type Transport struct {
+	config    Config
+	tlsConfig *tls.Config
+	listener  net.Listener
+	metrics   *metrics
+	budgets   [classCount]budget
+	workers   workerPool
+
+	handlers  registry[Handler]
+	receivers registry[Receiver]
+	// remoteNodes maps cluster.NodeID to *remoteNode.
+	remoteNodes    sync.Map
+	handshakeCount atomic.Int32
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex               sync.Mutex
+	connections         map[*connection]struct{}
+	disconnectCallbacks []func(cluster.NodeID)
+	isClosed            bool
 }
 
-// Message is an encoded header and any number of bodies, which are sent without passing through a serializer.
-type Message struct {
-	Header []byte
-	Bodies []*buffer.Buffer
+// New binds config.ListenAddress. The transport can make calls at once, and accepts connections after Start.
+// An empty config.AdvertiseAddress selects the bound address.
+func New(config Config) (*Transport, error) {
+	tlsConfig, err := newTLSConfig(config.Secrets)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := config.Network.Listen(config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers on %q: %w", config.ListenAddress, err)
+	}
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, listener.Addr().String())
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	t := &Transport{
+		config:      config,
+		tlsConfig:   tlsConfig,
+		listener:    listener,
+		metrics:     newMetrics(config.Registerer),
+		workers:     workerPool{tasks: make(chan func())},
+		connections: map[*connection]struct{}{},
+	}
+	for class := range Class(classCount) {
+		t.budgets[class].configure(class, config.MemoryBytes)
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.runMonitor)
+	return t, nil
 }
 
-// Handler serves a request in its own goroutine. It borrows the request's bodies until it returns and passes
-// ownership of the response's bodies to the transport. ctx ends when the caller's connection closes.
-type Handler func(ctx context.Context, from cluster.NodeID, request Message) Message
+// Start begins to accept connections.
+func (t *Transport) Start() { t.goroutines.Go(t.acceptConnections) }
 
-// Receiver consumes a one-way message on the connection's read goroutine. It must not block or retain payload.
-type Receiver func(from cluster.NodeID, payload []byte)
+// Close closes the listener and all connections, cancels running handlers and waits for them.
+// Later calls to Close do nothing.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	wasClosed := t.isClosed
+	t.isClosed = true
+	t.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	t.cancel()
+	err := t.listener.Close()
+	for _, c := range t.listConnections() {
+		_ = c.close(errClosed)
+	}
+	t.goroutines.Wait()
+	t.workers.close()
+	return err
+}
 
-// Config configures New.
-type Config struct {
-	Network                         Network
-	ListenAddress, AdvertiseAddress string
-	Node                            cluster.NodeID
-	Name                            string
-	// Secrets are the accepted cluster secrets. The first one identifies this node.
-	Secrets [][]byte
-	// Maps resolves node addresses and supplies the cluster ID.
-	Maps cluster.MapSource
-	// MemoryBytes bounds queued messages and the bodies of requests that are being handled.
-	MemoryBytes int64
-	// RepairLimiter paces every byte that this node writes to ClassRepair connections.
-	RepairLimiter *rate.Limiter
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+// Node returns the ID of this node.
+func (t *Transport) Node() cluster.NodeID { return t.config.Node }
+
+// Address returns the address that this node advertises.
+func (t *Transport) Address() string { return t.config.AdvertiseAddress }
+
+// Handle sets the handler for requests of method.
+func (t *Transport) Handle(method string, handler Handler) { t.handlers.set(method, handler) }
+
+// Receive sets the receiver for one-way messages of method. Messages without a receiver are dropped.
+func (t *Transport) Receive(method string, receiver Receiver) { t.receivers.set(method, receiver) }
+
+// OnDisconnect adds a callback that runs when a connection that carried one-way messages from a node breaks.
+// Closing an idle connection does not count. The callback must not block.
+func (t *Transport) OnDisconnect(callback func(cluster.NodeID)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.disconnectCallbacks = append(t.disconnectCallbacks, callback)
+}
+
+func (t *Transport) notifyDisconnect(node cluster.NodeID) {
+	t.mutex.Lock()
+	callbacks := t.disconnectCallbacks
+	t.mutex.Unlock()
+	for _, callback := range callbacks {
+		callback(node)
+	}
+}
+
+// Call sends request to node and waits for the response, whose bodies the caller owns. It borrows the request's
+// bodies, and retains them itself if they are still queued when it returns.
+func (t *Transport) Call(ctx context.Context, node cluster.NodeID, class Class, method string, request Message) (Message, error) {
+	remote := t.getRemoteNode(node)
+	for {
+		c, err := remote.selectConnection(class)
+		var response Message
+		if err == nil {
+			response, err = c.call(ctx, method, request)
+		}
+		switch {
+		case err == nil:
+			return response, nil
+		case errors.Is(err, errRetired) && c.isEstablished.Load():
+			// The connection closed after it was selected, and is not selected again.
+		default:
+			return Message{}, fmt.Errorf("call %s on node %s: %w", method, node, err)
+		}
+	}
+}
+
+// CallAddress is like Call for whichever node serves address. It uses a connection of its own.
+func (t *Transport) CallAddress(ctx context.Context, address string, class Class, method string, request Message) (Message, error) {
+	c := t.newConnection(class, nil)
+	t.startConnection(c, func() error { return c.dial(address) })
+	defer func() { _ = c.close(errIdle) }()
+	response, err := c.call(ctx, method, request)
+	if err != nil {
+		return Message{}, fmt.Errorf("call %s at address %s: %w", method, address, err)
+	}
+	return response, nil
+}
+
+// Send queues a copy of payload as a one-way message on ClassMetadata, and reports whether it did. It never blocks.
+// The messages of one connection arrive in order; those that are in flight when it breaks are lost.
+func (t *Transport) Send(node cluster.NodeID, method string, payload []byte) bool {
+	c, err := t.getRemoteNode(node).selectConnection(ClassMetadata)
+	if err == nil {
+		err = c.submit(&frame{kind: frameOneWay, method: method, Message: Message{Header: payload}}, nil)
+	}
+	if err != nil {
+		t.metrics.droppedMessages.Inc()
+	}
+	return err == nil
+}
+
+// IsSuspected reports whether the latest attempt to reach node ended in a dial failure or in silence.
+// A suspected node is probed in the background for as long as callers ask about it.
+func (t *Transport) IsSuspected(node cluster.NodeID) bool {
+	remote := t.getRemoteNode(node)
+	if !remote.isSuspected.Load() {
+		return false
+	}
+	remote.unusedTicks.Store(0)
+	return true
+}
+
+// GetRoundTripTime returns the smoothed round-trip time of pings to node on ClassMetadata, or 0 if it is unknown.
+func (t *Transport) GetRoundTripTime(node cluster.NodeID) time.Duration {
+	return time.Duration(t.getRemoteNode(node).roundTripTime.Load())
+}
+
+func (t *Transport) getRemoteNode(node cluster.NodeID) *remoteNode {
+	remote, exists := t.remoteNodes.Load(node)
+	if !exists {
+		remote, _ = t.remoteNodes.LoadOrStore(node, &remoteNode{transport: t, id: node})
+	}
+	return remote.(*remoteNode)
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		raw, err := t.listener.Accept()
+		if t.ctx.Err() != nil && err != nil || errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.config.Logger.Warn("accept peer connection", "error", err)
+			_ = sleep(t.ctx, acceptRetryDelay)
+			continue
+		}
+		c := t.newConnection(ClassMetadata, nil)
+		c.isInbound = true
+		c.attach(raw)
+		if t.handshakeCount.Load() >= maxHandshakeCount {
+			_ = c.close(ErrOverloaded)
+			continue
+		}
+		t.handshakeCount.Add(1)
+		t.startConnection(c, func() error {
+			defer t.handshakeCount.Add(-1)
+			return c.accept()
+		})
+	}
+}
+
+// startConnection runs establish and then reads from c until it closes.
+func (t *Transport) startConnection(c *connection, establish func() error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		_ = c.close(errClosed)
+		return
+	}
+	t.connections[c] = struct{}{}
+	t.goroutines.Go(func() {
+		c.run(establish)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.connections, c)
+	})
+}
+
+func (t *Transport) listConnections() []*connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.AppendSeq(make([]*connection, 0, len(t.connections)), maps.Keys(t.connections))
+}
+
+// getMap returns the cluster map, which is empty before the node has joined a cluster.
+func (t *Transport) getMap() *cluster.Map {
+	if clusterMap := t.config.Maps.GetMap(); clusterMap != nil {
+		return clusterMap
+	}
+	return &cluster.Map{}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// registry is a copy-on-write map from method names, so that a lookup takes no lock.
+type registry[T any] struct {
+	mutex   sync.Mutex
+	entries atomic.Pointer[map[string]T]
+}
+
+func (r *registry[T]) set(method string, value T) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entries := map[string]T{}
+	if previous := r.entries.Load(); previous != nil {
+		maps.Copy(entries, *previous)
+	}
+	entries[method] = value
+	r.entries.Store(&entries)
+}
+
+func (r *registry[T]) get(method []byte) (value T) {
+	if entries := r.entries.Load(); entries != nil {
+		value = (*entries)[string(method)]
+	}
+	return value
 }

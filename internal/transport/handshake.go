@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+)
+
+const (
+	wireVersion     = 1
+	helloPrefixSize = 4
+)
+
+// hello is the first message of each side inside TLS, the dialer's first. It follows a little-endian uint16
+// wire format version and a uint16 size.
+type hello struct {
+	ClusterID cluster.ID     `cbor:"1,keyasint,omitempty"`
+	Node      cluster.NodeID `cbor:"2,keyasint,omitempty"`
+	Name      string         `cbor:"3,keyasint,omitempty"`
+	Address   string         `cbor:"4,keyasint,omitempty"`
+	// Class is meaningful in the dialer's hello only.
+	Class Class `cbor:"5,keyasint,omitempty"`
+}
+
+func (h *hello) encode() []byte {
+	encoded := codec.Marshal(h)
+	output := binary.LittleEndian.AppendUint16(nil, wireVersion)
+	return append(binary.LittleEndian.AppendUint16(output, uint16(len(encoded))), encoded...)
+}
+
+// readHello reads the peer's hello and checks it against this node's clusterID.
+func readHello(source io.Reader, clusterID cluster.ID) (*hello, error) {
+	prefix, err := readGrowing(source, nil, helloPrefixSize)
+	if err != nil {
+		return nil, fmt.Errorf("read hello: %w", err)
+	}
+	if version := binary.LittleEndian.Uint16(prefix); version != wireVersion {
+		return nil, fmt.Errorf("%w: wire format version %d, expected %d", ErrIncompatible, version, wireVersion)
+	}
+	encoded, err := readGrowing(source, nil, int(binary.LittleEndian.Uint16(prefix[2:])))
+	if err != nil {
+		return nil, fmt.Errorf("read hello: %w", err)
+	}
+	h := &hello{}
+	if err := codec.Unmarshal(encoded, h); err != nil {
+		return nil, err
+	}
+	if h.Node == 0 || h.Class >= classCount {
+		return nil, fmt.Errorf("invalid hello with node %s and class %d", h.Node, uint8(h.Class))
+	}
+	if h.ClusterID != 0 && clusterID != 0 && h.ClusterID != clusterID {
+		return nil, fmt.Errorf("%w: node %q belongs to cluster %016x, expected cluster %016x",
+			ErrIncompatible, h.Name, uint64(h.ClusterID), uint64(clusterID))
+	}
+	return h, nil
+}
+
+func (c *connection) writeHello(class Class) error {
+	config := &c.transport.config
+	h := hello{ClusterID: c.transport.getMap().ClusterID, Node: config.Node, Name: config.Name, Address: config.AdvertiseAddress, Class: class}
+	_, err := c.stream.Write(h.encode())
+	return err
+}
+
+// dial connects to address and checks that the expected node, if there is one, answers.
+func (c *connection) dial(address string) error {
+	raw, err := c.transport.config.Network.Dial(c.ctx, address)
+	if err != nil {
+		return err
+	}
+	c.attach(raw)
+	c.stream = tls.Client(&c.socket, c.transport.tlsConfig)
+	if err := c.writeHello(c.class); err != nil {
+		return fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	clusterMap := c.transport.getMap()
+	h, err := readHello(c.stream, clusterMap.ClusterID)
+	if err != nil {
+		return fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	c.recordHello(h)
+	if c.remote == nil || c.remote.id == h.Node {
+		return nil
+	}
+	mismatch := ErrUnreachable
+	if record := clusterMap.Nodes[c.remote.id]; record != nil && record.Name == h.Name {
+		mismatch = ErrReplaced
+	}
+	return fmt.Errorf("%w: %s is served by node %s named %q", mismatch, address, h.Node, h.Name)
+}
+
+// accept makes the acceptor's handshake. It also answers an incompatible dialer, which can then report the reason.
+func (c *connection) accept() error {
+	c.stream = tls.Server(&c.socket, c.transport.tlsConfig)
+	h, err := readHello(c.stream, c.transport.getMap().ClusterID)
+	if err == nil {
+		c.class = h.Class
+		c.recordHello(h)
+	}
+	if err == nil || errors.Is(err, ErrIncompatible) {
+		err = errors.Join(err, c.writeHello(c.class))
+	}
+	return err
+}
+
+// recordHello notes that the sender of h is alive at its advertised address. An unspecified host in that address
+// stands for the host at the other end of this connection.
+func (c *connection) recordHello(h *hello) {
+	c.node = h.Node
+	address := h.Address
+	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())
+		address = net.JoinHostPort(host, port)
+	}
+	c.transport.getRemoteNode(h.Node).recordHandshake(address, c)
+}

@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type classMetrics struct {
+	sentBytes, receivedBytes, overloads prometheus.Counter
+	connections                         prometheus.Gauge
+}
+
+type metrics struct {
+	classes                                                         [classCount]classMetrics
+	repairUploadBytes, handshakeFailures, silences, droppedMessages prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string, labels prometheus.Labels) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels})
+	}
+	m := &metrics{
+		repairUploadBytes: newCounter("kavrel_repair_upload_bytes_total", "Bytes written to repair connections, with framing and encryption.", nil),
+		handshakeFailures: newCounter("kavrel_peer_handshake_failures_total", "Peer connections that ended before their handshake did.", nil),
+		silences:          newCounter("kavrel_peer_silence_timeouts_total", "Peer connections closed because the other side was silent.", nil),
+		droppedMessages:   newCounter("kavrel_peer_dropped_messages_total", "One-way messages that could not be queued.", nil),
+	}
+	for class := range Class(classCount) {
+		labels := prometheus.Labels{"class": class.String()}
+		m.classes[class] = classMetrics{
+			sentBytes:     newCounter("kavrel_peer_sent_bytes_total", "Bytes written to peer connections.", labels),
+			receivedBytes: newCounter("kavrel_peer_received_bytes_total", "Bytes read from peer connections.", labels),
+			overloads:     newCounter("kavrel_peer_overloads_total", "Requests and messages that this node refused because a bound was reached.", labels),
+			connections: factory.NewGauge(prometheus.GaugeOpts{
+				Name: "kavrel_peer_connections", Help: "Established peer connections.", ConstLabels: labels,
+			}),
+		}
+	}
+	return m
+}

@@ -1,0 +1,34 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+)
+
+// OSNetwork is the operating system's TCP network. If it listens on one IP address, it dials from that address,
+// so that firewall rules see one address per node. Use one OSNetwork per Transport.
+type OSNetwork struct {
+	sourceAddress atomic.Pointer[net.TCPAddr]
+}
+
+// Listen binds address. TCP keep-alives are off because the transport detects silence itself.
+func (n *OSNetwork) Listen(address string) (net.Listener, error) {
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if bound := listener.Addr().(*net.TCPAddr); !bound.IP.IsUnspecified() {
+		n.sourceAddress.Store(&net.TCPAddr{IP: bound.IP, Zone: bound.Zone})
+	}
+	return listener, nil
+}
+
+// Dial connects to address.
+func (n *OSNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	if source := n.sourceAddress.Load(); source != nil {
+		dialer.LocalAddr = source
+	}
+	return dialer.DialContext(ctx, "tcp", address)
+}
