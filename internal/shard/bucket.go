@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// maxCachedBuckets bounds Machine.buckets. A full cache is emptied.
+const maxCachedBuckets = 256
+
+// bucketRow is what the shard knows of a bucket. The row of a deleted bucket is kept, to refuse late writes.
+type bucketRow struct {
+	Revision   uint64             `cbor:"1,keyasint,omitempty"`
+	Versioning cluster.Versioning `cbor:"2,keyasint,omitempty"`
+	// SealedAttempt and UndoneAttempt are the highest deletion attempts that were sealed and unsealed.
+	SealedAttempt  uint64 `cbor:"3,keyasint,omitempty"`
+	UndoneAttempt  uint64 `cbor:"4,keyasint,omitempty"`
+	SealMapVersion uint64 `cbor:"5,keyasint,omitempty"`
+}
+
+func (r bucketRow) isSealed() bool { return r.SealedAttempt > r.UndoneAttempt }
+
+func (v *view) getBucket(id cluster.BucketID) (row bucketRow, isFound bool) {
+	isFound = v.get(tableBucket.makeKey(v.shard, uint64(id)), &row)
+	return row, isFound
+}
+
+// loadBucket sets t.bucket, first adopting the command's state of the bucket if that is newer.
+func (t *transaction) loadBucket() {
+	state := t.command.Bucket
+	var isFound bool
+	if t.bucket, isFound = t.buckets[state.ID]; !isFound {
+		if len(t.buckets) >= maxCachedBuckets {
+			clear(t.buckets)
+		}
+		t.bucket, isFound = t.getBucket(state.ID)
+		t.buckets[state.ID] = t.bucket
+	}
+	if !isFound || state.Revision > t.bucket.Revision {
+		t.bucket.Revision = state.Revision
+		// Writes under VersioningOff do not look for noncurrent versions, so that mode must never return.
+		if state.Versioning != cluster.VersioningOff {
+			t.bucket.Versioning = state.Versioning
+		}
+		t.storeBucket()
+	}
+}
+
+func (t *transaction) storeBucket() {
+	t.buckets[t.name.bucket] = t.bucket
+	t.set(tableBucket.makeKey(t.shard, uint64(t.name.bucket)), t.bucket)
+}
+
+func (t *transaction) sealBucket(operation *object.SealBucket) *object.Result {
+	if operation.Attempt <= t.bucket.UndoneAttempt {
+		return newFailure(object.ErrStaleCommand)
+	}
+	if operation.Attempt <= t.bucket.SealedAttempt {
+		return &object.Result{}
+	}
+	for _, versions := range [...]table{tableObject, tableHistory} {
+		if t.getFirst(versions.makeKey(t.shard, uint64(t.name.bucket)), nil, nil) {
+			return newFailure(object.ErrBucketNotEmpty)
+		}
+	}
+	t.bucket.SealedAttempt, t.bucket.SealMapVersion = operation.Attempt, operation.MapVersion
+	t.storeBucket()
+	return &object.Result{}
+}
+
+func (t *transaction) unsealBucket(operation *object.UnsealBucket) *object.Result {
+	t.bucket.UndoneAttempt = max(t.bucket.UndoneAttempt, operation.Attempt)
+	t.storeBucket()
+	return &object.Result{}
+}

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+func (t *transaction) deleteItems(operation *object.Delete) *object.Result {
+	if failure := checkItemCount(len(operation.Items), object.MaxPageSize); failure != nil {
+		return newFailure(failure)
+	}
+	results := make([]object.DeleteResult, len(operation.Items))
+	for index := range operation.Items {
+		results[index] = t.deleteItem(&operation.Items[index], operation.BypassesGovernance)
+	}
+	return &object.Result{Deleted: results}
+}
+
+func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance bool) object.DeleteResult {
+	if !isValidKey(item.Key) {
+		return object.DeleteResult{Error: newKeyError(item.Key)}
+	}
+	n := name{t.name.bucket, item.Key}
+	row := t.findByID(n, item.VersionID)
+	switch {
+	case row != nil && !item.Conditions.Match(&row.Summary):
+		return object.DeleteResult{Error: object.ErrPreconditionFailed, VersionID: item.VersionID}
+	case item.VersionID == 0:
+		return t.deleteCurrent(n, row, bypassesGovernance)
+	case row == nil:
+		return object.DeleteResult{VersionID: item.VersionID}
+	}
+	failure := t.deleteVersion(n, row, bypassesGovernance)
+	return object.DeleteResult{Error: failure, VersionID: item.VersionID, IsDeleteMarker: row.IsDeleteMarker}
+}
+
+// deleteVersion removes row for good, unless object lock protects it.
+func (t *transaction) deleteVersion(n name, row *versionRow, bypassesGovernance bool) *object.Error {
+	if !row.Attributes.Lock.AllowsDeletion(t.command.UnixMilli, bypassesGovernance) {
+		return errLocked
+	}
+	t.removeVersion(n, row, t.getRetentionEnd(row))
+	return nil
+}
+
+// deleteCurrent deletes key n, whose current row may be nil, as the bucket's versioning mode requires.
+func (t *transaction) deleteCurrent(n name, current *versionRow, bypassesGovernance bool) object.DeleteResult {
+	if t.bucket.Versioning == cluster.VersioningOff {
+		if current == nil {
+			return object.DeleteResult{}
+		}
+		return object.DeleteResult{Error: t.deleteVersion(n, current, bypassesGovernance)}
+	}
+	write, failure := t.prepareWrite(n, current)
+	if failure != nil {
+		return object.DeleteResult{Error: failure}
+	}
+	marker := &versionRow{}
+	marker.IsDeleteMarker = true
+	t.addVersion(write, marker)
+	return object.DeleteResult{VersionID: marker.GetVersionID(), IsDeleteMarker: true}
+}
+
+func (t *transaction) expire(operation *object.Expire) *object.Result {
+	if failure := checkItemCount(len(operation.Versions)+len(operation.Uploads), object.MaxPageSize); failure != nil {
+		return newFailure(failure)
+	}
+	if t.bucket.Revision > t.command.Bucket.Revision {
+		return newFailure(object.ErrStaleCommand)
+	}
+	for _, version := range operation.Versions {
+		n := name{t.name.bucket, version.Key}
+		switch row := t.findBySequence(n, version.Sequence); {
+		case row == nil || row.Revision != version.Revision:
+		case !row.isInHistory():
+			t.deleteCurrent(n, row, false)
+		case row.IsNoncurrent || t.findInHistory(n, row.Sequence) == nil:
+			// A version that object lock protects stays, and a later scan selects it again.
+			_ = t.deleteVersion(n, row, false)
+		}
+	}
+	budget := object.MaxPartCount
+	for _, expired := range operation.Uploads {
+		n := name{t.name.bucket, expired.Key}
+		if upload := t.findUpload(n, expired.ID); budget > 0 && upload != nil && upload.LastEpoch == expired.LastEpoch {
+			budget -= t.removeUpload(n, upload)
+		}
+	}
+	return &object.Result{}
+}

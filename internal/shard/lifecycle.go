@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// uploadIdleEpochs is the number of epochs, about seven days, without a new part after which
+// a multipart upload is aborted even if no lifecycle rule applies.
+const uploadIdleEpochs = 7 * 24 * 60
+
+// findBucket returns the map's record of a bucket, or nil.
+func (p *plan) findBucket(id cluster.BucketID) *cluster.Bucket {
+	if p.buckets == nil {
+		p.buckets = make(map[cluster.BucketID]*cluster.Bucket, len(p.clusterMap.Buckets))
+		for _, bucket := range p.clusterMap.Buckets {
+			p.buckets[bucket.ID] = bucket
+		}
+	}
+	return p.buckets[id]
+}
+
+// getExpire returns the operation that gathers the decisions made under state.
+func (p *plan) getExpire(state object.BucketState) *object.Expire {
+	command := p.getLastCommand()
+	if command.Expire == nil || command.Bucket != state {
+		command = p.addCommand(&object.Command{Bucket: state, Expire: &object.Expire{}})
+	}
+	return command.Expire
+}
+
+func (p *plan) hasElapsed(startUnixMilli int64, dayCount int) bool {
+	return dayCount > 0 && object.AddLifecycleDays(startUnixMilli, dayCount) <= p.nowUnixMilli
+}
+
+func (p *plan) visitUpload(key, value []byte) bool {
+	var upload uploadRow
+	if !p.decode(value, &upload) {
+		return false
+	}
+	n := parseName(key)
+	isExpired := p.state.Epoch-upload.LastEpoch >= uploadIdleEpochs
+	var state object.BucketState
+	if bucket := p.findBucket(n.bucket); bucket != nil {
+		state = object.NewBucketState(bucket)
+		isExpired = isExpired || slices.ContainsFunc(bucket.LifecycleRules, func(rule cluster.LifecycleRule) bool {
+			return rule.IsEnabled && strings.HasPrefix(n.key, rule.Prefix) &&
+				p.hasElapsed(upload.InitiatedUnixMilli, rule.AbortUploadDays)
+		})
+	} else {
+		// The map lacks a deleted bucket, but also one that is newer than the map. And a seal alone may be undone.
+		row, _ := p.getBucket(n.bucket)
+		state = object.BucketState{ID: n.bucket, Revision: row.Revision, Versioning: row.Versioning}
+		isExpired = isExpired || (row.isSealed() && p.clusterMap.Version > row.SealMapVersion)
+	}
+	if isExpired {
+		operation := p.getExpire(state)
+		operation.Uploads = append(operation.Uploads, object.ExpiredUpload{Key: n.key, ID: upload.ID, LastEpoch: upload.LastEpoch})
+	}
+	return true
+}
+
+func (p *plan) visitVersion(key, value []byte) bool {
+	n := parseName(key)
+	bucket := p.findBucket(n.bucket)
+	if bucket == nil || !slices.ContainsFunc(bucket.LifecycleRules, canExpireVersions) {
+		return false
+	}
+	if row := p.decodeVersion(value); row != nil && p.isVersionExpired(bucket.LifecycleRules, n, row) {
+		operation := p.getExpire(object.NewBucketState(bucket))
+		operation.Versions = append(operation.Versions, object.ExpiredVersion{Key: n.key, Sequence: row.Sequence, Revision: row.Revision})
+	}
+	return true
+}
+
+func canExpireVersions(rule cluster.LifecycleRule) bool {
+	return rule.IsEnabled &&
+		(rule.ExpirationDays > 0 || rule.ExpirationUnixMilli != 0 || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
+}
+
+// isVersionExpired must see the noncurrent versions of a key newest first, because it counts them.
+func (p *plan) isVersionExpired(rules []cluster.LifecycleRule, n name, row *versionRow) bool {
+	if row.IsNoncurrent {
+		newerCount := p.planner.countNoncurrent(n)
+		return row.Attributes.Lock.AllowsDeletion(p.nowUnixMilli, false) &&
+			slices.ContainsFunc(rules, func(rule cluster.LifecycleRule) bool {
+				return newerCount >= rule.NewerNoncurrentVersions && p.hasElapsed(row.NoncurrentUnixMilli, rule.NoncurrentDays) &&
+					object.MatchLifecycleRule(&rule, n.key, &row.Version)
+			})
+	}
+	rule, unixMilli := object.FindExpiration(rules, n.key, &row.Version)
+	isExpired := rule != nil && unixMilli <= p.nowUnixMilli
+	if !row.IsDeleteMarker {
+		return isExpired
+	}
+	isExpired = isExpired || slices.ContainsFunc(rules, func(rule cluster.LifecycleRule) bool {
+		return rule.ExpiresDeleteMarkers && object.MatchLifecycleRule(&rule, n.key, &row.Version)
+	})
+	return isExpired && p.findInHistory(n, row.Sequence) == nil
+}
+
+// countNoncurrent records a noncurrent version of n and returns how many the scan has visited before it.
+func (p *Planner) countNoncurrent(n name) int {
+	if p.historyName != n {
+		p.historyName, p.noncurrentCount = n, 0
+	}
+	p.noncurrentCount++
+	return p.noncurrentCount - 1
+}

@@ -1,0 +1,201 @@
+// Package shard is the replicated state machine of one shard: versions, uploads and the table of referenced chunks.
+//
+// Invariants:
+//   - The chunk table holds exactly the chunks of versions, parts, pending attempts and uncollected garbage,
+//     and each chunk has one such owner.
+//   - A chunk enters the table only in an open epoch and with receipts from a quorum. It leaves only after its
+//     epoch has closed, so it never enters again.
+//   - The rows after an entry depend only on the rows before it and on the entry.
+package shard
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// sequenceBits is the width of the counter below the log index in a sequence.
+// The largest consumer, a batched delete, allocates two sequences for each of object.MaxPageSize items.
+const sequenceBits = 12
+
+// ChunkChanges lists the rows that one entry added to and removed from the chunk table.
+type ChunkChanges struct {
+	Added   []chunk.Reference
+	Removed []chunk.ID
+}
+
+// Machine applies the log of one shard. Calls of Load and Apply must not overlap.
+type Machine struct {
+	shard cluster.GroupID
+	// buckets caches up to maxCachedBuckets rows of tableBucket.
+	buckets map[cluster.BucketID]bucketRow
+
+	// mutex orders the writes of state with GetState.
+	mutex sync.Mutex
+	state stateRow
+}
+
+// NewMachine returns the machine of an empty shard.
+func NewMachine(shard cluster.GroupID) *Machine {
+	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}}
+}
+
+// Load replaces what the machine has cached with the state in reader, at start and after a snapshot.
+func (m *Machine) Load(reader pebble.Reader) error {
+	v := view{reader: reader, shard: m.shard}
+	clear(m.buckets)
+	m.setState(v.getState())
+	return v.err
+}
+
+// GetState returns the state after the latest Apply, whose batch may not be committed yet.
+// It is safe to call from any goroutine.
+func (m *Machine) GetState() State {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.State
+}
+
+func (m *Machine) setState(state stateRow) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state = state
+}
+
+// Apply writes the effects of the log entry at index into batch, which must be indexed. It does not modify command.
+//
+// A refused command is reported in the result. An error means that storage failed: the caller must then discard
+// batch, and call Load before any further Apply, as it must whenever it does not commit a batch.
+func (m *Machine) Apply(
+	batch *pebble.Batch, index uint64, membership cluster.Membership, command *object.Command,
+) (*object.Result, ChunkChanges, error) {
+	t := &transaction{
+		view:         view{reader: batch, shard: m.shard},
+		batch:        batch,
+		membership:   membership,
+		command:      command,
+		name:         name{command.Bucket.ID, command.Key},
+		state:        m.state,
+		buckets:      m.buckets,
+		lastSequence: index<<sequenceBits + uint64(object.NullVersionID),
+	}
+	result := t.executeOnce()
+	if content := command.GetContent(); content != nil && isFinal(result) {
+		// A repeated AppendChunks belongs to an upload that is still running.
+		if result.Error != nil || (result.IsRepeated && command.AppendChunks == nil) {
+			t.abortAttempt(content.Attempt)
+		}
+	}
+	if t.state != m.state {
+		t.set(tableState.makeKey(m.shard), &t.state)
+	}
+	if t.err != nil {
+		return nil, ChunkChanges{}, t.err
+	}
+	m.setState(t.state)
+	return result, t.changes, nil
+}
+
+// transaction applies one command. An operation completes its checks before its first write.
+type transaction struct {
+	view
+	batch      *pebble.Batch
+	membership cluster.Membership
+	command    *object.Command
+	// name is the command's object key.
+	name  name
+	state stateRow
+	// bucket is the row of the command's bucket, once loadBucket has run.
+	bucket       bucketRow
+	buckets      map[cluster.BucketID]bucketRow
+	lastSequence uint64
+	changes      ChunkChanges
+}
+
+func (t *transaction) execute() *object.Result {
+	switch command := t.command; {
+	case command.AdvanceEpoch != nil:
+		t.advanceEpoch(command.AdvanceEpoch)
+	case command.CollectGarbage != nil:
+		t.collectGarbage()
+	case command.ExpireAttempts != nil:
+		return t.expireAttempts(command.ExpireAttempts)
+	case command.WriteOff != nil:
+		return t.writeOff(command.WriteOff)
+	case command.AbortAttempt != nil:
+		t.abortAttempt(command.AbortAttempt.Attempt)
+	default:
+		t.loadBucket()
+		return t.executeOnBucket()
+	}
+	return &object.Result{}
+}
+
+func (t *transaction) executeOnBucket() *object.Result {
+	switch command := t.command; {
+	case command.SyncBucket != nil:
+		return &object.Result{}
+	case command.SealBucket != nil:
+		return t.sealBucket(command.SealBucket)
+	case command.UnsealBucket != nil:
+		return t.unsealBucket(command.UnsealBucket)
+	case command.Expire != nil:
+		return t.expire(command.Expire)
+	case t.bucket.isSealed():
+		return newFailure(object.ErrBucketSealed)
+	case command.Delete != nil:
+		return t.deleteItems(command.Delete)
+	case !isValidKey(command.Key):
+		return newFailure(newKeyError(command.Key))
+	case command.Put != nil:
+		return t.put(command.Put)
+	case command.PutPart != nil:
+		return t.putPart(command.PutPart)
+	case command.AppendChunks != nil:
+		return t.appendChunks(command.AppendChunks)
+	case command.ReplaceMetadata != nil:
+		return t.replaceMetadata(command.ReplaceMetadata)
+	case command.UpdateVersion != nil:
+		return t.updateVersion(command.UpdateVersion)
+	case command.CreateUpload != nil:
+		return t.createUpload(command.CreateUpload)
+	case command.CompleteUpload != nil:
+		return t.completeUpload(command.CompleteUpload)
+	case command.AbortUpload != nil:
+		return t.abortUpload(command.AbortUpload)
+	}
+	return newFailure(object.ErrInvalidRequest.WithMessage("The command has no known operation."))
+}
+
+func isValidKey(key string) bool { return key != "" && len(key) <= object.MaxKeyLength }
+
+func newKeyError(key string) *object.Error {
+	return object.ErrInvalidArgument.WithMessage("The key has %d bytes, expected 1 to %d.", len(key), object.MaxKeyLength)
+}
+
+// checkItemCount bounds the work of a command that has a list of items.
+func checkItemCount(count, limit int) *object.Error {
+	if count > limit {
+		return object.ErrInvalidArgument.WithMessage("The command has %d items, expected at most %d.", count, limit)
+	}
+	return nil
+}
+
+func newFailure(failure *object.Error) *object.Result { return &object.Result{Error: failure} }
+
+// allocateSequence returns a number above all that earlier calls and earlier entries have allocated.
+func (t *transaction) allocateSequence() uint64 {
+	t.lastSequence++
+	return t.lastSequence
+}
+
+func (t *transaction) set(key []byte, row any) { t.setBytes(key, codec.Marshal(row)) }
+
+func (t *transaction) setBytes(key, value []byte) { t.check(t.batch.Set(key, value, nil)) }
+
+func (t *transaction) delete(key []byte) { t.check(t.batch.Delete(key, nil)) }

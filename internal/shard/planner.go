@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	// planRowBudget is the number of rows that one call of Plan visits. It bounds the items of a command too.
+	planRowBudget = 256
+	// pendingScanEpochs and versionScanEpochs are the pauses between scans of pending uploads and of versions.
+	pendingScanEpochs = 5
+	versionScanEpochs = 60
+)
+
+// Planner finds the maintenance commands that are due in one shard, for its leader to propose. Every command is
+// checked again when it is applied, so a planner may work from old state, and its commands may be lost or repeated.
+// A Planner is not safe for concurrent use.
+type Planner struct {
+	shard cluster.GroupID
+	scans []tableScan
+	// noncurrentCount is the number of noncurrent versions of historyName that the scan of tableHistory has visited.
+	historyName     name
+	noncurrentCount int
+}
+
+// tableScan is the progress of the periodic scan of one table.
+type tableScan struct {
+	table          table
+	intervalEpochs chunk.Epoch
+	// visit plans for one row. It returns false to skip the other rows of the row's bucket.
+	visit     func(p *plan, key, value []byte) bool
+	nextEpoch chunk.Epoch
+	// nextKey is nil between scans.
+	nextKey []byte
+}
+
+// NewPlanner returns a planner whose scans are all due.
+func NewPlanner(shard cluster.GroupID) *Planner {
+	return &Planner{shard: shard, scans: []tableScan{
+		{table: tableAttempt, intervalEpochs: pendingScanEpochs, visit: (*plan).visitAttempt},
+		{table: tableUpload, intervalEpochs: pendingScanEpochs, visit: (*plan).visitUpload},
+		{table: tableObject, intervalEpochs: versionScanEpochs, visit: (*plan).visitVersion},
+		{table: tableHistory, intervalEpochs: versionScanEpochs, visit: (*plan).visitVersion},
+	}}
+}
+
+// Plan does a bounded amount of reading and returns the commands that are due at now. If hasMore is true, the caller
+// should call again soon after the commands are applied; otherwise a call every few seconds is enough.
+// While clusterMap is nil, only epochs and garbage are planned.
+func (p *Planner) Plan(
+	reader pebble.Reader, clusterMap *cluster.Map, now time.Time,
+) (commands []*object.Command, hasMore bool, err error) {
+	current := plan{planner: p, clusterMap: clusterMap, nowUnixMilli: now.UnixMilli()}
+	err = readConsistently(reader, p.shard, func(v *view) {
+		current.view, current.state = v, v.getState()
+		current.planEpoch()
+		current.planGarbage()
+		if clusterMap != nil {
+			current.continueScans()
+		}
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return current.commands, current.hasMore, nil
+}
+
+// plan is the state of one call of Planner.Plan.
+type plan struct {
+	*view
+	planner      *Planner
+	clusterMap   *cluster.Map
+	nowUnixMilli int64
+	state        stateRow
+	// buckets indexes the buckets of clusterMap. It is built on first use.
+	buckets  map[cluster.BucketID]*cluster.Bucket
+	commands []*object.Command
+	hasMore  bool
+}
+
+func (p *plan) addCommand(command *object.Command) *object.Command {
+	command.UnixMilli = p.nowUnixMilli
+	p.commands = append(p.commands, command)
+	return command
+}
+
+// getLastCommand returns the command that was added last, or an empty one.
+func (p *plan) getLastCommand() *object.Command {
+	if len(p.commands) == 0 {
+		return &object.Command{}
+	}
+	return p.commands[len(p.commands)-1]
+}
+
+func (p *plan) planEpoch() {
+	// An epoch that began in the future, by this clock, ends too. Otherwise one wrong clock would stop collection.
+	age := p.nowUnixMilli - p.state.EpochStartUnixMilli
+	if age >= EpochDuration.Milliseconds() || age < -maxClockSkew.Milliseconds() {
+		p.addCommand(&object.Command{AdvanceEpoch: &object.AdvanceEpoch{From: p.state.Epoch}})
+	}
+}
+
+func (p *plan) planGarbage() {
+	p.scanDueGarbage(&p.state, func(_, _ []byte) bool {
+		p.addCommand(&object.Command{CollectGarbage: &object.CollectGarbage{}})
+		p.hasMore = true
+		return false
+	})
+}
+
+func (p *plan) continueScans() {
+	budget := planRowBudget
+	for index := range p.planner.scans {
+		if scan := &p.planner.scans[index]; scan.nextEpoch <= p.state.Epoch {
+			p.continueScan(scan, &budget)
+		}
+	}
+}
+
+func (p *plan) continueScan(scan *tableScan, budget *int) {
+	iterator := p.newIterator(scan.table.makeKey(p.shard))
+	if iterator == nil {
+		return
+	}
+	isValid := iterator.SeekGE(scan.nextKey)
+	for ; isValid && *budget > 0; *budget-- {
+		if key := iterator.Key(); scan.visit(p, key, iterator.Value()) {
+			isValid = iterator.Next()
+		} else {
+			isValid = iterator.SeekGE(metastore.GetPrefixEnd(key[:tablePrefixSize+numberSize]))
+		}
+	}
+	if isValid {
+		scan.nextKey, p.hasMore = bytes.Clone(iterator.Key()), true
+	} else {
+		scan.nextKey, scan.nextEpoch = nil, p.state.Epoch+scan.intervalEpochs
+		if scan.table == tableHistory {
+			p.planner.historyName = name{}
+		}
+	}
+	p.check(iterator.Close())
+}
+
+func (p *plan) visitAttempt(key, value []byte) bool {
+	var attempt attemptRow
+	if p.decode(value, &attempt) && attempt.isIdle(p.state.Epoch) {
+		operation := p.getLastCommand().ExpireAttempts
+		if operation == nil {
+			operation = &object.ExpireAttempts{}
+			p.addCommand(&object.Command{ExpireAttempts: operation})
+		}
+		operation.Attempts = append(operation.Attempts, object.AttemptID(parseNumber(key, 0)))
+	}
+	return true
+}

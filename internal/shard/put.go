@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// maxInlineChunks is the largest number of references in a version's own row. Listings read past them.
+const maxInlineChunks = 8
+
+var errLocked = object.ErrAccessDenied.WithMessage("The version is protected by object lock.")
+
+// prepareConditionalWrite is prepareWrite for the command's key, after a check of conditions.
+func (t *transaction) prepareConditionalWrite(conditions *object.Conditions) (versionWrite, *object.Error) {
+	current := t.findCurrent(t.name)
+	if current == nil || current.IsDeleteMarker {
+		if conditions.IfMatch != "" {
+			return versionWrite{}, object.ErrNoSuchKey
+		}
+	} else if !conditions.Match(&current.Summary) {
+		return versionWrite{}, object.ErrPreconditionFailed
+	}
+	return t.prepareWrite(t.name, current)
+}
+
+func (t *transaction) put(operation *object.Put) *object.Result {
+	content := &operation.Content
+	size, failure := t.checkContent(content)
+	if failure != nil {
+		return newFailure(failure)
+	}
+	write, failure := t.prepareConditionalWrite(&operation.Conditions)
+	if failure != nil {
+		return newFailure(failure)
+	}
+	row := &versionRow{Epoch: t.state.Epoch}
+	row.Size, row.ETag, row.Checksum, row.Attributes = size, operation.ETag, operation.Checksum, operation.Attributes
+	if content.Attempt != 0 || len(content.Chunks) > maxInlineChunks {
+		row.Pin.ContentID = uint64(t.commitAttempt(content))
+		return t.addVersion(write, row)
+	}
+	row.Chunks = make([]chunk.Reference, len(content.Chunks))
+	for index := range content.Chunks {
+		row.Chunks[index] = content.Chunks[index].Reference
+		t.addChunk(row.Chunks[index], 0)
+	}
+	return t.addVersion(write, row)
+}
+
+func (t *transaction) replaceMetadata(operation *object.ReplaceMetadata) *object.Result {
+	write, failure := t.prepareConditionalWrite(&operation.Conditions)
+	switch {
+	case failure != nil:
+		return newFailure(failure)
+	case write.current == nil || write.current.IsDeleteMarker || write.current.Sequence != operation.Sequence:
+		return newFailure(object.ErrVersionChanged)
+	case write.current != write.replaced:
+		return newFailure(object.ErrCopyRequired)
+	}
+	row := *write.current
+	row.Attributes = operation.Attributes
+	// The new row takes over the content, so discarding the old row must not release it.
+	write.replaced.Chunks, write.replaced.Pin = nil, object.Pin{}
+	result := t.addVersion(write, &row)
+	result.ETag, result.Checksum = row.ETag, row.Checksum
+	return result
+}
+
+func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Result {
+	row := t.findByID(t.name, operation.VersionID)
+	if failure := checkReadable(row, operation.VersionID); failure != nil {
+		return newFailure(failure)
+	}
+	lock := &row.Attributes.Lock
+	if next := operation.Retention; next != nil {
+		if !lock.Retention.AllowsChange(*next, t.command.UnixMilli, operation.BypassesGovernance) {
+			return newFailure(errLocked)
+		}
+		lock.Retention = *next
+	}
+	if operation.LegalHold != "" {
+		lock.LegalHold = operation.LegalHold
+	}
+	if operation.ReplacesTags {
+		row.Attributes.Tags = operation.Tags
+	}
+	row.Revision++
+	t.storeVersion(t.name, row)
+	if t.bucket.Versioning == cluster.VersioningOff {
+		return &object.Result{}
+	}
+	return &object.Result{VersionID: row.GetVersionID()}
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// Query answers query from one state of shard, even if reader is written concurrently.
+// A refusal is reported in the result. An error means that storage failed.
+func Query(reader pebble.Reader, shard cluster.GroupID, query *object.Query) (*object.QueryResult, error) {
+	n := name{query.Bucket, query.Key}
+	if get := query.Get; get != nil && get.VersionID == 0 {
+		// A current version that lists its own chunks needs one point lookup, and so no consistent view.
+		v := view{reader: reader, shard: shard}
+		if row := v.findObject(n); v.err != nil {
+			return nil, v.err
+		} else if row != nil && (row.Pin.ContentID == 0 || (get.IsHead && get.PartNumber <= 0)) {
+			return v.readVersion(row, get), nil
+		}
+	}
+	var result *object.QueryResult
+	if err := readConsistently(reader, shard, func(v *view) { result = v.runQuery(n, query) }); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (v *view) runQuery(n name, query *object.Query) *object.QueryResult {
+	switch {
+	case query.Get != nil:
+		return v.readVersion(v.findByID(n, query.Get.VersionID), query.Get)
+	case query.Extents != nil:
+		return v.queryExtents(query.Extents)
+	case query.List != nil:
+		return v.queryList(query.Bucket, query.List)
+	case query.Parts != nil:
+		return v.queryParts(n, query.Parts)
+	case query.ChunkOwner != nil:
+		return v.queryChunkOwner(*query.ChunkOwner)
+	}
+	return &object.QueryResult{Error: object.ErrInvalidRequest.WithMessage("The query has no known operation.")}
+}
+
+// newVersionResult describes row, which is what id names and may be nil.
+func newVersionResult(row *versionRow, id object.VersionID) *object.QueryResult {
+	result := &object.QueryResult{Error: checkReadable(row, id)}
+	if row != nil {
+		result.Version = &row.Version
+	}
+	return result
+}
+
+func (v *view) readVersion(row *versionRow, query *object.GetQuery) *object.QueryResult {
+	result := newVersionResult(row, query.VersionID)
+	if result.Error != nil {
+		return result
+	}
+	if query.PartNumber > 0 {
+		result.Offset, result.Length, result.Error = v.locatePart(row, query.PartNumber)
+	} else if offset, length, isSatisfiable := query.Range.Resolve(row.Size); isSatisfiable {
+		result.Offset, result.Length = offset, length
+	} else {
+		result.Error = object.ErrInvalidRange
+	}
+	if result.Error == nil && !query.IsHead {
+		result.Extents, result.Pin = v.listExtents(row, result.Offset, result.Length), row.Pin
+	}
+	return result
+}
+
+// locatePart returns the bytes of a part. A version that was not made by a multipart upload has one part.
+func (v *view) locatePart(row *versionRow, number int) (offset, length int64, failure *object.Error) {
+	if row.Pin.IsMultipart {
+		for part := range v.scanPartsByNumber(row.Pin.ContentID, number-1) {
+			return part.offset, part.Size, nil
+		}
+	} else if number == 1 {
+		return 0, row.Size, nil
+	}
+	return 0, 0, object.ErrInvalidPart.WithMessage("The part number is %d, expected 1 to %d.", number, max(row.PartCount, 1))
+}
+
+func (v *view) queryExtents(query *object.ExtentsQuery) *object.QueryResult {
+	if query.Offset < 0 || query.Length <= 0 || query.Length > object.MaxObjectSize-query.Offset {
+		return &object.QueryResult{Error: object.ErrInvalidRange}
+	}
+	extents := v.listExtents(&versionRow{Pin: query.Pin}, query.Offset, query.Length)
+	if len(extents) == 0 {
+		return &object.QueryResult{Error: object.ErrContentCollected}
+	}
+	return &object.QueryResult{Offset: query.Offset, Length: query.Length, Extents: extents, Pin: query.Pin}
+}
+
+func (v *view) queryParts(n name, query *object.PartsQuery) *object.QueryResult {
+	afterNumber := min(max(query.AfterNumber, 0), object.MaxPartCount)
+	if query.UploadID != (object.UploadID{}) {
+		upload := v.findUpload(n, query.UploadID)
+		if upload == nil {
+			return &object.QueryResult{Error: object.ErrNoSuchUpload}
+		}
+		result := &object.QueryResult{Upload: &upload.Upload}
+		addParts(result, v.scanUploadParts(upload.ID, afterNumber), query.Limit, func(row partRow) object.Part { return row.Part })
+		return result
+	}
+	row := v.findByID(n, query.VersionID)
+	result := newVersionResult(row, query.VersionID)
+	if result.Error == nil && row.Pin.IsMultipart {
+		addParts(result, v.scanPartsByNumber(row.Pin.ContentID, afterNumber), query.Limit, func(part locatedPart) object.Part {
+			return object.Part{Number: part.number, Size: part.Size, Checksum: part.Checksum}
+		})
+	}
+	return result
+}
+
+// addParts adds one page of rows to result.
+func addParts[Row any](result *object.QueryResult, rows iter.Seq[Row], limit int, convert func(Row) object.Part) {
+	for row := range rows {
+		if result.IsTruncated = len(result.Parts) >= min(limit, object.MaxPageSize); result.IsTruncated {
+			return
+		}
+		result.Parts = append(result.Parts, convert(row))
+	}
+}

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// executeOnce executes the command unless its request has a remembered result.
+//
+// A result is remembered at least until the command's epoch closes, and from then on the command is refused.
+// So a request takes effect at most once, however late a duplicate arrives.
+func (t *transaction) executeOnce() *object.Result {
+	command := t.command
+	if command.RequestID == (object.RequestID{}) {
+		return t.execute()
+	}
+	if !t.state.IsEpochOpen(command.Epoch) {
+		return newFailure(object.ErrRequestEpoch)
+	}
+	oldestEpoch, newestEpoch := command.Epoch, command.Epoch
+	if command.IsRequestIDDerived {
+		oldestEpoch, newestEpoch = t.state.OldestOpenEpoch, t.state.Epoch
+	}
+	var remembered object.Result
+	for offset := range newestEpoch - oldestEpoch + 1 {
+		if t.get(t.makeRequestKey(newestEpoch-offset), &remembered) {
+			remembered.IsRepeated = true
+			return &remembered
+		}
+	}
+	result := t.execute()
+	if isFinal(result) {
+		t.set(t.makeRequestKey(newestEpoch), result)
+	}
+	return result
+}
+
+func isFinal(result *object.Result) bool { return result.Error == nil || !result.Error.IsRetryable() }
+
+func (t *transaction) makeRequestKey(epoch chunk.Epoch) []byte {
+	return append(tableRequest.makeKey(t.shard, uint64(epoch)), t.command.RequestID[:]...)
+}
+
+func (t *transaction) forgetRequests(epoch chunk.Epoch) {
+	start, end := tableRequest.makeKey(t.shard, uint64(epoch)), tableRequest.makeKey(t.shard, uint64(epoch)+1)
+	// A range tombstone slows the reads of every shard on the node, so an idle shard writes none.
+	if t.getFirst(start, nil, nil) {
+		t.check(t.batch.DeleteRange(start, end, nil))
+	}
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	// EpochDuration is how long the Planner leaves an epoch current. Safety does not depend on it.
+	EpochDuration = time.Minute
+	// OpenEpochCount is the number of epochs, the current one included, whose chunks and requests are accepted.
+	OpenEpochCount = 5
+
+	// maxClockSkew is the difference between clocks that request signatures tolerate.
+	maxClockSkew = 15 * time.Minute
+)
+
+// State summarises a shard. The zero value is the state of a new shard.
+type State struct {
+	Epoch chunk.Epoch `cbor:"1,keyasint,omitempty"`
+	// OldestOpenEpoch bounds future references: no chunk of an earlier epoch is ever added to the chunk table.
+	OldestOpenEpoch chunk.Epoch `cbor:"2,keyasint,omitempty"`
+	// ObjectCount and ObjectBytes cover current and noncurrent versions, but not delete markers.
+	ObjectCount int64 `cbor:"3,keyasint,omitempty"`
+	ObjectBytes int64 `cbor:"4,keyasint,omitempty"`
+	// ChunkCount and ChunkBytes cover the chunk table, which includes pending uploads and uncollected garbage.
+	ChunkCount int64 `cbor:"5,keyasint,omitempty"`
+	ChunkBytes int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// IsEpochOpen reports whether the shard accepts chunks and requests of epoch.
+func (s State) IsEpochOpen(epoch chunk.Epoch) bool {
+	return s.OldestOpenEpoch <= epoch && epoch <= s.Epoch
+}
+
+type stateRow struct {
+	State
+	EpochStartUnixMilli int64 `cbor:"7,keyasint,omitempty"`
+	// DeletedUnixMilli is the latest modification time of a deleted version. No new version is older,
+	// so the modification time of a key does not go backwards when it is deleted and written again.
+	DeletedUnixMilli int64 `cbor:"8,keyasint,omitempty"`
+	// No garbage row precedes (GarbageEpoch, GarbageSequence). Seeking there skips the tombstones of collected rows.
+	GarbageEpoch    uint64 `cbor:"9,keyasint,omitempty"`
+	GarbageSequence uint64 `cbor:"10,keyasint,omitempty"`
+}
+
+// ReadState returns the state of shard as of reader.
+func ReadState(reader pebble.Reader, shard cluster.GroupID) (State, error) {
+	v := view{reader: reader, shard: shard}
+	row := v.getState()
+	return row.State, v.err
+}
+
+func (v *view) getState() (row stateRow) {
+	v.get(tableState.makeKey(v.shard), &row)
+	return row
+}
+
+func (t *transaction) advanceEpoch(operation *object.AdvanceEpoch) {
+	if operation.From != t.state.Epoch {
+		return
+	}
+	t.state.Epoch++
+	t.state.EpochStartUnixMilli = t.command.UnixMilli
+	// One version written under a wrong clock must not postdate all later versions of the shard.
+	t.state.DeletedUnixMilli = min(t.state.DeletedUnixMilli, t.command.UnixMilli+maxClockSkew.Milliseconds())
+	if t.state.Epoch-t.state.OldestOpenEpoch >= OpenEpochCount {
+		t.forgetRequests(t.state.OldestOpenEpoch)
+		t.state.OldestOpenEpoch++
+	}
+}

@@ -1,0 +1,212 @@
+package shard
+
+import (
+	"iter"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// versionRow is a version and the location of its chunks: Chunks for a few, and Pin otherwise.
+// Of the rows of a key, exactly the one with the highest sequence is current, and at most one is a null version.
+type versionRow struct {
+	object.Version
+	Chunks []chunk.Reference `cbor:"11,keyasint,omitempty"`
+	Pin    object.Pin        `cbor:"12,keyasint,omitempty"`
+	// Epoch is not below the epoch of any chunk of the version.
+	Epoch chunk.Epoch `cbor:"13,keyasint,omitempty"`
+	// Revision counts the changes of the row, so that a lifecycle decision can name what it has seen.
+	Revision            uint32 `cbor:"14,keyasint,omitempty"`
+	NoncurrentUnixMilli int64  `cbor:"15,keyasint,omitempty"`
+}
+
+func (r *versionRow) isInHistory() bool { return r.IsNoncurrent || r.IsDeleteMarker }
+
+func (v *view) getVersion(key []byte) (row *versionRow) {
+	v.read(key, func(value []byte) { row = v.decodeVersion(value) })
+	return row
+}
+
+func (v *view) decodeVersion(value []byte) *versionRow {
+	if row := new(versionRow); v.decode(value, row) {
+		return row
+	}
+	return nil
+}
+
+// findObject returns the current version of n, or nil if there is none or it is a delete marker.
+func (v *view) findObject(n name) *versionRow {
+	return v.getVersion(tableObject.makeNameKey(v.shard, n))
+}
+
+// scanHistory yields, newest first, the delete markers and noncurrent versions of n with a sequence below limit.
+// A zero limit yields all of them.
+func (v *view) scanHistory(n name, limit object.Sequence) iter.Seq[*versionRow] {
+	return func(yield func(*versionRow) bool) {
+		for _, value := range v.scan(tableHistory.makeNameKey(v.shard, n), makeHistoryKey(v.shard, n, limit-1)) {
+			if row := v.decodeVersion(value); row == nil || !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+// findInHistory returns the first row that scanHistory yields, or nil.
+func (v *view) findInHistory(n name, limit object.Sequence) *versionRow {
+	for row := range v.scanHistory(n, limit) {
+		return row
+	}
+	return nil
+}
+
+// findBySequence returns the version or delete marker of n with the given sequence, or nil.
+func (v *view) findBySequence(n name, sequence object.Sequence) *versionRow {
+	if row := v.findObject(n); row != nil && row.Sequence == sequence {
+		return row
+	}
+	return v.getVersion(makeHistoryKey(v.shard, n, sequence))
+}
+
+// findByID returns the version or delete marker of n that id names, or nil. A zero id names the current one.
+func (v *view) findByID(n name, id object.VersionID) *versionRow {
+	if row := v.findObject(n); row != nil && (id == 0 || row.GetVersionID() == id) {
+		return row
+	}
+	if id == 0 {
+		return v.findInHistory(n, 0)
+	}
+	sequence := object.Sequence(id)
+	if id == object.NullVersionID && !v.get(tableNull.makeNameKey(v.shard, n), &sequence) {
+		return nil
+	}
+	if row := v.getVersion(makeHistoryKey(v.shard, n, sequence)); row != nil && row.GetVersionID() == id {
+		return row
+	}
+	return nil
+}
+
+// checkReadable returns the error for a request that named id and found row, unless row has data.
+func checkReadable(row *versionRow, id object.VersionID) *object.Error {
+	switch {
+	case row != nil && !row.IsDeleteMarker:
+		return nil
+	case id == 0:
+		return object.ErrNoSuchKey
+	case row == nil:
+		return object.ErrNoSuchVersion
+	}
+	return object.ErrMethodNotAllowed
+}
+
+// findCurrent returns the current version or delete marker of n, which is in the command's bucket, or nil.
+func (t *transaction) findCurrent(n name) *versionRow {
+	if t.bucket.Versioning == cluster.VersioningOff {
+		return t.findObject(n)
+	}
+	return t.findByID(n, 0)
+}
+
+// storeVersion writes row into the table that its flags select.
+func (t *transaction) storeVersion(n name, row *versionRow) {
+	if !row.isInHistory() {
+		t.set(tableObject.makeNameKey(t.shard, n), row)
+		return
+	}
+	t.set(makeHistoryKey(t.shard, n, row.Sequence), row)
+	if !row.HasVersionID {
+		t.set(tableNull.makeNameKey(t.shard, n), row.Sequence)
+	}
+}
+
+// unlinkVersion is the inverse of storeVersion.
+func (t *transaction) unlinkVersion(n name, row *versionRow) {
+	if !row.isInHistory() {
+		t.delete(tableObject.makeNameKey(t.shard, n))
+		return
+	}
+	t.delete(makeHistoryKey(t.shard, n, row.Sequence))
+	if !row.HasVersionID {
+		t.delete(tableNull.makeNameKey(t.shard, n))
+	}
+}
+
+// setNoncurrent makes a stored row noncurrent or current again.
+func (t *transaction) setNoncurrent(n name, row *versionRow, isNoncurrent bool, sinceUnixMilli int64) {
+	t.unlinkVersion(n, row)
+	row.IsNoncurrent, row.NoncurrentUnixMilli = isNoncurrent, sinceUnixMilli
+	row.Revision++
+	t.storeVersion(n, row)
+}
+
+func (t *transaction) countVersion(row *versionRow, delta int64) {
+	if !row.IsDeleteMarker {
+		t.state.ObjectCount += delta
+		t.state.ObjectBytes += delta * row.Size
+	}
+}
+
+// discardVersion removes row and has its chunks collected in dueEpoch.
+func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
+	t.unlinkVersion(n, row)
+	t.countVersion(row, -1)
+	t.releaseContent(row, dueEpoch)
+}
+
+// removeVersion discards row and, if it was current, makes the next older version current.
+func (t *transaction) removeVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
+	t.discardVersion(n, row, dueEpoch)
+	t.state.DeletedUnixMilli = max(t.state.DeletedUnixMilli, row.ModifiedUnixMilli)
+	if row.IsNoncurrent {
+		return
+	}
+	if older := t.findInHistory(n, row.Sequence); older != nil {
+		t.setNoncurrent(n, older, false, 0)
+	}
+}
+
+// versionWrite holds the rows that a new version of a key affects. Either may be nil, and they may be the same.
+type versionWrite struct {
+	name    name
+	current *versionRow
+	// replaced is the null version, if the new version is a null version too.
+	replaced *versionRow
+}
+
+// prepareWrite returns what a new version of n would affect, or the reason to refuse it.
+func (t *transaction) prepareWrite(n name, current *versionRow) (versionWrite, *object.Error) {
+	write := versionWrite{name: n, current: current}
+	if t.bucket.Versioning == cluster.VersioningEnabled || current == nil {
+		return write, nil
+	}
+	if write.replaced = current; current.HasVersionID {
+		write.replaced = t.findByID(n, object.NullVersionID)
+	}
+	if write.replaced != nil && !write.replaced.Attributes.Lock.AllowsDeletion(t.command.UnixMilli, false) {
+		return write, errLocked
+	}
+	return write, nil
+}
+
+// addVersion makes row the current version. It sets the row's sequence, version ID and modification time.
+func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Result {
+	row.Sequence = object.Sequence(t.allocateSequence())
+	row.HasVersionID = t.bucket.Versioning == cluster.VersioningEnabled
+	row.ModifiedUnixMilli = max(t.command.UnixMilli, t.state.DeletedUnixMilli)
+	if write.replaced != nil {
+		t.discardVersion(write.name, write.replaced, t.getRetentionEnd(write.replaced))
+	}
+	if write.current != nil {
+		row.ModifiedUnixMilli = max(row.ModifiedUnixMilli, write.current.ModifiedUnixMilli)
+		if write.current != write.replaced {
+			t.setNoncurrent(write.name, write.current, true, row.ModifiedUnixMilli)
+		}
+	}
+	t.storeVersion(write.name, row)
+	t.countVersion(row, 1)
+	result := &object.Result{ModifiedUnixMilli: row.ModifiedUnixMilli}
+	if row.HasVersionID {
+		result.VersionID = row.GetVersionID()
+	}
+	return result
+}

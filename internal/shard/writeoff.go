@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// queryChunkOwner searches the versions and uploads of the chunk's key. It is meant for rare operator requests.
+func (v *view) queryChunkOwner(id chunk.ID) *object.QueryResult {
+	target, isFound := v.getChunk(id)
+	if !isFound {
+		return &object.QueryResult{Error: object.ErrNoSuchKey.WithMessage("Chunk %s is not referenced.", id)}
+	}
+	owner := &object.ChunkOwner{Bucket: target.Bucket, Key: target.Key}
+	if row := v.findOwningVersion(&target); row != nil {
+		owner.Sequence, owner.VersionID = row.Sequence, row.GetVersionID()
+	} else {
+		owner.UploadID = v.findOwningUpload(&target)
+	}
+	return &object.QueryResult{ChunkOwner: owner}
+}
+
+func (v *view) findOwningVersion(target *ChunkRow) *versionRow {
+	n := name{target.Bucket, target.Key}
+	if row := v.findObject(n); row != nil && v.ownsChunk(row, target) {
+		return row
+	}
+	for row := range v.scanHistory(n, 0) {
+		if v.ownsChunk(row, target) {
+			return row
+		}
+	}
+	return nil
+}
+
+func (v *view) ownsChunk(row *versionRow, target *ChunkRow) bool {
+	if target.attempt == 0 {
+		return slices.Contains(row.Chunks, target.Reference)
+	}
+	if row.Pin.IsMultipart {
+		for part := range v.scanPartsByOffset(row.Pin.ContentID, 0) {
+			if part.Attempt == target.attempt {
+				return true
+			}
+		}
+	}
+	return row.Pin == object.Pin{ContentID: uint64(target.attempt)}
+}
+
+func (v *view) findOwningUpload(target *ChunkRow) object.UploadID {
+	prefix := tableUpload.makeNameKey(v.shard, name{target.Bucket, target.Key})
+	for key := range v.scan(prefix, nil) {
+		id := object.UploadID(key[len(prefix):])
+		for part := range v.scanUploadParts(id, 0) {
+			if part.Attempt == target.attempt {
+				return id
+			}
+		}
+	}
+	return object.UploadID{}
+}
+
+// writeOff removes a damaged version or upload. A version's chunks are due as soon as their epochs are closed.
+func (t *transaction) writeOff(owner *object.ChunkOwner) *object.Result {
+	n := name{owner.Bucket, owner.Key}
+	if row := t.findBySequence(n, owner.Sequence); row != nil {
+		t.removeVersion(n, row, max(t.state.Epoch, row.Epoch+OpenEpochCount))
+	} else if upload := t.findUpload(n, owner.UploadID); upload != nil {
+		t.removeUpload(n, upload)
+	} else {
+		return newFailure(object.ErrNoSuchVersion)
+	}
+	return &object.Result{}
+}
