@@ -5,11 +5,13 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
 
@@ -18,6 +20,10 @@ var (
 	ErrFull = errors.New("body disks are full")
 	// ErrNoDisk means that no body disk is in service.
 	ErrNoDisk = errors.New("no body disk is in service")
+	// ErrForeignDisk means that a directory holds the bodies of another node.
+	ErrForeignDisk = errors.New("body disk belongs to another node")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("chunk store is closed")
 )
 
 // Class separates client I/O from repair I/O.
@@ -27,7 +33,10 @@ type Class uint8
 const (
 	ClassClient Class = iota
 	ClassRepair
+	classCount
 )
+
+func (c Class) String() string { return [classCount]string{"client", "repair"}[c] }
 
 // Body is a verified body to be stored.
 type Body struct {
@@ -38,9 +47,19 @@ type Body struct {
 
 // Config configures Open.
 type Config struct {
+	FileSystem disk.FileSystem
+	// Directories holds one directory per disk. Absent directories are created.
 	Directories []string
 	Node        cluster.NodeID
-	Metadata    *metastore.Store
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// NodeName lets a node whose metadata was wiped recognize the disks of its previous incarnation.
+	NodeName string
+	Metadata *metastore.Store
+	Logger   *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+	// OnBodyLost is called in the batch that drops the index row of one bad body.
+	// Both hooks may be nil, may run inside Open, and must not call the Store.
+	OnBodyLost func(batch *pebble.Batch, shard cluster.GroupID, id chunk.ID)
+	// OnBodiesLost is called in every batch that drops index rows of a lost disk or a damaged segment.
+	OnBodiesLost func(batch *pebble.Batch)
 }

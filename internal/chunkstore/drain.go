@@ -1,0 +1,110 @@
+package chunkstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+)
+
+// maxDrainBatchBytes bounds the bodies that a drain holds in memory.
+const maxDrainBatchBytes = 8 << 20
+
+func isSameDirectory(first, second string) bool {
+	return filepath.Clean(first) == filepath.Clean(second)
+}
+
+// DrainDisk stops writes to directory and moves its bodies to the other disks. When it returns nil, the index
+// durably names no body there, and the disk takes no writes until its directory is emptied. After an error the
+// disk takes writes again. After a crash it does not, and a second call continues the move.
+func (s *Store) DrainDisk(ctx context.Context, directory string) error {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	v, err := s.beginDrain(directory)
+	if err != nil {
+		return fmt.Errorf("drain %s: %w", directory, err)
+	}
+	key := tableDraining.makeNumericKey(uint64(v.id))
+	if err = s.config.Metadata.Set(key, nil, pebble.Sync); err == nil {
+		err = s.moveAllBodies(ctx, v)
+	}
+	if err == nil {
+		return s.config.Metadata.LogData(nil, pebble.Sync)
+	}
+	s.mutex.Lock()
+	v.isDraining = false
+	s.mutex.Unlock()
+	return fmt.Errorf("drain %s: %w", directory, errors.Join(err, s.config.Metadata.Delete(key, pebble.Sync)))
+}
+
+func (s *Store) beginDrain(directory string) (*volume, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.volumes, func(v *volume) bool { return isSameDirectory(v.directory, directory) })
+	if index < 0 {
+		return nil, fmt.Errorf("not one of the body directories %q", s.config.Directories)
+	}
+	drained := s.volumes[index]
+	if drained.failure != nil {
+		return nil, fmt.Errorf("disk is out of service: %w", drained.failure)
+	}
+	if !slices.ContainsFunc(s.volumes, func(v *volume) bool { return v != drained && v.isWritable() }) {
+		return nil, fmt.Errorf("no other disk can take its bodies: %w", ErrNoDisk)
+	}
+	drained.isDraining = true
+	return drained, nil
+}
+
+// moveAllBodies passes over the index until v is empty. A later pass finds what an earlier one raced with.
+func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
+	const maxPassCount = 8
+	// Writers index nothing on a draining disk, so this waits for the last transaction that could.
+	if err := s.updateIndex(func(*transaction) {}); err != nil {
+		return err
+	}
+	for range maxPassCount {
+		err := tableIndex.forEachPage(s.config.Metadata,
+			func(entry IndexEntry) bool { return entry.DiskID == v.id },
+			func(rows []indexRow) error { return s.moveBodies(ctx, rows) })
+		s.mutex.Lock()
+		bodyCount, failure := v.bodyCount, v.failure
+		s.mutex.Unlock()
+		if err = errors.Join(err, failure); err != nil || bodyCount == 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("bodies remain after %d passes", maxPassCount)
+}
+
+// moveBodies verifies rows and stores them again. A bad copy is handled as by Verify.
+func (s *Store) moveBodies(ctx context.Context, rows []indexRow) (err error) {
+	for len(rows) > 0 && err == nil {
+		var bodies []Body
+		var sources []IndexEntry
+		for size := 0; len(rows) > 0 && size < maxDrainBatchBytes && err == nil; rows = rows[1:] {
+			row := rows[0]
+			data, readErr := s.readVerified(ctx, ClassRepair, row.key)
+			if readErr == nil {
+				bodies = append(bodies, Body{row.key.shard, row.entry.getReference(row.key.id), data})
+				sources, size = append(sources, row.entry), size+data.Len()
+			} else if !errors.Is(readErr, chunk.ErrMissing) && !errors.Is(readErr, chunk.ErrCorrupt) {
+				err = readErr
+			}
+		}
+		err = errors.Join(err, s.storeBodies(ctx, ClassRepair, bodies, sources))
+		for _, body := range bodies {
+			body.Data.Release()
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}

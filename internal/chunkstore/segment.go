@@ -1,0 +1,167 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/disk"
+)
+
+const (
+	segmentSuffix = ".segment"
+	// maxSegmentBodyCount bounds the footer, and so the memory of an open segment.
+	maxSegmentBodyCount = 8192
+	// maxFooterSize bounds what recovery reads on the word of a footer block.
+	maxFooterSize = 4 << 20
+	// searchWindowSize is the read size while a scan looks for the next valid header.
+	searchWindowSize = 256 << 10
+)
+
+// segmentRow is the durable state of a segment.
+type segmentRow struct {
+	Disk DiskID `cbor:"1,keyasint,omitempty"`
+	// End is the file size of a sealed segment, and otherwise the end of the newest indexed record.
+	End int64 `cbor:"2,keyasint,omitempty"`
+	// NewestRecord is the offset of the newest indexed record.
+	NewestRecord     int64 `cbor:"3,keyasint,omitempty"`
+	BodyCount        int64 `cbor:"4,keyasint,omitempty"`
+	LiveBytes        int64 `cbor:"5,keyasint,omitempty"`
+	QuarantinedCount int64 `cbor:"6,keyasint,omitempty"`
+	IsSealed         bool  `cbor:"7,keyasint,omitempty"`
+	// IsLost means that the segment's rows are being dropped. Its file, if any, is left untouched.
+	IsLost bool `cbor:"8,keyasint,omitempty"`
+}
+
+func (r segmentRow) isEmpty() bool { return r.BodyCount == 0 && r.QuarantinedCount == 0 }
+
+// isSizeExpected reports whether an intact file can have the given size.
+func (r segmentRow) isSizeExpected(size int64) bool {
+	return size == r.End || (!r.IsSealed && size > r.End)
+}
+
+// segment is one append-only file of bodies.
+type segment struct {
+	id     segmentID
+	volume *volume
+	// row is written under both Store.indexLock and Store.mutex, and read under either.
+	row segmentRow
+	// isActive means that a writer owns the segment. Guarded by Store.mutex.
+	isActive bool
+}
+
+func (s *segment) getPath() string {
+	return filepath.Join(s.volume.directory, fmt.Sprintf("%016x%s", uint64(s.id), segmentSuffix))
+}
+
+func parseSegmentName(name string) (segmentID, bool) {
+	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)
+	id, err := strconv.ParseUint(digits, 16, 64)
+	return segmentID(id), hasSuffix && err == nil && digits == fmt.Sprintf("%016x", id)
+}
+
+func (s *segment) makeIndexRow(entry blockEntry) indexRow {
+	return indexRow{bodyKey{entry.shard, entry.reference.ID}, IndexEntry{
+		DiskID: s.volume.id, Size: entry.reference.Size, Hash: entry.reference.Hash, segment: s.id, offset: entry.offset,
+	}}
+}
+
+// readIndexBlock reads the block at offset and reports whether it is a valid block of the given kind.
+func (s *segment) readIndexBlock(file disk.File, kind blockKind, offset int64) (indexBlock, bool, error) {
+	data := buffer.Get(blockSize)
+	defer data.Release()
+	if err := file.ReadAt(offset, data.Bytes()); errors.Is(err, io.ErrUnexpectedEOF) {
+		return indexBlock{}, false, nil
+	} else if err != nil {
+		return indexBlock{}, false, err
+	}
+	block, isValid := parseIndexBlock(data.Bytes(), kind, s.id, offset)
+	return block, isValid, nil
+}
+
+// scanRecords calls visit for each valid header between offset and end. It reads past holes and bad headers.
+func (s *segment) scanRecords(file disk.File, offset, end int64, visit func(indexBlock) error) error {
+	for end -= end % blockSize; offset < end; {
+		header, isValid, err := s.readIndexBlock(file, kindHeader, offset)
+		switch {
+		case err != nil:
+		case isValid:
+			offset, err = header.link, visit(header)
+		default:
+			offset, err = s.findHeader(file, offset+blockSize, end)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findHeader returns the offset of the first valid header at or after offset, or end.
+func (s *segment) findHeader(file disk.File, offset, end int64) (int64, error) {
+	window := buffer.Get(searchWindowSize)
+	defer window.Release()
+	for {
+		dataOffset, err := file.FindData(offset)
+		if err != nil || dataOffset >= end {
+			return end, err
+		}
+		offset = dataOffset - dataOffset%blockSize
+		data := window.Bytes()[:min(searchWindowSize, end-offset)]
+		if err := file.ReadAt(offset, data); err != nil {
+			return end, err
+		}
+		for ; len(data) > 0; data, offset = data[blockSize:], offset+blockSize {
+			if _, isValid := parseIndexBlock(data, kindHeader, s.id, offset); isValid {
+				return offset, nil
+			}
+		}
+	}
+}
+
+// readFooter returns the entries of the footer that ends at size, and reports whether there is a valid one.
+func (s *segment) readFooter(file disk.File, size int64) ([]blockEntry, bool, error) {
+	if size == 0 || size%blockSize != 0 {
+		return nil, false, nil
+	}
+	last, isValid, err := s.readIndexBlock(file, kindFooter, size-blockSize)
+	if !isValid || size-last.link > maxFooterSize {
+		return nil, false, err
+	}
+	footer := buffer.Get(int(size - last.link))
+	defer footer.Release()
+	if err := file.ReadAt(last.link, footer.Bytes()); err != nil {
+		return nil, false, err
+	}
+	entries, isValid := parseFooter(footer.Bytes(), s.id, last.link)
+	return entries, isValid, nil
+}
+
+// writeFooter durably ends the file with a footer at offset, and returns the file size.
+// Nil entries are read from the record headers.
+func (s *segment) writeFooter(file disk.File, offset int64, entries []blockEntry) (int64, error) {
+	if entries == nil {
+		err := s.scanRecords(file, 0, offset, func(header indexBlock) error {
+			entries = append(entries, header.entries...)
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	footer := encodeFooter(s.id, offset, entries)
+	defer footer.Release()
+	size := offset + int64(footer.Len())
+	// Truncating first returns the preallocated space, which a full volume needs for the footer.
+	if err := file.Truncate(size); err != nil {
+		return 0, err
+	}
+	if err := file.WriteAt(offset, footer.Bytes()); err != nil {
+		return 0, err
+	}
+	return size, file.Sync()
+}

@@ -1,0 +1,286 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/disk"
+)
+
+const (
+	// minAllocationSize is the granularity of preallocation. It is an even number of blocks (see encodeFooter).
+	minAllocationSize = 256 << 10
+	maxAllocationSize = 64 << 20
+)
+
+// errSegmentDamaged means that a batch must be repeated in a new segment.
+var errSegmentDamaged = errors.New("segment was removed or truncated during a write")
+
+// writer appends batches to its own segment, one at a time. It has a goroutine only while its queue has work.
+type writer struct {
+	store  *Store
+	volume *volume
+	class  Class
+
+	// segment is nil before the first batch and after retireSegment.
+	segment       *segment
+	file          disk.File
+	end, fileSize int64
+	// entries becomes the footer.
+	entries []blockEntry
+	batch   []pendingBody
+}
+
+// run writes batches until the queue is empty.
+func (w *writer) run() {
+	s, queue := w.store, &w.volume.queues[w.class]
+	var err error
+	for {
+		s.mutex.Lock()
+		for _, body := range w.batch {
+			queue.finish(body, err)
+		}
+		clear(w.batch)
+		w.batch = queue.takeBatch(w.batch[:0], getPolicy(w.class).maxBatchBytes)
+		if len(w.batch) == 0 {
+			queue.idleWriters = append(queue.idleWriters, w)
+			s.mutex.Unlock()
+			return
+		}
+		s.mutex.Unlock()
+		if err = w.storeBatch(); errors.Is(err, errSegmentDamaged) {
+			err = w.storeBatch()
+		}
+	}
+}
+
+// storeBatch makes w.batch durable and indexes it.
+func (w *writer) storeBatch() error {
+	size := int64(getHeaderCount(len(w.batch))) * blockSize
+	for _, body := range w.batch {
+		size += getStoredSize(body.Reference.Size)
+	}
+	if err := w.prepareSegment(size); err != nil {
+		return w.handleError(err)
+	}
+	startTime := time.Now()
+	entries, newestRecord, err := w.writeRecords()
+	if err == nil {
+		err = w.file.Sync()
+	}
+	if err == nil {
+		w.store.recordSync(w.class, time.Since(startTime))
+		err = w.checkFile()
+	}
+	if err != nil {
+		// Part of the batch may be in the file, and a location is never written twice.
+		defer w.retireSegment()
+		return w.handleError(err)
+	}
+	if err := w.indexBatch(entries[len(w.entries):], newestRecord, w.end+size); err != nil {
+		w.retireSegment()
+		return err
+	}
+	w.entries, w.end = entries, w.end+size
+	w.store.metrics.writtenBytes[w.class].Add(float64(size))
+	return nil
+}
+
+// handleError translates an I/O error for Put, and takes the disk out of service if it is the cause.
+func (w *writer) handleError(err error) error {
+	switch {
+	case errors.Is(err, disk.ErrNoSpace):
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	case errors.Is(err, errSegmentDamaged):
+		w.store.reportDamage(w.segment)
+		w.retireSegment()
+		return err
+	case errors.Is(err, ErrNoDisk), isResourceError(err):
+		return err
+	}
+	w.store.failVolume(w.volume, err)
+	return fmt.Errorf("%w: %w", ErrNoDisk, err)
+}
+
+// isResourceError reports whether err is a limit of the process or the volume, and so no evidence of a bad disk.
+func isResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) ||
+		errors.Is(err, disk.ErrNoSpace)
+}
+
+func getHeaderCount(bodyCount int) int {
+	return (bodyCount + maxEntriesPerBlock - 1) / maxEntriesPerBlock
+}
+
+// checkFile returns errSegmentDamaged if the file was removed, replaced or truncated.
+func (w *writer) checkFile() error {
+	size, err := w.file.GetSize()
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && size != w.fileSize) {
+		return fmt.Errorf("%s: %w", w.segment.getPath(), errSegmentDamaged)
+	}
+	return err
+}
+
+// isAppendable reports whether the segment may take another record. The caller holds Store.mutex.
+func (w *writer) isAppendable() bool {
+	return w.store.isIntact(w.segment) && !w.segment.row.IsSealed && w.volume.isWritable()
+}
+
+// prepareSegment leaves w with a segment that has more than size bytes allocated after w.end.
+// The excess makes any truncation visible in the file size, even after a write.
+func (w *writer) prepareSegment(size int64) error {
+	w.store.mutex.Lock()
+	isWritable := w.volume.isWritable()
+	sizeLimit := min(max(w.volume.usage.CapacityBytes/128, minSegmentSize), maxSegmentSize)
+	shouldRetire := w.segment != nil &&
+		(!w.isAppendable() || w.end+size >= sizeLimit || len(w.entries)+len(w.batch) > maxSegmentBodyCount)
+	w.store.mutex.Unlock()
+	if !isWritable {
+		return ErrNoDisk
+	}
+	if shouldRetire {
+		w.retireSegment()
+	}
+	if w.end+size < w.fileSize {
+		return nil
+	}
+	usage, err := w.store.refreshUsage(w.volume)
+	if err != nil {
+		return err
+	}
+	required, available := w.end+size+blockSize-w.fileSize, getAvailableBytes(usage, w.class)
+	if required > available {
+		return fmt.Errorf("%s has %d bytes above its reserve, expected %d: %w",
+			w.volume.directory, max(available, 0), required, disk.ErrNoSpace)
+	}
+	if w.segment == nil {
+		err = w.createSegment()
+	} else {
+		err = w.checkFile()
+	}
+	if err != nil {
+		return err
+	}
+	growth := max(required, min(w.fileSize, maxAllocationSize, sizeLimit-w.fileSize, available/8))
+	growth = (growth + minAllocationSize - 1) / minAllocationSize * minAllocationSize
+	if err := w.file.Allocate(w.fileSize, growth); err != nil {
+		// A failed allocation may have extended the file.
+		w.retireSegment()
+		return err
+	}
+	w.fileSize += growth
+	return nil
+}
+
+func (w *writer) createSegment() error {
+	fileSystem, id := w.store.config.FileSystem, segmentID(generateID())
+	file, err := fileSystem.Create((&segment{id: id, volume: w.volume}).getPath())
+	if err != nil {
+		return err
+	}
+	w.segment, w.file = w.store.addSegment(id, w.volume, true), file
+	if err := fileSystem.SyncDirectory(w.volume.directory); err != nil {
+		w.retireSegment()
+		return err
+	}
+	return nil
+}
+
+// retireSegment hands the segment, if there is one, to maintenance.
+func (w *writer) retireSegment() {
+	if w.segment == nil {
+		return
+	}
+	w.file.Close()
+	w.store.retireSegment(w.segment, w.entries)
+	w.segment, w.file, w.end, w.fileSize, w.entries = nil, nil, 0, 0, nil
+}
+
+// writeRecords writes w.batch at w.end without copying it. It returns w.entries followed by
+// the batch's entries, and the offset of the last header.
+func (w *writer) writeRecords() (entries []blockEntry, newestRecord int64, err error) {
+	headers := buffer.Get(getHeaderCount(len(w.batch)) * blockSize)
+	defer headers.Release()
+	vectors := make([][]byte, 0, len(w.batch)+headers.Len()/blockSize)
+	entries, offset, unusedHeaders := w.entries, w.end, headers.Bytes()
+	for bodies := range slices.Chunk(w.batch, maxEntriesPerBlock) {
+		newestRecord = offset
+		offset += blockSize
+		vectors = append(vectors, unusedHeaders[:blockSize])
+		for _, body := range bodies {
+			entries = append(entries, blockEntry{body.Shard, body.Reference, offset})
+			vectors = append(vectors, body.Data.AlignedBytes())
+			offset += getStoredSize(body.Reference.Size)
+		}
+		indexBlock{kindHeader, w.segment.id, newestRecord, offset, entries[len(entries)-len(bodies):]}.encode(unusedHeaders)
+		unusedHeaders = unusedHeaders[blockSize:]
+	}
+	return entries, newestRecord, writeInPieces(w.file, w.end, vectors, getPolicy(w.class).maxWriteBytes)
+}
+
+// writeInPieces writes vectors, which it modifies, with at most maxBytes per call.
+func writeInPieces(file disk.File, offset int64, vectors [][]byte, maxBytes int) error {
+	for len(vectors) > 0 {
+		count, size := 0, 0
+		for ; count < len(vectors) && size < maxBytes; count++ {
+			size += len(vectors[count])
+		}
+		last, excess := vectors[count-1], max(size-maxBytes, 0)
+		vectors[count-1] = last[:len(last)-excess]
+		if err := file.WriteAt(offset, vectors[:count]...); err != nil {
+			return err
+		}
+		if excess > 0 {
+			count--
+			vectors[count] = last[len(last)-excess:]
+		}
+		vectors, offset = vectors[count:], offset+int64(size-excess)
+	}
+	return nil
+}
+
+// indexBatch commits the rows of w.batch together with the segment's new end, from which recovery scans.
+func (w *writer) indexBatch(entries []blockEntry, newestRecord, end int64) error {
+	return w.store.updateIndex(func(t *transaction) {
+		w.store.mutex.Lock()
+		isAppendable := w.isAppendable()
+		w.store.mutex.Unlock()
+		if !isAppendable {
+			t.recordError(fmt.Errorf("%s: %w", w.segment.getPath(), errSegmentDamaged))
+			return
+		}
+		segmentRow := t.editRow(w.segment)
+		segmentRow.NewestRecord, segmentRow.End = newestRecord, end
+		for index, entry := range entries {
+			row, source := w.segment.makeIndexRow(entry), w.batch[index].source
+			if source == nil || t.hasRow(tableIndex, indexRow{row.key, *source}) {
+				t.putBody(row)
+			} else {
+				t.addGarbage(row.entry)
+			}
+		}
+	})
+}
+
+// retireIdleWriters retires the segment of each idle writer of v that matches. isMatch runs under s.mutex.
+func (s *Store) retireIdleWriters(v *volume, isMatch func(*segment) bool) {
+	var retired []writer
+	s.mutex.Lock()
+	for class := range v.queues {
+		for _, w := range v.queues[class].idleWriters {
+			if w.segment != nil && (!w.isAppendable() || isMatch(w.segment)) {
+				retired = append(retired, *w)
+				*w = writer{store: s, volume: v, class: w.class}
+			}
+		}
+	}
+	s.mutex.Unlock()
+	for _, w := range retired {
+		w.retireSegment()
+	}
+}

@@ -1,0 +1,57 @@
+// Package disk defines the file system that holds bodies, and implements it on the operating system.
+package disk
+
+import "errors"
+
+// ErrNoSpace means that the volume or the quota is exhausted.
+var ErrNoSpace = errors.New("no space left on the volume")
+
+// FileSystem is safe for concurrent use. Errors for absent paths wrap fs.ErrNotExist.
+// A creation, rename or removal is durable after SyncDirectory of its directory.
+type FileSystem interface {
+	// MakeDirectory durably creates directory and its parents, if they are absent.
+	MakeDirectory(directory string) error
+	// List returns the sorted names in directory.
+	List(directory string) ([]string, error)
+	SyncDirectory(directory string) error
+	// GetUsage describes the volume that holds directory.
+	GetUsage(directory string) (Usage, error)
+	// Create opens a new file for reading and writing. It fails if path exists.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	GetSize(path string) (int64, error)
+	// Rename atomically replaces newPath, which is in the same directory as oldPath.
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+}
+
+// Usage describes a volume.
+type Usage struct {
+	CapacityBytes int64
+	// FreeBytes is the space available to this process.
+	FreeBytes int64
+}
+
+// File bypasses the page cache where the volume allows it. Every offset, length and buffer address
+// must be a multiple of buffer.Alignment. All methods except Close are safe for concurrent use.
+type File interface {
+	// ReadAt fills buffers in order. It returns io.ErrUnexpectedEOF if the file ends first.
+	ReadAt(offset int64, buffers ...[]byte) error
+	// WriteAt writes buffers in order. The data is durable after Sync.
+	WriteAt(offset int64, buffers ...[]byte) error
+	// Sync makes the contents, the size and the holes durable.
+	Sync() error
+	// Allocate extends the file from offset, its size, by length zero bytes, and reserves their space if it can.
+	Allocate(offset, length int64) error
+	Truncate(size int64) error
+	// PunchHole frees a range, which then reads as zeros. It does nothing if the volume has no holes.
+	PunchHole(offset, length int64) error
+	// FindData returns the first offset at or after offset that is not in a hole, or math.MaxInt64.
+	FindData(offset int64) (int64, error)
+	// FindHole returns the first offset at or after offset that is in a hole or beyond the end of the file.
+	FindHole(offset int64) (int64, error)
+	// GetSize returns an error wrapping fs.ErrNotExist if the path no longer names this file.
+	GetSize() (int64, error)
+	Close() error
+}
