@@ -3,15 +3,37 @@ package object
 import (
 	"io"
 	"net/http"
+	"net/netip"
+	"strings"
 )
 
 // Errors of the S3 API's backend that no shard returns.
 var (
 	ErrBucketAlreadyOwnedByYou = &Error{"BucketAlreadyOwnedByYou", http.StatusConflict, "The bucket already exists."}
+	ErrInvalidBucketName       = &Error{"InvalidBucketName", http.StatusBadRequest, "A bucket name is a lower-case DNS name of 3 to 63 characters."}
 	ErrTooManyBuckets          = &Error{"TooManyBuckets", http.StatusBadRequest, "The bucket count is at its limit."}
 )
 
-// UnknownSize is the Body.Size of a form upload.
+// MaxPrefixDepth is the largest prefix depth of a bucket.
+const MaxPrefixDepth = 16
+
+// ValidateNewBucket returns ErrInvalidBucketName or ErrInvalidArgument unless a bucket may have these properties.
+func ValidateNewBucket(name string, prefixDepth int) error {
+	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 {
+		return ErrInvalidBucketName
+	}
+	for label := range strings.SplitSeq(name, ".") {
+		if label == "" || label != strings.Trim(label, "-") || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+			return ErrInvalidBucketName
+		}
+	}
+	if prefixDepth < 0 || prefixDepth > MaxPrefixDepth {
+		return ErrInvalidArgument.WithMessage("The prefix depth is %d, expected 0 to %d.", prefixDepth, MaxPrefixDepth)
+	}
+	return nil
+}
+
+// UnknownSize is the Body.Size of a form upload, and of a body that has only HTTP's own chunked encoding.
 const UnknownSize = -1
 
 // ChecksumReader is a stream that verifies itself. Read returns io.EOF only after the size, signatures and

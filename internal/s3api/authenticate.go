@@ -1,0 +1,93 @@
+package s3api
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/sigv4"
+)
+
+// emptyBodyCRC32 is what the JavaScript SDK puts in every presigned upload URL, whatever the body will be.
+const emptyBodyCRC32 = "AAAAAA=="
+
+// authenticate verifies the request's signature, if it has one, and sets r.accessKey.
+func (r *request) authenticate() error {
+	if strings.HasPrefix(r.getHeader("Authorization"), sigV2Prefix) || r.query.Has(sigV2KeyParameter) {
+		return r.authenticateSigV2()
+	}
+	authorization, err := sigv4.Parse(r.http, r.query)
+	if err == nil {
+		err = r.verifyAccessKey(authorization.AccessKeyID, func(secret string) error {
+			return r.server.verifier.Verify(r.http, r.query, &authorization, secret, r.startTime)
+		})
+		r.authorization = authorization
+	}
+	if err != nil && !errors.Is(err, sigv4.ErrUnsigned) {
+		return err
+	}
+	return r.hoistQueryHeaders()
+}
+
+// verifyAccessKey sets r.accessKey to the key with the given ID whose secret verifySignature accepts.
+func (r *request) verifyAccessKey(id string, verifySignature func(secret string) error) (err error) {
+	for index := range r.server.rootKeys {
+		if key := &r.server.rootKeys[index]; key.ID == id {
+			if err = verifySignature(key.Secret); err == nil {
+				return r.acceptAccessKey(key)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	key, err := findInMap(r, errInvalidAccessKeyID, func(m *cluster.Map) *cluster.AccessKey { return m.AccessKeys[id] })
+	if err != nil {
+		return err
+	}
+	if err := verifySignature(key.Secret); err != nil {
+		return err
+	}
+	return r.acceptAccessKey(key)
+}
+
+func (r *request) acceptAccessKey(key *cluster.AccessKey) error {
+	if key.ExpiresUnixMilli != 0 && r.startTime.UnixMilli() >= key.ExpiresUnixMilli {
+		return errInvalidAccessKeyID
+	}
+	r.accessKey = key
+	return nil
+}
+
+// hoistQueryHeaders turns the x-amz-* parameters of a presigned URL into the headers that they stand for.
+func (r *request) hoistQueryHeaders() error {
+	for _, parameter := range r.query {
+		if !hasPrefixFold(parameter.Name, "x-amz-") {
+			continue
+		}
+		if !httpguts.ValidHeaderFieldName(parameter.Name) {
+			return object.ErrInvalidArgument.WithMessage("Query parameter %q is not a valid header name.", parameter.Name)
+		}
+		name := http.CanonicalHeaderKey(parameter.Name)
+		isPlaceholder := r.query.Get("x-amz-checksum-crc32") == emptyBodyCRC32 &&
+			(name == "X-Amz-Checksum-Crc32" || name == sdkAlgorithmHeader)
+		if !isPlaceholder && !isSigV4Field(name) && r.http.Header[name] == nil {
+			r.http.Header[name] = []string{parameter.Value}
+		}
+	}
+	return nil
+}
+
+// isSigV4Field reports whether the canonical name belongs to the signature of a URL or form.
+func isSigV4Field(name string) bool {
+	switch name {
+	case "X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-Signedheaders",
+		"X-Amz-Signature", sigv4.PayloadHashHeader:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,255 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// copySource is a parsed x-amz-copy-source.
+type copySource struct {
+	bucketName, key string
+	versionID       object.VersionID
+	// bucket and conditions are set by openCopySource.
+	bucket     *cluster.Bucket
+	conditions readConditions
+}
+
+type copyResult struct {
+	ETag         string
+	LastModified string
+	objectChecksum
+}
+
+// parseCopySource parses the percent-encoded "[/]bucket/key[?versionId=ID]".
+func parseCopySource(text string) (source copySource, err error) {
+	encodedPath, versionText, hasVersion := strings.Cut(text, "?versionId=")
+	path, err := url.PathUnescape(encodedPath)
+	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	switch {
+	case err != nil || source.bucketName == "" || source.key == "" || !utf8.ValidString(path):
+		return source, object.ErrInvalidArgument.WithMessage("Copy source %q is not a percent-encoded BUCKET/KEY.", text)
+	case len(source.key) > object.MaxKeyLength:
+		return source, errKeyTooLong
+	case hasVersion:
+		source.versionID, err = parseVersionID(versionText)
+	}
+	return source, err
+}
+
+// openCopySource authorizes reading the source exactly as a GetObject of it would be.
+func (r *request) openCopySource() (*copySource, error) {
+	source, err := parseCopySource(r.getHeader(copySourceHeader))
+	switch {
+	case err != nil:
+	case permitReadObject.isGrantedTo(r.accessKey, source.bucketName, source.key):
+		source.bucket, err = r.findBucket(source.bucketName)
+	case source.versionID == 0:
+		source.bucket, err = r.findPublicBucket(source.bucketName)
+	default:
+		err = object.ErrAccessDenied
+	}
+	source.conditions = parseReadConditions(r.http.Header, copySourceHeader+"-")
+	return &source, err
+}
+
+func (s *copySource) newQuery(get object.GetQuery) *object.Query {
+	get.VersionID = s.versionID
+	return &object.Query{Bucket: s.bucket.ID, Key: s.key, Get: &get}
+}
+
+// checkResult returns the reason why the version in result cannot be copied, or nil.
+func (s *copySource) checkResult(result *object.QueryResult) error {
+	switch {
+	case errors.Is(result.Error.AsError(), object.ErrMethodNotAllowed):
+		return object.ErrInvalidRequest.WithMessage("The copy source is a delete marker.")
+	case result.Error != nil:
+		return result.Error
+	case s.conditions.evaluate(result.Version) != http.StatusOK:
+		return object.ErrPreconditionFailed
+	}
+	return nil
+}
+
+// streamCopy pipes the selected bytes of one version of source into store, which runs on another goroutine
+// and selects the checksum algorithm of payload.
+func (r *request) streamCopy(source *copySource, byteRange *object.Range, store func(*object.Version, *payloadReader) error) error {
+	pipeReader, pipeWriter := io.Pipe()
+	var storeErrors chan error
+	var sourceVersionID string
+	query := source.newQuery(object.GetQuery{Range: byteRange})
+	err := r.server.backend.Download(r.ctx, source.bucket, query, func(result *object.QueryResult) (io.Writer, error) {
+		switch err := source.checkResult(result); {
+		case err != nil:
+			return nil, err
+		case byteRange != nil && byteRange.Last >= result.Version.Size:
+			return nil, object.ErrInvalidRange
+		case result.Length > maxUploadBytes:
+			return nil, object.ErrInvalidRequest.WithMessage("The copy source is larger than 5 GiB; copy it in parts.")
+		}
+		sourceVersionID = formatVersionID(source.bucket, result.Version)
+		payload := &payloadReader{source: pipeReader, size: result.Length, maxSize: maxUploadBytes}
+		version := result.Version
+		storeErrors = make(chan error, 1)
+		go func() {
+			defer pipeReader.Close()
+			storeErrors <- store(version, payload)
+		}()
+		return pipeWriter, nil
+	})
+	// A failure of the download reaches store through the pipe, so the result of store is the result of both.
+	pipeWriter.CloseWithError(err)
+	if storeErrors != nil {
+		err = <-storeErrors
+	}
+	if err == nil {
+		r.setHeader("X-Amz-Copy-Source-Version-Id", sourceVersionID)
+	}
+	return err
+}
+
+// objectCopy is a parsed CopyObject request.
+type objectCopy struct {
+	source                         *copySource
+	attributes                     object.Attributes
+	conditions                     object.Conditions
+	replacesMetadata, replacesTags bool
+	// algorithm is zero to keep that of the source.
+	algorithm object.ChecksumAlgorithm
+}
+
+func (r *request) parseObjectCopy() (*objectCopy, error) {
+	var c objectCopy
+	var errs [6]error
+	c.source, errs[0] = r.openCopySource()
+	c.attributes, errs[1] = r.parseAttributes(r.http.Header)
+	c.conditions, errs[2] = r.parseConditions()
+	c.replacesMetadata, errs[3] = r.parseDirective("X-Amz-Metadata-Directive")
+	c.replacesTags, errs[4] = r.parseDirective("X-Amz-Tagging-Directive")
+	c.algorithm, errs[5] = parseOptionalAlgorithm(r.getHeader(algorithmHeader))
+	if r.getHeader("X-Amz-Copy-Source-Range") != "" {
+		return nil, object.ErrInvalidArgument.WithMessage("x-amz-copy-source-range applies only to UploadPartCopy.")
+	}
+	return &c, cmp.Or(errs[:]...)
+}
+
+func (r *request) parseDirective(name string) (isReplace bool, err error) {
+	value := r.getHeader(name)
+	if value != "" && value != "COPY" && value != "REPLACE" {
+		return false, object.ErrInvalidArgument.WithMessage("Value %q of %s is not COPY or REPLACE.", value, strings.ToLower(name))
+	}
+	return value == "REPLACE", nil
+}
+
+// mergeAttributes returns the attributes of the copy of version. A lock is never inherited.
+func (c *objectCopy) mergeAttributes(version *object.Version) object.Attributes {
+	attributes := c.attributes
+	if !c.replacesMetadata {
+		attributes.Metadata = version.Attributes.Metadata
+	}
+	if !c.replacesTags {
+		attributes.Tags = version.Attributes.Tags
+	}
+	return attributes
+}
+
+func copyObject(r *request) error {
+	c, err := r.parseObjectCopy()
+	if err != nil {
+		return err
+	}
+	isOntoItself := c.source.bucketName == r.bucketName && c.source.key == r.key && c.source.versionID == 0
+	if isOntoItself {
+		if !c.replacesMetadata && !c.replacesTags && c.algorithm == 0 {
+			return object.ErrInvalidRequest.WithMessage("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
+		}
+		if err := r.replaceMetadata(c); !errors.Is(err, object.ErrCopyRequired) {
+			return err
+		}
+	}
+	var document copyResult
+	err = r.streamCopy(c.source, nil, func(version *object.Version, payload *payloadReader) error {
+		payload.setAlgorithm(cmp.Or(c.algorithm, version.Checksum.Algorithm))
+		put := &object.Put{Attributes: c.mergeAttributes(version), Conditions: c.conditions}
+		// A change of metadata must not bring back data that a concurrent upload has replaced.
+		pinsSource := isOntoItself && c.conditions == object.Conditions{}
+		if pinsSource {
+			put.Conditions.IfMatch = version.ETag
+		}
+		result, err := r.storeObject(put, object.Body{Reader: payload, Size: payload.size})
+		if err == nil {
+			document = copyResult{quoteETag(put.ETag), formatModifiedTime(result.ModifiedUnixMilli), newObjectChecksum(put.Checksum)}
+		} else if pinsSource && errors.Is(err, object.ErrPreconditionFailed) {
+			return object.ErrVersionChanged
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.writeXML("CopyObjectResult", document)
+}
+
+// replaceMetadata copies an object onto itself without moving its data, or returns object.ErrCopyRequired.
+func (r *request) replaceMetadata(c *objectCopy) error {
+	if r.bucket.GetTargetVersioning() == cluster.VersioningEnabled {
+		return object.ErrCopyRequired
+	}
+	current, err := r.server.backend.Query(r.ctx, r.bucket, c.source.newQuery(object.GetQuery{IsHead: true}))
+	if err != nil {
+		return err
+	}
+	if err := c.source.checkResult(current); err != nil {
+		return err
+	}
+	if c.algorithm != 0 && c.algorithm != current.Version.Checksum.Algorithm {
+		return object.ErrCopyRequired
+	}
+	result, err := r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
+		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions,
+	}})
+	if err != nil {
+		return err
+	}
+	return r.writeXML("CopyObjectResult",
+		copyResult{quoteETag(result.ETag), formatModifiedTime(result.ModifiedUnixMilli), newObjectChecksum(result.Checksum)})
+}
+
+func uploadPartCopy(r *request) error {
+	source, err := r.openCopySource()
+	if err != nil {
+		return err
+	}
+	part, err := r.parsePutPart()
+	if err != nil {
+		return err
+	}
+	rangeText := r.getHeader("X-Amz-Copy-Source-Range")
+	byteRange := parseRange(rangeText)
+	if rangeText != "" && (byteRange == nil || byteRange.IsSuffix || byteRange.Last < 0) {
+		return object.ErrInvalidArgument.WithMessage("Value %q of x-amz-copy-source-range is not bytes=FIRST-LAST.", rangeText)
+	}
+	pending, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: part.UploadID}})
+	if err != nil {
+		return err
+	}
+	var result *object.Result
+	err = r.streamCopy(source, byteRange, func(_ *object.Version, payload *payloadReader) (err error) {
+		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)
+		result, err = r.runUpload(&object.Command{PutPart: part}, object.Body{Reader: payload, Size: payload.size})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.writeXML("CopyPartResult", copyResult{
+		quoteETag(part.ETag), formatModifiedTime(result.ModifiedUnixMilli), objectChecksum{Element: newChecksumElement(part.Checksum)},
+	})
+}

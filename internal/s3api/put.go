@@ -1,0 +1,63 @@
+package s3api
+
+import (
+	"net/http"
+
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+func putObject(r *request) (err error) {
+	put := &object.Put{}
+	if put.Attributes, err = r.parseAttributes(r.http.Header); err != nil {
+		return err
+	}
+	if put.Conditions, err = r.parseConditions(); err != nil {
+		return err
+	}
+	body, err := r.openUploadBody()
+	if err != nil {
+		return err
+	}
+	if _, err := r.storeObject(put, body); err != nil {
+		return err
+	}
+	r.setPutHeaders(put)
+	return r.writeStatus(http.StatusOK)
+}
+
+// storeObject adds the bucket's default retention to put, commits it and sets the headers of the new version.
+func (r *request) storeObject(put *object.Put, body object.Body) (*object.Result, error) {
+	put.Attributes.Lock = put.Attributes.Lock.WithDefaultRetention(r.bucket, r.startTime)
+	result, err := r.runUpload(&object.Command{Put: put}, body)
+	if err == nil {
+		r.setHeader(versionIDHeader, result.VersionID.String())
+		if body.Size != object.UnknownSize {
+			summary := object.Summary{Size: body.Size, ModifiedUnixMilli: result.ModifiedUnixMilli}
+			r.setExpirationHeader(&object.Version{Summary: summary, Attributes: put.Attributes})
+		}
+	}
+	return result, err
+}
+
+// setPutHeaders describes the data of a committed put.
+func (r *request) setPutHeaders(put *object.Put) {
+	r.setHeader("ETag", quoteETag(put.ETag))
+	r.setChecksumHeader(put.Checksum)
+	r.setHeader(checksumTypeHeader, getChecksumType(put.Checksum))
+}
+
+// openUploadBody returns the request body as the data of an object or part.
+func (r *request) openUploadBody() (object.Body, error) {
+	if r.http.ContentLength == 0 && r.http.ProtoMajor == 1 && r.getHeader("Content-Length") == "" {
+		return object.Body{}, errMissingContentLength
+	}
+	expectedMD5, err := parseContentMD5(r.http.Header)
+	if err != nil {
+		return object.Body{}, err
+	}
+	payload, err := r.openPayload(maxUploadBytes, r.http.Header)
+	if err != nil {
+		return object.Body{}, err
+	}
+	return object.Body{Reader: payload, Size: payload.size, ExpectedMD5: expectedMD5}, nil
+}

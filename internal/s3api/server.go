@@ -1,0 +1,175 @@
+// Package s3api serves the S3 protocol over HTTP: addressing, signatures, authorization, body decoding and XML.
+// It stores nothing itself; a Backend holds the buckets and objects.
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/sigv4"
+)
+
+const (
+	defaultMaxConnections = 16384
+	maxHeaderBytes        = 32 << 10
+	maxStreamsPerHTTP2    = 128
+	headerTimeout         = 20 * time.Second
+	idleTimeout           = 2 * time.Minute
+	// stallTimeout bounds one read of a request body and one write of at most maxWriteBytes.
+	stallTimeout = time.Minute
+	// failureLogsPerSecond and failureLogBurst keep an outage from flooding the log. Metrics count every failure.
+	failureLogsPerSecond = 1
+	failureLogBurst      = 10
+)
+
+// Config configures a Server.
+type Config struct {
+	Backend Backend
+	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
+	RootKeys []cluster.AccessKey
+	// Domains enable virtual-host addressing: a request to the host BUCKET.DOMAIN names that bucket.
+	Domains []string
+	// TLSCertificateFile and TLSKeyFile, if set, enable HTTPS. Changed files take effect within ten seconds.
+	TLSCertificateFile string
+	TLSKeyFile         string
+	// MaxConnections defaults to 16,384. Above it a request gets 503 and its connection is closed;
+	// above twice as many, new connections are closed at once.
+	MaxConnections int
+	// Logger defaults to a logger that discards.
+	Logger *slog.Logger
+	// Registerer receives the metrics unless it is nil.
+	Registerer prometheus.Registerer
+}
+
+// Server is an S3 endpoint.
+type Server struct {
+	backend  Backend
+	rootKeys []cluster.AccessKey
+	// domains are in lower case and ordered longest first.
+	domains        []string
+	maxConnections int64
+	logger         *slog.Logger
+	logLimiter     *rate.Limiter
+	metrics        *metrics
+	router         router
+	verifier       sigv4.Verifier
+
+	httpServer      *http.Server
+	usesTLS         bool
+	cancelRequests  context.CancelFunc
+	connectionCount atomic.Int64
+
+	// mutex orders additions to activeRequests before the wait in Shutdown.
+	mutex          sync.Mutex
+	isClosed       bool
+	activeRequests sync.WaitGroup
+}
+
+// NewServer validates config and loads the TLS certificate. It starts no goroutine.
+func NewServer(config Config) (*Server, error) {
+	for index, key := range config.RootKeys {
+		if key.ID == "" || key.Secret == "" {
+			return nil, fmt.Errorf("root key %d has an empty ID or secret", index)
+		}
+	}
+	server := &Server{
+		backend:        config.Backend,
+		rootKeys:       slices.Clone(config.RootKeys),
+		maxConnections: int64(cmp.Or(config.MaxConnections, defaultMaxConnections)),
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		logLimiter:     rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
+		router:         newRouter(),
+		usesTLS:        config.TLSCertificateFile != "" || config.TLSKeyFile != "",
+	}
+	for _, domain := range config.Domains {
+		server.domains = append(server.domains, strings.ToLower(strings.Trim(domain, ".")))
+	}
+	slices.SortFunc(server.domains, func(a, b string) int { return len(b) - len(a) })
+	server.httpServer = &http.Server{
+		Handler:                      http.HandlerFunc(server.serveHTTP),
+		DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout:            headerTimeout,
+		IdleTimeout:                  idleTimeout,
+		MaxHeaderBytes:               maxHeaderBytes,
+		HTTP2:                        &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerHTTP2, WriteByteTimeout: stallTimeout},
+		ConnState:                    server.countConnection,
+		ErrorLog:                     slog.NewLogLogger(server.logger.Handler(), slog.LevelDebug),
+	}
+	if server.usesTLS {
+		loader, err := newCertificateLoader(config.TLSCertificateFile, config.TLSKeyFile, server.logger)
+		if err != nil {
+			return nil, err
+		}
+		server.httpServer.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12}
+	}
+	server.metrics = newMetrics(config.Registerer, &server.connectionCount)
+	baseContext, cancel := context.WithCancel(context.Background())
+	server.httpServer.BaseContext = func(net.Listener) context.Context { return baseContext }
+	server.cancelRequests = cancel
+	return server, nil
+}
+
+// Serve accepts connections from listener, which it closes. It returns nil after Shutdown.
+func (s *Server) Serve(listener net.Listener) error {
+	var err error
+	if s.usesTLS {
+		err = s.httpServer.ServeTLS(listener, "", "")
+	} else {
+		err = s.httpServer.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serve S3 on %s: %w", listener.Addr(), err)
+}
+
+// Shutdown stops accepting connections and lets running requests finish until ctx ends. It then breaks the
+// remaining connections and returns the error of ctx. The backend is not in use once Shutdown has returned.
+func (s *Server) Shutdown(ctx context.Context) error {
+	err := s.httpServer.Shutdown(ctx)
+	if err != nil {
+		err = errors.Join(err, s.httpServer.Close())
+	}
+	s.cancelRequests()
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.activeRequests.Wait()
+	return err
+}
+
+// addActiveRequest reports whether the server is open, in which case the caller must call activeRequests.Done.
+func (s *Server) addActiveRequest() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.activeRequests.Add(1)
+	}
+	return !s.isClosed
+}
+
+func (s *Server) countConnection(connection net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		if s.connectionCount.Add(1) > 2*s.maxConnections {
+			_ = connection.Close()
+		}
+	case http.StateClosed:
+		s.connectionCount.Add(-1)
+	}
+}

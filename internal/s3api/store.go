@@ -1,0 +1,156 @@
+package s3api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	// syncTimeout bounds the wait for the control group when the answer depends on it.
+	syncTimeout = 5 * time.Second
+	// optionalSyncTimeout bounds that wait when the local map can answer instead.
+	optionalSyncTimeout = time.Second
+)
+
+// syncMap returns a current map. Every failure is a 503, whatever code the backend gave it.
+func (r *request) syncMap(timeout time.Duration) (*cluster.Map, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	clusterMap, err := r.server.backend.SyncMap(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The control group does not answer."), err)
+	}
+	return clusterMap, nil
+}
+
+// findInMap returns the record that getRecord selects. Only a synchronized map proves that it does not exist.
+func findInMap[Record any](r *request, errAbsent error, getRecord func(*cluster.Map) *Record) (*Record, error) {
+	if clusterMap := r.server.backend.GetMap(); clusterMap != nil {
+		if record := getRecord(clusterMap); record != nil {
+			return record, nil
+		}
+	}
+	clusterMap, err := r.syncMap(syncTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if record := getRecord(clusterMap); record != nil {
+		return record, nil
+	}
+	return nil, errAbsent
+}
+
+func (r *request) findBucket(name string) (*cluster.Bucket, error) {
+	return findInMap(r, object.ErrNoSuchBucket, func(m *cluster.Map) *cluster.Bucket { return m.Buckets[name] })
+}
+
+// findFreshBucket is findBucket that also sees the changes made through other nodes, while the control group is up.
+func (r *request) findFreshBucket(name string) (*cluster.Bucket, error) {
+	clusterMap, err := r.syncMap(optionalSyncTimeout)
+	switch {
+	case err != nil:
+		return r.findBucket(name)
+	case clusterMap.Buckets[name] == nil:
+		return nil, object.ErrNoSuchBucket
+	}
+	return clusterMap.Buckets[name], nil
+}
+
+// updateBucket commits a change of the request's bucket and responds with status.
+func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) error {
+	if err := r.server.backend.UpdateBucket(r.ctx, r.bucketName, update); err != nil {
+		return err
+	}
+	return r.writeStatus(status)
+}
+
+// prepareCommand sets the key and, if the client gives each call an ID that its retries repeat, the request ID.
+func (r *request) prepareCommand(command *object.Command) {
+	command.Key = r.key
+	invocationID := r.getHeader("Amz-Sdk-Invocation-Id")
+	if invocationID == "" {
+		return
+	}
+	seed := binary.AppendUvarint(make([]byte, 0, 256), uint64(r.bucket.ID))
+	for _, field := range [...]string{
+		r.accessKey.ID, r.route.name, r.key, invocationID,
+		r.query.Get("versionId"), r.query.Get("uploadId"), r.query.Get("partNumber"),
+	} {
+		seed = append(binary.AppendUvarint(seed, uint64(len(field))), field...)
+	}
+	digest := sha256.Sum256(append(seed, r.documentMD5[:]...))
+	command.RequestID, command.IsRequestIDDerived = object.RequestID(digest[:]), true
+}
+
+func (r *request) runCommand(command *object.Command) (*object.Result, error) {
+	r.prepareCommand(command)
+	return unwrapResult(r.server.backend.Mutate(r.ctx, r.bucket, command))
+}
+
+func (r *request) runUpload(command *object.Command, body object.Body) (*object.Result, error) {
+	r.prepareCommand(command)
+	return unwrapResult(r.server.backend.Upload(r.ctx, r.bucket, command, body))
+}
+
+func unwrapResult(result *object.Result, err error) (*object.Result, error) {
+	if err != nil {
+		return nil, err
+	}
+	return result, result.Error.AsError()
+}
+
+// runQuery queries the request's bucket and key.
+func (r *request) runQuery(query *object.Query) (*object.QueryResult, error) {
+	query.Bucket, query.Key = r.bucket.ID, r.key
+	result, err := r.server.backend.Query(r.ctx, r.bucket, query)
+	if err != nil {
+		return nil, err
+	}
+	return result, r.reportQueryError(result)
+}
+
+// reportQueryError returns the error of result, and sets the headers that identify a delete marker as its cause.
+func (r *request) reportQueryError(result *object.QueryResult) error {
+	if version := result.Version; version != nil && version.IsDeleteMarker {
+		r.setHeader(deleteMarkerHeader, "true")
+		r.setHeader(versionIDHeader, version.GetVersionID().String())
+		if errors.Is(result.Error.AsError(), object.ErrMethodNotAllowed) {
+			r.setHeader("Allow", "DELETE")
+		}
+	}
+	return result.Error.AsError()
+}
+
+// getVersion reads the metadata of the version that the request names, and sets its version ID header.
+func (r *request) getVersion() (*object.Version, error) {
+	versionID, err := r.getVersionID()
+	if err != nil {
+		return nil, err
+	}
+	result, err := r.runQuery(&object.Query{Get: &object.GetQuery{VersionID: versionID, IsHead: true}})
+	if err != nil {
+		return nil, err
+	}
+	r.setHeader(versionIDHeader, formatVersionID(r.bucket, result.Version))
+	return result.Version, nil
+}
+
+// updateVersion applies update to the version that the request names and responds with status.
+func (r *request) updateVersion(status int, update *object.UpdateVersion) (err error) {
+	if update.VersionID, err = r.getVersionID(); err != nil {
+		return err
+	}
+	result, err := r.runCommand(&object.Command{UpdateVersion: update})
+	if err != nil {
+		return err
+	}
+	r.setHeader(versionIDHeader, result.VersionID.String())
+	return r.writeStatus(status)
+}

@@ -1,0 +1,150 @@
+package s3api
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	// maxConfigurationBytes bounds a document that is stored, in the cluster map or with a version.
+	maxConfigurationBytes = 64 << 10
+	// maxBatchBytes bounds a list of 1,000 keys or 10,000 parts.
+	maxBatchBytes      = 4 << 20
+	maxXMLDepth        = 8
+	maxXMLElementCount = 5 * object.MaxPartCount
+)
+
+// strictElement is embedded in every element of a request, so that a child without a field is refused.
+type strictElement struct {
+	Unknown *unknownElement `xml:",any"`
+}
+
+type unknownElement struct{}
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (*unknownElement) UnmarshalXML(_ *xml.Decoder, start xml.StartElement) error {
+	return errNotImplemented.WithMessage("XML element %q is not implemented.", start.Name.Local)
+}
+
+// boundedTokenReader refuses directives and documents that are too deep or have too many elements.
+type boundedTokenReader struct {
+	decoder             *xml.Decoder
+	depth, elementCount int
+}
+
+// Token implements xml.TokenReader.
+func (b *boundedTokenReader) Token() (xml.Token, error) {
+	token, err := b.decoder.RawToken()
+	switch token.(type) {
+	case xml.StartElement:
+		b.depth++
+		b.elementCount++
+	case xml.EndElement:
+		b.depth--
+	case xml.Directive:
+		return nil, errors.New("directives are not allowed")
+	}
+	if b.depth > maxXMLDepth || b.elementCount > maxXMLElementCount {
+		return nil, fmt.Errorf("more than %d levels or %d elements", maxXMLDepth, maxXMLElementCount)
+	}
+	return token, err
+}
+
+func decodeXML(data []byte, document any) error {
+	err := xml.NewTokenDecoder(&boundedTokenReader{decoder: xml.NewDecoder(bytes.NewReader(data))}).Decode(document)
+	if err == nil || errors.Is(err, errNotImplemented) {
+		return err
+	}
+	return errMalformedXML.WithMessage("The XML body is malformed: %.200s.", err)
+}
+
+// readBody returns the whole body once all its digests are verified. See openPayload for checksumHeader.
+func (r *request) readBody(maxSize int64, checksumHeader http.Header) ([]byte, error) {
+	expectedMD5, err := parseContentMD5(r.http.Header)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := r.openPayload(maxSize, checksumHeader)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(payload)
+	r.documentMD5 = md5.Sum(data)
+	if err == nil && expectedMD5 != nil && r.documentMD5 != [md5.Size]byte(expectedMD5) {
+		err = object.ErrBadDigest
+	}
+	return data, err
+}
+
+func (r *request) readXML(maxSize int64, document any) error {
+	data, err := r.readBody(maxSize, r.http.Header)
+	if err != nil {
+		return err
+	}
+	return decodeXML(data, document)
+}
+
+func newRootElement(namespace, name string) xml.StartElement {
+	return xml.StartElement{Name: xml.Name{Space: namespace, Local: name}}
+}
+
+// writeXML responds with 200 and document as the element rootName.
+func (r *request) writeXML(rootName string, document any) error {
+	return r.writeDocument(http.StatusOK, newRootElement(s3Namespace, rootName), document)
+}
+
+func (r *request) writeDocument(status int, root xml.StartElement, document any) error {
+	buffer := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(buffer).EncodeElement(document, root); err != nil {
+		return fmt.Errorf("%w: encode %s: %w", object.ErrInternal, root.Name.Local, err)
+	}
+	r.setHeader("Content-Type", "application/xml")
+	r.setNumberHeader("Content-Length", int64(buffer.Len()))
+	_ = r.writeStatus(status)
+	_, err := r.writeBody(buffer.Bytes())
+	return err
+}
+
+// exactText is a key or prefix in a response. encoding/xml would replace its control characters and so name
+// another key; exactText writes them as character references, as AWS does.
+type exactText string
+
+// MarshalXML implements xml.Marshaler.
+func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	var escaped strings.Builder
+	for _, character := range t {
+		if character < ' ' || strings.ContainsRune("<>&\uFFFE\uFFFF", character) {
+			fmt.Fprintf(&escaped, "&#x%X;", character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return encoder.EncodeElement(struct {
+		Text string `xml:",innerxml"`
+	}{escaped.String()}, start)
+}
+
+// omitZero returns nil for the zero value, which omits an optional element.
+func omitZero[Value comparable](value Value) *Value {
+	if value == *new(Value) {
+		return nil
+	}
+	return &value
+}
+
+// getOrZero is the inverse of omitZero.
+func getOrZero[Value any](pointer *Value) (value Value) {
+	if pointer != nil {
+		value = *pointer
+	}
+	return value
+}
