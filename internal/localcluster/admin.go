@@ -30,26 +30,31 @@ func (n *Node) RunAdminCommand(ctx context.Context, arguments ...string) ([]byte
 	return stdout.Bytes(), nil
 }
 
-// RunAdminCommand runs a kavrel admin command against the active node that has been running longest.
-func (c *Cluster) RunAdminCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	var selected *Node
-	var selectedStartTime time.Time
+// WaitHealed runs `kavrel wait-healed` against this node.
+func (n *Node) WaitHealed(ctx context.Context, timeout time.Duration) error {
+	_, err := n.RunAdminCommand(ctx, "wait-healed", "--timeout", timeout.String())
+	return err
+}
+
+// selectAdminNode returns the active node that has been running longest, or the first node if none is active.
+func (c *Cluster) selectAdminNode() *Node {
+	selected, selectedStartTime := c.GetNode(0), time.Now()
 	for _, node := range c.ListNodes() {
-		current, isPaused := node.getState()
-		if current != nil && !current.hasExited() && !isPaused && (selected == nil || current.startTime.Before(selectedStartTime)) {
+		if current, _ := node.getState(); current != nil && node.IsActive() && current.startTime.Before(selectedStartTime) {
 			selected, selectedStartTime = node, current.startTime
 		}
 	}
-	if selected == nil {
-		return nil, errors.Join(fmt.Errorf("kavrel %s: no node is active", strings.Join(arguments, " ")), c.CheckCrashes())
-	}
-	return selected.RunAdminCommand(ctx, arguments...)
+	return selected
+}
+
+// RunAdminCommand runs a kavrel admin command against the active node that has been running longest.
+func (c *Cluster) RunAdminCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	return c.selectAdminNode().RunAdminCommand(ctx, arguments...)
 }
 
 // WaitHealed runs `kavrel wait-healed`.
 func (c *Cluster) WaitHealed(ctx context.Context, timeout time.Duration) error {
-	_, err := c.RunAdminCommand(ctx, "wait-healed", "--timeout", timeout.String())
-	return err
+	return c.selectAdminNode().WaitHealed(ctx, timeout)
 }
 
 // Verify runs `kavrel verify`, which rereads and rehashes every copy.

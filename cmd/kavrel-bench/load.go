@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/testbed"
+)
+
+type loadCommand struct {
+	endpointFlags
+	outputFlags
+	Series bool `help:"Print one row per second."`
+
+	Duration      time.Duration `default:"10s" group:"Load" help:"Duration of the run."`
+	StartAt       int64         `group:"Load" placeholder:"UNIX_SECONDS" help:"Start of the run, after the preload. Give every generator the same value."`
+	PutRate       float64       `group:"Load" help:"Writes per second, open loop."`
+	PutWorkers    int           `group:"Load" help:"Closed-loop writers; with a rate, the concurrency limit (default 1024)."`
+	GetRate       float64       `group:"Load" help:"GETs per second, open loop."`
+	GetWorkers    int           `group:"Load" help:"Closed-loop readers; with a rate, the concurrency limit (default 1024)."`
+	ListRate      float64       `group:"Load" help:"Listings of one prefix per second, open loop."`
+	ListWorkers   int           `group:"Load" help:"Closed-loop listers; with a rate, the concurrency limit (default 1024)."`
+	BurstRate     float64       `group:"Load" help:"Writes per second during a burst."`
+	BurstStart    time.Duration `group:"Load" help:"Start of the first burst."`
+	BurstDuration time.Duration `default:"30s" group:"Load" help:"Duration of a burst."`
+	BurstPeriod   time.Duration `group:"Load" help:"Time between the starts of two bursts. Default: a single burst."`
+	Attempts      int           `default:"${attempts}" group:"Load" help:"Attempts per operation, each on another endpoint."`
+
+	Seed              uint64    `default:"${seed}" group:"Data" help:"Seed of keys and bodies. Give each generator its own. Default: the time."`
+	Size              sizeRange `default:"64KiB-256KiB" group:"Data" help:"Body size, or a range with uniform distribution."`
+	Preload           int       `group:"Data" help:"Objects to write before the run. Reads and updates then choose among them only."`
+	AssumePreloaded   bool      `group:"Data" help:"Skip the preload, because a run with the same seed, size and prefixes and without updates has done it."`
+	Prefixes          int       `default:"1000" group:"Data" help:"Number of first path segments over which the keys are distributed."`
+	Zipf              float64   `default:"${zipf}" group:"Data" help:"Zipf exponent for choosing existing keys; 0 is uniform."`
+	OverwriteFraction float64   `group:"Data" help:"Share of writes that overwrite an existing key."`
+	DeleteFraction    float64   `group:"Data" help:"Share of writes that delete an existing key."`
+	CheckETag         bool      `name:"check-etag" group:"Data" help:"Compare each ETag with the body's MD5."`
+	ReadBack          bool      `group:"Data" help:"After the run, read every key and check its last acknowledged version."`
+}
+
+func (c *loadCommand) buildWorkload() load.Workload {
+	workload := load.Workload{
+		Duration:       c.Duration,
+		Write:          load.Stream{Rate: c.PutRate, Workers: c.PutWorkers},
+		Get:            load.Stream{Rate: c.GetRate, Workers: c.GetWorkers},
+		List:           load.Stream{Rate: c.ListRate, Workers: c.ListWorkers},
+		Burst:          load.Burst{Rate: c.BurstRate, Start: c.BurstStart, Duration: c.BurstDuration, Period: c.BurstPeriod},
+		UpdateFraction: c.OverwriteFraction + c.DeleteFraction,
+		ZipfExponent:   c.Zipf,
+	}
+	if c.StartAt != 0 {
+		workload.Start = time.Unix(c.StartAt, 0)
+	}
+	return workload
+}
+
+func (c *loadCommand) Run(ctx context.Context, terminal console) error {
+	workload := c.buildWorkload()
+	if c.OverwriteFraction < 0 || c.DeleteFraction < 0 || workload.UpdateFraction > 1 {
+		return fmt.Errorf("--overwrite-fraction %g and --delete-fraction %g must not be negative or add up to more than 1", c.OverwriteFraction, c.DeleteFraction)
+	}
+	if !workload.IsEnabled() && c.Preload == 0 {
+		return errors.New("no load is selected: set --preload, a rate such as --put-rate, or workers such as --put-workers")
+	}
+	client, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	dataset := load.DatasetConfig{Seed: c.Seed, MinSize: int64(c.Size.minimum), MaxSize: int64(c.Size.maximum), PrefixCount: c.Prefixes}
+	if c.DeleteFraction > 0 {
+		dataset.DeleteFraction = c.DeleteFraction / workload.UpdateFraction
+	}
+	generator, err := load.NewGenerator(client, load.Config{DatasetConfig: dataset, MaxAttempts: c.Attempts, ShouldCheckETags: c.CheckETag})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(terminal.progress, "seed %d\n", c.Seed)
+
+	preloadCount := c.Preload
+	if c.AssumePreloaded {
+		generator.AssumePreloaded(c.Preload)
+		preloadCount = 0
+	}
+	report := generator.Preload(ctx, preloadCount, testbed.BatchWorkerCount)
+	if err := report.Check(); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	if workload.IsEnabled() {
+		if report, err = generator.Run(ctx, workload); err != nil {
+			return err
+		}
+	}
+	if c.ReadBack {
+		report.ReadBack = generator.ReadBack(ctx, testbed.BatchWorkerCount)
+	}
+	return writeReport(terminal, &c.outputFlags, report, c.Series)
+}
+
+// writeReport prints report and returns an error if it holds a failure.
+func writeReport(terminal console, flags *outputFlags, report *load.Report, shouldPrintSeries bool) error {
+	writeText := func(output io.Writer) error { return report.WriteTable(output, shouldPrintSeries) }
+	return errors.Join(flags.writeResult(terminal, report, writeText), report.Check())
+}
+
+type mergeCommand struct {
+	outputFlags
+	Reports []string `arg:"" type:"existingfile" help:"JSON reports of the load command."`
+	Series  bool     `help:"Print one row per second."`
+	From    int      `help:"First second to include."`
+	To      int      `help:"First second to exclude. Default: the end."`
+}
+
+func (c *mergeCommand) Run(terminal console) error {
+	reports := make([]*load.Report, len(c.Reports))
+	for index, path := range c.Reports {
+		reports[index] = &load.Report{}
+		if err := readJSON(path, reports[index]); err != nil {
+			return err
+		}
+	}
+	merged, err := load.Merge(reports)
+	if err != nil {
+		return err
+	}
+	if c.To == 0 {
+		c.To = math.MaxInt32
+	}
+	if err := merged.SelectWindow(c.From, c.To); err != nil {
+		return err
+	}
+	return writeReport(terminal, &c.outputFlags, merged, c.Series)
+}

@@ -1,0 +1,74 @@
+// Command kavrel-bench generates checked S3 load, measures rebuilds and tests consistency under faults.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type commands struct {
+	Load  loadCommand  `cmd:"" help:"Send checked load to any S3 endpoints."`
+	Merge mergeCommand `cmd:"" help:"Combine the JSON reports of load generators."`
+	Heal  healCommand  `cmd:"" help:"Measure a rebuild under load on a temporary local cluster."`
+	Plot  plotCommand  `cmd:"" help:"Write an SVG of latency and backlog from a heal report."`
+}
+
+// console is where a command writes: results to output and progress lines to progress.
+type console struct {
+	output   io.Writer
+	progress io.Writer
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process without cleanup.
+	if err := runCommand(ctx, os.Args[1:], console{output: os.Stdout, progress: os.Stderr}); err != nil {
+		fmt.Fprintln(os.Stderr, "kavrel-bench:", err)
+		os.Exit(1)
+	}
+}
+
+func runCommand(ctx context.Context, arguments []string, terminal console) error {
+	parser, err := kong.New(&commands{}, kong.Name("kavrel-bench"),
+		kong.Description("Load generator, benchmarks and consistency checker for Kavrel."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Writers(terminal.output, terminal.progress),
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(terminal), defineDefaults())
+	if err != nil {
+		return err
+	}
+	parsed, err := parser.Parse(arguments)
+	if err != nil {
+		return fmt.Errorf("%w (see --help)", err)
+	}
+	return parsed.Run()
+}
+
+func readJSON(path string, document any) error {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, document)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, document any) error {
+	content, err := json.Marshal(document)
+	if err == nil {
+		err = os.WriteFile(path, append(content, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}

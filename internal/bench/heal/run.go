@@ -1,0 +1,228 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/s3client"
+	"github.com/kavrel/kavrel/internal/bench/testbed"
+	"github.com/kavrel/kavrel/internal/localcluster"
+)
+
+const (
+	minNodeCount = 3
+	// warmUpSeconds of load open the connections and are left out of the baseline.
+	warmUpSeconds = 2
+	// corruptBodyDivisor gives the share of a bad source's bodies that is corrupt.
+	corruptBodyDivisor = 100
+)
+
+// Config configures Run.
+type Config struct {
+	// Testbed's node and shard counts are replaced with the scenario's.
+	Testbed  testbed.Config
+	Scenario Scenario
+	// BaselineSeconds is how long the load runs before the fault.
+	BaselineSeconds int
+	// SettleTime is the idle time after the preload and after deleting wiped data.
+	SettleTime time.Duration
+	// ShouldDeleteWipedData frees the wiped node's disk space before the rebuild instead of after the run.
+	// The node is down meanwhile, and that time belongs neither to the baseline nor to the rebuild.
+	ShouldDeleteWipedData bool
+}
+
+// runner is the state of one Run. The last node rebuilds, node 1 is the bad source, and node 0 is never disturbed.
+type runner struct {
+	Config
+	bed      *testbed.Testbed
+	receiver *localcluster.Node
+	start    time.Time
+	monitor  *testbed.Monitor
+	result   *Result
+	// peakBacklog is the largest backlog of the receiver that the steps have seen.
+	peakBacklog float64
+}
+
+// Run preloads a new cluster, measures the load without repair, injects the fault, measures the same load until the
+// cluster is healed, reads every key back and verifies every copy. It returns a result once the cluster has healed,
+// even if it also returns an error for a wrong answer, a lost write or a client error.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	if config.Scenario.NodeCount < minNodeCount || config.Scenario.ObjectCount < 1 || config.BaselineSeconds < 1 {
+		return nil, fmt.Errorf("node count %d, object count %d and baseline seconds %d must be at least %d, 1 and 1",
+			config.Scenario.NodeCount, config.Scenario.ObjectCount, config.BaselineSeconds, minNodeCount)
+	}
+	config.Testbed.NodeCount, config.Testbed.ShardCount = config.Scenario.NodeCount, config.Scenario.ShardCount
+	r := &runner{Config: config, result: &Result{}}
+	err := testbed.Run(ctx, config.Testbed, r.runBenchmark)
+	if r.result.HealSeconds == 0 {
+		return nil, err
+	}
+	return r.result, err
+}
+
+func (r *runner) runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
+	r.bed, r.receiver = bed, bed.GetNode(r.Scenario.NodeCount-1)
+	endpoints := bed.ListEndpoints()
+	if r.Scenario.Outage > 0 {
+		endpoints = endpoints[:r.receiver.Index] // Requests to a paused process would only measure the timeout.
+	}
+	generator, err := bed.NewGenerator(endpoints, r.Scenario.MinSize, r.Scenario.MaxSize, load.DefaultMaxAttempts)
+	if err != nil {
+		return err
+	}
+	if err := r.prepareData(ctx, generator); err != nil {
+		return err
+	}
+	if err := r.measureRebuild(ctx, generator); err != nil {
+		return err
+	}
+	bed.Logf("reading back every key")
+	r.result.ReadBack = generator.ReadBack(ctx, testbed.BatchWorkerCount)
+	clientErr := r.result.Load.Check()
+	if err := r.result.ReadBack.Check(); err != nil {
+		clientErr = errors.Join(clientErr, fmt.Errorf("read-back: %w", err))
+	}
+	if r.Scenario.HasBadSource {
+		return errors.Join(clientErr, bed.RepairCorruption(ctx))
+	}
+	return errors.Join(clientErr, bed.VerifyHealed(ctx))
+}
+
+func (r *runner) prepareData(ctx context.Context, generator *load.Generator) error {
+	peakRate, err := r.bed.Preload(ctx, generator, r.Scenario.ObjectCount)
+	if err != nil {
+		return err
+	}
+	if r.Scenario.PeakFraction > 0 {
+		r.Scenario.PutRate = r.Scenario.PeakFraction * peakRate
+	}
+	r.result.Scenario, r.result.PreloadPerSecond = r.Scenario, peakRate
+	return r.bed.SettleDisk(ctx, r.SettleTime)
+}
+
+func (r *runner) measureRebuild(ctx context.Context, generator *load.Generator) error {
+	r.start = time.Now()
+	r.monitor = r.bed.StartMonitor(ctx, r.start, time.Second)
+	defer r.monitor.Stop()
+	group, groupContext := errgroup.WithContext(ctx)
+	stopLoad := make(chan struct{})
+	r.result.Load = &load.Report{Start: r.start}
+	if workload := r.Scenario.buildWorkload(); workload.IsEnabled() {
+		workload.Start, workload.Stop = r.start, stopLoad
+		group.Go(func() (err error) {
+			r.result.Load, err = generator.Run(groupContext, workload)
+			return err
+		})
+	}
+	var healTime time.Duration
+	group.Go(func() (err error) {
+		defer close(stopLoad)
+		if healTime, err = r.injectFaultAndHeal(groupContext); err != nil {
+			return err
+		}
+		r.recordEvent("healed")
+		// The load and the monitor continue into the next second, so that the last one of the rebuild is whole.
+		return s3client.Sleep(groupContext, time.Until(r.getNextSecond().Add(time.Second)))
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.result.HealSeconds, r.result.Samples = healTime.Seconds(), r.monitor.Stop()
+	r.result.computeMetrics()
+	return nil
+}
+
+// injectFaultAndHeal returns the time from the wipe, or from the end of the outage, until the cluster is healed.
+func (r *runner) injectFaultAndHeal(ctx context.Context) (time.Duration, error) {
+	r.bed.Logf("measuring the baseline for %d s", r.BaselineSeconds)
+	r.result.BaselineEndSecond = warmUpSeconds + r.BaselineSeconds
+	if err := s3client.Sleep(ctx, time.Until(r.start.Add(time.Duration(r.result.BaselineEndSecond)*time.Second))); err != nil {
+		return 0, err
+	}
+	if err := r.prepareFault(ctx); err != nil {
+		return 0, err
+	}
+	healStart := r.getNextSecond()
+	if err := s3client.Sleep(ctx, time.Until(healStart)); err != nil {
+		return 0, err
+	}
+	r.result.HealStartSecond = int(healStart.Sub(r.start) / time.Second)
+	if r.Scenario.Outage > 0 {
+		r.recordEvent("resume " + r.receiver.Name)
+		r.receiver.Resume()
+	} else {
+		r.recordEvent("start wiped " + r.receiver.Name)
+		if err := r.receiver.Wipe(); err != nil {
+			return 0, err
+		}
+		if err := r.receiver.Start(ctx); err != nil {
+			return 0, err
+		}
+	}
+	err := r.waitHealedWithSteps(ctx)
+	return time.Since(healStart), err
+}
+
+// prepareFault does everything that precedes the start of the heal time.
+func (r *runner) prepareFault(ctx context.Context) error {
+	if r.Scenario.Outage > 0 {
+		r.recordEvent("pause " + r.receiver.Name)
+		r.receiver.Pause()
+		return s3client.Sleep(ctx, r.Scenario.Outage)
+	}
+	var status adminapi.Status
+	if err := r.bed.ReadStatus(ctx, &status); err != nil {
+		return err
+	}
+	r.result.LostBodies, r.result.LostBytes = sumDisks(&status, r.receiver.Name)
+	if source := r.bed.GetNode(badSourceIndex); r.Scenario.HasBadSource {
+		bodyCount, _ := sumDisks(&status, source.Name)
+		flippedCount, err := source.CorruptBodies(rand.New(rand.NewPCG(uint64(bodyCount), 0)), int(bodyCount/corruptBodyDivisor))
+		if err != nil {
+			return err
+		}
+		r.recordEvent(fmt.Sprintf("corrupt %d bodies of %s", flippedCount, source.Name))
+	}
+	if len(r.Scenario.RepairRates) > 0 {
+		if err := r.setRepairRate(ctx, r.Scenario.RepairRates[0]); err != nil {
+			return err
+		}
+	}
+	if !r.ShouldDeleteWipedData {
+		return nil
+	}
+	r.recordEvent("delete data of " + r.receiver.Name)
+	if err := errors.Join(r.receiver.Wipe(), r.bed.DeleteTrash()); err != nil {
+		return err
+	}
+	return r.bed.SettleDisk(ctx, r.SettleTime)
+}
+
+func sumDisks(status *adminapi.Status, nodeName string) (bodyCount, liveBytes int64) {
+	for _, node := range status.Nodes {
+		for _, disk := range node.Disks {
+			if node.Name == nodeName {
+				bodyCount, liveBytes = bodyCount+disk.BodyCount, liveBytes+disk.LiveBytes
+			}
+		}
+	}
+	return bodyCount, liveBytes
+}
+
+// getNextSecond returns the next boundary between two seconds of the series.
+func (r *runner) getNextSecond() time.Time {
+	return r.start.Add(time.Since(r.start).Truncate(time.Second) + time.Second)
+}
+
+// recordEvent must not be called concurrently.
+func (r *runner) recordEvent(description string) {
+	r.bed.Logf("%s", description)
+	r.result.Events = append(r.result.Events, Event{Seconds: time.Since(r.start).Seconds(), Description: description})
+}

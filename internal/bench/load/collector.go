@@ -1,0 +1,76 @@
+package load
+
+import (
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/bench/stats"
+)
+
+// maxFailureSamples bounds the messages kept of errors, and separately of wrong answers.
+const maxFailureSamples = 5
+
+// collector turns outcomes into a Report. It is safe for concurrent use.
+type collector struct {
+	start        time.Time
+	startCPUTime time.Duration
+	recorders    map[Kind]*stats.Recorder
+
+	mutex        sync.Mutex
+	failures     []string
+	sampleCounts map[bool]int // Keyed by whether the failure is a wrong answer.
+}
+
+func newCollector(start time.Time) *collector {
+	c := &collector{start: start, startCPUTime: readCPUTime(), recorders: map[Kind]*stats.Recorder{}, sampleCounts: map[bool]int{}}
+	for _, kind := range listKinds() {
+		c.recorders[kind] = &stats.Recorder{}
+	}
+	return c
+}
+
+func (c *collector) getElapsed() time.Duration { return time.Since(c.start) }
+
+// record adds an operation that ends now. It ignores the zero outcome.
+func (c *collector) record(scheduled time.Duration, result outcome) {
+	if result.kind == "" {
+		return
+	}
+	c.recorders[result.kind].Record(scheduled, c.getElapsed(), result.counts)
+	if result.err == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isWrongAnswer := result.counts.WrongAnswers > 0; c.sampleCounts[isWrongAnswer] < maxFailureSamples {
+		c.sampleCounts[isWrongAnswer]++
+		c.failures = append(c.failures, "at "+scheduled.Round(time.Millisecond).String()+": "+result.err.Error())
+	}
+}
+
+// buildReport must be called after the last record. The report lasts until now, so rates include the drain time.
+func (c *collector) buildReport() *Report {
+	elapsed := c.getElapsed()
+	report := &Report{
+		Start:                c.start,
+		Seconds:              elapsed.Seconds(),
+		MaxGeneratorCPUCores: (readCPUTime() - c.startCPUTime).Seconds() / elapsed.Seconds(),
+		Failures:             c.failures,
+		Series:               map[Kind]stats.Series{},
+	}
+	for kind, recorder := range c.recorders {
+		if series := recorder.GetSeries(); len(series) > 0 {
+			report.Series[kind] = series
+		}
+	}
+	report.computeTotals()
+	return report
+}
+
+// readCPUTime returns this process's user and system time.
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

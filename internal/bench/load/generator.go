@@ -1,0 +1,103 @@
+// Package load generates open- and closed-loop S3 load and checks every answer.
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/bench/payload"
+	"github.com/kavrel/kavrel/internal/bench/s3client"
+)
+
+// Config configures a Generator.
+type Config struct {
+	DatasetConfig
+	// MaxAttempts limits the attempts of one operation. Each goes to another endpoint.
+	MaxAttempts int
+	// ShouldCheckETags compares each ETag with the body's MD5, which costs about 0.25 CPU-ms per 160 KiB.
+	ShouldCheckETags bool
+}
+
+// Generator runs workloads one after another on one set of keys, and remembers every acknowledged write.
+type Generator struct {
+	config   Config
+	client   *s3client.Client
+	balancer *s3client.Balancer
+	dataset  *dataset
+	// preloadCount is the number of keys that reads and overwrites choose from, or 0 for all keys.
+	preloadCount int
+}
+
+// NewGenerator validates config and returns a generator without keys.
+func NewGenerator(client *s3client.Client, config Config) (*Generator, error) {
+	if config.MinSize < payload.MinSize || config.MaxSize < config.MinSize {
+		return nil, fmt.Errorf("sizes are %d to %d bytes, expected an ascending range from at least %d", config.MinSize, config.MaxSize, payload.MinSize)
+	}
+	if config.PrefixCount < 1 || config.MaxAttempts < 1 {
+		return nil, fmt.Errorf("prefix count %d and attempt limit %d must be at least 1", config.PrefixCount, config.MaxAttempts)
+	}
+	return &Generator{
+		config:   config,
+		client:   client,
+		balancer: client.NewBalancer(config.MaxAttempts),
+		dataset:  &dataset{DatasetConfig: config.DatasetConfig, generator: payload.NewGenerator(config.Seed)},
+	}, nil
+}
+
+// Preload writes keyCount new keys in a closed loop. Later reads and overwrites choose among them.
+// It stops at the first failure.
+func (g *Generator) Preload(ctx context.Context, keyCount, workerCount int) *Report {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	report := g.runBatch(ctx, keyCount, workerCount, func(int) outcome {
+		result := g.mutateKey(ctx, -1)
+		if result.err != nil {
+			cancel()
+		}
+		return result
+	})
+	g.preloadCount = g.dataset.getKeyCount()
+	return report
+}
+
+// AssumePreloaded registers the keyCount keys that an earlier Preload with the same DatasetConfig has written.
+func (g *Generator) AssumePreloaded(keyCount int) {
+	for range keyCount {
+		keyIndex, _ := g.dataset.beginMutation(-1)
+		g.dataset.endMutation(keyIndex, true, false)
+	}
+	g.preloadCount = g.dataset.getKeyCount()
+}
+
+// ReadBack reads every key. A lost write, or a deleted key that exists, is a wrong answer in the report.
+func (g *Generator) ReadBack(ctx context.Context, workerCount int) *Report {
+	return g.runBatch(ctx, g.dataset.getKeyCount(), workerCount, func(keyIndex int) outcome { return g.readKey(ctx, keyIndex) })
+}
+
+// runBatch calls operation for each index below count. If ctx ends first, the report has a failure.
+func (g *Generator) runBatch(ctx context.Context, count, workerCount int, operation func(index int) outcome) *Report {
+	collector := newCollector(time.Now())
+	var nextIndex atomic.Int64
+	var workers sync.WaitGroup
+	for range max(workerCount, 1) {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				index := int(nextIndex.Add(1) - 1)
+				if index >= count {
+					return
+				}
+				scheduled := collector.getElapsed()
+				collector.record(scheduled, operation(index))
+			}
+		})
+	}
+	workers.Wait()
+	report := collector.buildReport()
+	if unsentCount := count - int(nextIndex.Load()); unsentCount > 0 {
+		report.Failures = append(report.Failures, fmt.Sprintf("stopped before %d of %d operations: %v", unsentCount, count, context.Cause(ctx)))
+	}
+	return report
+}

@@ -1,0 +1,66 @@
+package s3client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	endpointAvoidanceTime = time.Second
+	retryBackoffStep      = 25 * time.Millisecond
+)
+
+// Balancer distributes requests over the endpoints in rotation and repeats transient failures on the next one.
+// It avoids an endpoint for one second after a network failure. It is safe for concurrent use.
+type Balancer struct {
+	maxAttempts  int
+	requestCount atomic.Uint64
+	avoidUntil   []atomic.Int64 // Unix nanoseconds, by endpoint.
+}
+
+// NewBalancer returns a balancer over the client's endpoints that sends a request at most maxAttempts times.
+func (c *Client) NewBalancer(maxAttempts int) *Balancer {
+	return &Balancer{maxAttempts: maxAttempts, avoidUntil: make([]atomic.Int64, len(c.endpoints))}
+}
+
+// Run calls attempt until it returns an error that is not transient, ctx ends or the attempts are used up,
+// and returns the last result. The first retry is immediate; later ones back off quadratically.
+func (b *Balancer) Run(ctx context.Context, attempt func(endpoint int) error) error {
+	endpoint := int(b.requestCount.Add(1) % uint64(len(b.avoidUntil)))
+	for retryCount := 0; ; retryCount++ {
+		endpoint = b.selectNextEndpoint(endpoint)
+		err := attempt(endpoint)
+		if !IsTransient(err) {
+			return err
+		}
+		if GetStatus(err) == 0 {
+			b.avoidUntil[endpoint].Store(time.Now().Add(endpointAvoidanceTime).UnixNano())
+		}
+		if retryCount+1 >= b.maxAttempts || Sleep(ctx, time.Duration(retryCount*retryCount)*retryBackoffStep) != nil {
+			return err
+		}
+	}
+}
+
+// selectNextEndpoint returns the first endpoint after previous that is not avoided, or the next one if all are.
+func (b *Balancer) selectNextEndpoint(previous int) int {
+	now := time.Now().UnixNano()
+	for offset := range b.avoidUntil {
+		if candidate := (previous + 1 + offset) % len(b.avoidUntil); b.avoidUntil[candidate].Load() <= now {
+			return candidate
+		}
+	}
+	return (previous + 1) % len(b.avoidUntil)
+}
+
+// Sleep waits for duration, or returns the cause of ctx if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+	}
+	return context.Cause(ctx)
+}
