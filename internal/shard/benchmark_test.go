@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// newBenchmarkFixture uses an in-memory file system, so the benchmarks measure CPU time and not a disk.
+func newBenchmarkFixture(b *testing.B) *fixture {
+	b.ReportAllocs()
+	return newFixtureOn(b, openStore(b, vfs.NewMem(), "metadata", 256<<20))
+}
+
+func makeBenchmarkKey(index int) string {
+	scattered := uint32(index) * 0x9e3779b9
+	return fmt.Sprintf("photos/%02x/%08x.jpg", scattered>>24, scattered)
+}
+
+func (f *fixture) newBenchmarkPut(key string) *object.Command {
+	command := f.newPut(key, 4096)
+	command.Put.Checksum = object.Checksum{Algorithm: object.ChecksumCRC32, Value: []byte{1, 2, 3, 4}}
+	command.Put.Attributes.Metadata.ContentType = "application/octet-stream"
+	return command
+}
+
+// applyInBatches applies count commands, four in each Pebble batch, and returns the size of the batches.
+func (f *fixture) applyInBatches(count int, getCommand func(index int) *object.Command) (byteCount int) {
+	for index := 0; index < count; {
+		batch := f.store.NewIndexedBatch()
+		for end := min(index+4, count); index < end; index++ {
+			f.index++
+			if result, _, err := f.machine.Apply(batch, f.index, f.membership, getCommand(index)); err != nil || result.Error != nil {
+				require.FailNow(f.t, "apply failed", "error %v, result %+v", err, result)
+			}
+		}
+		byteCount += batch.Len()
+		require.NoError(f.t, batch.Commit(pebble.NoSync))
+		require.NoError(f.t, batch.Close())
+	}
+	return byteCount
+}
+
+func BenchmarkApplyPut(b *testing.B) {
+	for _, isDerived := range []bool{false, true} {
+		b.Run(fmt.Sprintf("derived=%t", isDerived), func(b *testing.B) {
+			f := newBenchmarkFixture(b)
+			for epoch := range OpenEpochCount {
+				f.advanceEpochs(1)
+				f.applyInBatches(20000, func(index int) *object.Command { return f.newBenchmarkPut(makeBenchmarkKey(^(epoch<<20 + index))) })
+			}
+			commands := make([]*object.Command, b.N)
+			for index := range commands {
+				commands[index] = f.newBenchmarkPut(makeBenchmarkKey(index))
+				commands[index].IsRequestIDDerived = isDerived
+			}
+			b.ResetTimer()
+			byteCount := f.applyInBatches(b.N, func(index int) *object.Command { return commands[index] })
+			b.ReportMetric(float64(byteCount)/float64(b.N), "batch-bytes/op")
+		})
+	}
+}
+
+func BenchmarkQuery(b *testing.B) {
+	const keyCount, versionCount = 1000000, 100000
+	f := newBenchmarkFixture(b)
+	f.applyInBatches(keyCount, func(index int) *object.Command { return f.newBenchmarkPut(makeBenchmarkKey(index)) })
+	f.setVersioning(cluster.VersioningEnabled)
+	f.applyInBatches(versionCount, func(int) *object.Command { return f.newBenchmarkPut("versions/key") })
+	f.applyInBatches(versionCount, func(index int) *object.Command {
+		return f.newCommand("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: fmt.Sprint("markers/", index)}}}})
+	})
+	require.NoError(b, f.store.Compact(b.Context(), []byte{0}, []byte{0xff}, true))
+	b.Run("Get", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			f.get(makeBenchmarkKey(index%keyCount), 0)
+		}
+	})
+	for _, test := range []struct {
+		name  string
+		query object.ListQuery
+	}{
+		{"List1000", object.ListQuery{Prefix: "photos/", Limit: 1000}},
+		{"List2", object.ListQuery{Prefix: "photos/", Limit: 2}},
+		{"List256Prefixes", object.ListQuery{Prefix: "photos/", Delimiter: "/", Limit: 1000}},
+		{"ListKeyWithManyVersions", object.ListQuery{Prefix: "versions/", Limit: 1000}},
+		{"ListOnlyDeleteMarkers", object.ListQuery{Prefix: "markers/", Limit: 1000}},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			for b.Loop() {
+				f.query("", object.Query{List: &test.query})
+			}
+		})
+	}
+}
+
+func BenchmarkCompleteUploadOfMaxPartCount(b *testing.B) {
+	f := newBenchmarkFixture(b)
+	for b.Loop() {
+		b.StopTimer()
+		id, parts := f.createUpload("key"), make([]object.Part, object.MaxPartCount)
+		for index := range parts {
+			parts[index] = f.putPart("key", id, index+1, f.newContent(4<<20, 4<<20))
+		}
+		b.StartTimer()
+		f.requireSuccess(f.newComplete("key", id, parts...))
+	}
+}

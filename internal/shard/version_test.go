@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+func TestRetentionProtectsVersion(t *testing.T) {
+	for _, mode := range []cluster.RetentionMode{cluster.RetentionGovernance, cluster.RetentionCompliance} {
+		for _, bypasses := range []bool{false, true} {
+			f := newFixture(t)
+			f.setVersioning(cluster.VersioningEnabled)
+			id, until := f.put("key", 1).VersionID, f.now.Add(time.Hour)
+			setRetention := func(retention object.Retention) *object.Error {
+				operation := &object.UpdateVersion{VersionID: id, Retention: &retention, BypassesGovernance: bypasses}
+				return f.apply(f.newCommand("key", object.Command{UpdateVersion: operation})).Error
+			}
+			deleteVersion := func() *object.Error {
+				operation := &object.Delete{Items: []object.DeleteItem{{Key: "key", VersionID: id}}, BypassesGovernance: bypasses}
+				return f.run("", object.Command{Delete: operation}).Deleted[0].Error
+			}
+			require.Nil(t, setRetention(object.Retention{Mode: mode, UntilUnixMilli: until.UnixMilli() - 1}))
+			require.Nil(t, setRetention(object.Retention{Mode: mode, UntilUnixMilli: until.UnixMilli()}))
+			require.Nil(t, f.delete("key", 0).Error, "a delete marker is allowed")
+			if isProtected := mode == cluster.RetentionCompliance || !bypasses; isProtected {
+				require.Equal(t, errLocked, setRetention(object.Retention{Mode: mode, UntilUnixMilli: until.UnixMilli() - 1}))
+				require.Equal(t, errLocked, setRetention(object.Retention{}))
+				require.Equal(t, errLocked, deleteVersion())
+				f.now = until
+			}
+			require.Nil(t, deleteVersion())
+			require.ErrorIs(t, f.get("key", id).Error, object.ErrNoSuchVersion)
+		}
+	}
+}
+
+func TestConditionalDelete(t *testing.T) {
+	f := newFixture(t)
+	put := f.newPut("key", 3)
+	second := f.requireSuccess(put).ModifiedUnixMilli / 1000
+	matching := object.Conditions{IfMatch: `"` + put.Put.ETag + `"`, IfMatchSize: new(int64(3)), IfMatchModifiedUnixSecond: &second}
+	results := f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{
+		{Key: "key", Conditions: object.Conditions{IfMatch: "other"}},
+		{Key: "key", Conditions: object.Conditions{IfMatchSize: new(int64(0))}},
+		{Key: "key", Conditions: object.Conditions{IfMatchModifiedUnixSecond: new(second + 1)}},
+		{Key: "key", Conditions: matching},
+		{Key: "key", Conditions: object.Conditions{IfMatch: "other"}},
+	}}}).Deleted
+	failed := object.DeleteResult{Error: object.ErrPreconditionFailed}
+	require.Equal(t, []object.DeleteResult{failed, failed, failed, {}, {}}, results)
+	require.ErrorIs(t, f.get("key", 0).Error, object.ErrNoSuchKey)
+}
+
+func TestReplaceMetadataKeepsChunksOfTheVersionThatWasRead(t *testing.T) {
+	f := newFixture(t)
+	f.put("key", 1, 2)
+	before := f.get("key", 0)
+	attributes := object.Attributes{Metadata: object.Metadata{ContentType: "image/png"}}
+	operation := object.Command{ReplaceMetadata: &object.ReplaceMetadata{Sequence: before.Version.Sequence, Attributes: attributes}}
+	require.Equal(t, before.Version.ETag, f.run("key", operation).ETag)
+	f.requireFailure(f.newCommand("key", operation), object.ErrVersionChanged)
+	f.advanceEpochs(OpenEpochCount)
+	f.runMaintenance()
+	f.requireConsistentRows()
+	after := f.get("key", 0)
+	require.Equal(t, attributes, after.Version.Attributes)
+	require.Equal(t, before.Extents, after.Extents)
+}
+
+func TestVersionListingSurvivesDeletionOfItsMarker(t *testing.T) {
+	f := newFixture(t)
+	f.setVersioning(cluster.VersioningEnabled)
+	oldest := f.put("key", 1).VersionID
+	f.setVersioning(cluster.VersioningSuspended)
+	f.put("key", 1)
+	f.setVersioning(cluster.VersioningEnabled)
+	newest := f.put("key", 1).VersionID
+
+	query := object.ListQuery{Kind: object.ListVersions, Limit: 1}
+	for _, expected := range []object.VersionID{newest, object.NullVersionID, oldest} {
+		entries := f.query("", object.Query{List: &query}).Entries
+		require.Len(t, entries, 1)
+		query.After = entries[0].GetMarker()
+		require.Equal(t, expected, query.After.VersionID)
+		f.delete("key", expected)
+	}
+}
+
+func TestWriteOffRemovesTheOwnerOfAChunk(t *testing.T) {
+	f := newFixture(t)
+	f.setVersioning(cluster.VersioningEnabled)
+	intact := f.put("key", 1).VersionID
+	inline, paged := f.newPut("key", 1), f.newPut("key", 1, 1, 1, 1, 1, 1, 1, 1, 1)
+	inline.Put.Attributes.Lock.LegalHold = object.LegalHoldOn
+	f.requireSuccess(inline)
+	f.requireSuccess(paged)
+	completed, pending := f.newContent(1), f.newContent(1)
+	id := f.createUpload("key")
+	f.requireSuccess(f.newComplete("key", id, f.putPart("key", id, 1, completed)))
+	f.createUpload("key")
+	f.putPart("key", f.createUpload("key"), 1, pending)
+
+	for _, content := range []object.Content{inline.Put.Content, completed, pending, paged.Put.Content} {
+		query := object.Query{ChunkOwner: &content.Chunks[0].Reference.ID}
+		f.run("", object.Command{WriteOff: f.query("", query).ChunkOwner})
+		require.Equal(t, &object.ChunkOwner{Bucket: f.bucket.ID, Key: "key"}, f.query("", query).ChunkOwner)
+	}
+	f.requireSuccess(&object.Command{CollectGarbage: &object.CollectGarbage{}})
+	require.EqualValues(t, 13, f.machine.GetState().ChunkCount, "chunks of an open epoch stay")
+	f.advanceEpochs(OpenEpochCount)
+	f.runMaintenance()
+	require.EqualValues(t, 1, f.machine.GetState().ChunkCount)
+	require.Equal(t, intact, f.get("key", 0).Version.GetVersionID())
+	require.Len(t, f.listAll(object.ListQuery{Kind: object.ListUploads, Limit: 10}), 1)
+}
