@@ -86,8 +86,6 @@ type Node struct {
 	IsDrainRequested bool `cbor:"9,keyasint,omitempty"`
 	// IsRemoved distinguishes a NodeGone that the operator removed from one that was wiped.
 	IsRemoved bool `cbor:"10,keyasint,omitempty"`
-	// HasJoined is set once the node has persisted a map, so a later start without one reveals an old disk.
-	HasJoined bool `cbor:"11,keyasint,omitempty"`
 	// SupportedVersion is the highest Map.ClusterVersion that the node's release implements.
 	SupportedVersion uint32 `cbor:"12,keyasint,omitempty"`
 	// GoneUnixMilli is when the node became NodeGone.

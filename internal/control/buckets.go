@@ -1,0 +1,174 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+)
+
+// maxSwapAttempts bounds the retries of a compare-and-swap that loses against concurrent changes.
+const maxSwapAttempts = 32
+
+// errUnchanged ends a compare-and-swap that has nothing to do.
+var errUnchanged = errors.New("record is unchanged")
+
+// CreateBucket records a bucket with the name and configuration of template, and assigns its ID, revision and
+// creation time. It returns once every live node knows the bucket, or with ErrBucketExists.
+func (a *Agent) CreateBucket(ctx context.Context, template cluster.Bucket) (*cluster.Bucket, error) {
+	// A random ID stays unique even if recovery from a lost majority rolls the control group back.
+	template.ID = cluster.BucketID(rand.Uint64N(math.MaxUint64) + 1)
+	template.Revision, template.CreatedUnixMilli = 1, time.Now().UnixMilli()
+	if err := a.executeAndConfirm(ctx, &command{CreateBucket: &template}); err != nil {
+		return nil, err
+	}
+	return &template, nil
+}
+
+// UpdateBucket lets modify change a private copy of the newest record, and stores it by compare-and-swap on
+// Revision. modify runs again after a lost race; its error is returned as it is. UpdateBucket returns the new
+// record once every live node has it, or ErrNoSuchBucket.
+func (a *Agent) UpdateBucket(ctx context.Context, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error) {
+	var updated *cluster.Bucket
+	err := a.compareAndSwap(ctx, func(m *cluster.Map) (*command, error) {
+		current := m.Buckets[name]
+		if current == nil {
+			return nil, newRefusal(ErrNoSuchBucket, "name %q", name)
+		}
+		updated = &cluster.Bucket{}
+		if err := codec.Unmarshal(codec.Marshal(current), updated); err != nil {
+			return nil, err
+		}
+		if err := modify(updated); err != nil {
+			return nil, err
+		}
+		updated.ID, updated.Name, updated.PrefixDepth = current.ID, current.Name, current.PrefixDepth
+		updated.Revision = current.Revision + 1
+		return &command{UpdateBucket: updated}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return updated, nil
+}
+
+// compareAndSwap executes and confirms the command that build derives from the newest map, and starts again
+// if the command is refused with ErrConflict. build returns errUnchanged if it needs no command.
+func (a *Agent) compareAndSwap(ctx context.Context, build func(*cluster.Map) (*command, error)) error {
+	for attempt := 1; ; attempt++ {
+		m, err := a.SyncMap(ctx)
+		if err != nil {
+			return err
+		}
+		change, err := build(m)
+		if errors.Is(err, errUnchanged) {
+			// Whoever made the change may not have waited for the other nodes yet.
+			a.confirmOnLiveNodes(ctx)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if err := a.executeAndConfirm(ctx, change); !errors.Is(err, ErrConflict) || attempt == maxSwapAttempts {
+			return err
+		}
+	}
+}
+
+// advanceBucket is UpdateBucket for one step of an operation on bucket, which another bucket of the same name
+// must not receive.
+func (a *Agent) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step func(*cluster.Bucket) error) (*cluster.Bucket, error) {
+	return a.UpdateBucket(ctx, bucket.Name, func(current *cluster.Bucket) error {
+		if current.ID != bucket.ID {
+			return newRefusal(ErrNoSuchBucket, "name %q now belongs to another bucket", bucket.Name)
+		}
+		return step(current)
+	})
+}
+
+// BeginBucketDeletion records a deletion attempt, or joins the one in progress. The caller then seals every shard
+// with the result's DeletionAttempt and passes the result to FinishBucketDeletion or CancelBucketDeletion.
+func (a *Agent) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error) {
+	return a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+		if isDeletionActive(current, current.DeletionAttempt) {
+			return errUnchanged
+		}
+		current.DeletionAttempt, current.IsDeletionCanceled = current.Revision+1, false
+		return nil
+	})
+}
+
+// FinishBucketDeletion removes a bucket that every shard has sealed with bucket.DeletionAttempt. It succeeds if
+// the bucket is already removed, and returns ErrConflict if the attempt was canceled.
+func (a *Agent) FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
+	return a.executeAndConfirm(ctx, &command{DeleteBucket: bucket})
+}
+
+// CancelBucketDeletion decides that bucket.DeletionAttempt will never finish. Only after it succeeds may the
+// caller unseal every shard with that attempt, and then call FinishBucketUnseal with the same bucket.
+// It returns ErrNoSuchBucket if the deletion finished first.
+func (a *Agent) CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
+	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+		if !isDeletionActive(current, bucket.DeletionAttempt) {
+			return errUnchanged
+		}
+		current.IsDeletionCanceled = true
+		return nil
+	})
+	return err
+}
+
+// FinishBucketUnseal clears the canceled bucket.DeletionAttempt once every shard is unsealed.
+func (a *Agent) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error {
+	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+		if current.DeletionAttempt != bucket.DeletionAttempt || !current.IsDeletionCanceled {
+			return errUnchanged
+		}
+		current.DeletionAttempt, current.IsDeletionCanceled = 0, false
+		return nil
+	})
+	return err
+}
+
+// BeginVersioningChange records mode as pending. The caller then delivers the result to every shard and passes it
+// to FinishVersioningChange. It returns ErrInvalidArgument for VersioningOff, or if object lock forbids mode.
+func (a *Agent) BeginVersioningChange(ctx context.Context, bucket *cluster.Bucket, mode cluster.Versioning) (*cluster.Bucket, error) {
+	return a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+		if mode == cluster.VersioningOff || current.ObjectLock.IsEnabled && mode != cluster.VersioningEnabled {
+			return newRefusal(ErrInvalidArgument, "bucket %q cannot change to versioning mode %d", bucket.Name, mode)
+		}
+		if current.GetTargetVersioning() == mode {
+			return errUnchanged
+		}
+		current.PendingVersioning = mode
+		return nil
+	})
+}
+
+// FinishVersioningChange makes the pending mode current, after every shard has applied bucket.Revision.
+// It returns ErrConflict if a change is pending at a later revision, which must be delivered instead.
+func (a *Agent) FinishVersioningChange(ctx context.Context, bucket *cluster.Bucket) error {
+	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+		if current.PendingVersioning == cluster.VersioningOff {
+			return errUnchanged
+		}
+		if current.Revision != bucket.Revision {
+			return newRefusal(ErrConflict, "bucket %q has revision %d, expected %d", bucket.Name, current.Revision, bucket.Revision)
+		}
+		current.Versioning, current.PendingVersioning = current.PendingVersioning, cluster.VersioningOff
+		return nil
+	})
+	return err
+}
+
+func isDeletionActive(bucket *cluster.Bucket, attempt uint64) bool {
+	return attempt != 0 && bucket.DeletionAttempt == attempt && !bucket.IsDeletionCanceled
+}
+
+func hasPendingOperation(bucket *cluster.Bucket) bool {
+	return bucket.DeletionAttempt != 0 || bucket.PendingVersioning != cluster.VersioningOff
+}

@@ -1,0 +1,159 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	// requestTimeout bounds all attempts of one request to the control group, and attemptTimeout each of them.
+	requestTimeout = 10 * time.Second
+	attemptTimeout = 4 * time.Second
+	// callTimeout bounds a call that the other node answers without waiting for a third.
+	callTimeout   = 3 * time.Second
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+var errNoLeader = errors.New("no node is the leader")
+
+// SyncMap returns a map that includes every change committed before the call, or ErrUnavailable.
+// Concurrent callers share one request.
+func (a *Agent) SyncMap(ctx context.Context) (*cluster.Map, error) {
+	result := make(chan error, 1)
+	for requests := a.syncRequests; ; requests = nil {
+		select {
+		case requests <- result:
+		case err := <-result:
+			if err != nil {
+				return nil, err
+			}
+			return a.GetMap(), nil
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		case <-a.ctx.Done():
+			return nil, fmt.Errorf("%w: the node is stopping", ErrUnavailable)
+		}
+	}
+}
+
+// runSyncs serves all waiting callers of SyncMap with one read. A caller that arrives during a read waits for
+// the next, because this one may miss a change that the caller knows about.
+func (a *Agent) runSyncs() {
+	for {
+		var results []chan error
+		select {
+		case <-a.ctx.Done():
+			return
+		case result := <-a.syncRequests:
+			results = append(results, result)
+		}
+		for isDrained := false; !isDrained; {
+			select {
+			case result := <-a.syncRequests:
+				results = append(results, result)
+			default:
+				isDrained = true
+			}
+		}
+		err := a.callLeader(a.ctx, leaderRequest{})
+		for _, result := range results {
+			result <- err
+		}
+	}
+}
+
+// execute commits change exactly once, however often it has to be sent, and returns its refusal.
+func (a *Agent) execute(ctx context.Context, change *command) error {
+	// Settlements are idempotent, and too many to remember.
+	if change.Settle == nil {
+		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
+	}
+	return a.callLeader(ctx, leaderRequest{Command: change})
+}
+
+func (a *Agent) executeAndConfirm(ctx context.Context, change *command) error {
+	if err := a.execute(ctx, change); err != nil {
+		return err
+	}
+	a.confirmOnLiveNodes(ctx)
+	return nil
+}
+
+// callLeader sends request to the control leader and installs the map that comes with the answer.
+func (a *Agent) callLeader(ctx context.Context, request leaderRequest) error {
+	if a.GetMap() == nil {
+		return ErrNotInitialized
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		response, err := a.tryControlNodes(ctx, request)
+		if err == nil {
+			err = a.install(ctx, response.Delta)
+		}
+		if err == nil && response.Refusal != nil {
+			return response.Refusal
+		}
+		if err == nil {
+			return nil
+		}
+		if a.ctx.Err() != nil || !sleep(ctx, delay) {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+}
+
+// tryControlNodes asks each node that may lead once, and follows their hints.
+func (a *Agent) tryControlNodes(ctx context.Context, request leaderRequest) (*leaderResponse, error) {
+	m := a.GetMap()
+	request.MapVersion = m.Version
+	queue := append([]cluster.NodeID{a.getLeaderHint()}, m.Control.ListHosts()...)
+	tried := []cluster.NodeID{0}
+	lastError := errNoLeader
+	for len(queue) > 0 && ctx.Err() == nil {
+		node := queue[0]
+		queue = queue[1:]
+		if slices.Contains(tried, node) || a.services.Endpoint.IsSuspected(node) {
+			continue
+		}
+		tried = append(tried, node)
+		response, err := callNode(ctx, a, leaderMethod, node, attemptTimeout, &request)
+		switch {
+		case err != nil:
+			lastError = err
+		case response.IsServed:
+			a.mu.Lock()
+			a.leaderHint = node
+			a.mu.Unlock()
+			return response, nil
+		default:
+			queue = slices.Insert(queue, 0, response.Leader)
+		}
+	}
+	return nil, lastError
+}
+
+// getLeaderHint returns the node that probably leads the control group, or zero.
+func (a *Agent) getLeaderHint() cluster.NodeID {
+	if group := a.getControlGroup(); group != nil {
+		return group.GetStatus().Leader.Node()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.leaderHint
+}
+
+func (a *Agent) reportLiveness(ctx context.Context, nodes []cluster.NodeID) {
+	// The detector repeats the report until the map agrees, so one pass is enough.
+	if _, err := a.tryControlNodes(ctx, leaderRequest{ReportedNodes: nodes}); err != nil {
+		a.config.Logger.Debug("report liveness", "error", err)
+	}
+}

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// header holds the scalar fields of a map.
+type header struct {
+	Version        uint64           `cbor:"1,keyasint,omitempty"`
+	ClusterID      cluster.ID       `cbor:"2,keyasint,omitempty"`
+	ChunkSize      int              `cbor:"3,keyasint,omitempty"`
+	Settings       cluster.Settings `cbor:"4,keyasint"`
+	ClusterVersion uint32           `cbor:"5,keyasint,omitempty"`
+	ShardCount     int              `cbor:"6,keyasint,omitempty"`
+}
+
+func getHeader(m *cluster.Map) header {
+	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards)}
+}
+
+// delta holds the final value of each record that changed between two map versions. A nil record is a deletion.
+// Because values are final, a delta applies to any version from BaseVersion up to Header.Version.
+// It is immutable once shared.
+type delta struct {
+	// BaseVersion is zero if the delta holds a whole map.
+	BaseVersion uint64                                 `cbor:"1,keyasint,omitempty"`
+	Header      header                                 `cbor:"2,keyasint"`
+	Nodes       map[cluster.NodeID]*cluster.Node       `cbor:"3,keyasint,omitempty"`
+	Placements  map[cluster.GroupID]*cluster.Placement `cbor:"4,keyasint,omitempty"`
+	Buckets     map[string]*cluster.Bucket             `cbor:"5,keyasint,omitempty"`
+	AccessKeys  map[string]*cluster.AccessKey          `cbor:"6,keyasint,omitempty"`
+}
+
+func newDelta(baseVersion uint64, target header) *delta {
+	return &delta{
+		BaseVersion: baseVersion,
+		Header:      target,
+		Nodes:       map[cluster.NodeID]*cluster.Node{},
+		Placements:  map[cluster.GroupID]*cluster.Placement{},
+		Buckets:     map[string]*cluster.Bucket{},
+		AccessKeys:  map[string]*cluster.AccessKey{},
+	}
+}
+
+func newFullDelta(m *cluster.Map) *delta {
+	return &delta{
+		Header:     getHeader(m),
+		Nodes:      m.Nodes,
+		Placements: maps.Collect(m.IteratePlacements),
+		Buckets:    m.Buckets,
+		AccessKeys: m.AccessKeys,
+	}
+}
+
+func (d *delta) isFull() bool { return d.BaseVersion == 0 }
+
+func (d *delta) countRecords() int {
+	return len(d.Nodes) + len(d.Placements) + len(d.Buckets) + len(d.AccessKeys)
+}
+
+// mergeDeltas combines one or more consecutive deltas.
+func mergeDeltas(deltas []*delta) *delta {
+	if len(deltas) == 1 {
+		return deltas[0]
+	}
+	merged := newDelta(deltas[0].BaseVersion, deltas[len(deltas)-1].Header)
+	for _, d := range deltas {
+		maps.Copy(merged.Nodes, d.Nodes)
+		maps.Copy(merged.Placements, d.Placements)
+		maps.Copy(merged.Buckets, d.Buckets)
+		maps.Copy(merged.AccessKeys, d.AccessKeys)
+	}
+	return merged
+}
+
+// applyTo returns the map after d. It shares every unchanged record and collection with base,
+// which may be nil for a full delta.
+func (d *delta) applyTo(base *cluster.Map) *cluster.Map {
+	var next cluster.Map
+	if !d.isFull() {
+		next = *base
+	}
+	next.Version, next.ClusterID, next.ChunkSize = d.Header.Version, d.Header.ClusterID, d.Header.ChunkSize
+	next.Settings, next.ClusterVersion = d.Header.Settings, d.Header.ClusterVersion
+	next.Nodes = applyRecords(next.Nodes, d.Nodes)
+	next.Buckets = applyRecords(next.Buckets, d.Buckets)
+	next.AccessKeys = applyRecords(next.AccessKeys, d.AccessKeys)
+	if len(d.Placements) == 0 {
+		return &next
+	}
+	if d.isFull() {
+		next.Shards = make([]*cluster.Placement, d.Header.ShardCount)
+	} else {
+		next.Shards = slices.Clone(next.Shards)
+	}
+	for group, placement := range d.Placements {
+		if group == cluster.ControlGroup {
+			next.Control = placement
+		} else {
+			next.Shards[group] = placement
+		}
+	}
+	return &next
+}
+
+func applyRecords[Key comparable, Record any](records, changes map[Key]*Record) map[Key]*Record {
+	if len(changes) == 0 {
+		return records
+	}
+	next := maps.Clone(records)
+	if next == nil {
+		next = make(map[Key]*Record, len(changes))
+	}
+	for key, record := range changes {
+		if record == nil {
+			delete(next, key)
+		} else {
+			next[key] = record
+		}
+	}
+	return next
+}

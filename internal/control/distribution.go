@@ -1,0 +1,179 @@
+package control
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	// treeFanOut is the number of children per node in the distribution and confirmation trees.
+	treeFanOut  = 16
+	pollTimeout = 5 * time.Second
+	// pollInterval is the least time between polls. It merges a burst of updates into few deltas and syncs.
+	pollInterval     = 25 * time.Millisecond
+	maxPollRetryWait = 2 * time.Second
+)
+
+// listNodes returns the sorted IDs of the nodes that are not gone and pass isIncluded.
+func listNodes(m *cluster.Map, isIncluded func(*cluster.Node) bool) []cluster.NodeID {
+	nodes := make([]cluster.NodeID, 0, len(m.Nodes))
+	for id, node := range m.Nodes {
+		if node.State != cluster.NodeGone && isIncluded(node) {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// listUpstreams returns the nodes from which self takes the map, best first: its ancestors in a forest rooted at
+// the control voters, then the other control nodes. Down nodes keep their position, so a failure moves only the
+// children of the failed node.
+func listUpstreams(m *cluster.Map, self cluster.NodeID) []cluster.NodeID {
+	roots := m.Control.Nodes
+	forest := slices.Concat(roots, listNodes(m, func(node *cluster.Node) bool { return !slices.Contains(roots, node.ID) }))
+	var upstreams []cluster.NodeID
+	for index := slices.Index(forest, self); index >= len(roots); {
+		index = (index - len(roots)) / treeFanOut
+		upstreams = append(upstreams, forest[index])
+	}
+	hosts := m.Control.ListHosts()
+	for offset := range hosts {
+		// Starting at a different host on each node spreads the children of a failed root.
+		if host := hosts[(uint64(self)+uint64(offset))%uint64(len(hosts))]; host != self && !slices.Contains(upstreams, host) {
+			upstreams = append(upstreams, host)
+		}
+	}
+	return upstreams
+}
+
+// followMachine installs the maps of this node's own control replica.
+func (a *Agent) followMachine() {
+	for {
+		if group := a.getControlGroup(); group != nil {
+			a.installOrLog(getMachineHistory(group).getDeltaSince(a.GetMap().Version))
+		}
+		select {
+		case <-a.ctx.Done():
+			return
+		case <-a.machineChanged:
+		}
+	}
+}
+
+func (a *Agent) installOrLog(change *delta) {
+	if err := a.install(a.ctx, change); err != nil && a.ctx.Err() == nil {
+		a.config.Logger.Warn("install the cluster map", "error", err)
+	}
+}
+
+// followUpstream long-polls for newer maps while this node's own control replica does not supply them.
+func (a *Agent) followUpstream() {
+	for delay := pollInterval; sleep(a.ctx, delay); {
+		if a.isFedByReplica() {
+			a.setConnected(true)
+			delay = maxRetryDelay
+		} else if a.pollUpstreams() {
+			delay = pollInterval
+		} else {
+			delay = min(2*delay, maxPollRetryWait)
+		}
+	}
+}
+
+// isFedByReplica reports whether this node is a control voter in contact with a leader.
+func (a *Agent) isFedByReplica() bool {
+	group := a.getControlGroup()
+	if group == nil {
+		return false
+	}
+	status := group.GetStatus()
+	return status.Leader != 0 && status.Membership.IsVoter(status.ID) && slices.Contains(a.GetMap().Control.Nodes, a.self.ID)
+}
+
+// pollUpstreams polls the first upstream that is connected to the control leader, and reports whether there was one.
+func (a *Agent) pollUpstreams() bool {
+	m := a.GetMap()
+	// Control voters may poll each other, so only their own replica makes them connected.
+	isRoot := slices.Contains(m.Control.Nodes, a.self.ID)
+	if isRoot {
+		a.setConnected(false)
+	}
+	// A disconnected node does not wait for an update, so that it can soon tell its children that it is connected.
+	request := fetchRequest{MapVersion: m.Version}
+	if isConnected, _ := a.watchConnected(); isConnected {
+		request.Timeout = pollTimeout
+	} else if isRoot {
+		request.Timeout = maxRetryDelay
+	}
+	for _, node := range listUpstreams(m, a.self.ID) {
+		if m.IsGone(node) || a.services.Endpoint.IsSuspected(node) {
+			continue
+		}
+		if response, err := callNode(a.ctx, a, fetchMethod, node, request.Timeout+callTimeout, &request); err == nil {
+			a.installOrLog(response.Delta)
+			if response.IsConnected {
+				a.setConnected(!isRoot)
+				return true
+			}
+			request.MapVersion = a.GetMap().Version
+		}
+	}
+	a.setConnected(false)
+	a.fetchFromAnyNode()
+	return false
+}
+
+// fetchFromAnyNode helps a node whose map is so old that the control group has moved since.
+func (a *Agent) fetchFromAnyNode() {
+	m := a.GetMap()
+	address := m.Nodes[chooseRandom(listNodes(m, func(*cluster.Node) bool { return true }))].PeerAddress
+	address = chooseRandom(append([]string{address}, a.config.JoinAddresses...))
+	if response, err := callAddress(a.ctx, a, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
+		a.installOrLog(response.Delta)
+	}
+}
+
+func chooseRandom[Element any](elements []Element) Element { return elements[rand.N(len(elements))] }
+
+// setConnected records whether updates reach this node. Losing the connection ends the polls of its children.
+func (a *Agent) setConnected(isConnected bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if isConnected && a.disconnected == nil {
+		a.disconnected = make(chan struct{})
+	} else if !isConnected && a.disconnected != nil {
+		close(a.disconnected)
+		a.disconnected = nil
+	}
+}
+
+func (a *Agent) watchConnected() (isConnected bool, disconnected <-chan struct{}) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.disconnected != nil, a.disconnected
+}
+
+func (a *Agent) handleFetch(ctx context.Context, _ cluster.NodeID, request *fetchRequest) (*fetchResponse, error) {
+	timeout := time.NewTimer(min(request.Timeout, pollTimeout))
+	defer timeout.Stop()
+	for isExpired := false; ; {
+		m, changed := a.WatchMap()
+		isConnected, disconnected := a.watchConnected()
+		if isExpired || !isConnected || getVersion(m) > request.MapVersion {
+			return &fetchResponse{Delta: a.history.getDeltaSince(request.MapVersion), IsConnected: isConnected}, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-changed:
+		case <-disconnected:
+		case <-timeout.C:
+			isExpired = true
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrUnavailable means that the control group did not answer in time. The outcome of a change is unknown.
+var ErrUnavailable = errors.New("control group is unavailable")
+
+// Code classifies a refusal. Each code is an error, and errors.Is matches it against a refusal from any node.
+type Code uint8
+
+// Refusal codes. The values are stored and sent, so they are never renumbered.
+const (
+	ErrNotInitialized Code = iota + 1
+	ErrAlreadyInitialized
+	ErrInvalidArgument
+	ErrBucketExists
+	ErrNoSuchBucket
+	// ErrConflict means that a compare-and-swap failed or that another operation is pending.
+	ErrConflict
+	ErrNoSuchKey
+	ErrNoSuchNode
+	// ErrUnsafe means that the change would leave too few nodes, zones or copies.
+	ErrUnsafe
+	// ErrUnsupported means that the command needs a higher cluster version.
+	ErrUnsupported
+	// ErrDuplicateName means that a running node has this node's name.
+	ErrDuplicateName
+	// ErrNodeReplaced means that this node's data directory belongs to an incarnation that may not return.
+	// The node must set the directory aside and restart empty.
+	ErrNodeReplaced
+	// ErrNodeRemoved means that the operator removed this node. It must stop.
+	ErrNodeRemoved
+	// ErrReleaseTooOld means that this node's release does not implement the cluster version.
+	ErrReleaseTooOld
+)
+
+func (c Code) Error() string {
+	messages := [...]string{
+		ErrNotInitialized:     "node has not joined a cluster",
+		ErrAlreadyInitialized: "cluster is already initialized",
+		ErrInvalidArgument:    "invalid argument",
+		ErrBucketExists:       "bucket exists",
+		ErrNoSuchBucket:       "bucket does not exist",
+		ErrConflict:           "conflicting change",
+		ErrNoSuchKey:          "access key does not exist",
+		ErrNoSuchNode:         "node does not exist",
+		ErrUnsafe:             "change would reduce redundancy",
+		ErrUnsupported:        "command is not supported at this cluster version",
+		ErrDuplicateName:      "node name is in use",
+		ErrNodeReplaced:       "data directory belongs to a replaced incarnation",
+		ErrNodeRemoved:        "node was removed from the cluster",
+		ErrReleaseTooOld:      "release is too old for this cluster",
+	}
+	if c == 0 || int(c) >= len(messages) {
+		return fmt.Sprintf("control refusal %d", uint8(c))
+	}
+	return messages[c]
+}
+
+// refusal is a final, encodable answer that a request had no effect.
+type refusal struct {
+	Code   Code   `cbor:"1,keyasint,omitempty"`
+	Detail string `cbor:"2,keyasint,omitempty"`
+}
+
+func newRefusal(code Code, format string, values ...any) *refusal {
+	return &refusal{Code: code, Detail: fmt.Sprintf(format, values...)}
+}
+
+func (r *refusal) Error() string { return r.Code.Error() + ": " + r.Detail }
+
+func (r *refusal) Unwrap() error { return r.Code }

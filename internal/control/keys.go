@@ -1,0 +1,57 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	accessKeyIDLength = 20
+	secretLength      = 40
+)
+
+// CreateAccessKey records a key with the name, scope and expiry of template. An empty ID or Secret is generated.
+// It returns once every live node knows the key, or with ErrConflict if the ID exists.
+func (a *Agent) CreateAccessKey(ctx context.Context, template cluster.AccessKey) (*cluster.AccessKey, error) {
+	template.ID = cmp.Or(template.ID, ("KV" + rand.Text())[:accessKeyIDLength])
+	template.Secret = cmp.Or(template.Secret, (rand.Text() + rand.Text())[:secretLength])
+	template.CreatedUnixMilli = time.Now().UnixMilli()
+	if err := a.executeAndConfirm(ctx, &command{CreateAccessKey: &template}); err != nil {
+		return nil, err
+	}
+	return &template, nil
+}
+
+// ListAccessKeys returns the keys ordered by ID, without their secrets.
+func (a *Agent) ListAccessKeys(ctx context.Context) ([]cluster.AccessKey, error) {
+	m, err := a.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]cluster.AccessKey, len(m.AccessKeys))
+	for index, id := range slices.Sorted(maps.Keys(m.AccessKeys)) {
+		keys[index] = *m.AccessKeys[id]
+		keys[index].Secret = ""
+	}
+	return keys, nil
+}
+
+// RevokeAccessKey deletes a key, or returns ErrNoSuchKey. It returns the sorted names of the nodes that did not
+// confirm, which accept the key until they reach another node.
+func (a *Agent) RevokeAccessKey(ctx context.Context, id string) (unconfirmedNames []string, err error) {
+	if err := a.execute(ctx, &command{RevokeAccessKey: &id}); err != nil {
+		return nil, err
+	}
+	m := a.GetMap()
+	for _, node := range a.confirmMap(ctx, m, listNodes(m, func(*cluster.Node) bool { return true })) {
+		unconfirmedNames = append(unconfirmedNames, m.Nodes[node].Name)
+	}
+	slices.Sort(unconfirmedNames)
+	return unconfirmedNames, nil
+}

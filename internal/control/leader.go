@@ -1,0 +1,130 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/peer"
+)
+
+func (a *Agent) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, request *leaderRequest) (*leaderResponse, error) {
+	group := a.getControlGroup()
+	if group == nil {
+		return &leaderResponse{}, nil
+	}
+	history := getMachineHistory(group)
+	if status := group.GetStatus(); !status.IsLeader || history.getMap() == nil {
+		return &leaderResponse{Leader: status.Leader.Node()}, nil
+	}
+	response := &leaderResponse{IsServed: true}
+	var err error
+	switch {
+	case request.ReportedNodes != nil:
+		a.confirmLiveness(ctx, group, request.ReportedNodes, false)
+		return response, nil
+	case request.Command == nil:
+		_, err = group.ReadIndex(ctx)
+	case request.Command.Register != nil:
+		err = a.admitNode(ctx, group, *request.Command)
+	default:
+		err = propose(ctx, group, *request.Command)
+	}
+	if err != nil && !errors.As(err, &response.Refusal) {
+		return nil, err
+	}
+	response.Delta = history.getDeltaSince(request.MapVersion)
+	return response, nil
+}
+
+// propose commits change on the leader and returns its refusal. A command that some replica could not apply
+// never enters the log.
+func propose(ctx context.Context, group *multiraft.Group, change command) error {
+	if refused := change.checkSupported(getMachineHistory(group).getMap()); refused != nil {
+		return refused
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	change.UnixMilli = time.Now().UnixMilli()
+	result, err := group.Propose(ctx, codec.Marshal(&change))
+	if err != nil {
+		return fmt.Errorf("propose to the control group: %w", err)
+	}
+	if refused := result.(*outcome).Refusal; refused != nil {
+		return refused
+	}
+	return nil
+}
+
+// admitNode registers a node. A new one must answer at its address, and the holder of its name must be dead.
+func (a *Agent) admitNode(ctx context.Context, group *multiraft.Group, change command) error {
+	m, request := getMachineHistory(group).getMap(), *change.Register
+	joiner := &request.Node
+	if m.Nodes[joiner.ID] != nil || request.HasJoined {
+		return propose(ctx, group, change)
+	}
+	if !a.isAnsweringAtAddress(ctx, joiner) {
+		return newRefusal(ErrConflict, "node %q does not answer at its advertised address %s", joiner.Name, joiner.PeerAddress)
+	}
+	if holder := m.FindNode(joiner.Name); holder != nil {
+		request.Predecessor = holder.ID
+		// The joiner's answer at the holder's own address already proves that the holder is dead.
+		if holder.PeerAddress != joiner.PeerAddress {
+			if a.isAnsweringAtAddress(ctx, holder) {
+				return newRefusal(ErrDuplicateName, "node %q is running at %s; choose another --name", holder.Name, holder.PeerAddress)
+			}
+			if !holder.IsDown {
+				return newRefusal(ErrConflict, "node %q at %s is not yet known to be down", holder.Name, holder.PeerAddress)
+			}
+		}
+	}
+	change.Register = &request
+	return propose(ctx, group, change)
+}
+
+func (a *Agent) isAnsweringAtAddress(ctx context.Context, node *cluster.Node) bool {
+	found, err := callAddress(ctx, a, inspectMethod, node.PeerAddress, callTimeout, &peer.Empty{})
+	return err == nil && found.Node.ID == node.ID
+}
+
+// confirmLiveness probes nodes and logs those whose state changed. With isOverdue, one that is still down is lost.
+func (a *Agent) confirmLiveness(ctx context.Context, group *multiraft.Group, nodes []cluster.NodeID, isOverdue bool) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for _, id := range nodes {
+		// One probe per node at a time keeps an older result from overwriting a newer one.
+		if !a.setProbed(id, true) {
+			continue
+		}
+		probes.Go(func() {
+			defer a.setProbed(id, false)
+			cause := a.detector.Probe(ctx, id)
+			change := livenessChange{Node: id, IsDown: cause != nil, IsLost: cause != nil && isOverdue}
+			node := getMachineHistory(group).getMap().Nodes[id]
+			if ctx.Err() != nil || node == nil || node.State == cluster.NodeGone || node.IsDown == change.IsDown && !change.IsLost {
+				return
+			}
+			if err := propose(ctx, group, command{SetLiveness: []livenessChange{change}}); err == nil {
+				a.config.Logger.Info("node liveness changed", "name", node.Name, "down", change.IsDown, "lost", change.IsLost, "cause", cause)
+			}
+		})
+	}
+}
+
+// setProbed reports whether it changed the node's entry in probedNodes.
+func (a *Agent) setProbed(node cluster.NodeID, isProbed bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	wasProbed := a.probedNodes[node]
+	if isProbed {
+		a.probedNodes[node] = true
+	} else {
+		delete(a.probedNodes, node)
+	}
+	return wasProbed != isProbed
+}

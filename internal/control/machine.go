@@ -1,0 +1,100 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+)
+
+// maxOutcomeCount is how many later requests may be applied before a retry is no longer recognized.
+const maxOutcomeCount = 8192
+
+// outcome is the result of applying a command.
+type outcome struct {
+	RequestID uint64   `cbor:"1,keyasint,omitempty"`
+	Refusal   *refusal `cbor:"2,keyasint,omitempty"`
+}
+
+// machine is the state machine of the control group. Other goroutines read only history. It publishes a map
+// during Apply, which is safe because the entry is committed whether or not this node keeps its batch.
+type machine struct {
+	history  *history
+	onChange func()
+	// outcomes is keyed by log index, and outcomeIndexes lists its keys in order.
+	outcomes       map[uint64]*outcome
+	outcomeIndexes []uint64
+	requestIndexes map[uint64]uint64
+}
+
+func newMachine(onChange func()) *machine { return &machine{history: newHistory(), onChange: onChange} }
+
+func makeOutcomePrefix() []byte { return metastore.SpaceState.MakeGroupKey(cluster.ControlGroup, 'o') }
+
+// Load implements multiraft.StateMachine.
+func (s *machine) Load(reader pebble.Reader) error {
+	m, err := readMap(reader, makeReplicatedMapPrefix())
+	if err != nil {
+		return err
+	}
+	s.outcomes, s.requestIndexes = map[uint64]*outcome{}, map[uint64]uint64{}
+	if err := readRecords(reader, makeOutcomePrefix(), s.outcomes); err != nil {
+		return fmt.Errorf("read request outcomes: %w", err)
+	}
+	s.outcomeIndexes = slices.Sorted(maps.Keys(s.outcomes))
+	for index, remembered := range s.outcomes {
+		s.requestIndexes[remembered.RequestID] = index
+	}
+	s.history.publish(m, nil)
+	s.onChange()
+	return nil
+}
+
+// Apply implements multiraft.StateMachine. Its result is an *outcome.
+func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
+	m := s.history.getMap()
+	if m != nil && m.ClusterVersion > SupportedVersion {
+		return nil, fmt.Errorf("apply control entry %d at cluster version %d: %w", entry.Index, m.ClusterVersion, ErrReleaseTooOld)
+	}
+	var request command
+	if err := codec.Unmarshal(entry.Data, &request); err != nil {
+		return &outcome{Refusal: newRefusal(ErrInvalidArgument, "the command is malformed")}, nil
+	}
+	if index, isRetry := s.requestIndexes[request.RequestID]; isRetry {
+		return s.outcomes[index], nil
+	}
+	change, refused := request.computeDelta(m)
+	if change != nil {
+		if err := writeDelta(batch, makeReplicatedMapPrefix(), change); err != nil {
+			return nil, err
+		}
+		s.history.publish(change.applyTo(m), change)
+	}
+	result := &outcome{RequestID: request.RequestID, Refusal: refused}
+	if request.RequestID == 0 {
+		return result, nil
+	}
+	return result, s.rememberOutcome(batch, entry.Index, result)
+}
+
+func (s *machine) rememberOutcome(batch *pebble.Batch, index uint64, result *outcome) error {
+	rows := map[uint64]*outcome{index: result}
+	s.outcomes[index], s.requestIndexes[result.RequestID] = result, index
+	s.outcomeIndexes = append(s.outcomeIndexes, index)
+	if len(s.outcomeIndexes) > maxOutcomeCount {
+		oldest := s.outcomeIndexes[0]
+		s.outcomeIndexes, rows[oldest] = s.outcomeIndexes[1:], nil
+		delete(s.requestIndexes, s.outcomes[oldest].RequestID)
+		delete(s.outcomes, oldest)
+	}
+	return writeRecords(batch, makeOutcomePrefix(), rows)
+}
+
+// NotifyCommitted implements multiraft.StateMachine.
+func (s *machine) NotifyCommitted() { s.onChange() }

@@ -1,0 +1,131 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+var (
+	leaderMethod  = peer.Method[leaderRequest, leaderResponse]{Name: "control.leader", Class: transport.ClassMetadata}
+	fetchMethod   = peer.Method[fetchRequest, fetchResponse]{Name: "control.fetch", Class: transport.ClassMetadata}
+	confirmMethod = peer.Method[confirmRequest, confirmResponse]{Name: "control.confirm", Class: transport.ClassMetadata}
+	offerMethod   = peer.Method[cluster.Node, offerResponse]{Name: "control.offer", Class: transport.ClassMetadata}
+	inviteMethod  = peer.Method[invitation, peer.Empty]{Name: "control.invite", Class: transport.ClassMetadata}
+	inspectMethod = peer.Method[peer.Empty, inspection]{Name: "control.inspect", Class: transport.ClassMetadata}
+	voteMethod    = peer.Method[voteRequest, voteResponse]{Name: "control.vote", Class: transport.ClassMetadata}
+	installMethod = peer.Method[delta, peer.Empty]{Name: "control.install", Class: transport.ClassMetadata}
+)
+
+func (a *Agent) registerHandlers() {
+	endpoint := a.services.Endpoint
+	leaderMethod.Handle(endpoint, a.handleLeaderRequest)
+	fetchMethod.Handle(endpoint, a.handleFetch)
+	confirmMethod.Handle(endpoint, a.handleConfirm)
+	offerMethod.Handle(endpoint, a.handleOffer)
+	inviteMethod.Handle(endpoint, a.handleInvitation)
+	inspectMethod.Handle(endpoint, a.handleInspect)
+	voteMethod.Handle(endpoint, a.handleVote)
+	installMethod.Handle(endpoint, func(ctx context.Context, _ cluster.NodeID, first *delta) (*peer.Empty, error) {
+		return &peer.Empty{}, a.install(ctx, first)
+	})
+}
+
+// leaderRequest carries a command or a liveness report. With neither, it is a linearizable read of the map.
+type leaderRequest struct {
+	// MapVersion is the version that the caller has.
+	MapVersion uint64   `cbor:"1,keyasint,omitempty"`
+	Command    *command `cbor:"2,keyasint,omitempty"`
+	// ReportedNodes appear to be up although the map says down, or the reverse.
+	ReportedNodes []cluster.NodeID `cbor:"3,keyasint,omitempty"`
+}
+
+type leaderResponse struct {
+	// IsServed is false if the node does not lead. Leader then names the leader that it knows, if any.
+	IsServed bool           `cbor:"1,keyasint,omitempty"`
+	Leader   cluster.NodeID `cbor:"2,keyasint,omitempty"`
+	Refusal  *refusal       `cbor:"3,keyasint,omitempty"`
+	Delta    *delta         `cbor:"4,keyasint,omitempty"`
+}
+
+type fetchRequest struct {
+	MapVersion uint64 `cbor:"1,keyasint,omitempty"`
+	// Timeout is how long a connected node waits for a newer map.
+	Timeout time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+type fetchResponse struct {
+	Delta *delta `cbor:"1,keyasint,omitempty"`
+	// IsConnected says that updates from the control leader reach the answering node.
+	IsConnected bool `cbor:"2,keyasint,omitempty"`
+}
+
+// confirmRequest asks a node to persist MapVersion and to have Subtree do the same.
+type confirmRequest struct {
+	MapVersion uint64           `cbor:"1,keyasint,omitempty"`
+	Subtree    []cluster.NodeID `cbor:"2,keyasint,omitempty"`
+	Timeout    time.Duration    `cbor:"3,keyasint,omitempty"`
+}
+
+type confirmResponse struct {
+	Unconfirmed []cluster.NodeID `cbor:"1,keyasint,omitempty"`
+}
+
+// offerResponse is empty while the seed has no map itself.
+type offerResponse struct {
+	Map     *delta   `cbor:"1,keyasint,omitempty"`
+	Refusal *refusal `cbor:"2,keyasint,omitempty"`
+}
+
+// invitation tells an empty node with this name to offer itself to a member's address.
+type invitation struct {
+	Name    string `cbor:"1,keyasint,omitempty"`
+	Address string `cbor:"2,keyasint,omitempty"`
+}
+
+type inspection struct {
+	Node          cluster.Node   `cbor:"1,keyasint"`
+	ClusterID     cluster.ID     `cbor:"2,keyasint,omitempty"`
+	JoinAddresses []string       `cbor:"3,keyasint,omitempty"`
+	Candidates    []cluster.Node `cbor:"4,keyasint,omitempty"`
+}
+
+// voteRequest is a Paxos prepare request if Proposal is nil, and otherwise an accept request.
+type voteRequest struct {
+	Ballot   uint64       `cbor:"1,keyasint,omitempty"`
+	Proposal *cluster.Map `cbor:"2,keyasint,omitempty"`
+}
+
+// initVote is the durable state of a Paxos acceptor.
+type initVote struct {
+	PromisedBallot uint64       `cbor:"1,keyasint,omitempty"`
+	AcceptedBallot uint64       `cbor:"2,keyasint,omitempty"`
+	Accepted       *cluster.Map `cbor:"3,keyasint,omitempty"`
+}
+
+type voteResponse struct {
+	Vote     initVote `cbor:"1,keyasint"`
+	IsMember bool     `cbor:"2,keyasint,omitempty"`
+}
+
+func callNode[Request, Response any](
+	ctx context.Context, a *Agent, method peer.Method[Request, Response], node cluster.NodeID, timeout time.Duration, request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return method.Call(ctx, a.services.Endpoint, node, request)
+}
+
+func callAddress[Request, Response any](
+	ctx context.Context, a *Agent, method peer.Method[Request, Response], address string, timeout time.Duration, request *Request,
+) (*Response, error) {
+	if address == a.self.PeerAddress {
+		return callNode(ctx, a, method, a.self.ID, timeout, request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return method.CallAddress(ctx, a.services.Endpoint, address, request)
+}

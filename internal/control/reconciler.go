@@ -1,0 +1,200 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/placement"
+)
+
+const (
+	// reconcileInterval is the period of the timeouts below. A map change starts a round at once.
+	reconcileInterval = time.Second
+	// reconcilePause merges a burst of map changes into one round.
+	reconcilePause = 10 * time.Millisecond
+	// retargetAfter is how long the target of a move may be down. It allows for a restart.
+	retargetAfter = 30 * time.Second
+	// rebalanceDelay keeps balancing moves from competing with the tail of a rebuild or with a series of failures.
+	rebalanceDelay = 30 * time.Second
+	// pruneAfter is how long the record of a gone node is kept at least.
+	pruneAfter = 30 * 24 * time.Hour
+	// A cluster with spreadNodeCount storage nodes spreads even the smallest rebuild.
+	spreadNodeCount   = 12
+	shardBytesTimeout = 300 * time.Millisecond
+	shardSampleCount  = 32
+)
+
+// reconciler is the state of one term of control leadership. Its timeouts restart with each term.
+type reconciler struct {
+	*Agent
+	group       *multiraft.Group
+	downTimes   map[cluster.NodeID]time.Time
+	rebuildTime time.Time
+	// idleMap and idleOptions are the latest inputs for which the planner had nothing to do.
+	idleMap     *cluster.Map
+	idleOptions placement.Options
+}
+
+func (a *Agent) runReconciler() {
+	var leader *reconciler
+	for sleep(a.ctx, reconcilePause) {
+		// Until there is a replica, it is a change of the node's map that announces one.
+		_, mapChanged := a.WatchMap()
+		var statusChanged <-chan struct{}
+		if group := a.getControlGroup(); group != nil {
+			status := group.GetStatus()
+			statusChanged = status.Changed
+			if !status.IsLeader {
+				leader = nil
+			} else {
+				if leader == nil || leader.group != group {
+					leader = &reconciler{Agent: a, group: group}
+				}
+				var m *cluster.Map
+				m, mapChanged = getMachineHistory(group).watch()
+				if err := leader.reconcile(a.ctx, m); err != nil && a.ctx.Err() == nil {
+					a.config.Logger.Warn("reconcile the cluster map", "error", err)
+				}
+			}
+		}
+		select {
+		case <-a.ctx.Done():
+		case <-mapChanged:
+		case <-statusChanged:
+		case <-time.After(reconcileInterval):
+		}
+	}
+}
+
+// reconcile proposes the next steps for m, which is nil before the first command.
+func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
+	if m == nil {
+		// The node's map is newer than the first only if a command is committed, and then this one does nothing.
+		return propose(ctx, r.group, command{Initialize: r.GetMap()})
+	}
+	r.trackDownNodes(m)
+	if err := r.moveReplicas(ctx, m); err != nil {
+		return err
+	}
+	overdue := slices.DeleteFunc(r.listDownNodes(m.Settings.ReplaceAfter), func(id cluster.NodeID) bool {
+		return m.Nodes[id].State == cluster.NodeLost || m.Nodes[id].IsInMaintenance
+	})
+	r.confirmLiveness(ctx, r.group, overdue, true)
+	if version := getCommonVersion(m.Nodes); version > m.ClusterVersion && !m.Settings.IsUpgradeHeld {
+		return propose(ctx, r.group, command{RaiseVersion: &version})
+	}
+	if prunable := listPrunableNodes(m, time.Now()); len(prunable) > 0 {
+		return propose(ctx, r.group, command{PruneNodes: prunable})
+	}
+	return nil
+}
+
+func (r *reconciler) trackDownNodes(m *cluster.Map) {
+	downTimes := map[cluster.NodeID]time.Time{}
+	for id, node := range m.Nodes {
+		if node.IsDown && node.State != cluster.NodeGone {
+			downTimes[id] = cmp.Or(r.downTimes[id], time.Now())
+		}
+	}
+	r.downTimes = downTimes
+}
+
+// listDownNodes returns the nodes that have been down for at least duration.
+func (r *reconciler) listDownNodes(duration time.Duration) (nodes []cluster.NodeID) {
+	for id, downTime := range r.downTimes {
+		if time.Since(downTime) >= duration {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
+
+func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
+	if slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return shard.Reason == cluster.MoveRebuild }) {
+		r.rebuildTime = time.Now()
+	}
+	options := placement.Options{
+		StalledNodes:        map[cluster.NodeID]bool{},
+		IsRebalanceDeferred: time.Since(r.rebuildTime) < rebalanceDelay,
+	}
+	for _, id := range r.listDownNodes(retargetAfter) {
+		options.StalledNodes[id] = true
+	}
+	if m == r.idleMap && options.IsRebalanceDeferred == r.idleOptions.IsRebalanceDeferred &&
+		maps.Equal(options.StalledNodes, r.idleOptions.StalledNodes) {
+		return nil
+	}
+	options.Successors = r.chooseSuccessors(ctx, m)
+	moves := placement.Plan(m, options)
+	if len(moves) == 0 {
+		r.idleMap, r.idleOptions = m, options
+		return nil
+	}
+	r.config.Logger.Info("changing placements", "count", len(moves), "reason", moves[0].Reason)
+	return propose(ctx, r.group, command{Moves: moves})
+}
+
+// chooseSuccessors returns the wiped nodes whose new incarnation should rebuild all of their replicas alone.
+func (r *reconciler) chooseSuccessors(ctx context.Context, m *cluster.Map) map[cluster.NodeID]cluster.NodeID {
+	if len(listNodes(m, func(node *cluster.Node) bool { return !node.IsGatewayOnly })) >= spreadNodeCount {
+		return nil
+	}
+	lostShards := map[cluster.NodeID][]cluster.GroupID{}
+	for index, shard := range m.Shards {
+		for _, id := range shard.Nodes {
+			if m.IsGone(id) {
+				lostShards[id] = append(lostShards[id], cluster.GroupID(index))
+			}
+		}
+	}
+	maxBytes := float64(cmp.Or(m.Settings.RepairBytesPerSecond, r.config.RepairBytesPerSecond)) * m.Settings.SpreadAfter.Seconds()
+	successors := map[cluster.NodeID]cluster.NodeID{}
+	for id, shards := range lostShards {
+		if successor := m.FindNode(m.Nodes[id].Name); successor != nil && r.estimateBytes(ctx, shards) < maxBytes {
+			successors[id] = successor.ID
+		}
+	}
+	return successors
+}
+
+// estimateBytes extrapolates the total size of shards from those that answer in time. It is zero if none does.
+func (r *reconciler) estimateBytes(ctx context.Context, shards []cluster.GroupID) float64 {
+	ctx, cancel := context.WithTimeout(ctx, shardBytesTimeout)
+	defer cancel()
+	var byteCount, answerCount atomic.Int64
+	var calls errgroup.Group
+	// Shards have similar sizes, so a sample that can be asked at once is enough.
+	for _, shard := range shards[:min(len(shards), shardSampleCount)] {
+		calls.Go(func() error {
+			size, err := r.services.GetShardBytes(ctx, shard)
+			if err == nil {
+				byteCount.Add(size)
+				answerCount.Add(1)
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		r.config.Logger.Debug("estimate the size of a rebuild", "answer_count", answerCount.Load(), "error", err)
+	}
+	return float64(byteCount.Load()) / float64(max(answerCount.Load(), 1)) * float64(len(shards))
+}
+
+// listPrunableNodes returns the nodes that have been gone for pruneAfter and that no placement names.
+func listPrunableNodes(m *cluster.Map, now time.Time) (nodes []cluster.NodeID) {
+	for id, node := range m.Nodes {
+		if node.State == cluster.NodeGone && now.Sub(time.UnixMilli(node.GoneUnixMilli)) >= pruneAfter &&
+			placement.GetDrainProgress(m, id).IsSafeToRemove() {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}

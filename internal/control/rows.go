@@ -1,0 +1,96 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+// A map is stored as one row per record, under the key (prefix, tag, CBOR of the record's key).
+// The state machine and the node's own copy use the same layout with different prefixes.
+const (
+	tagHeader    = 'h'
+	tagNode      = 'n'
+	tagPlacement = 'p'
+	tagBucket    = 'b'
+	tagAccessKey = 'k'
+)
+
+func makeLocalMapPrefix() []byte { return metastore.SpaceControl.MakeNamedKey("m") }
+
+func makeReplicatedMapPrefix() []byte {
+	return metastore.SpaceState.MakeGroupKey(cluster.ControlGroup, 'm')
+}
+
+func appendTag(prefix []byte, tag byte) []byte { return append(slices.Clip(prefix), tag) }
+
+// writeDelta updates the map stored under prefix.
+func writeDelta(batch *pebble.Batch, prefix []byte, change *delta) error {
+	if change.isFull() {
+		if err := batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil); err != nil {
+			return fmt.Errorf("delete the stored map: %w", err)
+		}
+	}
+	return errors.Join(
+		batch.Set(appendTag(prefix, tagHeader), codec.Marshal(change.Header), nil),
+		writeRecords(batch, appendTag(prefix, tagNode), change.Nodes),
+		writeRecords(batch, appendTag(prefix, tagPlacement), change.Placements),
+		writeRecords(batch, appendTag(prefix, tagBucket), change.Buckets),
+		writeRecords(batch, appendTag(prefix, tagAccessKey), change.AccessKeys),
+	)
+}
+
+func writeRecords[Key comparable, Record any](batch *pebble.Batch, prefix []byte, records map[Key]*Record) error {
+	for key, record := range records {
+		rowKey := slices.Concat(prefix, codec.Marshal(key))
+		var err error
+		if record == nil {
+			err = batch.Delete(rowKey, nil)
+		} else {
+			err = batch.Set(rowKey, codec.Marshal(record), nil)
+		}
+		if err != nil {
+			return fmt.Errorf("write row %x: %w", rowKey, err)
+		}
+	}
+	return nil
+}
+
+// readMap returns the map stored under prefix, or nil if there is none.
+func readMap(reader pebble.Reader, prefix []byte) (*cluster.Map, error) {
+	full := newDelta(0, header{})
+	isFound, err := metastore.GetRow(reader, appendTag(prefix, tagHeader), &full.Header)
+	if err != nil || !isFound {
+		return nil, err
+	}
+	err = errors.Join(
+		readRecords(reader, appendTag(prefix, tagNode), full.Nodes),
+		readRecords(reader, appendTag(prefix, tagPlacement), full.Placements),
+		readRecords(reader, appendTag(prefix, tagBucket), full.Buckets),
+		readRecords(reader, appendTag(prefix, tagAccessKey), full.AccessKeys),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("read map version %d: %w", full.Header.Version, err)
+	}
+	return full.applyTo(nil), nil
+}
+
+func readRecords[Key comparable, Record any](reader pebble.Reader, prefix []byte, records map[Key]*Record) error {
+	iterator, err := metastore.NewPrefixIterator(reader, prefix)
+	if err != nil {
+		return err
+	}
+	for iterator.First(); err == nil && iterator.Valid(); iterator.Next() {
+		var key Key
+		record := new(Record)
+		err = errors.Join(codec.Unmarshal(iterator.Key()[len(prefix):], &key), codec.Unmarshal(iterator.Value(), record))
+		records[key] = record
+	}
+	return errors.Join(err, iterator.Close())
+}

@@ -1,0 +1,140 @@
+// Package liveness probes a few nodes of the cluster and reports where the result contradicts the cluster map.
+package liveness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	probeInterval = time.Second
+	probeTimeout  = 2 * time.Second
+	// failureThreshold consecutive probes must fail before a node is reported as down.
+	failureThreshold = 2
+	// A node probes its ring successors up to the successorCount-th that is up, but at most maxProbeCount.
+	successorCount = 2
+	maxProbeCount  = 16
+)
+
+// ErrNoUsableDisk means that a node answers but cannot store bodies, which counts as being down.
+var ErrNoUsableDisk = errors.New("node has no usable body disk")
+
+type probeResponse struct {
+	HasUsableDisk bool `cbor:"1,keyasint,omitempty"`
+}
+
+var probeMethod = peer.Method[peer.Empty, probeResponse]{Name: "liveness.probe", Class: transport.ClassMetadata}
+
+// Config configures NewDetector.
+type Config struct {
+	Endpoint *peer.Endpoint
+	Maps     cluster.MapSource
+	// HasUsableDisk answers probes of this node. It is nil on a node that stores nothing.
+	HasUsableDisk func() bool
+	// Report receives the nodes whose IsDown contradicts the probes, in every round until the map agrees.
+	Report func(ctx context.Context, nodes []cluster.NodeID)
+	// OnReplaced is called in every round for a node whose address is served by another incarnation.
+	OnReplaced func(ctx context.Context, node *cluster.Node)
+}
+
+// Detector probes this node's successors in the ring of node IDs, so its cost does not grow with the cluster.
+type Detector struct{ config Config }
+
+// NewDetector returns a detector that already answers the probes of other nodes.
+func NewDetector(config Config) *Detector {
+	probeMethod.Handle(config.Endpoint, func(context.Context, cluster.NodeID, *peer.Empty) (*probeResponse, error) {
+		return &probeResponse{HasUsableDisk: config.HasUsableDisk == nil || config.HasUsableDisk()}, nil
+	})
+	return &Detector{config}
+}
+
+// Probe returns nil if node is up. A node that refuses the probe as overloaded is up.
+func (d *Detector) Probe(ctx context.Context, node cluster.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	switch response, err := probeMethod.Call(ctx, d.config.Endpoint, node, &peer.Empty{}); {
+	case errors.Is(err, transport.ErrOverloaded):
+		return nil
+	case err != nil:
+		return err
+	case !response.HasUsableDisk:
+		return fmt.Errorf("probe node %s: %w", node, ErrNoUsableDisk)
+	}
+	return nil
+}
+
+// Run probes until ctx ends.
+func (d *Detector) Run(ctx context.Context) {
+	var ringMap *cluster.Map
+	var targets []*cluster.Node
+	var failureCounts map[cluster.NodeID]int
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeInterval):
+		}
+		if m := d.config.Maps.GetMap(); m != ringMap {
+			ringMap, targets = m, listTargets(m, d.config.Endpoint.Node())
+		}
+		failureCounts = d.runRound(ctx, targets, failureCounts)
+	}
+}
+
+// runRound probes targets and returns their counts of consecutive failures.
+func (d *Detector) runRound(ctx context.Context, targets []*cluster.Node, previousCounts map[cluster.NodeID]int) map[cluster.NodeID]int {
+	results := make([]error, len(targets))
+	var probes sync.WaitGroup
+	for index, target := range targets {
+		probes.Go(func() {
+			if results[index] = d.Probe(ctx, target.ID); errors.Is(results[index], transport.ErrReplaced) {
+				d.config.OnReplaced(ctx, target)
+			}
+		})
+	}
+	probes.Wait()
+	failureCounts := map[cluster.NodeID]int{}
+	var changed []cluster.NodeID
+	for index, target := range targets {
+		if results[index] != nil {
+			failureCounts[target.ID] = previousCounts[target.ID] + 1
+		}
+		if count := failureCounts[target.ID]; target.IsDown && count == 0 || !target.IsDown && count >= failureThreshold {
+			changed = append(changed, target.ID)
+		}
+	}
+	if len(changed) > 0 {
+		d.config.Report(ctx, changed)
+	}
+	return failureCounts
+}
+
+// listTargets returns the successors that self probes. It continues past nodes that are down, so that their
+// return is noticed and the nodes behind them stay covered.
+func listTargets(m *cluster.Map, self cluster.NodeID) []*cluster.Node {
+	var ring []cluster.NodeID
+	for id, node := range m.Nodes {
+		if id != self && node.State != cluster.NodeGone {
+			ring = append(ring, id)
+		}
+	}
+	slices.Sort(ring)
+	start, _ := slices.BinarySearch(ring, self)
+	var targets []*cluster.Node
+	for upCount := 0; upCount < successorCount && len(targets) < min(len(ring), maxProbeCount); {
+		target := m.Nodes[ring[(start+len(targets))%len(ring)]]
+		targets = append(targets, target)
+		if !target.IsDown {
+			upCount++
+		}
+	}
+	return targets
+}
