@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
@@ -176,7 +177,7 @@ func (g *Group) enqueue(add func(*inbox)) {
 	g.mutex.Lock()
 	add(&g.inbox)
 	g.mutex.Unlock()
-	signal(g.wakeup)
+	async.Signal(g.wakeup)
 }
 
 func (g *Group) deliver(message *raftpb.Message) {

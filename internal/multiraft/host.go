@@ -90,6 +90,8 @@ type Host struct {
 
 	mutex  sync.RWMutex
 	groups map[cluster.GroupID]*Group
+	// groupAdded is closed and replaced whenever a replica is created.
+	groupAdded chan struct{}
 }
 
 // Open loads the node's replicas, registers the peer methods and starts the groups.
@@ -103,6 +105,7 @@ func Open(config Config) (*Host, error) {
 		creations:     make(chan envelope, 256),
 		lifecycle:     make(chan struct{}, 1),
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
+		groupAdded:    make(chan struct{}),
 		groups:        map[cluster.GroupID]*Group{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -174,8 +177,38 @@ func (h *Host) ListGroups() []*Group {
 	return groups
 }
 
-// GetSyncLatency returns the smoothed duration of recent log syncs, or zero if there was none in the last second.
-func (h *Host) GetSyncLatency() time.Duration { return h.writer.getSyncLatency() }
+// RunForEachGroup calls run once for each present and future replica, on a goroutine of its own and with a context
+// that ends with ctx or with the replica. It returns when ctx has ended and every call has returned.
+func (h *Host) RunForEachGroup(ctx context.Context, run func(context.Context, *Group)) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	started := map[cluster.GroupID]cluster.ReplicaID{}
+	for {
+		h.mutex.RLock()
+		groupAdded := h.groupAdded
+		h.mutex.RUnlock()
+		for _, group := range h.ListGroups() {
+			if started[group.id] == group.replica {
+				continue
+			}
+			started[group.id] = group.replica
+			calls.Go(func() {
+				groupCtx, cancel := context.WithCancel(group.ctx)
+				defer cancel()
+				defer context.AfterFunc(ctx, cancel)()
+				run(groupCtx, group)
+			})
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-groupAdded:
+		}
+	}
+}
+
+// IsDiskStalled reports whether a log sync has been running for diskStallTimeout.
+func (h *Host) IsDiskStalled() bool { return h.writer.isStalled() }
 
 // runTicker ticks all leaders together, so that their heartbeats to one node share a write.
 func (h *Host) runTicker() {

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
@@ -110,6 +110,8 @@ func (h *Host) createReplica(id cluster.GroupID, replica cluster.ReplicaID, writ
 		}
 		h.mutex.Lock()
 		h.groups[id] = group
+		close(h.groupAdded)
+		h.groupAdded = make(chan struct{})
 		h.mutex.Unlock()
 		group.start()
 		return nil
@@ -140,7 +142,7 @@ func (h *Host) destroyReplica(group *Group) error {
 // runRemovalChecks destroys the replicas that a committed membership no longer contains.
 // A removed replica is usually not sent the entry that removes it, so it has to ask.
 func (h *Host) runRemovalChecks() {
-	for sleep(h.ctx, removalCheckInterval) {
+	for async.Sleep(h.ctx, removalCheckInterval) {
 		for _, group := range h.ListGroups() {
 			if !h.isRemoved(group) {
 				continue
@@ -166,33 +168,23 @@ func (h *Host) isRemoved(group *Group) bool {
 	if isExcludedBy(status.Membership) {
 		return true
 	}
-	return status.Leader == 0 && slices.ContainsFunc(h.listPeers(group.id, status.Membership), func(node cluster.NodeID) bool {
+	return status.Leader == 0 && slices.ContainsFunc(h.ListPeers(group.id, status.Membership), func(node cluster.NodeID) bool {
 		answer, err := h.probe(h.ctx, node, group.id)
 		return err == nil && isExcludedBy(answer.Membership)
 	})
 }
 
-// listPeers returns the other nodes that membership or the cluster map associates with group.
-func (h *Host) listPeers(group cluster.GroupID, membership cluster.Membership) []cluster.NodeID {
+// ListPeers returns the other nodes that membership or the cluster map associates with group.
+func (h *Host) ListPeers(group cluster.GroupID, membership cluster.Membership) []cluster.NodeID {
 	var nodes []cluster.NodeID
 	for _, member := range membership.ListMembers() {
 		nodes = append(nodes, member.Node())
 	}
 	if clusterMap := h.config.Maps.GetMap(); clusterMap != nil {
 		if placement := clusterMap.GetPlacement(group); placement != nil {
-			nodes = slices.Concat(nodes, placement.Nodes, placement.PreviousNodes)
+			nodes = append(nodes, placement.ListHosts()...)
 		}
 	}
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == h.node })
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

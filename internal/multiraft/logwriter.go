@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 // diskStallTimeout is how long one sync may take before the node gives up its leaderships.
@@ -36,8 +38,7 @@ type logWriter struct {
 	mutex sync.Mutex
 	queue []logWrite
 	// syncStart is zero unless a sync is running.
-	syncStart, syncEnd time.Time
-	syncLatency        time.Duration
+	syncStart time.Time
 }
 
 func newLogWriter(host *Host, marker *marker) *logWriter {
@@ -49,7 +50,7 @@ func (w *logWriter) submit(write logWrite) {
 	w.mutex.Lock()
 	w.queue = append(w.queue, write)
 	w.mutex.Unlock()
-	signal(w.wakeup)
+	async.Signal(w.wakeup)
 }
 
 func (w *logWriter) run(ctx context.Context) {
@@ -88,8 +89,6 @@ func (w *logWriter) persist(writes []logWrite) error {
 	err := w.marker.commit(batch)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.syncEnd = time.Now()
-	w.syncLatency += (w.syncEnd.Sub(w.syncStart) - w.syncLatency) / 8
 	w.syncStart = time.Time{}
 	return err
 }
@@ -125,7 +124,7 @@ func (w *logWriter) complete(write logWrite) {
 	}
 	group.enqueue(func(in *inbox) { in.storageResponses = append(in.storageResponses, local...) })
 	if group.pendingWriteCount.Add(-1) == 0 {
-		signal(group.writesDone)
+		async.Signal(group.writesDone)
 	}
 }
 
@@ -133,21 +132,4 @@ func (w *logWriter) isStalled() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return !w.syncStart.IsZero() && time.Since(w.syncStart) > diskStallTimeout
-}
-
-func (w *logWriter) getSyncLatency() time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if time.Since(w.syncEnd) > time.Second {
-		return 0
-	}
-	return w.syncLatency
-}
-
-// signal leaves one token in a channel of capacity one.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/transport"
 )
@@ -60,14 +61,14 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 			s.record(received.node, received.answer, received.err)
 			report(s.summarize())
 		}
-		if !sleep(ctx, interval) {
+		if !async.Sleep(ctx, interval) {
 			return
 		}
 	}
 }
 
 func (s *survey) listNodesToProbe() []cluster.NodeID {
-	nodes := s.group.host.listPeers(s.group.id, s.membership)
+	nodes := s.group.host.ListPeers(s.group.id, s.membership)
 	if leader := cluster.NodeID(s.group.lastLeaderNode.Load()); leader != 0 && !slices.Contains(nodes, leader) {
 		nodes = append(nodes, leader)
 	}

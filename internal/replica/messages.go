@@ -5,6 +5,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -17,7 +18,7 @@ var (
 	// ReadBody returns one unverified body, or RefusalMissingBody.
 	ReadBody = peer.Method[BodyRequest, BodyResponse]{Name: "shard.read", Class: transport.ClassBody}
 	// ReportBadBody makes the holder recheck its copy and replace it if it is bad.
-	ReportBadBody = peer.Method[BodyRequest, peer.Empty]{Name: "shard.bad", Class: transport.ClassMetadata}
+	ReportBadBody = repair.RecheckBody
 	// Propose is served by the leader and answers after apply. An error means that the outcome is unknown.
 	Propose = peer.Method[ProposeRequest, ProposeResponse]{Name: "shard.propose", Class: transport.ClassMetadata}
 	// Query is served by the leader after ReadIndex.
@@ -81,10 +82,7 @@ type StoreResponse struct {
 }
 
 // BodyRequest is the argument of ReadBody and ReportBadBody.
-type BodyRequest struct {
-	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
-	ID    chunk.ID        `cbor:"2,keyasint"`
-}
+type BodyRequest = repair.BodyRequest
 
 // BodyResponse is the result of ReadBody.
 type BodyResponse struct {

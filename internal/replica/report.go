@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
@@ -41,11 +43,71 @@ type Report struct {
 	ObjectCount  int64            `cbor:"11,keyasint,omitempty"`
 	ChunkCount   int64            `cbor:"12,keyasint,omitempty"`
 	ByteCount    int64            `cbor:"13,keyasint,omitempty"`
+	// CanLead is false while the node is stopping or its metadata disk is stalled.
+	CanLead bool `cbor:"14,keyasint,omitempty"`
 }
 
 // GetReplicaReports reports on every replica of this node. It takes at most reportTimeout.
 func (s *Service) GetReplicaReports(ctx context.Context) []Report {
-	return mapConcurrently(s.config.Host.ListGroups(), func(group *multiraft.Group) Report {
+	return async.Map(s.config.Host.ListGroups(), func(group *multiraft.Group) Report {
 		return s.buildReport(ctx, group)
 	})
+}
+
+func (s *Service) handleGetReport(ctx context.Context, _ cluster.NodeID, request *RouteRequest) (*Report, error) {
+	group := s.config.Host.GetGroup(request.Shard)
+	if group == nil {
+		return &Report{Group: request.Shard}, nil
+	}
+	return new(s.buildReport(ctx, group)), nil
+}
+
+func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Report {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	// The entry stays zero if the replica does not answer in time.
+	lastEntry, _ := group.GetLastEntry(ctx)
+	readIndex, err := group.ReadIndex(ctx)
+	report := Report{
+		Group: group.ID(), LastEntry: lastEntry, IsCurrent: err == nil, IsComplete: err == nil,
+		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled(),
+	}
+	if group.ID() != cluster.ControlGroup {
+		report.IsComplete = report.IsCurrent && s.config.Repair.HasAllBodies(ctx, group, readIndex) && group.Context().Err() == nil
+		report.Backlog = s.config.Repair.GetBacklog(group)
+	}
+	status, state := group.GetStatus(), getShardState(group)
+	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership
+	report.AppliedIndex, report.AwaitedNodes = status.AppliedIndex, status.AwaitedNodes
+	report.ObjectCount, report.ChunkCount, report.ByteCount = state.ObjectCount, state.ChunkCount, state.ChunkBytes
+	return report
+}
+
+// fetchReports returns the report of each replica. That of one which does not answer as that replica is zero.
+func (s *Service) fetchReports(ctx context.Context, group cluster.GroupID, replicas []cluster.ReplicaID) []Report {
+	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+	defer cancel()
+	return async.Map(replicas, func(replica cluster.ReplicaID) Report {
+		report, err := GetReport.Call(ctx, s.config.Endpoint, replica.Node(), &RouteRequest{Shard: group})
+		if err != nil || report.ID != replica {
+			return Report{}
+		}
+		return *report
+	})
+}
+
+func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, request *repair.InspectRequest) (*repair.InspectResult, error) {
+	group, _ := s.getShard(request.Shard)
+	if group == nil {
+		return nil, fmt.Errorf("node has no initialized replica of shard %s", request.Shard)
+	}
+	readCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+	// Without a quorum, the local references are still worth inspecting.
+	_, _ = group.ReadIndex(readCtx)
+	cancel()
+	result, err := s.config.Repair.Inspect(ctx, request)
+	if group.Context().Err() != nil {
+		return nil, fmt.Errorf("inspect shard %s: %w", request.Shard, multiraft.ErrStopped)
+	}
+	return result, err
 }

@@ -1,0 +1,97 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+const (
+	cleanupInterval = 20 * time.Second
+	cleanupPageSize = 1024
+)
+
+// runShardCleanup deletes the bodies of the shards that have moved away from this node.
+func (s *Service) runShardCleanup() {
+	for async.Sleep(s.ctx, cleanupInterval) {
+		shards, err := s.listShardsWithRows()
+		for _, shardID := range shards {
+			err = errors.Join(err, s.deleteMovedShard(shardID))
+		}
+		s.logError("delete the bodies of a moved shard", err)
+	}
+}
+
+func (s *Service) listShardsWithRows() (shards []cluster.GroupID, err error) {
+	for _, space := range []metastore.Space{metastore.SpaceBodyIndex, metastore.SpaceMissing} {
+		iterator, err := metastore.NewPrefixIterator(s.config.Metadata, []byte{byte(space)})
+		if err != nil {
+			return nil, err
+		}
+		for iterator.First(); iterator.Valid(); {
+			shardID := metastore.ParseGroup(iterator.Key())
+			shards = append(shards, shardID)
+			iterator.SeekGE(metastore.GetPrefixEnd(space.MakeGroupKey(shardID)))
+		}
+		if err := iterator.Close(); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards), nil
+}
+
+// isHeldElsewhere reports whether the control log has recorded the shard as settled, and so complete,
+// on other nodes that are all in service.
+func (s *Service) isHeldElsewhere(shardID cluster.GroupID) bool {
+	self, clusterMap := s.config.Endpoint.Node(), s.config.Maps.GetMap()
+	if clusterMap == nil || clusterMap.Nodes[self] == nil {
+		return false
+	}
+	placement := clusterMap.GetPlacement(shardID)
+	return placement != nil && placement.IsSettled() && !slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool {
+		record := clusterMap.Nodes[node]
+		return node == self || record == nil || record.IsDown || record.State == cluster.NodeLost || record.State == cluster.NodeGone
+	})
+}
+
+// deleteMovedShard deletes a page at a time, and stops if the shard returns to this node.
+func (s *Service) deleteMovedShard(shardID cluster.GroupID) (err error) {
+	var after chunk.ID
+	for hasMore := true; hasMore && err == nil && s.isHeldElsewhere(shardID); {
+		start := time.Now()
+		hasMore = false
+		err = s.host.RunWithoutReplica(shardID, func() error {
+			ids, err := s.listBodies(shardID, after)
+			if err != nil {
+				return err
+			}
+			if hasMore = len(ids) > 0; hasMore {
+				after = ids[len(ids)-1]
+				return s.bodies.DeleteNow(s.ctx, shardID, ids...)
+			}
+			prefix := metastore.SpaceMissing.MakeGroupKey(shardID)
+			return s.config.Metadata.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), pebble.NoSync)
+		})
+		yieldAfter(start)
+	}
+	return err
+}
+
+func (s *Service) listBodies(shardID cluster.GroupID, after chunk.ID) (ids []chunk.ID, err error) {
+	view, err := openShardView(s.config.Metadata, shardID, after)
+	if err != nil {
+		return nil, err
+	}
+	for bodies := view.getBodies(); bodies.isValid() && len(ids) < cleanupPageSize; bodies.next() {
+		ids = append(ids, bodies.getID())
+	}
+	return ids, errors.Join(view.getError(), view.close())
+}

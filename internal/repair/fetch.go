@@ -1,0 +1,199 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	// fetchTimeout allows for the wait behind other receivers at a source's rate limit.
+	fetchTimeout   = 2 * time.Minute
+	recheckTimeout = 10 * time.Second
+)
+
+var (
+	fetchMethod = peer.Method[fetchRequest, fetchResponse]{Name: "repair.fetch", Class: transport.ClassRepair}
+	// RecheckBody makes the holder of a body verify its copy and replace it if it is bad.
+	RecheckBody = peer.Method[BodyRequest, peer.Empty]{Name: "repair.recheck", Class: transport.ClassMetadata}
+)
+
+// BodyRequest names one body.
+type BodyRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	ID    chunk.ID        `cbor:"2,keyasint"`
+}
+
+type fetchRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	IDs   []chunk.ID      `cbor:"2,keyasint,omitempty"`
+}
+
+// fetchResponse comes with one body per requested ID, which is empty if the source lacks it.
+type fetchResponse struct {
+	// Slowdown is the source's LatencyMonitor.GetSlowdown.
+	Slowdown float64 `cbor:"1,keyasint,omitempty"`
+}
+
+// handleFetch serves any body that the node has, with or without a replica. The transport paces the response.
+func (s *Service) handleFetch(ctx context.Context, _ cluster.NodeID, request *fetchRequest, _ []*buffer.Buffer) (*fetchResponse, []*buffer.Buffer, error) {
+	if len(request.IDs) > maxBatchBodyCount {
+		return nil, nil, fmt.Errorf("fetch of %d bodies exceeds the limit of %d", len(request.IDs), maxBatchBodyCount)
+	}
+	if err := s.reads.Acquire(ctx, 1); err != nil {
+		return nil, nil, err
+	}
+	defer s.reads.Release(1)
+	bodies := s.bodies.GetMany(ctx, chunkstore.ClassRepair, request.Shard, request.IDs)
+	if slices.ContainsFunc(bodies, func(body *buffer.Buffer) bool { return body != nil }) {
+		s.Foreground.recordRepairActivity()
+	}
+	return &fetchResponse{Slowdown: s.Foreground.GetSlowdown()}, bodies, nil
+}
+
+// handleRecheck trusts only its own verification, never the caller's word.
+func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *BodyRequest) (*peer.Empty, error) {
+	err := s.bodies.Verify(ctx, request.Shard, request.ID)
+	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) {
+		s.Prioritize(request.Shard, request.ID)
+		err = nil
+	}
+	return &peer.Empty{}, err
+}
+
+type fetchOutcome struct {
+	storedCount, storedBytes int64
+	// unavailable are the chunks that no source supplied.
+	unavailable []shard.ChunkRow
+	// isFutile means that further fetches would fail too.
+	isFutile bool
+	err      error
+}
+
+// fetchBatch asks the sources in turn, each for the bodies that the earlier ones did not supply.
+func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outcome fetchOutcome) {
+	s := w.service
+	candidates := s.listSources(w.group.ID(), w.group.GetStatus().Membership)
+	hasAnswer := false
+	for len(chunks) > 0 && len(candidates) > 0 && ctx.Err() == nil {
+		source := w.sources.acquire(candidates)
+		candidates = slices.DeleteFunc(candidates, func(node cluster.NodeID) bool { return node == source })
+		start := time.Now()
+		verified, remaining, err := s.fetchFrom(ctx, source, w.group.ID(), chunks)
+		w.sources.release(source, time.Since(start), len(verified) > 0)
+		if err != nil {
+			outcome.err = fmt.Errorf("fetch from node %s: %w", source, err)
+			continue
+		}
+		storedBytes := sumSizes(chunks) - sumSizes(remaining)
+		if err := s.storeFetched(ctx, w.group.ID(), verified, storedBytes); err != nil {
+			outcome.isFutile, outcome.err = true, fmt.Errorf("store fetched bodies: %w", err)
+			return outcome
+		}
+		outcome.storedCount, outcome.storedBytes = outcome.storedCount+int64(len(verified)), outcome.storedBytes+storedBytes
+		chunks, hasAnswer = remaining, true
+	}
+	// A source that has applied more of the log may have collected a chunk that this replica has dropped since.
+	for _, row := range chunks {
+		if _, isMissing, err := s.findMissingChunk(w.group.ID(), row.ID); isMissing || err != nil {
+			outcome.unavailable = append(outcome.unavailable, row)
+		}
+	}
+	outcome.isFutile = !hasAnswer && !errors.Is(outcome.err, transport.ErrOverloaded)
+	if outcome.err == nil && len(outcome.unavailable) > 0 {
+		outcome.err = errors.New("no other node has a good copy")
+	}
+	return outcome
+}
+
+// listSources returns the other nodes that may hold bodies of the shard.
+func (s *Service) listSources(shardID cluster.GroupID, membership cluster.Membership) []cluster.NodeID {
+	clusterMap := s.config.Maps.GetMap()
+	return slices.DeleteFunc(s.host.ListPeers(shardID, membership), func(node cluster.NodeID) bool {
+		return clusterMap != nil && clusterMap.IsGone(node)
+	})
+}
+
+// fetchFrom returns the bodies that match this replica's own references, and the chunks that remain missing.
+func (s *Service) fetchFrom(ctx context.Context, source cluster.NodeID, shardID cluster.GroupID, chunks []shard.ChunkRow) (
+	verified []chunkstore.Body, remaining []shard.ChunkRow, err error,
+) {
+	request := &fetchRequest{Shard: shardID, IDs: make([]chunk.ID, len(chunks))}
+	for index, row := range chunks {
+		request.IDs[index] = row.ID
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	response, bodies, err := fetchMethod.CallWithBodies(ctx, s.config.Endpoint, source, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer buffer.ReleaseAll(bodies)
+	if len(bodies) != len(chunks) {
+		return nil, nil, fmt.Errorf("response has %d bodies, expected %d", len(bodies), len(chunks))
+	}
+	s.pacer.observeSlowdown(source, response.Slowdown)
+	for index, row := range chunks {
+		if body := bodies[index]; body == nil || body.Len() == 0 {
+			remaining = append(remaining, row)
+		} else if err := row.Verify(body.Bytes()); err != nil {
+			remaining = append(remaining, row)
+			s.reportBadBody(source, BodyRequest{Shard: shardID, ID: row.ID}, err)
+		} else {
+			verified = append(verified, chunkstore.Body{Shard: shardID, Reference: row.Reference, Data: body.Retain()})
+		}
+	}
+	return verified, remaining, nil
+}
+
+// reportBadBody tells the holder. If the message is lost, the holder's scrub finds the copy.
+func (s *Service) reportBadBody(holder cluster.NodeID, body BodyRequest, cause error) {
+	s.metrics.rejectedBodies.Inc()
+	s.config.Logger.Warn("refused a bad body from a peer", "peer", holder.String(), "shard", body.Shard.String(), "error", cause)
+	ctx, cancel := context.WithTimeout(s.ctx, recheckTimeout)
+	defer cancel()
+	_, _ = RecheckBody.Call(ctx, s.config.Endpoint, holder, &body)
+}
+
+// storeFetched stores and releases bodies.
+func (s *Service) storeFetched(ctx context.Context, shardID cluster.GroupID, bodies []chunkstore.Body, byteCount int64) error {
+	if len(bodies) == 0 {
+		return nil
+	}
+	s.Foreground.recordRepairActivity()
+	err := s.bodies.Put(ctx, chunkstore.ClassRepair, bodies...)
+	ids := make([]chunk.ID, len(bodies))
+	for index, body := range bodies {
+		ids[index] = body.Reference.ID
+		body.Data.Release()
+	}
+	if err != nil {
+		return err
+	}
+	s.metrics.fetchedBodies.Add(float64(len(bodies)))
+	s.metrics.fetchedBytes.Add(float64(byteCount))
+	s.pacer.observeSlowdown(s.config.Endpoint.Node(), s.Foreground.GetSlowdown())
+	_, backlogBytes := s.sumBacklogs()
+	s.pacer.recordProgress(len(bodies), byteCount, backlogBytes, s.getUploadLimit())
+	return s.clearMissing(shardID, ids)
+}
+
+// findMissingChunk returns the reference of id and reports whether it exists and has no body.
+func (s *Service) findMissingChunk(shardID cluster.GroupID, id chunk.ID) (shard.ChunkRow, bool, error) {
+	row, isReferenced, err := shard.GetChunk(s.config.Metadata, shardID, id)
+	if err != nil || !isReferenced {
+		return row, false, err
+	}
+	hasBody, err := chunkstore.HasBody(s.config.Metadata, shardID, id)
+	return row, !hasBody && err == nil, err
+}

@@ -1,0 +1,175 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+const (
+	inspectPageSize  = 4096
+	inspectPageBytes = 128 << 20
+	rehashReadCount  = 4
+	// inFlightPollInterval and inFlightPollCount bound the wait for a body that may be on its way.
+	inFlightPollInterval = 25 * time.Millisecond
+	inFlightPollCount    = 24
+)
+
+// GetBacklog returns the missing work of the node's replica of a shard.
+func (s *Service) GetBacklog(group *multiraft.Group) (backlog Backlog) {
+	if w := s.getWorker(group.ID()); w != nil {
+		w.mutex.Lock()
+		backlog = w.failures
+		w.mutex.Unlock()
+		backlog.BodyCount, backlog.ByteCount = max(w.missingBodies.Load(), 0), max(w.missingBytes.Load(), 0)
+	}
+	_, backlog.IsScanRequired, _ = s.readScanBasis(group)
+	return backlog
+}
+
+// HasAllBodies reports whether the replica requires no scan and has the body of every chunk that was referenced
+// at or before logIndex, which it has applied. It waits briefly for bodies that are in flight.
+func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logIndex uint64) bool {
+	// The scan is checked first, because it adds its rows before it records that it has finished.
+	if backlog := s.GetBacklog(group); backlog.IsScanRequired || backlog.BodyCount > urgentQueueLength || !s.bodies.IsUsable() {
+		return false
+	}
+	hasAll := true
+	err := s.walkMissing(ctx, group.ID(), logIndex, func(chunks []shard.ChunkRow) (err error) {
+		if len(chunks) <= urgentQueueLength {
+			chunks, err = s.waitForBodies(ctx, group.ID(), chunks)
+		}
+		if hasAll = len(chunks) == 0; !hasAll && err == nil {
+			return errStopWalk
+		}
+		return err
+	})
+	return hasAll && err == nil
+}
+
+// waitForBodies returns those of chunks that are still missing after a short wait.
+func (s *Service) waitForBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow) (_ []shard.ChunkRow, err error) {
+	for poll := 0; len(chunks) > 0 && poll < inFlightPollCount && err == nil; poll++ {
+		if !async.Sleep(ctx, inFlightPollInterval) {
+			return chunks, ctx.Err()
+		}
+		chunks = slices.DeleteFunc(chunks, func(row shard.ChunkRow) bool {
+			_, isMissing, readErr := s.findMissingChunk(shardID, row.ID)
+			err = errors.Join(err, readErr)
+			return !isMissing && readErr == nil
+		})
+	}
+	return chunks, err
+}
+
+// Inspect examines one page of a replica's chunks.
+func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*InspectResult, error) {
+	var page missingPage
+	var err error
+	if request.IsRehash {
+		page, err = s.readReferencePage(request)
+	} else {
+		page, err = s.readMissingPage(request.Shard, request.After, math.MaxUint64)
+	}
+	if err != nil {
+		return nil, err
+	}
+	absent := slices.DeleteFunc(page.chunks, func(row shard.ChunkRow) bool { return request.Bucket != 0 && row.Bucket != request.Bucket })
+	result := &InspectResult{ChunkCount: int64(len(absent)), ByteCount: sumSizes(absent), Last: page.last, IsDone: page.isDone}
+	if request.IsRehash {
+		if absent, result.Damaged, err = s.rehashBodies(ctx, request.Shard, absent); err != nil {
+			return nil, err
+		}
+	}
+	if absent, err = s.waitForBodies(ctx, request.Shard, absent); err != nil {
+		return nil, err
+	}
+	for _, row := range absent {
+		result.Damaged = append(result.Damaged, describeDamage(row, false))
+		if request.IsRehash {
+			err = errors.Join(err, setMissing(s.config.Metadata, request.Shard, row.ID, 0))
+		}
+	}
+	return result, err
+}
+
+// readReferencePage returns the next references, whether or not they have a body.
+func (s *Service) readReferencePage(request *InspectRequest) (page missingPage, err error) {
+	view, err := openShardView(s.config.Metadata, request.Shard, request.After)
+	if err != nil {
+		return page, err
+	}
+	references := view.getReferences()
+	for byteCount := 0; references.isValid() && len(page.chunks) < inspectPageSize && byteCount < inspectPageBytes; references.next() {
+		page.last = references.getID()
+		row, parseErr := shard.ParseChunkRow(page.last, references.getValue())
+		err = errors.Join(err, parseErr)
+		page.chunks, byteCount = append(page.chunks, row), byteCount+int(row.Size)
+	}
+	page.isDone = !references.isValid()
+	return page, errors.Join(err, view.getError(), view.close())
+}
+
+// rehashBodies reads each body from the device and compares it with its reference.
+func (s *Service) rehashBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow) (absent []shard.ChunkRow, corrupt []Damage, err error) {
+	outcomes := make([]error, len(chunks))
+	var reads errgroup.Group
+	reads.SetLimit(rehashReadCount)
+	for index, row := range chunks {
+		reads.Go(func() error {
+			outcomes[index] = s.rehashBody(ctx, shardID, row.Reference)
+			return nil
+		})
+	}
+	_ = reads.Wait()
+	for index, outcome := range outcomes {
+		switch {
+		case errors.Is(outcome, chunk.ErrCorrupt):
+			corrupt = append(corrupt, describeDamage(chunks[index], true))
+		case errors.Is(outcome, chunk.ErrMissing):
+			absent = append(absent, chunks[index])
+		case outcome != nil:
+			return nil, nil, outcome
+		}
+	}
+	return absent, corrupt, nil
+}
+
+// rehashBody relies on the chunk store's verification, which also notices a deleted file,
+// and then checks that the store verified against the hash of the committed reference.
+func (s *Service) rehashBody(ctx context.Context, shardID cluster.GroupID, reference chunk.Reference) error {
+	if err := s.bodies.Verify(ctx, shardID, reference.ID); err != nil {
+		return err
+	}
+	entry, err := s.readIndexEntry(shardID, reference.ID)
+	if err != nil || entry.Size == reference.Size && entry.Hash == reference.Hash {
+		return err
+	}
+	return errors.Join(chunk.ErrCorrupt, s.bodies.DeleteNow(ctx, shardID, reference.ID), setMissing(s.config.Metadata, shardID, reference.ID, 0))
+}
+
+// readIndexEntry returns chunk.ErrMissing if the body is not stored.
+func (s *Service) readIndexEntry(shardID cluster.GroupID, id chunk.ID) (chunkstore.IndexEntry, error) {
+	value, closer, err := s.config.Metadata.Get(metastore.SpaceBodyIndex.MakeChunkKey(shardID, id))
+	if errors.Is(err, pebble.ErrNotFound) {
+		err = chunk.ErrMissing
+	}
+	if err != nil {
+		return chunkstore.IndexEntry{}, err
+	}
+	defer closer.Close()
+	return chunkstore.ParseIndexValue(value)
+}

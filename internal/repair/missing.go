@@ -1,0 +1,151 @@
+package repair
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+// missingPageSize is the number of rows of the missing set that one page examines.
+const missingPageSize = 512
+
+// A row of the missing set holds the log index that referenced the chunk, as a varint.
+// The index is zero if the body is known not to be in flight. A row may be stale, so readers check it.
+func setMissing(writer pebble.Writer, shardID cluster.GroupID, id chunk.ID, logIndex uint64) error {
+	return writer.Set(metastore.SpaceMissing.MakeChunkKey(shardID, id), binary.AppendUvarint(nil, logIndex), pebble.NoSync)
+}
+
+// RecordReferences adds the references that lack a body to the missing set, in the batch that applies them.
+func (s *Service) RecordReferences(batch *pebble.Batch, shardID cluster.GroupID, logIndex uint64, references []chunk.Reference) error {
+	for _, reference := range references {
+		hasBody, err := chunkstore.HasBody(s.config.Metadata, shardID, reference.ID)
+		if err == nil && !hasBody {
+			err = setMissing(batch, shardID, reference.ID, logIndex)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RecordLostBody is the chunk store's OnBodyLost hook.
+func (s *Service) RecordLostBody(batch *pebble.Batch, shardID cluster.GroupID, id chunk.ID) {
+	s.metrics.lostBodies.Inc()
+	s.logError("record a bad body", errors.Join(setMissing(batch, shardID, id, 0), s.scrubber.suspectDiskOf(shardID, id)))
+}
+
+// RecordLostBodies is the chunk store's OnBodiesLost hook. It makes every replica require a scan.
+func (s *Service) RecordLostBodies(batch *pebble.Batch) {
+	s.logError("record lost bodies", batch.Set(makeLossTokenKey(), codec.Marshal(rand.Uint64()), nil))
+}
+
+// clearMissing deletes the rows of bodies that were seen to be stored.
+// It restores the row of a body that was lost again meanwhile, whose new row it may have deleted.
+func (s *Service) clearMissing(shardID cluster.GroupID, ids []chunk.ID) error {
+	if err := s.deleteMissingRows(shardID, ids); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		hasBody, err := chunkstore.HasBody(s.config.Metadata, shardID, id)
+		if err == nil && !hasBody {
+			err = setMissing(s.config.Metadata, shardID, id, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) deleteMissingRows(shardID cluster.GroupID, ids []chunk.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	batch := s.config.Metadata.NewBatch()
+	defer batch.Close()
+	for _, id := range ids {
+		if err := batch.Delete(metastore.SpaceMissing.MakeChunkKey(shardID, id), nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// missingPage is the checked content of consecutive rows of the missing set.
+type missingPage struct {
+	// chunks are referenced and have no body.
+	chunks []shard.ChunkRow
+	last   chunk.ID
+	isDone bool
+}
+
+// readMissingPage checks the rows after the given ID that were referenced at or before maxLogIndex,
+// and deletes those that are no longer needed.
+func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, maxLogIndex uint64) (page missingPage, err error) {
+	view, err := openShardView(s.config.Metadata, shardID, after)
+	if err != nil {
+		return page, err
+	}
+	defer func() { err = errors.Join(err, view.close()) }()
+	var storedIDs, obsoleteIDs []chunk.ID
+	rows := view.openCursor(metastore.SpaceMissing.MakeGroupKey(shardID))
+	for count := 0; rows.isValid() && count < missingPageSize; count++ {
+		id := rows.getID()
+		logIndex, _ := binary.Uvarint(rows.getValue())
+		switch {
+		case logIndex > maxLogIndex:
+		case view.getBodies().seek(id):
+			storedIDs = append(storedIDs, id)
+		case view.getReferences().seek(id):
+			row, err := shard.ParseChunkRow(id, view.getReferences().getValue())
+			if err != nil {
+				return page, err
+			}
+			page.chunks = append(page.chunks, row)
+		case view.isEpochClosed(id):
+			// In an open epoch, the reference of a lost body may still arrive.
+			obsoleteIDs = append(obsoleteIDs, id)
+		}
+		page.last = id
+		rows.next()
+	}
+	page.isDone = !rows.isValid()
+	if err := view.getError(); err != nil {
+		return page, err
+	}
+	return page, errors.Join(s.clearMissing(shardID, storedIDs), s.deleteMissingRows(shardID, obsoleteIDs))
+}
+
+// errStopWalk ends walkMissing early without an error.
+var errStopWalk = errors.New("stop")
+
+// walkMissing passes the missing chunks of a shard to visit in ID order, a page at a time.
+func (s *Service) walkMissing(ctx context.Context, shardID cluster.GroupID, maxLogIndex uint64, visit func([]shard.ChunkRow) error) (err error) {
+	for page := (missingPage{}); !page.isDone && err == nil; {
+		if err = ctx.Err(); err == nil {
+			page, err = s.readMissingPage(shardID, page.last, maxLogIndex)
+		}
+		if err == nil && len(page.chunks) > 0 {
+			err = visit(page.chunks)
+		}
+	}
+	if errors.Is(err, errStopWalk) {
+		return nil
+	}
+	return err
+}
+
+func isCancellation(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+// getShard returns the node's replica of a shard, or nil if it has none or that replica has no state yet.
+func (s *Service) getShard(id cluster.GroupID) (*multiraft.Group, *multiraft.Status) {
+	if group := s.config.Host.GetGroup(id); group != nil && id != cluster.ControlGroup {
+		if status := group.GetStatus(); status.Membership.Generation > 0 {
+			return group, status
+		}
+	}
+	return nil, nil
+}
+
+func buildRoute(group *multiraft.Group) *Route {
+	status, state := group.GetStatus(), getShardState(group)
+	return &Route{Membership: status.Membership, Leader: status.Leader, Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
+}
+
+func (s *Service) handleGetRoute(_ context.Context, _ cluster.NodeID, request *RouteRequest) (*RouteResponse, error) {
+	group, _ := s.getShard(request.Shard)
+	if group == nil {
+		return &RouteResponse{Refusal: RefusalNoReplica}, nil
+	}
+	return &RouteResponse{Route: buildRoute(group)}, nil
+}
+
+func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*StoreResponse, []*buffer.Buffer, error) {
+	start := time.Now()
+	group, status := s.getShard(request.Shard)
+	switch {
+	case group == nil:
+		return &StoreResponse{Refusal: RefusalNoReplica}, nil, nil
+	case !status.Membership.IsVoter(status.ID) && !slices.Contains(status.Membership.Learners, status.ID):
+		return &StoreResponse{Refusal: RefusalNotTarget, Route: buildRoute(group)}, nil, nil
+	case len(bodies) != 1 || bodies[0] == nil:
+		return nil, nil, fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
+	}
+	if err := request.Reference.Verify(bodies[0].Bytes()); err != nil {
+		return nil, nil, err
+	}
+	err := s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: bodies[0]})
+	if errors.Is(err, chunkstore.ErrFull) {
+		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	s.config.Repair.Foreground.Observe(repair.OperationStore, start)
+	return &StoreResponse{Receipt: status.ID}, nil, nil
+}
+
+func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request *BodyRequest, _ []*buffer.Buffer) (*BodyResponse, []*buffer.Buffer, error) {
+	bodies, err := s.readBody(ctx, request.Shard, request.ID)
+	if errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt) {
+		return &BodyResponse{Refusal: RefusalMissingBody}, nil, nil
+	}
+	return &BodyResponse{}, bodies, err
+}
+
+// readBody returns one body, or none and an error. It moves a missing body to the front of the backfill.
+func (s *Service) readBody(ctx context.Context, shardID cluster.GroupID, id chunk.ID) ([]*buffer.Buffer, error) {
+	start := time.Now()
+	body, err := s.config.Bodies.Get(ctx, chunkstore.ClassClient, shardID, id)
+	if err != nil {
+		s.config.Repair.Prioritize(shardID, id)
+		return nil, err
+	}
+	s.config.Repair.Foreground.Observe(repair.OperationRead, start)
+	return []*buffer.Buffer{body}, nil
+}
+
+func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *ProposeRequest) (*ProposeResponse, error) {
+	start := time.Now()
+	group, status := s.getShard(request.Shard)
+	switch {
+	case group == nil:
+		return &ProposeResponse{Refusal: RefusalNoReplica}, nil
+	case request.Command == nil:
+		return nil, errors.New("propose request has no command")
+	case !status.IsLeader:
+		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+	}
+	result, err := group.Propose(ctx, codec.Marshal(request.Command))
+	if errors.Is(err, multiraft.ErrNotLeader) {
+		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	s.config.Repair.Foreground.Observe(repair.OperationCommit, start)
+	return &ProposeResponse{Route: buildRoute(group), Result: result.(*object.Result)}, nil
+}
+
+func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *QueryRequest) (*QueryResponse, error) {
+	start := time.Now()
+	group, status := s.getShard(request.Shard)
+	switch {
+	case group == nil:
+		return &QueryResponse{Refusal: RefusalNoReplica}, nil
+	case request.Query == nil:
+		return nil, errors.New("query request has no query")
+	case !status.IsLeader:
+		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+	}
+	if _, err := group.ReadIndex(ctx); errors.Is(err, multiraft.ErrNotLeader) {
+		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	result, err := shard.Query(s.config.Metadata, request.Shard, request.Query)
+	if err != nil {
+		return nil, err
+	}
+	if group.Context().Err() != nil {
+		// The replica was removed, and the query may have seen its rows deleted.
+		return &QueryResponse{Refusal: RefusalNoReplica}, nil
+	}
+	if request.Query.Get != nil {
+		s.config.Repair.Foreground.Observe(repair.OperationLookup, start)
+	}
+	return &QueryResponse{Route: buildRoute(group), Result: result}, nil
+}
+
+func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, request *QueryRequest, _ []*buffer.Buffer) (*QueryResponse, []*buffer.Buffer, error) {
+	response, err := s.handleQuery(ctx, from, request)
+	if err != nil || response.Result == nil || len(response.Result.Extents) == 0 {
+		return response, nil, err
+	}
+	id := response.Result.Extents[0].Reference.ID
+	if request.CachedChunk != nil && *request.CachedChunk == id {
+		return response, nil, nil
+	}
+	// Without the body, the gateway reads it from another replica.
+	bodies, _ := s.readBody(ctx, request.Shard, id)
+	return response, bodies, nil
+}
+
+func (s *Service) handleQueryMany(ctx context.Context, from cluster.NodeID, request *QueryManyRequest) (*QueryManyResponse, error) {
+	return &QueryManyResponse{Responses: async.Map(request.Requests, func(query QueryRequest) QueryResponse {
+		response, err := s.handleQuery(ctx, from, &query)
+		if err != nil {
+			// The gateway retries this shard alone.
+			return QueryResponse{Refusal: RefusalNoReplica}
+		}
+		if response.Refusal == RefusalNone {
+			response.Route = nil
+		}
+		return *response
+	})}, nil
+}

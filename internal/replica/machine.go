@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+// stateMachine connects a shard's references to the node's bodies. It never waits for a body.
+type stateMachine struct {
+	*shard.Machine
+	shard  cluster.GroupID
+	repair *repair.Service
+	bodies *chunkstore.Store
+	// removed are the chunks whose references the current batch deletes.
+	removed []chunk.ID
+}
+
+// NewStateMachine returns the state machine of the node's replica of a shard.
+func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *chunkstore.Store) multiraft.StateMachine {
+	return &stateMachine{Machine: shard.NewMachine(id), shard: id, repair: repairService, bodies: bodies}
+}
+
+func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
+	var command object.Command
+	if err := codec.Unmarshal(entry.Data, &command); err != nil {
+		return nil, err
+	}
+	result, changes, err := m.Machine.Apply(batch, entry.Index, entry.Membership, &command)
+	if err != nil {
+		return nil, err
+	}
+	m.removed = append(m.removed, changes.Removed...)
+	return result, m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
+}
+
+// NotifyCommitted hints that bodies are garbage. The reference scan deletes those whose hint is dropped.
+func (m *stateMachine) NotifyCommitted() {
+	if len(m.removed) > 0 {
+		m.bodies.Delete(m.shard, m.removed...)
+		m.removed = nil
+	}
+}
+
+// getShardState returns the zero state for the control group.
+func getShardState(group *multiraft.Group) shard.State {
+	if machine, isShard := group.GetStateMachine().(*stateMachine); isShard {
+		return machine.GetState()
+	}
+	return shard.State{}
+}

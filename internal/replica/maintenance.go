@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+const (
+	maintenanceInterval = 3 * time.Second
+	// maintenancePause separates the steps of a long task, such as collecting a large object.
+	maintenancePause = 20 * time.Millisecond
+	proposalTimeout  = 5 * time.Second
+)
+
+// runMaintenance proposes epoch advances, garbage collection and expiry while this replica leads its shard.
+func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
+	if group.ID() == cluster.ControlGroup {
+		return
+	}
+	planner := shard.NewPlanner(group.ID())
+	for delay := rand.N(maintenanceInterval); async.Sleep(ctx, delay) && waitForLeadership(ctx, group) != nil; {
+		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), time.Now())
+		if err != nil {
+			s.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
+		}
+		proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
+		for index := 0; index < len(commands) && err == nil; index++ {
+			// A lost command is planned again.
+			_, err = group.Propose(proposalCtx, codec.Marshal(commands[index]))
+		}
+		cancel()
+		if delay = maintenanceInterval; hasMore && err == nil {
+			delay = maintenancePause
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+)
+
+const (
+	// minStepInterval and maxStepInterval bound the backoff while a membership step is not possible yet.
+	minStepInterval = 20 * time.Millisecond
+	maxStepInterval = 500 * time.Millisecond
+	// leaderCheckInterval is how often a leader considers handing over to a better one.
+	leaderCheckInterval = 5 * time.Second
+	// maxLeaderBacklog is the number of missing bodies above which a leader hands over to a complete voter.
+	maxLeaderBacklog = 256
+)
+
+// runReconciler moves the membership and the leadership of group to its placement while this replica leads it.
+func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
+	interval, lastLeaderCheck := minStepInterval, time.Now()
+	for {
+		status := waitForLeadership(ctx, group)
+		if status == nil {
+			return
+		}
+		clusterMap, mapChanged := s.config.Control.WatchMap()
+		delay := leaderCheckInterval
+		if clusterMap != nil && clusterMap.GetPlacement(group.ID()) != nil {
+			if !s.reconcileMembership(ctx, group, status, clusterMap) {
+				delay, interval = interval, min(interval*3/2, maxStepInterval)
+			} else {
+				interval = minStepInterval
+			}
+			if time.Since(lastLeaderCheck) >= leaderCheckInterval {
+				lastLeaderCheck = time.Now()
+				s.balanceLeadership(ctx, group, clusterMap.GetPlacement(group.ID()))
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-status.Changed:
+			interval = minStepInterval
+		case <-mapChanged:
+		case <-time.After(delay):
+		}
+	}
+}
+
+// reconcileMembership takes at most one step. It reports whether the placement is settled and needs none.
+func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Group, status *multiraft.Status, clusterMap *cluster.Map) bool {
+	step := transition{current: status.Membership, placement: clusterMap.GetPlacement(group.ID()), clusterMap: clusterMap}
+	if step.isFinished() && step.placement.IsSettled() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	step.areComplete = func(replicas ...cluster.ReplicaID) bool {
+		return !slices.ContainsFunc(s.fetchReports(ctx, group.ID(), replicas), func(report Report) bool {
+			return !report.IsComplete || report.Membership.Generation != status.Membership.Generation
+		})
+	}
+	var err error
+	if step.isFinished() {
+		if step.areComplete(status.Membership.Voters...) {
+			err = s.config.Control.ReportSettled(ctx, group.ID(), step.placement.Version)
+		}
+	} else if step.caughtUp, err = group.ListCaughtUpMembers(ctx); err == nil {
+		err = s.takeStep(ctx, group, status.ID, step)
+	}
+	if err != nil {
+		s.config.Logger.Debug("membership step failed", "group", group.ID().String(), "error", err)
+	}
+	return false
+}
+
+func (s *Service) takeStep(ctx context.Context, group *multiraft.Group, self cluster.ReplicaID, step transition) error {
+	next, hasStep := step.planStep()
+	if !hasStep {
+		return nil
+	}
+	if !slices.Contains(next.Voters, self) {
+		// A leader that demoted itself would leave the group without one until the next election.
+		for _, member := range step.caughtUp {
+			if step.current.IsVoter(member) && slices.Contains(next.Voters, member) {
+				group.TransferLeadership(member)
+				return nil
+			}
+		}
+	}
+	return group.ChangeMembership(ctx, next)
+}
+
+// balanceLeadership hands over to the placement's preferred leader or, while this replica backfills, to any voter.
+func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group, placement *cluster.Placement) {
+	status := group.GetStatus()
+	candidates := []cluster.ReplicaID{status.Membership.FindMember(placement.Nodes[0])}
+	if group.ID() != cluster.ControlGroup && s.config.Repair.GetBacklog(group).BodyCount > maxLeaderBacklog {
+		candidates = append(candidates, status.Membership.Voters...)
+	}
+	candidates = removeMatching(candidates, func(candidate cluster.ReplicaID) bool {
+		return candidate == status.ID || !slices.Contains(status.Membership.Voters, candidate)
+	})
+	for _, report := range s.fetchReports(ctx, group.ID(), candidates) {
+		if report.IsComplete && report.CanLead {
+			group.TransferLeadership(report.ID)
+			return
+		}
+	}
+}
+
+// TransferLeaderships hands every group that this node leads to another voter before a graceful stop.
+// It returns when none is left that has a successor, or when ctx ends.
+func (s *Service) TransferLeaderships(ctx context.Context) {
+	s.isStopping.Store(true)
+	async.Map(s.config.Host.ListGroups(), func(group *multiraft.Group) struct{} {
+		for status := group.GetStatus(); status.IsLeader; status = group.GetStatus() {
+			members, err := group.ListCaughtUpMembers(ctx)
+			index := slices.IndexFunc(members, status.Membership.IsVoter)
+			if err != nil || index < 0 {
+				break
+			}
+			group.TransferLeadership(members[index])
+			select {
+			case <-ctx.Done():
+			case <-status.Changed:
+			}
+		}
+		return struct{}{}
+	})
+}

@@ -1,0 +1,82 @@
+// Package replica serves the shards of one node to gateways, and performs the duties of their leaders.
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/repair"
+)
+
+// Control is what a group's leader needs from the control group.
+type Control interface {
+	cluster.MapSource
+	// ReportSettled records that the membership of group matches that version of its placement.
+	ReportSettled(ctx context.Context, group cluster.GroupID, placementVersion uint64) error
+}
+
+// Config configures Start.
+type Config struct {
+	Endpoint *peer.Endpoint
+	Metadata *metastore.Store
+	Host     *multiraft.Host
+	Bodies   *chunkstore.Store
+	Repair   *repair.Service
+	Control  Control
+	Logger   *slog.Logger
+}
+
+// Service is the node's set of replicas.
+type Service struct {
+	config Config
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	// isStopping makes the node give up its leaderships and decline new ones.
+	isStopping atomic.Bool
+}
+
+// Start registers the peer methods and starts the leaders' duties.
+func Start(config Config) *Service {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{config: config, cancel: cancel}
+	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
+	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
+	ReadBody.HandleWithBodies(config.Endpoint, s.handleReadBody)
+	Propose.Handle(config.Endpoint, s.handlePropose)
+	Query.Handle(config.Endpoint, s.handleQuery)
+	QueryWithBody.HandleWithBodies(config.Endpoint, s.handleQueryWithBody)
+	QueryMany.Handle(config.Endpoint, s.handleQueryMany)
+	GetReport.Handle(config.Endpoint, s.handleGetReport)
+	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
+	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runReconciler) })
+	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runMaintenance) })
+	return s
+}
+
+// Close stops the leaders' duties.
+func (s *Service) Close() {
+	s.cancel()
+	s.tasks.Wait()
+}
+
+// waitForLeadership returns the status of group once this replica leads it, or nil when ctx ends.
+func waitForLeadership(ctx context.Context, group *multiraft.Group) *multiraft.Status {
+	for ctx.Err() == nil {
+		status := group.GetStatus()
+		if status.IsLeader {
+			return status
+		}
+		select {
+		case <-ctx.Done():
+		case <-status.Changed:
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// transition decides the next step from a group's membership towards its placement. It performs no I/O.
+//
+// No step reduces the copies of a chunk: a voter that still has its data is swapped only for a complete learner,
+// and every outgoing member retires, and so keeps serving its bodies, until all voters are complete.
+type transition struct {
+	current    cluster.Membership
+	placement  *cluster.Placement
+	clusterMap *cluster.Map
+	// caughtUp are the members that are receiving the log.
+	caughtUp []cluster.ReplicaID
+	// areComplete asks replicas whether each has every body, in the current membership.
+	areComplete func(replicas ...cluster.ReplicaID) bool
+}
+
+func (t transition) isTarget(replica cluster.ReplicaID) bool {
+	return slices.Contains(t.placement.Nodes, replica.Node())
+}
+
+func (t transition) isGone(replica cluster.ReplicaID) bool {
+	return t.clusterMap.IsGone(replica.Node())
+}
+
+func (t transition) isLost(replica cluster.ReplicaID) bool {
+	node := t.clusterMap.Nodes[replica.Node()]
+	return node != nil && (node.State == cluster.NodeLost || node.State == cluster.NodeGone)
+}
+
+// hasTargetVoters reports whether the voters are exactly the placement's nodes.
+func (t transition) hasTargetVoters() bool {
+	return !t.current.IsJoint() && len(t.current.Voters) == len(t.placement.Nodes) && len(t.listOutgoingVoters()) == 0
+}
+
+// isFinished reports whether the membership needs no further step.
+func (t transition) isFinished() bool {
+	return t.hasTargetVoters() && len(t.current.Learners)+len(t.current.Retiring) == 0
+}
+
+func (t transition) listOutgoingVoters() []cluster.ReplicaID {
+	return removeMatching(t.current.Voters, t.isTarget)
+}
+
+// planStep returns the next membership, or false if no step is possible yet.
+func (t transition) planStep() (next cluster.Membership, hasStep bool) {
+	if t.placement.Version < t.current.PlacementVersion {
+		// An earlier leader acted on a newer map.
+		return next, false
+	}
+	next = t.current
+	next.Generation, next.PlacementVersion, next.OutgoingVoters = next.Generation+1, t.placement.Version, nil
+	return next, t.current.IsJoint() || t.adjustLearners(&next) || t.swapVoters(&next) || t.removeRetiring(&next)
+}
+
+// adjustLearners makes the learners those target nodes that have no voter. It reports whether that is a change.
+func (t transition) adjustLearners(next *cluster.Membership) bool {
+	var learners []cluster.ReplicaID
+	for _, node := range t.placement.Nodes {
+		member := t.current.FindMember(node)
+		if member == 0 {
+			member = cluster.NewReplicaID(node, next.Generation)
+		}
+		if !t.current.IsVoter(member) && !t.isGone(member) {
+			learners = append(learners, member)
+		}
+	}
+	if len(learners) == len(t.current.Learners) && len(subtract(learners, t.current.Learners)) == 0 {
+		return false
+	}
+	next.Learners, next.Retiring = learners, subtract(slices.Concat(t.current.Retiring, t.current.Learners), learners)
+	return true
+}
+
+// swapVoters enters a joint configuration that promotes the learners which are ready.
+func (t transition) swapVoters(next *cluster.Membership) bool {
+	outgoing := t.listOutgoingVoters()
+	// Lost voters go first.
+	healthy := removeMatching(outgoing, t.isLost)
+	outgoing = append(subtract(outgoing, healthy), healthy...)
+	var promoted []cluster.ReplicaID
+	for _, learner := range t.current.Learners {
+		replacesHealthyVoter := len(promoted) < len(outgoing) && !t.isLost(outgoing[len(promoted)])
+		if slices.Contains(t.caughtUp, learner) && (!replacesHealthyVoter || t.areComplete(learner)) {
+			promoted = append(promoted, learner)
+		}
+	}
+	// The voter count falls only to the placement's, once every target votes.
+	if len(t.current.Voters)-len(outgoing)+len(promoted) < len(t.placement.Nodes) {
+		outgoing = outgoing[:min(len(outgoing), len(promoted))]
+	}
+	if len(promoted)+len(outgoing) == 0 {
+		return false
+	}
+	next.OutgoingVoters = t.current.Voters
+	next.Voters = append(subtract(t.current.Voters, outgoing), promoted...)
+	next.Learners, next.Retiring = subtract(t.current.Learners, promoted), slices.Concat(t.current.Retiring, outgoing)
+	return true
+}
+
+// removeRetiring drops the retiring members that are gone, and all of them once every voter is complete.
+func (t transition) removeRetiring(next *cluster.Membership) bool {
+	next.Retiring = removeMatching(t.current.Retiring, t.isGone)
+	if len(next.Retiring) > 0 && t.hasTargetVoters() && t.areComplete(t.current.Voters...) {
+		next.Retiring = nil
+	}
+	return len(next.Retiring) < len(t.current.Retiring)
+}
+
+// removeMatching returns a copy of replicas without those that match.
+func removeMatching(replicas []cluster.ReplicaID, matches func(cluster.ReplicaID) bool) []cluster.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(replicas), matches)
+}
+
+func subtract(replicas, removed []cluster.ReplicaID) []cluster.ReplicaID {
+	return removeMatching(replicas, func(replica cluster.ReplicaID) bool { return slices.Contains(removed, replica) })
+}
