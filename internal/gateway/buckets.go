@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// maxDeliveryCount bounds how often concurrent changes of a bucket restart the delivery of its versioning mode.
+const maxDeliveryCount = 8
+
+// CreateBucket creates a bucket like template. It implements s3api.Backend.
+func (g *Gateway) CreateBucket(ctx context.Context, template *cluster.Bucket) error {
+	_, err := g.control.CreateBucket(ctx, *template)
+	return convertControlError(err)
+}
+
+// UpdateBucket changes a bucket's record and delivers any pending versioning mode. It implements s3api.Backend.
+func (g *Gateway) UpdateBucket(ctx context.Context, name string, update func(*cluster.Bucket) error) error {
+	bucket, err := g.control.UpdateBucket(ctx, name, update)
+	if err == nil {
+		err = g.deliverVersioning(ctx, bucket)
+	}
+	return convertControlError(err)
+}
+
+// DeleteBucket deletes an empty bucket. It implements s3api.Backend.
+func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
+	clusterMap, err := g.SyncMap(ctx)
+	if err != nil {
+		return err
+	}
+	bucket := clusterMap.Buckets[name]
+	if bucket == nil {
+		return object.ErrNoSuchBucket
+	}
+	// The seals decide. This check only keeps them from pausing the writes to a bucket that is in use.
+	page, err := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
+	if err != nil {
+		return err
+	}
+	if page.IsTruncated {
+		return object.ErrBucketNotEmpty
+	}
+	// Seals block writes, so the attempt is finished or undone even if the client disconnects.
+	if bucket, err = g.control.BeginBucketDeletion(g.tasks.ctx, bucket); err == nil {
+		err = g.finishDeletion(g.tasks.ctx, bucket)
+	}
+	return convertControlError(err)
+}
+
+// ResumeBucketOperation finishes or undoes the deletion or versioning change that bucket records.
+// Any number of nodes may call it at once.
+func (g *Gateway) ResumeBucketOperation(ctx context.Context, bucket *cluster.Bucket) error {
+	switch {
+	case bucket.DeletionAttempt == 0:
+		return g.deliverVersioning(ctx, bucket)
+	case bucket.IsDeletionCanceled:
+		return g.undoDeletion(ctx, bucket)
+	}
+	if err := g.finishDeletion(ctx, bucket); !errors.Is(err, object.ErrBucketNotEmpty) {
+		return err
+	}
+	return nil
+}
+
+// finishDeletion seals every shard and removes the bucket. If any shard fails, it cancels the attempt.
+func (g *Gateway) finishDeletion(ctx context.Context, bucket *cluster.Bucket) error {
+	clusterMap, err := g.control.SyncMap(ctx)
+	if err != nil || findBucket(clusterMap, bucket) == nil {
+		return err
+	}
+	seal := &object.SealBucket{Attempt: bucket.DeletionAttempt, MapVersion: clusterMap.Version}
+	sealError := g.broadcastCommand(ctx, bucket, object.Command{SealBucket: seal})
+	if sealError == nil {
+		return g.control.FinishBucketDeletion(ctx, bucket)
+	}
+	err = g.control.CancelBucketDeletion(ctx, bucket)
+	if errors.Is(err, control.ErrNoSuchBucket) {
+		return nil
+	}
+	if err == nil {
+		err = g.undoDeletion(ctx, bucket)
+	}
+	if err != nil {
+		g.logger.Warn("bucket deletion is left to the reconciler", "bucket", bucket.Name, "error", err)
+	}
+	return sealError
+}
+
+func (g *Gateway) undoDeletion(ctx context.Context, bucket *cluster.Bucket) error {
+	if err := g.broadcastCommand(ctx, bucket, object.Command{UnsealBucket: &object.UnsealBucket{Attempt: bucket.DeletionAttempt}}); err != nil {
+		return err
+	}
+	return g.control.FinishBucketUnseal(ctx, bucket)
+}
+
+func (g *Gateway) deliverVersioning(ctx context.Context, bucket *cluster.Bucket) error {
+	for deliveryCount := 1; bucket.PendingVersioning != cluster.VersioningOff; deliveryCount++ {
+		if err := g.broadcastCommand(ctx, bucket, object.Command{SyncBucket: &object.SyncBucket{}}); err != nil {
+			return err
+		}
+		if err := g.control.FinishVersioningChange(ctx, bucket); !errors.Is(err, control.ErrConflict) || deliveryCount == maxDeliveryCount {
+			return err
+		}
+		clusterMap, err := g.control.SyncMap(ctx)
+		if err != nil {
+			return err
+		}
+		if bucket = findBucket(clusterMap, bucket); bucket == nil {
+			return object.ErrNoSuchBucket
+		}
+	}
+	return nil
+}
+
+// broadcastCommand commits an idempotent command on every shard and returns the first error.
+// An unseal goes on after an error, so that one unavailable shard leaves no other shard sealed.
+func (g *Gateway) broadcastCommand(ctx context.Context, bucket *cluster.Bucket, template object.Command) error {
+	template.Bucket = object.NewBucketState(bucket)
+	var group errgroup.Group
+	group.SetLimit(maxParallelShardCount)
+	var isAborted atomic.Bool
+	for shard := range cluster.GroupID(len(g.GetMap().Shards)) {
+		if isAborted.Load() {
+			break
+		}
+		group.Go(func() error {
+			command := template
+			if err := getResultError(g.ProposeCommand(ctx, shard, &command)); err != nil {
+				isAborted.Store(template.UnsealBucket == nil)
+				return fmt.Errorf("update bucket %q in shard %s: %w", bucket.Name, shard, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// checkBucketExists explains a seal. It returns nil while the deletion may still be undone.
+func (g *Gateway) checkBucketExists(ctx context.Context, bucket *cluster.Bucket) error {
+	clusterMap, err := g.SyncMap(ctx)
+	switch {
+	case err != nil:
+		return err
+	case clusterMap.Buckets[bucket.Name] == nil:
+		return object.ErrNoSuchBucket
+	case findBucket(clusterMap, bucket) == nil:
+		return object.ErrServiceUnavailable.WithMessage("Bucket %q was deleted and created again. Retry the request.", bucket.Name)
+	}
+	return nil
+}
+
+// findBucket returns the record of bucket in clusterMap, or nil if the name is free or has been reused.
+func findBucket(clusterMap *cluster.Map, bucket *cluster.Bucket) *cluster.Bucket {
+	if current := clusterMap.Buckets[bucket.Name]; current != nil && current.ID == bucket.ID {
+		return current
+	}
+	return nil
+}
+
+func convertControlError(err error) error {
+	var s3Error *object.Error
+	switch {
+	case err == nil || errors.As(err, &s3Error):
+		return err
+	case errors.Is(err, control.ErrBucketExists):
+		return object.ErrBucketAlreadyOwnedByYou
+	case errors.Is(err, control.ErrNoSuchBucket):
+		return object.ErrNoSuchBucket
+	case errors.Is(err, control.ErrInvalidArgument):
+		return object.ErrInvalidArgument.WithMessage("The control group refused the change: %v.", err)
+	}
+	return object.ErrServiceUnavailable.WithMessage("The request needs the control group: %v.", err)
+}

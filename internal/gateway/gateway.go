@@ -1,0 +1,100 @@
+// Package gateway turns S3 operations into requests to shards: it routes, retries, splits uploads into replicated
+// chunks, verifies downloads and merges listings. It keeps no durable state.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/peer"
+)
+
+// Control is the part of *control.Agent that a gateway uses.
+type Control interface {
+	GetMap() *cluster.Map
+	SyncMap(ctx context.Context) (*cluster.Map, error)
+	CreateBucket(ctx context.Context, template cluster.Bucket) (*cluster.Bucket, error)
+	UpdateBucket(ctx context.Context, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error)
+	BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error)
+	FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
+	CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
+	FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error
+	FinishVersioningChange(ctx context.Context, bucket *cluster.Bucket) error
+}
+
+// Config configures New.
+type Config struct {
+	Endpoint *peer.Endpoint
+	Control  Control
+	// MemoryBytes is divided among uploads (3/8), downloads and listings (1/4), the chunk cache (1/4) and
+	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
+	MemoryBytes int64
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Gateway implements s3api.Backend. Its methods are safe for concurrent use.
+type Gateway struct {
+	endpoint  *peer.Endpoint
+	control   Control
+	logger    *slog.Logger
+	metrics   *metrics
+	tasks     *taskGroup
+	startTime time.Time
+
+	reads, writes *admission
+	backlog       *backlog
+	cache         *chunkCache
+	hints         *lookupHints
+	fetchLatency  smoothedDuration
+
+	// routers maps a cluster.GroupID to its *shardRouter.
+	routers      sync.Map
+	routeFetches *coalescer[cluster.GroupID, struct{}]
+	lookups      *coalescer[lookupKey, *object.QueryResult]
+}
+
+// New returns a gateway. It starts no goroutine and needs no map until the first request.
+func New(config Config) *Gateway {
+	metrics, tasks, eighth := newMetrics(config.Registerer), newTaskGroup(), config.MemoryBytes/8
+	g := &Gateway{
+		endpoint:  config.Endpoint,
+		control:   config.Control,
+		logger:    config.Logger,
+		metrics:   metrics,
+		tasks:     tasks,
+		startTime: time.Now(),
+		// Eviction fails an upload, but only makes a download fetch its chunk again.
+		writes:       newAdmission(metrics, "write", 3*eighth, 2*time.Second, 250*time.Millisecond),
+		reads:        newAdmission(metrics, "read", 2*eighth, 100*time.Millisecond, evictionInterval),
+		backlog:      newBacklog(eighth),
+		cache:        newChunkCache(2 * eighth),
+		hints:        newLookupHints(),
+		routeFetches: newCoalescer[cluster.GroupID, struct{}](tasks),
+		lookups:      newCoalescer[lookupKey, *object.QueryResult](tasks),
+	}
+	metrics.registerGauge("kavrel_gateway_background_copy_bytes", "Bytes of acknowledged chunks that are still on their way to a replica.",
+		nil, g.backlog.getTotalBytes)
+	return g
+}
+
+// Close drops the background copies and waits for all background work. Requests should have ended before.
+func (g *Gateway) Close() { g.tasks.close() }
+
+// GetMap returns the node's copy of the map, or nil before the node has joined a cluster.
+func (g *Gateway) GetMap() *cluster.Map { return g.control.GetMap() }
+
+// SyncMap returns a map that has every change which was acknowledged before the call.
+func (g *Gateway) SyncMap(ctx context.Context) (*cluster.Map, error) {
+	clusterMap, err := g.control.SyncMap(ctx)
+	return clusterMap, convertControlError(err)
+}
+
+// getUptime is a monotonic clock that fits in an atomic integer.
+func (g *Gateway) getUptime() time.Duration { return time.Since(g.startTime) }

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"container/heap"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	// maxBufferedEntryCount bounds the sum of the page sizes of one listing, unless it spans very many shards.
+	maxBufferedEntryCount = 16 << 10
+	minPageSizeLimit      = 4
+	// listEntryBytes approximates the memory of a decoded entry.
+	listEntryBytes = 256
+)
+
+// listCursor is the position of a listing in one shard.
+type listCursor struct {
+	shard   cluster.GroupID
+	entries []object.ListEntry
+	// hasMore means that the shard has entries after marker.
+	hasMore  bool
+	marker   object.Marker
+	pageSize int
+}
+
+// cursorHeap orders cursors, each with at least one entry, by their first key.
+type cursorHeap []*listCursor
+
+func (h cursorHeap) Len() int           { return len(h) }
+func (h cursorHeap) Less(i, j int) bool { return h[i].entries[0].Key < h[j].entries[0].Key }
+func (h cursorHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *cursorHeap) Push(cursor any)   { *h = append(*h, cursor.(*listCursor)) }
+
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// listing merges the shards' pages into one page of a bucket.
+type listing struct {
+	gateway *Gateway
+	bucket  *cluster.Bucket
+	query   object.ListQuery
+	memory  *reservation
+	cursors cursorHeap
+	entries []object.ListEntry
+}
+
+// listEntries returns a complete page or an error: it never skips a shard that does not answer.
+func (g *Gateway) listEntries(ctx context.Context, bucket *cluster.Bucket, query object.ListQuery) (*object.QueryResult, error) {
+	query.Limit = min(max(query.Limit, 0), object.MaxPageSize)
+	l := &listing{gateway: g, bucket: bucket, query: query, memory: g.reads.memory.newReservation()}
+	defer l.memory.release()
+	shards := g.GetMap().ListShardsForPrefix(bucket, query.Prefix)
+	// A shard's share of a page is about Poisson distributed. With this margin most pages take one round.
+	mean := float64(query.Limit+1) / float64(len(shards))
+	pageSize := int(mean+3*math.Sqrt(mean)) + 2
+	for _, shard := range shards {
+		l.cursors = append(l.cursors, &listCursor{shard: shard, hasMore: true, marker: query.After, pageSize: pageSize})
+	}
+	for {
+		if err := l.refillCursors(ctx); err != nil {
+			return nil, err
+		}
+		l.mergeCursors()
+		if len(l.entries) > query.Limit {
+			return &object.QueryResult{Entries: l.entries[:query.Limit], IsTruncated: true}, nil
+		}
+		if len(l.cursors) == 0 {
+			return &object.QueryResult{Entries: l.entries}, nil
+		}
+	}
+}
+
+// getMissingCount includes one entry beyond the page, which decides IsTruncated.
+func (l *listing) getMissingCount() int { return l.query.Limit + 1 - len(l.entries) }
+
+// refillCursors reads the next page, in one round, of every shard that has at most one entry left.
+func (l *listing) refillCursors(ctx context.Context) error {
+	pageSizeLimit := min(l.getMissingCount(), max(maxBufferedEntryCount/len(l.cursors), minPageSizeLimit))
+	var cursors []*listCursor
+	var queries []shardQuery
+	bufferedCount := l.query.Limit
+	for _, cursor := range l.cursors {
+		bufferedCount += len(cursor.entries)
+		if !cursor.hasMore || len(cursor.entries) > 1 {
+			continue
+		}
+		page := l.query
+		page.After, page.Limit = cursor.marker, min(cursor.pageSize, pageSizeLimit)
+		cursor.pageSize = 4 * page.Limit
+		bufferedCount += page.Limit
+		cursors = append(cursors, cursor)
+		queries = append(queries, shardQuery{shard: cursor.shard, query: &object.Query{Bucket: l.bucket.ID, List: &page}})
+	}
+	if err := l.memory.grow(ctx, bufferedCount*listEntryBytes); err != nil {
+		return err
+	}
+	if err := l.gateway.queryShards(ctx, queries); err != nil {
+		return err
+	}
+	for index, cursor := range cursors {
+		page := queries[index].result
+		if page.Error != nil {
+			return page.Error
+		}
+		cursor.entries, cursor.hasMore = append(cursor.entries, page.Entries...), page.IsTruncated
+		if page.IsTruncated {
+			cursor.marker = page.Entries[len(page.Entries)-1].GetMarker()
+		}
+	}
+	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *listCursor) bool { return len(cursor.entries) == 0 })
+	heap.Init(&l.cursors)
+	return nil
+}
+
+// mergeCursors moves entries to the page until it is full, the listing ends, or a cursor needs a refill.
+func (l *listing) mergeCursors() {
+	// A cursor that runs empty stops the merge only after its last key, which others may hold as a common prefix.
+	var drained []*listCursor
+	for len(l.cursors) > 0 && l.getMissingCount() > 0 {
+		cursor := l.cursors[0]
+		entry := &cursor.entries[0]
+		isDuplicate := entry.IsPrefix && len(l.entries) > 0 && l.entries[len(l.entries)-1].Key == entry.Key
+		if !isDuplicate {
+			if len(drained) > 0 {
+				break
+			}
+			l.entries = append(l.entries, *entry)
+		}
+		if cursor.entries = cursor.entries[1:]; len(cursor.entries) > 0 {
+			heap.Fix(&l.cursors, 0)
+		} else if heap.Pop(&l.cursors); cursor.hasMore {
+			drained = append(drained, cursor)
+		}
+	}
+	l.cursors = append(l.cursors, drained...)
+}

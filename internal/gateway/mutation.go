@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// maxParallelShardCount bounds the shards that one request waits for at a time.
+const maxParallelShardCount = 64
+
+// mutation is one request to one shard. All its proposals carry the same request ID and, once any of them may
+// have taken effect, the same epoch, so the shard applies it at most once.
+type mutation struct {
+	shard *shardRouter
+	// bucket is nil for a command that is complete and ignores seals.
+	bucket  *cluster.Bucket
+	command *object.Command
+	// hasUnknownOutcome means that a proposal may have been, or may still be, applied.
+	hasUnknownOutcome bool
+}
+
+func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
+	command.Bucket = object.NewBucketState(bucket)
+	if !command.IsRequestIDDerived {
+		rand.Read(command.RequestID[:])
+	}
+	return &mutation{shard: shard, bucket: bucket, command: command}
+}
+
+// commit proposes the command until the shard gives a result other than a closed request epoch or a seal.
+func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
+	retry := m.shard.newRetry()
+	for {
+		if !m.hasUnknownOutcome {
+			route, err := m.shard.getFreshRoute(ctx)
+			if err != nil {
+				return nil, err
+			}
+			m.command.Epoch = route.Epoch
+		}
+		result, err := m.propose(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case errors.Is(result.Error, object.ErrRequestEpoch):
+			if m.hasUnknownOutcome {
+				return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: shard %s has closed its epoch %d.", m.shard.id, m.command.Epoch)
+			}
+		case errors.Is(result.Error, object.ErrBucketSealed) && m.bucket != nil:
+			if err := m.shard.gateway.checkBucketExists(ctx, m.bucket); err != nil {
+				return nil, err
+			}
+		default:
+			return result, nil
+		}
+		if err := retry.prepareAttempt(ctx, result.Error); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (m *mutation) propose(ctx context.Context) (result *object.Result, err error) {
+	err = m.shard.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
+		m.command.UnixMilli = time.Now().UnixMilli()
+		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, &replica.ProposeRequest{Shard: m.shard.id, Command: m.command})
+		if err != nil {
+			m.hasUnknownOutcome = m.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)
+			return 0, nil, err
+		}
+		result = response.Result
+		return response.Refusal, response.Route, nil
+	})
+	return result, err
+}
+
+// ProposeCommand commits any command on shard, setting its Epoch and UnixMilli. A command without a RequestID may
+// be applied more than once. A refusal is in the result; after an error the outcome is unknown.
+func (g *Gateway) ProposeCommand(ctx context.Context, shard cluster.GroupID, command *object.Command) (*object.Result, error) {
+	if err := g.checkShard(shard); err != nil {
+		return nil, err
+	}
+	return (&mutation{shard: g.getRouter(shard), command: command}).commit(ctx)
+}
+
+// Mutate commits a command that has no body. It implements s3api.Backend.
+func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
+	if err := g.writes.admitRequest(); err != nil {
+		return nil, err
+	}
+	defer g.writes.finishRequest()
+	if command.Delete != nil {
+		return g.deleteItems(ctx, bucket, command)
+	}
+	return g.newMutation(g.locateKey(bucket, command.Key), bucket, command).commit(ctx)
+}
+
+// deleteItems commits one command per shard. If any of them fails, so does the request.
+func (g *Gateway) deleteItems(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
+	items := command.Delete.Items
+	indexesByShard := map[*shardRouter][]int{}
+	for index := range items {
+		shard := g.locateKey(bucket, items[index].Key)
+		indexesByShard[shard] = append(indexesByShard[shard], index)
+	}
+	deleted := make([]object.DeleteResult, len(items))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShardCount)
+	for shard, indexes := range indexesByShard {
+		group.Go(func() error {
+			share := *command
+			share.Delete = &object.Delete{BypassesGovernance: command.Delete.BypassesGovernance}
+			for _, index := range indexes {
+				share.Delete.Items = append(share.Delete.Items, items[index])
+			}
+			result, err := g.newMutation(shard, bucket, &share).commit(ctx)
+			if err := getResultError(result, err); err != nil {
+				return err
+			}
+			if len(result.Deleted) != len(indexes) {
+				return object.ErrInvalidRequest.WithMessage("The invocation ID belongs to a request with other keys.")
+			}
+			for position, index := range indexes {
+				deleted[index] = result.Deleted[position]
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return &object.Result{Deleted: deleted}, nil
+}
+
+// getResultError returns err or, if that is nil, the error of result.
+func getResultError(result *object.Result, err error) error {
+	if err != nil {
+		return err
+	}
+	return result.Error.AsError()
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+const (
+	maxBatchQueryCount = 256
+	// batchTimeout bounds a QueryMany. Its shards are then queried one by one, each following its own leader.
+	batchTimeout = 2 * time.Second
+)
+
+// Query runs a linearizable Get, Parts or List query. It implements s3api.Backend.
+func (g *Gateway) Query(ctx context.Context, bucket *cluster.Bucket, query *object.Query) (*object.QueryResult, error) {
+	if err := g.reads.admitRequest(); err != nil {
+		return nil, err
+	}
+	defer g.reads.finishRequest()
+	if query.List != nil {
+		return g.listEntries(ctx, bucket, *query.List)
+	}
+	shard := g.locateKey(bucket, query.Key)
+	if query.Get != nil {
+		return g.lookUpVersion(ctx, shard, query, nil)
+	}
+	return g.QueryShard(ctx, shard.id, query)
+}
+
+// QueryShard runs any query on shard, linearizably. A refusal is in the result.
+func (g *Gateway) QueryShard(ctx context.Context, shard cluster.GroupID, query *object.Query) (*object.QueryResult, error) {
+	if err := g.checkShard(shard); err != nil {
+		return nil, err
+	}
+	answer, err := g.getRouter(shard).queryLeader(ctx, replica.Query, &replica.QueryRequest{Shard: shard, Query: query})
+	return answer.result, err
+}
+
+// queryAnswer is a result and the unverified body, if any, that node sent with it.
+type queryAnswer struct {
+	result *object.QueryResult
+	node   cluster.NodeID
+	bodies []*buffer.Buffer
+}
+
+func (s *shardRouter) queryLeader(
+	ctx context.Context, method peer.Method[replica.QueryRequest, replica.QueryResponse], request *replica.QueryRequest,
+) (answer queryAnswer, err error) {
+	err = s.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
+		response, bodies, err := method.CallWithBodies(ctx, s.gateway.endpoint, node, request)
+		if err != nil {
+			return 0, nil, err
+		}
+		answer = queryAnswer{result: response.Result, node: node, bodies: bodies}
+		return response.Refusal, response.Route, nil
+	})
+	return answer, err
+}
+
+// shardQuery is one element of a call of queryShards.
+type shardQuery struct {
+	shard  cluster.GroupID
+	query  *object.Query
+	result *object.QueryResult
+}
+
+// queryShards sets the result of every query, with one request per leading node, or fails.
+func (g *Gateway) queryShards(ctx context.Context, queries []shardQuery) error {
+	queriesByNode := map[cluster.NodeID][]*shardQuery{}
+	for index := range queries {
+		node := g.getRouter(queries[index].shard).getLeader()
+		queriesByNode[node] = append(queriesByNode[node], &queries[index])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for node, nodeQueries := range queriesByNode {
+		for batch := range slices.Chunk(nodeQueries, maxBatchQueryCount) {
+			group.Go(func() error {
+				if node != 0 {
+					g.queryNode(ctx, node, batch)
+				}
+				return g.queryUnanswered(ctx, batch)
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// queryNode sets the results of those queries that node answers.
+func (g *Gateway) queryNode(ctx context.Context, node cluster.NodeID, queries []*shardQuery) {
+	request := &replica.QueryManyRequest{Requests: make([]replica.QueryRequest, len(queries))}
+	for index, q := range queries {
+		request.Requests[index] = replica.QueryRequest{Shard: q.shard, Query: q.query}
+	}
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	batch, err := replica.QueryMany.Call(ctx, g.endpoint, node, request)
+	if err != nil || len(batch.Responses) != len(queries) {
+		return
+	}
+	for index, response := range batch.Responses {
+		if g.getRouter(queries[index].shard).recordResponse(node, response.Refusal, response.Route) == nil {
+			queries[index].result = response.Result
+		}
+	}
+}
+
+func (g *Gateway) queryUnanswered(ctx context.Context, queries []*shardQuery) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShardCount)
+	for _, q := range queries {
+		if q.result == nil {
+			group.Go(func() (err error) {
+				q.result, err = g.QueryShard(ctx, q.shard, q.query)
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}

@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+const (
+	// retryTimeout bounds one step of a request: a route, the quorum of a chunk, a commit, a query or a chunk read.
+	retryTimeout = 10 * time.Second
+	// outageRetryTimeout replaces retryTimeout for a shard that has been failing for longer than that,
+	// so that its requests do not use up the admission of the other shards.
+	outageRetryTimeout = time.Second
+	minBackoff         = 5 * time.Millisecond
+	maxBackoff         = 40 * time.Millisecond
+	// watchInterval is how often a call without an answer looks for a new leader or new members.
+	watchInterval = 200 * time.Millisecond
+)
+
+// retry paces and bounds the attempts of one step on one shard.
+type retry struct {
+	shard     *shardRouter
+	startTime time.Duration
+	backoff   time.Duration
+}
+
+func (s *shardRouter) newRetry() retry { return retry{shard: s, startTime: s.gateway.getUptime()} }
+
+// recordFailure returns a 503 that names cause once the step has run out of time.
+func (r *retry) recordFailure(cause error) error {
+	s := r.shard
+	now := s.gateway.getUptime()
+	if previous := time.Duration(s.lastFailureTime.Swap(int64(now))); previous == 0 || now-previous > outageRetryTimeout {
+		s.firstFailureTime.Store(int64(now))
+	}
+	elapsed, outage := now-r.startTime, now-time.Duration(s.firstFailureTime.Load())
+	if elapsed < outageRetryTimeout || elapsed < retryTimeout && outage < retryTimeout {
+		s.gateway.metrics.retries.Inc()
+		return nil
+	}
+	s.gateway.metrics.timeouts.Inc()
+	return object.ErrServiceUnavailable.WithMessage("Shard %s is unavailable after %s: %v.", s.id, elapsed.Round(time.Millisecond), cause)
+}
+
+func (s *shardRouter) recordSuccess() {
+	if s.lastFailureTime.Load() != 0 {
+		s.lastFailureTime.Store(0)
+	}
+}
+
+// advanceBackoff returns the pause before the next attempt, which is zero before the first retry.
+func (r *retry) advanceBackoff() time.Duration {
+	backoff := r.backoff
+	r.backoff = min(max(2*backoff, minBackoff), maxBackoff)
+	return backoff
+}
+
+// prepareAttempt pauses and refreshes the route after a failure. An error ends the step.
+func (r *retry) prepareAttempt(ctx context.Context, cause error) error {
+	if err := r.recordFailure(cause); err != nil {
+		return err
+	}
+	if err := sleep(ctx, r.advanceBackoff()); err != nil {
+		return err
+	}
+	r.shard.refreshRoute(ctx)
+	return ctx.Err()
+}
+
+// leaderCall makes one attempt on node and returns the refusal and the route of the response.
+type leaderCall func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error)
+
+// callLeader repeats call, following the leadership, until it gets a response that is no refusal.
+func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
+	retry := s.newRetry()
+	for {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		cause := errNoLeader
+		if node := s.getLeader(); node != 0 {
+			if cause = s.attemptCall(ctx, node, retry.startTime+retryTimeout, call); cause == nil {
+				s.recordSuccess()
+				return nil
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := retry.prepareAttempt(ctx, cause); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *shardRouter) attemptCall(ctx context.Context, node cluster.NodeID, deadline time.Duration, call leaderCall) error {
+	attemptContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(watchInterval, func() {
+		s.gateway.tasks.start(func() {
+			defer cancel()
+			s.watchLeader(attemptContext, node, deadline)
+		})
+	})
+	defer watchdog.Stop()
+	refusal, route, err := call(attemptContext, node)
+	if err != nil {
+		return err
+	}
+	return s.recordResponse(node, refusal, route)
+}
+
+// recordResponse learns from the response of a presumed leader, and converts a refusal to an error.
+func (s *shardRouter) recordResponse(node cluster.NodeID, refusal replica.Refusal, route *replica.Route) error {
+	s.updateRoute(node, route)
+	if refusal == replica.RefusalNone {
+		return nil
+	}
+	s.forgetLeader(node)
+	return fmt.Errorf("node %s does not lead the shard", node)
+}
+
+// watchLeader returns when a call to node should be given up: a silent leader is replaced before its connection
+// fails, and one with a stalled disk keeps its connection.
+func (s *shardRouter) watchLeader(ctx context.Context, node cluster.NodeID, deadline time.Duration) {
+	for s.gateway.getUptime() < deadline && s.gateway.tasks.ctx.Err() == nil {
+		if s.getRouteAge() >= watchInterval/2 {
+			s.refreshRoute(ctx)
+		}
+		if leader := s.getRoute().Leader; leader != 0 && leader.Node() != node {
+			return
+		}
+		if sleep(ctx, watchInterval/2) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+const (
+	// maxRouteAge bounds the age of the epoch that a write uses, well within the open epochs.
+	maxRouteAge       = time.Minute
+	routeFetchTimeout = 2 * time.Second
+	// routeFetchGrace is how long a fetch that has a follower's answer still waits for the leader's.
+	routeFetchGrace = 30 * time.Millisecond
+)
+
+var errNoLeader = errors.New("no reachable member knows a reachable leader")
+
+// shardRouter caches what is known of one shard's members, leader and epoch. All of it is a hint.
+type shardRouter struct {
+	gateway *Gateway
+	id      cluster.GroupID
+	// route is immutable and never nil. Its generation is zero until a member has answered.
+	route atomic.Pointer[replica.Route]
+	// updateTime, firstFailureTime and lastFailureTime are values of Gateway.getUptime.
+	// The failure times span the current run of failed attempts, and are zero after a success.
+	updateTime, firstFailureTime, lastFailureTime atomic.Int64
+}
+
+func (g *Gateway) getRouter(shard cluster.GroupID) *shardRouter {
+	router, isPresent := g.routers.Load(shard)
+	if !isPresent {
+		created := &shardRouter{gateway: g, id: shard}
+		created.route.Store(&replica.Route{})
+		router, _ = g.routers.LoadOrStore(shard, created)
+	}
+	return router.(*shardRouter)
+}
+
+func (g *Gateway) locateKey(bucket *cluster.Bucket, key string) *shardRouter {
+	return g.getRouter(g.GetMap().LocateKey(bucket, key))
+}
+
+func (s *shardRouter) getRoute() *replica.Route { return s.route.Load() }
+
+func (s *shardRouter) getRouteAge() time.Duration {
+	return s.gateway.getUptime() - time.Duration(s.updateTime.Load())
+}
+
+// updateRoute merges the view of node, which may be nil. The generation and the epoch never decrease, and a
+// follower, whose view may be old, displaces no known leader.
+func (s *shardRouter) updateRoute(node cluster.NodeID, reported *replica.Route) {
+	for reported != nil {
+		current := s.route.Load()
+		if reported.Membership.Generation < current.Membership.Generation {
+			return
+		}
+		merged := *reported
+		isSameGeneration := reported.Membership.Generation == current.Membership.Generation
+		if isSameGeneration && current.Leader != 0 && current.Leader.Node() != node && reported.Leader.Node() != node {
+			merged.Leader = current.Leader
+		}
+		if isSameGeneration && merged.Epoch < current.Epoch {
+			merged.Epoch, merged.OldestOpenEpoch = current.Epoch, current.OldestOpenEpoch
+		}
+		isUnchanged := isSameGeneration && merged.Leader == current.Leader && merged.Epoch == current.Epoch
+		if isUnchanged || s.route.CompareAndSwap(current, new(merged)) {
+			s.updateTime.Store(int64(s.gateway.getUptime()))
+			return
+		}
+	}
+}
+
+// forgetLeader clears the leader if it is on node.
+func (s *shardRouter) forgetLeader(node cluster.NodeID) {
+	if current := s.route.Load(); current.Leader.Node() == node {
+		updated := *current
+		updated.Leader = 0
+		s.route.CompareAndSwap(current, &updated)
+	}
+}
+
+// getLeader returns the node to send a request to, or zero. Without a route it guesses the preferred leader.
+func (s *shardRouter) getLeader() cluster.NodeID {
+	route := s.getRoute()
+	node := route.Leader.Node()
+	if route.Membership.Generation == 0 {
+		node = s.gateway.GetMap().GetPlacement(s.id).Nodes[0]
+	}
+	if node != 0 && s.gateway.isSuspected(node) {
+		s.forgetLeader(node)
+		return 0
+	}
+	return node
+}
+
+func (g *Gateway) isSuspected(node cluster.NodeID) bool {
+	return node != g.endpoint.Node() && g.endpoint.IsSuspected(node)
+}
+
+// listHosts returns each node that may host a member once: the known members, extra, then the placement's nodes.
+func (s *shardRouter) listHosts(extra []cluster.ReplicaID) []cluster.NodeID {
+	clusterMap := s.gateway.GetMap()
+	hosts := make([]cluster.NodeID, 0, 4)
+	addHost := func(node cluster.NodeID) {
+		if !slices.Contains(hosts, node) && !clusterMap.IsGone(node) {
+			hosts = append(hosts, node)
+		}
+	}
+	for _, member := range append(s.getRoute().Membership.ListMembers(), extra...) {
+		addHost(member.Node())
+	}
+	for _, node := range clusterMap.GetPlacement(s.id).ListHosts() {
+		addHost(node)
+	}
+	return hosts
+}
+
+// refreshRoute asks the shard's hosts for their views. Concurrent calls share the requests.
+func (s *shardRouter) refreshRoute(ctx context.Context) {
+	_, _ = s.gateway.routeFetches.call(ctx, s.id, func(ctx context.Context, _ bool) (struct{}, error) {
+		s.fetchRoute(ctx)
+		return struct{}{}, nil
+	})
+}
+
+func (s *shardRouter) fetchRoute(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, routeFetchTimeout)
+	defer cancel()
+	type answer struct {
+		node  cluster.NodeID
+		route *replica.Route
+	}
+	hosts := slices.DeleteFunc(s.listHosts(nil), s.gateway.isSuspected)
+	answers := make(chan answer, len(hosts))
+	for _, node := range hosts {
+		s.gateway.tasks.start(func() {
+			result := answer{node: node}
+			if response, err := replica.GetRoute.Call(ctx, s.gateway.endpoint, node, &replica.RouteRequest{Shard: s.id}); err == nil {
+				result.route = response.Route
+			}
+			answers <- result
+		})
+	}
+	var graceEnd <-chan time.Time
+	for range hosts {
+		select {
+		case <-graceEnd:
+			return
+		case result := <-answers:
+			if result.route == nil {
+				continue
+			}
+			s.updateRoute(result.node, result.route)
+			if result.route.Leader.Node() == result.node && s.getRoute().Leader == result.route.Leader {
+				return
+			}
+			if graceEnd == nil {
+				graceEnd = time.After(routeFetchGrace)
+			}
+		}
+	}
+}
+
+// getFreshRoute returns a route whose epoch is recent enough for a write.
+func (s *shardRouter) getFreshRoute(ctx context.Context) (*replica.Route, error) {
+	retry := s.newRetry()
+	isStale := func() bool { return s.getRoute().Membership.Generation == 0 || s.getRouteAge() >= maxRouteAge }
+	if isStale() {
+		s.refreshRoute(ctx)
+	}
+	for isStale() {
+		if err := retry.prepareAttempt(ctx, errNoLeader); err != nil {
+			return nil, err
+		}
+	}
+	return s.getRoute(), nil
+}
+
+// checkShard guards the exported methods that take a shard from their caller.
+func (g *Gateway) checkShard(shard cluster.GroupID) error {
+	if clusterMap := g.GetMap(); clusterMap == nil || int64(shard) >= int64(len(clusterMap.Shards)) {
+		return fmt.Errorf("shard %s is not in this node's map", shard)
+	}
+	return nil
+}

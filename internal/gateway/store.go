@@ -1,0 +1,249 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+// A write whose remaining copy does not fit in the backlog waits for it twice as long as the quorum took,
+// within these bounds.
+const (
+	minBackpressure = 50 * time.Millisecond
+	maxBackpressure = time.Second
+)
+
+var (
+	// errDiskFull has a status that SDKs do not retry.
+	errDiskFull = &object.Error{
+		Code: "InsufficientStorage", HTTPStatus: http.StatusInsufficientStorage,
+		Message: "The disks of the object's replicas are full. Delete objects or add capacity.",
+	}
+	errNoQuorum = errors.New("too few replicas have stored the chunk")
+)
+
+// bodyStore sends one chunk to the replicas of its shard. Exactly one of waitForQuorum and abandon must be called.
+type bodyStore struct {
+	shard *shardRouter
+	// body is borrowed until the store ends. Each copy has a reference of its own.
+	body   *buffer.Buffer
+	stored chunk.Stored
+	retry  retry
+	// copies are those whose outcome has not been collected. finished signals that one has an outcome.
+	copies   []*bodyCopy
+	finished chan struct{}
+	// fullNodes have refused the body for lack of space, and err is the latest failure.
+	fullNodes []cluster.NodeID
+	err       error
+}
+
+type copyState = int32
+
+const (
+	copyRunning copyState = iota
+	copyFinished
+	// copyDetached means that the copy counts in the backlog until it finishes.
+	copyDetached
+)
+
+// bodyCopy is one StoreBody call. Its response and err are valid in state copyFinished.
+type bodyCopy struct {
+	target   cluster.ReplicaID
+	cancel   context.CancelFunc
+	state    atomic.Int32
+	response *replica.StoreResponse
+	err      error
+}
+
+// startStore names body and starts its copies. A failure is reported by waitForQuorum.
+func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buffer.Buffer) *bodyStore {
+	route, err := shard.getFreshRoute(ctx)
+	if err != nil {
+		return &bodyStore{body: body, err: err}
+	}
+	id := chunk.NewID(route.Epoch, uint64(time.Now().UnixNano()), rand.Uint64())
+	return g.resumeStore(shard, body, chunk.Stored{Reference: chunk.NewReference(id, body.Bytes())})
+}
+
+// resumeStore starts the copies that stored has no receipt for.
+func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored) *bodyStore {
+	stored.Receipts = append(make([]cluster.ReplicaID, 0, 4), stored.Receipts...)
+	s := &bodyStore{shard: shard, body: body, stored: stored, retry: shard.newRetry(), finished: make(chan struct{}, 1), err: errNoQuorum}
+	s.startCopies(func(node cluster.NodeID) bool { return !g.isSuspected(node) && !g.backlog.isSaturated(node) })
+	return s
+}
+
+// startCopies sends the body to each target that isEligible accepts and that neither has it nor is receiving it.
+func (s *bodyStore) startCopies(isEligible func(cluster.NodeID) bool) {
+	for _, target := range s.shard.getRoute().Membership.ListBodyTargets() {
+		isRunning := slices.ContainsFunc(s.copies, func(c *bodyCopy) bool { return c.target == target })
+		if !isRunning && !slices.Contains(s.stored.Receipts, target) && isEligible(target.Node()) {
+			s.startCopy(target)
+		}
+	}
+}
+
+func (s *bodyStore) startCopy(target cluster.ReplicaID) {
+	g, body := s.shard.gateway, s.body.Retain()
+	ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
+	c := &bodyCopy{target: target, cancel: cancel}
+	s.copies = append(s.copies, c)
+	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference}
+	g.tasks.start(func() {
+		defer cancel()
+		defer body.Release()
+		c.response, _, c.err = replica.StoreBody.CallWithBodies(ctx, g.endpoint, target.Node(), request, body)
+		if c.state.Swap(copyFinished) == copyDetached {
+			g.backlog.removeCopy(target.Node(), body.Cap())
+			if c.err != nil || c.response.Refusal != replica.RefusalNone {
+				g.metrics.droppedCopies.Inc()
+			}
+		}
+		select {
+		case s.finished <- struct{}{}:
+		default:
+		}
+	})
+}
+
+func (s *bodyStore) collectOutcomes() {
+	s.copies = slices.DeleteFunc(s.copies, func(c *bodyCopy) bool {
+		if c.state.Load() != copyFinished {
+			return false
+		}
+		switch node := c.target.Node(); {
+		case c.err != nil:
+			s.err = c.err
+		case c.response.Refusal == replica.RefusalDiskFull:
+			s.fullNodes = append(s.fullNodes, node)
+		case c.response.Refusal != replica.RefusalNone:
+			s.shard.updateRoute(node, c.response.Route)
+			s.err = fmt.Errorf("node %s takes no bodies of the shard", node)
+		case !slices.Contains(s.stored.Receipts, c.response.Receipt):
+			s.stored.Receipts = append(s.stored.Receipts, c.response.Receipt)
+		}
+		return true
+	})
+}
+
+func (s *bodyStore) hasSpace(node cluster.NodeID) bool { return !slices.Contains(s.fullNodes, node) }
+
+// listExpectedReceipts returns the receipts that the store has if all running copies succeed.
+func (s *bodyStore) listExpectedReceipts() []cluster.ReplicaID {
+	receipts := slices.Clone(s.stored.Receipts)
+	for _, c := range s.copies {
+		receipts = append(receipts, c.target)
+	}
+	return receipts
+}
+
+// waitForQuorum returns the chunk with the receipts of a quorum. Further copies go on in the background.
+func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
+	if s.shard == nil {
+		return chunk.Stored{}, s.err
+	}
+	timer := time.NewTimer(watchInterval)
+	defer timer.Stop()
+	for isRetryScheduled := false; ; {
+		s.collectOutcomes()
+		membership := s.shard.getRoute().Membership
+		if membership.HasQuorum(s.stored.Receipts) {
+			s.detachCopies(ctx, timer, len(membership.ListBodyTargets()))
+			return s.stored, nil
+		}
+		if !isRetryScheduled && !membership.HasQuorum(s.listExpectedReceipts()) {
+			isRetryScheduled = true
+			timer.Reset(s.retry.advanceBackoff())
+		}
+		select {
+		case <-s.finished:
+			continue
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+		if err := s.restartCopies(ctx); err != nil {
+			s.abandon()
+			return chunk.Stored{}, err
+		}
+		isRetryScheduled = false
+		timer.Reset(watchInterval)
+	}
+}
+
+// restartCopies turns to every target of a refreshed route, including those that were skipped as slow.
+func (s *bodyStore) restartCopies(ctx context.Context) error {
+	if s.shard.getRouteAge() >= maxBackoff {
+		s.shard.refreshRoute(ctx)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	membership := s.shard.getRoute().Membership
+	if !membership.HasQuorum(slices.DeleteFunc(membership.ListBodyTargets(), func(target cluster.ReplicaID) bool { return !s.hasSpace(target.Node()) })) {
+		return errDiskFull
+	}
+	if err := s.retry.recordFailure(s.err); err != nil {
+		return err
+	}
+	s.startCopies(s.hasSpace)
+	return nil
+}
+
+// detachCopies moves the running copies to the backlog. While that is full it waits briefly for a peer that has
+// kept up so far, because a dropped copy costs more as repair. It drops the copies of a peer that stays behind.
+func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetCount int) {
+	g := s.shard.gateway
+	g.metrics.droppedCopies.Add(float64(max(targetCount-len(s.stored.Receipts)-len(s.copies), 0)))
+	backpressure := min(max(2*(g.getUptime()-s.retry.startTime), minBackpressure), maxBackpressure)
+	for _, c := range s.copies {
+		node := c.target.Node()
+		if g.backlog.tryAddCopy(node, s.body.Cap()) {
+			if !c.state.CompareAndSwap(copyRunning, copyDetached) {
+				g.backlog.removeCopy(node, s.body.Cap())
+			}
+			continue
+		}
+		if !g.backlog.isSaturated(node) {
+			g.metrics.delayedWrites.Inc()
+			timer.Reset(backpressure)
+			if s.waitForCopy(ctx, c, timer) {
+				continue
+			}
+		}
+		g.metrics.droppedCopies.Inc()
+		c.cancel()
+	}
+}
+
+// waitForCopy reports whether c finished in time.
+func (s *bodyStore) waitForCopy(ctx context.Context, c *bodyCopy, timer *time.Timer) bool {
+	for c.state.Load() != copyFinished {
+		select {
+		case <-s.finished:
+		case <-timer.C:
+			s.shard.gateway.backlog.markSlow(c.target.Node())
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// abandon cancels the copies. Replicas collect what they have stored once its epoch closes.
+func (s *bodyStore) abandon() {
+	for _, c := range s.copies {
+		c.cancel()
+	}
+}

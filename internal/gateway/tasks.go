@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// taskGroup tracks goroutines that may outlive their request.
+type taskGroup struct {
+	// ctx ends when the group is closed. Every task must return promptly after that.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.RWMutex
+	running sync.WaitGroup
+}
+
+func newTaskGroup() *taskGroup {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &taskGroup{ctx: ctx, cancel: cancel}
+}
+
+// start runs task in a goroutine. A task that a late request starts after close still runs, to release what it owns.
+func (t *taskGroup) start(task func()) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.ctx.Err() != nil {
+		go task()
+		return
+	}
+	t.running.Go(task)
+}
+
+func (t *taskGroup) close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.running.Wait()
+}
+
+// sleep returns after duration, or with the error of ctx.
+func sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,250 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	// pipelineDepth is the number of chunks of one upload that may wait between the reader and the committer.
+	pipelineDepth = 1
+	// maxBatchDelay bounds the time from a chunk's receipts to the commit of its reference, far below an epoch.
+	maxBatchDelay = 3 * time.Second
+	// maxRestoreCount bounds how often one command's chunks are stored again after a refusal.
+	maxRestoreCount = 8
+)
+
+// upload is the state of one Put or PutPart.
+type upload struct {
+	gateway *Gateway
+	bucket  *cluster.Bucket
+	command *object.Command
+	shard   *shardRouter
+	digest  hash.Hash
+	// content holds the chunks that have a quorum but no committed reference.
+	content object.Content
+}
+
+// Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
+func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (*object.Result, error) {
+	if err := g.writes.admitRequest(); err != nil {
+		return nil, err
+	}
+	defer g.writes.finishRequest()
+	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key), digest: md5.New()}
+	source := &chunker{admission: g.writes, body: body, chunkSize: g.GetMap().ChunkSize}
+	result, err := u.run(ctx, source)
+	if u.content.Attempt != 0 && getResultError(result, err) != nil {
+		u.abortAttempt()
+	}
+	return result, err
+}
+
+func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, error) {
+	last, err := source.readChunk(ctx)
+	if err == nil && !source.isFinished {
+		last, err = u.streamChunks(ctx, source, last)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer last.release()
+	receivedTime := time.Now()
+	if last.body.Len() > 0 {
+		if err := u.finishChunk(ctx, u.gateway.startStore(ctx, u.shard, last.body)); err != nil {
+			return nil, err
+		}
+	}
+	if err := u.setDigests(source.body); err != nil {
+		return nil, err
+	}
+	result, err := u.commitContent(ctx, u.command, last)
+	if getResultError(result, err) == nil {
+		u.gateway.metrics.commitDuration.Observe(time.Since(receivedTime).Seconds())
+	}
+	return result, err
+}
+
+// pendingChunk is a chunk on its way from the reader to the committer.
+type pendingChunk struct {
+	memory *reservation
+	store  *bodyStore
+}
+
+// streamChunks stores first and every later chunk but the last, which it returns.
+func (u *upload) streamChunks(ctx context.Context, source *chunker, first *reservation) (*reservation, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pending, finished := make(chan pendingChunk, pipelineDepth), make(chan struct{})
+	go func() {
+		defer close(finished)
+		if err := u.commitBatches(ctx, pending); err != nil {
+			cancel(err)
+		}
+		for next := range pending {
+			next.store.abandon()
+			next.memory.release()
+		}
+	}()
+	memory := first
+	for ctx.Err() == nil && !source.isFinished {
+		pending <- pendingChunk{memory, u.gateway.startStore(ctx, u.shard, memory.body)}
+		var err error
+		if memory, err = source.readChunk(ctx); err != nil {
+			cancel(err)
+		}
+	}
+	close(pending)
+	<-finished
+	if err := context.Cause(ctx); err != nil {
+		if memory != nil {
+			memory.release()
+		}
+		return nil, err
+	}
+	return memory, nil
+}
+
+// commitBatches consumes pending until it is closed. It leaves room in u.content for the last chunk.
+func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk) error {
+	var batchDue <-chan time.Time
+	for {
+		select {
+		case next, isOpen := <-pending:
+			if !isOpen {
+				return nil
+			}
+			err := u.finishChunk(ctx, next.store)
+			next.memory.release()
+			if err != nil {
+				return err
+			}
+			if batchDue == nil {
+				batchDue = time.After(maxBatchDelay)
+			}
+			if len(u.content.Chunks) < object.MaxChunksPerCommand {
+				continue
+			}
+		case <-batchDue:
+		}
+		batchDue = nil
+		if err := u.appendChunks(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// finishChunk computes the MD5 while the copies are in flight, and then waits for their quorum.
+func (u *upload) finishChunk(ctx context.Context, store *bodyStore) error {
+	u.digest.Write(store.body.Bytes())
+	stored, err := store.waitForQuorum(ctx)
+	if err == nil {
+		u.content.Chunks = append(u.content.Chunks, stored)
+	}
+	return err
+}
+
+func (u *upload) appendChunks(ctx context.Context) error {
+	result, err := u.commitContent(ctx, &object.Command{Key: u.command.Key, AppendChunks: &object.Content{}}, nil)
+	if err := getResultError(result, err); err != nil {
+		return err
+	}
+	offset := u.content.Offset
+	for _, stored := range u.content.Chunks {
+		offset += int64(stored.Reference.Size)
+	}
+	u.content = object.Content{Attempt: result.Attempt, Offset: offset}
+	return nil
+}
+
+func (u *upload) setDigests(body object.Body) error {
+	sum := u.digest.Sum(nil)
+	if body.ExpectedMD5 != nil && !bytes.Equal(sum, body.ExpectedMD5) {
+		return object.ErrBadDigest.WithMessage("The MD5 of the data is %x, but Content-MD5 is %x.", sum, body.ExpectedMD5)
+	}
+	etag, checksum := hex.EncodeToString(sum), body.Reader.GetChecksum()
+	if put := u.command.Put; put != nil {
+		put.ETag, put.Checksum = etag, checksum
+	} else {
+		u.command.PutPart.ETag, u.command.PutPart.Checksum = etag, checksum
+	}
+	if u.command.IsRequestIDDerived {
+		mixed := chunk.ComputeHash(append(sum, u.command.RequestID[:]...))
+		u.command.RequestID = object.RequestID(mixed[:len(u.command.RequestID)])
+	}
+	return nil
+}
+
+// commitContent commits command with u.content, and stores the chunks again if the shard refuses their receipts
+// or IDs. last, unless nil, holds the body of the final chunk; the other bodies are fetched from their holders.
+func (u *upload) commitContent(ctx context.Context, command *object.Command, last *reservation) (*object.Result, error) {
+	request := u.gateway.newMutation(u.shard, u.bucket, command)
+	for restoreCount := 0; ; restoreCount++ {
+		*command.GetContent() = u.content
+		result, err := request.commit(ctx)
+		if err != nil {
+			return nil, err
+		}
+		needsNewIDs := errors.Is(result.Error, object.ErrChunkEpoch) || errors.Is(result.Error, object.ErrChunkReferenced)
+		if restoreCount == maxRestoreCount || !needsNewIDs && !errors.Is(result.Error, object.ErrNoReceiptQuorum) {
+			return result, nil
+		}
+		u.gateway.metrics.restores.Inc()
+		restored := make([]chunk.Stored, len(u.content.Chunks))
+		for index, stored := range u.content.Chunks {
+			var memory *reservation
+			if index == len(restored)-1 && last != nil && last.body.Len() > 0 {
+				memory = last
+			}
+			if restored[index], err = u.restoreChunk(ctx, stored, memory, needsNewIDs); err != nil {
+				return nil, err
+			}
+		}
+		u.content.Chunks = restored
+	}
+}
+
+func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, memory *reservation, needsNewID bool) (chunk.Stored, error) {
+	if !needsNewID && u.shard.getRoute().Membership.HasQuorum(stored.Receipts) {
+		return stored, nil
+	}
+	if memory == nil {
+		// The read budget, because this upload's own pipeline may hold the rest of the write budget.
+		memory = u.gateway.reads.memory.newReservation()
+		defer memory.release()
+		err := memory.grow(ctx, int(stored.Reference.Size))
+		if err == nil {
+			memory.body, err = u.gateway.fetchBody(ctx, u.shard, stored.Reference, stored.Receipts)
+		}
+		if err != nil {
+			return chunk.Stored{}, err
+		}
+	}
+	if needsNewID {
+		return u.gateway.startStore(ctx, u.shard, memory.body).waitForQuorum(ctx)
+	}
+	return u.gateway.resumeStore(u.shard, memory.body, stored).waitForQuorum(ctx)
+}
+
+// abortAttempt releases the committed chunks of a failed upload in the background. If it fails, they expire.
+func (u *upload) abortAttempt() {
+	g := u.gateway
+	command := &object.Command{
+		Bucket: object.NewBucketState(u.bucket), Key: u.command.Key,
+		AbortAttempt: &object.AbortAttempt{Attempt: u.content.Attempt},
+	}
+	g.tasks.start(func() {
+		if _, err := g.ProposeCommand(g.tasks.ctx, u.shard.id, command); err != nil {
+			g.logger.Debug("abort of upload attempt failed", "shard", u.shard.id, "attempt", command.AbortAttempt.Attempt, "error", err)
+		}
+	})
+}
