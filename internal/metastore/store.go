@@ -17,8 +17,15 @@ import (
 // FormatVersion is the version of the key layout and of the rows in it.
 const FormatVersion = 1
 
-// ErrNewerFormat means that the database was written by a later release.
-var ErrNewerFormat = errors.New("disk format is newer than this release supports")
+// corruptionFlagName names the file that keeps a database from opening again after a read found it corrupt.
+const corruptionFlagName = "CORRUPT"
+
+var (
+	// ErrNewerFormat means that the database was written by a later release.
+	ErrNewerFormat = errors.New("disk format is newer than this release supports")
+	// ErrCorrupt means that the database failed a checksum or lacks a file.
+	ErrCorrupt = errors.New("metadata is corrupt")
+)
 
 // Config configures Open.
 type Config struct {
@@ -57,8 +64,22 @@ func Open(config Config) (*Store, error) {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	flagPath := config.FileSystem.PathJoin(config.Directory, corruptionFlagName)
+	if _, err := config.FileSystem.Stat(flagPath); err == nil {
+		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, ErrCorrupt)
+	}
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		flag, err := config.FileSystem.Create(flagPath, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = flag.Close()
+		}
+		logger.Fatalf("%s is corrupt; a restart sets the metadata aside: %v", info.Path, errors.Join(info.Details, err))
+	}}
 	options.EnsureDefaults()
 	database, err := pebble.Open(config.Directory, options)
+	if pebble.IsCorruptionError(err) {
+		err = errors.Join(ErrCorrupt, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}

@@ -39,7 +39,7 @@ func (s *Service) handleGetRoute(_ context.Context, _ cluster.NodeID, request *R
 	if group == nil {
 		return &RouteResponse{Refusal: RefusalNoReplica}, nil
 	}
-	return &RouteResponse{Route: buildRoute(group)}, nil
+	return &RouteResponse{Route: buildRoute(group), ByteCount: getShardState(group).ChunkBytes}, nil
 }
 
 func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*StoreResponse, []*buffer.Buffer, error) {

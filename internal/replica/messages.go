@@ -65,6 +65,8 @@ type RouteRequest struct {
 type RouteResponse struct {
 	Refusal Refusal `cbor:"1,keyasint,omitempty"`
 	Route   *Route  `cbor:"2,keyasint,omitempty"`
+	// ByteCount is the total size of the shard's chunks.
+	ByteCount int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // StoreRequest is the argument of StoreBody.

@@ -1,0 +1,108 @@
+package multiraft
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// forgetWrite leaves an acknowledged write on node 0 alone, which is down: node 1 had it and is restored
+// from an older image, and node 2 missed it.
+func forgetWrite(c *testCluster, isRebooted bool) {
+	c.write("old")
+	c.readValues(1)
+	c.readValues(2)
+	image := c.captureImage(1)
+	c.crashNode(2)
+	c.write("new")
+	c.crashNode(0)
+	c.crashNode(1)
+	c.nodes[1].disk = image
+	if isRebooted {
+		c.nodes[1].runtime = vfs.NewMem()
+	}
+	c.startNode(1)
+	c.startNode(2)
+}
+
+func TestRestoredReplicaElectsNoLeaderThatLacksItsWrite(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, 3, 3)
+			forgetWrite(c, isRebooted)
+			c.requireNoLeader(20 * time.Second)
+			// The check outlasts a restart, although the marker now matches the disk.
+			c.crashNode(1)
+			c.startNode(1)
+			c.requireNoLeader(20 * time.Second)
+			require.Equal(t, []cluster.NodeID{c.Endpoints[0].Node()}, c.getGroup(1).GetStatus().AwaitedNodes)
+			c.startNode(0)
+			for index := range 3 {
+				require.Equal(t, []string{"old", "new"}, c.readValues(index))
+			}
+			// The restored replica votes again.
+			c.crashNode(0)
+			c.write("last")
+		})
+	}
+}
+
+func TestAnsweredCheckStillRefusesShorterLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		forgetWrite(c, true)
+		c.crashNode(2)
+		c.startNode(0)
+		// Node 0 answers the probes, but its group does not campaign.
+		c.getGroup(0).post(func() { c.getGroup(0).startCheck(true, 0) })
+		c.startNode(2)
+		c.waitUntil("the check is answered", func() bool { return len(c.getGroup(1).GetStatus().AwaitedNodes) == 0 })
+		c.requireNoLeader(20 * time.Second)
+	})
+}
+
+func TestOperatorSkipsAbsentVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		forgetWrite(c, true)
+		c.getGroup(1).SkipVoter(c.Endpoints[0].Node())
+		require.Equal(t, []string{"old"}, c.readValues(1))
+	})
+}
+
+func TestRestartWithMarkerNeedsNoAnswerFromDeadVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		c.write("first")
+		c.readValues(1)
+		c.readValues(2)
+		c.crashNode(0)
+		c.crashNode(1)
+		c.startNode(1)
+		c.write("second")
+	})
+}
+
+func TestFollowerBehindItsMatchIndexCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		c.write("old")
+		follower := (c.waitForLeader() + 1) % 3
+		c.readValues(follower)
+		// A restored virtual machine rolls back the marker together with the disk.
+		image, runtime := c.captureImage(follower), vfs.NewMem()
+		_, err := vfs.Clone(c.nodes[follower].runtime, runtime, "run", "run")
+		require.NoError(t, err)
+		c.write("new")
+		c.readValues(follower)
+		c.crashNode(follower)
+		c.nodes[follower].disk, c.nodes[follower].runtime = image, runtime
+		c.startNode(follower)
+		require.Equal(t, []string{"old", "new"}, c.readValues(follower))
+	})
+}

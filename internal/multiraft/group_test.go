@@ -1,0 +1,165 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+func makeValues(count, size int) (values []string) {
+	for index := range count {
+		values = append(values, fmt.Sprint(index, strings.Repeat("x", size)))
+	}
+	return values
+}
+
+func TestAcknowledgedEntriesSurviveCrashOfAllNodes(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, voterCount, voterCount)
+			expected := makeValues(50, 1)
+			c.write(expected...)
+			for index := range voterCount {
+				c.crashNode(index)
+			}
+			for index := range voterCount {
+				c.startNode(index)
+			}
+			for index := range voterCount {
+				require.Equal(t, expected, c.readValues(index))
+			}
+		})
+	}
+}
+
+func TestFailoverDoesNotWaitForTimeoutAfterCrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		for range 20 {
+			time.Sleep(time.Second)
+			leader, start := c.waitForLeader(), time.Now()
+			c.crashNode(leader)
+			c.write("value")
+			require.Less(t, time.Since(start), leaderTimeout/2, "simulated time")
+			c.startNode(leader)
+		}
+	})
+}
+
+func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		isolated := c.waitForLeader()
+		c.Network.Isolate(transporttest.GetHostName(isolated))
+		require.Error(t, c.readIndex(isolated))
+		_, err := c.getGroup(isolated).Propose(context.Background(), []byte("minority"))
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		c.write("majority")
+		c.Network.Heal()
+		require.Equal(t, []string{"majority"}, c.readValues(isolated))
+	})
+}
+
+func TestLaggingFollowerInstallsSnapshotOfSeveralPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		c.write("first")
+		follower := (c.waitForLeader() + 1) % 3
+		c.crashNode(follower)
+		values := makeValues(600, 3*snapshotPageSize/600)
+		c.write(values...)
+		c.startNode(follower)
+		expected := append([]string{"first"}, values...)
+		require.Equal(t, expected, c.readValues(follower))
+		snapshotIndex, err := GetSnapshotIndex(c.nodes[follower].store, testGroup)
+		require.NoError(t, err)
+		require.Greater(t, snapshotIndex, uint64(600))
+		c.crashNode(follower)
+		c.startNode(follower)
+		require.Equal(t, expected, c.readValues(follower))
+	})
+}
+
+func TestSwappedReplicaIsDestroyed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 4, 3)
+		c.write("before")
+		outgoingIndex := (c.waitForLeader() + 1) % 3
+		outgoing, learner := c.getGroup(outgoingIndex).replica, cluster.NewReplicaID(c.Endpoints[3].Node(), 2)
+		require.NoError(t, c.changeMembership(func(next *cluster.Membership) { next.Learners = []cluster.ReplicaID{learner} }))
+		require.Equal(t, []string{"before"}, c.readValues(3))
+		require.NoError(t, c.changeMembership(func(next *cluster.Membership) {
+			next.OutgoingVoters, next.Learners, next.Retiring = next.Voters, nil, []cluster.ReplicaID{outgoing}
+			next.Voters = append(slices.DeleteFunc(slices.Clone(next.Voters), func(id cluster.ReplicaID) bool { return id == outgoing }), learner)
+		}))
+		c.crashNode(3)
+		c.startNode(3)
+		c.write("joint")
+		require.NoError(t, c.changeMembership(func(next *cluster.Membership) { next.OutgoingVoters = nil }))
+		c.crashNode(outgoingIndex)
+		require.NoError(t, c.changeMembership(func(next *cluster.Membership) { next.Retiring = nil }))
+		c.startNode(outgoingIndex)
+		c.waitUntil("the removed replica is destroyed", func() bool { return c.getGroup(outgoingIndex) == nil })
+		c.crashNode(c.waitForLeader())
+		c.write("after")
+		require.Equal(t, []string{"before", "joint", "after"}, c.readValues(c.waitForLeader()))
+	})
+}
+
+func TestInvalidMembershipChangeIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		require.ErrorIs(t, c.changeMembership(func(next *cluster.Membership) { next.Generation = 1 }), ErrStaleMembership)
+		require.ErrorContains(t, c.changeMembership(func(next *cluster.Membership) { next.Voters = next.Voters[:2] }), "cannot follow")
+		require.ErrorContains(t, c.changeMembership(func(next *cluster.Membership) { next.Learners = next.Voters[:1] }), "repeated")
+		require.Equal(t, uint32(1), c.getGroup(0).GetStatus().Membership.Generation)
+	})
+}
+
+func TestForcedMembershipRecoversLostMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5, 5)
+		c.write("before")
+		c.readValues(3)
+		for index := range 3 {
+			c.crashNode(index)
+		}
+		c.requireNoLeader(5 * time.Second)
+		require.NoError(t, c.getGroup(3).ForceMembership(context.Background(), []cluster.ReplicaID{c.getGroup(3).replica}))
+		c.write("after")
+		require.Equal(t, []string{"before", "after"}, c.readValues(4))
+	})
+}
+
+func FuzzParseEnvelope(f *testing.F) {
+	valid, err := envelope{testGroup, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(2))}}.appendTo(nil)
+	require.NoError(f, err)
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if parsed, err := parseEnvelope(payload); err == nil {
+			encoded, err := parsed.appendTo(nil)
+			require.NoError(t, err)
+			_, err = parseEnvelope(encoded)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func FuzzParseField(f *testing.F) {
+	f.Add(appendField(nil, []byte("key")))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if field, rest, err := parseField(encoded); err == nil {
+			require.Less(t, len(field)+len(rest), len(encoded))
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package multiraft
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+const testGroup cluster.GroupID = 7
+
+// listMachine stores each entry under its index.
+type listMachine struct{ group cluster.GroupID }
+
+func (listMachine) Load(pebble.Reader) error { return nil }
+func (listMachine) NotifyCommitted()         {}
+
+func (m listMachine) Apply(batch *pebble.Batch, entry Entry) (any, error) {
+	return entry.Index, batch.Set(binary.BigEndian.AppendUint64(metastore.SpaceState.MakeGroupKey(m.group), entry.Index), entry.Data, nil)
+}
+
+type testNode struct {
+	disk, runtime *vfs.MemFS
+	store         *metastore.Store
+	host          *Host
+}
+
+type testCluster struct {
+	*transporttest.Cluster
+	t     *testing.T
+	nodes []*testNode
+}
+
+// newTestCluster starts nodeCount nodes, of which the first voterCount form testGroup.
+func newTestCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
+	c := &testCluster{Cluster: transporttest.NewCluster(t, nodeCount), t: t}
+	c.Network.SetConditions(transporttest.Conditions{Delay: time.Millisecond})
+	var voters []cluster.NodeID
+	for index := range nodeCount {
+		c.nodes = append(c.nodes, &testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()})
+		c.openNode(index)
+		if index < voterCount {
+			voters = append(voters, c.Endpoints[index].Node())
+		}
+	}
+	t.Cleanup(func() {
+		for index := range c.nodes {
+			c.crashNode(index)
+		}
+	})
+	for index := range voterCount {
+		require.NoError(t, c.nodes[index].host.Bootstrap(testGroup, cluster.NewMembership(voters), nil))
+	}
+	c.waitForLeader()
+	return c
+}
+
+func (c *testCluster) openNode(index int) {
+	node, logger := c.nodes[index], slog.New(slog.DiscardHandler)
+	var err error
+	node.store, err = metastore.Open(metastore.Config{FileSystem: node.disk, Directory: "metadata", MemoryBytes: 1 << 20, Logger: logger})
+	require.NoError(c.t, err)
+	node.host, err = Open(Config{
+		Endpoint: c.Endpoints[index], Metadata: node.store, Maps: c.Maps, Logger: logger,
+		NewStateMachine:   func(group cluster.GroupID) StateMachine { return listMachine{group} },
+		RuntimeFileSystem: node.runtime, RuntimeDirectory: "run", BootID: "boot", RetainedEntryCount: 16,
+	})
+	require.NoError(c.t, err)
+}
+
+// crashNode keeps only the synced writes.
+func (c *testCluster) crashNode(index int) {
+	node := c.nodes[index]
+	if node.host == nil {
+		return
+	}
+	c.Hosts[index].Crash()
+	image := c.captureImage(index)
+	require.NoError(c.t, c.Endpoints[index].Close())
+	require.NoError(c.t, node.host.Close())
+	require.NoError(c.t, node.store.Close())
+	node.disk, node.host = image, nil
+}
+
+func (c *testCluster) captureImage(index int) *vfs.MemFS {
+	return c.nodes[index].disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+func (c *testCluster) startNode(index int) {
+	c.RestartNode(c.t, index)
+	c.openNode(index)
+}
+
+func (c *testCluster) getGroup(index int) *Group {
+	if host := c.nodes[index].host; host != nil {
+		return host.GetGroup(testGroup)
+	}
+	return nil
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "timeout waiting until %s", description)
+	}
+}
+
+// findLeader returns the index of the node whose leadership a quorum confirms, or -1.
+func (c *testCluster) findLeader() int {
+	for index := range c.nodes {
+		if group := c.getGroup(index); group != nil && group.GetStatus().IsLeader && c.readIndex(index) == nil {
+			return index
+		}
+	}
+	return -1
+}
+
+func (c *testCluster) waitForLeader() (leader int) {
+	c.t.Helper()
+	c.waitUntil("a leader is elected", func() bool { leader = c.findLeader(); return leader >= 0 })
+	return leader
+}
+
+func (c *testCluster) requireNoLeader(duration time.Duration) {
+	c.t.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		require.Equal(c.t, -1, c.findLeader())
+	}
+}
+
+func (c *testCluster) readIndex(index int) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	_, err := c.getGroup(index).ReadIndex(ctx)
+	return err
+}
+
+func (c *testCluster) write(values ...string) {
+	c.t.Helper()
+	for _, value := range values {
+		_, err := c.getGroup(c.waitForLeader()).Propose(context.Background(), []byte(value))
+		require.NoError(c.t, err)
+	}
+}
+
+// readValues returns the node's state after a linearizable read.
+func (c *testCluster) readValues(index int) (values []string) {
+	c.t.Helper()
+	c.waitUntil("the replica is current", func() bool { return c.getGroup(index) != nil && c.readIndex(index) == nil })
+	iterator, err := metastore.NewPrefixIterator(c.nodes[index].store, metastore.SpaceState.MakeGroupKey(testGroup))
+	require.NoError(c.t, err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		values = append(values, string(iterator.Value()))
+	}
+	require.NoError(c.t, iterator.Close())
+	return values
+}
+
+func (c *testCluster) changeMembership(change func(next *cluster.Membership)) error {
+	group := c.getGroup(c.waitForLeader())
+	next := group.GetStatus().Membership
+	next.Generation++
+	change(&next)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	return group.ChangeMembership(ctx, next)
+}
