@@ -28,6 +28,8 @@ type Config struct {
 	IsGatewayOnly                  bool
 	MemoryBytes                    int64
 	RepairBytesPerSecond           int64
+	// RetainedEntryCount is the length of each Raft log after truncation. Zero selects the default.
+	RetainedEntryCount uint64
 	// ClusterSecrets and RootKeys list the current value first and then the others that are accepted.
 	ClusterSecrets [][]byte
 	RootKeys       []cluster.AccessKey
@@ -36,7 +38,8 @@ type Config struct {
 
 // Environment is everything that a node uses outside its own memory. Run uses the operating system's.
 type Environment struct {
-	Network                               transport.Network
+	// Network carries peer traffic, and ServerNetwork provides the S3 and admin listeners.
+	Network, ServerNetwork                transport.Network
 	MetadataFileSystem, RuntimeFileSystem vfs.FS
 	BodyFileSystem                        disk.FileSystem
 	// BootID changes whenever the machine restarts.
@@ -44,8 +47,3 @@ type Environment struct {
 	// OnFatalError is called when the metadata disk fails. It must not return.
 	OnFatalError func(error)
 }
-
-// Entry points, defined in node.go:
-//
-//	Run(ctx, Config) error: serves until ctx ends, then stops gracefully.
-//	Start(Config, Environment) (*Node, error); (*Node).Close() error.

@@ -1,0 +1,8 @@
+package node
+
+import "os"
+
+func readBootID() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id), err
+}

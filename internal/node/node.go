@@ -1,0 +1,232 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/kavrel/kavrel/internal/admin"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/gateway"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/s3api"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// Shares of Config.MemoryBytes, in percent. The rest is for Raft, the runtime and garbage that awaits collection.
+const (
+	gatewayMemoryPercent   = 45
+	metadataMemoryPercent  = 15
+	transportMemoryPercent = 15
+	repairMemoryPercent    = 3
+)
+
+// Node is one running server. The storage components are nil on a gateway-only node.
+type Node struct {
+	Registry *prometheus.Registry
+	Metadata *metastore.Store
+	Endpoint *peer.Endpoint
+	Control  *control.Agent
+	Gateway  *gateway.Gateway
+	Admin    *admin.Server
+	Bodies   *chunkstore.Store
+	Host     *multiraft.Host
+	Repair   *repair.Service
+	Replicas *replica.Service
+
+	config        Config
+	environment   Environment
+	repairLimiter *rate.Limiter
+	s3            *s3api.Server
+	// serveErrors receives the result of each HTTP server.
+	serveErrors chan error
+	// closers run in reverse order.
+	closers []func() error
+}
+
+// Start opens the node's disks and starts to serve. Metadata that is corrupt, or that belongs to a replaced
+// incarnation, is set aside first.
+func Start(config Config, environment Environment) (*Node, error) {
+	n, err := startOnce(config, environment)
+	if errors.Is(err, metastore.ErrCorrupt) || errors.Is(err, control.ErrNodeReplaced) {
+		if err := setMetadataAside(config, environment, err); err != nil {
+			return nil, err
+		}
+		return startOnce(config, environment)
+	}
+	return n, err
+}
+
+func startOnce(config Config, environment Environment) (*Node, error) {
+	n := &Node{
+		Registry: prometheus.NewRegistry(), config: config, environment: environment,
+		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 2),
+	}
+	for _, step := range []func() error{n.openMetadata, n.openTransport, n.openStorage, n.startServices, n.startServers} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	return n, nil
+}
+
+// Close stops the node at once, without handing over its leaderships.
+func (n *Node) Close() (err error) {
+	if n.Endpoint != nil {
+		// Closing the transport first ends the peers' requests, which use every other component.
+		n.closers = append(n.closers, n.Endpoint.Close)
+	}
+	for _, closeComponent := range slices.Backward(n.closers) {
+		err = errors.Join(err, closeComponent())
+	}
+	n.closers = nil
+	return err
+}
+
+func (n *Node) deferClose(closeComponent func()) {
+	n.closers = append(n.closers, func() error {
+		closeComponent()
+		return nil
+	})
+}
+
+func (n *Node) getMemoryShare(percent int64) int64 { return n.config.MemoryBytes / 100 * percent }
+
+func (n *Node) openMetadata() (err error) {
+	fileSystem := n.environment.MetadataFileSystem
+	directory := fileSystem.PathJoin(n.config.DataDirectory, metadataDirectoryName)
+	n.Metadata, err = metastore.Open(metastore.Config{
+		FileSystem: fileSystem, Directory: directory, MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
+		Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
+	})
+	if err == nil {
+		n.closers = append(n.closers, n.Metadata.Close)
+	}
+	return err
+}
+
+func (n *Node) openTransport() error {
+	config := n.config
+	id, err := loadIdentity(n.Metadata, config)
+	if err != nil {
+		return err
+	}
+	n.Control, err = control.NewAgent(control.Config{
+		Metadata: n.Metadata, Node: id, Name: config.Name, Zone: config.Zone, IsGatewayOnly: config.IsGatewayOnly,
+		JoinAddresses: config.JoinAddresses, RepairBytesPerSecond: config.RepairBytesPerSecond, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	peers, err := transport.New(transport.Config{
+		Network: n.environment.Network, ListenAddress: config.PeerAddress,
+		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.PeerAddress),
+		Node:             id, Name: config.Name, Secrets: config.ClusterSecrets, Maps: n.Control,
+		MemoryBytes: n.getMemoryShare(transportMemoryPercent), RepairLimiter: n.repairLimiter,
+		Logger: config.Logger, Registerer: n.Registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.Endpoint = peer.NewEndpoint(peers)
+	return nil
+}
+
+func (n *Node) openStorage() (err error) {
+	config := n.config
+	if config.IsGatewayOnly {
+		return nil
+	}
+	n.Repair = repair.New(repair.Config{
+		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control,
+		UploadLimiter: n.repairLimiter, UploadBytesPerSecond: config.RepairBytesPerSecond,
+		MemoryBytes: n.getMemoryShare(repairMemoryPercent), Logger: config.Logger, Registerer: n.Registry,
+	})
+	directories := config.BodyDirectories
+	if len(directories) == 0 {
+		directories = []string{n.environment.MetadataFileSystem.PathJoin(config.DataDirectory, "bodies")}
+	}
+	n.Bodies, err = chunkstore.Open(chunkstore.Config{
+		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name,
+		Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
+		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Bodies.Close)
+	n.Host, err = multiraft.Open(multiraft.Config{
+		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control, NewStateMachine: n.newStateMachine,
+		RuntimeFileSystem: n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
+		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount,
+		Logger: config.Logger, OnFatalError: n.environment.OnFatalError,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Host.Close)
+	n.Repair.Start(n.Host, n.Bodies)
+	n.deferClose(n.Repair.Close)
+	n.Replicas = replica.Start(replica.Config{
+		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair,
+		Control: n.Control, Logger: config.Logger,
+	})
+	n.deferClose(n.Replicas.Close)
+	return nil
+}
+
+func (n *Node) newStateMachine(group cluster.GroupID) multiraft.StateMachine {
+	if group == cluster.ControlGroup {
+		return n.Control.NewStateMachine()
+	}
+	return replica.NewStateMachine(group, n.Repair, n.Bodies)
+}
+
+func (n *Node) startServices() error {
+	n.Gateway = gateway.New(gateway.Config{
+		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent),
+		Logger: n.config.Logger, Registerer: n.Registry,
+	})
+	n.deferClose(n.Gateway.Close)
+	services := control.Services{
+		Endpoint: n.Endpoint, Host: n.Host, GetShardBytes: n.fetchShardBytes, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
+	}
+	if n.Bodies != nil {
+		services.HasUsableDisk = n.Bodies.IsUsable
+	}
+	n.Control.Start(services)
+	n.deferClose(n.Control.Close)
+	n.Admin = admin.New(admin.Config{
+		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
+		Bodies: n.Bodies, RootKeys: n.config.RootKeys, Registry: n.Registry, Logger: n.config.Logger,
+	})
+	n.deferClose(n.Admin.Close)
+	n.Endpoint.Start()
+	return nil
+}
+
+// fetchShardBytes returns the size of a shard as its first reachable replica reports it.
+func (n *Node) fetchShardBytes(ctx context.Context, shard cluster.GroupID) (int64, error) {
+	clusterMap := n.Control.GetMap()
+	for _, host := range clusterMap.GetPlacement(shard).ListHosts() {
+		if clusterMap.IsGone(host) || n.Endpoint.IsSuspected(host) {
+			continue
+		}
+		response, err := replica.GetRoute.Call(ctx, n.Endpoint, host, &replica.RouteRequest{Shard: shard})
+		if err == nil && response.Refusal == replica.RefusalNone {
+			return response.ByteCount, nil
+		}
+	}
+	return 0, fmt.Errorf("no replica of shard %s answered", shard)
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	handoverTimeout = 3 * time.Second
+	// requestDrainTimeout is how long a graceful stop lets running S3 requests finish.
+	requestDrainTimeout = 20 * time.Second
+)
+
+// Run serves on the operating system's disks and network until ctx ends, and then stops gracefully.
+func Run(ctx context.Context, config Config) error {
+	if relative, err := filepath.Rel(getAbsolutePath(config.DataDirectory), getAbsolutePath(config.RuntimeDirectory)); err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("--runtime-dir %s is inside --data-dir %s, so a restored disk would go unnoticed; choose another directory",
+			config.RuntimeDirectory, config.DataDirectory)
+	}
+	bootID, err := readBootID()
+	if err != nil {
+		return fmt.Errorf("read the machine's boot ID: %w", err)
+	}
+	// The data directory holds users' objects and the secrets of their access keys.
+	syscall.Umask(0o077)
+	return runIncarnations(ctx, config, Environment{
+		Network: &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
+		MetadataFileSystem: vfs.Default, RuntimeFileSystem: vfs.Default, BodyFileSystem: disk.OS{},
+		BootID: strings.TrimSpace(bootID),
+		OnFatalError: func(err error) {
+			config.Logger.Error("stopping, because the metadata disk failed", "error", err)
+			os.Exit(1)
+		},
+	})
+}
+
+func getAbsolutePath(path string) string {
+	if absolute, err := filepath.Abs(path); err == nil {
+		return absolute
+	}
+	return path
+}
+
+// runIncarnations restarts the node as a new incarnation whenever the cluster has replaced it.
+func runIncarnations(ctx context.Context, config Config, environment Environment) error {
+	for {
+		n, err := Start(config, environment)
+		if err != nil {
+			return err
+		}
+		config.Logger.Info("node started", "name", config.Name, "id", n.Endpoint.Node().String(), "s3", config.S3Address)
+		if err = n.Serve(ctx); !errors.Is(err, control.ErrNodeReplaced) {
+			return err
+		}
+	}
+}
+
+// Serve waits until ctx ends or the node fails, and closes the node. After control.ErrNodeReplaced,
+// the metadata has been set aside and the caller starts the node again.
+func (n *Node) Serve(ctx context.Context) error {
+	var err error
+	select {
+	case <-ctx.Done():
+		n.handOver()
+	case err = <-n.Control.Failure():
+	case err = <-n.serveErrors:
+	}
+	closeErr := n.Close()
+	if errors.Is(err, control.ErrNodeReplaced) {
+		if err := setMetadataAside(n.config, n.environment, err); err != nil {
+			return err
+		}
+	}
+	return errors.Join(err, closeErr)
+}
+
+// handOver lets running requests finish and gives the node's leaderships away.
+func (n *Node) handOver() {
+	ctx, cancel := context.WithTimeout(context.Background(), requestDrainTimeout)
+	defer cancel()
+	if err := n.s3.Shutdown(ctx); err != nil {
+		n.config.Logger.Warn("stopping before all requests have finished", "error", err)
+	}
+	if n.Replicas != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+		defer cancel()
+		n.Replicas.TransferLeaderships(ctx)
+	}
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/s3api"
+)
+
+const adminIdleTimeout = time.Minute
+
+func (n *Node) startServers() error {
+	return errors.Join(n.startS3Server(), n.startAdminServer())
+}
+
+func (n *Node) startS3Server() (err error) {
+	config := n.config
+	n.s3, err = s3api.NewServer(s3api.Config{
+		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains,
+		TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
+		Logger: config.Logger, Registerer: n.Registry,
+	})
+	if err != nil {
+		return err
+	}
+	listener, err := n.environment.ServerNetwork.Listen(config.S3Address)
+	if err != nil {
+		return fmt.Errorf("listen on --s3-addr: %w", err)
+	}
+	go func() { n.serveErrors <- n.s3.Serve(listener) }()
+	n.deferClose(func() {
+		ctx, cancel := context.WithCancel(context.Background())
+		cancel()
+		// The only error is that of ctx.
+		_ = n.s3.Shutdown(ctx)
+	})
+	return nil
+}
+
+func (n *Node) startAdminServer() error {
+	listener, err := n.environment.ServerNetwork.Listen(n.config.AdminAddress)
+	if err != nil {
+		return fmt.Errorf("listen on --admin-addr: %w", err)
+	}
+	server := &http.Server{
+		Handler: n.Admin, ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
+		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() { n.serveErrors <- server.Serve(listener) }()
+	n.closers = append(n.closers, server.Close)
+	return nil
+}
