@@ -84,7 +84,8 @@ func (t *transaction) checkChunks(chunks []chunk.Stored) (totalSize int64, failu
 			return 0, object.ErrChunkEpoch
 		case !t.membership.HasQuorum(chunks[index].Receipts):
 			return 0, object.ErrNoReceiptQuorum
-		case containsChunk(chunks[:index], reference.ID) || t.get(makeChunkKey(t.shard, reference.ID), nil):
+		case containsChunk(chunks[:index], reference.ID),
+			t.getInEpoch(reference.ID.Epoch(), makeChunkKey(t.shard, reference.ID), nil):
 			return 0, object.ErrChunkReferenced
 		}
 		totalSize += int64(reference.Size)
@@ -104,7 +105,7 @@ func containsChunk(chunks []chunk.Stored, id chunk.ID) bool {
 // addChunk references a chunk that has passed checkChunks.
 func (t *transaction) addChunk(reference chunk.Reference, attempt object.AttemptID) {
 	row := ChunkRow{Reference: reference, Bucket: t.name.bucket, Key: t.name.key, attempt: attempt}
-	t.setBytes(makeChunkKey(t.shard, reference.ID), row.encodeValue())
+	t.setInEpoch(reference.ID.Epoch(), makeChunkKey(t.shard, reference.ID), row.encodeValue())
 	t.state.ChunkCount++
 	t.state.ChunkBytes += int64(reference.Size)
 	t.changes.Added = append(t.changes.Added, reference)

@@ -56,8 +56,10 @@ func newFixture(t testingT) *fixture {
 
 func newFixtureOn(t testingT, store *metastore.Store) *fixture {
 	bucket := &cluster.Bucket{ID: 255, Name: "bucket", Revision: 1}
+	machine := NewMachine(testShard)
+	require.NoError(t, machine.Load(store))
 	return &fixture{
-		t: t, store: store, machine: NewMachine(testShard), planner: NewPlanner(testShard),
+		t: t, store: store, machine: machine, planner: NewPlanner(testShard),
 		membership: cluster.NewMembership([]cluster.NodeID{1, 2, 3}),
 		bucket:     bucket,
 		clusterMap: &cluster.Map{Version: 10, Buckets: map[string]*cluster.Bucket{bucket.Name: bucket}},

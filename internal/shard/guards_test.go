@@ -66,7 +66,12 @@ func TestChunkIsReferencedOnce(t *testing.T) {
 	forEachChunkCommand(t, func(t *testing.T, f *fixture, newCommand func(object.Content) *object.Command) {
 		content := f.newContent(1)
 		f.requireFailure(newCommand(object.Content{Chunks: append(content.Chunks, content.Chunks...)}), object.ErrChunkReferenced)
+		f.advanceEpochs(1)
+		content = f.newContent(1)
+		f.advanceEpochs(1)
 		f.requireSuccess(newCommand(content))
+		f.requireFailure(newCommand(content), object.ErrChunkReferenced)
+		require.NoError(t, f.machine.Load(f.store))
 		f.requireFailure(newCommand(content), object.ErrChunkReferenced)
 	})
 }
@@ -109,6 +114,15 @@ func TestDerivedRequestIsFoundInEveryOpenEpoch(t *testing.T) {
 	require.Equal(t, &expected, f.apply(retry))
 	require.Empty(t, f.dumpRows(tableAttempt.makeKey(testShard)), "the attempt of the retry is released")
 	f.requireConsistentRows()
+}
+
+func TestRepeatedAppendKeepsItsAttempt(t *testing.T) {
+	f := newFixture(t)
+	attempt := f.run("key", object.Command{AppendChunks: &object.Content{}}).Attempt
+	command := f.newCommand("key", object.Command{AppendChunks: &object.Content{Attempt: attempt}})
+	f.requireSuccess(command)
+	require.True(t, f.requireSuccess(command).IsRepeated)
+	f.run("key", object.Command{Put: &object.Put{Content: object.Content{Attempt: attempt}}})
 }
 
 func TestFailedConditionIsRemembered(t *testing.T) {

@@ -34,6 +34,7 @@ type Machine struct {
 	shard cluster.GroupID
 	// buckets caches up to maxCachedBuckets rows of tableBucket.
 	buckets map[cluster.BucketID]bucketRow
+	filters epochFilters
 
 	// mutex orders the writes of state with GetState.
 	mutex sync.Mutex
@@ -42,7 +43,7 @@ type Machine struct {
 
 // NewMachine returns the machine of an empty shard.
 func NewMachine(shard cluster.GroupID) *Machine {
-	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}}
+	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}, filters: epochFilters{}}
 }
 
 // Load replaces what the machine has cached with the state in reader, at start and after a snapshot.
@@ -50,6 +51,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	v := view{reader: reader, shard: m.shard}
 	clear(m.buckets)
 	m.setState(v.getState())
+	m.filters = v.loadFilters(m.state.State)
 	return v.err
 }
 
@@ -82,6 +84,7 @@ func (m *Machine) Apply(
 		name:         name{command.Bucket.ID, command.Key},
 		state:        m.state,
 		buckets:      m.buckets,
+		filters:      m.filters,
 		lastSequence: index<<sequenceBits + uint64(object.NullVersionID),
 	}
 	result := t.executeOnce()
@@ -113,6 +116,7 @@ type transaction struct {
 	// bucket is the row of the command's bucket, once loadBucket has run.
 	bucket       bucketRow
 	buckets      map[cluster.BucketID]bucketRow
+	filters      epochFilters
 	lastSequence uint64
 	changes      ChunkChanges
 }

@@ -128,6 +128,15 @@ func TestLifecycleExpiresHistoryAcrossPlannerCalls(t *testing.T) {
 	require.Empty(t, f.listKeys(object.ListVersions))
 }
 
+func TestExpireKeepsDeleteMarkerThatHidesAVersion(t *testing.T) {
+	f := newFixture(t)
+	f.setVersioning(cluster.VersioningEnabled)
+	f.put("key", 1)
+	marker := object.ExpiredVersion{Key: "key", Sequence: object.Sequence(f.delete("key", 0).VersionID)}
+	f.run("", object.Command{Expire: &object.Expire{Versions: []object.ExpiredVersion{marker}}})
+	require.Empty(t, f.listKeys(object.ListObjects))
+}
+
 func TestPlannerSkipsBucketsWithoutRules(t *testing.T) {
 	f := newFixture(t)
 	f.advanceEpochs(1)

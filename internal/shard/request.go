@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -23,14 +24,14 @@ func (t *transaction) executeOnce() *object.Result {
 	}
 	var remembered object.Result
 	for offset := range newestEpoch - oldestEpoch + 1 {
-		if t.get(t.makeRequestKey(newestEpoch-offset), &remembered) {
+		if epoch := newestEpoch - offset; t.getInEpoch(epoch, t.makeRequestKey(epoch), &remembered) {
 			remembered.IsRepeated = true
 			return &remembered
 		}
 	}
 	result := t.execute()
 	if isFinal(result) {
-		t.set(t.makeRequestKey(newestEpoch), result)
+		t.setInEpoch(newestEpoch, t.makeRequestKey(newestEpoch), codec.Marshal(result))
 	}
 	return result
 }

@@ -66,11 +66,13 @@ func (t *transaction) advanceEpoch(operation *object.AdvanceEpoch) {
 		return
 	}
 	t.state.Epoch++
+	t.filters[t.state.Epoch] = &keyFilter{}
 	t.state.EpochStartUnixMilli = t.command.UnixMilli
 	// One version written under a wrong clock must not postdate all later versions of the shard.
 	t.state.DeletedUnixMilli = min(t.state.DeletedUnixMilli, t.command.UnixMilli+maxClockSkew.Milliseconds())
 	if t.state.Epoch-t.state.OldestOpenEpoch >= OpenEpochCount {
 		t.forgetRequests(t.state.OldestOpenEpoch)
+		delete(t.filters, t.state.OldestOpenEpoch)
 		t.state.OldestOpenEpoch++
 	}
 }
