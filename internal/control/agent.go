@@ -125,10 +125,13 @@ func (a *Agent) Start(services Services) {
 	a.registerHandlers()
 	a.goroutines.Go(a.runSyncs)
 	a.goroutines.Go(func() {
-		if !a.join() {
+		wasMember := a.GetMap() != nil
+		if !wasMember && !a.join() {
 			return
 		}
-		a.goroutines.Go(a.updateRegistration)
+		if wasMember || !a.isRegistered(a.GetMap()) {
+			a.goroutines.Go(a.updateRegistration)
+		}
 		a.goroutines.Go(a.followUpstream)
 		a.goroutines.Go(func() { a.detector.Run(a.ctx) })
 		if services.Host != nil {

@@ -75,7 +75,7 @@ func (u *update) supersedeDiscardedUpdates(knownMapVersion uint64) {
 	full.Header.Version = max(u.m.Version, knownMapVersion) + recoveryVersionGap
 	for group, current := range full.Placements {
 		next := current.Retarget(current.Nodes, max(current.Reason, cluster.MoveRebuild))
-		next.Version += recoveryVersionGap
+		next.Version = current.Version + recoveryVersionGap
 		full.Placements[group] = next
 	}
 	u.delta = full

@@ -159,21 +159,18 @@ func (a *Agent) watchConnected() (isConnected bool, disconnected <-chan struct{}
 }
 
 func (a *Agent) handleFetch(ctx context.Context, _ cluster.NodeID, request *fetchRequest) (*fetchResponse, error) {
-	timeout := time.NewTimer(min(request.Timeout, pollTimeout))
-	defer timeout.Stop()
-	for isExpired := false; ; {
+	ctx, cancel := context.WithTimeout(ctx, min(request.Timeout, pollTimeout))
+	defer cancel()
+	for {
 		m, changed := a.WatchMap()
 		isConnected, disconnected := a.watchConnected()
-		if isExpired || !isConnected || getVersion(m) > request.MapVersion {
+		if ctx.Err() != nil || !isConnected || getVersion(m) > request.MapVersion {
 			return &fetchResponse{Delta: a.history.getDeltaSince(request.MapVersion), IsConnected: isConnected}, nil
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
 		case <-changed:
 		case <-disconnected:
-		case <-timeout.C:
-			isExpired = true
 		}
 	}
 }

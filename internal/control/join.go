@@ -30,9 +30,6 @@ type candidate struct {
 
 // join offers this node to its seeds until it has a map, and reports whether it got one before Close.
 func (a *Agent) join() bool {
-	if a.GetMap() != nil {
-		return true
-	}
 	ctx, cancel := context.WithCancel(a.ctx)
 	var offers sync.WaitGroup
 	defer offers.Wait()
@@ -157,15 +154,18 @@ func (a *Agent) handleInvitation(_ context.Context, _ cluster.NodeID, request *i
 	return &peer.Empty{}, nil
 }
 
+func (a *Agent) isRegistered(m *cluster.Map) bool {
+	record := *m.Nodes[a.self.ID]
+	return describeNode(record, &a.self) == record
+}
+
 // updateRegistration records this run's address, zone and release. It compares with a current map, because the
 // persisted one may be older than the node's last registration.
 func (a *Agent) updateRegistration() {
 	for sleep(a.ctx, offerRetryDelay) {
 		m, err := a.SyncMap(a.ctx)
-		if err == nil {
-			if record := *m.Nodes[a.self.ID]; describeNode(record, &a.self) != record {
-				err = a.execute(a.ctx, &command{Register: &registration{Node: a.self, HasJoined: true}})
-			}
+		if err == nil && !a.isRegistered(m) {
+			err = a.execute(a.ctx, &command{Register: &registration{Node: a.self, HasJoined: true}})
 		}
 		if err == nil || a.failIfFinal(err) {
 			return

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -19,9 +20,10 @@ const (
 	probeTimeout  = 2 * time.Second
 	// failureThreshold consecutive probes must fail before a node is reported as down.
 	failureThreshold = 2
-	// A node probes its ring successors up to the successorCount-th that is up, but at most maxProbeCount.
-	successorCount = 2
-	maxProbeCount  = 16
+	// In each round, a node probes its first successorCount ring successors that are up, and at most
+	// maxDownProbeCount of the down nodes between them.
+	successorCount    = 2
+	maxDownProbeCount = 14
 )
 
 // ErrNoUsableDisk means that a node answers but cannot store bodies, which counts as being down.
@@ -74,7 +76,7 @@ func (d *Detector) Probe(ctx context.Context, node cluster.NodeID) error {
 // Run probes until ctx ends.
 func (d *Detector) Run(ctx context.Context) {
 	var ringMap *cluster.Map
-	var targets []*cluster.Node
+	var upNodes, downNodes []*cluster.Node
 	var failureCounts map[cluster.NodeID]int
 	for {
 		select {
@@ -83,8 +85,11 @@ func (d *Detector) Run(ctx context.Context) {
 		case <-time.After(probeInterval):
 		}
 		if m := d.config.Maps.GetMap(); m != ringMap {
-			ringMap, targets = m, listTargets(m, d.config.Endpoint.Node())
+			ringMap = m
+			upNodes, downNodes = listSuccessors(m, d.config.Endpoint.Node())
 		}
+		rand.Shuffle(len(downNodes), func(i, j int) { downNodes[i], downNodes[j] = downNodes[j], downNodes[i] })
+		targets := slices.Concat(upNodes, downNodes[:min(len(downNodes), maxDownProbeCount)])
 		failureCounts = d.runRound(ctx, targets, failureCounts)
 	}
 }
@@ -117,9 +122,9 @@ func (d *Detector) runRound(ctx context.Context, targets []*cluster.Node, previo
 	return failureCounts
 }
 
-// listTargets returns the successors that self probes. It continues past nodes that are down, so that their
+// listSuccessors returns the successors that self probes. It continues past nodes that are down, so that their
 // return is noticed and the nodes behind them stay covered.
-func listTargets(m *cluster.Map, self cluster.NodeID) []*cluster.Node {
+func listSuccessors(m *cluster.Map, self cluster.NodeID) (upNodes, downNodes []*cluster.Node) {
 	var ring []cluster.NodeID
 	for id, node := range m.Nodes {
 		if id != self && node.State != cluster.NodeGone {
@@ -128,13 +133,12 @@ func listTargets(m *cluster.Map, self cluster.NodeID) []*cluster.Node {
 	}
 	slices.Sort(ring)
 	start, _ := slices.BinarySearch(ring, self)
-	var targets []*cluster.Node
-	for upCount := 0; upCount < successorCount && len(targets) < min(len(ring), maxProbeCount); {
-		target := m.Nodes[ring[(start+len(targets))%len(ring)]]
-		targets = append(targets, target)
-		if !target.IsDown {
-			upCount++
+	for offset := 0; offset < len(ring) && len(upNodes) < successorCount; offset++ {
+		if node := m.Nodes[ring[(start+offset)%len(ring)]]; node.IsDown {
+			downNodes = append(downNodes, node)
+		} else {
+			upNodes = append(upNodes, node)
 		}
 	}
-	return targets
+	return upNodes, downNodes
 }

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func requireOneCluster(t *testing.T, c *testCluster) {
+	c.waitForMaps(c.nodes, func(*cluster.Map) bool { return true })
+	for _, node := range c.nodes {
+		m, err := node.SyncMap(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, c.nodes[0].GetMap().ClusterID, m.ClusterID)
+	}
+}
+
+func TestInitBootstrapsEveryGroup(t *testing.T) {
+	runWithNodes(t, 7, 3, func(t *testing.T, c *testCluster) {
+		time.Sleep(20 * time.Second)
+		require.Nil(t, c.nodes[0].GetMap(), "empty nodes started a cluster by themselves")
+		m, err := c.nodes[6].InitCluster(t.Context(), 7, 14, 0)
+		require.NoError(t, err)
+		require.Len(t, m.Control.Nodes, 5)
+		require.Equal(t, DefaultChunkSize, m.ChunkSize)
+		c.waitUntil("a leader of each shard", 10*time.Second, func() bool {
+			leaderCount := 0
+			for _, node := range c.nodes {
+				for _, group := range node.services.Host.ListGroups() {
+					if group.GetStatus().IsLeader {
+						leaderCount++
+					}
+				}
+			}
+			return leaderCount == 14+1
+		})
+		_, err = c.nodes[1].InitCluster(t.Context(), 7, 14, 0)
+		require.ErrorIs(t, err, ErrAlreadyInitialized)
+	})
+}
+
+func TestSingleNodeNeedsNoSeed(t *testing.T) {
+	runWithNodes(t, 1, 0, func(t *testing.T, c *testCluster) {
+		_, err := c.nodes[0].InitCluster(t.Context(), 1, 0, 0)
+		require.ErrorIs(t, err, ErrInvalidArgument)
+		c.initialize(2)
+		second := c.addNode(1)
+		c.start(second)
+		c.waitForMaps(c.nodes, func(m *cluster.Map) bool { return countShards(m, second.config.Node) == 2 })
+	})
+}
+
+func TestConcurrentInitsCreateOneCluster(t *testing.T) {
+	runWithNodes(t, 6, 3, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		var calls sync.WaitGroup
+		results := make([]error, len(c.nodes))
+		for index, node := range c.nodes {
+			calls.Go(func() { _, results[index] = node.InitCluster(t.Context(), 3, 1+index, 0) })
+		}
+		calls.Wait()
+		requireOneCluster(t, c)
+		for index, err := range results {
+			if 1+index != len(c.nodes[0].GetMap().Shards) {
+				assert.ErrorIs(t, err, ErrAlreadyInitialized)
+			}
+		}
+	})
+}
+
+func TestRepeatedInitAdoptsAnAcceptedMap(t *testing.T) {
+	runWithNodes(t, 3, 3, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		interrupted := &initializer{Agent: c.nodes[0].Agent, nodeCount: 3, shardCount: 4, chunkSize: DefaultChunkSize}
+		seeds, err := interrupted.inspectSeeds(t.Context())
+		require.NoError(t, err)
+		nodes, err := interrupted.collectNodes(seeds)
+		require.NoError(t, err)
+		accepted := interrupted.buildFirstMap(nodes)
+		_, err = c.nodes[1].handleVote(t.Context(), 0, &voteRequest{Ballot: 5 << ballotNonceBits, Proposal: accepted})
+		require.NoError(t, err)
+		c.nodes[1].stop()
+		c.start(c.nodes[1])
+		time.Sleep(time.Second)
+
+		c.initialize(4)
+		require.Equal(t, accepted.ClusterID, c.nodes[0].GetMap().ClusterID)
+		requireOneCluster(t, c)
+	})
+}
+
+func TestInitWaitsForNodesAndForMostSeeds(t *testing.T) {
+	runWithNodes(t, 4, 4, func(t *testing.T, c *testCluster) {
+		requireTimeout := func(nodeCount int, expectedMessage string) {
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			_, err := c.nodes[0].InitCluster(ctx, nodeCount, 4, 0)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.ErrorContains(t, err, expectedMessage)
+			require.Nil(t, c.nodes[0].GetMap())
+		}
+		requireTimeout(5, "4 storage nodes are waiting")
+		c.network.Partition([]string{"node0", "node1"}, []string{"node2", "node3"})
+		requireTimeout(2, "2 of 4 --join addresses do not answer")
+	})
+}
+
+func TestInitOnAnEmptyNodeOfAClusterIsRefused(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.nodes[1].stop()
+		c.wipe(c.nodes[0])
+		c.start(c.nodes[0])
+		_, err := c.nodes[0].InitCluster(t.Context(), 1, 4, 0)
+		require.ErrorIs(t, err, ErrAlreadyInitialized)
+	})
+}
+
+func TestInitRefusesDuplicateNames(t *testing.T) {
+	runWithNodes(t, 2, 1, func(t *testing.T, c *testCluster) {
+		duplicate := c.addNode(1)
+		duplicate.config.Name = "node1"
+		c.start(duplicate)
+		_, err := c.nodes[0].InitCluster(t.Context(), 3, 4, 0)
+		require.ErrorIs(t, err, ErrDuplicateName)
+	})
+}
