@@ -97,7 +97,7 @@ func (g *Gateway) fetchFromSources(
 	hedgeDelay := minHedgeDelay + hedgeFactor*g.fetchLatency.getValue() + time.Duration(reference.Size)*time.Second/hedgeBytesPerSecond
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
-	failure, startTime := chunk.ErrMissing, g.getUptime()
+	failure := chunk.ErrMissing
 	for pendingCount := 0; len(sources) > 0 || pendingCount > 0; {
 		if len(sources) > 0 {
 			node := sources[0]
@@ -114,12 +114,11 @@ func (g *Gateway) fetchFromSources(
 		if len(sources) > 0 {
 			timer.Reset(hedgeDelay)
 		} else {
-			timer.Reset(deadline - g.getUptime())
+			timer.Reset(max(deadline-g.getUptime(), hedgeDelay))
 		}
 		select {
 		case result := <-outcomes:
 			if pendingCount--; result.err == nil {
-				g.fetchLatency.addSample(g.getUptime() - startTime)
 				return result.body, nil
 			}
 			if isBodyAbsent(failure) {
@@ -138,6 +137,7 @@ func (g *Gateway) fetchFromSources(
 }
 
 func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node cluster.NodeID, reference chunk.Reference) (*buffer.Buffer, error) {
+	startTime := time.Now()
 	_, bodies, err := replica.ReadBody.CallWithBodies(ctx, g.endpoint, node, &replica.BodyRequest{Shard: shard, ID: reference.ID})
 	if err != nil {
 		return nil, err
@@ -149,6 +149,8 @@ func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node clus
 	if err := g.verifyBody(shard, node, reference, bodies[0]); err != nil {
 		return nil, err
 	}
+	// The sample excludes the wait before a hedge, which would otherwise lengthen every later wait.
+	g.fetchLatency.addSample(time.Since(startTime))
 	return bodies[0].Retain(), nil
 }
 

@@ -58,7 +58,7 @@ func (g *Gateway) listEntries(ctx context.Context, bucket *cluster.Bucket, query
 	l := &listing{gateway: g, bucket: bucket, query: query, memory: g.reads.memory.newReservation()}
 	defer l.memory.release()
 	shards := g.GetMap().ListShardsForPrefix(bucket, query.Prefix)
-	// A shard's share of a page is about Poisson distributed. With this margin most pages take one round.
+	// A shard's share of a page is about Poisson distributed. With this margin few shards need a second round.
 	mean := float64(query.Limit+1) / float64(len(shards))
 	pageSize := int(mean+3*math.Sqrt(mean)) + 2
 	for _, shard := range shards {
@@ -81,15 +81,32 @@ func (g *Gateway) listEntries(ctx context.Context, bucket *cluster.Bucket, query
 // getMissingCount includes one entry beyond the page, which decides IsTruncated.
 func (l *listing) getMissingCount() int { return l.query.Limit + 1 - len(l.entries) }
 
-// refillCursors reads the next page, in one round, of every shard that has at most one entry left.
+// getLastCandidate returns a key at or before which the page ends, if enough entries are buffered to tell.
+func (l *listing) getLastCandidate() (key string, isKnown bool) {
+	var keys []string
+	for _, cursor := range l.cursors {
+		for index := range cursor.entries {
+			keys = append(keys, cursor.entries[index].Key)
+		}
+	}
+	slices.Sort(keys)
+	if keys = slices.Compact(keys); len(keys) < l.getMissingCount() {
+		return "", false
+	}
+	return keys[l.getMissingCount()-1], true
+}
+
+// refillCursors reads, in one round, the next page of every shard that could run empty before the page is full.
 func (l *listing) refillCursors(ctx context.Context) error {
+	lastKey, isLastKeyKnown := l.getLastCandidate()
 	pageSizeLimit := min(l.getMissingCount(), max(maxBufferedEntryCount/len(l.cursors), minPageSizeLimit))
 	var cursors []*listCursor
 	var queries []shardQuery
 	bufferedCount := l.query.Limit
 	for _, cursor := range l.cursors {
 		bufferedCount += len(cursor.entries)
-		if !cursor.hasMore || len(cursor.entries) > 1 {
+		isSufficient := isLastKeyKnown && cursor.marker.Key >= lastKey && len(cursor.entries) > 0
+		if !cursor.hasMore || isSufficient || len(cursor.entries) >= pageSizeLimit {
 			continue
 		}
 		page := l.query

@@ -16,7 +16,7 @@ const (
 	// outageRetryTimeout replaces retryTimeout for a shard that has been failing for longer than that,
 	// so that its requests do not use up the admission of the other shards.
 	outageRetryTimeout = time.Second
-	minBackoff         = 5 * time.Millisecond
+	minBackoff         = time.Millisecond
 	maxBackoff         = 40 * time.Millisecond
 	// watchInterval is how often a call without an answer looks for a new leader or new members.
 	watchInterval = 200 * time.Millisecond
@@ -53,11 +53,10 @@ func (s *shardRouter) recordSuccess() {
 	}
 }
 
-// advanceBackoff returns the pause before the next attempt, which is zero before the first retry.
+// advanceBackoff returns the pause before the next attempt.
 func (r *retry) advanceBackoff() time.Duration {
-	backoff := r.backoff
-	r.backoff = min(max(2*backoff, minBackoff), maxBackoff)
-	return backoff
+	r.backoff = min(max(2*r.backoff, minBackoff), maxBackoff)
+	return r.backoff
 }
 
 // prepareAttempt pauses and refreshes the route after a failure. An error ends the step.

@@ -20,7 +20,7 @@ import (
 // A write whose remaining copy does not fit in the backlog waits for it twice as long as the quorum took,
 // within these bounds.
 const (
-	minBackpressure = 50 * time.Millisecond
+	minBackpressure = 10 * time.Millisecond
 	maxBackpressure = time.Second
 )
 

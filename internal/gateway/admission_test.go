@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+// watchMemory fails the test if a exceeds its budget by more than one chunk before the test ends.
+func watchMemory(t *testing.T, a *admission, chunkSize int) {
+	go func() {
+		for sleep(t.Context(), time.Millisecond) == nil {
+			if usedBytes := a.memory.getUsedBytes(); usedBytes > a.memory.capacity+int64(chunkSize) {
+				t.Errorf("%d bytes in use, capacity %d", usedBytes, a.memory.capacity)
+				return
+			}
+		}
+	}()
+}
+
+func TestClosedLoopClientsShareASmallBudget(t *testing.T) {
+	const chunkSize = 4 << 20
+	runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
+		watchMemory(t, c.gateway.writes, chunkSize)
+		c.setDelay(replica.StoreBody.Name, 20*time.Millisecond, 1, 2, 3)
+		data := generateData(2 * chunkSize)
+		require.NoError(t, errors.Join(runConcurrently(512, func(index int) error {
+			size := 40 << 10
+			if index%112 == 0 {
+				size = len(data)
+			}
+			// The pause makes every upload hold a part of a chunk while it asks for the rest.
+			return c.uploadStream(fmt.Sprint(index), newPausingReader(data[:size], size/5, func() { time.Sleep(time.Millisecond) }), size)
+		})...))
+		c.requireObject("448", data)
+		c.requireObject("511", data[:40<<10])
+	})
+}
+
+func TestOverloadIsRefusedAtOnceAndSparesReads(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		require.NoError(t, c.putObject("key", []byte("data")))
+		c.setDelay(replica.Propose.Name, 100*time.Millisecond, 1)
+		admitted := make(chan error)
+		for range maxActiveRequestCount {
+			go func() { admitted <- c.putObject("other", nil) }()
+		}
+		synctest.Wait()
+		require.Zero(t, measureTime(func() {
+			require.ErrorIs(t, c.putObject("refused", nil), object.ErrSlowDown)
+			c.requireObject("key", []byte("data"))
+		}))
+		for range maxActiveRequestCount {
+			require.NoError(t, <-admitted)
+		}
+	})
+}
+
+// startStalledClients starts clients that block in their stall function until the returned function is called.
+func startStalledClients(count int, run func(index int, stall func()) error) (resume func() []error) {
+	resumed, finished := make(chan struct{}), make(chan []error)
+	go func() {
+		finished <- runConcurrently(count, func(index int) error { return run(index, func() { <-resumed }) })
+	}()
+	synctest.Wait()
+	return func() []error {
+		close(resumed)
+		return <-finished
+	}
+}
+
+func TestStalledUploadsStarveNobody(t *testing.T) {
+	const chunkSize = 4 << 20
+	for _, sentBytes := range []int{0, 20 << 10} {
+		runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
+			watchMemory(t, c.gateway.writes, chunkSize)
+			data := generateData(chunkSize)
+			resume := startStalledClients(1000, func(_ int, stall func()) error {
+				return c.uploadStream("stalled", io.MultiReader(bytes.NewReader(data[:sentBytes]), readerFunc(func([]byte) (int, error) {
+					stall()
+					return 0, io.ErrUnexpectedEOF
+				})), len(data))
+			})
+			defer resume()
+			require.NoError(t, c.putObject("small", data[:1000]))
+			require.NoError(t, c.putObject("large", data))
+			c.requireObject("large", data)
+			require.Equal(t, sentBytes > 0, getCounterValue(t, c.gateway.writes.memory.evictions) > 0)
+		})
+	}
+}
+
+func TestEvictedUploadFails(t *testing.T) {
+	runCluster(t, 1, 4<<20, func(t *testing.T, c *fakeCluster) {
+		data := generateData(4 << 20)
+		resume := startStalledClients(8, func(index int, stall func()) error {
+			return c.uploadStream(fmt.Sprint(index), newPausingReader(data, len(data)/2, stall), len(data))
+		})
+		time.Sleep(5 * time.Second)
+		errs := resume()
+		require.ErrorIs(t, errors.Join(errs...), errEvicted)
+		for index, err := range errs {
+			if err == nil {
+				c.requireObject(fmt.Sprint(index), data)
+			} else {
+				_, err = c.getObject(fmt.Sprint(index))
+				require.ErrorIs(t, err, object.ErrNoSuchKey)
+			}
+		}
+	})
+}
+
+func TestStalledDownloadsStarveNobodyAndResume(t *testing.T) {
+	const objectCount, chunkSize = 100, 200 << 10
+	runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
+		watchMemory(t, c.gateway.reads, chunkSize)
+		data := generateData(chunkSize)
+		for index := range objectCount + 1 {
+			require.NoError(t, c.putObject(fmt.Sprint(index), data))
+		}
+		resume := startStalledClients(1000, func(index int, stall func()) error {
+			remainder := data
+			return c.downloadStream(fmt.Sprint(index%objectCount), nil, writerFunc(func(part []byte) (int, error) {
+				stall()
+				var isExpected bool
+				if remainder, isExpected = bytes.CutPrefix(remainder, part); !isExpected {
+					return 0, fmt.Errorf("wrong data %d bytes before the end", len(remainder))
+				}
+				return len(part), nil
+			}))
+		})
+		c.requireObject(fmt.Sprint(objectCount), data)
+		require.Positive(t, getCounterValue(t, c.gateway.reads.memory.evictions))
+		require.NoError(t, errors.Join(resume()...))
+	})
+}
+
+func TestCacheIsBoundedAndNeverReturnsAReusedBuffer(t *testing.T) {
+	const capacityBytes = 64 * buffer.Alignment
+	cache := newChunkCache(capacityBytes)
+	require.NoError(t, errors.Join(runConcurrently(8, func(index int) error {
+		zipf := rand.NewZipf(rand.New(rand.NewPCG(uint64(index), 0)), 1.01, 1, 1000)
+		for range 20_000 {
+			id := chunk.NewID(0, zipf.Uint64(), 0)
+			body := cache.getBody(id)
+			if body == nil {
+				body = buffer.Copy(id[:])
+				cache.addBody(id, body)
+			}
+			if !bytes.Equal(body.Bytes(), id[:]) {
+				return fmt.Errorf("chunk %s has body %x", id, body.Bytes())
+			}
+			body.Release()
+		}
+		return nil
+	})...))
+	cache.entries.CleanUp()
+	require.LessOrEqual(t, cache.entries.WeightedSize(), uint64(capacityBytes))
+	require.True(t, cache.hasBody(chunk.NewID(0, 0, 0)))
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+func TestDeleteObjectsAndBucket(t *testing.T) {
+	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		operation := &object.Delete{}
+		for index := range 30 {
+			operation.Items = append(operation.Items, object.DeleteItem{Key: fmt.Sprint(index)})
+			require.NoError(t, c.putObject(fmt.Sprint(index), nil))
+		}
+		operation.Items[17].Conditions.IfMatch = "other"
+		result, err := c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Delete: operation})
+		require.NoError(t, err)
+		for index, deleted := range result.Deleted {
+			require.Equal(t, index == 17, deleted.Error != nil)
+		}
+		require.ErrorIs(t, c.gateway.DeleteBucket(t.Context(), c.bucket.Name), object.ErrBucketNotEmpty)
+
+		operation.Items[17].Conditions.IfMatch = ""
+		require.NoError(t, getResultError(c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Delete: operation})))
+		require.NoError(t, c.gateway.DeleteBucket(t.Context(), c.bucket.Name))
+		require.ErrorIs(t, c.putObject("late", nil), object.ErrNoSuchBucket)
+		require.ErrorIs(t, c.gateway.DeleteBucket(t.Context(), c.bucket.Name), object.ErrNoSuchBucket)
+
+		require.NoError(t, c.gateway.CreateBucket(t.Context(), &cluster.Bucket{ID: 8, Name: c.bucket.Name}))
+		require.ErrorIs(t, c.putObject("late", nil), object.ErrServiceUnavailable)
+	})
+}
+
+func TestResumedDeletionOfNonEmptyBucketIsUndone(t *testing.T) {
+	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		require.NoError(t, c.putObject("kept", nil))
+		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket)
+		require.NoError(t, err)
+		for shard := range cluster.GroupID(8) {
+			seal := &object.Command{Bucket: object.NewBucketState(pending), SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}
+			_, err := c.gateway.ProposeCommand(t.Context(), shard, seal)
+			require.NoError(t, err)
+		}
+		const writeCount = 20
+		for _, err := range runConcurrently(writeCount+1, func(index int) error {
+			if index < writeCount {
+				return c.putObject(fmt.Sprint(index), nil)
+			}
+			time.Sleep(time.Second)
+			return c.gateway.ResumeBucketOperation(t.Context(), pending)
+		}) {
+			require.NoError(t, err)
+		}
+		require.Zero(t, c.gateway.GetMap().Buckets[c.bucket.Name].DeletionAttempt)
+		require.Equal(t, writeCount+1, c.getVersionCount())
+	})
+}
+
+func TestVersioningChangeReachesEveryShard(t *testing.T) {
+	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.modify(func() { c.shards[5].leader = 0 })
+		require.ErrorIs(t, c.gateway.UpdateBucket(t.Context(), c.bucket.Name, func(bucket *cluster.Bucket) error {
+			bucket.PendingVersioning = cluster.VersioningEnabled
+			return nil
+		}), object.ErrServiceUnavailable)
+		pending := c.gateway.GetMap().Buckets[c.bucket.Name]
+		require.Equal(t, cluster.VersioningOff, pending.Versioning)
+
+		c.modify(func() { c.shards[5].leader = 1 })
+		require.NoError(t, c.gateway.ResumeBucketOperation(t.Context(), pending))
+		require.Equal(t, cluster.VersioningEnabled, c.gateway.GetMap().Buckets[c.bucket.Name].Versioning)
+		// These writes carry the record from before the change.
+		for index := range 100 {
+			require.NoError(t, c.putObject(fmt.Sprint(index/2), nil))
+		}
+		require.Equal(t, 100, c.getVersionCount())
+	})
+}

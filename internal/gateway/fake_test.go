@@ -1,0 +1,319 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+const (
+	// Nodes 1 to 3 are the initial voters, nodes 4 and 5 are spare, and node 6 runs the gateway.
+	storageNodeCount = 5
+	testChunkSize    = 64 << 10
+	testMemoryBytes  = 32 << 20
+)
+
+// fakeCluster serves the replica methods from one real state machine per shard, without Raft.
+type fakeCluster struct {
+	*transporttest.Cluster
+	t       *testing.T
+	gateway *Gateway
+	bucket  *cluster.Bucket
+
+	mu       sync.Mutex
+	database *pebble.DB
+	shards   []*fakeShard
+	nodes    map[cluster.NodeID]*fakeNode
+	index    uint64
+	// callCounts is keyed by method name.
+	callCounts map[string]int
+	// afterApply, unless nil, runs after each proposal. Its error replaces the response.
+	afterApply func(*object.Command) error
+}
+
+type fakeShard struct {
+	machine    *shard.Machine
+	membership cluster.Membership
+	leader     cluster.NodeID
+}
+
+type fakeNode struct {
+	bodies map[chunk.ID][]byte
+	// delays is keyed by method name.
+	delays map[string]time.Duration
+	isFull bool
+}
+
+func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *fakeCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		logger := slog.New(slog.DiscardHandler)
+		store, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), Directory: "metadata", MemoryBytes: 32 << 20, Logger: logger})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+		c := &fakeCluster{
+			Cluster: transporttest.NewCluster(t, storageNodeCount+1, func(_ int, config *transport.Config) { config.MemoryBytes = 256 << 20 }),
+			t:       t, database: store.DB, nodes: map[cluster.NodeID]*fakeNode{}, callCounts: map[string]int{},
+			bucket: &cluster.Bucket{ID: 7, Name: "photos", Revision: 1},
+		}
+		clusterMap := *c.Maps.GetMap()
+		clusterMap.ChunkSize, clusterMap.Buckets = chunkSize, map[string]*cluster.Bucket{c.bucket.Name: c.bucket}
+		for index := range shardCount {
+			nodes := []cluster.NodeID{cluster.NodeID(index%3 + 1), cluster.NodeID((index+1)%3 + 1), cluster.NodeID((index+2)%3 + 1)}
+			clusterMap.Shards = append(clusterMap.Shards, &cluster.Placement{Nodes: nodes, StartPosition: math.MaxUint64 / uint64(shardCount) * uint64(index)})
+			machine := shard.NewMachine(cluster.GroupID(index))
+			require.NoError(t, machine.Load(c.database))
+			c.shards = append(c.shards, &fakeShard{machine: machine, membership: cluster.NewMembership(nodes), leader: nodes[0]})
+		}
+		c.Maps.SetMap(&clusterMap)
+		for _, endpoint := range c.Endpoints[:storageNodeCount] {
+			c.serveNode(endpoint)
+		}
+		c.gateway = New(Config{
+			Endpoint: c.Endpoints[storageNodeCount], Control: &fakeControl{maps: c.Maps},
+			MemoryBytes: testMemoryBytes, Logger: logger, Registerer: prometheus.NewRegistry(),
+		})
+		t.Cleanup(func() {
+			c.gateway.Close()
+			for _, a := range []*admission{c.gateway.reads, c.gateway.writes} {
+				require.Zero(t, a.memory.getUsedBytes())
+				require.Zero(t, a.activeCount.Load())
+			}
+			require.Zero(t, c.gateway.backlog.getTotalBytes())
+		})
+		test(t, c)
+	})
+}
+
+// modify runs change with exclusive access to the fake's state.
+func (c *fakeCluster) modify(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+}
+
+func (c *fakeCluster) setDelay(method string, delay time.Duration, nodes ...cluster.NodeID) {
+	c.modify(func() {
+		for _, node := range nodes {
+			c.nodes[node].delays[method] = delay
+		}
+	})
+}
+
+func (c *fakeCluster) getCallCount(method string) (count int) {
+	c.modify(func() { count = c.callCounts[method] })
+	return count
+}
+
+func (c *fakeCluster) getBodyCount(node cluster.NodeID) (count int) {
+	c.modify(func() { count = len(c.nodes[node].bodies) })
+	return count
+}
+
+// apply requires c.mu.
+func (c *fakeCluster) apply(id cluster.GroupID, command *object.Command) *object.Result {
+	batch := c.database.NewIndexedBatch()
+	c.index++
+	result, _, err := c.shards[id].machine.Apply(batch, c.index, c.shards[id].membership, command)
+	if err := errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		c.t.Error(err)
+	}
+	return result
+}
+
+// closeEpochs closes every open epoch of shard 0. It requires c.mu.
+func (c *fakeCluster) closeEpochs() {
+	for range shard.OpenEpochCount {
+		c.apply(0, &object.Command{AdvanceEpoch: &object.AdvanceEpoch{From: c.shards[0].machine.GetState().Epoch}})
+	}
+}
+
+// replaceVoters moves shard 0 to nodes 3, 4 and 5, with node 3 as its leader.
+func (c *fakeCluster) replaceVoters() {
+	c.modify(func() {
+		c.shards[0].leader = 3
+		c.shards[0].membership = cluster.Membership{
+			Generation: 2,
+			Voters:     []cluster.ReplicaID{cluster.NewReplicaID(3, 1), cluster.NewReplicaID(4, 2), cluster.NewReplicaID(5, 2)},
+		}
+	})
+}
+
+func (s *fakeShard) getRoute(node cluster.NodeID) (*replica.Route, replica.Refusal) {
+	if s.membership.FindMember(node) == 0 {
+		return nil, replica.RefusalNoReplica
+	}
+	state := s.machine.GetState()
+	route := &replica.Route{Membership: s.membership, Leader: s.membership.FindMember(s.leader), Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
+	if s.leader != node {
+		return route, replica.RefusalNotLeader
+	}
+	return route, replica.RefusalNone
+}
+
+// serveMethod runs handler under c.mu and delays its response, so that the response is as old as possible.
+func serveMethod[Request, Response any](
+	c *fakeCluster, endpoint *peer.Endpoint, method peer.Method[Request, Response],
+	handler func(request *Request, bodies []*buffer.Buffer) (response *Response, body []byte, err error),
+) {
+	method.HandleWithBodies(endpoint, func(ctx context.Context, _ cluster.NodeID, request *Request, bodies []*buffer.Buffer) (*Response, []*buffer.Buffer, error) {
+		c.mu.Lock()
+		c.callCounts[method.Name]++
+		delay := c.nodes[endpoint.Node()].delays[method.Name]
+		response, body, err := handler(request, bodies)
+		c.mu.Unlock()
+		// Timers that expire at once crash the race detector when many goroutines of a bubble create them.
+		if delay > 0 {
+			err = errors.Join(err, sleep(ctx, delay))
+		}
+		if err != nil || body == nil {
+			return response, nil, err
+		}
+		return response, []*buffer.Buffer{buffer.Copy(body)}, nil
+	})
+}
+
+func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
+	id, node := endpoint.Node(), &fakeNode{bodies: map[chunk.ID][]byte{}, delays: map[string]time.Duration{}}
+	c.nodes[id] = node
+	runQuery := func(request *replica.QueryRequest, _ []*buffer.Buffer) (response *replica.QueryResponse, _ []byte, err error) {
+		response = &replica.QueryResponse{}
+		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
+			response.Result, err = shard.Query(c.database, request.Shard, request.Query)
+		}
+		return response, nil, err
+	}
+	serveMethod(c, endpoint, replica.Query, runQuery)
+	serveMethod(c, endpoint, replica.QueryWithBody, func(request *replica.QueryRequest, _ []*buffer.Buffer) (*replica.QueryResponse, []byte, error) {
+		response, body, err := runQuery(request, nil)
+		if result := response.Result; result != nil && len(result.Extents) > 0 {
+			if first := result.Extents[0].Reference.ID; request.CachedChunk == nil || *request.CachedChunk != first {
+				body = node.bodies[first]
+			}
+		}
+		return response, body, err
+	})
+	serveMethod(c, endpoint, replica.QueryMany, func(request *replica.QueryManyRequest, _ []*buffer.Buffer) (*replica.QueryManyResponse, []byte, error) {
+		batch := &replica.QueryManyResponse{}
+		for index := range request.Requests {
+			response, _, err := runQuery(&request.Requests[index], nil)
+			if err != nil {
+				return nil, nil, err
+			}
+			batch.Responses = append(batch.Responses, *response)
+		}
+		return batch, nil, nil
+	})
+	serveMethod(c, endpoint, replica.GetRoute, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.RouteResponse, []byte, error) {
+		route, _ := c.shards[request.Shard].getRoute(id)
+		return &replica.RouteResponse{Route: route}, nil, nil
+	})
+	serveMethod(c, endpoint, replica.Propose, func(request *replica.ProposeRequest, _ []*buffer.Buffer) (response *replica.ProposeResponse, _ []byte, err error) {
+		response = &replica.ProposeResponse{}
+		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
+			if response.Result = c.apply(request.Shard, request.Command); c.afterApply != nil {
+				err = c.afterApply(request.Command)
+			}
+		}
+		return response, nil, err
+	})
+	serveMethod(c, endpoint, replica.StoreBody, func(request *replica.StoreRequest, bodies []*buffer.Buffer) (*replica.StoreResponse, []byte, error) {
+		member := c.shards[request.Shard].membership.FindMember(id)
+		switch {
+		case member == 0:
+			return &replica.StoreResponse{Refusal: replica.RefusalNoReplica}, nil, nil
+		case node.isFull:
+			return &replica.StoreResponse{Refusal: replica.RefusalDiskFull}, nil, nil
+		}
+		node.bodies[request.Reference.ID] = append([]byte{}, bodies[0].Bytes()...)
+		return &replica.StoreResponse{Receipt: member}, nil, request.Reference.Verify(bodies[0].Bytes())
+	})
+	serveMethod(c, endpoint, replica.ReadBody, func(request *replica.BodyRequest, _ []*buffer.Buffer) (*replica.BodyResponse, []byte, error) {
+		if body := node.bodies[request.ID]; body != nil {
+			return nil, body, nil
+		}
+		return &replica.BodyResponse{Refusal: replica.RefusalMissingBody}, nil, nil
+	})
+	serveMethod(c, endpoint, replica.ReportBadBody, func(*replica.BodyRequest, []*buffer.Buffer) (*peer.Empty, []byte, error) {
+		return nil, nil, nil
+	})
+}
+
+// fakeControl changes the shared map directly. Its callers must not change buckets concurrently.
+type fakeControl struct{ maps *transporttest.MapSource }
+
+func (f *fakeControl) GetMap() *cluster.Map { return f.maps.GetMap() }
+
+func (f *fakeControl) SyncMap(context.Context) (*cluster.Map, error) { return f.GetMap(), nil }
+
+func (f *fakeControl) setBucket(name string, bucket *cluster.Bucket) {
+	updated := *f.GetMap()
+	updated.Buckets = maps.Clone(updated.Buckets)
+	if updated.Buckets[name] = bucket; bucket == nil {
+		delete(updated.Buckets, name)
+	}
+	f.maps.SetMap(&updated)
+}
+
+func (f *fakeControl) changeBucket(name string, change func(*cluster.Bucket)) *cluster.Bucket {
+	bucket := *f.GetMap().Buckets[name]
+	bucket.Revision++
+	change(&bucket)
+	f.setBucket(name, &bucket)
+	return &bucket
+}
+
+func (f *fakeControl) CreateBucket(_ context.Context, template cluster.Bucket) (*cluster.Bucket, error) {
+	f.setBucket(template.Name, &template)
+	return &template, nil
+}
+
+func (f *fakeControl) UpdateBucket(_ context.Context, name string, modify func(*cluster.Bucket) error) (updated *cluster.Bucket, err error) {
+	updated = f.changeBucket(name, func(b *cluster.Bucket) { err = modify(b) })
+	return updated, err
+}
+
+func (f *fakeControl) BeginBucketDeletion(_ context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error) {
+	return f.changeBucket(bucket.Name, func(b *cluster.Bucket) { b.DeletionAttempt = b.Revision }), nil
+}
+
+func (f *fakeControl) FinishBucketDeletion(_ context.Context, bucket *cluster.Bucket) error {
+	f.setBucket(bucket.Name, nil)
+	return nil
+}
+
+func (f *fakeControl) CancelBucketDeletion(_ context.Context, bucket *cluster.Bucket) error {
+	f.changeBucket(bucket.Name, func(b *cluster.Bucket) { b.IsDeletionCanceled = true })
+	return nil
+}
+
+func (f *fakeControl) FinishBucketUnseal(_ context.Context, bucket *cluster.Bucket) error {
+	f.changeBucket(bucket.Name, func(b *cluster.Bucket) { b.DeletionAttempt, b.IsDeletionCanceled = 0, false })
+	return nil
+}
+
+func (f *fakeControl) FinishVersioningChange(_ context.Context, bucket *cluster.Bucket) error {
+	f.changeBucket(bucket.Name, func(b *cluster.Bucket) { b.Versioning, b.PendingVersioning = b.PendingVersioning, 0 })
+	return nil
+}
