@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/admin"
@@ -73,6 +74,7 @@ func startOnce(config Config, environment Environment) (*Node, error) {
 		Registry: prometheus.NewRegistry(), config: config, environment: environment,
 		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 2),
 	}
+	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, step := range []func() error{n.openMetadata, n.openTransport, n.openStorage, n.startServices, n.startServers} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.Close())

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func newTransition(voters, targets []cluster.NodeID, states map[cluster.NodeID]cluster.NodeState) transition {
+	clusterMap := &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}}
+	for node, state := range states {
+		clusterMap.Nodes[node] = &cluster.Node{ID: node, State: state}
+	}
+	return transition{
+		current: cluster.NewMembership(voters), placement: &cluster.Placement{Version: 1, Nodes: targets}, clusterMap: clusterMap,
+		areComplete: func(...cluster.ReplicaID) bool { return false },
+	}
+}
+
+// runSteps takes every possible step, with each member caught up on the log.
+func (t *transition) runSteps() {
+	for range 100 {
+		t.caughtUp = t.current.ListMembers()
+		next, hasStep := t.planStep()
+		if !hasStep {
+			return
+		}
+		t.current = next
+	}
+	panic("membership steps do not end")
+}
+
+func listNodes(replicas []cluster.ReplicaID) (nodes []cluster.NodeID) {
+	for _, replica := range replicas {
+		nodes = append(nodes, replica.Node())
+	}
+	return nodes
+}
+
+func TestPlannedMoveWaitsForCompleteLearner(t *testing.T) {
+	step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, nil)
+	step.runSteps()
+	require.Equal(t, []cluster.NodeID{1, 2, 3}, listNodes(step.current.Voters))
+	require.Equal(t, []cluster.NodeID{4}, listNodes(step.current.Learners))
+}
+
+func TestLostVoterRetiresUntilEveryVoterIsComplete(t *testing.T) {
+	step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, map[cluster.NodeID]cluster.NodeState{3: cluster.NodeLost})
+	step.runSteps()
+	require.Equal(t, []cluster.NodeID{1, 2, 4}, listNodes(step.current.Voters))
+	require.Equal(t, []cluster.NodeID{3}, listNodes(step.current.Retiring))
+	step.areComplete = func(...cluster.ReplicaID) bool { return true }
+	step.runSteps()
+	require.True(t, step.isFinished())
+}
+
+func TestGoneVoterLeavesWhileItsSuccessorBackfills(t *testing.T) {
+	step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, map[cluster.NodeID]cluster.NodeState{3: cluster.NodeGone})
+	step.runSteps()
+	require.True(t, step.isFinished())
+}
+
+func TestLeaderWithOldMapTakesNoStep(t *testing.T) {
+	step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, nil)
+	step.current.PlacementVersion = 2
+	_, hasStep := step.planStep()
+	require.False(t, hasStep)
+}
+
+func TestRetargetedMovesKeepCompleteCopiesAndFinish(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 3}, nil)
+		complete := slices.Clone(step.current.Voters)
+		step.areComplete = func(replicas ...cluster.ReplicaID) bool { return len(subtract(replicas, complete)) == 0 }
+		for range 40 {
+			switch members := step.current.ListMembers(); random.IntN(4) {
+			case 0:
+				step.placement = &cluster.Placement{Version: step.placement.Version + 1}
+				for _, index := range random.Perm(6)[:3] {
+					step.placement.Nodes = append(step.placement.Nodes, cluster.NodeID(index+1))
+				}
+			case 1:
+				complete = append(complete, members[random.IntN(len(members))])
+			default:
+				step.caughtUp = members
+				if next, hasStep := step.planStep(); hasStep {
+					step.current = next
+				}
+			}
+			require.Len(t, step.current.Voters, 3, "seed %d", seed)
+			require.Empty(t, subtract(step.current.Voters, complete), "seed %d", seed)
+		}
+		step.areComplete = func(...cluster.ReplicaID) bool { return true }
+		step.runSteps()
+		require.True(t, step.isFinished(), "seed %d: %+v", seed, step.current)
+	}
+}
