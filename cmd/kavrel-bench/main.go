@@ -14,10 +14,15 @@ import (
 )
 
 type commands struct {
-	Load  loadCommand  `cmd:"" help:"Send checked load to any S3 endpoints."`
-	Merge mergeCommand `cmd:"" help:"Combine the JSON reports of load generators."`
-	Heal  healCommand  `cmd:"" help:"Measure a rebuild under load on a temporary local cluster."`
-	Plot  plotCommand  `cmd:"" help:"Write an SVG of latency and backlog from a heal report."`
+	Load       loadCommand       `cmd:"" help:"Send checked load to any S3 endpoints."`
+	Merge      mergeCommand      `cmd:"" help:"Combine the JSON reports of load generators."`
+	Heal       healCommand       `cmd:"" help:"Measure a rebuild under load on a temporary local cluster."`
+	Plot       plotCommand       `cmd:"" help:"Write an SVG of latency and backlog from a heal report."`
+	Throughput throughputCommand `cmd:"" help:"Measure PUT and GET rates and their CPU cost on temporary local clusters."`
+	Disk       diskCommand       `cmd:"" help:"Measure the direct write and read limits of a disk."`
+	History    historyCommand    `cmd:"" help:"Record concurrent operations against any S3 endpoints and check their linearizability."`
+	Check      checkCommand      `cmd:"" help:"Check a recorded history."`
+	Faults     faultsCommand     `cmd:"" help:"Record and check a history on a temporary local cluster under seeded faults."`
 }
 
 // console is where a command writes: results to output and progress lines to progress.

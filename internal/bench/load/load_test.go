@@ -1,0 +1,126 @@
+package load
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/bench/s3client"
+	"github.com/kavrel/kavrel/internal/bench/s3mock"
+)
+
+func newTestGenerator(t *testing.T, roundTripper http.RoundTripper) *Generator {
+	client, err := s3client.New(s3client.Config{Endpoints: []string{"a:1", "b:1"}, Bucket: "bucket", RoundTripper: roundTripper})
+	require.NoError(t, err)
+	dataset := DatasetConfig{Seed: 1, MinSize: 100, MaxSize: 2000, PrefixCount: 3, DeleteFraction: 0.3}
+	generator, err := NewGenerator(client, Config{DatasetConfig: dataset, MaxAttempts: DefaultMaxAttempts, ShouldCheckETags: true})
+	require.NoError(t, err)
+	return generator
+}
+
+func runMixedLoad(t *testing.T, defect s3mock.Defect) *Report {
+	generator := newTestGenerator(t, s3mock.NewServer(defect))
+	generator.Preload(t.Context(), 30, 1)
+	report, err := generator.Run(t.Context(), Workload{
+		Duration: 400 * time.Millisecond, UpdateFraction: 0.8, ZipfExponent: DefaultZipfExponent,
+		Write: Stream{Rate: 1000, Workers: 16}, Get: Stream{Rate: 1000, Workers: 16}, List: Stream{Rate: 250, Workers: 4},
+	})
+	require.NoError(t, err)
+	report.ReadBack = generator.ReadBack(t.Context(), 4)
+	return report
+}
+
+func TestCorrectServerPasses(t *testing.T) {
+	report := runMixedLoad(t, s3mock.DefectNone)
+	require.NoError(t, report.Check())
+	require.EqualValues(t, 400, report.Totals[KindPut].Completed+report.Totals[KindDelete].Completed)
+	require.Positive(t, report.Totals[KindDelete].Completed)
+	require.EqualValues(t, 100, report.Totals[KindList].Completed)
+}
+
+func TestLateEffectOfRetriedWriteIsNotAWrongAnswer(t *testing.T) {
+	report := runMixedLoad(t, s3mock.DefectUnknownOutcome)
+	require.NoError(t, report.Check())
+	require.Positive(t, report.Totals[KindPut].SlowDowns)
+	require.Equal(t, report.Totals[KindPut].SlowDowns, report.Totals[KindPut].Retries)
+}
+
+func TestDefectsAreWrongAnswers(t *testing.T) {
+	for defect, kind := range map[s3mock.Defect]Kind{
+		s3mock.DefectStaleRead: KindGet, s3mock.DefectLostWrite: KindGet, s3mock.DefectCorruptBody: KindGet,
+		s3mock.DefectShortListing: KindList, s3mock.DefectWrongETag: KindPut,
+	} {
+		t.Run(string(defect), func(t *testing.T) {
+			report := runMixedLoad(t, defect)
+			require.Positive(t, report.Totals[kind].WrongAnswers)
+			require.Error(t, report.Check())
+		})
+	}
+}
+
+func TestReadBackFindsEveryLostWrite(t *testing.T) {
+	generator := newTestGenerator(t, s3mock.NewServer(s3mock.DefectLostWrite))
+	preload := generator.Preload(t.Context(), 100, 4)
+	require.NoError(t, preload.Check())
+	preload.ReadBack = generator.ReadBack(t.Context(), 4)
+	require.EqualValues(t, 20, preload.ReadBack.Totals[KindGet].WrongAnswers)
+	require.ErrorContains(t, preload.Check(), "read-back")
+}
+
+type delayedRoundTripper struct{ http.RoundTripper }
+
+func (d delayedRoundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
+	time.Sleep(20 * time.Millisecond)
+	return d.RoundTripper.RoundTrip(request)
+}
+
+func TestOpenLoopLatencyIncludesQueueing(t *testing.T) {
+	generator := newTestGenerator(t, delayedRoundTripper{s3mock.NewServer(s3mock.DefectNone)})
+	report, err := generator.Run(t.Context(), Workload{Duration: 100 * time.Millisecond, Write: Stream{Rate: 200, Workers: 1}})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, report.Totals[KindPut].MaxMs, 300.0, "20 writes of 20 ms each were due within 100 ms")
+}
+
+func TestBurstReplacesTheWriteRate(t *testing.T) {
+	report, err := newTestGenerator(t, s3mock.NewServer(s3mock.DefectNone)).Run(t.Context(), Workload{
+		Duration: 400 * time.Millisecond, Write: Stream{Rate: 500, Workers: 4},
+		Burst: Burst{Rate: 2000, Start: 100 * time.Millisecond, Duration: 50 * time.Millisecond, Period: 200 * time.Millisecond},
+	})
+	require.NoError(t, err)
+	require.InDelta(t, 0.3*500+0.1*2000, report.Totals[KindPut].Completed, 8)
+}
+
+func TestMergeAlignsReportsByStartTime(t *testing.T) {
+	first := newTestGenerator(t, s3mock.NewServer(s3mock.DefectNone)).Preload(t.Context(), 10, 1)
+	encoded, err := json.Marshal(first)
+	require.NoError(t, err)
+	second := &Report{}
+	require.NoError(t, json.Unmarshal(encoded, second))
+	second.Start = second.Start.Add(time.Minute)
+
+	merged, err := Merge([]*Report{second, first})
+	require.NoError(t, err)
+	require.EqualValues(t, 20, merged.Totals[KindPut].Completed)
+	require.NoError(t, merged.SelectWindow(60, 120))
+	require.EqualValues(t, 10, merged.Totals[KindPut].Completed)
+	require.Equal(t, first.Totals[KindPut].P99Ms, merged.Totals[KindPut].P99Ms)
+}
+
+func TestZipfFrequencies(t *testing.T) {
+	const keyCount, sampleCount = 50, 200_000
+	for _, exponent := range []float64{0, 0.99, 1, 1.5} {
+		random := rand.New(rand.NewPCG(1, 2))
+		var counts [keyCount]float64
+		for range sampleCount {
+			counts[sampleZipf(random, keyCount, exponent)]++
+		}
+		for _, index := range []int{1, 9, keyCount - 1} {
+			require.InEpsilon(t, math.Pow(float64(index+1), -exponent), counts[index]/counts[0], 0.15, "exponent %g, index %d", exponent, index)
+		}
+	}
+}
