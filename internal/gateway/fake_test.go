@@ -57,6 +57,8 @@ type fakeShard struct {
 	machine    *shard.Machine
 	membership cluster.Membership
 	leader     cluster.NodeID
+	// staleLeader calls itself the leader, whatever leader is.
+	staleLeader cluster.NodeID
 }
 
 type fakeNode struct {
@@ -166,7 +168,9 @@ func (s *fakeShard) getRoute(node cluster.NodeID) (*replica.Route, replica.Refus
 	}
 	state := s.machine.GetState()
 	route := &replica.Route{Membership: s.membership, Leader: s.membership.FindMember(s.leader), Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
-	if s.leader != node {
+	if s.staleLeader == node {
+		route.Leader = s.membership.FindMember(node)
+	} else if s.leader != node {
 		return route, replica.RefusalNotLeader
 	}
 	return route, replica.RefusalNone

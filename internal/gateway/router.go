@@ -16,7 +16,7 @@ const (
 	// maxRouteAge bounds the age of the epoch that a write uses, well within the open epochs.
 	maxRouteAge       = time.Minute
 	routeFetchTimeout = 2 * time.Second
-	// routeFetchGrace is how long a fetch that has a follower's answer still waits for the leader's.
+	// routeFetchGrace is how long a fetch that has one answer still waits for a confirmed leader.
 	routeFetchGrace = 30 * time.Millisecond
 )
 
@@ -130,35 +130,38 @@ func (s *shardRouter) refreshRoute(ctx context.Context) {
 	})
 }
 
+type routeAnswer struct {
+	node  cluster.NodeID
+	route *replica.Route
+}
+
 func (s *shardRouter) fetchRoute(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, routeFetchTimeout)
 	defer cancel()
-	type answer struct {
-		node  cluster.NodeID
-		route *replica.Route
-	}
 	hosts := slices.DeleteFunc(s.listHosts(nil), s.gateway.isSuspected)
-	answers := make(chan answer, len(hosts))
+	arrivals := make(chan routeAnswer, len(hosts))
 	for _, node := range hosts {
 		s.gateway.tasks.start(func() {
-			result := answer{node: node}
+			answer := routeAnswer{node: node}
 			if response, err := replica.GetRoute.Call(ctx, s.gateway.endpoint, node, &replica.RouteRequest{Shard: s.id}); err == nil {
-				result.route = response.Route
+				answer.route = response.Route
 			}
-			answers <- result
+			arrivals <- answer
 		})
 	}
+	var answers []routeAnswer
 	var graceEnd <-chan time.Time
-	for range hosts {
+	for pendingCount := len(hosts); pendingCount > 0; pendingCount-- {
 		select {
 		case <-graceEnd:
-			return
-		case result := <-answers:
-			if result.route == nil {
+			pendingCount = 0
+		case answer := <-arrivals:
+			if answer.route == nil {
 				continue
 			}
-			s.updateRoute(result.node, result.route)
-			if result.route.Leader.Node() == result.node && s.getRoute().Leader == result.route.Leader {
+			answers = append(answers, answer)
+			if leader := findConfirmedLeader(answers); leader != nil && leader.route.Membership.Generation >= s.getRoute().Membership.Generation {
+				s.updateRoute(leader.node, leader.route)
 				return
 			}
 			if graceEnd == nil {
@@ -166,6 +169,23 @@ func (s *shardRouter) fetchRoute(ctx context.Context) {
 			}
 		}
 	}
+	for _, answer := range answers {
+		s.updateRoute(answer.node, answer.route)
+	}
+}
+
+// findConfirmedLeader returns the answer of a leader that another member follows, or nil.
+// A node with a stalled disk may still call itself the leader after it has been replaced.
+func findConfirmedLeader(answers []routeAnswer) *routeAnswer {
+	for index, candidate := range answers {
+		isFollower := func(other routeAnswer) bool {
+			return other.node != candidate.node && other.route.Leader == candidate.route.Leader
+		}
+		if candidate.route.Leader.Node() == candidate.node && slices.ContainsFunc(answers, isFollower) {
+			return &answers[index]
+		}
+	}
+	return nil
 }
 
 // getFreshRoute returns a route whose epoch is recent enough for a write.

@@ -155,9 +155,13 @@ func TestDerivedRequestIDCoversContent(t *testing.T) {
 
 func TestFailoverIsOnlyADelay(t *testing.T) {
 	faults := map[string]func(*fakeCluster){
-		"crash":        func(c *fakeCluster) { c.Hosts[0].Crash() },
-		"silence":      func(c *fakeCluster) { c.Network.Isolate(transporttest.GetHostName(0)) },
-		"stalled disk": func(c *fakeCluster) { c.setDelay(replica.Propose.Name, time.Hour, 1) },
+		"crash":   func(c *fakeCluster) { c.Hosts[0].Crash() },
+		"silence": func(c *fakeCluster) { c.Network.Isolate(transporttest.GetHostName(0)) },
+		"stalled disk": func(c *fakeCluster) {
+			c.setDelay(replica.Propose.Name, time.Hour, 1)
+			c.setDelay(replica.GetRoute.Name, time.Millisecond, 2, 3)
+			c.modify(func() { c.shards[0].staleLeader = 1 })
+		},
 	}
 	for name, injectFault := range faults {
 		for _, electionTime := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
