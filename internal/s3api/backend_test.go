@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"log/slog"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/shard"
 )
@@ -38,10 +40,10 @@ type fakeBackend struct {
 }
 
 func newFakeBackend(t testing.TB) *fakeBackend {
-	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	database, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), Directory: "/", MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
-	backend := &fakeBackend{database: database, machine: shard.NewMachine(0)}
+	backend := &fakeBackend{database: database.DB, machine: shard.NewMachine(0)}
 	backend.clusterMap.Store(&cluster.Map{Buckets: map[string]*cluster.Bucket{}, AccessKeys: map[string]*cluster.AccessKey{}})
 	return backend
 }

@@ -3,6 +3,7 @@ package s3api
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,7 +28,7 @@ type nullBackend struct {
 
 func (b *nullBackend) Upload(_ context.Context, _ *cluster.Bucket, _ *object.Command, body object.Body) (*object.Result, error) {
 	for {
-		if _, err := body.Reader.Read(b.data); err == io.EOF {
+		if _, err := body.Reader.Read(b.data); errors.Is(err, io.EOF) {
 			return &b.result, nil
 		} else if err != nil {
 			return nil, err

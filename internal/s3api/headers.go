@@ -37,7 +37,7 @@ func (r *request) checkHeadersSupported(header http.Header) error {
 		if !strings.HasPrefix(name, amzPrefix) {
 			continue
 		}
-		isSupported := false
+		var isSupported bool
 		switch value := values[0]; name {
 		case "X-Amz-Date", sigv4.PayloadHashHeader, decodedLengthHeader, trailerHeader, sdkAlgorithmHeader,
 			algorithmHeader, checksumModeHeader, checksumTypeHeader, "X-Amz-Mp-Object-Size",

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"hash"
 	"io"
 	"net/http"
@@ -140,7 +141,7 @@ func (p *payloadReader) Read(buffer []byte) (int, error) {
 	if p.checksumHash != nil {
 		p.checksumHash.Write(buffer[:count])
 	}
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = cmp.Or(p.verifyEnd(), io.EOF)
 	}
 	p.err = err

@@ -68,7 +68,7 @@ func convertFormError(err error) error {
 // Read yields the file.
 func (f *form) Read(buffer []byte) (int, error) {
 	count, err := f.file.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = convertFormError(err)
 	}
 	return count, err
