@@ -2,6 +2,8 @@
 // The documents are also the output of the commands' --json flag, so fields are only ever added.
 package adminapi
 
+import "slices"
+
 // Health summarizes a cluster or a group.
 type Health string
 
@@ -13,13 +15,23 @@ const (
 	HealthHealing Health = "healing"
 	// HealthAtRisk means that requests are served, but fewer than a majority of the voters is complete.
 	HealthAtRisk Health = "at_risk"
-	// HealthUnavailable means that a group has no leader or no answering majority.
+	// HealthUnavailable means that a group has no quorum, or that only absent nodes can have some chunk.
 	HealthUnavailable Health = "unavailable"
-	// HealthLost means that no answering replica has a good copy of some committed chunk.
+	// HealthLost means that every member answers and none has a good copy of some committed chunk.
 	HealthLost Health = "lost"
 	// HealthUninitialized means that the asked node is not a member of a cluster yet.
 	HealthUninitialized Health = "uninitialized"
 )
+
+// ListHealthValues returns the values that a group can have, best first.
+func ListHealthValues() []Health {
+	return []Health{HealthHealed, HealthHealing, HealthAtRisk, HealthUnavailable, HealthLost}
+}
+
+// Compare is positive if h is worse than other.
+func (h Health) Compare(other Health) int {
+	return slices.Index(ListHealthValues(), h) - slices.Index(ListHealthValues(), other)
+}
 
 // Status is the document of `kavrel status --json`.
 type Status struct {
@@ -75,8 +87,6 @@ type RepairSummary struct {
 type ScrubSummary struct {
 	// EstimatedPassSeconds is the time that the fullest disk needs for one pass at the scrub rate.
 	EstimatedPassSeconds float64 `json:"estimated_pass_seconds"`
-	// CorruptBodies counts the bad copies that were found since the nodes started.
-	CorruptBodies int64 `json:"corrupt_bodies"`
 }
 
 // Severity ranks a Problem.
@@ -114,21 +124,26 @@ type NodeStatus struct {
 	Error   string `json:"error,omitempty"`
 	Version string `json:"version,omitempty"`
 	// ReplicaCount and LeaderCount count shard replicas, not the control group's.
-	ReplicaCount         int          `json:"replica_count"`
-	LeaderCount          int          `json:"leader_count"`
-	MissingBodies        int64        `json:"missing_bodies"`
-	MissingBytes         int64        `json:"missing_bytes"`
-	RepairBytesPerSecond float64      `json:"repair_bytes_per_second"`
-	Disks                []DiskStatus `json:"disks,omitempty"`
+	ReplicaCount         int     `json:"replica_count"`
+	LeaderCount          int     `json:"leader_count"`
+	MissingBodies        int64   `json:"missing_bodies"`
+	MissingBytes         int64   `json:"missing_bytes"`
+	RepairBytesPerSecond float64 `json:"repair_bytes_per_second"`
+	// LastScrubUnixMilli is when the latest scrub pass over the node's disks ended, or zero.
+	LastScrubUnixMilli int64        `json:"last_scrub_unix_milli"`
+	Disks              []DiskStatus `json:"disks,omitempty"`
 }
 
 // DiskStatus describes one body directory.
 type DiskStatus struct {
-	Directory     string `json:"directory"`
-	State         string `json:"state"`
+	Directory   string `json:"directory"`
+	State       string `json:"state"`
+	IsInService bool   `json:"in_service"`
+	// Error says why the disk is out of service.
+	Error         string `json:"error,omitempty"`
 	CapacityBytes int64  `json:"capacity_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`
-	// UsedBytes is LiveBytes plus record headers, alignment and garbage that is not freed yet.
+	// UsedBytes is for the whole volume: LiveBytes, record headers, alignment, garbage, and any other files.
 	UsedBytes int64 `json:"used_bytes"`
 	LiveBytes int64 `json:"live_bytes"`
 	BodyCount int64 `json:"body_count"`

@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+)
+
+const recoverTimeout = 30 * time.Minute
+
+type clusterCommands struct {
+	Init    initCommand    `cmd:"" help:"Create the cluster from the nodes that are waiting."`
+	Export  exportCommand  `cmd:"" help:"Save the settings, placement, buckets and keys to a file."`
+	Import  importCommand  `cmd:"" help:"Restore the settings, and the missing buckets and keys, from an export."`
+	Recover recoverCommand `cmd:"" help:"Make the groups that lost their majority serve again."`
+}
+
+type initCommand struct {
+	adminFlags
+	Nodes     int      `required:"" help:"Number of storage nodes to wait for."`
+	Shards    int      `required:"" help:"Number of shards, which cannot change. Choose 8 per node of the largest cluster that you plan."`
+	ChunkSize byteSize `default:"4MiB" help:"Largest piece of an object that is stored as one body."`
+	Timeout   duration `default:"10m" help:"How long to wait for the nodes and the shards."`
+}
+
+func (*initCommand) Help() string {
+	return formatHelp("Run it once, against any node. It returns when every shard serves. Nodes that start later join by themselves.",
+		"kavrel cluster init --nodes 6 --shards 48")
+}
+
+func (c *initCommand) Run(ctx context.Context, t *terminal) error {
+	if c.ChunkSize == 0 {
+		return errors.New("--chunk-size is 0, expected a size such as 4MiB")
+	}
+	deadline := time.Now().Add(time.Duration(c.Timeout))
+	startCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := c.pollUntil(startCtx, t, retryDelay, func() (bool, string, error) {
+		_, err := callAdmin(startCtx, &c.adminFlags, adminapi.GetStatus, adminapi.Empty{})
+		return true, "", err
+	})
+	if err != nil {
+		return err
+	}
+	var summary *adminapi.Summary
+	request := adminapi.InitRequest{NodeCount: c.Nodes, ShardCount: c.Shards, ChunkSize: int(c.ChunkSize), TimeoutMillis: max(time.Until(deadline).Milliseconds(), 1)}
+	if err := runWithProgress(ctx, t, c.describeProgress, func() (err error) {
+		summary, err = callWithTimeout(ctx, &c.adminFlags, time.Until(deadline)+requestTimeout, adminapi.InitCluster, request)
+		return err
+	}); err != nil {
+		return err
+	}
+	return t.printMessage(summary, "Cluster %s serves %d shards on %d nodes.", summary.ClusterID, summary.ShardCount, summary.NodeCount)
+}
+
+func (c *initCommand) describeProgress(ctx context.Context) string {
+	summary, err := callAdmin(ctx, &c.adminFlags, adminapi.WaitHealed, adminapi.WaitRequest{})
+	if err != nil || summary.Health == adminapi.HealthUninitialized {
+		return fmt.Sprintf("Waiting for %d nodes with the same --join list and cluster secret", c.Nodes)
+	}
+	return fmt.Sprintf("%d of %d shards serve", summary.ShardCounts[adminapi.HealthHealed], summary.ShardCount)
+}
+
+type exportCommand struct {
+	adminFlags
+	File string `arg:"" help:"File to write, with mode 0600."`
+}
+
+func (*exportCommand) Help() string {
+	return formatHelp("The file holds the secrets of all access keys, and no objects. Without a control quorum, it has the asked node's copy of the map.",
+		"kavrel cluster export cluster.json")
+}
+
+func (c *exportCommand) Run(ctx context.Context, t *terminal) error {
+	backup, err := callAdmin(ctx, &c.adminFlags, adminapi.Export, adminapi.Empty{})
+	if err != nil {
+		return err
+	}
+	if err := writeJSONFile(c.File, backup); err != nil {
+		return err
+	}
+	if !backup.IsMapCurrent {
+		t.printNotice("The control group did not answer, so the export may lack the newest changes.")
+	}
+	backup.Map = nil
+	return t.printMessage(backup, "Wrote map version %d, with %d buckets and %d access keys, to %s. Keep it secret.",
+		backup.MapVersion, backup.BucketCount, backup.KeyCount, c.File)
+}
+
+type importCommand struct {
+	adminFlags
+	confirmFlags
+	File string `arg:"" help:"File written by cluster export."`
+}
+
+func (*importCommand) Help() string {
+	return formatHelp("Use it after recovery of the control group, or to give a new cluster the buckets and keys of another.",
+		"kavrel cluster import cluster.json")
+}
+
+func (c *importCommand) Run(ctx context.Context, t *terminal) error {
+	var backup adminapi.Backup
+	if err := readJSONFile(c.File, &backup); err != nil {
+		return err
+	}
+	if backup.Format == 0 {
+		return fmt.Errorf("%s was not written by `kavrel cluster export`", c.File)
+	}
+	if err := c.confirm(ctx, t, "This replaces the settings with those of cluster %s at map version %d, and adds those of its %d buckets and %d access keys "+
+		"that do not exist now. Keys that were revoked since the export become valid again.",
+		escapeText(backup.ClusterID), backup.MapVersion, backup.BucketCount, backup.KeyCount); err != nil {
+		return err
+	}
+	result, err := callAdmin(ctx, &c.adminFlags, adminapi.Import, backup)
+	if err != nil {
+		return err
+	}
+	return t.printMessage(result, "Imported %s.", c.File)
+}
+
+type recoverCommand struct {
+	adminFlags
+	confirmFlags
+	LostNodes []string `arg:"" optional:"" name:"lost-node" help:"The absent voters, as --dry-run lists them."`
+	DryRun    bool     `help:"Show the plan and change nothing."`
+}
+
+func (*recoverCommand) Help() string {
+	return formatHelp("A last resort for nodes that can never return. In each shard or control group without a majority, "+
+		"the survivor with the most advanced log becomes the only voter, and the others are rebuilt from it. Acknowledged writes may be lost.",
+		"kavrel cluster recover --dry-run", "kavrel cluster recover node1 node2")
+}
+
+func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
+	plan, err := callAdmin(ctx, &c.adminFlags, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+	if err != nil {
+		return err
+	}
+	if len(plan.Groups) == 0 {
+		return t.printMessage(plan, "A majority of every group answers, so there is nothing to recover.")
+	}
+	if c.DryRun {
+		return t.printResult(plan, func() {
+			printRecoveryPlan(t.stdout, plan)
+			t.printLine("\nTo proceed, run: %s", plan.FormatCommand())
+		})
+	}
+	printRecoveryPlan(t.stderr, plan)
+	if err := plan.CheckLostNodes(c.LostNodes); err != nil {
+		return err
+	}
+	if err := c.confirm(ctx, t, "\nThis cannot be undone."); err != nil {
+		return err
+	}
+	if err := runWithProgress(ctx, t, describeElapsed("Recovering"), func() (err error) {
+		plan, err = callWithTimeout(ctx, &c.adminFlags, recoverTimeout, adminapi.Recover, adminapi.RecoverRequest{LostNodes: c.LostNodes})
+		return err
+	}); err != nil {
+		return err
+	}
+	unrecoveredCount := countGroupsWithoutSurvivor(plan)
+	err = t.printMessage(plan, "Recovered %d groups. Next: add nodes if too few remain, then run `kavrel wait-healed` and `kavrel object damaged --lost`.",
+		len(plan.Groups)-unrecoveredCount)
+	if err == nil && unrecoveredCount > 0 {
+		err = fmt.Errorf("%d groups have no survivor and stay unavailable", unrecoveredCount)
+	}
+	return err
+}
+
+func countGroupsWithoutSurvivor(plan *adminapi.RecoveryPlan) (count int) {
+	for _, group := range plan.Groups {
+		if group.Survivor == "" {
+			count++
+		}
+	}
+	return count
+}
+
+func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
+	printTable(output, "GROUP\tSURVIVOR\tLAST LOG INDEX\tOBJECTS\tMISSING BODIES", plan.Groups, func(group adminapi.GroupRecovery) []any {
+		if group.Survivor == "" {
+			return []any{group.Group, "none", "-", "-", "-"}
+		}
+		return []any{group.Group, group.Survivor, group.LastIndex, formatCount(group.ObjectCount), formatCount(group.MissingBodies)}
+	})
+	fmt.Fprintln(output, "\nWhat may be lost:")
+	fmt.Fprintln(output, "  - Writes and deletes after a survivor's last log index, even acknowledged ones.")
+	fmt.Fprintln(output, "  - Objects with a body that no survivor has.")
+	if plan.Groups[0].Group == "control" {
+		fmt.Fprintln(output, "  - The newest changes of buckets, keys and settings. Run `kavrel cluster export` first, and import it afterwards.")
+	}
+	if count := countGroupsWithoutSurvivor(plan); count > 0 {
+		fmt.Fprintf(output, "  - Everything in the %d groups without a survivor, which stay unavailable.\n", count)
+	}
+	if len(plan.LostNodes) > 0 {
+		fmt.Fprintf(output, "These nodes are removed for good, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))
+	}
+}

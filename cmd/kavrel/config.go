@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+)
+
+type configCommands struct {
+	Get configGetCommand `cmd:"" help:"Show the settings."`
+	Set configSetCommand `cmd:"" help:"Change a setting on every node, without a restart."`
+}
+
+// setting binds a name to one field of a Settings document.
+type setting struct {
+	name, meaning string
+	parse         func(text string) error
+	format        func() string
+}
+
+func listSettings(s *adminapi.Settings) []setting {
+	return []setting{
+		newRateSetting("repair-rate", "Cap on each node's repair upload; 0 selects each node's --repair-rate.", &s.RepairBytesPerSecond),
+		newRateSetting("scrub-rate", "Cap on the background scrub of each disk; 0 pauses it.", &s.ScrubBytesPerSecond),
+		newDurationSetting("replace-after", "Absence after which a node's replicas are rebuilt elsewhere.", &s.ReplaceAfterMillis),
+		newDurationSetting("spread-after", "Longest rebuild that a wiped node performs alone.", &s.SpreadAfterMillis),
+		newSwitchSetting("pause-rebalance", "Stops the moves that even out the nodes.", &s.IsRebalancePaused),
+		newSwitchSetting("hold-upgrade", "Keeps the cluster version, so that nodes can be downgraded.", &s.IsUpgradeHeld),
+	}
+}
+
+func newRateSetting(name, meaning string, field **int64) setting {
+	return setting{name, meaning, func(text string) error {
+		var size byteSize
+		err := size.UnmarshalText([]byte(text))
+		*field = new(int64(size))
+		return err
+	}, func() string { return formatBytes(**field) + "/s" }}
+}
+
+func newDurationSetting(name, meaning string, field **int64) setting {
+	return setting{name, meaning, func(text string) error {
+		var value duration
+		err := value.UnmarshalText([]byte(text))
+		*field = new(time.Duration(value).Milliseconds())
+		return err
+	}, func() string { return (time.Duration(**field) * time.Millisecond).String() }}
+}
+
+func newSwitchSetting(name, meaning string, field **bool) setting {
+	return setting{name, meaning, func(text string) error {
+		index := slices.Index([]string{"false", "true", "off", "on", "no", "yes"}, strings.ToLower(text))
+		if index < 0 {
+			return fmt.Errorf("invalid value %q: expected true or false", text)
+		}
+		*field = new(index%2 == 1)
+		return nil
+	}, func() string { return strconv.FormatBool(**field) }}
+}
+
+func findSetting(settings *adminapi.Settings, name string) (setting, error) {
+	var names []string
+	for _, candidate := range listSettings(settings) {
+		if candidate.name == name {
+			return candidate, nil
+		}
+		names = append(names, candidate.name)
+	}
+	return setting{}, fmt.Errorf("unknown setting %q: expected one of %s", name, strings.Join(names, ", "))
+}
+
+type configGetCommand struct {
+	adminFlags
+	Name string `arg:"" optional:"" help:"Setting to show. Default: all, with their meanings."`
+}
+
+func (*configGetCommand) Help() string {
+	return formatHelp("With --json, it prints all settings, in bytes per second and milliseconds.", "kavrel config get repair-rate")
+}
+
+func (c *configGetCommand) Run(ctx context.Context, t *terminal) error {
+	settings, err := callAdmin(ctx, &c.adminFlags, adminapi.GetSettings, adminapi.Empty{})
+	if err != nil {
+		return err
+	}
+	if c.Name == "" {
+		return t.printResult(settings, func() {
+			printTable(t.stdout, "NAME\tVALUE\tMEANING", listSettings(settings), func(s setting) []any { return []any{s.name, s.format(), s.meaning} })
+		})
+	}
+	selected, err := findSetting(settings, c.Name)
+	if err != nil {
+		return err
+	}
+	return t.printMessage(settings, "%s", selected.format())
+}
+
+type configSetCommand struct {
+	adminFlags
+	Name  string   `arg:"" help:"Setting, as config get lists it."`
+	Value []string `arg:"" help:"New value, such as 800MiB, 10m or true."`
+}
+
+func (*configSetCommand) Help() string {
+	return formatHelp("Returns once every live node uses the new value.", "kavrel config set repair-rate 800MiB", "kavrel config set replace-after 15m")
+}
+
+func (c *configSetCommand) Run(ctx context.Context, t *terminal) error {
+	var settings adminapi.Settings
+	selected, err := findSetting(&settings, c.Name)
+	if err == nil {
+		err = selected.parse(strings.Join(c.Value, " "))
+	}
+	if err != nil {
+		return err
+	}
+	updated, err := callAdmin(ctx, &c.adminFlags, adminapi.UpdateSettings, settings)
+	if err != nil {
+		return err
+	}
+	return t.printMessage(updated, "%s is now %s.", c.Name, selected.format())
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/localcluster"
+)
+
+const devStartTimeout = 5 * time.Minute
+
+type devCommand struct {
+	Nodes    int      `default:"6" help:"Number of nodes."`
+	Shards   int      `help:"Number of shards of a new cluster. Default: 8 per node."`
+	DataDir  string   `default:"./kavrel-data" help:"Directory for the data, logs and generated credentials of all nodes."`
+	BasePort int      `default:"9000" help:"S3 port of the first node. Peer ports start 2000 above it and admin ports 4000 above it."`
+	Memory   byteSize `default:"512MiB" help:"Memory budget of each node."`
+	rootKeyFlags
+}
+
+func (*devCommand) Help() string {
+	return formatHelp("Starts one process per node on 127.0.0.1 and stops them all on Ctrl-C. "+
+		"The next run with the same --data-dir resumes the same cluster. Credentials that are not set are generated once.",
+		"kavrel dev --nodes 3 --data-dir /tmp/kavrel")
+}
+
+type devConnection struct {
+	Endpoints    []string `json:"endpoints"`
+	AdminAddress string   `json:"admin_address"`
+	AccessKey    string   `json:"access_key"`
+	SecretKey    string   `json:"secret_key"`
+	Directory    string   `json:"directory"`
+}
+
+func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
+	binary, binaryErr := os.Executable()
+	accessKey, accessKeyErr := c.getAccessKey().readOptional()
+	secretKey, secretKeyErr := c.getSecretKey().readOptional()
+	clusterSecret, clusterSecretErr := secret{variable: "KAVREL_CLUSTER_SECRET", minLength: minClusterSecretLength}.readOptional()
+	if err := errors.Join(binaryErr, accessKeyErr, secretKeyErr, clusterSecretErr, checkMemory(c.Memory)); err != nil {
+		return err
+	}
+	local, err := localcluster.New(localcluster.Config{
+		Binary: binary, Directory: c.DataDir, NodeCount: c.Nodes, ShardCount: c.Shards, BasePort: c.BasePort,
+		Credentials: localcluster.Credentials{AccessKey: accessKey, SecretKey: secretKey, ClusterSecret: clusterSecret},
+		ServerFlags: []string{"--memory", strconv.FormatInt(int64(c.Memory), 10)},
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, local.Close()) }()
+
+	t.printNotice("Starting %d nodes in %s", len(local.ListNodes()), local.GetConfig().Directory)
+	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
+	defer cancel()
+	if err := local.Start(startCtx); err != nil {
+		return fmt.Errorf("start the cluster (if a port is in use, choose another --base-port): %w", err)
+	}
+	if err := printDevConnection(t, local); err != nil {
+		return err
+	}
+	reportExitedNodes(ctx, t, local)
+	t.printNotice("Stopping all nodes")
+	return nil
+}
+
+func printDevConnection(t *terminal, local *localcluster.Cluster) error {
+	config := local.GetConfig()
+	connection := devConnection{
+		Endpoints: local.ListEndpoints(), AdminAddress: local.GetNode(0).AdminAddress,
+		AccessKey: config.Credentials.AccessKey, SecretKey: config.Credentials.SecretKey, Directory: config.Directory,
+	}
+	return t.printMessage(connection, `Kavrel is ready. Press Ctrl-C to stop it.
+
+  S3       %[1]s
+  Console  http://%[2]s
+  Logs     %[5]s
+
+In another shell:
+
+  export AWS_ACCESS_KEY_ID=%[3]s AWS_SECRET_ACCESS_KEY=%[4]s
+  export AWS_ENDPOINT_URL=%[1]s AWS_REGION=us-east-1
+  export KAVREL_ACCESS_KEY=$AWS_ACCESS_KEY_ID KAVREL_SECRET_KEY=$AWS_SECRET_ACCESS_KEY KAVREL_ADMIN_ADDR=%[2]s
+  aws s3 mb s3://photos
+  kavrel status
+`, connection.Endpoints[0], connection.AdminAddress, connection.AccessKey, connection.SecretKey, filepath.Join(config.Directory, "logs"))
+}
+
+// reportExitedNodes runs until ctx ends. A node that exits stays down, so that a user can watch the cluster heal.
+func reportExitedNodes(ctx context.Context, t *terminal, local *localcluster.Cluster) {
+	for sleepUnlessDone(ctx, time.Second) {
+		for _, node := range local.ListNodes() {
+			if node.CheckCrash() != nil {
+				t.printNotice("%s exited and stays down until the next `kavrel dev`; its log is %s", node.Name, node.LogPath)
+				node.Kill()
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+// Command kavrel runs and operates a Kavrel object store.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/kavrel/kavrel/internal/admin"
+	"github.com/kavrel/kavrel/internal/control"
+)
+
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+type commandLine struct {
+	JSON bool `name:"json" help:"Print the result as JSON. Progress and errors stay on standard error."`
+
+	Dev        devCommand        `cmd:"" help:"Run a cluster on this machine."`
+	Server     serverCommand     `cmd:"" help:"Run one node."`
+	Status     statusCommand     `cmd:"" help:"Show what is lost, at risk or healing."`
+	WaitHealed waitHealedCommand `cmd:"" help:"Wait until every replica is complete."`
+	Verify     verifyCommand     `cmd:"" help:"Reread and rehash every copy."`
+	Cluster    clusterCommands   `cmd:"" help:"Create, export, import or recover the cluster."`
+	Node       nodeCommands      `cmd:"" help:"List, stop, drain and remove nodes."`
+	Disk       diskCommands      `cmd:"" help:"List and drain body disks."`
+	Bucket     bucketCommands    `cmd:"" help:"Create and list buckets."`
+	Key        keyCommands       `cmd:"" help:"Create, list and revoke access keys."`
+	Object     objectCommands    `cmd:"" help:"Locate objects, and list or write off damaged ones."`
+	Config     configCommands    `cmd:"" help:"Show and change the settings of the running cluster."`
+	Debug      debugCommands     `cmd:"" help:"Fetch runtime profiles."`
+	Version    versionCommand    `cmd:"" help:"Show the version of this binary."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal then has its default effect and ends a stop that hangs.
+	context.AfterFunc(ctx, stop)
+	os.Exit(runCommandLine(ctx, os.Args[1:], &terminal{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}))
+}
+
+func newParser(commands *commandLine, t *terminal) *kong.Kong {
+	return kong.Must(commands,
+		kong.Name("kavrel"),
+		kong.Description("An S3-compatible object store that heals itself. To try it, run `kavrel dev`."),
+		kong.DefaultEnvars("KAVREL"),
+		kong.Writers(t.stdout, t.stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
+}
+
+// runCommandLine returns the exit status.
+func runCommandLine(ctx context.Context, arguments []string, t *terminal) int {
+	var commands commandLine
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parsed, err := newParser(&commands, t).Parse(arguments)
+	if err != nil {
+		commandPath := "kavrel"
+		if parseError, isParseError := errors.AsType[*kong.ParseError](err); isParseError && parseError.Context.Selected() != nil {
+			commandPath = parseError.Context.Selected().FullPath()
+		}
+		t.printNotice("kavrel: %v\nRun `%s --help` for usage.", err, commandPath)
+		return exitUsage
+	}
+	t.isJSON = commands.JSON
+	parsed.BindTo(ctx, (*context.Context)(nil))
+	if err := parsed.Run(t); err != nil {
+		t.printNotice("kavrel: %v", err)
+		return exitFailure
+	}
+	return 0
+}
+
+// sleepUnlessDone reports whether the whole duration passed before ctx ended.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+type versionCommand struct{}
+
+func (*versionCommand) Help() string {
+	return formatHelp("`kavrel node list` shows the version of each running node.", "kavrel version --json")
+}
+
+func (*versionCommand) Run(t *terminal) error {
+	version := struct {
+		Release        string `json:"version"`
+		ClusterVersion int    `json:"cluster_version"`
+		Go             string `json:"go"`
+		Platform       string `json:"platform"`
+	}{admin.GetRelease(), control.SupportedVersion, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
+	return t.printMessage(version, "kavrel %s, cluster version %d, %s %s", version.Release, version.ClusterVersion, version.Go, version.Platform)
+}
+
+// formatHelp returns the long help of a command.
+func formatHelp(description string, examples ...string) string {
+	help := description + "\n\nExample:\n"
+	for _, example := range examples {
+		help += fmt.Sprintf("\n\t%s", example)
+	}
+	return help
+}

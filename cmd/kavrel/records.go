@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+)
+
+type bucketCommands struct {
+	Create bucketCreateCommand `cmd:"" help:"Create a bucket."`
+	List   bucketListCommand   `cmd:"" help:"List the buckets."`
+}
+
+type bucketCreateCommand struct {
+	adminFlags
+	Name        string `arg:"" help:"Name of the bucket."`
+	PrefixDepth int    `help:"Number of leading path segments that select a key's shards. It cannot change."`
+}
+
+func (*bucketCreateCommand) Help() string {
+	return formatHelp("Any S3 client can create a bucket too. With a prefix depth of 1, a listing inside user123/ reads 8 shards instead of all.",
+		"kavrel bucket create photos --prefix-depth 1")
+}
+
+func (c *bucketCreateCommand) Run(ctx context.Context, t *terminal) error {
+	bucket, err := callAdmin(ctx, &c.adminFlags, adminapi.CreateBucket, adminapi.Bucket{Name: c.Name, PrefixDepth: c.PrefixDepth})
+	if err != nil {
+		return err
+	}
+	return t.printMessage(bucket, "Created bucket %s.", bucket.Name)
+}
+
+type bucketListCommand struct{ adminFlags }
+
+func (*bucketListCommand) Help() string {
+	return formatHelp("Use an S3 client to configure or delete a bucket.", "kavrel bucket list")
+}
+
+func (c *bucketListCommand) Run(ctx context.Context, t *terminal) error {
+	buckets, err := callAdmin(ctx, &c.adminFlags, adminapi.ListBuckets, adminapi.Empty{})
+	if err != nil {
+		return err
+	}
+	return t.printResult(buckets, func() {
+		printTable(t.stdout, "NAME\tPREFIX DEPTH\tCREATED", *buckets, func(bucket adminapi.Bucket) []any {
+			return []any{bucket.Name, bucket.PrefixDepth, formatUnixMilli(bucket.CreatedUnixMilli)}
+		})
+	})
+}
+
+type keyCommands struct {
+	Create keyCreateCommand `cmd:"" help:"Create an access key for S3."`
+	List   keyListCommand   `cmd:"" help:"List the access keys, without their secrets."`
+	Revoke keyRevokeCommand `cmd:"" help:"Delete an access key."`
+}
+
+type keyCreateCommand struct {
+	adminFlags
+	Name      string    `arg:"" optional:"" help:"Label that says who uses the key."`
+	Bucket    []string  `help:"Limit the key to these buckets."`
+	Prefix    []string  `sep:"none" help:"Limit the key to object keys with this prefix. Repeat it for more."`
+	ReadOnly  bool      `help:"Allow only reads and listings."`
+	ExpiresIn *duration `help:"Lifetime, such as 12h or 90d. Default: unlimited."`
+}
+
+func (*keyCreateCommand) Help() string {
+	return formatHelp("The secret is shown only once. The key works on every node at once, and never for admin commands.",
+		"kavrel key create backup --bucket photos --read-only --expires-in 90d")
+}
+
+func (c *keyCreateCommand) Run(ctx context.Context, t *terminal) error {
+	request := adminapi.Key{Name: c.Name, Buckets: c.Bucket, Prefixes: c.Prefix, IsReadOnly: c.ReadOnly}
+	// An unset shell variable must not turn a scoped key into one for all buckets.
+	if c.Bucket != nil && len(c.Bucket) == 0 {
+		return errors.New("--bucket is empty; leave it out for a key that covers every bucket")
+	}
+	if c.ExpiresIn != nil {
+		if *c.ExpiresIn == 0 {
+			return errors.New("--expires-in is 0; leave it out for a key that does not expire")
+		}
+		request.ExpiresUnixMilli = time.Now().Add(time.Duration(*c.ExpiresIn)).UnixMilli()
+	}
+	key, err := callAdmin(ctx, &c.adminFlags, adminapi.CreateKey, request)
+	if err != nil {
+		return err
+	}
+	return t.printMessage(key, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", key.AccessKey, key.SecretKey)
+}
+
+type keyListCommand struct{ adminFlags }
+
+func (*keyListCommand) Help() string {
+	return formatHelp("The root key is not listed: it comes from each node's environment.", "kavrel key list")
+}
+
+func (c *keyListCommand) Run(ctx context.Context, t *terminal) error {
+	keys, err := callAdmin(ctx, &c.adminFlags, adminapi.ListKeys, adminapi.Empty{})
+	if err != nil {
+		return err
+	}
+	return t.printResult(keys, func() {
+		printTable(t.stdout, "ACCESS KEY\tNAME\tACCESS\tBUCKETS\tPREFIXES\tEXPIRES", *keys, func(key adminapi.Key) []any {
+			access := "read-write"
+			if key.IsReadOnly {
+				access = "read-only"
+			}
+			return []any{
+				key.AccessKey, key.Name, access, cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
+				cmp.Or(strings.Join(key.Prefixes, ","), "(all)"), formatUnixMilli(key.ExpiresUnixMilli),
+			}
+		})
+	})
+}
+
+type keyRevokeCommand struct {
+	adminFlags
+	confirmFlags
+	AccessKey string `arg:"" help:"Access key, as key list shows it."`
+}
+
+func (*keyRevokeCommand) Help() string {
+	return formatHelp("Waits until every node refuses the key, and fails with the names of the nodes that did not confirm.",
+		"kavrel key revoke KVEXAMPLEEXAMPLE2345 --yes")
+}
+
+func (c *keyRevokeCommand) Run(ctx context.Context, t *terminal) error {
+	if err := c.confirm(ctx, t, "This deletes access key %s. Its clients and presigned URLs stop working.", c.AccessKey); err != nil {
+		return err
+	}
+	result, err := callAdmin(ctx, &c.adminFlags, adminapi.RevokeKey, adminapi.RevokeRequest{AccessKey: c.AccessKey})
+	if err != nil {
+		return err
+	}
+	if err := t.printMessage(result, "Revoked %s.", c.AccessKey); err != nil || len(result.UnconfirmedNodes) == 0 {
+		return err
+	}
+	return fmt.Errorf("%s did not confirm, and may accept the key until they reach another node; stop them if they run but are cut off",
+		strings.Join(result.UnconfirmedNodes, ", "))
+}

@@ -1,0 +1,214 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"unicode"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/node"
+)
+
+const (
+	minMemoryBytes = 128 << 20
+	maxNameLength  = 253
+	// gcPercent lets the heap grow to five times its live size between collections. The memory limit caps that.
+	gcPercent = 400
+)
+
+type serverCommand struct {
+	DataDir       string   `required:"" placeholder:"DIR" help:"Directory for the metadata. Put it on an SSD."`
+	BodyDir       []string `placeholder:"DIR" help:"Directory for bodies, once per disk. Default: DIR/bodies under --data-dir."`
+	RuntimeDir    string   `placeholder:"DIR" help:"Directory for the marker that reveals a restored disk. It must be outside --data-dir. Default: under /dev/shm."`
+	Name          string   `help:"Unique name of the node, which it keeps after a wipe. Default: the host name."`
+	Zone          string   `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`
+	GatewayOnly   bool     `help:"Serve S3 and store nothing."`
+	Memory        byteSize `default:"2GiB" help:"Memory budget for caches, buffers and the heap; at least 128MiB."`
+	RepairRate    byteSize `default:"400MiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
+	LogLevel      string   `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`
+	PeerAddr      string   `default:":11000" group:"Network" help:"Address to listen on for other nodes."`
+	AdvertiseAddr string   `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr, with the host name if that names no host."`
+	S3Addr        string   `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
+	AdminAddr     string   `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on."`
+	Join          []string `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
+	S3Domain      []string `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
+	TLSCert       string   `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS. It is reread when it changes."`
+	TLSKey        string   `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
+
+	ClusterSecretFile string `placeholder:"FILE" group:"Secrets" help:"File with the secret that all nodes share, at least 32 characters. Overrides KAVREL_CLUSTER_SECRET."`
+	rootKeyFlags
+	PreviousClusterSecretFile string `placeholder:"FILE" group:"Secrets" help:"File with a second cluster secret to accept during a rotation. Overrides KAVREL_PREVIOUS_CLUSTER_SECRET."`
+	PreviousAccessKeyFile     string `placeholder:"FILE" group:"Secrets" help:"File with the access key of a second root key, if it differs. Overrides KAVREL_PREVIOUS_ACCESS_KEY."`
+	PreviousSecretKeyFile     string `placeholder:"FILE" group:"Secrets" help:"File with a second root secret key to accept during a rotation. Overrides KAVREL_PREVIOUS_SECRET_KEY."`
+}
+
+func (*serverCommand) Help() string {
+	return formatHelp("Serves until SIGTERM or Ctrl-C. A new cluster needs one `kavrel cluster init`; a later or wiped node joins by itself. "+
+		"KAVREL_CLUSTER_SECRET, KAVREL_ACCESS_KEY and KAVREL_SECRET_KEY, or their files, are required. With --json, the log is JSON.",
+		"kavrel server --data-dir /var/lib/kavrel --peer-addr 10.0.0.1:11000 \\",
+		"  --join 10.0.0.1:11000,10.0.0.2:11000,10.0.0.3:11000")
+}
+
+func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
+	config, err := c.buildConfig()
+	if err != nil {
+		return err
+	}
+	if config.RuntimeDirectory == "" {
+		if config.RuntimeDirectory, err = createDefaultRuntimeDirectory(config.DataDirectory); err != nil {
+			return fmt.Errorf("%w; pass --runtime-dir", err)
+		}
+	}
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(c.LogLevel)); err != nil {
+		return err
+	}
+	options := &slog.HandlerOptions{Level: level}
+	config.Logger = slog.New(slog.NewTextHandler(t.stderr, options))
+	if t.isJSON {
+		config.Logger = slog.New(slog.NewJSONHandler(t.stderr, options))
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(config.MemoryBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	return node.Run(ctx, config)
+}
+
+// buildConfig reports all invalid flags and secrets at once.
+func (c *serverCommand) buildConfig() (node.Config, error) {
+	hostName, err := os.Hostname()
+	if err != nil {
+		return node.Config{}, fmt.Errorf("read the host name: %w", err)
+	}
+	config := node.Config{
+		Name: cmp.Or(c.Name, hostName), Zone: cmp.Or(c.Zone, hostName), IsGatewayOnly: c.GatewayOnly,
+		PeerAddress: c.PeerAddr, AdvertiseAddress: cmp.Or(c.AdvertiseAddr, c.PeerAddr), S3Address: c.S3Addr, AdminAddress: c.AdminAddr,
+		S3Domains: c.S3Domain, TLSCertificateFile: c.TLSCert, TLSKeyFile: c.TLSKey,
+		MemoryBytes: int64(c.Memory), RepairBytesPerSecond: int64(c.RepairRate),
+	}
+	if host, port, err := net.SplitHostPort(config.AdvertiseAddress); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		config.AdvertiseAddress = net.JoinHostPort(hostName, port)
+	}
+	problems := []error{
+		checkName("--name", config.Name), checkName("--zone", config.Zone), checkMemory(c.Memory),
+		checkAddress("--peer-addr", c.PeerAddr), checkAddress("--s3-addr", c.S3Addr), checkAddress("--admin-addr", c.AdminAddr),
+		c.resolveDirectories(&config), c.readSecrets(&config),
+	}
+	if c.AdvertiseAddr != "" {
+		problems = append(problems, checkAddress("--advertise-addr", c.AdvertiseAddr))
+	}
+	for _, address := range c.Join {
+		if address = strings.TrimSpace(address); address != "" {
+			config.JoinAddresses = append(config.JoinAddresses, address)
+			problems = append(problems, checkAddress("--join", address))
+		}
+	}
+	if c.RepairRate == 0 {
+		problems = append(problems, errors.New("--repair-rate is 0, so no peer could heal from this node; expected a rate such as 400MiB"))
+	}
+	if c.GatewayOnly && len(config.JoinAddresses) == 0 {
+		problems = append(problems, errors.New("--gateway-only needs --join"))
+	}
+	return config, errors.Join(problems...)
+}
+
+func checkMemory(size byteSize) error {
+	if size < minMemoryBytes {
+		return fmt.Errorf("--memory is %s, expected at least %s", formatBytes(size), formatBytes(minMemoryBytes))
+	}
+	return nil
+}
+
+func checkName(flag, name string) error {
+	if len(name) > maxNameLength || name != escapeText(name) || strings.ContainsFunc(name, unicode.IsSpace) {
+		return fmt.Errorf("%s is %q, expected at most %d printable characters without spaces", flag, name, maxNameLength)
+	}
+	return nil
+}
+
+func checkAddress(flag, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil || port == "" {
+		return fmt.Errorf("%s is %q, expected HOST:PORT", flag, address)
+	}
+	return nil
+}
+
+func (c *serverCommand) resolveDirectories(config *node.Config) error {
+	var problems []error
+	resolvePath := func(flag, path string) string {
+		absolute, err := filepath.Abs(path)
+		if path == "" || err != nil {
+			problems = append(problems, fmt.Errorf("%s is %q, expected a directory", flag, path))
+		}
+		return absolute
+	}
+	config.DataDirectory = resolvePath("--data-dir", c.DataDir)
+	for _, directory := range c.BodyDir {
+		config.BodyDirectories = append(config.BodyDirectories, resolvePath("--body-dir", directory))
+	}
+	if c.RuntimeDir != "" {
+		config.RuntimeDirectory = resolvePath("--runtime-dir", c.RuntimeDir)
+		if relative, err := filepath.Rel(config.DataDirectory, config.RuntimeDirectory); err == nil && filepath.IsLocal(relative) {
+			problems = append(problems, fmt.Errorf("--runtime-dir %s is inside --data-dir, so a restored disk would go unnoticed; choose another directory", c.RuntimeDir))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (c *serverCommand) readSecrets(config *node.Config) error {
+	var problems []error
+	collect := func(text string, err error) string {
+		problems = append(problems, err)
+		return text
+	}
+	config.ClusterSecrets = [][]byte{[]byte(collect(secret{"KAVREL_CLUSTER_SECRET", c.ClusterSecretFile, minClusterSecretLength}.readRequired()))}
+	if previous := collect(secret{"KAVREL_PREVIOUS_CLUSTER_SECRET", c.PreviousClusterSecretFile, minClusterSecretLength}.readOptional()); previous != "" {
+		config.ClusterSecrets = append(config.ClusterSecrets, []byte(previous))
+	}
+	root := cluster.AccessKey{Name: "root", ID: collect(c.getAccessKey().readRequired()), Secret: collect(c.getSecretKey().readRequired())}
+	config.RootKeys = []cluster.AccessKey{root}
+	previousID := collect(secret{"KAVREL_PREVIOUS_ACCESS_KEY", c.PreviousAccessKeyFile, 1}.readOptional())
+	previousSecret := collect(secret{"KAVREL_PREVIOUS_SECRET_KEY", c.PreviousSecretKeyFile, minSecretKeyLength}.readOptional())
+	if previousSecret != "" {
+		config.RootKeys = append(config.RootKeys, cluster.AccessKey{Name: root.Name, ID: cmp.Or(previousID, root.ID), Secret: previousSecret})
+	} else if previousID != "" {
+		problems = append(problems, errors.New("KAVREL_PREVIOUS_ACCESS_KEY needs KAVREL_PREVIOUS_SECRET_KEY"))
+	}
+	return errors.Join(problems...)
+}
+
+// createDefaultRuntimeDirectory returns a directory in memory that depends on nothing but the user and
+// dataDirectory. If it varied with the environment, a node could miss its newest marker and trust an older one.
+func createDefaultRuntimeDirectory(dataDirectory string) (string, error) {
+	base := "/dev/shm"
+	if _, err := os.Stat(base); err != nil {
+		base = "/tmp"
+	}
+	parent := filepath.Join(base, fmt.Sprintf("kavrel-%d", os.Getuid()))
+	digest := sha256.Sum256([]byte(dataDirectory))
+	directory := filepath.Join(parent, fmt.Sprintf("%x", digest[:8]))
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", fmt.Errorf("create the runtime directory: %w", err)
+	}
+	if info, err := os.Lstat(parent); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return "", fmt.Errorf("%s is not a directory of this user", parent)
+	}
+	return directory, nil
+}

@@ -1,0 +1,167 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+)
+
+const maxListedGroupCount = 10
+
+type statusCommand struct {
+	adminFlags
+	AllShards bool `help:"List every shard, not only the first few that are not healed."`
+}
+
+func (*statusCommand) Help() string {
+	return formatHelp("Asks every node. The exit status is 0 whatever the cluster's health; scripts can use `kavrel wait-healed` or --json.",
+		"kavrel status", "kavrel status --json | jq .repair")
+}
+
+func (c *statusCommand) Run(ctx context.Context, t *terminal) error {
+	status, err := callAdmin(ctx, &c.adminFlags, adminapi.GetStatus, adminapi.Empty{})
+	if err != nil {
+		return err
+	}
+	return t.printResult(status, func() {
+		printSummary(t, &status.Summary)
+		if status.Control == nil {
+			return
+		}
+		groups := append([]adminapi.GroupStatus{*status.Control}, status.Shards...)
+		if c.AllShards {
+			printGroups(t, groups, len(groups))
+			return
+		}
+		groups = slices.DeleteFunc(groups, func(group adminapi.GroupStatus) bool { return group.Health == adminapi.HealthHealed })
+		slices.SortStableFunc(groups, func(a, b adminapi.GroupStatus) int { return b.Health.Compare(a.Health) })
+		printGroups(t, groups, maxListedGroupCount)
+	})
+}
+
+func formatHealth(health adminapi.Health) string { return strings.ReplaceAll(string(health), "_", " ") }
+
+func printSummary(t *terminal, s *adminapi.Summary) {
+	t.printLine("Health   %s", strings.ToUpper(formatHealth(s.Health)))
+	if s.Health != adminapi.HealthUninitialized {
+		var shardCounts []string
+		for _, health := range adminapi.ListHealthValues() {
+			if count := s.ShardCounts[health]; count > 0 {
+				shardCounts = append(shardCounts, fmt.Sprintf("%s %s", formatCount(count), formatHealth(health)))
+			}
+		}
+		if s.MovingShardCount > 0 {
+			shardCounts = append(shardCounts, fmt.Sprintf("%s of them moving", formatCount(s.MovingShardCount)))
+		}
+		t.printLine("Cluster  %s, map version %d, seen from %s", s.ClusterID, s.MapVersion, s.AskedNode)
+		t.printLine("Nodes    %s of %s answer", formatCount(s.AnsweringNodeCount), formatCount(s.NodeCount))
+		t.printLine("Shards   %s", strings.Join(shardCounts, ", "))
+		t.printLine("Data     %s objects, %s in %s chunks; %s without a reachable copy",
+			formatCount(s.ObjectCount), formatBytes(s.LogicalBytes), formatCount(s.ChunkCount), formatCount(s.Repair.LostChunks))
+		t.printLine("Repair   %s", describeRepair(s))
+		t.printLine("Scrub    one pass takes about %s", formatSeconds(s.Scrub.EstimatedPassSeconds))
+	}
+	for _, problem := range s.Problems {
+		t.printLine("\n%-8s %s", strings.ToUpper(string(problem.Severity)), escapeText(problem.Message))
+		if problem.Action != "" {
+			t.printLine("%-8s %s", "", problem.Action)
+		}
+	}
+}
+
+func describeRepair(s *adminapi.Summary) string {
+	repair := s.Repair
+	switch {
+	case s.IsHealed:
+		return "nothing is missing"
+	case repair.MissingBodies == 0:
+		return "no backlog is known on the answering nodes"
+	}
+	estimate := "no estimate yet"
+	if repair.EstimatedSeconds != nil {
+		estimate = "about " + formatSeconds(*repair.EstimatedSeconds) + " to go"
+	}
+	return fmt.Sprintf("%s bodies (%s) left at %s bodies/s (%s/s), %s", formatCount(repair.MissingBodies), formatBytes(repair.MissingBytes),
+		formatCount(int64(repair.BodiesPerSecond)), formatBytes(int64(repair.BytesPerSecond)), estimate)
+}
+
+// printGroups lists the first maxCount groups. A star marks the leader.
+func printGroups(t *terminal, groups []adminapi.GroupStatus, maxCount int) {
+	if len(groups) == 0 {
+		return
+	}
+	t.printLine("")
+	printTable(t.stdout, "SHARD\tHEALTH\tREPLICAS (* LEADER)\tREASON", groups[:min(len(groups), maxCount)], func(group adminapi.GroupStatus) []any {
+		var names []string
+		for _, replica := range group.Replicas {
+			name := replica.Node
+			if replica.Role != adminapi.RoleVoter {
+				name += "(" + string(replica.Role) + ")"
+			}
+			if replica.IsAnswering && replica.Node == group.Leader {
+				name += "*"
+			}
+			names = append(names, name)
+		}
+		return []any{group.Group, formatHealth(group.Health), strings.Join(names, " "), group.Reason}
+	})
+	if len(groups) > maxCount {
+		t.printLine("... and %s more", formatCount(len(groups)-maxCount))
+	}
+}
+
+type waitHealedCommand struct {
+	adminFlags
+	Timeout duration `default:"10m" help:"How long to wait."`
+}
+
+func (*waitHealedCommand) Help() string {
+	return formatHelp("Exits with status 0 once every voter of every group answers, has every committed body and agrees on the voters. "+
+		"Planned moves do not delay it. It keeps trying while the asked node starts or joins.", "kavrel wait-healed --timeout 30m")
+}
+
+func (c *waitHealedCommand) Run(ctx context.Context, t *terminal) error {
+	// Even the shortest timeout allows one round of reports.
+	const minTimeout = 2 * time.Second
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, max(time.Duration(c.Timeout), minTimeout))
+	defer cancel()
+	var summary *adminapi.Summary
+	var request adminapi.WaitRequest
+	err := c.pollUntil(ctx, t, retryDelay/2, func() (bool, string, error) {
+		latest, err := callAdmin(ctx, &c.adminFlags, adminapi.WaitHealed, request)
+		if err != nil {
+			return false, "", err
+		}
+		summary, request.MaxWaitMillis = latest, 1000
+		return summary.IsHealed, describeHealing(summary), nil
+	})
+	if summary == nil {
+		return err
+	}
+	if printErr := t.printResult(summary, func() {
+		if err != nil {
+			printSummary(t, summary)
+		} else {
+			t.printLine("Healed after %.2f s.", time.Since(startTime).Seconds())
+		}
+	}); printErr != nil {
+		return printErr
+	}
+	return err
+}
+
+func describeHealing(s *adminapi.Summary) string {
+	progress := fmt.Sprintf("%s of %s shards healed; %s", formatCount(s.ShardCounts[adminapi.HealthHealed]), formatCount(s.ShardCount), describeRepair(s))
+	switch {
+	case s.Health == adminapi.HealthUninitialized:
+		return s.Problems[0].Message
+	case len(s.Problems) > 0:
+		return progress + ". " + escapeText(s.Problems[0].Message)
+	}
+	return progress
+}

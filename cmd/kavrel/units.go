@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// byteSize is a flag value such as 400MB, "400 MiB" or 400mib/s.
+type byteSize int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *byteSize) UnmarshalText(text []byte) error {
+	number := strings.TrimSuffix(strings.ToLower(strings.TrimSpace(string(text))), "/s")
+	// humanize drops commas, which would turn a decimal comma in 1,5GB into 15 GB.
+	size, err := humanize.ParseBytes(number)
+	if err != nil || size > math.MaxInt64 || strings.Contains(number, ",") {
+		return fmt.Errorf("invalid size %q: expected a number and a unit, such as 400MB or 1.5GiB", text)
+	}
+	*s = byteSize(size)
+	return nil
+}
+
+// duration is a non-negative flag value such as 90s, 1h30m or 30d.
+type duration time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *duration) UnmarshalText(text []byte) error {
+	number := strings.ToLower(strings.ReplaceAll(string(text), " ", ""))
+	value, err := time.ParseDuration(number)
+	if days, hasDays := strings.CutSuffix(number, "d"); hasDays {
+		var dayCount uint64
+		dayCount, err = strconv.ParseUint(days, 10, 16)
+		value = time.Duration(dayCount) * 24 * time.Hour
+	}
+	if err != nil || value < 0 {
+		return fmt.Errorf("invalid duration %q: expected a number and a unit, such as 90s, 10m, 1h30m or 30d", text)
+	}
+	*d = duration(value)
+	return nil
+}
+
+func formatBytes[Integer ~int | ~int64](size Integer) string {
+	return humanize.IBytes(uint64(max(size, 0)))
+}
+
+func formatCount[Integer ~int | ~int64](count Integer) string { return humanize.Comma(int64(count)) }
+
+// formatSeconds rounds an estimate to the precision that it deserves.
+func formatSeconds(seconds float64) string {
+	switch {
+	case seconds < 120:
+		return fmt.Sprintf("%.0f s", math.Ceil(seconds))
+	case seconds < 2*3600:
+		return fmt.Sprintf("%.0f min", seconds/60)
+	case seconds < 48*3600:
+		return fmt.Sprintf("%.1f hours", seconds/3600)
+	default:
+		return fmt.Sprintf("%.1f days", seconds/86400)
+	}
+}
+
+func formatUnixMilli(unixMilli int64) string {
+	if unixMilli == 0 {
+		return "never"
+	}
+	return time.UnixMilli(unixMilli).UTC().Format(time.RFC3339)
+}

@@ -1,0 +1,140 @@
+package adminapi
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// WaitRequest is the argument of WaitHealed.
+type WaitRequest struct {
+	MaxWaitMillis int64 `json:"max_wait_millis"`
+}
+
+// InitRequest is the argument of InitCluster.
+type InitRequest struct {
+	NodeCount  int `json:"node_count"`
+	ShardCount int `json:"shard_count"`
+	ChunkSize  int `json:"chunk_size"`
+	// TimeoutMillis bounds the wait for the nodes and shards. Zero selects ten minutes.
+	TimeoutMillis int64 `json:"timeout_millis"`
+}
+
+// BackupFormat is the Backup.Format of this release.
+const BackupFormat = 1
+
+// Backup holds the cluster map with its settings, placement, buckets and access keys, secrets included.
+type Backup struct {
+	Format     int    `json:"kavrel_export_format"`
+	ClusterID  string `json:"cluster_id"`
+	MapVersion uint64 `json:"map_version"`
+	// IsMapCurrent is false if the control group was unavailable, so that Map is the asked node's own copy.
+	IsMapCurrent bool `json:"map_current"`
+	BucketCount  int  `json:"bucket_count"`
+	KeyCount     int  `json:"key_count"`
+	// Map is in the encoding that nodes store, which later releases can read.
+	Map []byte `json:"map,omitempty"`
+}
+
+// RecoverRequest is the argument of Recover.
+type RecoverRequest struct {
+	// LostNodes must equal RecoveryPlan.LostNodes, in any order, unless IsDryRun is set.
+	LostNodes []string `json:"lost_nodes"`
+	IsDryRun  bool     `json:"dry_run"`
+}
+
+// RecoveryPlan says how the groups without an answering majority are made to serve again.
+type RecoveryPlan struct {
+	// LostNodes are the absent voters of those groups that are not known to be wiped. Recovery removes them for good.
+	LostNodes []string        `json:"lost_nodes"`
+	Groups    []GroupRecovery `json:"groups"`
+}
+
+// FormatCommand returns the command that carries out the plan.
+func (p *RecoveryPlan) FormatCommand() string {
+	return strings.Join(append([]string{"kavrel cluster recover"}, p.LostNodes...), " ")
+}
+
+// CheckLostNodes returns an *Error unless names are exactly the plan's LostNodes, which are sorted.
+func (p *RecoveryPlan) CheckLostNodes(names []string) error {
+	if slices.Equal(slices.Compact(slices.Sorted(slices.Values(names))), p.LostNodes) {
+		return nil
+	}
+	return &Error{http.StatusConflict, fmt.Sprintf("the absent voters are %q, but the command names %q; if they can never return, run `%s`",
+		p.LostNodes, names, p.FormatCommand())}
+}
+
+// GroupRecovery is the plan for one group.
+type GroupRecovery struct {
+	Group string `json:"group"`
+	// Survivor is the answering member with the most advanced log. It is empty if no member answers.
+	Survivor string `json:"survivor,omitempty"`
+	// LastIndex ends the survivor's log. Later entries are lost, even if they were acknowledged.
+	LastIndex   uint64 `json:"last_index"`
+	ObjectCount int64  `json:"object_count"`
+	// MissingBodies are lost too, unless another answering member has them.
+	MissingBodies int64 `json:"missing_bodies"`
+}
+
+// NodeRequest names a node.
+type NodeRequest struct {
+	Node string `json:"node"`
+}
+
+// NodeFlagRequest sets or clears a flag of a node.
+type NodeFlagRequest struct {
+	Node  string `json:"node"`
+	IsSet bool   `json:"set"`
+}
+
+// RemoveRequest is the argument of RemoveNode.
+type RemoveRequest struct {
+	Node     string `json:"node"`
+	IsForced bool   `json:"force"`
+}
+
+// DrainPreview lists the moves that draining a node causes.
+type DrainPreview struct {
+	Moves []Move `json:"moves"`
+}
+
+// Move takes one replica off a draining node.
+type Move struct {
+	Group string `json:"group"`
+	// Target is empty if the group must first finish another move or get a voter back.
+	Target string `json:"target,omitempty"`
+	Bytes  int64  `json:"bytes"`
+}
+
+// DrainProgress counts the groups that still depend on a node.
+type DrainProgress struct {
+	IsDraining     bool `json:"draining"`
+	WaitingCount   int  `json:"waiting_count"`
+	MovingCount    int  `json:"moving_count"`
+	IsSafeToRemove bool `json:"safe_to_remove"`
+}
+
+// StopRequest names nodes that would stop together.
+type StopRequest struct {
+	Nodes []string `json:"nodes"`
+}
+
+// StopVerdict is the result of CheckStop.
+type StopVerdict struct {
+	IsSafe bool `json:"ok_to_stop"`
+	// BlockingGroups would be left without a majority of complete voters.
+	BlockingGroups []GroupStatus `json:"blocking_groups"`
+}
+
+// SkipResult is the result of SkipNode.
+type SkipResult struct {
+	// ReplicaCount is the number of replicas that stopped waiting.
+	ReplicaCount int `json:"replica_count"`
+}
+
+// DiskRequest names a body directory of a node.
+type DiskRequest struct {
+	Node      string `json:"node"`
+	Directory string `json:"directory"`
+}

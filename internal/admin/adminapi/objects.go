@@ -1,0 +1,129 @@
+package adminapi
+
+// VerifyRequest selects the copies to verify. An empty field selects all.
+type VerifyRequest struct {
+	Node   string `json:"node,omitempty"`
+	Bucket string `json:"bucket,omitempty"`
+}
+
+// Verification is the whole state of a verification, so any node can continue it at any later time.
+type Verification struct {
+	VerifyRequest
+	ClusterID string `json:"cluster_id"`
+	// ExpectedCopyCount is the number of copies on the selected replicas at the start, in all buckets.
+	ExpectedCopyCount int64 `json:"expected_copy_count"`
+	CopyCount         int64 `json:"copy_count"`
+	ByteCount         int64 `json:"byte_count"`
+	MissingCount      int64 `json:"missing_count"`
+	CorruptCount      int64 `json:"corrupt_count"`
+	// BadCopies lists the first of the missing and corrupt copies.
+	BadCopies []BadCopy `json:"bad_copies"`
+	// Pending are the replicas that are not finished, and Failed those that could not be read to their end.
+	Pending []VerifyCursor `json:"pending"`
+	Failed  []VerifyCursor `json:"failed"`
+}
+
+// IsClean reports whether every selected copy was read and found good.
+func (v *Verification) IsClean() bool {
+	return len(v.Pending) == 0 && len(v.Failed) == 0 && v.MissingCount == 0 && v.CorruptCount == 0
+}
+
+// VerifyCursor is the position of a verification in one replica.
+type VerifyCursor struct {
+	Node   string `json:"node"`
+	NodeID uint64 `json:"node_id"`
+	Shard  uint32 `json:"shard"`
+	// After is the ID of the last verified chunk.
+	After []byte `json:"after,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// ChunkName identifies a chunk and the object that it belongs to.
+type ChunkName struct {
+	Shard   uint32 `json:"shard"`
+	ChunkID string `json:"chunk_id"`
+	Bucket  string `json:"bucket"`
+	Key     string `json:"key"`
+}
+
+// CopyState is the result of reading one copy.
+type CopyState string
+
+// Copy states.
+const (
+	CopyGood    CopyState = "good"
+	CopyMissing CopyState = "missing"
+	CopyCorrupt CopyState = "corrupt"
+	// CopyUnknown means that the node did not answer or could not read its disk.
+	CopyUnknown CopyState = "unknown"
+)
+
+// BadCopy is a copy that failed verification. It is already queued for repair.
+type BadCopy struct {
+	ChunkName
+	Node  string    `json:"node"`
+	State CopyState `json:"state"`
+}
+
+// LocateRequest is the argument of LocateObject.
+type LocateRequest struct {
+	Bucket    string `json:"bucket"`
+	Key       string `json:"key"`
+	VersionID string `json:"version_id,omitempty"`
+	// Offset selects the first chunk to check.
+	Offset int64 `json:"offset,omitempty"`
+}
+
+// Location says where an object's copies are.
+type Location struct {
+	Shard GroupStatus `json:"shard"`
+	// Error says why the shard did not describe the object. The fields below it are then empty.
+	Error     string          `json:"error,omitempty"`
+	VersionID string          `json:"version_id,omitempty"`
+	Size      int64           `json:"size"`
+	Chunks    []ChunkLocation `json:"chunks"`
+	// NextOffset is zero if Chunks reaches the end of the object.
+	NextOffset int64 `json:"next_offset,omitempty"`
+}
+
+// ChunkLocation has the state of each copy of a chunk, in the order of Location.Shard.Replicas.
+type ChunkLocation struct {
+	ChunkID string      `json:"chunk_id"`
+	Offset  int64       `json:"offset"`
+	Size    int64       `json:"size"`
+	Copies  []CopyState `json:"copies"`
+}
+
+// DamageRequest is the argument of ListDamage.
+type DamageRequest struct {
+	Bucket       string `json:"bucket,omitempty"`
+	MaxCopyCount int    `json:"max_copy_count"`
+	Limit        int    `json:"limit"`
+}
+
+// DamageList names the chunks with few copies on answering nodes. It knows only of the damage that was found so far.
+type DamageList struct {
+	Chunks      []DamagedChunk `json:"chunks"`
+	IsTruncated bool           `json:"truncated"`
+	// Shards have so few answering replicas with a finished scan that any of their chunks may qualify.
+	Shards []GroupStatus `json:"shards"`
+}
+
+// DamagedChunk is a chunk and the number of its copies.
+type DamagedChunk struct {
+	ChunkName
+	CopyCount int `json:"copy_count"`
+}
+
+// WriteOffRequest is the argument of WriteOff.
+type WriteOffRequest struct {
+	Bucket   string `json:"bucket"`
+	Key      string `json:"key"`
+	IsDryRun bool   `json:"dry_run"`
+}
+
+// WriteOffResult lists what WriteOff deleted, or would delete.
+type WriteOffResult struct {
+	VersionIDs []string `json:"version_ids"`
+	UploadIDs  []string `json:"upload_ids"`
+}

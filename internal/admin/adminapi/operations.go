@@ -1,0 +1,43 @@
+package adminapi
+
+const (
+	// PathPrefix starts the path of every Operation. It is not a valid bucket name, so a request that was signed
+	// for the S3 API is never a valid admin request.
+	PathPrefix = "/_admin/v1/"
+	// ProfilePathPrefix starts the paths of net/http/pprof, which need a signature too.
+	ProfilePathPrefix = "/debug/pprof/"
+)
+
+// The operations. The admin.Server method of the same name documents each.
+var (
+	GetStatus   = Operation[Empty, Status]{PathPrefix + "status"}
+	WaitHealed  = Operation[WaitRequest, Summary]{PathPrefix + "wait-healed"}
+	InitCluster = Operation[InitRequest, Summary]{PathPrefix + "cluster/init"}
+	Export      = Operation[Empty, Backup]{PathPrefix + "cluster/export"}
+	Import      = Operation[Backup, Empty]{PathPrefix + "cluster/import"}
+	Recover     = Operation[RecoverRequest, RecoveryPlan]{PathPrefix + "cluster/recover"}
+
+	StartVerify    = Operation[VerifyRequest, Verification]{PathPrefix + "verify/start"}
+	ContinueVerify = Operation[Verification, Verification]{PathPrefix + "verify/continue"}
+
+	PreviewDrain     = Operation[NodeRequest, DrainPreview]{PathPrefix + "node/drain-preview"}
+	SetDraining      = Operation[NodeFlagRequest, Empty]{PathPrefix + "node/drain"}
+	GetDrainProgress = Operation[NodeRequest, DrainProgress]{PathPrefix + "node/drain-progress"}
+	SetMaintenance   = Operation[NodeFlagRequest, Empty]{PathPrefix + "node/maintenance"}
+	RemoveNode       = Operation[RemoveRequest, Empty]{PathPrefix + "node/remove"}
+	CheckStop        = Operation[StopRequest, StopVerdict]{PathPrefix + "node/ok-to-stop"}
+	SkipNode         = Operation[NodeRequest, SkipResult]{PathPrefix + "node/skip"}
+	DrainDisk        = Operation[DiskRequest, Empty]{PathPrefix + "disk/drain"}
+
+	LocateObject = Operation[LocateRequest, Location]{PathPrefix + "object/locate"}
+	ListDamage   = Operation[DamageRequest, DamageList]{PathPrefix + "object/damaged"}
+	WriteOff     = Operation[WriteOffRequest, WriteOffResult]{PathPrefix + "object/write-off"}
+
+	CreateBucket   = Operation[Bucket, Bucket]{PathPrefix + "bucket/create"}
+	ListBuckets    = Operation[Empty, []Bucket]{PathPrefix + "bucket/list"}
+	CreateKey      = Operation[Key, Key]{PathPrefix + "key/create"}
+	ListKeys       = Operation[Empty, []Key]{PathPrefix + "key/list"}
+	RevokeKey      = Operation[RevokeRequest, RevokeResult]{PathPrefix + "key/revoke"}
+	UpdateSettings = Operation[Settings, Settings]{PathPrefix + "config/set"}
+	GetSettings    = Operation[Empty, Settings]{PathPrefix + "config/get"}
+)

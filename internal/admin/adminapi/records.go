@@ -1,0 +1,42 @@
+package adminapi
+
+// Bucket describes a bucket.
+type Bucket struct {
+	Name             string `json:"name"`
+	PrefixDepth      int    `json:"prefix_depth"`
+	CreatedUnixMilli int64  `json:"created_unix_milli"`
+}
+
+// Key describes an access key. Only the response of CreateKey has SecretKey.
+type Key struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key,omitempty"`
+	Name      string `json:"name"`
+	// Buckets and Prefixes limit the key's scope unless they are empty.
+	Buckets          []string `json:"buckets,omitempty"`
+	Prefixes         []string `json:"prefixes,omitempty"`
+	IsReadOnly       bool     `json:"read_only"`
+	CreatedUnixMilli int64    `json:"created_unix_milli"`
+	ExpiresUnixMilli int64    `json:"expires_unix_milli,omitempty"`
+}
+
+// RevokeRequest is the argument of RevokeKey.
+type RevokeRequest struct {
+	AccessKey string `json:"access_key"`
+}
+
+// RevokeResult is the result of RevokeKey.
+type RevokeResult struct {
+	// UnconfirmedNodes accept the key until they reach another node.
+	UnconfirmedNodes []string `json:"unconfirmed_nodes"`
+}
+
+// Settings mirrors cluster.Settings. A response has every field; UpdateSettings changes those that are not nil.
+type Settings struct {
+	RepairBytesPerSecond *int64 `json:"repair_bytes_per_second,omitempty"`
+	ScrubBytesPerSecond  *int64 `json:"scrub_bytes_per_second,omitempty"`
+	ReplaceAfterMillis   *int64 `json:"replace_after_millis,omitempty"`
+	SpreadAfterMillis    *int64 `json:"spread_after_millis,omitempty"`
+	IsRebalancePaused    *bool  `json:"pause_rebalance,omitempty"`
+	IsUpgradeHeld        *bool  `json:"hold_upgrade,omitempty"`
+}

@@ -1,0 +1,134 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+const maxDamageLimit = 100_000
+
+// ListDamage joins the missing sets of each shard's replicas to find the chunks with few copies. It reads no bodies.
+// Retiring members are not counted, so a chunk may have more copies than it says, but never fewer known ones.
+func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest) (*adminapi.DamageList, error) {
+	if request.Limit < 1 || request.Limit > maxDamageLimit {
+		return nil, newBadRequest("limit is %d, expected 1 to %d", request.Limit, maxDamageLimit)
+	}
+	o, err := s.observe(ctx, reportTimeout)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := findBucketFilter(o.Map, request.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	namer := newChunkNamer(o.Map)
+	list := &adminapi.DamageList{Chunks: []adminapi.DamagedChunk{}, Shards: []adminapi.GroupStatus{}}
+	for _, shard := range o.ListGroups()[1:] {
+		holders, incompleteNodes := listHolders(shard)
+		if len(holders) <= request.MaxCopyCount {
+			list.Shards = append(list.Shards, shard.BuildStatus())
+		}
+		if list.IsTruncated || len(holders)-len(incompleteNodes) > request.MaxCopyCount {
+			continue
+		}
+		for missing, err := range s.joinMissingSets(ctx, shard.ID, bucket, incompleteNodes) {
+			if err != nil {
+				return nil, err
+			}
+			if copyCount := len(holders) - missing.nodeCount; copyCount <= request.MaxCopyCount {
+				if list.IsTruncated = len(list.Chunks) == request.Limit; list.IsTruncated {
+					break
+				}
+				list.Chunks = append(list.Chunks, adminapi.DamagedChunk{ChunkName: namer.nameChunk(shard.ID, missing.Damage), CopyCount: copyCount})
+			}
+		}
+	}
+	return list, nil
+}
+
+// listHolders returns the nodes whose missing set is exact, and those of them whose missing set may not be empty.
+func listHolders(shard *health.Group) (holders, incompleteNodes []cluster.NodeID) {
+	for _, member := range shard.Membership.ListBodyTargets() {
+		if report := shard.GetReport(member); hasExactMissingSet(report) {
+			holders = append(holders, member.Node())
+			if !report.IsComplete {
+				incompleteNodes = append(incompleteNodes, member.Node())
+			}
+		}
+	}
+	return holders, incompleteNodes
+}
+
+func hasExactMissingSet(report *replica.Report) bool {
+	return report != nil && report.Membership.Generation > 0 && !report.Backlog.IsScanRequired
+}
+
+// missingChunk is a chunk and the number of nodes that lack it.
+type missingChunk struct {
+	repair.Damage
+	nodeCount int
+}
+
+// missingSetReader pages through the missing set of one replica.
+type missingSetReader struct {
+	node     cluster.NodeID
+	request  repair.InspectRequest
+	buffered []repair.Damage
+	isDone   bool
+}
+
+// fillBuffer leaves buffered empty only at the end of the set.
+func (r *missingSetReader) fillBuffer(ctx context.Context, s *Server) error {
+	for len(r.buffered) == 0 && !r.isDone {
+		page, err := s.inspectPage(ctx, r.node, new(r.request))
+		if err != nil {
+			return fmt.Errorf("list the missing bodies of shard %s on node %s: %w", r.request.Shard, r.node, err)
+		}
+		r.buffered, r.request.After, r.isDone = page.Damaged, page.Last, page.IsDone
+	}
+	return nil
+}
+
+// joinMissingSets yields, in ID order, each chunk that any of nodes lacks. It holds one page of each node at a time.
+func (s *Server) joinMissingSets(ctx context.Context, shard cluster.GroupID, bucket cluster.BucketID, nodes []cluster.NodeID) iter.Seq2[missingChunk, error] {
+	readers := make([]*missingSetReader, len(nodes))
+	for index, node := range nodes {
+		readers[index] = &missingSetReader{node: node, request: repair.InspectRequest{Shard: shard, Bucket: bucket}}
+	}
+	return func(yield func(missingChunk, error) bool) {
+		for {
+			var lowest *repair.Damage
+			for _, reader := range readers {
+				if err := reader.fillBuffer(ctx, s); err != nil {
+					yield(missingChunk{}, err)
+					return
+				}
+				if len(reader.buffered) > 0 && (lowest == nil || reader.buffered[0].ID.Compare(lowest.ID) < 0) {
+					lowest = &reader.buffered[0]
+				}
+			}
+			if lowest == nil || !yield(missingChunk{*lowest, consumeChunk(readers, lowest.ID)}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// consumeChunk advances the readers that are at id, and returns their number.
+func consumeChunk(readers []*missingSetReader, id chunk.ID) (count int) {
+	for _, reader := range readers {
+		if len(reader.buffered) > 0 && reader.buffered[0].ID == id {
+			reader.buffered = reader.buffered[1:]
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,227 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+// Group is what an Observation shows of one Raft group.
+type Group struct {
+	ID        cluster.GroupID
+	Placement *cluster.Placement
+	// Membership is the newest that any replica reports, or a guess from Placement if none does.
+	Membership cluster.Membership
+
+	observation *Observation
+	reports     []*replica.Report
+}
+
+func (o *Observation) newGroup(id cluster.GroupID, reports []*replica.Report) *Group {
+	g := &Group{ID: id, Placement: o.Map.GetPlacement(id), observation: o, reports: reports}
+	for _, report := range reports {
+		if report.Membership.Generation > g.Membership.Generation {
+			g.Membership = report.Membership
+		}
+	}
+	if g.Membership.Generation == 0 {
+		g.Membership = cluster.NewMembership(g.Placement.Nodes)
+		if len(g.Placement.SourceNodes) > 0 {
+			g.Membership = cluster.NewMembership(g.Placement.SourceNodes)
+		}
+	}
+	return g
+}
+
+// GetReport returns the report of member, or nil.
+func (g *Group) GetReport(member cluster.ReplicaID) *replica.Report {
+	for _, report := range g.reports {
+		if report.ID == member {
+			return report
+		}
+	}
+	return nil
+}
+
+// ListMembers returns the members whose report satisfies predicate, voters first.
+func (g *Group) ListMembers(predicate func(*replica.Report) bool) []cluster.ReplicaID {
+	return slices.DeleteFunc(g.Membership.ListMembers(), func(member cluster.ReplicaID) bool {
+		report := g.GetReport(member)
+		return report == nil || !predicate(report)
+	})
+}
+
+func isComplete(report *replica.Report) bool    { return report.IsComplete }
+func isInitialized(report *replica.Report) bool { return report.Membership.Generation > 0 }
+
+// GetLeader returns the leader that a replica with a quorum reports, or zero.
+func (g *Group) GetLeader() cluster.ReplicaID {
+	if report := g.GetNewestReport(); report.IsCurrent {
+		return report.Leader
+	}
+	return 0
+}
+
+// GetNewestReport returns the most advanced report, preferring current ones. It is zero if there is none.
+func (g *Group) GetNewestReport() *replica.Report {
+	newest := &replica.Report{}
+	for _, report := range g.reports {
+		if report.IsCurrent && !newest.IsCurrent || report.IsCurrent == newest.IsCurrent && report.AppliedIndex >= newest.AppliedIndex {
+			newest = report
+		}
+	}
+	return newest
+}
+
+// GetBacklog sums the missing bodies of the voters.
+func (g *Group) GetBacklog() (bodyCount, byteCount int64) {
+	for _, report := range g.reports {
+		if g.Membership.IsVoter(report.ID) {
+			bodyCount += report.Backlog.BodyCount
+			byteCount += report.Backlog.ByteCount
+		}
+	}
+	return bodyCount, byteCount
+}
+
+// countUnavailableChunks returns the number of chunks that no answering member can supply.
+func (g *Group) countUnavailableChunks() (count int64) {
+	for _, report := range g.reports {
+		if g.Membership.IsVoter(report.ID) {
+			if report.IsComplete {
+				return 0
+			}
+			count = max(count, report.Backlog.UnavailableCount)
+		}
+	}
+	return count
+}
+
+// FindDefect returns the first reason why the group is not healed, or "" if it is healed.
+// Learners and retiring members are ignored, so a planned move is no defect except while it is joint.
+func (g *Group) FindDefect() string {
+	voters := g.Membership.Voters
+	for _, voter := range voters {
+		if defect := g.findVoterDefect(voter); defect != "" {
+			return g.observation.getName(voter.Node()) + " " + defect
+		}
+	}
+	isPlanned := !g.Placement.IsSettled() && g.Placement.Reason != cluster.MoveRebuild
+	isOffTarget := func(voter cluster.ReplicaID) bool { return !slices.Contains(g.Placement.Nodes, voter.Node()) }
+	switch expectedCount := g.getExpectedVoterCount(); {
+	case g.Membership.IsJoint():
+		return "its voters are changing"
+	case len(voters) < expectedCount:
+		return fmt.Sprintf("it has %d of %d voters", len(voters), expectedCount)
+	case !isPlanned && slices.ContainsFunc(voters, isOffTarget):
+		return "a voter is being replaced"
+	}
+	return ""
+}
+
+// getExpectedVoterCount does not trust the placement alone, because recovery resets it to a single voter.
+func (g *Group) getExpectedVoterCount() int {
+	if len(g.Placement.Nodes) >= placement.ShardVoterCount {
+		return len(g.Placement.Nodes)
+	}
+	storageNodeCount := 0
+	for _, node := range g.observation.Map.Nodes {
+		if !node.IsGatewayOnly && node.State != cluster.NodeGone {
+			storageNodeCount++
+		}
+	}
+	if storageNodeCount >= placement.ShardVoterCount {
+		return placement.ShardVoterCount
+	}
+	return len(g.Placement.Nodes)
+}
+
+func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
+	switch report := g.GetReport(voter); {
+	case g.observation.IsGone(voter.Node()):
+		return "was wiped or removed"
+	case g.observation.Reports[voter.Node()] == nil:
+		return "does not answer"
+	case report == nil:
+		return "has no replica yet"
+	case len(report.AwaitedNodes) > 0:
+		return "waits in the start-up check"
+	case !report.IsCurrent:
+		return "has not caught up with a leader"
+	case !report.IsComplete && report.Backlog.IsScanRequired:
+		return "is scanning for missing bodies"
+	case !report.IsComplete:
+		return fmt.Sprintf("lacks %d bodies", report.Backlog.BodyCount)
+	case report.Membership.IsJoint() || !slices.Equal(report.Membership.Voters, g.Membership.Voters):
+		return "is changing its voters"
+	}
+	return ""
+}
+
+func (g *Group) getHealth(defect string) adminapi.Health {
+	mayReturn := func(member cluster.ReplicaID) bool {
+		return g.GetReport(member) == nil && !g.observation.IsGone(member.Node())
+	}
+	switch unavailableCount := g.countUnavailableChunks(); {
+	case defect == "":
+		return adminapi.HealthHealed
+	case unavailableCount > 0 && !slices.ContainsFunc(g.Membership.ListMembers(), mayReturn):
+		return adminapi.HealthLost
+	case unavailableCount > 0 || !g.GetNewestReport().IsCurrent:
+		return adminapi.HealthUnavailable
+	case !g.Membership.HasQuorum(g.ListMembers(isComplete)):
+		return adminapi.HealthAtRisk
+	}
+	return adminapi.HealthHealing
+}
+
+// ListNodes returns the nodes of the members, followed by the targets that are not members yet.
+func (g *Group) ListNodes() []cluster.NodeID {
+	var nodes []cluster.NodeID
+	for _, member := range g.Membership.ListMembers() {
+		nodes = append(nodes, member.Node())
+	}
+	for _, node := range g.Placement.Nodes {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// BuildStatus describes the group. Its replicas are in the order of ListNodes.
+func (g *Group) BuildStatus() adminapi.GroupStatus {
+	status := adminapi.GroupStatus{Group: g.ID.String(), Reason: g.FindDefect(), IsMoving: !g.Placement.IsSettled()}
+	status.Health = g.getHealth(status.Reason)
+	if leader := g.GetLeader(); leader != 0 {
+		status.Leader = g.observation.getName(leader.Node())
+	}
+	for _, node := range g.ListNodes() {
+		member := g.Membership.FindMember(node)
+		row := adminapi.ReplicaStatus{Node: g.observation.getName(node), NodeID: node.String(), Role: g.getRole(member)}
+		if report := g.GetReport(member); report != nil {
+			row.IsAnswering, row.IsComplete, row.AppliedIndex = true, report.IsComplete, report.AppliedIndex
+			row.MissingBodies, row.MissingBytes = report.Backlog.BodyCount, report.Backlog.ByteCount
+		}
+		status.Replicas = append(status.Replicas, row)
+	}
+	return status
+}
+
+func (g *Group) getRole(member cluster.ReplicaID) adminapi.Role {
+	switch {
+	case member == 0:
+		return adminapi.RolePlanned
+	case slices.Contains(g.Membership.Voters, member):
+		return adminapi.RoleVoter
+	case slices.Contains(g.Membership.OutgoingVoters, member):
+		return adminapi.RoleOutgoing
+	case slices.Contains(g.Membership.Learners, member):
+		return adminapi.RoleLearner
+	}
+	return adminapi.RoleRetiring
+}

@@ -1,0 +1,79 @@
+// Package health derives the state of a cluster from the reports of its nodes. It performs no I/O.
+package health
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// NodeReport is what one node says about itself.
+type NodeReport struct {
+	Release string `cbor:"1,keyasint,omitempty"`
+	// MapVersion is zero until the node has a map.
+	MapVersion uint64                `cbor:"2,keyasint,omitempty"`
+	Replicas   []replica.Report      `cbor:"3,keyasint,omitempty"`
+	Repair     repair.Status         `cbor:"4,keyasint"`
+	Disks      []adminapi.DiskStatus `cbor:"5,keyasint,omitempty"`
+}
+
+// Observation is one round of reports.
+type Observation struct {
+	// Map is never nil.
+	Map *cluster.Map
+	// IsMapCurrent means that the control group confirmed Map after the round began.
+	IsMapCurrent bool
+	Reports      map[cluster.NodeID]*NodeReport
+	// Errors has an entry for each node that was asked and did not answer.
+	Errors map[cluster.NodeID]error
+}
+
+// FormatClusterID returns id as operators see it.
+func FormatClusterID(id cluster.ID) string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// GetNodeName returns the name of node, or its ID if m does not know it.
+func GetNodeName(m *cluster.Map, node cluster.NodeID) string {
+	if record := m.Nodes[node]; record != nil {
+		return record.Name
+	}
+	return node.String()
+}
+
+// IsGone reports whether node will never answer again, even if the control group has not noticed its wipe yet.
+func (o *Observation) IsGone(node cluster.NodeID) bool {
+	return o.Map.IsGone(node) || errors.Is(o.Errors[node], transport.ErrReplaced)
+}
+
+func (o *Observation) getName(node cluster.NodeID) string { return GetNodeName(o.Map, node) }
+
+// ListGroups returns the control group and then every shard.
+func (o *Observation) ListGroups() []*Group {
+	reports := o.indexReports()
+	groups := make([]*Group, 0, len(o.Map.Shards)+1)
+	for id := range o.Map.IteratePlacements {
+		groups = append(groups, o.newGroup(id, reports[id]))
+	}
+	return groups
+}
+
+// GetGroup returns one group of the map.
+func (o *Observation) GetGroup(id cluster.GroupID) *Group {
+	return o.newGroup(id, o.indexReports()[id])
+}
+
+func (o *Observation) indexReports() map[cluster.GroupID][]*replica.Report {
+	reports := map[cluster.GroupID][]*replica.Report{}
+	for node, nodeReport := range o.Reports {
+		for index := range nodeReport.Replicas {
+			if report := &nodeReport.Replicas[index]; report.ID != 0 && !o.Map.IsGone(node) {
+				reports[report.Group] = append(reports[report.Group], report)
+			}
+		}
+	}
+	return reports
+}

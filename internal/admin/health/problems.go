@@ -1,0 +1,199 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/placement"
+)
+
+const (
+	// healTarget is the time within which every replica should be complete again.
+	healTarget         = 10 * time.Minute
+	minFreeDiskPercent = 10
+	maxListedCount     = 5
+)
+
+// problemList keeps at most maxListedCount problems of each code.
+type problemList struct {
+	problems []adminapi.Problem
+	counts   map[string]int
+}
+
+func (l *problemList) add(severity adminapi.Severity, code, message, action string) {
+	if l.counts[code]++; l.counts[code] <= maxListedCount {
+		l.problems = append(l.problems, adminapi.Problem{Severity: severity, Code: code, Message: message, Action: action})
+	}
+}
+
+func (l *problemList) finish() []adminapi.Problem {
+	seenCounts := map[string]int{}
+	for index, problem := range l.problems {
+		if seenCounts[problem.Code]++; seenCounts[problem.Code] == maxListedCount && l.counts[problem.Code] > maxListedCount {
+			l.problems[index].Message += fmt.Sprintf(" (%d more like this.)", l.counts[problem.Code]-maxListedCount)
+		}
+	}
+	// "critical" sorts before "warning".
+	slices.SortStableFunc(l.problems, func(a, b adminapi.Problem) int { return cmp.Compare(a.Severity, b.Severity) })
+	return l.problems
+}
+
+// SummarizeNames joins the first few names and counts the others.
+func SummarizeNames(names []string) string {
+	if len(names) <= maxListedCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedCount], ", "), len(names)-maxListedCount)
+}
+
+func describeShards(numbers []string) string {
+	return fmt.Sprintf("%s (%s)", english.Plural(len(numbers), "shard", ""), SummarizeNames(numbers))
+}
+
+func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []adminapi.Problem {
+	list := &problemList{problems: []adminapi.Problem{}, counts: map[string]int{}}
+	addShardProblems(list, status, groups[1:])
+	if status.Control.Health == adminapi.HealthUnavailable {
+		list.add(adminapi.SeverityCritical, "control_unavailable",
+			"The control group has no quorum. Existing buckets are served, but buckets, keys and placement cannot change.",
+			"Start its nodes. If they are lost for good, run `kavrel cluster recover --dry-run`.")
+	} else if !o.IsMapCurrent {
+		list.add(adminapi.SeverityWarning, "map_not_current", "The control group did not confirm the map of "+status.AskedNode+".", "Repeat the command, or ask another node.")
+	}
+	o.addStartupProblems(list, groups)
+	for _, node := range status.Nodes {
+		o.addNodeProblems(list, node)
+	}
+	o.addRepairProblems(list, status, groups)
+	o.addPlacementProblems(list, groups[1:])
+	return list.finish()
+}
+
+func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
+	var leaderless, unreadable, lost, atRisk []string
+	for index, row := range status.Shards {
+		switch {
+		case row.Health == adminapi.HealthLost:
+			lost = append(lost, row.Group)
+		case row.Health == adminapi.HealthAtRisk:
+			atRisk = append(atRisk, row.Group)
+		case row.Health == adminapi.HealthUnavailable && shards[index].GetNewestReport().IsCurrent:
+			unreadable = append(unreadable, row.Group)
+		case row.Health == adminapi.HealthUnavailable:
+			leaderless = append(leaderless, row.Group)
+		}
+	}
+	addShards := func(numbers []string, code, format, action string) {
+		if len(numbers) > 0 {
+			list.add(adminapi.SeverityCritical, code, fmt.Sprintf(format, describeShards(numbers)), action)
+		}
+	}
+	addShards(lost, "chunks_lost", "No replica has a good copy of some chunks in %s.",
+		"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.")
+	addShards(leaderless, "no_quorum", "Reads and writes fail for lack of a quorum in %s.",
+		"Start the absent nodes. If they are lost for good, run `kavrel cluster recover --dry-run`.")
+	addShards(unreadable, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.")
+	addShards(atRisk, "shards_at_risk", "Fewer than a majority of the voters is complete in %s.",
+		"Stop no node. `kavrel object damaged` names the objects with one copy.")
+}
+
+func (o *Observation) addStartupProblems(list *problemList, groups []*Group) {
+	waitingCounts := map[string]int{}
+	for _, group := range groups {
+		for _, report := range group.reports {
+			for _, node := range report.AwaitedNodes {
+				if o.Reports[node] == nil {
+					waitingCounts[o.getName(node)]++
+				}
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(waitingCounts)) {
+		list.add(adminapi.SeverityCritical, "startup_check",
+			fmt.Sprintf("The start-up check of %s waits for %s.", english.Plural(waitingCounts[name], "replica", ""), name),
+			fmt.Sprintf("Start %[1]s. If it cannot return, run `kavrel node skip %[1]s`.", name))
+	}
+}
+
+func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatus) {
+	if !node.IsAnswering && node.State != cluster.NodeGone.String() {
+		action := fmt.Sprintf("Start it. Its replicas are rebuilt elsewhere after %s of absence, or at once with `kavrel node remove %s`.", o.Map.Settings.ReplaceAfter, node.Name)
+		switch {
+		case node.Error == goneNodeError:
+			action = "It rejoins by itself while the control group has a quorum."
+		case node.IsInMaintenance:
+			action = fmt.Sprintf("It keeps its replicas until `kavrel node maintenance %s off`.", node.Name)
+		case node.IsGatewayOnly || node.State == cluster.NodeLost.String():
+			action = fmt.Sprintf("Start it, or run `kavrel node remove %s`.", node.Name)
+		}
+		list.add(adminapi.SeverityWarning, "node_down", fmt.Sprintf("%s does not answer: %s.", node.Name, strings.ReplaceAll(node.Error, "\n", ": ")), action)
+	}
+	for _, disk := range node.Disks {
+		if !disk.IsInService {
+			list.add(adminapi.SeverityWarning, "disk_out_of_service", fmt.Sprintf("Disk %s of %s is out of service: %s.", disk.Directory, node.Name, disk.Error),
+				"Mount an empty disk there, or drop its --body-dir, and restart the node.")
+		} else if disk.FreeBytes < disk.CapacityBytes/100*minFreeDiskPercent {
+			list.add(adminapi.SeverityWarning, "disk_nearly_full",
+				fmt.Sprintf("Disk %s of %s has only %s free.", disk.Directory, node.Name, humanize.IBytes(uint64(max(disk.FreeBytes, 0)))),
+				"Add disks or nodes, or delete objects. A full node refuses uploads.")
+		}
+	}
+}
+
+func (o *Observation) addRepairProblems(list *problemList, status *adminapi.Status, groups []*Group) {
+	stalledShards := map[string][]string{}
+	for _, group := range groups {
+		for _, report := range group.reports {
+			if report.Backlog.StallReason != "" && !report.IsComplete && !slices.Contains(group.Membership.Retiring, report.ID) {
+				cause := o.getName(report.ID.Node()) + ": " + report.Backlog.StallReason
+				stalledShards[cause] = append(stalledShards[cause], group.ID.String())
+			}
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(stalledShards)) {
+		list.add(adminapi.SeverityWarning, "repair_stalled", fmt.Sprintf("Repair of %s is stalled on %s.", describeShards(stalledShards[cause]), cause), "")
+	}
+	if seconds := status.Repair.EstimatedSeconds; seconds != nil && *seconds > healTarget.Seconds() {
+		action := "If the network has room, raise the cap with `kavrel config set repair-rate`."
+		for _, report := range o.Reports {
+			if report.Repair.IsThrottled {
+				action = "Repair is yielding to client requests. It speeds up when their load falls."
+			}
+		}
+		list.add(adminapi.SeverityWarning, "repair_slow",
+			fmt.Sprintf("At its recent rate, repair needs %.0f minutes, which is more than %.0f.", *seconds/60, healTarget.Minutes()), action)
+	}
+}
+
+func (o *Observation) addPlacementProblems(list *problemList, shards []*Group) {
+	var blocked, underReplicated []string
+	for _, shard := range shards {
+		isAbsent := func(id cluster.NodeID) bool {
+			node := o.Map.Nodes[id]
+			return node == nil || node.State == cluster.NodeGone || node.State == cluster.NodeLost
+		}
+		if slices.ContainsFunc(shard.Placement.Nodes, isAbsent) && shard.GetNewestReport().IsCurrent {
+			blocked = append(blocked, shard.ID.String())
+		}
+		if len(shard.Placement.Nodes) < placement.ShardVoterCount {
+			underReplicated = append(underReplicated, shard.ID.String())
+		}
+	}
+	if len(blocked) > 0 {
+		list.add(adminapi.SeverityWarning, "no_replacement", fmt.Sprintf("No node is assigned yet to replace a lost voter of %s.", describeShards(blocked)),
+			"If this lasts, add a node in a zone that those shards do not use.")
+	}
+	if len(underReplicated) > 0 {
+		list.add(adminapi.SeverityWarning, "few_replicas", fmt.Sprintf("There are fewer than %d replicas of %s.", placement.ShardVoterCount, describeShards(underReplicated)),
+			fmt.Sprintf("Run at least %d storage nodes to survive the loss of one.", placement.ShardVoterCount))
+	}
+}

@@ -1,0 +1,160 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const goneNodeError = "wiped or removed"
+
+// BuildUninitializedStatus returns the status of a node that has no map.
+func BuildUninitializedStatus(askedNode string) *adminapi.Status {
+	return &adminapi.Status{
+		Summary: adminapi.Summary{
+			Health: adminapi.HealthUninitialized, AskedNode: askedNode, ShardCounts: map[adminapi.Health]int{},
+			Problems: []adminapi.Problem{{
+				Severity: adminapi.SeverityWarning, Code: "uninitialized", Message: askedNode + " has not joined a cluster.",
+				Action: "For a new cluster, run `kavrel cluster init`. Otherwise check this node's --join, cluster secret and log, or ask another node.",
+			}},
+		},
+		Nodes: []adminapi.NodeStatus{}, Shards: []adminapi.GroupStatus{},
+	}
+}
+
+// BuildStatus describes the cluster. It is healed only if the map is current and no group has a defect.
+func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
+	groups := o.ListGroups()
+	status := &adminapi.Status{Summary: adminapi.Summary{
+		Health: adminapi.HealthHealed, AskedNode: askedNode, ClusterID: FormatClusterID(o.Map.ClusterID),
+		MapVersion: o.Map.Version, IsMapCurrent: o.IsMapCurrent,
+		ShardCount: len(o.Map.Shards), ShardCounts: map[adminapi.Health]int{},
+	}}
+	if !o.IsMapCurrent {
+		status.Health = adminapi.HealthHealing
+	}
+	for _, group := range groups {
+		addGroup(status, group)
+	}
+	status.IsHealed = status.Health == adminapi.HealthHealed
+	o.addNodes(status, groups)
+	status.Repair.EstimatedSeconds = o.estimateRepairSeconds(status, groups)
+	status.Problems = o.listProblems(status, groups)
+	return status
+}
+
+func addGroup(status *adminapi.Status, group *Group) {
+	row := group.BuildStatus()
+	if row.Health.Compare(status.Health) > 0 {
+		status.Health = row.Health
+	}
+	if group.ID == cluster.ControlGroup {
+		status.Control = &row
+		return
+	}
+	status.Shards = append(status.Shards, row)
+	status.ShardCounts[row.Health]++
+	if row.IsMoving {
+		status.MovingShardCount++
+	}
+	newest := group.GetNewestReport()
+	status.ObjectCount += newest.ObjectCount
+	status.ChunkCount += newest.ChunkCount
+	status.LogicalBytes += newest.ByteCount
+	status.Repair.LostChunks += group.countUnavailableChunks()
+	// The backlog of a healed group is the copies in flight of writes that began after the report did.
+	if row.Health != adminapi.HealthHealed {
+		bodyCount, byteCount := group.GetBacklog()
+		status.Repair.MissingBodies += bodyCount
+		status.Repair.MissingBytes += byteCount
+	}
+}
+
+func (o *Observation) addNodes(status *adminapi.Status, groups []*Group) {
+	isReferenced := map[cluster.NodeID]bool{}
+	for _, group := range groups {
+		for _, node := range group.ListNodes() {
+			isReferenced[node] = true
+		}
+	}
+	for id, node := range o.Map.Nodes {
+		if node.State != cluster.NodeGone {
+			status.NodeCount++
+		} else if !isReferenced[id] {
+			continue
+		}
+		row := o.buildNodeStatus(node)
+		if row.IsAnswering {
+			activity := o.Reports[id].Repair
+			status.AnsweringNodeCount++
+			status.Repair.BytesPerSecond += activity.BytesPerSecond
+			status.Repair.BodiesPerSecond += activity.BodiesPerSecond
+			status.Scrub.EstimatedPassSeconds = max(status.Scrub.EstimatedPassSeconds, activity.ScrubPassDuration.Seconds())
+		}
+		status.Nodes = append(status.Nodes, row)
+	}
+	// Shorter names come first, which puts node2 before node10.
+	slices.SortFunc(status.Nodes, func(a, b adminapi.NodeStatus) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.State, b.State), cmp.Compare(a.ID, b.ID))
+	})
+}
+
+func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
+	row := adminapi.NodeStatus{
+		ID: node.ID.String(), Name: node.Name, Zone: node.Zone, PeerAddress: node.PeerAddress, State: node.State.String(),
+		IsGatewayOnly: node.IsGatewayOnly, IsInMaintenance: node.IsInMaintenance,
+	}
+	report := o.Reports[node.ID]
+	if o.IsGone(node.ID) {
+		row.Error = goneNodeError
+		return row
+	}
+	if report == nil {
+		if err := o.Errors[node.ID]; err != nil {
+			row.Error = err.Error()
+		}
+		return row
+	}
+	row.IsAnswering, row.Version, row.Disks = true, report.Release, report.Disks
+	row.RepairBytesPerSecond, row.LastScrubUnixMilli = report.Repair.BytesPerSecond, report.Repair.LastScrubUnixMilli
+	for _, shard := range report.Replicas {
+		if shard.Group == cluster.ControlGroup {
+			continue
+		}
+		row.ReplicaCount++
+		if shard.Leader == shard.ID {
+			row.LeaderCount++
+		}
+		if !shard.IsComplete && !slices.Contains(shard.Membership.Retiring, shard.ID) {
+			row.MissingBodies += shard.Backlog.BodyCount
+			row.MissingBytes += shard.Backlog.ByteCount
+		}
+	}
+	return row
+}
+
+// estimateRepairSeconds returns nil if a node with incomplete voters receives nothing, or no backlog is known yet.
+func (o *Observation) estimateRepairSeconds(status *adminapi.Status, groups []*Group) *float64 {
+	missingBytes := map[cluster.NodeID]int64{}
+	for _, group := range groups {
+		for _, voter := range group.Membership.Voters {
+			if report := group.GetReport(voter); report != nil && !report.IsComplete && report.Backlog.ByteCount > 0 {
+				missingBytes[voter.Node()] += report.Backlog.ByteCount
+			}
+		}
+	}
+	if len(missingBytes) == 0 && !status.IsHealed {
+		return nil
+	}
+	var seconds float64
+	for node, byteCount := range missingBytes {
+		bytesPerSecond := o.Reports[node].Repair.BytesPerSecond
+		if bytesPerSecond < 1 {
+			return nil
+		}
+		seconds = max(seconds, float64(byteCount)/bytesPerSecond)
+	}
+	return &seconds
+}

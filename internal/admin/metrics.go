@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// collector exports what is wrong now, from the node's map and replicas. A scrape sends no request to other nodes.
+type collector struct {
+	server                                       *Server
+	build, nodes, unsettledGroups, localReplicas *prometheus.Desc
+}
+
+func newCollector(server *Server) *collector {
+	return &collector{
+		server: server,
+		build:  prometheus.NewDesc("kavrel_build_info", "The running release, as a label.", nil, prometheus.Labels{"version": server.release}),
+		nodes: prometheus.NewDesc("kavrel_cluster_nodes",
+			"Nodes in this node's map. A node that does not answer is maintenance, lost or down.", []string{"state"}, nil),
+		unsettledGroups: prometheus.NewDesc("kavrel_cluster_unsettled_groups",
+			"Groups whose voters are moving in this node's map, to rebuild a lost voter or as planned.", []string{"reason"}, nil),
+		localReplicas: prometheus.NewDesc("kavrel_node_replicas",
+			"Replicas on this node: leader, follower, leaderless, or waiting in the start-up check.", []string{"state"}, nil),
+	}
+}
+
+func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{c.build, c.nodes, c.unsettledGroups, c.localReplicas} {
+		descriptions <- description
+	}
+}
+
+func (c *collector) Collect(samples chan<- prometheus.Metric) {
+	sendCounts := func(description *prometheus.Desc, counts map[string]int) {
+		for label, count := range counts {
+			samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), label)
+		}
+	}
+	samples <- prometheus.MustNewConstMetric(c.build, prometheus.GaugeValue, 1)
+	sendCounts(c.localReplicas, c.countLocalReplicas())
+	if m := c.server.config.Control.GetMap(); m != nil {
+		sendCounts(c.nodes, countNodes(m))
+		sendCounts(c.unsettledGroups, countUnsettledGroups(m))
+	}
+}
+
+func (c *collector) countLocalReplicas() map[string]int {
+	counts := map[string]int{"leader": 0, "follower": 0, "leaderless": 0, "waiting": 0}
+	for _, group := range c.server.listLocalGroups() {
+		switch status := group.GetStatus(); {
+		case len(status.AwaitedNodes) > 0:
+			counts["waiting"]++
+		case status.IsLeader:
+			counts["leader"]++
+		case status.Leader != 0:
+			counts["follower"]++
+		default:
+			counts["leaderless"]++
+		}
+	}
+	return counts
+}
+
+func countNodes(m *cluster.Map) map[string]int {
+	counts := map[string]int{"active": 0, "draining": 0, "maintenance": 0, "lost": 0, "down": 0}
+	for _, node := range m.Nodes {
+		switch {
+		case node.State == cluster.NodeGone:
+		case node.IsInMaintenance:
+			counts["maintenance"]++
+		case node.IsDown && node.State != cluster.NodeLost:
+			counts["down"]++
+		default:
+			counts[node.State.String()]++
+		}
+	}
+	return counts
+}
+
+func countUnsettledGroups(m *cluster.Map) map[string]int {
+	counts := map[string]int{"rebuild": 0, "planned": 0}
+	for _, placement := range m.IteratePlacements {
+		if placement.Reason == cluster.MoveRebuild {
+			counts["rebuild"]++
+		} else if !placement.IsSettled() {
+			counts["planned"]++
+		}
+	}
+	return counts
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/placement"
+)
+
+// PreviewDrain lists the moves that SetDraining would cause, or returns the error with which it would be refused.
+func (s *Server) PreviewDrain(ctx context.Context, request *adminapi.NodeRequest) (*adminapi.DrainPreview, error) {
+	transfers, err := s.config.Control.PreviewDrain(ctx, request.Node)
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.observe(ctx, reportTimeout)
+	if err != nil {
+		return nil, err
+	}
+	byteCounts := map[cluster.GroupID]int64{}
+	for _, group := range o.ListGroups() {
+		byteCounts[group.ID] = group.GetNewestReport().ByteCount
+	}
+	preview := &adminapi.DrainPreview{Moves: []adminapi.Move{}}
+	for _, transfer := range transfers {
+		move := adminapi.Move{Group: transfer.Group.String(), Bytes: byteCounts[transfer.Group]}
+		if transfer.Target != 0 {
+			move.Target = health.GetNodeName(o.Map, transfer.Target)
+		}
+		preview.Moves = append(preview.Moves, move)
+	}
+	return preview, nil
+}
+
+// SetDraining starts to move all replicas off a node, or cancels that.
+func (s *Server) SetDraining(ctx context.Context, request *adminapi.NodeFlagRequest) (*adminapi.Empty, error) {
+	if request.IsSet {
+		return &adminapi.Empty{}, s.config.Control.DrainNode(ctx, request.Node)
+	}
+	return &adminapi.Empty{}, s.config.Control.CancelDrain(ctx, request.Node)
+}
+
+// GetDrainProgress counts the groups that still depend on a node, according to the control group.
+func (s *Server) GetDrainProgress(ctx context.Context, request *adminapi.NodeRequest) (*adminapi.DrainProgress, error) {
+	m, err := s.config.Control.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	node, err := findNode(m, request.Node)
+	if err != nil {
+		return nil, err
+	}
+	progress := placement.GetDrainProgress(m, node.ID)
+	return &adminapi.DrainProgress{
+		IsDraining: node.IsDrainRequested, WaitingCount: progress.WaitingCount, MovingCount: progress.MovingCount,
+		IsSafeToRemove: progress.IsSafeToRemove(),
+	}, nil
+}
+
+// SetMaintenance sets whether a node may stay down without losing its replicas.
+func (s *Server) SetMaintenance(ctx context.Context, request *adminapi.NodeFlagRequest) (*adminapi.Empty, error) {
+	return &adminapi.Empty{}, s.config.Control.SetMaintenance(ctx, request.Node, request.IsSet)
+}
+
+// RemoveNode removes a node for good.
+func (s *Server) RemoveNode(ctx context.Context, request *adminapi.RemoveRequest) (*adminapi.Empty, error) {
+	return &adminapi.Empty{}, s.config.Control.RemoveNode(ctx, request.Node, request.IsForced)
+}
+
+// SkipNode ends the wait for an absent node in every start-up check. It does not need the control group.
+func (s *Server) SkipNode(ctx context.Context, request *adminapi.NodeRequest) (*adminapi.SkipResult, error) {
+	o, err := s.observe(ctx, reportTimeout)
+	if err != nil {
+		return nil, err
+	}
+	node, err := findNode(o.Map, request.Node)
+	if err != nil {
+		return nil, err
+	}
+	if o.Reports[node.ID] != nil {
+		return nil, newError(http.StatusConflict, "%s answers, so skipping it would risk data for nothing; check its connections to the waiting nodes", node.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	results, _ := callNodes(ctx, s, o.Map, listPresentNodes(o.Map), func(target cluster.NodeID) (*adminapi.SkipResult, error) {
+		return skipMethod.Call(ctx, s.config.Endpoint, target, &skipRequest{Node: node.ID})
+	})
+	total := &adminapi.SkipResult{}
+	for _, result := range results {
+		total.ReplicaCount += result.ReplicaCount
+	}
+	return total, nil
+}
+
+// DrainDisk returns once the bodies of a directory are on the other disks of its node.
+func (s *Server) DrainDisk(ctx context.Context, request *adminapi.DiskRequest) (*adminapi.Empty, error) {
+	m, _, err := s.getNewestMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	node, err := findNode(m, request.Node)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := drainDiskMethod.Call(ctx, s.config.Endpoint, node.ID, request); err != nil {
+		return nil, fmt.Errorf("%s: %w", node.Name, err)
+	}
+	return &adminapi.Empty{}, nil
+}

@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+// keyShard is the shard of one object key.
+type keyShard struct {
+	*health.Group
+	server     *Server
+	clusterMap *cluster.Map
+	bucket     *cluster.Bucket
+}
+
+func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*keyShard, error) {
+	m, _, err := s.getNewestMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := findBucket(m, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key)), s, m, bucket}, nil
+}
+
+func (k *keyShard) newNoLeaderError() error {
+	return newError(http.StatusServiceUnavailable, "shard %s has no leader; see `kavrel status`", k.ID)
+}
+
+func (k *keyShard) runQuery(ctx context.Context, query *object.Query) (*object.QueryResult, error) {
+	if k.GetLeader() == 0 {
+		return nil, k.newNoLeaderError()
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	response, err := replica.Query.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &replica.QueryRequest{Shard: k.ID, Query: query})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("query shard %s: %w", k.ID, err)
+	case response.Refusal != replica.RefusalNone:
+		return nil, k.newNoLeaderError()
+	case response.Result.Error != nil:
+		return nil, response.Result.Error
+	}
+	return response.Result, nil
+}
+
+// checkCopies rehashes the chunks on each node of ListNodes, and returns the states by chunk and then by node.
+func (k *keyShard) checkCopies(ctx context.Context, ids []chunk.ID) [][]adminapi.CopyState {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	nodes := k.ListNodes()
+	answers, _ := callNodes(ctx, k.server, k.clusterMap, slices.DeleteFunc(slices.Clone(nodes), k.clusterMap.IsGone),
+		func(node cluster.NodeID) (*[]adminapi.CopyState, error) {
+			return checkCopiesMethod.Call(ctx, k.server.config.Endpoint, node, &checkRequest{Shard: k.ID, Chunks: ids})
+		})
+	states := make([][]adminapi.CopyState, len(ids))
+	for index := range ids {
+		for _, node := range nodes {
+			state := adminapi.CopyUnknown
+			if answer := answers[node]; answer != nil {
+				state = (*answer)[index]
+			} else if k.clusterMap.IsGone(node) {
+				state = adminapi.CopyMissing
+			}
+			states[index] = append(states[index], state)
+		}
+	}
+	return states
+}
+
+// LocateObject names the shard and nodes of an object, and rehashes every copy of up to
+// object.MaxExtentsPerResult of its chunks. It names the shard even if that has no leader.
+func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateRequest) (*adminapi.Location, error) {
+	versionID, err := object.ParseVersionID(request.VersionID)
+	if err != nil {
+		return nil, err
+	}
+	shard, err := s.observeKeyShard(ctx, request.Bucket, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	get := &object.GetQuery{VersionID: versionID}
+	if request.Offset > 0 {
+		get.Range = &object.Range{First: request.Offset, Last: -1}
+	}
+	location := &adminapi.Location{Shard: shard.BuildStatus(), Chunks: []adminapi.ChunkLocation{}}
+	result, err := shard.runQuery(ctx, &object.Query{Bucket: shard.bucket.ID, Key: request.Key, Get: get})
+	if err != nil {
+		location.Error = err.Error()
+		return location, nil
+	}
+	location.VersionID, location.Size = result.Version.GetVersionID().String(), result.Version.Size
+	var ids []chunk.ID
+	for _, extent := range result.Extents {
+		ids = append(ids, extent.Reference.ID)
+	}
+	for index, states := range shard.checkCopies(ctx, ids) {
+		extent := result.Extents[index]
+		location.Chunks = append(location.Chunks, adminapi.ChunkLocation{
+			ChunkID: ids[index].String(), Offset: extent.Offset, Size: int64(extent.Reference.Size), Copies: states,
+		})
+		if index == len(ids)-1 && extent.GetEnd() < location.Size {
+			location.NextOffset = extent.GetEnd()
+		}
+	}
+	return location, nil
+}
+
+// WriteOff deletes each version and upload of a key that has a chunk without any copy. It first makes every member
+// of the shard confirm that, so it refuses while one of them is absent.
+func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest) (*adminapi.WriteOffResult, error) {
+	shard, err := s.observeKeyShard(ctx, request.Bucket, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	owners, err := shard.findLostOwners(ctx, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	if len(owners) == 0 {
+		return nil, newError(http.StatusConflict, "no version or upload of %q has a chunk that is known to be lost; `kavrel object locate` checks its copies", request.Key)
+	}
+	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}}
+	for _, owner := range owners {
+		if owner.Sequence != 0 {
+			result.VersionIDs = append(result.VersionIDs, owner.VersionID.String())
+		} else {
+			result.UploadIDs = append(result.UploadIDs, owner.UploadID.String())
+		}
+		if !request.IsDryRun {
+			if err := shard.proposeWriteOff(ctx, owner); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return result, nil
+}
+
+// findLostOwners starts from the leader's missing set, which must contain every lost chunk.
+func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []object.ChunkOwner, err error) {
+	if k.GetLeader() == 0 {
+		return nil, k.newNoLeaderError()
+	}
+	for missing, err := range k.server.joinMissingSets(ctx, k.ID, k.bucket.ID, []cluster.NodeID{k.GetLeader().Node()}) {
+		if err != nil {
+			return nil, err
+		}
+		if missing.Key != key {
+			continue
+		}
+		states := k.checkCopies(ctx, []chunk.ID{missing.ID})[0]
+		if slices.Contains(states, adminapi.CopyGood) {
+			continue
+		}
+		if index := slices.Index(states, adminapi.CopyUnknown); index >= 0 {
+			return nil, newError(http.StatusConflict, "%[1]s does not answer and may have a copy; start it, or run `kavrel node remove %[1]s`",
+				health.GetNodeName(k.clusterMap, k.ListNodes()[index]))
+		}
+		result, err := k.runQuery(ctx, &object.Query{ChunkOwner: &missing.ID})
+		if err != nil {
+			return nil, err
+		}
+		if owner := *result.ChunkOwner; (owner.Sequence != 0 || owner.UploadID != object.UploadID{}) && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	return owners, nil
+}
+
+func (k *keyShard) proposeWriteOff(ctx context.Context, owner object.ChunkOwner) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	command := &object.Command{UnixMilli: time.Now().UnixMilli(), WriteOff: &owner}
+	response, err := replica.Propose.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &replica.ProposeRequest{Shard: k.ID, Command: command})
+	switch {
+	case err != nil:
+		return fmt.Errorf("write off %q in shard %s: %w", owner.Key, k.ID, err)
+	case response.Refusal != replica.RefusalNone:
+		return k.newNoLeaderError()
+	case response.Result.Error != nil:
+		return response.Result.Error
+	}
+	k.server.config.Logger.Warn("wrote off an object", "bucket", k.bucket.Name, "key", owner.Key, "version", owner.VersionID.String())
+	return nil
+}

@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+// reportTimeout exceeds the second that a node may spend on its report, and lets status answer within two.
+const reportTimeout = 1600 * time.Millisecond
+
+var errKnownDown = errors.New("it is down")
+
+// callNodes runs call for all nodes at once. It does not wait for a node that both failure detectors consider down.
+func callNodes[Response any](ctx context.Context, s *Server, m *cluster.Map, nodes []cluster.NodeID,
+	call func(cluster.NodeID) (Response, error)) (map[cluster.NodeID]Response, map[cluster.NodeID]error) {
+	responses, failures := map[cluster.NodeID]Response{}, map[cluster.NodeID]error{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			var response Response
+			err := errKnownDown
+			if record := m.Nodes[node]; record == nil || !record.IsDown || !s.config.Endpoint.IsSuspected(node) {
+				response, err = call(node)
+			}
+			if err != nil && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+				err = errors.New("the request timed out")
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failures[node] = err
+			} else {
+				responses[node] = response
+			}
+		})
+	}
+	calls.Wait()
+	return responses, failures
+}
+
+// listPresentNodes returns the nodes that are not gone.
+func listPresentNodes(m *cluster.Map) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(m.Nodes)), m.IsGone)
+}
+
+// getNewestMap returns the control group's map or, if it does not answer within reportTimeout, this node's copy.
+func (s *Server) getNewestMap(ctx context.Context) (m *cluster.Map, isCurrent bool, err error) {
+	if s.config.Control.GetMap() == nil {
+		return nil, false, control.ErrNotInitialized
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if m, err := s.config.Control.SyncMap(ctx); err == nil {
+		return m, true, nil
+	}
+	return s.config.Control.GetMap(), false, nil
+}
+
+// observe asks every node for its report while the control group confirms the map, so that neither an unavailable
+// control group nor a silent node makes it outlast timeout. It fails only if this node has no map.
+func (s *Server) observe(ctx context.Context, timeout time.Duration) (*health.Observation, error) {
+	m := s.config.Control.GetMap()
+	if m == nil {
+		return nil, control.ErrNotInitialized
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	requestReport := func(node cluster.NodeID) (*health.NodeReport, error) {
+		return reportMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
+	}
+	o := &health.Observation{}
+	var confirmation sync.WaitGroup
+	confirmation.Go(func() { o.Map, o.IsMapCurrent, _ = s.getNewestMap(ctx) })
+	o.Reports, o.Errors = callNodes(ctx, s, m, listPresentNodes(m), requestReport)
+	confirmation.Wait()
+
+	newNodes := slices.DeleteFunc(listPresentNodes(o.Map), func(node cluster.NodeID) bool { return m.Nodes[node] != nil })
+	reports, failures := callNodes(ctx, s, o.Map, newNodes, requestReport)
+	maps.Copy(o.Reports, reports)
+	maps.Copy(o.Errors, failures)
+	return o, nil
+}
+
+// observeGroup asks only the nodes that may host a member of one group.
+func (s *Server) observeGroup(ctx context.Context, m *cluster.Map, group cluster.GroupID) *health.Group {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	o := &health.Observation{Map: m}
+	hosts := slices.DeleteFunc(m.GetPlacement(group).ListHosts(), m.IsGone)
+	o.Reports, o.Errors = callNodes(ctx, s, m, hosts, func(node cluster.NodeID) (*health.NodeReport, error) {
+		report, err := replica.GetReport.Call(ctx, s.config.Endpoint, node, &replica.RouteRequest{Shard: group})
+		if err != nil {
+			return nil, err
+		}
+		return &health.NodeReport{Replicas: []replica.Report{*report}}, nil
+	})
+	return o.GetGroup(group)
+}
+
+func findNode(m *cluster.Map, name string) (*cluster.Node, error) {
+	if node := m.FindNode(name); node != nil {
+		return node, nil
+	}
+	return nil, fmt.Errorf("%w: name %q", control.ErrNoSuchNode, name)
+}
+
+func findBucket(m *cluster.Map, name string) (*cluster.Bucket, error) {
+	if bucket := m.Buckets[name]; bucket != nil {
+		return bucket, nil
+	}
+	return nil, fmt.Errorf("%w: name %q", control.ErrNoSuchBucket, name)
+}
+
+// findBucketFilter returns the ID of the named bucket, or zero, which selects all buckets, for an empty name.
+func findBucketFilter(m *cluster.Map, name string) (cluster.BucketID, error) {
+	if name == "" {
+		return 0, nil
+	}
+	bucket, err := findBucket(m, name)
+	if err != nil {
+		return 0, err
+	}
+	return bucket.ID, nil
+}
+
+func newBadRequest(format string, values ...any) error {
+	return newError(http.StatusBadRequest, format, values...)
+}
+
+// sleepUnlessDone reports whether the whole duration passed before ctx ended.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// The parts of operations that run on the node concerned.
+var (
+	reportMethod      = peer.Method[peer.Empty, health.NodeReport]{Name: "admin.report", Class: transport.ClassMetadata}
+	trafficMethod     = peer.Method[peer.Empty, traffic]{Name: "admin.traffic", Class: transport.ClassMetadata}
+	skipMethod        = peer.Method[skipRequest, adminapi.SkipResult]{Name: "admin.skip", Class: transport.ClassMetadata}
+	forceMethod       = peer.Method[forceRequest, peer.Empty]{Name: "admin.force", Class: transport.ClassMetadata}
+	drainDiskMethod   = peer.Method[adminapi.DiskRequest, peer.Empty]{Name: "admin.drain-disk", Class: transport.ClassMetadata}
+	checkCopiesMethod = peer.Method[checkRequest, []adminapi.CopyState]{Name: "admin.check-copies", Class: transport.ClassMetadata}
+)
+
+var errStoresNothing = errors.New("node is gateway-only and stores nothing")
+
+type skipRequest struct {
+	Node cluster.NodeID `cbor:"1,keyasint,omitempty"`
+}
+
+type forceRequest struct {
+	Group cluster.GroupID   `cbor:"1,keyasint,omitempty"`
+	Voter cluster.ReplicaID `cbor:"2,keyasint,omitempty"`
+}
+
+type checkRequest struct {
+	Shard  cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	Chunks []chunk.ID      `cbor:"2,keyasint,omitempty"`
+}
+
+func (s *Server) registerPeerMethods() {
+	endpoint := s.config.Endpoint
+	reportMethod.Handle(endpoint, s.handleReport)
+	trafficMethod.Handle(endpoint, s.handleTraffic)
+	skipMethod.Handle(endpoint, s.handleSkip)
+	forceMethod.Handle(endpoint, s.handleForce)
+	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)
+	checkCopiesMethod.Handle(endpoint, s.handleCheckCopies)
+}
+
+func (s *Server) listLocalGroups() []*multiraft.Group {
+	if s.config.Host == nil {
+		return nil
+	}
+	return s.config.Host.ListGroups()
+}
+
+func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Empty) (*health.NodeReport, error) {
+	report := &health.NodeReport{Release: s.release}
+	if m := s.config.Control.GetMap(); m != nil {
+		report.MapVersion = m.Version
+	}
+	if s.config.Bodies == nil {
+		return report, nil
+	}
+	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx), s.config.Repair.GetStatus()
+	for _, disk := range s.config.Bodies.ListDisks() {
+		report.Disks = append(report.Disks, adminapi.DiskStatus{
+			Directory: disk.Directory, State: string(disk.State), IsInService: disk.State != chunkstore.DiskFailed, Error: disk.Error,
+			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes,
+			LiveBytes: disk.LiveBytes, BodyCount: disk.BodyCount,
+		})
+	}
+	return report, nil
+}
+
+// handleSkip affects only the replicas that are waiting now, so it cannot weaken the check of any other.
+func (s *Server) handleSkip(_ context.Context, _ cluster.NodeID, request *skipRequest) (*adminapi.SkipResult, error) {
+	result := &adminapi.SkipResult{}
+	for _, group := range s.listLocalGroups() {
+		if slices.Contains(group.GetStatus().AwaitedNodes, request.Node) {
+			group.SkipVoter(request.Node)
+			result.ReplicaCount++
+		}
+	}
+	return result, nil
+}
+
+func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
+	if s.config.Host == nil {
+		return nil, errStoresNothing
+	}
+	group := s.config.Host.GetGroup(request.Group)
+	if group == nil {
+		return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, request.Group)
+	}
+	if err := group.ForceMembership(ctx, []cluster.ReplicaID{request.Voter}); err != nil {
+		return nil, err
+	}
+	return &peer.Empty{}, nil
+}
+
+func (s *Server) handleDrainDisk(ctx context.Context, _ cluster.NodeID, request *adminapi.DiskRequest) (*peer.Empty, error) {
+	if s.config.Bodies == nil {
+		return nil, errStoresNothing
+	}
+	return &peer.Empty{}, s.config.Bodies.DrainDisk(ctx, request.Directory)
+}
+
+func (s *Server) handleCheckCopies(ctx context.Context, _ cluster.NodeID, request *checkRequest) (*[]adminapi.CopyState, error) {
+	if s.config.Bodies == nil {
+		return nil, errStoresNothing
+	}
+	states := make([]adminapi.CopyState, len(request.Chunks))
+	for index, id := range request.Chunks {
+		switch err := s.config.Bodies.Verify(ctx, request.Shard, id); {
+		case err == nil:
+			states[index] = adminapi.CopyGood
+		case errors.Is(err, chunk.ErrMissing):
+			states[index] = adminapi.CopyMissing
+		case errors.Is(err, chunk.ErrCorrupt):
+			states[index] = adminapi.CopyCorrupt
+		default:
+			states[index] = adminapi.CopyUnknown
+		}
+	}
+	return &states, nil
+}

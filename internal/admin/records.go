@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// CreateBucket creates a bucket with the request's Name and PrefixDepth.
+func (s *Server) CreateBucket(ctx context.Context, request *adminapi.Bucket) (*adminapi.Bucket, error) {
+	if err := object.ValidateNewBucket(request.Name, request.PrefixDepth); err != nil {
+		return nil, err
+	}
+	bucket, err := s.config.Control.CreateBucket(ctx, cluster.Bucket{Name: request.Name, PrefixDepth: request.PrefixDepth})
+	if err != nil {
+		return nil, err
+	}
+	return new(describeBucket(bucket)), nil
+}
+
+// ListBuckets returns the buckets in name order.
+func (s *Server) ListBuckets(ctx context.Context, _ *adminapi.Empty) (*[]adminapi.Bucket, error) {
+	m, err := s.config.Control.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return new(describeRecords(m.Buckets, describeBucket)), nil
+}
+
+// CreateKey creates an access key with the request's name, scope and expiry, and returns it with its secret.
+func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminapi.Key, error) {
+	for _, name := range request.Buckets {
+		if err := object.ValidateNewBucket(name, 0); err != nil {
+			return nil, err
+		}
+	}
+	if slices.Contains(request.Prefixes, "") {
+		return nil, newBadRequest("an empty prefix matches every object key; leave out --prefix if that is intended")
+	}
+	key, err := s.config.Control.CreateAccessKey(ctx, cluster.AccessKey{
+		Name: request.Name, Buckets: request.Buckets, Prefixes: request.Prefixes,
+		IsReadOnly: request.IsReadOnly, ExpiresUnixMilli: request.ExpiresUnixMilli,
+	})
+	if err != nil {
+		return nil, err
+	}
+	described := describeKey(key)
+	described.SecretKey = key.Secret
+	return &described, nil
+}
+
+// ListKeys returns the access keys in ID order, without their secrets.
+func (s *Server) ListKeys(ctx context.Context, _ *adminapi.Empty) (*[]adminapi.Key, error) {
+	m, err := s.config.Control.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return new(describeRecords(m.AccessKeys, describeKey)), nil
+}
+
+// RevokeKey deletes an access key and names the nodes that did not confirm it.
+func (s *Server) RevokeKey(ctx context.Context, request *adminapi.RevokeRequest) (*adminapi.RevokeResult, error) {
+	names, err := s.config.Control.RevokeAccessKey(ctx, request.AccessKey)
+	return &adminapi.RevokeResult{UnconfirmedNodes: append([]string{}, names...)}, err
+}
+
+func describeRecords[Record, Description any](records map[string]*Record, describe func(*Record) Description) []Description {
+	descriptions := make([]Description, 0, len(records))
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		descriptions = append(descriptions, describe(records[name]))
+	}
+	return descriptions
+}
+
+func describeBucket(bucket *cluster.Bucket) adminapi.Bucket {
+	return adminapi.Bucket{Name: bucket.Name, PrefixDepth: bucket.PrefixDepth, CreatedUnixMilli: bucket.CreatedUnixMilli}
+}
+
+func describeKey(key *cluster.AccessKey) adminapi.Key {
+	return adminapi.Key{
+		AccessKey: key.ID, Name: key.Name, Buckets: key.Buckets, Prefixes: key.Prefixes, IsReadOnly: key.IsReadOnly,
+		CreatedUnixMilli: key.CreatedUnixMilli, ExpiresUnixMilli: key.ExpiresUnixMilli,
+	}
+}
+
+// GetSettings returns the cluster-wide settings.
+func (s *Server) GetSettings(ctx context.Context, _ *adminapi.Empty) (*adminapi.Settings, error) {
+	m, err := s.config.Control.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return describeSettings(m.Settings), nil
+}
+
+// UpdateSettings changes the settings that the request has, and returns all of them once every live node has them.
+func (s *Server) UpdateSettings(ctx context.Context, request *adminapi.Settings) (*adminapi.Settings, error) {
+	settings, err := s.config.Control.UpdateSettings(ctx, func(settings *cluster.Settings) error {
+		assignIfSet(&settings.RepairBytesPerSecond, request.RepairBytesPerSecond)
+		assignIfSet(&settings.ScrubBytesPerSecond, request.ScrubBytesPerSecond)
+		assignIfSet(&settings.IsRebalancePaused, request.IsRebalancePaused)
+		assignIfSet(&settings.IsUpgradeHeld, request.IsUpgradeHeld)
+		if millis := request.ReplaceAfterMillis; millis != nil {
+			settings.ReplaceAfter = time.Duration(*millis) * time.Millisecond
+		}
+		if millis := request.SpreadAfterMillis; millis != nil {
+			settings.SpreadAfter = time.Duration(*millis) * time.Millisecond
+		}
+		return nil
+	})
+	return describeSettings(settings), err
+}
+
+func assignIfSet[Value any](target, value *Value) {
+	if value != nil {
+		*target = *value
+	}
+}
+
+func describeSettings(settings cluster.Settings) *adminapi.Settings {
+	return &adminapi.Settings{
+		RepairBytesPerSecond: &settings.RepairBytesPerSecond, ScrubBytesPerSecond: &settings.ScrubBytesPerSecond,
+		ReplaceAfterMillis: new(settings.ReplaceAfter.Milliseconds()), SpreadAfterMillis: new(settings.SpreadAfter.Milliseconds()),
+		IsRebalancePaused: &settings.IsRebalancePaused, IsUpgradeHeld: &settings.IsUpgradeHeld,
+	}
+}
+
+// Export returns the cluster map. While the control group is unavailable, it returns this node's copy.
+func (s *Server) Export(ctx context.Context, _ *adminapi.Empty) (*adminapi.Backup, error) {
+	m, isCurrent, err := s.getNewestMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &adminapi.Backup{
+		Format: adminapi.BackupFormat, ClusterID: health.FormatClusterID(m.ClusterID), MapVersion: m.Version, IsMapCurrent: isCurrent,
+		BucketCount: len(m.Buckets), KeyCount: len(m.AccessKeys), Map: codec.Marshal(m),
+	}, nil
+}
+
+// Import restores the settings of a backup, and the buckets and keys that the cluster lacks.
+func (s *Server) Import(ctx context.Context, backup *adminapi.Backup) (*adminapi.Empty, error) {
+	if backup.Format != adminapi.BackupFormat {
+		return nil, newBadRequest("the export has format %d, expected %d; import it with the release that wrote it", backup.Format, adminapi.BackupFormat)
+	}
+	var exported cluster.Map
+	if err := codec.Unmarshal(backup.Map, &exported); err != nil {
+		return nil, newBadRequest("the export is damaged: %v", err)
+	}
+	return &adminapi.Empty{}, s.config.Control.Import(ctx, &exported)
+}

@@ -1,0 +1,101 @@
+// Package admin serves a node's admin address: the signed API, the console, metrics and probes.
+// Every operation is also a method of Server, and any node can run it for the whole cluster.
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"runtime/debug"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/sigv4"
+)
+
+// Config configures New.
+type Config struct {
+	// Name is the node's name.
+	Name     string
+	Endpoint *peer.Endpoint
+	Control  *control.Agent
+	// Host, Replicas, Repair and Bodies may be nil on a gateway-only node.
+	Host     *multiraft.Host
+	Replicas *replica.Service
+	Repair   *repair.Service
+	Bodies   *chunkstore.Store
+	// RootKeys may sign requests and log in to the console.
+	RootKeys []cluster.AccessKey
+	// Registry is served at /metrics.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+}
+
+// Server implements the admin operations and is the http.Handler of the admin address.
+type Server struct {
+	config    Config
+	release   string
+	handler   http.Handler
+	verifier  sigv4.Verifier
+	overviews singleflight.Group
+
+	// lifetime ends in Close, under mutex, so that no request is added to requests afterwards.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	mutex    sync.Mutex
+	requests sync.WaitGroup
+}
+
+// New registers the server's peer methods and metrics. Call it before the endpoint starts.
+func New(config Config) *Server {
+	s := &Server{config: config, release: GetRelease()}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.handler = s.buildRoutes()
+	s.registerPeerMethods()
+	config.Registry.MustRegister(newCollector(s))
+	return s
+}
+
+// ServeHTTP answers 503 after Close, which also makes /readyz fail.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mutex.Lock()
+	isClosed := s.lifetime.Err() != nil
+	if !isClosed {
+		s.requests.Add(1)
+	}
+	s.mutex.Unlock()
+	if isClosed {
+		writeError(w, newError(http.StatusServiceUnavailable, "%s is stopping; ask another node", s.config.Name))
+		return
+	}
+	defer s.requests.Done()
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	s.handler.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// Close cancels the HTTP requests in progress and waits for them. Peer methods are served until the endpoint closes.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.requests.Wait()
+}
+
+// GetRelease returns the module version of the running binary, which names its tag or commit.
+func GetRelease() string {
+	if info, isKnown := debug.ReadBuildInfo(); isKnown && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	defaultInitTimeout = 10 * time.Minute
+	pollInterval       = 25 * time.Millisecond
+	// roundIntervalPerNode spaces out the rounds that ask every node, so their cost does not grow with the cluster.
+	roundIntervalPerNode = 2 * time.Millisecond
+)
+
+// GetStatus asks every node and describes the cluster. It answers within reportTimeout and never fails.
+func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.Status, error) {
+	status, _ := s.buildStatus(ctx)
+	return status, nil
+}
+
+// buildStatus returns a nil observation if this node has no map.
+func (s *Server) buildStatus(ctx context.Context) (*adminapi.Status, *health.Observation) {
+	o, err := s.observe(ctx, reportTimeout)
+	if err != nil {
+		return health.BuildUninitializedStatus(s.config.Name), nil
+	}
+	return o.BuildStatus(s.config.Name), o
+}
+
+// WaitHealed returns as soon as a round finds the cluster healed, or with the latest summary after MaxWaitMillis.
+// Between rounds it polls only the group that has most left to do, so it is both cheap and prompt.
+func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) (*adminapi.Summary, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.MaxWaitMillis)*time.Millisecond)
+	defer cancel()
+	for {
+		status, o := s.buildStatus(ctx)
+		if status.IsHealed {
+			return &status.Summary, nil
+		}
+		sleepUnlessDone(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode))
+		if o != nil {
+			s.waitForSlowestGroup(waitCtx, o)
+		}
+		if waitCtx.Err() != nil {
+			return &status.Summary, nil
+		}
+	}
+}
+
+func (s *Server) waitForSlowestGroup(ctx context.Context, o *health.Observation) {
+	var slowest *health.Group
+	var slowestByteCount int64
+	for _, group := range o.ListGroups() {
+		if _, byteCount := group.GetBacklog(); group.FindDefect() != "" && (slowest == nil || byteCount > slowestByteCount) {
+			slowest, slowestByteCount = group, byteCount
+		}
+	}
+	for slowest != nil && s.observeGroup(ctx, s.config.Control.GetMap(), slowest.ID).FindDefect() != "" {
+		if !sleepUnlessDone(ctx, pollInterval) {
+			return
+		}
+	}
+}
+
+// InitCluster waits for the nodes, creates the cluster, and returns when every shard serves on every node.
+func (s *Server) InitCluster(ctx context.Context, request *adminapi.InitRequest) (*adminapi.Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(request.TimeoutMillis)*time.Millisecond, defaultInitTimeout))
+	defer cancel()
+	if _, err := s.config.Control.InitCluster(ctx, request.NodeCount, request.ShardCount, request.ChunkSize); err != nil {
+		return nil, err
+	}
+	for {
+		status, o := s.buildStatus(ctx)
+		if status.IsHealed && hasMapOnAnsweringNodes(o) {
+			return &status.Summary, nil
+		}
+		if !sleepUnlessDone(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode)) {
+			return nil, fmt.Errorf("the cluster was created, but not every shard serves yet: %w", ctx.Err())
+		}
+	}
+}
+
+func hasMapOnAnsweringNodes(o *health.Observation) bool {
+	for _, report := range o.Reports {
+		if report.MapVersion == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// CheckStop says whether the named nodes can stop together without leaving a group short of complete voters.
+func (s *Server) CheckStop(ctx context.Context, request *adminapi.StopRequest) (*adminapi.StopVerdict, error) {
+	o, err := s.observe(ctx, reportTimeout)
+	if err != nil {
+		return nil, err
+	}
+	var nodes []cluster.NodeID
+	for _, name := range request.Nodes {
+		node, err := findNode(o.Map, name)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node.ID)
+	}
+	return o.CheckStop(nodes), nil
+}

@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+const (
+	// verifyStepDuration is how long ContinueVerify starts new pages.
+	verifyStepDuration   = 2 * time.Second
+	pageTimeout          = 2 * time.Minute
+	pageAttemptCount     = 3
+	pageRetryDelay       = 200 * time.Millisecond
+	verifyWorkersPerNode = 4
+	maxListedBadCopies   = 1000
+)
+
+// Verify runs a verification from its start to its end.
+func (s *Server) Verify(ctx context.Context, request *adminapi.VerifyRequest) (*adminapi.Verification, error) {
+	verification, err := s.StartVerify(ctx, request)
+	for err == nil && len(verification.Pending) > 0 {
+		verification, err = s.ContinueVerify(ctx, verification)
+	}
+	return verification, err
+}
+
+// StartVerify lists the replicas to verify: the voters, and the targets that should already be voters.
+// Learners of planned moves and retiring members are left out, because they are not expected to be complete.
+func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyRequest) (*adminapi.Verification, error) {
+	o, err := s.observe(ctx, reportTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := findBucketFilter(o.Map, request.Bucket); err != nil {
+		return nil, err
+	}
+	if request.Node != "" {
+		if _, err := findNode(o.Map, request.Node); err != nil {
+			return nil, err
+		}
+	}
+	v := &adminapi.Verification{
+		VerifyRequest: *request, ClusterID: health.FormatClusterID(o.Map.ClusterID),
+		BadCopies: []adminapi.BadCopy{}, Pending: []adminapi.VerifyCursor{}, Failed: []adminapi.VerifyCursor{},
+	}
+	for _, shard := range o.ListGroups()[1:] {
+		for _, node := range shard.ListNodes() {
+			name := health.GetNodeName(o.Map, node)
+			isRebuilding := shard.Placement.Reason == cluster.MoveRebuild && slices.Contains(shard.Placement.Nodes, node)
+			if (isRebuilding || shard.Membership.IsVoter(shard.Membership.FindMember(node))) && (request.Node == "" || request.Node == name) {
+				v.Pending = append(v.Pending, adminapi.VerifyCursor{Node: name, NodeID: uint64(node), Shard: uint32(shard.ID)})
+				v.ExpectedCopyCount += shard.GetNewestReport().ChunkCount
+			}
+		}
+	}
+	return v, nil
+}
+
+// ContinueVerify advances the pending replicas for a few seconds, on all their nodes at once. It modifies v.
+func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (*adminapi.Verification, error) {
+	m, _, err := s.getNewestMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if clusterID := health.FormatClusterID(m.ClusterID); v.ClusterID != clusterID {
+		return nil, newBadRequest("the verification belongs to cluster %q, and this is cluster %s", v.ClusterID, clusterID)
+	}
+	step := &verifyStep{
+		server: s, namer: newChunkNamer(m), deadline: time.Now().Add(verifyStepDuration),
+		verification: v, queues: map[uint64][]adminapi.VerifyCursor{},
+	}
+	if step.bucket, err = findBucketFilter(m, v.Bucket); err != nil {
+		return nil, err
+	}
+	for _, cursor := range v.Pending {
+		if len(cursor.After) != 0 && len(cursor.After) != len(chunk.ID{}) {
+			return nil, newBadRequest("the cursor of shard %d on %q has %d bytes, expected %d", cursor.Shard, cursor.Node, len(cursor.After), len(chunk.ID{}))
+		}
+		step.queues[cursor.NodeID] = append(step.queues[cursor.NodeID], cursor)
+	}
+	step.run(ctx)
+	return v, ctx.Err()
+}
+
+type verifyStep struct {
+	server   *Server
+	namer    chunkNamer
+	bucket   cluster.BucketID
+	deadline time.Time
+
+	mutex        sync.Mutex
+	verification *adminapi.Verification
+	// queues has the unfinished replicas of each node that no worker holds.
+	queues map[uint64][]adminapi.VerifyCursor
+}
+
+func (step *verifyStep) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	step.mutex.Lock()
+	for node := range step.queues {
+		for range verifyWorkersPerNode {
+			workers.Go(func() {
+				for cursor, isFound := step.takeCursor(node); isFound; cursor, isFound = step.takeCursor(node) {
+					request := &repair.InspectRequest{Shard: cluster.GroupID(cursor.Shard), Bucket: step.bucket, IsRehash: true}
+					copy(request.After[:], cursor.After)
+					page, err := step.server.inspectPage(ctx, cluster.NodeID(node), request)
+					step.recordPage(cursor, page, err)
+				}
+			})
+		}
+	}
+	step.mutex.Unlock()
+	workers.Wait()
+	step.verification.Pending = []adminapi.VerifyCursor{}
+	for _, queue := range step.queues {
+		step.verification.Pending = append(step.verification.Pending, queue...)
+	}
+}
+
+func (step *verifyStep) takeCursor(node uint64) (cursor adminapi.VerifyCursor, isFound bool) {
+	step.mutex.Lock()
+	defer step.mutex.Unlock()
+	queue := step.queues[node]
+	if len(queue) == 0 || !time.Now().Before(step.deadline) {
+		return cursor, false
+	}
+	step.queues[node] = queue[:len(queue)-1]
+	return queue[len(queue)-1], true
+}
+
+func (step *verifyStep) recordPage(cursor adminapi.VerifyCursor, page *repair.InspectResult, err error) {
+	step.mutex.Lock()
+	defer step.mutex.Unlock()
+	v := step.verification
+	if err != nil {
+		cursor.Error = err.Error()
+		v.Failed = append(v.Failed, cursor)
+		return
+	}
+	v.CopyCount += page.ChunkCount
+	v.ByteCount += page.ByteCount
+	for _, damage := range page.Damaged {
+		bad := adminapi.BadCopy{ChunkName: step.namer.nameChunk(cluster.GroupID(cursor.Shard), damage), Node: cursor.Node, State: adminapi.CopyMissing}
+		if damage.IsCorrupt {
+			bad.State = adminapi.CopyCorrupt
+			v.CorruptCount++
+		} else {
+			v.MissingCount++
+		}
+		if len(v.BadCopies) < maxListedBadCopies {
+			v.BadCopies = append(v.BadCopies, bad)
+		}
+	}
+	if !page.IsDone {
+		cursor.After, cursor.Error = page.Last[:], ""
+		step.queues[cursor.NodeID] = append(step.queues[cursor.NodeID], cursor)
+	}
+}
+
+func (s *Server) inspectPage(ctx context.Context, node cluster.NodeID, request *repair.InspectRequest) (*repair.InspectResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		page, err := replica.VerifyChunks.Call(ctx, s.config.Endpoint, node, request)
+		if err == nil || attempt == pageAttemptCount || !sleepUnlessDone(ctx, pageRetryDelay) {
+			return page, err
+		}
+	}
+}
+
+// chunkNamer maps bucket IDs to names.
+type chunkNamer map[cluster.BucketID]string
+
+func newChunkNamer(m *cluster.Map) chunkNamer {
+	namer := chunkNamer{}
+	for name, bucket := range m.Buckets {
+		namer[bucket.ID] = name
+	}
+	return namer
+}
+
+func (n chunkNamer) nameChunk(shard cluster.GroupID, damage repair.Damage) adminapi.ChunkName {
+	bucket, isKnown := n[damage.Bucket]
+	if !isKnown {
+		bucket = fmt.Sprintf("(deleted bucket %x)", uint64(damage.Bucket))
+	}
+	return adminapi.ChunkName{Shard: uint32(shard), ChunkID: damage.ID.String(), Bucket: bucket, Key: damage.Key}
+}
