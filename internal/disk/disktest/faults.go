@@ -1,0 +1,97 @@
+package disktest
+
+import (
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Clone returns an image of everything written so far, all of it durable. It has no injector and no latency.
+func (f *FileSystem) Clone() *FileSystem { return f.CrashClone(0, 100) }
+
+// CrashClone returns the volume after a power loss, and leaves f unchanged. Each unsynced block, file size
+// and directory entry survives with probability unsyncedPercent/100, as determined by seed.
+func (f *FileSystem) CrashClone(seed uint64, unsyncedPercent int) *FileSystem {
+	random := rand.New(rand.NewPCG(seed, 0))
+	isDropped := func() bool { return random.IntN(100) >= unsyncedPercent }
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	clone := New()
+	clone.directories, clone.capacityBytes = maps.Clone(f.directories), f.capacityBytes
+	paths := maps.Clone(f.files)
+	maps.Copy(paths, f.durableFiles)
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
+		node := f.files[path]
+		if node != f.durableFiles[path] && isDropped() {
+			node = f.durableFiles[path]
+		}
+		if node == nil {
+			continue
+		}
+		copied, size := &inode{blocks: maps.Clone(node.blocks), syncedBlocks: map[int64]block{}}, node.size
+		for _, index := range slices.Sorted(maps.Keys(node.syncedBlocks)) {
+			if isDropped() {
+				copied.setBlock(index, node.syncedBlocks[index])
+			}
+		}
+		if size != node.syncedSize && isDropped() {
+			size = node.syncedSize
+		}
+		copied.truncate(size)
+		copied.sync()
+		clone.files[path], clone.durableFiles[path] = copied, copied
+	}
+	return clone
+}
+
+// ListFiles returns the sorted paths of all files that end with suffix.
+func (f *FileSystem) ListFiles(suffix string) (paths []string) {
+	f.withLock(func() { paths = slices.Sorted(maps.Keys(f.files)) })
+	return slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, suffix) })
+}
+
+// damageFile durably applies damage to a file, bypassing the injector, and reports whether it changed anything.
+func (f *FileSystem) damageFile(path string, damage func(*inode) bool) (isDamaged bool) {
+	f.withLock(func() {
+		if node := f.files[path]; node != nil && damage(node) {
+			node.sync()
+			isDamaged = true
+		}
+	})
+	return isDamaged
+}
+
+// CorruptByte inverts one byte, and reports whether path has written data at offset.
+func (f *FileSystem) CorruptByte(path string, offset int64) bool {
+	return f.damageFile(path, func(node *inode) bool {
+		value := node.blocks[offset/blockSize]
+		if value.isWritten {
+			var data [blockSize]byte
+			copy(data[:], value.data)
+			data[offset%blockSize] ^= 0xff
+			node.setBlock(offset/blockSize, newBlock(data[:]))
+		}
+		return value.isWritten
+	})
+}
+
+// TruncateFile sets the size of a file, and reports whether it exists.
+func (f *FileSystem) TruncateFile(path string, size int64) bool {
+	return f.damageFile(path, func(node *inode) bool { node.truncate(size); return true })
+}
+
+// DeleteAll durably removes a file, or a directory with its contents. Open files stay usable.
+func (f *FileSystem) DeleteAll(root string) {
+	root = filepath.Clean(root)
+	isBelow := func(path string) bool {
+		return path == root || strings.HasPrefix(path, strings.TrimSuffix(root, "/")+"/")
+	}
+	f.withLock(func() {
+		maps.DeleteFunc(f.directories, func(path string, _ bool) bool { return isBelow(path) })
+		for _, files := range []map[string]*inode{f.files, f.durableFiles} {
+			maps.DeleteFunc(files, func(path string, _ *inode) bool { return isBelow(path) })
+		}
+	})
+}

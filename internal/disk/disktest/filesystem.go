@@ -1,0 +1,222 @@
+// Package disktest provides an in-memory disk.FileSystem with crashes and faults. It works inside a synctest bubble.
+package disktest
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/disk"
+)
+
+const defaultCapacityBytes = 8 << 30
+
+// ErrInjected is the error of an operation that FailOperations selects.
+var ErrInjected = errors.New("injected disk error")
+
+// Operation is a kind of I/O.
+type Operation uint8
+
+// Operations. OpWrite is every change to a file or a directory, and OpInspect every query that reads no data.
+const (
+	OpRead Operation = iota
+	OpWrite
+	OpSync
+	OpInspect
+)
+
+// Injector runs before each operation, with no lock held, so it may sleep or clone the file system.
+// An error fails the operation, which then has no effect.
+type Injector func(operation Operation, path string) error
+
+// FailOperations returns an Injector that fails the given operations on paths that start with prefix.
+func FailOperations(prefix string, operations ...Operation) Injector {
+	return func(operation Operation, path string) error {
+		if strings.HasPrefix(path, prefix) && slices.Contains(operations, operation) {
+			return ErrInjected
+		}
+		return nil
+	}
+}
+
+// FileSystem is one volume in memory. Clones share the contents of their blocks.
+type FileSystem struct {
+	mutex       sync.Mutex
+	directories map[string]bool
+	// files is the visible namespace, and durableFiles the one that SyncDirectory has saved.
+	files, durableFiles map[string]*inode
+	capacityBytes       int64
+	injector            Injector
+	latency             time.Duration
+	openFileCount       int
+}
+
+// New returns an empty volume of 8 GiB.
+func New() *FileSystem {
+	return &FileSystem{
+		directories: map[string]bool{}, files: map[string]*inode{}, durableFiles: map[string]*inode{},
+		capacityBytes: defaultCapacityBytes,
+	}
+}
+
+// SetInjector replaces the injector. Nil removes it.
+func (f *FileSystem) SetInjector(injector Injector) { f.withLock(func() { f.injector = injector }) }
+
+// SetLatency makes each read and each sync sleep for latency.
+func (f *FileSystem) SetLatency(latency time.Duration) { f.withLock(func() { f.latency = latency }) }
+
+// SetCapacity resizes the volume. Writes and allocations beyond it fail with disk.ErrNoSpace.
+func (f *FileSystem) SetCapacity(bytes int64) { f.withLock(func() { f.capacityBytes = bytes }) }
+
+// GetOpenFileCount returns the number of files that are not yet closed.
+func (f *FileSystem) GetOpenFileCount() (count int) {
+	f.withLock(func() { count = f.openFileCount })
+	return count
+}
+
+func (f *FileSystem) withLock(action func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	action()
+}
+
+// run applies the latency and the injector, then calls action under the lock.
+func (f *FileSystem) run(operation Operation, path string, action func() error) (err error) {
+	f.mutex.Lock()
+	injector, latency := f.injector, f.latency
+	f.mutex.Unlock()
+	if latency > 0 && (operation == OpRead || operation == OpSync) {
+		time.Sleep(latency)
+	}
+	if injector != nil {
+		err = injector(operation, path)
+	}
+	if err == nil {
+		f.withLock(func() { err = action() })
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (f *FileSystem) runOnDirectory(operation Operation, directory string, action func(directory string) error) error {
+	return f.run(operation, directory, func() error {
+		if !f.directories[filepath.Clean(directory)] {
+			return fs.ErrNotExist
+		}
+		return action(filepath.Clean(directory))
+	})
+}
+
+func (f *FileSystem) runOnFile(operation Operation, path string, action func(*inode)) error {
+	return f.run(operation, path, func() error {
+		if f.files[path] == nil {
+			return fs.ErrNotExist
+		}
+		action(f.files[path])
+		return nil
+	})
+}
+
+func (f *FileSystem) getFreeBytes() int64 {
+	freeBytes := f.capacityBytes
+	for _, node := range f.files {
+		freeBytes -= node.getUsedBytes()
+	}
+	return max(freeBytes, 0)
+}
+
+// MakeDirectory implements disk.FileSystem.
+func (f *FileSystem) MakeDirectory(directory string) error {
+	return f.run(OpWrite, directory, func() error {
+		for path := filepath.Clean(directory); !f.directories[path]; path = filepath.Dir(path) {
+			f.directories[path] = true
+		}
+		return nil
+	})
+}
+
+// List implements disk.FileSystem. It omits subdirectories.
+func (f *FileSystem) List(directory string) (names []string, err error) {
+	err = f.runOnDirectory(OpInspect, directory, func(directory string) error {
+		for _, path := range slices.Sorted(maps.Keys(f.files)) {
+			if filepath.Dir(path) == directory {
+				names = append(names, filepath.Base(path))
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
+// SyncDirectory implements disk.FileSystem.
+func (f *FileSystem) SyncDirectory(directory string) error {
+	return f.runOnDirectory(OpSync, directory, func(directory string) error {
+		maps.DeleteFunc(f.durableFiles, func(path string, _ *inode) bool { return filepath.Dir(path) == directory })
+		for path, node := range f.files {
+			if filepath.Dir(path) == directory {
+				f.durableFiles[path] = node
+			}
+		}
+		return nil
+	})
+}
+
+// GetUsage implements disk.FileSystem.
+func (f *FileSystem) GetUsage(directory string) (usage disk.Usage, err error) {
+	err = f.runOnDirectory(OpInspect, directory, func(string) error {
+		usage = disk.Usage{CapacityBytes: f.capacityBytes, FreeBytes: f.getFreeBytes()}
+		return nil
+	})
+	return usage, err
+}
+
+// Create implements disk.FileSystem.
+func (f *FileSystem) Create(path string) (created disk.File, err error) {
+	err = f.runOnDirectory(OpWrite, filepath.Dir(path), func(string) error {
+		if f.files[path] != nil {
+			return fs.ErrExist
+		}
+		f.files[path] = &inode{blocks: map[int64]block{}, syncedBlocks: map[int64]block{}}
+		created = f.openInode(path)
+		return nil
+	})
+	return created, err
+}
+
+// Open implements disk.FileSystem.
+func (f *FileSystem) Open(path string) (opened disk.File, err error) {
+	err = f.runOnFile(OpInspect, path, func(*inode) { opened = f.openInode(path) })
+	return opened, err
+}
+
+func (f *FileSystem) openInode(path string) disk.File {
+	f.openFileCount++
+	return &file{fileSystem: f, path: path, node: f.files[path]}
+}
+
+// GetSize implements disk.FileSystem.
+func (f *FileSystem) GetSize(path string) (size int64, err error) {
+	err = f.runOnFile(OpInspect, path, func(node *inode) { size = node.size })
+	return size, err
+}
+
+// Rename implements disk.FileSystem.
+func (f *FileSystem) Rename(oldPath, newPath string) error {
+	return f.runOnFile(OpWrite, oldPath, func(node *inode) {
+		delete(f.files, oldPath)
+		f.files[newPath] = node
+	})
+}
+
+// Remove implements disk.FileSystem.
+func (f *FileSystem) Remove(path string) error {
+	return f.runOnFile(OpWrite, path, func(*inode) { delete(f.files, path) })
+}
