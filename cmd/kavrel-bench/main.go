@@ -8,10 +8,15 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 )
+
+// heapBallastBytes of untouched memory make garbage collections rare. With its small live heap, the generator would
+// otherwise collect many times per second, and the pauses would be counted as the server's latency.
+const heapBallastBytes = 128 << 20
 
 type commands struct {
 	Load       loadCommand       `cmd:"" help:"Send checked load to any S3 endpoints."`
@@ -32,6 +37,7 @@ type console struct {
 }
 
 func main() {
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process without cleanup.
 	if err := runCommand(ctx, os.Args[1:], console{output: os.Stdout, progress: os.Stderr}); err != nil {

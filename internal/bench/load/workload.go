@@ -184,17 +184,28 @@ func (r *run) runStream(ctx context.Context, stream Stream, burst Burst, kind Ki
 	}
 	schedule := make(chan time.Duration)
 	defer close(schedule)
-	for workerIndex := range cmp.Or(stream.Workers, defaultOpenLoopWorkers) {
-		workers.Go(func() {
-			random := rand.New(rand.NewPCG(seed, uint64(workerIndex)))
-			for scheduled := range schedule {
-				r.record(scheduled, operation(random))
-			}
-		})
+	// A worker starts only when all others are busy, so a light load reuses a few stacks that stay in the cache.
+	workerCount := 0
+	submit := func(scheduled time.Duration) {
+		select {
+		case schedule <- scheduled:
+			return
+		default:
+		}
+		if workerCount < cmp.Or(stream.Workers, defaultOpenLoopWorkers) {
+			workerCount++
+			random := rand.New(rand.NewPCG(seed, uint64(workerCount)))
+			workers.Go(func() {
+				for scheduled := range schedule {
+					r.record(scheduled, operation(random))
+				}
+			})
+		}
+		schedule <- scheduled
 	}
 	// A random phase keeps streams and generators with equal rates from sending at the same instants.
 	phase := rand.New(rand.NewPCG(seed, math.MaxUint64)).Float64()
-	return r.dispatch(ctx, schedule, kind, phase/stream.Rate, func(offset time.Duration) float64 {
+	return r.dispatch(ctx, submit, kind, phase/stream.Rate, func(offset time.Duration) float64 {
 		if burst.isActive(offset) {
 			return burst.Rate
 		}
@@ -202,8 +213,8 @@ func (r *run) runStream(ctx context.Context, stream Stream, burst Burst, kind Ki
 	})
 }
 
-// dispatch hands each scheduled offset to a worker when it is due. The schedule never depends on the answers.
-func (r *run) dispatch(ctx context.Context, schedule chan<- time.Duration, kind Kind, firstSeconds float64, getRate func(time.Duration) float64) error {
+// dispatch submits each scheduled offset when it is due. The schedule never depends on the answers.
+func (r *run) dispatch(ctx context.Context, submit func(time.Duration), kind Kind, firstSeconds float64, getRate func(time.Duration) float64) error {
 	timer, err := newPreciseTimer()
 	if err != nil {
 		return fmt.Errorf("create timer: %w", err)
@@ -222,7 +233,7 @@ func (r *run) dispatch(ctx context.Context, schedule chan<- time.Duration, kind 
 		case now > end+drainTimeout:
 			r.record(scheduled, outcome{kind: kind, counts: stats.Counts{Unsent: 1}})
 		default:
-			schedule <- scheduled
+			submit(scheduled)
 		}
 		seconds += 1 / getRate(scheduled)
 	}
