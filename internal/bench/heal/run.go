@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,8 +71,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 func (r *runner) runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
 	r.bed, r.receiver = bed, bed.GetNode(r.Scenario.NodeCount-1)
 	endpoints := bed.ListEndpoints()
+	// Requests to a paused process would only measure the pause.
 	if r.Scenario.Outage > 0 {
-		endpoints = endpoints[:r.receiver.Index] // Requests to a paused process would only measure the timeout.
+		endpoints = endpoints[:r.receiver.Index]
+	}
+	if r.Scenario.HasBadSource {
+		endpoints = slices.Delete(endpoints, badSourceIndex, badSourceIndex+1)
 	}
 	generator, err := bed.NewGenerator(endpoints, r.Scenario.MinSize, r.Scenario.MaxSize, load.DefaultMaxAttempts)
 	if err != nil {
