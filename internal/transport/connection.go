@@ -94,6 +94,9 @@ func (c *connection) attach(raw net.Conn) {
 
 // run is the connection's goroutine.
 func (c *connection) run(establish func() error) {
+	if c.remote != nil {
+		defer c.remote.releaseRetired(c.class)
+	}
 	if err := establish(); err != nil {
 		c.transport.metrics.handshakeFailures.Inc()
 		c.transport.config.Logger.Debug("peer handshake failed", "inbound", c.isInbound, "error", c.fail(err))

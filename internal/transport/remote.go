@@ -111,12 +111,19 @@ func (r *remoteNode) dialLocked(class Class) (*connection, error) {
 	return c, nil
 }
 
-// probe pings the node on ClassMetadata, dialling if necessary, unless a ping is outstanding.
+// releaseRetired drops the references to retired connections of class, and with them their TLS buffers.
+func (r *remoteNode) releaseRetired(class Class) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.listConnectionsLocked(class)
+}
+
+// probe pings the node on ClassMetadata unless a ping is outstanding. A new connection pings after its handshake.
 func (r *remoteNode) probe() {
 	r.mutex.Lock()
 	c, err := r.selectConnectionLocked(ClassMetadata)
 	r.mutex.Unlock()
-	if err == nil {
+	if err == nil && c.isEstablished.Load() {
 		c.probe()
 	}
 }

@@ -1,0 +1,58 @@
+package transport_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+func getProcessNanoseconds(b *testing.B) int64 {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
+// BenchmarkCall uploads over loopback TCP and reports the CPU time of both sides together.
+func BenchmarkCall(b *testing.B) {
+	for _, bodySize := range []int{0, 160 << 10} {
+		for _, callerCount := range []int{1, 64} {
+			b.Run(fmt.Sprintf("body=%d/callers=%d", bodySize, callerCount), func(b *testing.B) {
+				client, server := startLoopbackPair(b)
+				server.Handle("store", func(_ context.Context, _ cluster.NodeID, request transport.Message) transport.Message {
+					return transport.Message{Header: request.Header}
+				})
+				class, request := transport.ClassMetadata, transport.Message{Header: make([]byte, 100)}
+				if bodySize > 0 {
+					class, request.Bodies = transport.ClassBody, []*buffer.Buffer{buffer.Get(bodySize)}
+				}
+				var callCount atomic.Int64
+				var callers sync.WaitGroup
+				b.SetBytes(int64(bodySize))
+				b.ReportAllocs()
+				b.ResetTimer()
+				startNanoseconds := getProcessNanoseconds(b)
+				for range callerCount {
+					callers.Go(func() {
+						for callCount.Add(1) <= int64(b.N) {
+							if _, err := client.Call(b.Context(), serverID, class, "store", request); err != nil {
+								b.Error(err)
+								return
+							}
+						}
+					})
+				}
+				callers.Wait()
+				b.ReportMetric(float64(getProcessNanoseconds(b)-startNanoseconds)/float64(b.N), "cpu-ns/op")
+			})
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package transport_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+const burstSize = 64 << 10
+
+func limitServer(limiter *rate.Limiter) transporttest.Option {
+	return func(index int, config *transport.Config) {
+		if index == serverIndex {
+			config.RepairLimiter = limiter
+		}
+	}
+}
+
+func TestRepairUploadStaysUnderItsLimitInEveryWindow(t *testing.T) {
+	limiter := rate.NewLimiter(4<<20, burstSize)
+	runSimulation(t, 4, func(t *testing.T, f *fixture) {
+		// The downloaders keep different numbers of requests outstanding, yet get equal shares.
+		downloadCounts := map[int]*atomic.Int32{0: {}, 2: {}, 3: {}}
+		for index, downloadCount := range downloadCounts {
+			for range 1 + 2*index {
+				go func() {
+					for {
+						response, err := f.Endpoints[index].Call(t.Context(), serverID, transport.ClassRepair, "download", transport.Message{})
+						if err != nil {
+							assert.ErrorIs(t, t.Context().Err(), context.Canceled, "download failed: %v", err)
+							return
+						}
+						buffer.ReleaseAll(response.Bodies)
+						downloadCount.Add(1)
+					}
+				}()
+			}
+		}
+		const samplesPerSecond = 20
+		for _, limit := range []int{4 << 20, 1 << 20, 8 << 20} {
+			limiter.SetLimit(rate.Limit(limit))
+			time.Sleep(100 * time.Millisecond)
+			var samples []int
+			for index := range 4 * samplesPerSecond {
+				samples = append(samples, f.getMetric(serverIndex, "kavrel_repair_upload_bytes_total"))
+				if index >= samplesPerSecond {
+					require.InDelta(t, limit, samples[index]-samples[index-samplesPerSecond], burstSize)
+				}
+				time.Sleep(time.Second / samplesPerSecond)
+			}
+		}
+		for _, downloadCount := range downloadCounts {
+			require.InDelta(t, 17, downloadCount.Load(), 2)
+		}
+		require.Zero(t, measureDuration(func() { require.NoError(t, f.callServer(transport.ClassBody, "download", 0)) }))
+	}, limitServer(limiter))
+}
+
+func TestWaitingForTheLimiterIsNotSilence(t *testing.T) {
+	limiter := rate.NewLimiter(0, burstSize)
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		result := f.startCall(transport.ClassRepair, "download", 0)
+		time.Sleep(30 * time.Second)
+		require.Empty(t, result)
+		require.False(t, f.client.IsSuspected(serverID))
+		limiter.SetLimit(1 << 20)
+		require.NoError(t, <-result)
+	}, limitServer(limiter))
+}
