@@ -148,7 +148,8 @@ func (r *runner) measureRebuild(ctx context.Context, generator *load.Generator) 
 func (r *runner) injectFaultAndHeal(ctx context.Context) (time.Duration, error) {
 	r.bed.Logf("measuring the baseline for %d s", r.BaselineSeconds)
 	r.result.BaselineEndSecond = warmUpSeconds + r.BaselineSeconds
-	if err := s3client.Sleep(ctx, time.Until(r.start.Add(time.Duration(r.result.BaselineEndSecond)*time.Second))); err != nil {
+	// The baseline's last operations complete during one more second, so the fault does not delay them.
+	if err := s3client.Sleep(ctx, time.Until(r.start.Add(time.Duration(r.result.BaselineEndSecond+1)*time.Second))); err != nil {
 		return 0, err
 	}
 	if err := r.prepareFault(ctx); err != nil {

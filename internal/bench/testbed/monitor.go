@@ -3,6 +3,8 @@ package testbed
 import (
 	"context"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -35,9 +37,10 @@ type Sample struct {
 	Nodes   []NodeSample `json:"nodes"`
 	// MissingBodies is the sum over Nodes.
 	MissingBodies int64 `json:"missing_bodies"`
-	// EstimatedSeconds and DiskUsedBytes come from `kavrel status`, and are absent if that failed.
+	// EstimatedSeconds is the remaining heal time according to `kavrel status`, if it gave one.
 	EstimatedSeconds *float64 `json:"estimated_seconds,omitempty"`
-	DiskUsedBytes    int64    `json:"disk_used_bytes,omitempty"`
+	// DiskUsedBytes is the space allocated to all data directories.
+	DiskUsedBytes int64 `json:"disk_used_bytes"`
 }
 
 // Monitor samples the cluster periodically.
@@ -97,15 +100,11 @@ func (m *Monitor) takeSample(ctx context.Context) Sample {
 	var status adminapi.Status
 	if m.bed.ReadStatus(ctx, &status) == nil {
 		sample.EstimatedSeconds = status.Repair.EstimatedSeconds
-		for _, node := range status.Nodes {
-			for _, disk := range node.Disks {
-				sample.DiskUsedBytes += disk.UsedBytes
-			}
-		}
 	}
 	scrapes.Wait()
-	for _, node := range sample.Nodes {
-		sample.MissingBodies += node.MissingBodies
+	for index, node := range nodes {
+		sample.MissingBodies += sample.Nodes[index].MissingBodies
+		sample.DiskUsedBytes += sumAllocatedBytes(node.DataDirectory)
 	}
 	return sample
 }
@@ -127,6 +126,18 @@ func (m *Monitor) sampleNode(ctx context.Context, node *localcluster.Node) NodeS
 		GoroutineCount:  int64(metrics.GetSum("go_goroutines")),
 		DescriptorCount: int64(metrics.GetSum("process_open_fds")),
 	}
+}
+
+// sumAllocatedBytes leaves out holes, and files that disappear during the walk.
+func sumAllocatedBytes(directory string) (total int64) {
+	const statBlockBytes = 512
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+		}
+		return nil
+	})
+	return total
 }
 
 // FindMaximum returns the largest value of any node in samples.
