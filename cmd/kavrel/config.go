@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 )
 
@@ -40,7 +42,13 @@ func newRateSetting(name, meaning string, field **int64) setting {
 		err := size.UnmarshalText([]byte(text))
 		*field = new(int64(size))
 		return err
-	}, func() string { return formatBytes(**field) + "/s" }}
+	}, func() string {
+		// A rate that was typed in decimal units is shown in them.
+		if **field%1_000_000 == 0 {
+			return humanize.Bytes(uint64(**field)) + "/s"
+		}
+		return formatBytes(**field) + "/s"
+	}}
 }
 
 func newDurationSetting(name, meaning string, field **int64) setting {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 const (
@@ -94,7 +95,7 @@ func (f *adminFlags) pollUntil(ctx context.Context, t *terminal, interval time.D
 			lastProgress = err.Error()
 		}
 		t.printProgress("%s", lastProgress)
-		if !sleepUnlessDone(ctx, interval) {
+		if !async.Sleep(ctx, interval) {
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return fmt.Errorf("timed out: %s", lastProgress)
 			}
@@ -109,7 +110,7 @@ func runWithProgress(ctx context.Context, t *terminal, describe func(context.Con
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for sleepUnlessDone(ctx, progressInterval) {
+		for async.Sleep(ctx, progressInterval) {
 			if progress := describe(ctx); ctx.Err() == nil {
 				t.printNotice("%s", progress)
 			}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
@@ -93,7 +94,7 @@ In another shell:
 
 // reportExitedNodes runs until ctx ends. A node that exits stays down, so that a user can watch the cluster heal.
 func reportExitedNodes(ctx context.Context, t *terminal, local *localcluster.Cluster) {
-	for sleepUnlessDone(ctx, time.Second) {
+	for async.Sleep(ctx, time.Second) {
 		for _, node := range local.ListNodes() {
 			if node.CheckCrash() != nil {
 				t.printNotice("%s exited and stays down until the next `kavrel dev`; its log is %s", node.Name, node.LogPath)

@@ -9,7 +9,6 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
-	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -79,16 +78,6 @@ func runCommandLine(ctx context.Context, arguments []string, t *terminal) int {
 		return exitFailure
 	}
 	return 0
-}
-
-// sleepUnlessDone reports whether the whole duration passed before ctx ended.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }
 
 type versionCommand struct{}

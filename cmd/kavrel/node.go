@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 const nodePollInterval = 500 * time.Millisecond
@@ -91,7 +92,7 @@ func (c *okToStopCommand) Run(ctx context.Context, t *terminal) error {
 		if err == nil && verdict.IsSafe {
 			return t.printMessage(verdict, "It is safe to stop %s.", names)
 		}
-		if err != nil && !c.isTransient(err) || !time.Now().Before(deadline) || !sleepUnlessDone(ctx, nodePollInterval) {
+		if err != nil && !c.isTransient(err) || !time.Now().Before(deadline) || !async.Sleep(ctx, nodePollInterval) {
 			if err != nil {
 				return err
 			}

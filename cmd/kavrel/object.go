@@ -146,7 +146,7 @@ func (c *writeOffCommand) Run(ctx context.Context, t *terminal) error {
 	if result, err = callWithProgress(ctx, t, &c.adminFlags, "Deleting", adminapi.WriteOff, request); err != nil {
 		return err
 	}
-	return t.printMessage(result, "Deleted %s of %q.", describeWriteOff(result), c.Key)
+	return t.printMessage(result, "Deleted %s of %q. The shard counts as healed once its chunks are collected, within about six minutes.", describeWriteOff(result), c.Key)
 }
 
 func describeWriteOff(result *adminapi.WriteOffResult) string {

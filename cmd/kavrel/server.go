@@ -165,9 +165,6 @@ func (c *serverCommand) resolveDirectories(config *node.Config) error {
 	}
 	if c.RuntimeDir != "" {
 		config.RuntimeDirectory = resolvePath("--runtime-dir", c.RuntimeDir)
-		if relative, err := filepath.Rel(config.DataDirectory, config.RuntimeDirectory); err == nil && filepath.IsLocal(relative) {
-			problems = append(problems, fmt.Errorf("--runtime-dir %s is inside --data-dir, so a restored disk would go unnoticed; choose another directory", c.RuntimeDir))
-		}
 	}
 	return errors.Join(problems...)
 }

@@ -63,7 +63,11 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 		t.printLine("Data     %s objects, %s in %s chunks; %s without a reachable copy",
 			formatCount(s.ObjectCount), formatBytes(s.LogicalBytes), formatCount(s.ChunkCount), formatCount(s.Repair.LostChunks))
 		t.printLine("Repair   %s", describeRepair(s))
-		t.printLine("Scrub    one pass takes about %s", formatSeconds(s.Scrub.EstimatedPassSeconds))
+		if s.Scrub.IsPaused {
+			t.printLine("Scrub    paused, because scrub-rate is 0")
+		} else {
+			t.printLine("Scrub    one pass takes about %s", formatSeconds(max(s.Scrub.EstimatedPassSeconds, 1)))
+		}
 	}
 	for _, problem := range s.Problems {
 		t.printLine("\n%-8s %s", strings.ToUpper(string(problem.Severity)), escapeText(problem.Message))

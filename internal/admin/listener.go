@@ -12,10 +12,18 @@ const tlsHandshakeRecordType = 0x16
 
 // AcceptTLS returns a listener that serves both HTTPS and plain HTTP on the port of listener. Operators can then
 // encrypt commands and console logins, while probes, scrapers and scripts that name only HOST:PORT keep working.
-func AcceptTLS(listener net.Listener, config *tls.Config) net.Listener {
-	config = config.Clone()
-	config.NextProtos = []string{"http/1.1"}
-	return &dualListener{Listener: listener, config: config}
+// Each handshake reads the files, so a renewed certificate takes effect at once. Without a certificateFile,
+// AcceptTLS returns listener.
+func AcceptTLS(listener net.Listener, certificateFile, keyFile string) net.Listener {
+	if certificateFile == "" {
+		return listener
+	}
+	return &dualListener{Listener: listener, config: &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+			return &certificate, err
+		},
+	}}
 }
 
 type dualListener struct {

@@ -8,8 +8,8 @@ import (
 
 // collector exports what is wrong now, from the node's map and replicas. A scrape sends no request to other nodes.
 type collector struct {
-	server                                       *Server
-	build, nodes, unsettledGroups, localReplicas *prometheus.Desc
+	server                                                          *Server
+	build, nodes, unsettledGroups, localReplicas, unavailableChunks *prometheus.Desc
 }
 
 func newCollector(server *Server) *collector {
@@ -22,11 +22,12 @@ func newCollector(server *Server) *collector {
 			"Groups whose voters are moving in this node's map, to rebuild a lost voter or as planned.", []string{"reason"}, nil),
 		localReplicas: prometheus.NewDesc("kavrel_node_replicas",
 			"Replicas on this node: leader, follower, leaderless, or waiting in the start-up check.", []string{"state"}, nil),
+		unavailableChunks: prometheus.NewDesc("kavrel_node_unavailable_chunks", "Chunks that this node lacks and no peer supplied in the latest pass.", nil, nil),
 	}
 }
 
 func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{c.build, c.nodes, c.unsettledGroups, c.localReplicas} {
+	for _, description := range []*prometheus.Desc{c.build, c.nodes, c.unsettledGroups, c.localReplicas, c.unavailableChunks} {
 		descriptions <- description
 	}
 }
@@ -39,6 +40,7 @@ func (c *collector) Collect(samples chan<- prometheus.Metric) {
 	}
 	samples <- prometheus.MustNewConstMetric(c.build, prometheus.GaugeValue, 1)
 	sendCounts(c.localReplicas, c.countLocalReplicas())
+	samples <- prometheus.MustNewConstMetric(c.unavailableChunks, prometheus.GaugeValue, float64(c.countUnavailableChunks()))
 	if m := c.server.config.Control.GetMap(); m != nil {
 		sendCounts(c.nodes, countNodes(m))
 		sendCounts(c.unsettledGroups, countUnsettledGroups(m))
@@ -60,6 +62,15 @@ func (c *collector) countLocalReplicas() map[string]int {
 		}
 	}
 	return counts
+}
+
+func (c *collector) countUnavailableChunks() (count int64) {
+	for _, group := range c.server.listLocalGroups() {
+		if group.ID() != cluster.ControlGroup {
+			count += c.server.config.Repair.GetBacklog(group).UnavailableCount
+		}
+	}
+	return count
 }
 
 func countNodes(m *cluster.Map) map[string]int {

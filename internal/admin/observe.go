@@ -139,13 +139,3 @@ func findBucketFilter(m *cluster.Map, name string) (cluster.BucketID, error) {
 func newBadRequest(format string, values ...any) error {
 	return newError(http.StatusBadRequest, format, values...)
 }
-
-// sleepUnlessDone reports whether the whole duration passed before ctx ended.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
 )
@@ -28,14 +30,21 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
-	recovery := o.PlanRecovery()
+	recovery, err := o.PlanRecovery()
+	if err != nil {
+		return nil, err
+	}
 	if request.IsDryRun || len(recovery.Groups) == 0 {
 		return &recovery.RecoveryPlan, nil
 	}
 	if err := recovery.CheckLostNodes(request.LostNodes); err != nil {
 		return nil, err
 	}
-	if survivor, isNeeded := recovery.Survivors[cluster.ControlGroup]; isNeeded {
+	if recovery.Groups[0].Group == cluster.ControlGroup.String() {
+		survivor := recovery.Survivors[cluster.ControlGroup]
+		if survivor == 0 {
+			return nil, newError(http.StatusConflict, "no member of the control group answers, and recovery needs one; nothing was changed")
+		}
 		if err := s.recoverGroup(ctx, cluster.ControlGroup, survivor); err != nil {
 			return nil, err
 		}
@@ -66,7 +75,7 @@ func (s *Server) recoverGroup(ctx context.Context, group cluster.GroupID, surviv
 		if err == nil {
 			return nil
 		}
-		if !errors.Is(err, control.ErrUnavailable) || !sleepUnlessDone(ctx, pollInterval) {
+		if !errors.Is(err, control.ErrUnavailable) || !async.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("reset the placement of group %s: %w", group, err)
 		}
 	}

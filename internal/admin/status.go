@@ -8,6 +8,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -43,7 +44,7 @@ func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) 
 		if status.IsHealed {
 			return &status.Summary, nil
 		}
-		sleepUnlessDone(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode))
+		async.Sleep(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode))
 		if o != nil {
 			s.waitForSlowestGroup(waitCtx, o)
 		}
@@ -62,7 +63,7 @@ func (s *Server) waitForSlowestGroup(ctx context.Context, o *health.Observation)
 		}
 	}
 	for slowest != nil && s.observeGroup(ctx, s.config.Control.GetMap(), slowest.ID).FindDefect() != "" {
-		if !sleepUnlessDone(ctx, pollInterval) {
+		if !async.Sleep(ctx, pollInterval) {
 			return
 		}
 	}
@@ -80,7 +81,7 @@ func (s *Server) InitCluster(ctx context.Context, request *adminapi.InitRequest)
 		if status.IsHealed && hasMapOnAnsweringNodes(o) {
 			return &status.Summary, nil
 		}
-		if !sleepUnlessDone(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode)) {
+		if !async.Sleep(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode)) {
 			return nil, fmt.Errorf("the cluster was created, but not every shard serves yet: %w", ctx.Err())
 		}
 	}

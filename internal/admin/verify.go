@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -172,7 +173,7 @@ func (s *Server) inspectPage(ctx context.Context, node cluster.NodeID, request *
 	defer cancel()
 	for attempt := 1; ; attempt++ {
 		page, err := replica.VerifyChunks.Call(ctx, s.config.Endpoint, node, request)
-		if err == nil || attempt == pageAttemptCount || !sleepUnlessDone(ctx, pageRetryDelay) {
+		if err == nil || attempt == pageAttemptCount || !async.Sleep(ctx, pageRetryDelay) {
 			return page, err
 		}
 	}

@@ -87,6 +87,7 @@ type RepairSummary struct {
 type ScrubSummary struct {
 	// EstimatedPassSeconds is the time that the fullest disk needs for one pass at the scrub rate.
 	EstimatedPassSeconds float64 `json:"estimated_pass_seconds"`
+	IsPaused             bool    `json:"paused"`
 }
 
 // Severity ranks a Problem.

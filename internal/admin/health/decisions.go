@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -13,7 +14,7 @@ func (o *Observation) CheckStop(nodes []cluster.NodeID) *adminapi.StopVerdict {
 	isStopping := func(member cluster.ReplicaID) bool { return slices.Contains(nodes, member.Node()) }
 	verdict := &adminapi.StopVerdict{BlockingGroups: []adminapi.GroupStatus{}}
 	for _, group := range o.ListGroups() {
-		remaining := slices.DeleteFunc(group.ListMembers(isComplete), isStopping)
+		remaining := slices.DeleteFunc(group.listMembers(isComplete), isStopping)
 		if slices.ContainsFunc(group.Membership.ListMembers(), isStopping) && !group.Membership.HasQuorum(remaining) {
 			verdict.BlockingGroups = append(verdict.BlockingGroups, group.BuildStatus())
 		}
@@ -32,15 +33,21 @@ type Recovery struct {
 }
 
 // PlanRecovery leaves out a group whose answering voters form a majority, even if it has no leader right now.
-func (o *Observation) PlanRecovery() *Recovery {
+func (o *Observation) PlanRecovery() (*Recovery, error) {
 	recovery := &Recovery{
 		RecoveryPlan: adminapi.RecoveryPlan{LostNodes: []string{}, Groups: []adminapi.GroupRecovery{}},
 		Survivors:    map[cluster.GroupID]cluster.ReplicaID{},
 	}
 	for _, group := range o.ListGroups() {
-		survivors := group.ListMembers(isInitialized)
-		if group.GetNewestReport().IsCurrent || group.Membership.HasQuorum(survivors) {
+		if group.GetNewestReport().IsCurrent || group.hasAnsweringMajority() {
 			continue
+		}
+		survivors := group.listMembers(isInitialized)
+		for _, survivor := range survivors {
+			if report := group.GetReport(survivor); report.LastEntry.Index == 0 {
+				return nil, fmt.Errorf("%s did not report the end of its log of group %s in time, so the survivors cannot be ranked; repeat the command",
+					o.getName(survivor.Node()), group.ID)
+			}
 		}
 		row := adminapi.GroupRecovery{Group: group.ID.String()}
 		if len(survivors) > 0 {
@@ -58,7 +65,7 @@ func (o *Observation) PlanRecovery() *Recovery {
 		}
 	}
 	slices.Sort(recovery.LostNodes)
-	return recovery
+	return recovery, nil
 }
 
 // compareSurvivors ranks by the log as an election does, and then by the number of bodies present.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/placement"
@@ -47,8 +49,8 @@ func (g *Group) GetReport(member cluster.ReplicaID) *replica.Report {
 	return nil
 }
 
-// ListMembers returns the members whose report satisfies predicate, voters first.
-func (g *Group) ListMembers(predicate func(*replica.Report) bool) []cluster.ReplicaID {
+// listMembers returns the members whose report satisfies predicate, voters first.
+func (g *Group) listMembers(predicate func(*replica.Report) bool) []cluster.ReplicaID {
 	return slices.DeleteFunc(g.Membership.ListMembers(), func(member cluster.ReplicaID) bool {
 		report := g.GetReport(member)
 		return report == nil || !predicate(report)
@@ -57,6 +59,10 @@ func (g *Group) ListMembers(predicate func(*replica.Report) bool) []cluster.Repl
 
 func isComplete(report *replica.Report) bool    { return report.IsComplete }
 func isInitialized(report *replica.Report) bool { return report.Membership.Generation > 0 }
+
+func (g *Group) hasAnsweringMajority() bool {
+	return g.Membership.HasQuorum(g.listMembers(isInitialized))
+}
 
 // GetLeader returns the leader that a replica with a quorum reports, or zero.
 func (g *Group) GetLeader() cluster.ReplicaID {
@@ -154,8 +160,10 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 		return "has not caught up with a leader"
 	case !report.IsComplete && report.Backlog.IsScanRequired:
 		return "is scanning for missing bodies"
+	case !report.IsComplete && report.Backlog.BodyCount == 0:
+		return "cannot confirm that it has every body"
 	case !report.IsComplete:
-		return fmt.Sprintf("lacks %d bodies", report.Backlog.BodyCount)
+		return "lacks " + english.Plural(int(report.Backlog.BodyCount), "body", "")
 	case report.Membership.IsJoint() || !slices.Equal(report.Membership.Voters, g.Membership.Voters):
 		return "is changing its voters"
 	}
@@ -173,7 +181,7 @@ func (g *Group) getHealth(defect string) adminapi.Health {
 		return adminapi.HealthLost
 	case unavailableCount > 0 || !g.GetNewestReport().IsCurrent:
 		return adminapi.HealthUnavailable
-	case !g.Membership.HasQuorum(g.ListMembers(isComplete)):
+	case !g.Membership.HasQuorum(g.listMembers(isComplete)):
 		return adminapi.HealthAtRisk
 	}
 	return adminapi.HealthHealing

@@ -21,6 +21,9 @@ const (
 	healTarget         = 10 * time.Minute
 	minFreeDiskPercent = 10
 	maxListedCount     = 5
+
+	noMajorityAction = "Start the absent nodes. If they are lost for good, run `kavrel cluster recover --dry-run`."
+	noLeaderAction   = "A majority answers, so an election ends this within seconds, unless a start-up check waits or the nodes cannot reach each other."
 )
 
 // problemList keeps at most maxListedCount problems of each code.
@@ -47,8 +50,8 @@ func (l *problemList) finish() []adminapi.Problem {
 	return l.problems
 }
 
-// SummarizeNames joins the first few names and counts the others.
-func SummarizeNames(names []string) string {
+// summarizeNames joins the first few names and counts the others.
+func summarizeNames(names []string) string {
 	if len(names) <= maxListedCount {
 		return strings.Join(names, ", ")
 	}
@@ -56,20 +59,22 @@ func SummarizeNames(names []string) string {
 }
 
 func describeShards(numbers []string) string {
-	return fmt.Sprintf("%s (%s)", english.Plural(len(numbers), "shard", ""), SummarizeNames(numbers))
+	return fmt.Sprintf("%s (%s)", english.Plural(len(numbers), "shard", ""), summarizeNames(numbers))
 }
 
 func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []adminapi.Problem {
 	list := &problemList{problems: []adminapi.Problem{}, counts: map[string]int{}}
+	o.addStartupProblems(list, groups)
 	addShardProblems(list, status, groups[1:])
 	if status.Control.Health == adminapi.HealthUnavailable {
-		list.add(adminapi.SeverityCritical, "control_unavailable",
-			"The control group has no quorum. Existing buckets are served, but buckets, keys and placement cannot change.",
-			"Start its nodes. If they are lost for good, run `kavrel cluster recover --dry-run`.")
+		action := noMajorityAction
+		if groups[0].hasAnsweringMajority() {
+			action = noLeaderAction
+		}
+		list.add(adminapi.SeverityCritical, "control_unavailable", "The control group has no leader, so buckets, keys and placement cannot change.", action)
 	} else if !o.IsMapCurrent {
 		list.add(adminapi.SeverityWarning, "map_not_current", "The control group did not confirm the map of "+status.AskedNode+".", "Repeat the command, or ask another node.")
 	}
-	o.addStartupProblems(list, groups)
 	for _, node := range status.Nodes {
 		o.addNodeProblems(list, node)
 	}
@@ -79,7 +84,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 }
 
 func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
-	var leaderless, unreadable, lost, atRisk []string
+	var withoutMajority, leaderless, unreadable, lost, atRisk []string
 	for index, row := range status.Shards {
 		switch {
 		case row.Health == adminapi.HealthLost:
@@ -88,8 +93,10 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 			atRisk = append(atRisk, row.Group)
 		case row.Health == adminapi.HealthUnavailable && shards[index].GetNewestReport().IsCurrent:
 			unreadable = append(unreadable, row.Group)
-		case row.Health == adminapi.HealthUnavailable:
+		case row.Health == adminapi.HealthUnavailable && shards[index].hasAnsweringMajority():
 			leaderless = append(leaderless, row.Group)
+		case row.Health == adminapi.HealthUnavailable:
+			withoutMajority = append(withoutMajority, row.Group)
 		}
 	}
 	addShards := func(numbers []string, code, format, action string) {
@@ -99,8 +106,8 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 	}
 	addShards(lost, "chunks_lost", "No replica has a good copy of some chunks in %s.",
 		"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.")
-	addShards(leaderless, "no_quorum", "Reads and writes fail for lack of a quorum in %s.",
-		"Start the absent nodes. If they are lost for good, run `kavrel cluster recover --dry-run`.")
+	addShards(withoutMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s.", noMajorityAction)
+	addShards(leaderless, "no_leader", "Reads and writes wait for a leader in %s.", noLeaderAction)
 	addShards(unreadable, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.")
 	addShards(atRisk, "shards_at_risk", "Fewer than a majority of the voters is complete in %s.",
 		"Stop no node. `kavrel object damaged` names the objects with one copy.")

@@ -31,6 +31,7 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 		Health: adminapi.HealthHealed, AskedNode: askedNode, ClusterID: FormatClusterID(o.Map.ClusterID),
 		MapVersion: o.Map.Version, IsMapCurrent: o.IsMapCurrent,
 		ShardCount: len(o.Map.Shards), ShardCounts: map[adminapi.Health]int{},
+		Scrub: adminapi.ScrubSummary{IsPaused: o.Map.Settings.ScrubBytesPerSecond == 0},
 	}}
 	if !o.IsMapCurrent {
 		status.Health = adminapi.HealthHealing

@@ -1,0 +1,79 @@
+# Alert rules for a Prometheus job named "kavrel" that scrapes the admin address of every node of one cluster.
+groups:
+  - name: kavrel
+    rules:
+      - alert: KavrelChunksUnavailable
+        expr: max(kavrel_node_unavailable_chunks) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No reachable node has a good copy of some chunks.
+          action: Run `kavrel object damaged --lost`.
+      - alert: KavrelShardWithoutLeader
+        expr: sum(kavrel_node_replicas{state="leaderless"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas have no leader."
+          action: Run `kavrel status`, and start the absent nodes.
+      - alert: KavrelStartupCheckWaiting
+        expr: kavrel_node_replicas{state="waiting"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} wait for an absent node."
+          action: "`kavrel status` names the node and the command that skips it."
+      - alert: KavrelServerErrors
+        expr: sum(rate(kavrel_s3_requests_total{code=~"SlowDown|ServiceUnavailable|InternalError"}[5m])) / sum(rate(kavrel_s3_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the S3 requests fail with a server error."
+          action: Run `kavrel status`. If the cluster is healed, it is overloaded.
+      - alert: KavrelNodeDown
+        expr: sum(max by (state) (kavrel_cluster_nodes{state=~"down|lost"})) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes do not answer and are not in maintenance."
+          action: Start them, or run `kavrel node remove`.
+      - alert: KavrelMetricsAbsent
+        expr: absent(up{job="kavrel"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No node can be scraped.
+          action: Check the nodes and the scrape configuration.
+      - alert: KavrelRebuildSlow
+        expr: max(kavrel_cluster_unsettled_groups{reason="rebuild"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Groups have been rebuilding for ten minutes.
+          action: "`kavrel status` shows the rate, the estimate and any stall."
+      - alert: KavrelRepairStalled
+        expr: min_over_time(kavrel_repair_missing_bodies[5m]) > 0 and rate(kavrel_repair_fetched_bodies_total[5m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} bodies and fetches none."
+          action: "`kavrel status` says why."
+      - alert: KavrelDiskFailed
+        expr: kavrel_chunkstore_disk_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} is out of service."
+          action: Mount an empty disk there.
+      - alert: KavrelDiskNearlyFull
+        expr: kavrel_chunkstore_disk_free_bytes / kavrel_chunkstore_disk_capacity_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} has {{ $value | humanizePercentage }} free."
+          action: Add disks or nodes, or delete objects.
+      - alert: KavrelCorruptBodies
+        expr: increase(kavrel_repair_corrupt_bodies_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt bodies, which it replaces from its peers."
+          action: Check the node's disks, and run `kavrel verify --node`.
