@@ -25,7 +25,7 @@ const (
 	tableQuarantine = table(metastore.SpaceDisk) + "q"
 	// tableSegment maps a segment ID to a segmentRow.
 	tableSegment = table(metastore.SpaceDisk) + "s"
-	// tableGarbage is the set of (segment ID, offset, length) that no row names and that is not yet punched.
+	// tableGarbage is the set of (segment ID, offset, end) that no row names and that is not yet punched.
 	tableGarbage = table(metastore.SpaceDisk) + "g"
 	// tableDraining is the set of disk IDs that take no writes.
 	tableDraining = table(metastore.SpaceDisk) + "d"
