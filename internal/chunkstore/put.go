@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/disk"
 )
 
 // policy holds the I/O limits of one class on one disk. journal/segment-io.md has the measurements.
@@ -24,9 +23,9 @@ type policy struct {
 
 func getPolicy(class Class) policy {
 	if class == ClassRepair {
-		return policy{writerCount: 1, maxBatchBytes: int64(disk.GetExperimentSetting("BATCH", 2048)) << 10, maxWriteBytes: disk.GetExperimentSetting("PIECE", 512) << 10, readConcurrency: 4}
+		return policy{writerCount: 1, maxBatchBytes: 2 << 20, maxWriteBytes: 512 << 10, readConcurrency: 4}
 	}
-	return policy{writerCount: disk.GetExperimentSetting("WRITERS", 2), maxBatchBytes: 8 << 20, maxWriteBytes: 32 << 20, readConcurrency: 128}
+	return policy{writerCount: 2, maxBatchBytes: 8 << 20, maxWriteBytes: 32 << 20, readConcurrency: 128}
 }
 
 // writeQueue holds the bodies that wait for a writer. Its length is bounded by the callers of Put,

@@ -107,7 +107,7 @@ type osFile struct {
 func openFile(path string, flags int) (File, error) {
 	file := &osFile{path: path}
 	err := runSystemCall("open", path, func() (err error) {
-		file.descriptor, err = unix.Open(path, flags|GetExperimentSetting("DSYNC", 0)*unix.O_DSYNC|unix.O_RDWR|unix.O_CLOEXEC, 0o640)
+		file.descriptor, err = unix.Open(path, flags|unix.O_RDWR|unix.O_CLOEXEC, 0o640)
 		return err
 	})
 	if err != nil {

@@ -3,24 +3,13 @@ package disk
 import "golang.org/x/sys/unix"
 
 func enableDirectIO(descriptor int) error {
-	if GetExperimentSetting("BUFFERED", 0) == 1 {
-		return nil
-	}
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
 	return err
 }
 
-func syncData(descriptor int) error {
-	if GetExperimentSetting("DSYNC", 0) == 1 {
-		return nil
-	}
-	return unix.Fdatasync(descriptor)
-}
+func syncData(descriptor int) error { return unix.Fdatasync(descriptor) }
 
 func allocate(descriptor int, offset, length int64) error {
-	if GetExperimentSetting("SPARSE", 0) == 1 {
-		return unix.EOPNOTSUPP
-	}
 	return unix.Fallocate(descriptor, 0, offset, length)
 }
 
