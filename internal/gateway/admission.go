@@ -39,13 +39,7 @@ type admission struct {
 func newAdmission(metrics *metrics, direction string, memoryBytes int64, stallTimeout, blockedStallTimeout time.Duration) *admission {
 	transferBytes := memoryBytes / 8
 	a := &admission{
-		memory: &budget{
-			capacity:            memoryBytes - transferBytes,
-			stallTimeout:        stallTimeout,
-			blockedStallTimeout: blockedStallTimeout,
-			evictions:           metrics.evictions.WithLabelValues(direction),
-			holders:             map[*reservation]struct{}{},
-		},
+		memory:     newBudget(memoryBytes-transferBytes, evictionPolicy{stallTimeout, blockedStallTimeout, metrics.evictions.WithLabelValues(direction)}),
 		rejections: metrics.rejections.WithLabelValues(direction),
 	}
 	a.freeTransferCount.Store(transferBytes / largeTransferBytes)

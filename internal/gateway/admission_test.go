@@ -49,6 +49,21 @@ func TestClosedLoopClientsShareASmallBudget(t *testing.T) {
 	})
 }
 
+func TestWaitingUploadsLeaveTheBudgetToRunningOnes(t *testing.T) {
+	const clientCount, size, storeTime = 600, 96 << 10, 50 * time.Millisecond
+	runCluster(t, 1, 4<<20, func(t *testing.T, c *fakeCluster) {
+		c.setDelay(replica.StoreBody.Name, storeTime, 1, 2, 3)
+		data := generateData(size)
+		elapsed := measureTime(func() {
+			require.NoError(t, errors.Join(runConcurrently(clientCount, func(int) error {
+				return c.uploadStream("key", newPausingReader(data, 8<<10, func() { time.Sleep(time.Millisecond) }), size)
+			})...))
+		})
+		roundCount := clientCount*size/c.gateway.writes.memory.capacity + 2
+		require.LessOrEqual(t, elapsed, time.Duration(roundCount)*storeTime)
+	})
+}
+
 func TestOverloadIsRefusedAtOnceAndSparesReads(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("key", []byte("data")))

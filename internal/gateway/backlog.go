@@ -7,8 +7,8 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// slowPeerDuration is how long a peer that has exhausted a write's backpressure gets no more of it.
-const slowPeerDuration = 2 * time.Second
+// maxLagDuration is how long writes wait for a peer whose backlog is full and that finishes no copy in time.
+const maxLagDuration = 200 * time.Millisecond
 
 // backlog bounds the memory of copies that continue after their quorum. One peer may use half of it.
 type backlog struct {
@@ -17,11 +17,12 @@ type backlog struct {
 	mu          sync.Mutex
 	totalBytes  int64
 	bytesByNode map[cluster.NodeID]int64
-	slowUntil   map[cluster.NodeID]time.Time
+	// lagStartTimes has the time at which a copy first did not fit since the peer last finished one in time.
+	lagStartTimes map[cluster.NodeID]time.Time
 }
 
 func newBacklog(capacity int64) *backlog {
-	return &backlog{capacity: capacity, bytesByNode: map[cluster.NodeID]int64{}, slowUntil: map[cluster.NodeID]time.Time{}}
+	return &backlog{capacity: capacity, bytesByNode: map[cluster.NodeID]int64{}, lagStartTimes: map[cluster.NodeID]time.Time{}}
 }
 
 func (b *backlog) getTotalBytes() int64 {
@@ -35,20 +36,12 @@ func (b *backlog) hasRoom(node cluster.NodeID) bool {
 	return b.totalBytes < b.capacity && b.bytesByNode[node] < b.capacity/2
 }
 
-func (b *backlog) isSlow(node cluster.NodeID) bool {
-	until, isMarked := b.slowUntil[node]
-	if isMarked && time.Now().After(until) {
-		delete(b.slowUntil, node)
-		return false
-	}
-	return isMarked
-}
-
-// isSaturated reports whether a copy to node would be dropped at its quorum anyway.
+// isSaturated reports whether node is slow, and a copy to it would therefore be dropped at its quorum.
 func (b *backlog) isSaturated(node cluster.NodeID) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.isSlow(node) && !b.hasRoom(node)
+	start, isLagging := b.lagStartTimes[node]
+	return isLagging && !b.hasRoom(node) && time.Since(start) >= maxLagDuration
 }
 
 // tryAddCopy reports whether the copy fits. If so, removeCopy must follow.
@@ -56,6 +49,9 @@ func (b *backlog) tryAddCopy(node cluster.NodeID, size int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.hasRoom(node) {
+		if _, isLagging := b.lagStartTimes[node]; !isLagging {
+			b.lagStartTimes[node] = time.Now()
+		}
 		return false
 	}
 	b.totalBytes += int64(size)
@@ -72,8 +68,8 @@ func (b *backlog) removeCopy(node cluster.NodeID, size int) {
 	}
 }
 
-func (b *backlog) markSlow(node cluster.NodeID) {
+func (b *backlog) recordTimelyCopy(node cluster.NodeID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.slowUntil[node] = time.Now().Add(slowPeerDuration)
+	delete(b.lagStartTimes, node)
 }

@@ -25,13 +25,10 @@ const (
 )
 
 // budget bounds the memory of bodies to its capacity plus one chunk. Reservations are served oldest first.
-// They grow while they hold memory and so could block each other; the extra chunk guarantees that one proceeds.
+// The extra chunk guarantees that one proceeds, even if it exceeds the capacity or others wait while holding memory.
 type budget struct {
 	capacity int64
-	// stallTimeout is how long a client may make no progress while others wait for its memory.
-	// blockedStallTimeout replaces it while no request at all completes.
-	stallTimeout, blockedStallTimeout time.Duration
-	evictions                         prometheus.Counter
+	evictionPolicy
 
 	mu sync.Mutex
 	// usedBytes and largeBytes exclude overflow, the one reservation that may exceed the capacity.
@@ -43,6 +40,17 @@ type budget struct {
 	// hasReleased records a release, other than by eviction, since the last eviction pass.
 	hasReleased   bool
 	evictionTimer *time.Timer // non-nil while an eviction pass is scheduled
+}
+
+type evictionPolicy struct {
+	// stallTimeout is how long a client may make no progress while others wait for its memory.
+	// blockedStallTimeout replaces it while no request at all completes.
+	stallTimeout, blockedStallTimeout time.Duration
+	evictions                         prometheus.Counter
+}
+
+func newBudget(capacity int64, policy evictionPolicy) *budget {
+	return &budget{capacity: capacity, evictionPolicy: policy, holders: map[*reservation]struct{}{}}
 }
 
 // reservation is one chunk buffer and its share of a budget. Its owner calls its methods sequentially.

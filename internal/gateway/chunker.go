@@ -12,16 +12,18 @@ import (
 const (
 	// minProgressBytes is the least that a client must send to end a stall.
 	minProgressBytes = 4 << 10
-	// growthFactor bounds the memory of an evictable chunk as a multiple of the bytes that have arrived.
-	growthFactor = 4
+	// prefixBytes of a large chunk must arrive before the whole chunk is reserved.
+	prefixBytes = 64 << 10
 )
 
 // chunker splits the body of an upload into chunks.
 type chunker struct {
 	admission *admission
-	body      object.Body
-	chunkSize int
-	offset    int64
+	// prefixMemory is apart from admission.memory, so that uploads which wait for a whole chunk hold none of that.
+	prefixMemory *budget
+	body         object.Body
+	chunkSize    int
+	offset       int64
 	// isFinished means that the reader has returned io.EOF, so that it has verified the body.
 	isFinished bool
 }
@@ -39,7 +41,7 @@ func (c *chunker) readChunk(ctx context.Context) (*reservation, error) {
 		memory.body = buffer.Get(size)
 		length, err = c.readAtLeast(memory.body.Bytes(), size)
 	} else {
-		length, err = c.readEvictable(ctx, memory, size)
+		memory, length, err = c.readEvictable(ctx, size)
 	}
 	c.offset += int64(length)
 	if err == nil {
@@ -53,31 +55,38 @@ func (c *chunker) readChunk(ctx context.Context) (*reservation, error) {
 	return memory, nil
 }
 
-// readEvictable takes memory as bytes arrive, and holds no part of the chunk buffer while it waits for the client.
-func (c *chunker) readEvictable(ctx context.Context, memory *reservation, size int) (length int, err error) {
+// readEvictable takes memory only after bytes have arrived, and holds no part of the chunk buffer while it waits
+// for the client. It returns a reservation even with an error.
+func (c *chunker) readEvictable(ctx context.Context, size int) (memory *reservation, length int, err error) {
 	transfer := c.admission.getTransferBuffer()
 	defer c.admission.releaseTransferBuffer(transfer)
+	memory = c.admission.memory.newReservation()
 	for memory.body == nil || length < size && !c.isFinished {
 		destination := transfer.Bytes()[:min(transfer.Len(), size-length)]
 		count, err := c.readStalling(memory, destination, min(minProgressBytes, len(destination)))
 		if err != nil {
-			return length, err
+			return memory, length, err
 		}
 		if memory.body == nil || length+count > memory.body.Len() {
-			capacity := min((length+count)*growthFactor, size)
-			if err := memory.grow(ctx, buffer.AlignUp(capacity)); err != nil {
-				return length, err
+			source, capacity := c.admission.memory, size
+			if size > smallReservationBytes && length+count <= prefixBytes {
+				source, capacity = c.prefixMemory, prefixBytes
 			}
-			grown := buffer.Get(capacity)
-			if memory.body != nil {
-				copy(grown.Bytes(), memory.body.Bytes()[:length])
-				memory.body.Release()
+			larger := source.newReservation()
+			if err := larger.grow(ctx, buffer.AlignUp(capacity)); err != nil {
+				larger.release()
+				return memory, length, err
 			}
-			memory.body = grown
+			larger.body = buffer.Get(capacity)
+			if length > 0 {
+				copy(larger.body.Bytes(), memory.body.Bytes()[:length])
+				memory.release()
+			}
+			memory = larger
 		}
 		length += copy(memory.body.Bytes()[length:], destination[:count])
 	}
-	return length, nil
+	return memory, length, nil
 }
 
 // verifySize reads io.EOF once the declared size has arrived, and rejects a body of any other size.

@@ -102,6 +102,7 @@ func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *
 				require.Zero(t, a.memory.getUsedBytes())
 				require.Zero(t, a.activeCount.Load())
 			}
+			require.Zero(t, c.gateway.prefixMemory.getUsedBytes())
 			require.Zero(t, c.gateway.backlog.getTotalBytes())
 		})
 		test(t, c)

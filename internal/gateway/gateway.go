@@ -49,6 +49,7 @@ type Gateway struct {
 	startTime time.Time
 
 	reads, writes *admission
+	prefixMemory  *budget
 	backlog       *backlog
 	cache         *chunkCache
 	hints         *lookupHints
@@ -63,6 +64,7 @@ type Gateway struct {
 // New returns a gateway. It starts no goroutine and needs no map until the first request.
 func New(config Config) *Gateway {
 	metrics, tasks, eighth := newMetrics(config.Registerer), newTaskGroup(), config.MemoryBytes/8
+	prefixMemoryBytes := eighth * 3 / 4
 	g := &Gateway{
 		endpoint:  config.Endpoint,
 		control:   config.Control,
@@ -71,7 +73,7 @@ func New(config Config) *Gateway {
 		tasks:     tasks,
 		startTime: time.Now(),
 		// Eviction fails an upload, but only makes a download fetch its chunk again.
-		writes:       newAdmission(metrics, "write", 3*eighth, 2*time.Second, 250*time.Millisecond),
+		writes:       newAdmission(metrics, "write", 3*eighth-prefixMemoryBytes, 2*time.Second, 250*time.Millisecond),
 		reads:        newAdmission(metrics, "read", 2*eighth, 100*time.Millisecond, evictionInterval),
 		backlog:      newBacklog(eighth),
 		cache:        newChunkCache(2 * eighth),
@@ -79,6 +81,7 @@ func New(config Config) *Gateway {
 		routeFetches: newCoalescer[cluster.GroupID, struct{}](tasks),
 		lookups:      newCoalescer[lookupKey, *object.QueryResult](tasks),
 	}
+	g.prefixMemory = newBudget(prefixMemoryBytes, g.writes.memory.evictionPolicy)
 	metrics.registerGauge("kavrel_gateway_background_copy_bytes", "Bytes of acknowledged chunks that are still on their way to a replica.",
 		nil, g.backlog.getTotalBytes)
 	return g

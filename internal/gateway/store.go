@@ -17,10 +17,10 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
-// A write whose remaining copy does not fit in the backlog waits for it twice as long as the quorum took,
-// within these bounds.
 const (
-	minBackpressure = 10 * time.Millisecond
+	// A copy is timely if it finishes within twice the duration of its quorum, or minCopyLag, after that quorum.
+	minCopyLag = 10 * time.Millisecond
+	// maxBackpressure bounds the wait of one chunk for copies that do not fit in the backlog.
 	maxBackpressure = time.Second
 )
 
@@ -59,9 +59,11 @@ const (
 
 // bodyCopy is one StoreBody call. Its response and err are valid in state copyFinished.
 type bodyCopy struct {
-	target   cluster.ReplicaID
-	cancel   context.CancelFunc
-	state    atomic.Int32
+	target cluster.ReplicaID
+	cancel context.CancelFunc
+	state  atomic.Int32
+	// dueTime is the uptime until which the copy is timely, or zero before the quorum.
+	dueTime  atomic.Int64
 	response *replica.StoreResponse
 	err      error
 }
@@ -104,9 +106,14 @@ func (s *bodyStore) startCopy(target cluster.ReplicaID) {
 		defer cancel()
 		defer body.Release()
 		c.response, _, c.err = replica.StoreBody.CallWithBodies(ctx, g.endpoint, target.Node(), request, body)
-		if c.state.Swap(copyFinished) == copyDetached {
+		isStored := c.err == nil && c.response.Refusal == replica.RefusalNone
+		isDetached := c.state.Swap(copyFinished) == copyDetached
+		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.getUptime() <= dueTime) {
+			g.backlog.recordTimelyCopy(target.Node())
+		}
+		if isDetached {
 			g.backlog.removeCopy(target.Node(), body.Cap())
-			if c.err != nil || c.response.Refusal != replica.RefusalNone {
+			if !isStored {
 				g.metrics.droppedCopies.Inc()
 			}
 		}
@@ -205,37 +212,38 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetCount int) {
 	g := s.shard.gateway
 	g.metrics.droppedCopies.Add(float64(max(targetCount-len(s.stored.Receipts)-len(s.copies), 0)))
-	backpressure := min(max(2*(g.getUptime()-s.retry.startTime), minBackpressure), maxBackpressure)
+	quorumTime := g.getUptime()
 	for _, c := range s.copies {
-		node := c.target.Node()
+		c.dueTime.Store(int64(quorumTime + max(2*(quorumTime-s.retry.startTime), minCopyLag)))
+	}
+	for _, c := range s.copies {
+		if !s.detachCopy(ctx, c, timer, quorumTime+maxBackpressure) {
+			g.metrics.droppedCopies.Inc()
+			c.cancel()
+		}
+	}
+}
+
+// detachCopy reports whether c has finished or has entered the backlog.
+func (s *bodyStore) detachCopy(ctx context.Context, c *bodyCopy, timer *time.Timer, deadline time.Duration) bool {
+	g, node := s.shard.gateway, c.target.Node()
+	for isDelayed := false; c.state.Load() != copyFinished; isDelayed = true {
 		if g.backlog.tryAddCopy(node, s.body.Cap()) {
 			if !c.state.CompareAndSwap(copyRunning, copyDetached) {
 				g.backlog.removeCopy(node, s.body.Cap())
 			}
-			continue
+			return true
 		}
-		if !g.backlog.isSaturated(node) {
+		if g.backlog.isSaturated(node) || g.getUptime() >= deadline || ctx.Err() != nil {
+			return false
+		}
+		if !isDelayed {
 			g.metrics.delayedWrites.Inc()
-			timer.Reset(backpressure)
-			if s.waitForCopy(ctx, c, timer) {
-				continue
-			}
 		}
-		g.metrics.droppedCopies.Inc()
-		c.cancel()
-	}
-}
-
-// waitForCopy reports whether c finished in time.
-func (s *bodyStore) waitForCopy(ctx context.Context, c *bodyCopy, timer *time.Timer) bool {
-	for c.state.Load() != copyFinished {
+		timer.Reset(minCopyLag)
 		select {
 		case <-s.finished:
 		case <-timer.C:
-			s.shard.gateway.backlog.markSlow(c.target.Node())
-			return false
-		case <-ctx.Done():
-			return false
 		}
 	}
 	return true

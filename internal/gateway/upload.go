@@ -41,7 +41,7 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 	}
 	defer g.writes.finishRequest()
 	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key), digest: md5.New()}
-	source := &chunker{admission: g.writes, body: body, chunkSize: g.GetMap().ChunkSize}
+	source := &chunker{admission: g.writes, prefixMemory: g.prefixMemory, body: body, chunkSize: g.GetMap().ChunkSize}
 	result, err := u.run(ctx, source)
 	if u.content.Attempt != 0 && getResultError(result, err) != nil {
 		u.abortAttempt()

@@ -201,7 +201,7 @@ func TestFullDisks(t *testing.T) {
 }
 
 func TestThirdReplica(t *testing.T) {
-	const clientCount, writeCount, quorumTime = 64, 20, 10 * time.Millisecond
+	const clientCount, writeCount, quorumTime = 64, 8, 10 * time.Millisecond
 	runWrites := func(t *testing.T, c *fakeCluster, thirdTime time.Duration) time.Duration {
 		c.setDelay(replica.StoreBody.Name, quorumTime, 1, 2)
 		c.setDelay(replica.StoreBody.Name, thirdTime, 3)
@@ -223,9 +223,23 @@ func TestThirdReplica(t *testing.T) {
 			require.Equal(t, clientCount*writeCount, c.getBodyCount(3))
 		})
 	})
+	t.Run("recovered gets every copy again", func(t *testing.T) {
+		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+			runWrites(t, c, time.Second)
+			time.Sleep(time.Second)
+			droppedCount := getCounterValue(t, c.gateway.metrics.droppedCopies)
+			require.Positive(t, droppedCount)
+			c.setDelay(replica.StoreBody.Name, 0, 3)
+			require.NoError(t, c.putObject("key", []byte("data")))
+			synctest.Wait()
+			runWrites(t, c, 5*quorumTime/2)
+			require.Equal(t, droppedCount, getCounterValue(t, c.gateway.metrics.droppedCopies))
+		})
+	})
 	t.Run("slow delays one round of writes", func(t *testing.T) {
 		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-			require.LessOrEqual(t, runWrites(t, c, time.Second), (writeCount+2)*quorumTime)
+			require.LessOrEqual(t, runWrites(t, c, time.Second), writeCount*quorumTime+maxLagDuration)
+			require.Equal(t, writeCount*quorumTime, runWrites(t, c, time.Second))
 			require.LessOrEqual(t, c.gateway.backlog.getTotalBytes(), c.gateway.backlog.capacity/2)
 			// The skipped replica is still used when the quorum needs it.
 			c.Hosts[1].Crash()
