@@ -72,12 +72,12 @@ func (m Method[Request, Response]) CallWithBodies(ctx context.Context, endpoint 
 	if node == endpoint.Node() {
 		return m.callLocal(ctx, endpoint, request, bodies)
 	}
-	return m.decodeResponse(endpoint.Transport.Call(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request), Bodies: bodies}))
+	return m.decodeResponse(endpoint.Call(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request), Bodies: bodies}))
 }
 
 // CallAddress calls the method on whichever node serves address.
 func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *Endpoint, address string, request *Request) (*Response, error) {
-	return dropBodies(m.decodeResponse(endpoint.Transport.CallAddress(ctx, address, m.Class, m.Name, transport.Message{Header: codec.Marshal(request)})))
+	return dropBodies(m.decodeResponse(endpoint.CallAddress(ctx, address, m.Class, m.Name, transport.Message{Header: codec.Marshal(request)})))
 }
 
 // Handle serves the method on endpoint.
