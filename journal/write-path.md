@@ -2,7 +2,8 @@
 
 An upload must reach a quorum of disks and the shard's log in few round trips, in bounded memory, whatever its
 client and one replica do. Timings are single runs of Go microbenchmarks on a busy AMD EPYC virtual machine.
-"Simulated" means the package's tests, on an in-memory network with a fake clock.
+"Under load" means runs of two or three seconds through one of five local nodes, on tmpfs, with `--memory 128MiB` and
+160 KiB objects, on the same shared machine; rates there vary by a factor of two.
 
 ## Who sends the copies
 
@@ -26,19 +27,20 @@ epoch closed and the holders collected the body within the three seconds that a 
 ## The third copy
 
 Waiting for it lets one slow node set the latency. Dropping it whenever a buffer is full reports a write rate that
-repair has to pay for. The copy therefore continues in a backlog, half of which one peer may use. When that is full,
-the write waits for its own copy for twice the time that its quorum took. A peer that misses this is marked slow for
-two seconds, during which a full backlog means that it gets no copy unless the quorum needs one.
+repair has to pay for. The copy therefore continues in a backlog, half of which one peer may use. The question is what
+a write does when that is full. Under load, with 512 closed-loop clients and no faulty node:
 
-Simulated, 64 clients with 20 writes of 64 KiB each, a quorum after 10 ms and 2 MiB of backlog per peer:
+| Rule | Writes with a dropped copy |
+|---|---|
+| Wait twice the quorum's time; one miss marks the peer slow for two seconds | 34%, 27%, 32% |
+| The same, but a timely copy clears the mark | 26%, 24%, 25% |
+| Wait, unless the peer has finished no copy in time for 200 ms (chosen) | 2.7%, 2.5%, 2.2% |
 
-| Third replica answers after | Dropped copies | Total time (200 ms with no third replica) |
-|---|---|---|
-| 25 ms | 0 | longer: writes wait for it |
-| 1 s | most | at most 220 ms |
-
-The first version waited at least 50 ms. A node that adds a steady 30 ms would never have been marked slow, and
-would have set the median whenever its backlog was full. The floor is now 10 ms.
+The first rule passed its tests, whose delays are constant. At peak load the backlog is always full and some copy is
+always late, so one late copy is no evidence. A copy is timely if it finishes within twice its quorum's time, or 10 ms,
+after the quorum. A peer that turns slow costs one pause of 200 ms; after that it gets a copy only when its backlog
+has room or the quorum needs it, and in the simulated test the writes take exactly the quorum's time.
+With `--memory 512MiB` the chosen rule dropped 0.7%.
 
 ## Memory and stalled clients
 
@@ -46,16 +48,20 @@ would have set the median whenever its backlog was full. The floor is now 10 ms.
 |---|---|
 | Reserve the chunk, then read into it | Three clients that send nothing hold the 12 MiB upload share of a 32 MiB budget. |
 | The same, and interrupt stalled reads | A thousand stalled clients pass through those three slots one timeout at a time. |
-| Always grow the buffer as bytes arrive | Extra copies and smaller socket reads for every upload; partial buffers can block each other. |
-| Reserve while half the budget is free, else grow (chosen) | Stalled clients can hold that half until their connections time out. |
+| Reserve while half the budget is free, else grow fourfold as bytes arrive | Built first. Under overload a thousand partly grown buffers fill the budget, and one upload runs at a time. |
+| Reserve while half the budget is free, else after the first bytes (chosen) | Stalled clients can hold that half until their connections time out. |
 
-A growing upload reads into a transfer buffer of 8 or 64 KiB, so the budget can free its chunk buffer while the read is
-blocked. From memory, a chunk costs 3.2 µs pinned and 6.5 µs growing at 160 KiB, and 240 µs and 393 µs at 4 MiB;
-the extra system calls are not in these figures.
+In the chosen design a chunk of up to 256 KiB is reserved after 4 KiB have arrived. A larger one first collects 64 KiB
+in a separate budget, so an upload that waits for a whole chunk holds nothing that a running one needs. Under load at
+11,000 offered writes a second, goodput was 366 a second with growing buffers, and 1,619 and 1,493 without.
 
-Partial buffers that all wait to grow are a deadlock. A first draft detected it by comparing the waiters' memory with
-the capacity, which was wrong once pinned memory existed. Letting one reservation at a time live outside the budget
-needs no detection, and bounds the excess to one chunk.
+Such an upload reads into a transfer buffer of 8 or 64 KiB, so the budget can free its chunk buffer while the read is
+blocked. The extra copy is cheap: with growing buffers, a chunk read from memory cost 6.5 µs against 3.2 µs at 160 KiB,
+and 393 µs against 240 µs at 4 MiB, without the extra system calls.
+
+The rest of that collapse was not admission. The generator's 4,096 connections pushed the process to its 128 MiB Go
+memory limit: 229 collections and 84 CPU seconds in one run. With 512 MiB there were 2 collections, and goodput at
+12,000 offered was 7,359 a second, 91% of the closed-loop peak of 8,091.
 
 Overload is bounded by count, not by queue delay: 512 closed-loop clients with 4 MiB objects wait for seconds on a
 healthy cluster, and must get no 503. A request is refused before its body is read if 1,024 others wait for memory or
