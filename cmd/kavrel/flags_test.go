@@ -1,0 +1,139 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/node"
+)
+
+func newSilentParser(commands *commandLine) *kong.Kong {
+	return newParser(commands, &terminal{stdout: io.Discard, stderr: io.Discard})
+}
+
+func TestByteSize(t *testing.T) {
+	for text, expected := range map[string]byteSize{
+		"400MB": 400e6, "400 MiB": 400 << 20, "400mib/s": 400 << 20, " 1.5G ": 1.5e9, "2Gi": 2 << 30, "4096": 4096, "400MB/S": 400e6,
+	} {
+		var size byteSize
+		require.NoError(t, size.UnmarshalText([]byte(text)), text)
+		require.Equal(t, expected, size, text)
+	}
+	for _, text := range []string{"", "MB", "-1MB", "1,5GB", "400Mbit", "400Mbps", "9EiB", "1e3"} {
+		require.Error(t, new(byteSize).UnmarshalText([]byte(text)), text)
+	}
+}
+
+func TestDuration(t *testing.T) {
+	for text, expected := range map[string]time.Duration{"90s": 90 * time.Second, "1h 30m": 90 * time.Minute, "30D": 720 * time.Hour, "0": 0} {
+		var value duration
+		require.NoError(t, value.UnmarshalText([]byte(text)), text)
+		require.EqualValues(t, expected, value, text)
+	}
+	for _, text := range []string{"", "10", "-1s", "d", "-1d", "999999d"} {
+		require.Error(t, new(duration).UnmarshalText([]byte(text)), text)
+	}
+}
+
+func FuzzUnits(f *testing.F) {
+	for _, seed := range []string{"400 MiB/s", "8EiB", "65535d", "1h30m"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var size byteSize
+		var value duration
+		if size.UnmarshalText([]byte(text)) == nil {
+			require.GreaterOrEqual(t, size, byteSize(0))
+		}
+		if value.UnmarshalText([]byte(text)) == nil {
+			require.GreaterOrEqual(t, value, duration(0))
+		}
+	})
+}
+
+func TestEveryFlagHasAVariableAndEveryExampleParses(t *testing.T) {
+	for _, command := range newSilentParser(&commandLine{}).Model.Leaves(true) {
+		for _, flag := range command.Flags {
+			require.Equal(t, []string{"KAVREL_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}, flag.Envs)
+		}
+		_, examples, hasExamples := strings.Cut(command.Detail, "Example:\n\n")
+		require.True(t, hasExamples, command.FullPath())
+		for example := range strings.SplitSeq(strings.ReplaceAll(examples, "\\\n", ""), "\n") {
+			example, _, _ = strings.Cut(example, " |")
+			example, _, _ = strings.Cut(example, " &&")
+			parsed, err := newSilentParser(&commandLine{}).Parse(strings.Fields(example)[1:])
+			require.NoError(t, err, example)
+			require.Equal(t, command.FullPath(), parsed.Selected().FullPath())
+		}
+	}
+}
+
+func setSecrets(t *testing.T) {
+	t.Setenv("KAVREL_ACCESS_KEY", "root")
+	t.Setenv("KAVREL_SECRET_KEY", "root-secret")
+	t.Setenv("KAVREL_CLUSTER_SECRET", strings.Repeat("c", minClusterSecretLength))
+}
+
+func parseServerConfig(t *testing.T, arguments ...string) (node.Config, error) {
+	var commands commandLine
+	_, err := newSilentParser(&commands).Parse(append([]string{"server", "--data-dir", "data"}, arguments...))
+	require.NoError(t, err)
+	return commands.Server.buildConfig()
+}
+
+func writeSecretFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func TestServerConfig(t *testing.T) {
+	setSecrets(t)
+	t.Setenv("KAVREL_JOIN", "a:1, b:2")
+	t.Setenv("KAVREL_PREVIOUS_SECRET_KEY", "old-secret\n")
+	t.Setenv("KAVREL_PREVIOUS_CLUSTER_SECRET", strings.Repeat("p", minClusterSecretLength))
+	config, err := parseServerConfig(t, "--peer-addr", "0.0.0.0:7000", "--secret-key-file", writeSecretFile(t, "\ufefffile-secret\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, []cluster.AccessKey{{Name: "root", ID: "root", Secret: "file-secret"}, {Name: "root", ID: "root", Secret: "old-secret"}}, config.RootKeys)
+	require.Equal(t, "cp", string([]byte{config.ClusterSecrets[0][0], config.ClusterSecrets[1][0]}))
+	require.Equal(t, []string{"a:1", "b:2"}, config.JoinAddresses)
+	require.Equal(t, config.Name+":7000", config.AdvertiseAddress)
+	require.EqualValues(t, 2<<30, config.MemoryBytes)
+}
+
+func TestServerRefusesInvalidFlags(t *testing.T) {
+	setSecrets(t)
+	for expected, arguments := range map[string][]string{
+		"at least 128 MiB":      {"--memory", "128MB"},
+		"--repair-rate is 0":    {"--repair-rate", "0"},
+		`--join is "node1"`:     {"--join", "node1"},
+		`--s3-addr is ":99999"`: {"--s3-addr", ":99999"},
+		"without spaces":        {"--name", "a\x1bb"},
+		"needs --join":          {"--gateway-only"},
+		"expected at least 32":  {"--cluster-secret-file", writeSecretFile(t, "short")},
+		"has 0 characters":      {"--secret-key-file", writeSecretFile(t, "\n")},
+		"expected one line":     {"--secret-key-file", writeSecretFile(t, "first line\nsecond line")},
+	} {
+		_, err := parseServerConfig(t, arguments...)
+		require.ErrorContains(t, err, expected)
+	}
+	t.Setenv("KAVREL_SECRET_KEY", "")
+	_, err := parseServerConfig(t)
+	require.ErrorContains(t, err, "KAVREL_SECRET_KEY is not set")
+}
+
+func TestTableEscapesControlCharacters(t *testing.T) {
+	var output strings.Builder
+	keys := []string{"fotó 1.jpg", "a\tb\x1b[2J", "\xff"}
+	printTable(&output, "KEY", keys, func(key string) []any { return []any{key} })
+	require.Equal(t, strings.Join([]string{"KEY", keys[0], strconv.Quote(keys[1]), strconv.Quote(keys[2]), ""}, "\n"), output.String())
+}

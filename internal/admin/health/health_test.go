@@ -1,0 +1,243 @@
+package health
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// fixture is a healed cluster in which shard i has voters on nodes i+1 to i+3, and control on the last three nodes.
+type fixture struct{ *Observation }
+
+func newFixture(nodeCount, shardCount int) fixture {
+	f := fixture{&Observation{
+		Map: &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}}, IsMapCurrent: true,
+		Reports: map[cluster.NodeID]*NodeReport{}, Errors: map[cluster.NodeID]error{},
+	}}
+	for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
+		f.Map.Nodes[id], f.Reports[id] = &cluster.Node{ID: id, Name: fmt.Sprintf("node%d", id)}, &NodeReport{}
+	}
+	addPlacement := func(group cluster.GroupID, first int) *cluster.Placement {
+		placement := &cluster.Placement{}
+		for offset := range 3 {
+			placement.Nodes = append(placement.Nodes, cluster.NodeID((first+offset)%nodeCount+1))
+		}
+		membership := cluster.NewMembership(placement.Nodes)
+		for _, voter := range membership.Voters {
+			f.addReport(replica.Report{
+				Group: group, ID: voter, Leader: membership.Voters[0], Membership: membership,
+				LastEntry: multiraft.EntryID{Term: 1, Index: 10}, IsCurrent: true, IsComplete: true, ObjectCount: 5,
+			})
+		}
+		return placement
+	}
+	for shard := range shardCount {
+		f.Map.Shards = append(f.Map.Shards, addPlacement(cluster.GroupID(shard), shard))
+	}
+	f.Map.Control = addPlacement(cluster.ControlGroup, nodeCount-3)
+	return f
+}
+
+func (f fixture) addReport(report replica.Report) {
+	node := f.Reports[report.ID.Node()]
+	node.Replicas = append(node.Replicas, report)
+}
+
+// modify changes the first report of each node, which in newFixture(7, 1) is its only one.
+func (f fixture) modify(change func(*replica.Report), nodes ...cluster.NodeID) {
+	for _, node := range nodes {
+		change(&f.Reports[node].Replicas[0])
+	}
+}
+
+func (f fixture) silence(err error, nodes ...cluster.NodeID) {
+	for _, node := range nodes {
+		delete(f.Reports, node)
+		f.Errors[node] = err
+	}
+}
+
+func (f fixture) setMembership(change func(*cluster.Membership), nodes ...cluster.NodeID) {
+	f.modify(func(report *replica.Report) {
+		report.Membership.Generation++
+		change(&report.Membership)
+	}, nodes...)
+}
+
+func (f fixture) retarget(reason cluster.MoveReason, nodes ...cluster.NodeID) {
+	f.Map.Shards[0] = f.Map.Shards[0].Retarget(nodes, reason)
+}
+
+func loseQuorum(report *replica.Report) { report.IsCurrent, report.IsComplete = false, false }
+
+func loseBodies(report *replica.Report) {
+	report.IsComplete, report.Backlog = false, repair.Backlog{BodyCount: 100, ByteCount: 100_000}
+}
+
+func loseLastCopy(report *replica.Report) {
+	loseBodies(report)
+	report.Backlog.UnavailableCount = 1
+}
+
+func listCodes(status *adminapi.Status) (codes []string) {
+	for _, problem := range status.Problems {
+		codes = append(codes, problem.Code)
+	}
+	return codes
+}
+
+func TestHealth(t *testing.T) {
+	newcomer := cluster.NewReplicaID(4, 2)
+	for name, test := range map[string]struct {
+		change         func(fixture)
+		expectedHealth adminapi.Health
+		expectedCodes  []string
+	}{
+		"unchanged":                 {func(fixture) {}, adminapi.HealthHealed, nil},
+		"node without replica down": {func(f fixture) { f.silence(transport.ErrUnreachable, 4) }, adminapi.HealthHealed, []string{"node_down"}},
+		"planned move with an incomplete learner": {func(f fixture) {
+			f.retarget(cluster.MoveDrain, 1, 2, 4)
+			f.setMembership(func(m *cluster.Membership) { m.Learners = []cluster.ReplicaID{newcomer} }, 1, 2)
+			f.addReport(replica.Report{ID: newcomer, Backlog: repair.Backlog{BodyCount: 9}})
+		}, adminapi.HealthHealed, nil},
+		"absent retiring member": {func(f fixture) {
+			f.setMembership(func(m *cluster.Membership) { m.Retiring = []cluster.ReplicaID{newcomer} }, 1, 2, 3)
+		}, adminapi.HealthHealed, nil},
+
+		"unconfirmed map":              {func(f fixture) { f.IsMapCurrent = false }, adminapi.HealthHealing, []string{"map_not_current"}},
+		"voter down":                   {func(f fixture) { f.silence(transport.ErrUnreachable, 3) }, adminapi.HealthHealing, []string{"node_down"}},
+		"control voter down":           {func(f fixture) { f.silence(transport.ErrUnreachable, 7) }, adminapi.HealthHealing, []string{"node_down"}},
+		"wipe that control has missed": {func(f fixture) { f.silence(transport.ErrReplaced, 3) }, adminapi.HealthHealing, []string{"node_down"}},
+		"removed voter still answers":  {func(f fixture) { f.Map.Nodes[3].State = cluster.NodeGone }, adminapi.HealthHealing, []string{"no_replacement"}},
+		"node answers without replica": {func(f fixture) { f.Reports[3].Replicas = nil }, adminapi.HealthHealing, nil},
+		"report of another replica ID": {func(f fixture) {
+			f.modify(func(r *replica.Report) { r.ID = cluster.NewReplicaID(3, 9) }, 3)
+		}, adminapi.HealthHealing, nil},
+		"rebuild not begun": {func(f fixture) { f.retarget(cluster.MoveRebuild, 1, 2, 4) }, adminapi.HealthHealing, nil},
+		"one voter is joint": {func(f fixture) {
+			f.setMembership(func(m *cluster.Membership) { m.OutgoingVoters = m.Voters }, 2)
+		}, adminapi.HealthHealing, nil},
+		"one voter has the old voters": {func(f fixture) {
+			f.setMembership(func(*cluster.Membership) {}, 1, 2)
+			f.modify(func(r *replica.Report) { r.Membership = cluster.NewMembership([]cluster.NodeID{1, 3, 4}) }, 3)
+		}, adminapi.HealthHealing, nil},
+		"single voter after recovery": {func(f fixture) {
+			f.retarget(cluster.MoveRebuild, 1)
+			f.setMembership(func(m *cluster.Membership) { m.Voters = m.Voters[:1] }, 1)
+		}, adminapi.HealthHealing, []string{"few_replicas"}},
+		"unavailable chunk that a complete voter has": {func(f fixture) { f.modify(loseLastCopy, 3) }, adminapi.HealthHealing, nil},
+
+		"two incomplete voters": {func(f fixture) { f.modify(loseBodies, 2, 3) }, adminapi.HealthAtRisk, []string{"shards_at_risk"}},
+		"election":              {func(f fixture) { f.modify(loseQuorum, 1, 2, 3) }, adminapi.HealthUnavailable, []string{"no_leader"}},
+		"majority down": {func(f fixture) {
+			f.silence(transport.ErrUnreachable, 2, 3)
+			f.modify(loseQuorum, 1)
+		}, adminapi.HealthUnavailable, []string{"no_quorum", "node_down", "node_down"}},
+		"start-up check": {func(f fixture) {
+			f.silence(transport.ErrUnreachable, 3)
+			f.modify(func(r *replica.Report) { loseQuorum(r); r.AwaitedNodes = []cluster.NodeID{3} }, 1, 2)
+		}, adminapi.HealthUnavailable, []string{"startup_check", "no_leader", "node_down"}},
+		"last copy on an absent node": {func(f fixture) {
+			f.silence(transport.ErrUnreachable, 3)
+			f.modify(loseLastCopy, 1, 2)
+		}, adminapi.HealthUnavailable, []string{"chunks_unavailable", "node_down"}},
+		"no copy": {func(f fixture) { f.modify(loseLastCopy, 1, 2, 3) }, adminapi.HealthLost, []string{"chunks_lost"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(7, 1)
+			test.change(f)
+			status := f.BuildStatus("node1")
+			require.Equal(t, test.expectedHealth, status.Health)
+			require.Equal(t, test.expectedHealth == adminapi.HealthHealed, status.IsHealed)
+			require.Equal(t, test.expectedCodes, listCodes(status))
+			require.EqualValues(t, 5, status.ObjectCount)
+		})
+	}
+}
+
+func TestEstimateFollowsTheSlowestNode(t *testing.T) {
+	f := newFixture(7, 1)
+	f.modify(loseBodies, 2, 3)
+	f.Reports[2].Repair.BytesPerSecond = 10_000
+	require.Nil(t, f.BuildStatus("").Repair.EstimatedSeconds, "node3 receives nothing")
+
+	f.Reports[3].Repair.BytesPerSecond = 1000
+	status := f.BuildStatus("")
+	require.EqualValues(t, 100, *status.Repair.EstimatedSeconds)
+	require.EqualValues(t, 200, status.Repair.MissingBodies)
+	require.NotContains(t, listCodes(status), "repair_slow")
+
+	f.Reports[3].Repair.BytesPerSecond = 100
+	require.Contains(t, listCodes(f.BuildStatus("")), "repair_slow")
+}
+
+func TestProblemsStayShortInALargeCluster(t *testing.T) {
+	f := newFixture(1000, 8000)
+	for node := cluster.NodeID(1); node < 900; node += 3 {
+		f.silence(errors.New("timeout"), node)
+	}
+	status := f.BuildStatus("")
+	require.Equal(t, 700, status.AnsweringNodeCount)
+	require.Len(t, status.Problems, maxListedCount)
+	require.Contains(t, status.Problems[maxListedCount-1].Message, "295 more")
+}
+
+func TestCheckStop(t *testing.T) {
+	f := newFixture(7, 1)
+	require.True(t, f.CheckStop([]cluster.NodeID{1, 4, 5}).IsSafe)
+	require.False(t, f.CheckStop([]cluster.NodeID{1, 2}).IsSafe)
+	require.False(t, f.CheckStop([]cluster.NodeID{5, 6}).IsSafe, "control group")
+
+	f.modify(loseBodies, 3)
+	require.False(t, f.CheckStop([]cluster.NodeID{1}).IsSafe)
+	require.True(t, f.CheckStop([]cluster.NodeID{3}).IsSafe)
+}
+
+func TestRecoveryLeavesAnAnsweringMajorityAlone(t *testing.T) {
+	f := newFixture(7, 1)
+	f.silence(transport.ErrUnreachable, 3)
+	f.modify(loseQuorum, 1, 2)
+	recovery, err := f.PlanRecovery()
+	require.NoError(t, err)
+	require.Empty(t, recovery.Groups)
+	require.Empty(t, recovery.LostNodes)
+}
+
+func TestRecoveryPicksTheMostAdvancedLog(t *testing.T) {
+	f := newFixture(7, 1)
+	learner := cluster.NewReplicaID(4, 2)
+	f.setMembership(func(m *cluster.Membership) { m.Learners = []cluster.ReplicaID{learner} }, 1)
+	f.modify(loseQuorum, 1)
+	f.addReport(replica.Report{ID: learner, Membership: f.Reports[1].Replicas[0].Membership, LastEntry: multiraft.EntryID{Term: 2, Index: 9}})
+	f.silence(transport.ErrUnreachable, 2)
+	f.silence(transport.ErrReplaced, 3)
+
+	recovery, err := f.PlanRecovery()
+	require.NoError(t, err)
+	require.Equal(t, map[cluster.GroupID]cluster.ReplicaID{0: learner}, recovery.Survivors, "a higher term outranks a longer log")
+	require.Equal(t, []string{"node2"}, recovery.LostNodes, "the name of a wiped node belongs to its successor")
+	require.NoError(t, recovery.CheckLostNodes([]string{"node2"}))
+	require.Error(t, recovery.CheckLostNodes(nil))
+	require.Error(t, recovery.CheckLostNodes(slices.Concat(recovery.LostNodes, []string{"node1"})))
+
+	f.modify(func(r *replica.Report) { r.LastEntry = multiraft.EntryID{} }, 4)
+	_, err = f.PlanRecovery()
+	require.ErrorContains(t, err, "cannot be ranked")
+}
+
+func BenchmarkBuildStatusOf1000Nodes(b *testing.B) {
+	f := newFixture(1000, 8000)
+	for b.Loop() {
+		f.BuildStatus("")
+	}
+}

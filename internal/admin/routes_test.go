@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/sigv4"
+)
+
+// newBareServer has no node behind it, so it can serve only what needs no cluster.
+func newBareServer() *Server {
+	s := &Server{config: Config{
+		RootKeys: []cluster.AccessKey{{ID: "root", Secret: "current"}, {ID: "root", Secret: "previous"}},
+		Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+	}}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.handler = s.buildRoutes()
+	return s
+}
+
+func serveRequest(s *Server, request *http.Request) int {
+	recorder := httptest.NewRecorder()
+	s.ServeHTTP(recorder, request)
+	return recorder.Code
+}
+
+func TestOnlyARootKeyThatSignsTheBodyIsAdmitted(t *testing.T) {
+	// The bucket name is invalid, so an admitted request gets 400 before it needs the cluster.
+	const body = `{"name":"_"}`
+	bodyHash := sigv4.HashPayload([]byte(body))
+	for name, test := range map[string]struct {
+		accessKey, secret, payloadHash string
+		age                            time.Duration
+		expectedCode                   int
+	}{
+		"current key":   {"root", "current", bodyHash, 0, http.StatusBadRequest},
+		"previous key":  {"root", "previous", bodyHash, 0, http.StatusBadRequest},
+		"wrong secret":  {"root", "other", bodyHash, 0, http.StatusForbidden},
+		"other key":     {"user", "current", bodyHash, 0, http.StatusForbidden},
+		"changed body":  {"root", "current", sigv4.EmptyPayloadHash, 0, http.StatusForbidden},
+		"unsigned body": {"root", "current", sigv4.UnsignedPayload, 0, http.StatusForbidden},
+		"old request":   {"root", "current", bodyHash, time.Hour, http.StatusForbidden},
+	} {
+		request := httptest.NewRequest(http.MethodPost, adminapi.CreateBucket.Path, strings.NewReader(body))
+		signer := sigv4.Signer{AccessKeyID: test.accessKey, Secret: test.secret}
+		require.NoError(t, signer.Sign(request, test.payloadHash, time.Now().Add(-test.age)))
+		require.Equal(t, test.expectedCode, serveRequest(newBareServer(), request), name)
+	}
+}
+
+func TestUnsignedRequests(t *testing.T) {
+	s := newBareServer()
+	for target, expectedCode := range map[string]int{
+		"GET /":                             http.StatusOK,
+		"GET /healthz":                      http.StatusOK,
+		"GET /metrics":                      http.StatusOK,
+		"GET /console/overview":             http.StatusUnauthorized,
+		"GET /debug/pprof/":                 http.StatusForbidden,
+		"GET /debug/pprof/heap":             http.StatusForbidden,
+		"GET /debug/pprof/profile":          http.StatusForbidden,
+		"POST " + adminapi.Export.Path:      http.StatusForbidden,
+		"POST " + adminapi.PathPrefix + "x": http.StatusNotFound,
+	} {
+		method, path, _ := strings.Cut(target, " ")
+		require.Equal(t, expectedCode, serveRequest(s, httptest.NewRequest(method, path, nil)), target)
+	}
+	s.Close()
+	require.Equal(t, http.StatusServiceUnavailable, serveRequest(s, httptest.NewRequest(http.MethodGet, "/readyz", nil)))
+}
+
+func TestOnePortServesPlainAndTLS(t *testing.T) {
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "identity.pem")
+	identity := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	require.NoError(t, os.WriteFile(path, identity, 0o600))
+	trusted := &tls.Config{RootCAs: x509.NewCertPool()}
+	trusted.RootCAs.AddCert(issuer.Certificate())
+
+	server := httptest.NewUnstartedServer(newBareServer())
+	server.Listener = AcceptTLS(server.Listener, path, path)
+	server.Start()
+	defer server.Close()
+	address := server.Listener.Addr().String()
+	silent, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer silent.Close()
+
+	for _, prefix := range []string{"", "https://"} {
+		client, err := adminapi.NewClient(prefix+address, "root", "current", trusted)
+		require.NoError(t, err)
+		profile, err := client.FetchProfile(t.Context(), "goroutine", 0)
+		require.NoError(t, err, prefix)
+		require.NotEmpty(t, profile)
+		client.Close()
+	}
+}
