@@ -92,6 +92,9 @@ func (n *Network) Partition(side, otherSide []string) {
 // Isolate blocks both directions between the named host and every other host.
 func (n *Network) Isolate(hostName string) { n.update(func() { n.isolatedHosts[hostName] = true }) }
 
+// Reconnect ends the isolation of the named host.
+func (n *Network) Reconnect(hostName string) { n.update(func() { delete(n.isolatedHosts, hostName) }) }
+
 // Heal ends all blocks. Stalled bytes arrive if their connection is still open. Conditions stay.
 func (n *Network) Heal() {
 	n.update(func() {
