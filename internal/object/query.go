@@ -40,6 +40,9 @@ type GetQuery struct {
 type Pin struct {
 	ContentID   uint64 `cbor:"1,keyasint,omitempty"`
 	IsMultipart bool   `cbor:"2,keyasint,omitempty"`
+	// RequestID is that of the command which committed the content. ContentID derives from a log index, which other
+	// content can reuse after a forced membership change has discarded the end of the log.
+	RequestID RequestID `cbor:"3,keyasint,omitzero"`
 }
 
 // ExtentsQuery continues a GetQuery whose extents ended before the selected bytes did.
@@ -103,7 +106,8 @@ type ListEntry struct {
 	Upload  *Upload `cbor:"4,keyasint,omitempty"`
 }
 
-// GetMarker returns the position that follows the entry. ListObjects uses only its Key.
+// GetMarker returns the position that follows the entry. ListObjects uses only its Key. A null version is named by
+// its sequence too, which locates the position even after that version is deleted or replaced.
 func (e *ListEntry) GetMarker() Marker {
 	switch {
 	case e.IsPrefix:
@@ -111,7 +115,7 @@ func (e *ListEntry) GetMarker() Marker {
 	case e.Upload != nil:
 		return Marker{Key: e.Key, UploadID: e.Upload.ID}
 	}
-	return Marker{Key: e.Key, VersionID: e.Version.GetVersionID()}
+	return Marker{Key: e.Key, VersionID: VersionID(e.Version.Sequence)}
 }
 
 // PartsQuery lists the parts of an upload in progress or, if UploadID is zero, of a version.

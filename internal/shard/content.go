@@ -42,7 +42,20 @@ func (t *transaction) storeManifest(parts []manifestPart) object.Pin {
 		t.set(tableManifest.makeKey(t.shard, id, endOffset, pageIndex), page)
 		pageIndex++
 	}
-	return object.Pin{ContentID: id, IsMultipart: true}
+	return t.storePin(object.Pin{ContentID: id, IsMultipart: true})
+}
+
+// storePin binds pin to the command's request and records it.
+func (t *transaction) storePin(pin object.Pin) object.Pin {
+	pin.RequestID = t.command.RequestID
+	t.set(tablePin.makeKey(t.shard, pin.ContentID), pin)
+	return pin
+}
+
+// isPinValid reports whether pin still names the content that it was issued for.
+func (v *view) isPinValid(pin object.Pin) bool {
+	var stored object.Pin
+	return v.get(tablePin.makeKey(v.shard, pin.ContentID), &stored) && stored == pin
 }
 
 // scanManifest yields the pages of a manifest whose end offset is at least minEndOffset.

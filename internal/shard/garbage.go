@@ -26,6 +26,8 @@ type garbageRow struct {
 	ManifestID uint64 `cbor:"4,keyasint,omitempty"`
 	// CompletionKey is the key of a row in tableCompletion, without the table prefix.
 	CompletionKey []byte `cbor:"5,keyasint,omitempty"`
+	// PinID is the content ID of a row in tablePin.
+	PinID uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // getRetentionEnd returns the epoch in which the chunks of row are due if it is removed now.
@@ -41,9 +43,9 @@ func (t *transaction) addGarbage(dueEpoch chunk.Epoch, row *garbageRow) {
 func (t *transaction) releaseContent(row *versionRow, dueEpoch chunk.Epoch) {
 	switch {
 	case row.Pin.IsMultipart:
-		t.addGarbage(dueEpoch, &garbageRow{ManifestID: row.Pin.ContentID})
+		t.addGarbage(dueEpoch, &garbageRow{PinID: row.Pin.ContentID, ManifestID: row.Pin.ContentID})
 	case row.Pin.ContentID != 0:
-		t.addGarbage(dueEpoch, &garbageRow{Attempts: []object.AttemptID{object.AttemptID(row.Pin.ContentID)}})
+		t.addGarbage(dueEpoch, &garbageRow{PinID: row.Pin.ContentID, Attempts: []object.AttemptID{object.AttemptID(row.Pin.ContentID)}})
 	case len(row.Chunks) > 0:
 		t.addGarbage(dueEpoch, &garbageRow{Chunks: row.Chunks})
 	}
@@ -91,8 +93,11 @@ func (t *transaction) collectRow(row *garbageRow, budget *int) bool {
 	if len(row.CompletionKey) > 0 {
 		t.delete(append(tableCompletion.makeKey(t.shard), row.CompletionKey...))
 	}
+	if row.PinID != 0 {
+		t.delete(tablePin.makeKey(t.shard, row.PinID))
+	}
 	*budget -= 1 + len(row.Chunks)
-	row.Chunks, row.CompletionKey = nil, nil
+	row.Chunks, row.CompletionKey, row.PinID = nil, nil, 0
 	for len(row.Attempts) > 0 || row.ManifestID != 0 {
 		if *budget <= 0 {
 			return false

@@ -29,6 +29,8 @@ const (
 	tableGarbage table = 'g'
 	// tableHistory maps (name, inverted sequence) to the versionRow of a delete marker or noncurrent version.
 	tableHistory table = 'h'
+	// tablePin maps (content ID) to the object.Pin of a version's content, until its collection starts.
+	tablePin table = 'i'
 	// tableManifest maps (content ID, end offset, page index) to a page of a multipart version's parts.
 	tableManifest table = 'm'
 	// tableNull maps (name) to the sequence of the key's null version, while that is in tableHistory.

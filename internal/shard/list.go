@@ -63,7 +63,8 @@ func (l *listing) findMarkerSequence() object.Sequence {
 	if row := l.findByID(name{l.bucket, marker.Key}, object.NullVersionID); row != nil {
 		return row.Sequence
 	}
-	// The position of a deleted null version is unknown. Repeating versions of its key is better than omitting some.
+	// The client made this marker itself, and the position of a deleted null version is unknown.
+	// Repeating versions of its key is better than omitting some.
 	return math.MaxUint64
 }
 

@@ -417,7 +417,11 @@ func (m *model) List(t *rapid.T) {
 			}
 		}
 		for _, entry := range m.listAll(query) {
-			actual = append(actual, listedItem{entry.GetMarker(), entry.IsPrefix, entry.Version.IsNoncurrent})
+			marker := entry.GetMarker()
+			if marker.VersionID != 0 {
+				marker.VersionID = entry.Version.GetVersionID()
+			}
+			actual = append(actual, listedItem{marker, entry.IsPrefix, entry.Version.IsNoncurrent})
 		}
 		require.Equal(t, expected, actual)
 	}

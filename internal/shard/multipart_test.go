@@ -163,6 +163,16 @@ func TestPinnedVersionIsReadableUntilCollectedInBoundedSteps(t *testing.T) {
 			f.runMaintenance()
 			require.Empty(t, f.dumpRows(tableExtent.makeKey(testShard)))
 			require.Empty(t, f.dumpRows(tableManifest.makeKey(testShard)))
+			require.Empty(t, f.dumpRows(tablePin.makeKey(testShard)))
+
+			// Two replicas commit different uploads at the same log indexes, as after a forced membership change.
+			lost, survivor := newFixture(t), newFixture(t)
+			survivor.counter = 1 << 32
+			put(lost)
+			put(survivor)
+			query := &object.ExtentsQuery{Pin: lost.get("key", 0).Pin, Length: size}
+			require.Equal(t, query.Pin.ContentID, survivor.get("key", 0).Pin.ContentID)
+			require.ErrorIs(t, survivor.query("", object.Query{Extents: query}).Error.AsError(), object.ErrContentCollected)
 		})
 	}
 }

@@ -37,7 +37,7 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 	row := &versionRow{Epoch: t.state.Epoch}
 	row.Size, row.ETag, row.Checksum, row.Attributes = size, operation.ETag, operation.Checksum, operation.Attributes
 	if content.Attempt != 0 || len(content.Chunks) > maxInlineChunks {
-		row.Pin.ContentID = uint64(t.commitAttempt(content))
+		row.Pin = t.storePin(object.Pin{ContentID: uint64(t.commitAttempt(content))})
 		return t.addVersion(write, row)
 	}
 	row.Chunks = make([]chunk.Reference, len(content.Chunks))

@@ -89,7 +89,7 @@ func (v *view) queryExtents(query *object.ExtentsQuery) *object.QueryResult {
 		return &object.QueryResult{Error: object.ErrInvalidRange}
 	}
 	extents := v.listExtents(&versionRow{Pin: query.Pin}, query.Offset, query.Length)
-	if len(extents) == 0 {
+	if len(extents) == 0 || !v.isPinValid(query.Pin) {
 		return &object.QueryResult{Error: object.ErrContentCollected}
 	}
 	return &object.QueryResult{Offset: query.Offset, Length: query.Length, Extents: extents, Pin: query.Pin}

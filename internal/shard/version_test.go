@@ -80,14 +80,17 @@ func TestVersionListingSurvivesDeletionOfItsMarker(t *testing.T) {
 	f.put("key", 1)
 	f.setVersioning(cluster.VersioningEnabled)
 	newest := f.put("key", 1).VersionID
+	retained := f.put("key", 1).VersionID
 
 	query := object.ListQuery{Kind: object.ListVersions, Limit: 1}
-	for _, expected := range []object.VersionID{newest, object.NullVersionID, oldest} {
+	for _, expected := range []object.VersionID{retained, newest, object.NullVersionID, oldest} {
 		entries := f.query("", object.Query{List: &query}).Entries
 		require.Len(t, entries, 1)
 		query.After = entries[0].GetMarker()
-		require.Equal(t, expected, query.After.VersionID)
-		f.delete("key", expected)
+		require.Equal(t, expected, entries[0].Version.GetVersionID())
+		if expected != retained {
+			f.delete("key", expected)
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (v *view) ownsChunk(row *versionRow, target *ChunkRow) bool {
 			}
 		}
 	}
-	return row.Pin == object.Pin{ContentID: uint64(target.attempt)}
+	return !row.Pin.IsMultipart && row.Pin.ContentID == uint64(target.attempt)
 }
 
 func (v *view) findOwningUpload(target *ChunkRow) object.UploadID {
