@@ -92,6 +92,9 @@ type LifecycleRule struct {
 	NewerNoncurrentVersions int `cbor:"11,keyasint,omitempty"`
 	// AbortUploadDays aborts multipart uploads by their age.
 	AbortUploadDays int `cbor:"12,keyasint,omitempty"`
+
+	// HasLegacyPrefix means that the client sent a Prefix element instead of a Filter, and expects it back.
+	HasLegacyPrefix bool `cbor:"13,keyasint,omitempty"`
 }
 
 // CORSRule allows cross-origin requests from browsers.

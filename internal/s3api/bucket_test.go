@@ -188,6 +188,9 @@ func TestLifecycle(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, rules, output.Rules)
 	require.Contains(t, f.requireSuccess("PUT", "/photos/tmp/a", "data").header.Get("x-amz-expiration"), `rule-id="by%20age"`)
+	const legacyRule = "<Rule><ID>old</ID><Prefix></Prefix><Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule>"
+	f.requireSuccess("PUT", "/photos?lifecycle", "<LifecycleConfiguration>"+legacyRule+"</LifecycleConfiguration>")
+	require.Contains(t, f.requireSuccess("GET", "/photos?lifecycle", "").body, legacyRule)
 	f.requireSuccess("DELETE", "/photos?lifecycle", "")
 	f.requireCode("NoSuchLifecycleConfiguration", "GET", "/photos?lifecycle", "")
 }

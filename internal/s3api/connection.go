@@ -96,7 +96,9 @@ type response struct {
 	writer          http.ResponseWriter
 	responseHeader  http.Header
 	isHeaderWritten bool
-	sentByteCount   int64
+	// isKeptAlive means that startKeepAlive has sent the status 200 and the XML declaration.
+	isKeptAlive   bool
+	sentByteCount int64
 	// headerValues backs the value slices of responseHeader.
 	headerValues     [8]string
 	headerValueCount int

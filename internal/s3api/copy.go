@@ -81,6 +81,7 @@ func (s *copySource) checkResult(result *object.QueryResult) error {
 // streamCopy pipes the selected bytes of one version of source into store, which runs on another goroutine
 // and selects the checksum algorithm of payload.
 func (r *request) streamCopy(source *copySource, byteRange *object.Range, store func(*object.Version, *payloadReader) error) error {
+	defer r.startKeepAlive()()
 	pipeReader, pipeWriter := io.Pipe()
 	var storeErrors chan error
 	var sourceVersionID string

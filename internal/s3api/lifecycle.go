@@ -101,7 +101,7 @@ func (l *lifecycleRule) parseFilter(rule *cluster.LifecycleRule) (err error) {
 	if (l.Filter != nil && l.Prefix != nil) || (filter.And != nil && (filter.countPredicates() > 1 || filter.And.And != nil)) {
 		return errMalformedXML.WithMessage("Rule %q mixes Prefix with Filter, or And with other predicates.", rule.ID)
 	}
-	filter = cmp.Or(filter.And, filter)
+	filter, rule.HasLegacyPrefix = cmp.Or(filter.And, filter), l.Prefix != nil
 	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = getOrZero(filter.Prefix), filter.ObjectSizeGreaterThan, getOrZero(filter.ObjectSizeLessThan)
 	if minimum := getOrZero(rule.SizeGreaterThan); minimum < 0 || filter.ObjectSizeLessThan != nil && rule.SizeLessThan <= minimum {
 		return object.ErrInvalidArgument.WithMessage("The size filter of rule %q matches no size.", rule.ID)
@@ -169,7 +169,9 @@ func describeLifecycleRule(rule cluster.LifecycleRule) lifecycleRule {
 	if rule.IsEnabled {
 		element.Status = "Enabled"
 	}
-	if element.Filter.countPredicates() > 1 {
+	if rule.HasLegacyPrefix {
+		element.Prefix, element.Filter = &rule.Prefix, nil
+	} else if element.Filter.countPredicates() > 1 {
 		element.Filter = &lifecycleFilter{And: element.Filter}
 	}
 	switch {

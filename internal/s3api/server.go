@@ -32,6 +32,8 @@ const (
 	idleTimeout           = 2 * time.Minute
 	// stallTimeout bounds one read of a request body and one write of at most maxWriteBytes.
 	stallTimeout = time.Minute
+	// defaultKeepAliveInterval is half of the shortest default read timeout among the AWS SDKs.
+	defaultKeepAliveInterval = 15 * time.Second
 	// failureLogsPerSecond and failureLogBurst keep an outage from flooding the log. Metrics count every failure.
 	failureLogsPerSecond = 1
 	failureLogBurst      = 10
@@ -61,13 +63,14 @@ type Server struct {
 	backend  Backend
 	rootKeys []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
-	domains        []string
-	maxConnections int64
-	logger         *slog.Logger
-	logLimiter     *rate.Limiter
-	metrics        *metrics
-	router         router
-	verifier       sigv4.Verifier
+	domains           []string
+	maxConnections    int64
+	keepAliveInterval time.Duration
+	logger            *slog.Logger
+	logLimiter        *rate.Limiter
+	metrics           *metrics
+	router            router
+	verifier          sigv4.Verifier
 
 	httpServer      *http.Server
 	usesTLS         bool
@@ -88,13 +91,14 @@ func NewServer(config Config) (*Server, error) {
 		}
 	}
 	server := &Server{
-		backend:        config.Backend,
-		rootKeys:       slices.Clone(config.RootKeys),
-		maxConnections: int64(cmp.Or(config.MaxConnections, defaultMaxConnections)),
-		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		logLimiter:     rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
-		router:         newRouter(),
-		usesTLS:        config.TLSCertificateFile != "" || config.TLSKeyFile != "",
+		backend:           config.Backend,
+		rootKeys:          slices.Clone(config.RootKeys),
+		maxConnections:    int64(cmp.Or(config.MaxConnections, defaultMaxConnections)),
+		keepAliveInterval: defaultKeepAliveInterval,
+		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		logLimiter:        rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
+		router:            newRouter(),
+		usesTLS:           config.TLSCertificateFile != "" || config.TLSKeyFile != "",
 	}
 	for _, domain := range config.Domains {
 		server.domains = append(server.domains, strings.ToLower(strings.Trim(domain, ".")))

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	s3Namespace    = "http://s3.amazonaws.com/doc/2006-03-01/"
+	xmlContentType = "application/xml"
 	// maxConfigurationBytes bounds a document that is stored, in the cluster map or with a version.
 	maxConfigurationBytes = 64 << 10
 	// maxBatchBytes bounds a list of 1,000 keys or 10,000 parts.
@@ -107,9 +108,14 @@ func (r *request) writeDocument(status int, root xml.StartElement, document any)
 	if err := xml.NewEncoder(buffer).EncodeElement(document, root); err != nil {
 		return fmt.Errorf("%w: encode %s: %w", object.ErrInternal, root.Name.Local, err)
 	}
-	r.setHeader("Content-Type", "application/xml")
-	r.setNumberHeader("Content-Length", int64(buffer.Len()))
-	_ = r.writeStatus(status)
+	if r.isKeptAlive {
+		buffer.Next(len(xml.Header))
+		r.isHeaderWritten = true
+	} else {
+		r.setHeader("Content-Type", xmlContentType)
+		r.setNumberHeader("Content-Length", int64(buffer.Len()))
+		_ = r.writeStatus(status)
+	}
 	_, err := r.writeBody(buffer.Bytes())
 	return err
 }
