@@ -97,7 +97,7 @@ function renderTables({ status, buckets, keys }) {
     Replicas: (node) => node.replica_count,
     Leaders: (node) => node.leader_count,
     "Missing bodies": (node) => formatCount(node.missing_bodies),
-    Used: (node) => formatBytes(sumDisks(node, "used_bytes")),
+    Stored: (node) => formatBytes(sumDisks(node, "live_bytes")),
     Free: (node) => formatBytes(sumDisks(node, "free_bytes")),
     Version: (node) => node.version ?? "",
   }, nodes);
