@@ -26,6 +26,7 @@ const (
 	// inFlightPollInterval and inFlightPollCount bound the wait for a body that may be on its way.
 	inFlightPollInterval = 25 * time.Millisecond
 	inFlightPollCount    = 24
+	inFlightFetchPoll    = 4
 )
 
 // GetBacklog returns the missing work of the node's replica of a shard.
@@ -50,7 +51,7 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 	hasAll := true
 	err := s.walkMissing(ctx, group.ID(), logIndex, func(chunks []shard.ChunkRow) (err error) {
 		if len(chunks) <= urgentQueueLength {
-			chunks, err = s.waitForBodies(ctx, group.ID(), chunks)
+			chunks, err = s.waitForBodies(ctx, group.ID(), chunks, true)
 		}
 		if hasAll = len(chunks) == 0; !hasAll && err == nil {
 			return errStopWalk
@@ -61,14 +62,17 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 }
 
 // waitForBodies returns those of chunks that are still missing after a short wait.
-func (s *Service) waitForBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow) (_ []shard.ChunkRow, err error) {
+// If shouldFetch is true, it asks for those that have not arrived after inFlightFetchPoll polls.
+func (s *Service) waitForBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow, shouldFetch bool) (_ []shard.ChunkRow, err error) {
 	for poll := 0; len(chunks) > 0 && poll < inFlightPollCount && err == nil; poll++ {
 		if !async.Sleep(ctx, inFlightPollInterval) {
 			return chunks, ctx.Err()
 		}
 		chunks = slices.DeleteFunc(chunks, func(row shard.ChunkRow) bool {
 			_, isMissing, readErr := s.findMissingChunk(shardID, row.ID)
-			err = errors.Join(err, readErr)
+			if err = errors.Join(err, readErr); isMissing && shouldFetch && poll == inFlightFetchPoll {
+				s.Prioritize(shardID, row.ID)
+			}
 			return !isMissing && readErr == nil
 		})
 	}
@@ -94,8 +98,11 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 			return nil, err
 		}
 	}
-	if absent, err = s.waitForBodies(ctx, request.Shard, absent); err != nil {
-		return nil, err
+	// A page with more absent bodies than can be in flight belongs to a backlog.
+	if len(absent) <= urgentQueueLength {
+		if absent, err = s.waitForBodies(ctx, request.Shard, absent, false); err != nil {
+			return nil, err
+		}
 	}
 	for _, row := range absent {
 		result.Damaged = append(result.Damaged, describeDamage(row, false))

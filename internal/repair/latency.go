@@ -1,18 +1,23 @@
 package repair
 
 import (
+	"cmp"
+	"math"
 	"sync"
 	"time"
 )
 
 const (
-	latencyPeriod = 200 * time.Millisecond
-	// baselinePeriodCount is the number of periods over which the baseline is averaged.
-	baselinePeriodCount = 64
-	// minBaselinePeriodCount is the number of periods after which the baseline is trusted.
-	minBaselinePeriodCount = 5
-	// repairSettleTime is how long after the last repair transfer the baseline stays frozen.
-	repairSettleTime = time.Second
+	// latencyPeriod is the length of one measurement. Periods are aligned to the wall clock.
+	latencyPeriod = 100 * time.Millisecond
+	// Under client load, all nodes stop fetching for the first period of each probeInterval and for probeDrainTime
+	// before it. That period shows the latency of the present load without repair.
+	probeInterval  = 2 * time.Second
+	probeDrainTime = 50 * time.Millisecond
+	// currentWeight is the share of a period in the moving average of the slowdown.
+	currentWeight = 0.5
+	// loadTimeout is how long after its last client operation a node counts as idle.
+	loadTimeout = time.Second
 )
 
 // Operation is a kind of client work that a node performs.
@@ -31,21 +36,20 @@ const (
 	operationCount
 )
 
-// LatencyMonitor compares the latency of client work with what it was while the node took no part in repair.
+// LatencyMonitor compares the latency of client work with that of the recent periods in which the node took no
+// part in repair. A skewed clock only makes such periods rarer, and so the baseline older.
 type LatencyMonitor struct {
-	mutex          sync.Mutex
-	periodStart    time.Time
-	lastRepairTime time.Time
-	operations     [operationCount]operationLatency
-	slowdown       float64
+	mutex                                          sync.Mutex
+	periodStart, lastOperationTime, lastRepairTime time.Time
+	operations                                     [operationCount]operationLatency
+	slowdown                                       float64
 }
 
 type operationLatency struct {
 	sum   time.Duration
 	count int
-	// baseline is the mean over baselineCount periods without repair.
-	baseline      time.Duration
-	baselineCount int
+	// baseline is a moving geometric mean of the periods without repair, in nanoseconds, or zero before the first.
+	baseline float64
 }
 
 // Observe records one operation that began at start.
@@ -53,50 +57,67 @@ func (m *LatencyMonitor) Observe(operation Operation, start time.Time) {
 	now := time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if now.Sub(m.periodStart) >= latencyPeriod {
-		m.endPeriod(now)
-	}
+	m.advancePeriod(now)
+	m.lastOperationTime = now
 	m.operations[operation].sum += now.Sub(start)
 	m.operations[operation].count++
 }
 
-func (m *LatencyMonitor) endPeriod(now time.Time) {
-	isRepairIdle := m.periodStart.Sub(m.lastRepairTime) > repairSettleTime
-	var current, baseline time.Duration
-	for index := range m.operations {
-		latency := &m.operations[index]
-		if latency.count == 0 {
-			continue
-		}
-		mean := latency.sum / time.Duration(latency.count)
-		if latency.baselineCount >= minBaselinePeriodCount {
-			current, baseline = current+mean, baseline+latency.baseline
-			// A stall, such as an election, must not raise the baseline for long.
-			mean = min(mean, 2*latency.baseline+time.Millisecond)
-		}
-		if isRepairIdle {
-			latency.baselineCount = min(latency.baselineCount+1, baselinePeriodCount)
-			latency.baseline += (mean - latency.baseline) / time.Duration(latency.baselineCount)
-		}
-		latency.sum, latency.count = 0, 0
-	}
-	if m.periodStart, m.slowdown = now, 0; baseline > 0 {
-		m.slowdown = float64(current) / float64(baseline)
-	}
-}
-
+// recordRepairActivity marks the current period as one with repair.
 func (m *LatencyMonitor) recordRepairActivity() {
+	now := time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.lastRepairTime = time.Now()
+	m.advancePeriod(now)
+	if now.Sub(m.lastRepairTime) > idleTimeout {
+		m.slowdown = 0
+	}
+	m.lastRepairTime = now
 }
 
 // GetSlowdown returns the ratio of the recent latency to the baseline, or zero without client work or a baseline.
 func (m *LatencyMonitor) GetSlowdown() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if time.Since(m.periodStart) > 5*latencyPeriod {
+	if time.Since(m.lastOperationTime) > loadTimeout {
 		return 0
 	}
 	return m.slowdown
+}
+
+func (m *LatencyMonitor) advancePeriod(now time.Time) {
+	periodStart := now.Truncate(latencyPeriod)
+	if periodStart.Equal(m.periodStart) {
+		return
+	}
+	hadRepair := m.lastRepairTime.Truncate(latencyPeriod).Equal(m.periodStart)
+	m.periodStart = periodStart
+	var current, baseline float64
+	for index := range m.operations {
+		latency := &m.operations[index]
+		if latency.count == 0 {
+			continue
+		}
+		mean := float64(latency.sum) / float64(latency.count)
+		latency.sum, latency.count = 0, 0
+		if latency.baseline > 0 {
+			current, baseline = current+mean, baseline+latency.baseline
+		}
+		if !hadRepair {
+			// One stall, such as an election, must not multiply the baseline.
+			latency.baseline = cmp.Or(latency.baseline, mean)
+			latency.baseline = math.Sqrt(min(mean, 3*latency.baseline) * latency.baseline)
+		}
+	}
+	if baseline > 0 && hadRepair {
+		ratio := min(current/baseline, 2*maxSlowdown)
+		m.slowdown = cmp.Or(m.slowdown, ratio)
+		m.slowdown += (ratio - m.slowdown) * currentWeight
+	}
+}
+
+// getProbeDelay returns how long a fetch at now has to wait for the end of a probe.
+func getProbeDelay(now time.Time) time.Duration {
+	probeStart := now.Add(probeDrainTime).Truncate(probeInterval)
+	return max(probeStart.Add(latencyPeriod).Sub(now), 0)
 }

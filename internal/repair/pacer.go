@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -19,6 +20,7 @@ const (
 	minBatchBytes = 128 << 10
 	// batchDuration is how much of the pace one fetch takes, so that slow repair also has small bursts.
 	batchDuration = 2 * time.Millisecond
+	pacePeriod    = 200 * time.Millisecond
 	// healDeadline sets the floor of the pace: the largest backlog of a rebuild takes at most this long.
 	healDeadline = 8 * time.Minute
 	// maxFloorShare is the part of the repair rate up to which the floor overrides client latency.
@@ -39,18 +41,17 @@ type pacer struct {
 	// slowdowns, periodBodies and periodBytes are the observations of the running period.
 	slowdowns                 map[cluster.NodeID]float64
 	periodBodies, periodBytes float64
-	rebuild                   rebuildState
+	// periodProbeTime is the part of the running period in which fetches were paused.
+	periodProbeTime time.Duration
+	rebuild         rebuildState
 }
 
 // rebuildState is what the pacer has learned since it was last idle.
 type rebuildState struct {
 	start            time.Time
 	peakBacklogBytes int64
-	// reference is the slowdown that is not caused by repair, such as that of a burst of client requests.
-	reference float64
-	// floorPeriodCount counts the consecutive periods at the floor in which the slowdown stayed too high.
-	floorPeriodCount                int
-	isThrottled, hasBeenThrottled   bool
+	// hasClientLoad is whether this node or a source reported client work in the latest period.
+	hasClientLoad, isThrottled      bool
 	bodiesPerSecond, bytesPerSecond float64
 }
 
@@ -68,14 +69,34 @@ func (p *pacer) wait(ctx context.Context, byteCount int64) error {
 			return err
 		}
 	}
+	return p.waitForProbe(ctx)
+}
+
+func (p *pacer) waitForProbe(ctx context.Context) error {
+	if delay := p.beginProbe(); delay > 0 && !async.Sleep(ctx, delay) {
+		return ctx.Err()
+	}
 	return nil
 }
 
-// charge counts a fetch that does not wait, so that the backlog yields to it.
-func (p *pacer) charge(byteCount int64) {
+// beginProbe returns the time for which fetches pause now, so that nodes can measure their latency without repair.
+func (p *pacer) beginProbe() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.rebuild.hasClientLoad {
+		return 0
+	}
+	delay := getProbeDelay(time.Now())
+	p.periodProbeTime = max(p.periodProbeTime, delay)
+	return delay
+}
+
+// waitUrgently charges a fetch without waiting for its turn, so that the backlog yields to it.
+func (p *pacer) waitUrgently(ctx context.Context, byteCount int64) error {
 	if p.limiter.Tokens() > -maxBatchBytes {
 		p.limiter.ReserveN(time.Now(), int(min(byteCount, maxBatchBytes)))
 	}
+	return p.waitForProbe(ctx)
 }
 
 func (p *pacer) observeSlowdown(node cluster.NodeID, slowdown float64) {
@@ -93,12 +114,12 @@ func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLim
 	defer p.mutex.Unlock()
 	if now.Sub(p.periodStart) > idleTimeout {
 		p.periodStart, p.periodBodies, p.periodBytes = now, 0, 0
-		p.rebuild = rebuildState{start: now, reference: 1}
+		p.rebuild = rebuildState{start: now}
 		p.limiter.SetLimit(initialPace)
 	}
 	p.periodBodies, p.periodBytes = p.periodBodies+float64(bodyCount), p.periodBytes+float64(byteCount)
 	elapsed := now.Sub(p.periodStart)
-	if elapsed < latencyPeriod {
+	if elapsed < pacePeriod {
 		return
 	}
 	r := &p.rebuild
@@ -108,7 +129,13 @@ func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLim
 	r.bodiesPerSecond += (p.periodBodies/elapsed.Seconds() - r.bodiesPerSecond) * weight
 	r.peakBacklogBytes = max(r.peakBacklogBytes, backlogBytes)
 	floor := max(min(float64(r.peakBacklogBytes)/healDeadline.Seconds(), float64(uploadLimit)*maxFloorShare), minPace)
-	p.limiter.SetLimit(rate.Limit(r.choosePace(float64(p.limiter.Limit()), achieved, floor, p.getMeanSlowdown())))
+	floor *= float64(probeInterval) / float64(probeInterval-probeDrainTime-latencyPeriod)
+	slowdown := p.getMeanSlowdown()
+	r.hasClientLoad = slowdown > 0
+	// Time spent in a probe says nothing about what the disks and the network deliver.
+	achieved = p.periodBytes / max(elapsed-p.periodProbeTime, pacePeriod/4).Seconds()
+	p.limiter.SetLimit(rate.Limit(r.choosePace(float64(p.limiter.Limit()), achieved, floor, slowdown)))
+	p.periodProbeTime = 0
 	p.periodStart, p.periodBodies, p.periodBytes = now, 0, 0
 	clear(p.slowdowns)
 }
@@ -123,24 +150,15 @@ func (p *pacer) getMeanSlowdown() (mean float64) {
 
 // choosePace returns the rate for the next period.
 func (r *rebuildState) choosePace(pace, achieved, floor, slowdown float64) float64 {
-	const rebasePeriodCount = 5
-	if slowdown > 0 && slowdown < r.reference {
-		r.reference = max((r.reference+slowdown)/2, 1)
-	}
 	// The ceiling keeps the pace near what the disks and the network deliver, so that a cut takes effect at once.
 	ceiling := max(2*achieved, initialPace)
-	switch load := slowdown / (maxSlowdown * r.reference); {
+	switch load := slowdown / maxSlowdown; {
 	case slowdown == 0:
 		r.isThrottled, pace = false, 2*pace
 	case load > 1:
-		if r.floorPeriodCount++; pace > floor {
-			r.floorPeriodCount = 0
-		} else if r.floorPeriodCount >= rebasePeriodCount {
-			r.reference = slowdown
-		}
-		r.isThrottled, r.hasBeenThrottled, pace = true, true, min(pace, achieved)*max(1/load, 0.75)
-	case r.hasBeenThrottled:
-		r.floorPeriodCount, pace = 0, pace*(1.03+(1-load)/2)
+		r.isThrottled, pace = true, min(pace, 1.25*achieved)*max(1-(load-1)/2, 0.75)
+	case r.isThrottled:
+		pace *= 1 + (1-load)/2
 	default:
 		pace *= 1.1 + (1 - load)
 	}

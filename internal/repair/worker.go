@@ -16,7 +16,7 @@ import (
 
 const (
 	// inFlightGracePeriod is how long backfill leaves a new reference alone, since its body is usually on its way.
-	inFlightGracePeriod = 2 * time.Second
+	inFlightGracePeriod = time.Second
 	// maxPassInterval bounds the backoff after passes that obtained nothing.
 	maxPassInterval = 8 * time.Second
 	// maxBatchBytes and maxBatchBodyCount bound one fetch, unless it has a single body.
@@ -87,7 +87,7 @@ func (w *worker) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-status.Changed:
-		case <-time.After(interval):
+		case <-time.After(max(interval-time.Since(observedTime), time.Millisecond)):
 		}
 	}
 }
@@ -208,7 +208,9 @@ func (w *worker) fetchOne(ctx context.Context, id chunk.ID) error {
 	if err != nil || !isMissing || !slices.Contains(status.Membership.ListBodyTargets(), status.ID) {
 		return err
 	}
-	w.service.pacer.charge(int64(row.Size))
+	if err := w.service.pacer.waitUrgently(ctx, int64(row.Size)); err != nil {
+		return err
+	}
 	w.fetchBatch(ctx, []shard.ChunkRow{row})
 	return nil
 }

@@ -1,0 +1,89 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	mebibyte        = 1 << 20
+	testUploadLimit = 400 * mebibyte
+)
+
+// diskModel is a node whose client latency rises with the rate of repair, as that of a shared queue does.
+type diskModel struct {
+	pacer   *pacer
+	monitor LatencyMonitor
+	// idleLatency is zero for a node without client work.
+	idleLatency  time.Duration
+	capacity     float64
+	backlogBytes int64
+}
+
+// run fetches for duration and returns the mean rate in MiB/s and the mean client latency.
+func (m *diskModel) run(t *testing.T, duration time.Duration) (rate float64, latency time.Duration) {
+	const step = 10 * time.Millisecond
+	stepCount := int(duration / step)
+	for range stepCount {
+		pace := min(float64(m.pacer.limiter.Limit()), 0.95*m.capacity)
+		if m.backlogBytes == 0 || m.pacer.beginProbe() > 0 {
+			pace = 0
+		}
+		stepLatency := time.Duration(float64(m.idleLatency) / (1 - pace/m.capacity))
+		if m.idleLatency > 0 {
+			m.monitor.Observe(OperationStore, time.Now().Add(-stepLatency))
+		}
+		if pace > 0 {
+			m.monitor.recordRepairActivity()
+			m.pacer.observeSlowdown(1, m.monitor.GetSlowdown())
+			m.pacer.recordProgress(1, int64(pace*step.Seconds()), m.backlogBytes, testUploadLimit)
+		}
+		rate, latency = rate+pace/mebibyte/float64(stepCount), latency+stepLatency/time.Duration(stepCount)
+		time.Sleep(step)
+	}
+	t.Logf("%.0f MiB/s at %v", rate, latency)
+	return rate, latency
+}
+
+func TestPaceHoldsClientLatencyAsLoadChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := &diskModel{pacer: newPacer(), idleLatency: 50 * time.Millisecond, capacity: 600 * mebibyte}
+		// A saturated period before the rebuild must not become its baseline.
+		model.run(t, 30*time.Second)
+		model.idleLatency = 2 * time.Millisecond
+		model.run(t, 3*time.Second)
+		model.backlogBytes = 1 << 30
+		for _, idleLatency := range []time.Duration{2 * time.Millisecond, 8 * time.Millisecond, 3 * time.Millisecond} {
+			model.idleLatency = idleLatency
+			model.run(t, 10*time.Second)
+			rate, latency := model.run(t, 10*time.Second)
+			require.InEpsilon(t, maxSlowdown, float64(latency)/float64(idleLatency), 0.15)
+			require.InEpsilon(t, 600*(1-1/maxSlowdown), rate, 0.2)
+		}
+	})
+}
+
+func TestIdleNodeFetchesAsFastAsItCan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := &diskModel{pacer: newPacer(), capacity: 2000 * mebibyte, backlogBytes: 1 << 30}
+		model.run(t, 2*time.Second)
+		rate, _ := model.run(t, 10*time.Second)
+		require.InEpsilon(t, 1900, rate, 0.01)
+	})
+}
+
+func TestFloorMeetsDeadlineUpToItsShareOfTheRepairRate(t *testing.T) {
+	for backlogBytes, expectedRate := range map[int64]float64{480 * 60 * mebibyte: 60, 1 << 50: 100} {
+		synctest.Test(t, func(t *testing.T) {
+			model := &diskModel{pacer: newPacer(), idleLatency: time.Millisecond, capacity: 130 * mebibyte}
+			model.run(t, time.Second)
+			model.backlogBytes = backlogBytes
+			model.run(t, 5*time.Second)
+			rate, _ := model.run(t, 10*time.Second)
+			require.InEpsilon(t, expectedRate, rate, 0.03)
+		})
+	}
+}
