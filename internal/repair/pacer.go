@@ -158,7 +158,8 @@ func (r *rebuildState) choosePace(pace, achieved, floor, slowdown float64) float
 	case load > 1:
 		r.isThrottled, pace = true, min(pace, 1.25*achieved)*max(1-(load-1)/2, 0.75)
 	case r.isThrottled:
-		pace *= 1 + (1-load)/2
+		// The constant term lets the pace leave the floor quickly once the baseline has followed a burst.
+		pace += (pace + initialPace) * (1 - load) / 2
 	default:
 		pace *= 1.1 + (1 - load)
 	}
