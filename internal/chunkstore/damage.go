@@ -20,6 +20,14 @@ func (s *Store) reportDamage(segment *segment) {
 	}
 }
 
+// HasUnresolvedDamage reports whether the index may still list bodies of a damaged file or a failed disk.
+// Once it is false, OnBodiesLost has been called for every such body.
+func (s *Store) HasUnresolvedDamage() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.damagedSegments) > 0
+}
+
 // handleSegmentError attributes err, which may be nil, to the segment's file or to its disk.
 func (s *Store) handleSegmentError(segment *segment, err error) {
 	switch {

@@ -61,9 +61,14 @@ func (s *Service) handleFetch(ctx context.Context, _ cluster.NodeID, request *fe
 	return &fetchResponse{Slowdown: s.Foreground.GetSlowdown()}, bodies, nil
 }
 
-// handleRecheck trusts only its own verification, never the caller's word.
+// handleRecheck trusts only its own verification, against its committed reference if it has one.
 func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *BodyRequest) (*peer.Empty, error) {
-	err := s.bodies.Verify(ctx, request.Shard, request.ID)
+	row, isReferenced, err := shard.GetChunk(s.config.Metadata, request.Shard, request.ID)
+	if isReferenced && err == nil {
+		err = s.rehashBody(ctx, request.Shard, row.Reference)
+	} else if err == nil {
+		err = s.bodies.Verify(ctx, request.Shard, request.ID)
+	}
 	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) {
 		s.Prioritize(request.Shard, request.ID)
 		err = nil

@@ -44,8 +44,11 @@ func (s *Service) GetBacklog(group *multiraft.Group) (backlog Backlog) {
 // HasAllBodies reports whether the replica requires no scan and has the body of every chunk that was referenced
 // at or before logIndex, which it has applied. It waits briefly for bodies that are in flight.
 func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logIndex uint64) bool {
-	// The scan is checked first, because it adds its rows before it records that it has finished.
-	if backlog := s.GetBacklog(group); backlog.IsScanRequired || backlog.BodyCount > urgentQueueLength || !s.bodies.IsUsable() {
+	// The order matters: resolving damage requires a scan before it ends, and a scan adds its rows before it ends.
+	if s.bodies.HasUnresolvedDamage() || !s.bodies.IsUsable() {
+		return false
+	}
+	if backlog := s.GetBacklog(group); backlog.IsScanRequired || backlog.BodyCount > urgentQueueLength {
 		return false
 	}
 	hasAll := true

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -105,6 +106,21 @@ func (g *Group) countUnavailableChunks() (count int64) {
 		}
 	}
 	return count
+}
+
+// listUnavailableObjects returns the quoted bucket and key of the sampled chunks that no peer supplied.
+func (g *Group) listUnavailableObjects() (names []string) {
+	for _, report := range g.reports {
+		for _, damage := range report.Backlog.Unavailable {
+			for _, bucket := range g.observation.Map.Buckets {
+				if bucket.ID == damage.Bucket {
+					names = append(names, strconv.Quote(bucket.Name+"/"+damage.Key))
+				}
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // FindDefect returns the first reason why the group is not healed, or "" if it is healed.

@@ -84,31 +84,36 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 }
 
 func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
-	var withoutMajority, leaderless, unreadable, lost, atRisk []string
+	var withoutMajority, leaderless, unreadable, lost, atRisk, unreadableObjects, lostObjects []string
 	for index, row := range status.Shards {
 		switch {
 		case row.Health == adminapi.HealthLost:
-			lost = append(lost, row.Group)
+			lost, lostObjects = append(lost, row.Group), append(lostObjects, shards[index].listUnavailableObjects()...)
 		case row.Health == adminapi.HealthAtRisk:
 			atRisk = append(atRisk, row.Group)
 		case row.Health == adminapi.HealthUnavailable && shards[index].GetNewestReport().IsCurrent:
-			unreadable = append(unreadable, row.Group)
+			unreadable, unreadableObjects = append(unreadable, row.Group), append(unreadableObjects, shards[index].listUnavailableObjects()...)
 		case row.Health == adminapi.HealthUnavailable && shards[index].hasAnsweringMajority():
 			leaderless = append(leaderless, row.Group)
 		case row.Health == adminapi.HealthUnavailable:
 			withoutMajority = append(withoutMajority, row.Group)
 		}
 	}
-	addShards := func(numbers []string, code, format, action string) {
-		if len(numbers) > 0 {
-			list.add(adminapi.SeverityCritical, code, fmt.Sprintf(format, describeShards(numbers)), action)
+	addShards := func(numbers []string, code, format, action string, objects ...string) {
+		if len(numbers) == 0 {
+			return
 		}
+		message := fmt.Sprintf(format, describeShards(numbers))
+		if len(objects) > 0 {
+			message += fmt.Sprintf(" Affected objects include %s.", summarizeNames(objects))
+		}
+		list.add(adminapi.SeverityCritical, code, message, action)
 	}
 	addShards(lost, "chunks_lost", "No replica has a good copy of some chunks in %s.",
-		"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.")
+		"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.", lostObjects...)
 	addShards(withoutMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s.", noMajorityAction)
 	addShards(leaderless, "no_leader", "Reads and writes wait for a leader in %s.", noLeaderAction)
-	addShards(unreadable, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.")
+	addShards(unreadable, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.", unreadableObjects...)
 	addShards(atRisk, "shards_at_risk", "Fewer than a majority of the voters is complete in %s.",
 		"Stop no node. `kavrel object damaged` names the objects with one copy.")
 }
