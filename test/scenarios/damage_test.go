@@ -1,0 +1,98 @@
+package scenarios
+
+import (
+	"bytes"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const segmentSuffix = ".segment"
+
+// findCopies returns the offset of body in each segment file of m that contains it.
+func (f *fixture) findCopies(m *machine, body []byte) map[string]int64 {
+	offsets := map[string]int64{}
+	image := m.GetDisks().Bodies.Clone()
+	for _, path := range image.ListFiles(segmentSuffix) {
+		size, err := image.GetSize(path)
+		require.NoError(f.t, err)
+		file, err := image.Open(path)
+		require.NoError(f.t, err)
+		content := buffer.Get(int(size) &^ (buffer.Alignment - 1))
+		require.NoError(f.t, file.ReadAt(0, content.Bytes()))
+		if offset := bytes.Index(content.Bytes(), body); offset >= 0 {
+			offsets[path] = int64(offset)
+		}
+		content.Release()
+	}
+	return offsets
+}
+
+// rotBody inverts the first byte of each copy of body on the disks of m.
+func (f *fixture) rotBody(m *machine, body []byte) {
+	f.t.Helper()
+	offsets := f.findCopies(m, body)
+	require.NotEmpty(f.t, offsets, "%s has no copy of the body", m)
+	for path, offset := range offsets {
+		require.True(f.t, m.GetDisks().Bodies.CorruptByte(path, offset))
+	}
+}
+
+// replaceBody stores content under id with a matching index row, so only the committed reference exposes it.
+func (f *fixture) replaceBody(m *machine, id chunk.ID, content []byte) {
+	store, data := m.GetNode().Bodies, buffer.Copy(content)
+	defer data.Release()
+	require.NoError(f.t, store.DeleteNow(f.t.Context(), onlyShard, id))
+	require.NoError(f.t, store.Put(f.t.Context(), chunkstore.ClassClient, chunkstore.Body{Shard: onlyShard, Reference: chunk.NewReference(id, content), Data: data}))
+}
+
+func deleteSegments(m *machine) {
+	disk := m.GetDisks().Bodies
+	for _, path := range disk.ListFiles(segmentSuffix) {
+		disk.DeleteAll(path)
+	}
+}
+
+func truncateSegments(m *machine) {
+	disk := m.GetDisks().Bodies
+	for _, path := range disk.ListFiles(segmentSuffix) {
+		disk.TruncateFile(path, 5*objectSize)
+	}
+}
+
+// stall holds back some I/O on segment files.
+type stall struct {
+	waiterCount atomic.Int32
+	release     func()
+}
+
+// stallSegments blocks each operation of that kind on the segments of machines until release or the end of the test.
+func (f *fixture) stallSegments(kind disktest.Operation, machines ...*machine) *stall {
+	released := make(chan struct{})
+	s := &stall{release: sync.OnceFunc(func() { close(released) })}
+	f.stalls = append(f.stalls, s)
+	for _, m := range machines {
+		m.SetInjector(func(volume simcluster.Volume, operation disktest.Operation, path string) error {
+			if volume == simcluster.VolumeBodies && operation == kind && strings.HasSuffix(path, segmentSuffix) {
+				s.waiterCount.Add(1)
+				<-released
+			}
+			return nil
+		})
+	}
+	return s
+}
+
+func (f *fixture) releaseStalls() {
+	for _, s := range f.stalls {
+		s.release()
+	}
+}

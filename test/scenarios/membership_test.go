@@ -1,0 +1,152 @@
+package scenarios
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func TestTrafficElectionsAndBackfillGoOnWithoutTheControlGroup(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 9}, func(t *testing.T, f *fixture) {
+		voters := f.listVoters(onlyShard)
+		stopped := excludeMachines(f.listVoters(cluster.ControlGroup), voters...)
+		require.GreaterOrEqual(t, len(stopped), 3, "control voters that have no replica of the shard")
+		for _, m := range stopped {
+			m.CutPower(0)
+		}
+		require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("control_unavailable")))
+		for round := range 6 {
+			leader := f.waitForLeader(onlyShard)
+			leader.CutPower(50)
+			gateway := excludeMachines(f.ListRunningMachines(), voters...)[0]
+			f.putObjects(gateway, 4)
+			f.deleteObject(gateway, formatKey(round%4))
+			f.startMachines(leader)
+			f.waitUntil("the restarted voter is complete", time.Minute, func() bool { return f.isReplicaComplete(leader) })
+			f.requireObjects(leader)
+			f.requireNotHealed(gateway, 2*time.Minute)
+		}
+		response, err := voters[0].SendS3Request(t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/unknown/key"})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusServiceUnavailable, response.Status)
+		f.startMachines(stopped...)
+		f.requireHealed()
+	})
+}
+
+func TestDeadNodesAreReplacedUntilNoOriginalVoterIsLeft(t *testing.T) {
+	for name, group := range map[string]cluster.GroupID{"shard": onlyShard, "control": cluster.ControlGroup} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{NodeCount: 6}, func(t *testing.T, f *fixture) {
+				original := f.listVoters(group)
+				for round, dead := range original {
+					f.putObjects(dead, 5+round)
+					f.requireHealed()
+					dead.CutPower(0)
+					f.putObjects(f.ListRunningMachines()[0], 2)
+					f.requireHealed()
+					require.NotContains(t, f.listVoters(group), dead)
+					require.Len(t, f.listVoters(group), 3)
+				}
+				requireAdminCall(t, f.ListRunningMachines()[0], adminapi.CreateBucket, adminapi.Bucket{Name: "created-later"})
+				// Together the old voters are a majority of the group's first membership.
+				f.Partition(original...)
+				f.startMachines(original...)
+				f.requireUnavailable(formatKey(0), original[0])
+				f.Network.Heal()
+				f.requireObjects(original...)
+				f.requireHealed()
+			})
+		})
+	}
+}
+
+// keepOnlyCopyOn writes an object and rots its copies on all other voters.
+func (f *fixture) keepOnlyCopyOn(holder *machine) {
+	f.putObjects(holder, 3)
+	require.NoError(f.t, f.WaitHealed(time.Minute))
+	for _, m := range excludeMachines(f.listVoters(onlyShard), holder) {
+		f.rotBody(m, f.objects[formatKey(0)])
+	}
+}
+
+func TestLostVoterRetiresUntilItsLastCopyIsFetched(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		holder, follower, _ := f.getShardMachines()
+		f.keepOnlyCopyOn(holder)
+		holder.CutPower(0)
+		f.requireNotHealed(follower, 15*time.Minute)
+		require.NotContains(t, f.listVoters(onlyShard), holder)
+		retiring := f.getMembership(onlyShard).Retiring
+		require.Len(t, retiring, 1)
+		require.Equal(t, holder, f.findMachine(retiring[0]))
+		f.putObject(follower, "new", objectSize)
+		f.startMachines(holder)
+		f.requireHealed()
+		f.waitUntil("no member is retiring", healTimeout, func() bool { return len(f.getMembership(onlyShard).Retiring) == 0 })
+	})
+}
+
+func TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, holder, _ := f.getShardMachines()
+		f.keepOnlyCopyOn(holder)
+		reads := f.stallSegments(disktest.OpRead, holder)
+		request := adminapi.NodeRequest{Node: holder.Name}
+		requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: holder.Name, IsSet: true})
+		time.Sleep(10 * time.Minute)
+		require.Contains(t, f.listVoters(onlyShard), holder)
+		require.Len(t, f.listBodies(holder), 3)
+		require.False(t, requireAdminCall(t, leader, adminapi.GetDrainProgress, request).IsSafeToRemove)
+		reads.release()
+		f.waitUntil("the drained node has no body", healTimeout, func() bool { return len(f.listBodies(holder)) == 0 })
+		require.True(t, requireAdminCall(t, leader, adminapi.GetDrainProgress, request).IsSafeToRemove)
+		holder.Kill()
+		f.requireHealed()
+	})
+}
+
+func TestNodeWithoutTheSecretOrFromAnotherClusterIsRefused(t *testing.T) {
+	const wrongSecretIndex, foreignIndex = 3, 4
+	isForeignClusterReady := false
+	config := simcluster.Config{ConfigureNode: func(m *machine, config *node.Config) {
+		if m.Index == wrongSecretIndex {
+			config.ClusterSecrets = [][]byte{[]byte("the secret of another cluster")}
+		} else if m.Index == foreignIndex && !isForeignClusterReady {
+			config.JoinAddresses = []string{transporttest.GetAddress(foreignIndex)}
+		}
+	}}
+	runScenario(t, config, func(t *testing.T, f *fixture) {
+		f.putObjects(f.GetMachine(0), 1)
+		wrongSecret, foreign := f.AddMachine(), f.AddMachine()
+		f.startMachines(wrongSecret, foreign)
+		requireAdminCall(t, foreign, adminapi.InitCluster, adminapi.InitRequest{NodeCount: 1, ShardCount: 1, ChunkSize: 8 << 10})
+		foreign.Stop()
+		isForeignClusterReady = true
+		f.startMachines(foreign)
+		time.Sleep(2 * time.Minute)
+
+		status := requireAdminCall(t, f.GetMachine(0), adminapi.GetStatus, adminapi.Empty{})
+		require.False(t, slices.ContainsFunc(status.Nodes, func(n adminapi.NodeStatus) bool { return n.Name == wrongSecret.Name || n.Name == foreign.Name }))
+		for _, stranger := range []*machine{wrongSecret, foreign} {
+			require.NotEqual(t, http.StatusOK, send(stranger, http.MethodGet, formatKey(0), nil).Status)
+			if n := stranger.GetNode(); n != nil {
+				_, err := replica.GetRoute.CallAddress(t.Context(), n.Endpoint, transporttest.GetAddress(0), &replica.RouteRequest{Shard: onlyShard})
+				require.Error(t, err)
+			}
+			stranger.Kill()
+		}
+		f.requireHealed()
+	})
+}
