@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -34,6 +35,33 @@ func TestDeleteObjectsAndBucket(t *testing.T) {
 
 		require.NoError(t, c.gateway.CreateBucket(t.Context(), &cluster.Bucket{ID: 8, Name: c.bucket.Name}))
 		require.ErrorIs(t, c.putObject("late", nil), object.ErrServiceUnavailable)
+	})
+}
+
+func TestQueriesWithTheRecordOfADeletedBucketFail(t *testing.T) {
+	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		requireQueryErrors := func(expected error) {
+			get := &object.Query{Bucket: c.bucket.ID, Key: "key", Get: &object.GetQuery{}}
+			for _, query := range []*object.Query{
+				get,
+				{Bucket: c.bucket.ID, List: &object.ListQuery{Limit: 10}},
+				{Bucket: c.bucket.ID, Key: "key", Parts: &object.PartsQuery{UploadID: object.UploadID{1}}},
+			} {
+				_, err := c.gateway.Query(t.Context(), c.bucket, query)
+				require.ErrorIs(t, err, expected)
+			}
+			start := func(*object.QueryResult) (io.Writer, error) { return nil, nil }
+			require.ErrorIs(t, c.gateway.Download(t.Context(), c.bucket, get, start), expected)
+		}
+		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket)
+		require.NoError(t, err)
+		require.NoError(t, c.gateway.broadcastCommand(t.Context(), pending, object.Command{SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}))
+		requireQueryErrors(nil)
+
+		require.NoError(t, c.gateway.ResumeBucketOperation(t.Context(), pending))
+		requireQueryErrors(object.ErrNoSuchBucket)
+		require.NoError(t, c.gateway.CreateBucket(t.Context(), &cluster.Bucket{ID: 8, Name: c.bucket.Name}))
+		requireQueryErrors(object.ErrServiceUnavailable)
 	})
 }
 

@@ -42,7 +42,7 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key), memory: g.reads.memory.newReservation()}
 	defer d.close()
 	result, err := g.lookUpVersion(ctx, d.shard, query, d.memory)
-	if err != nil {
+	if result, err = g.checkSeal(ctx, bucket, result, err); err != nil {
 		return err
 	}
 	if d.writer, err = start(result); err != nil || d.writer == nil {

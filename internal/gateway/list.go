@@ -122,6 +122,11 @@ func (l *listing) refillCursors(ctx context.Context) error {
 	if err := l.gateway.queryShards(ctx, queries); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(queries, func(q shardQuery) bool { return q.result.IsBucketSealed }) {
+		if err := l.gateway.checkBucketExists(ctx, l.bucket); err != nil {
+			return err
+		}
+	}
 	for index, cursor := range cursors {
 		page := queries[index].result
 		if page.Error != nil {

@@ -31,9 +31,22 @@ func (g *Gateway) Query(ctx context.Context, bucket *cluster.Bucket, query *obje
 	}
 	shard := g.locateKey(bucket, query.Key)
 	if query.Get != nil {
-		return g.lookUpVersion(ctx, shard, query, nil)
+		result, err := g.lookUpVersion(ctx, shard, query, nil)
+		return g.checkSeal(ctx, bucket, result, err)
 	}
-	return g.QueryShard(ctx, shard.id, query)
+	result, err := g.QueryShard(ctx, shard.id, query)
+	return g.checkSeal(ctx, bucket, result, err)
+}
+
+// checkSeal passes on the outcome of a query on bucket, unless that bucket has been deleted.
+func (g *Gateway) checkSeal(ctx context.Context, bucket *cluster.Bucket, result *object.QueryResult, err error) (*object.QueryResult, error) {
+	if err == nil && result.IsBucketSealed {
+		err = g.checkBucketExists(ctx, bucket)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
 }
 
 // QueryShard runs any query on shard, linearizably. A refusal is in the result.

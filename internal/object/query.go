@@ -155,4 +155,7 @@ type QueryResult struct {
 	Upload      *Upload     `cbor:"9,keyasint,omitempty"`
 	Parts       []Part      `cbor:"10,keyasint,omitempty"`
 	ChunkOwner  *ChunkOwner `cbor:"11,keyasint,omitempty"`
+	// IsBucketSealed means that the result is valid only if a current map still has the bucket's ID.
+	// Otherwise its name may belong to a new bucket, whose objects the query did not see.
+	IsBucketSealed bool `cbor:"12,keyasint,omitempty"`
 }

@@ -23,7 +23,14 @@ func Query(reader pebble.Reader, shard cluster.GroupID, query *object.Query) (*o
 		}
 	}
 	var result *object.QueryResult
-	if err := readConsistently(reader, shard, func(v *view) { result = v.runQuery(n, query) }); err != nil {
+	err := readConsistently(reader, shard, func(v *view) {
+		// A sealed bucket has no version, so finding one rules a seal out.
+		if result = v.runQuery(n, query); result.Version == nil && query.Extents == nil {
+			bucket, _ := v.getBucket(query.Bucket)
+			result.IsBucketSealed = bucket.isSealed()
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	return result, nil
