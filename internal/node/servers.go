@@ -13,6 +13,9 @@ import (
 
 const adminIdleTimeout = time.Minute
 
+// memoryPerS3Connection lowers the connection limit of a small node, whose budgets do not count connections.
+const memoryPerS3Connection = 64 << 10
+
 func (n *Node) startServers() error {
 	return errors.Join(n.startS3Server(), n.startAdminServer())
 }
@@ -22,7 +25,8 @@ func (n *Node) startS3Server() (err error) {
 	n.s3, err = s3api.NewServer(s3api.Config{
 		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains,
 		TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
-		Logger: config.Logger, Registerer: n.Registry,
+		MaxConnections: int(min(config.MemoryBytes/memoryPerS3Connection, s3api.DefaultMaxConnections)),
+		Logger:         config.Logger, Registerer: n.Registry,
 	})
 	if err != nil {
 		return err

@@ -79,7 +79,7 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 // discardRemainder consumes the body of a refused request and reports whether the connection is reusable.
 // Many clients read no response until they have sent everything, so closing would hide the error behind a reset.
 func (c *connectionReader) discardRemainder() bool {
-	if errors.Is(c.err, io.EOF) || c.request.ProtoMajor > 1 {
+	if errors.Is(c.err, io.EOF) {
 		return true
 	}
 	if c.err != nil || c.awaitsContinue || c.request.ContentLength-c.byteCount > maxDiscardBytes {

@@ -59,7 +59,7 @@ func newFixture(t *testing.T, options ...func(*Config)) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	f.address, f.endpoint = listener.Addr().String(), "http://"+listener.Addr().String()
-	transport := &http.Transport{DisableCompression: true, ForceAttemptHTTP2: true}
+	transport := &http.Transport{DisableCompression: true}
 	if config.TLSCertificateFile != "" {
 		certificate, err := os.ReadFile(config.TLSCertificateFile)
 		require.NoError(t, err)

@@ -21,7 +21,7 @@ func listSDKAlgorithms() []types.ChecksumAlgorithm {
 	return []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"}
 }
 
-// The SDK signs the SHA-256 over HTTP, and sends a trailer over HTTPS and HTTP/2.
+// The SDK signs the SHA-256 over HTTP, and sends a trailer over HTTPS.
 func TestPutAndGetWithEveryChecksum(t *testing.T) {
 	for _, f := range []*fixture{newFixture(t), newFixture(t, enableTLS(t))} {
 		for _, algorithm := range listSDKAlgorithms() {

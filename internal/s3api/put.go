@@ -48,7 +48,7 @@ func (r *request) setPutHeaders(put *object.Put) {
 
 // openUploadBody returns the request body as the data of an object or part.
 func (r *request) openUploadBody() (object.Body, error) {
-	if r.http.ContentLength == 0 && r.http.ProtoMajor == 1 && r.getHeader("Content-Length") == "" {
+	if r.http.ContentLength == 0 && r.getHeader("Content-Length") == "" {
 		return object.Body{}, errMissingContentLength
 	}
 	expectedMD5, err := parseContentMD5(r.http.Header)

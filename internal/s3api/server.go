@@ -24,12 +24,13 @@ import (
 	"github.com/kavrel/kavrel/internal/sigv4"
 )
 
+// DefaultMaxConnections is the default of Config.MaxConnections.
+const DefaultMaxConnections = 16384
+
 const (
-	defaultMaxConnections = 16384
-	maxHeaderBytes        = 32 << 10
-	maxStreamsPerHTTP2    = 128
-	headerTimeout         = 20 * time.Second
-	idleTimeout           = 2 * time.Minute
+	maxHeaderBytes = 32 << 10
+	headerTimeout  = 20 * time.Second
+	idleTimeout    = 2 * time.Minute
 	// stallTimeout bounds one read of a request body and one write of at most maxWriteBytes.
 	stallTimeout = time.Minute
 	// defaultKeepAliveInterval is half of the shortest default read timeout among the AWS SDKs.
@@ -49,7 +50,7 @@ type Config struct {
 	// TLSCertificateFile and TLSKeyFile, if set, enable HTTPS. Changed files take effect within ten seconds.
 	TLSCertificateFile string
 	TLSKeyFile         string
-	// MaxConnections defaults to 16,384. Above it a request gets 503 and its connection is closed;
+	// Above MaxConnections a request gets 503 and its connection is closed;
 	// above twice as many, new connections are closed at once.
 	MaxConnections int
 	// Logger defaults to a logger that discards.
@@ -71,6 +72,7 @@ type Server struct {
 	metrics           *metrics
 	router            router
 	verifier          sigv4.Verifier
+	documents         partialDocuments
 
 	httpServer      *http.Server
 	usesTLS         bool
@@ -93,7 +95,7 @@ func NewServer(config Config) (*Server, error) {
 	server := &Server{
 		backend:           config.Backend,
 		rootKeys:          slices.Clone(config.RootKeys),
-		maxConnections:    int64(cmp.Or(config.MaxConnections, defaultMaxConnections)),
+		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		keepAliveInterval: defaultKeepAliveInterval,
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		logLimiter:        rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
@@ -110,10 +112,13 @@ func NewServer(config Config) (*Server, error) {
 		ReadHeaderTimeout:            headerTimeout,
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,
-		HTTP2:                        &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerHTTP2, WriteByteTimeout: stallTimeout},
+		Protocols:                    new(http.Protocols),
 		ConnState:                    server.countConnection,
 		ErrorLog:                     slog.NewLogLogger(server.logger.Handler(), slog.LevelDebug),
 	}
+	// HTTP/2 stays off: net/http buffers up to 1 MiB per connection for a request that waits for its memory budget.
+	// See journal/s3-compatibility.md.
+	server.httpServer.Protocols.SetHTTP1(true)
 	if server.usesTLS {
 		loader, err := newCertificateLoader(config.TLSCertificateFile, config.TLSKeyFile, server.logger)
 		if err != nil {

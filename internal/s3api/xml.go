@@ -6,7 +6,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 
@@ -78,7 +77,7 @@ func (r *request) readBody(maxSize int64, checksumHeader http.Header) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(payload)
+	data, err := r.server.documents.readAll(payload)
 	r.documentMD5 = md5.Sum(data)
 	if err == nil && expectedMD5 != nil && r.documentMD5 != [md5.Size]byte(expectedMD5) {
 		err = object.ErrBadDigest
