@@ -106,7 +106,8 @@ type Delete struct {
 	BypassesGovernance bool         `cbor:"2,keyasint,omitempty"`
 }
 
-// DeleteItem names a key or one of its versions. Deleting an absent one succeeds, whatever the conditions.
+// DeleteItem names a key or one of its versions. Deleting an absent one succeeds, whatever the conditions,
+// but with conditions it creates no delete marker.
 type DeleteItem struct {
 	Key        string     `cbor:"1,keyasint,omitempty"`
 	VersionID  VersionID  `cbor:"2,keyasint,omitempty"`
@@ -127,7 +128,7 @@ type ReplaceMetadata struct {
 	Conditions Conditions `cbor:"3,keyasint,omitempty"`
 }
 
-// UpdateVersion changes the tags or the lock of a version in place. The result has VersionID.
+// UpdateVersion changes the tags, the lock or the ACL of a version in place. The result has VersionID.
 type UpdateVersion struct {
 	// VersionID is zero for the current version.
 	VersionID VersionID `cbor:"1,keyasint,omitempty"`
@@ -138,6 +139,8 @@ type UpdateVersion struct {
 	Retention          *Retention `cbor:"4,keyasint,omitzero"`
 	LegalHold          LegalHold  `cbor:"5,keyasint,omitempty"`
 	BypassesGovernance bool       `cbor:"6,keyasint,omitempty"`
+	// IsPrivate is nil for "unchanged".
+	IsPrivate *bool `cbor:"7,keyasint,omitzero"`
 }
 
 // CreateUpload starts a multipart upload. The result has Upload.

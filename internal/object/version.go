@@ -84,6 +84,8 @@ type Attributes struct {
 	Metadata Metadata `cbor:"1,keyasint,omitempty"`
 	Tags     []Tag    `cbor:"2,keyasint,omitempty"`
 	Lock     Lock     `cbor:"3,keyasint,omitempty"`
+	// IsPrivate excludes the version from the public access of its bucket.
+	IsPrivate bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Summary holds the properties of a version that a listing shows.

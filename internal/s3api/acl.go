@@ -2,14 +2,18 @@ package s3api
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
 )
 
 const (
 	// ownerID names the one account that owns every bucket and object.
 	ownerID       = "kavrel"
+	privateACL    = "private"
 	publicReadACL = "public-read"
+	allUsersURI   = "http://acs.amazonaws.com/groups/global/AllUsers"
 )
 
 type owner struct{ ID, DisplayName string }
@@ -28,24 +32,28 @@ type grantee struct {
 	URI string `xml:",omitempty"`
 }
 
-// isCannedACLSupported reports whether the x-amz-acl value grants exactly what the store can. An object has no ACL
-// of its own, so it may be public-read only in a bucket that already is.
-func (r *request) isCannedACLSupported(value string) bool {
+// checkCannedACL refuses an x-amz-acl value that does not grant exactly what the store can. An object can be less
+// public than its bucket, but not more.
+func (r *request) checkCannedACL(value string) error {
 	switch value {
-	case "private", "bucket-owner-read", "bucket-owner-full-control":
-		return true
+	case privateACL, "bucket-owner-read", "bucket-owner-full-control":
+		return nil
 	case publicReadACL:
-		return r.key == "" || r.bucket.IsPublicRead
+		if r.key == "" || r.bucket.IsPublicRead {
+			return nil
+		}
+		return errNotImplemented.WithMessage("A public-read object in a private bucket is not implemented.")
+	case "public-read-write", "authenticated-read", "aws-exec-read", "log-delivery-write":
+		return errNotImplemented.WithMessage("Canned ACL %q is not implemented.", value)
 	}
-	return false
+	return object.ErrInvalidArgument.WithMessage("Canned ACL %q is unknown.", value)
 }
 
-// writeACL responds with the ACL of the bucket, which is also that of its objects.
-func writeACL(r *request) error {
+func (r *request) writeACL(isPublicRead bool) error {
 	const schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 	var grants []grant
-	if r.bucket.IsPublicRead {
-		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, "http://acs.amazonaws.com/groups/global/AllUsers"}, "READ"})
+	if isPublicRead {
+		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, allUsersURI}, "READ"})
 	}
 	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
 	return r.writeXML("AccessControlPolicy", struct {
@@ -54,24 +62,72 @@ func writeACL(r *request) error {
 	}{newOwner(), grants})
 }
 
-func getObjectACL(r *request) error {
-	if _, err := r.getVersion(); err != nil {
-		return err
+// readACL reports whether the request asks for public-read, in x-amz-acl or as the equivalent grants.
+func (r *request) readACL() (isPublicRead bool, err error) {
+	data, err := r.readBody(maxConfigurationBytes, r.http.Header)
+	switch cannedACL := r.getHeader(aclHeader); {
+	case err != nil:
+		return false, err
+	case cannedACL == "":
+		if isPublicRead, err = parseGrants(data); isPublicRead {
+			err = r.checkCannedACL(publicReadACL)
+		}
+		return isPublicRead, err
+	case len(data) > 0:
+		return false, object.ErrInvalidRequest.WithMessage("The request has both x-amz-acl and a body.")
+	default:
+		return cannedACL == publicReadACL, nil
 	}
-	return writeACL(r)
 }
 
+// parseGrants accepts only the two documents that writeACL produces, with their grants in any order.
+func parseGrants(data []byte) (isPublicRead bool, err error) {
+	type requestedGrant struct {
+		Grantee    struct{ ID, URI string }
+		Permission string
+	}
+	var document struct {
+		Grants []requestedGrant `xml:"AccessControlList>Grant"`
+	}
+	if err := decodeXML(data, &document); err != nil {
+		return false, err
+	}
+	isOwnerGrant := func(g requestedGrant) bool { return g.Grantee.ID == ownerID && g.Permission == "FULL_CONTROL" }
+	isSupported := slices.ContainsFunc(document.Grants, isOwnerGrant)
+	for _, g := range slices.DeleteFunc(document.Grants, isOwnerGrant) {
+		isPublicRead, isSupported = true, isSupported && g.Grantee.URI == allUsersURI && g.Permission == "READ"
+	}
+	if !isSupported {
+		return false, errNotImplemented.WithMessage("Only the grants of the canned ACLs private and public-read are implemented.")
+	}
+	return isPublicRead, nil
+}
+
+func getBucketACL(r *request) error { return r.writeACL(r.bucket.IsPublicRead) }
+
 func putBucketACL(r *request) error {
-	data, err := r.readBody(maxConfigurationBytes, r.http.Header)
+	isPublicRead, err := r.readACL()
 	if err != nil {
 		return err
 	}
-	cannedACL := r.getHeader(aclHeader)
-	if cannedACL == "" || len(data) > 0 {
-		return errNotImplemented.WithMessage("ACL grants are not implemented; send x-amz-acl: private or public-read.")
-	}
 	return r.updateBucket(http.StatusOK, func(bucket *cluster.Bucket) error {
-		bucket.IsPublicRead = cannedACL == publicReadACL
+		bucket.IsPublicRead = isPublicRead
 		return nil
 	})
+}
+
+func getObjectACL(r *request) error {
+	version, err := r.getVersion()
+	if err != nil {
+		return err
+	}
+	return r.writeACL(r.bucket.IsPublicRead && !version.Attributes.IsPrivate)
+}
+
+func putObjectACL(r *request) error {
+	isPublicRead, err := r.readACL()
+	if err != nil {
+		return err
+	}
+	return r.updateVersion(http.StatusOK, &object.UpdateVersion{IsPrivate: new(!isPublicRead)})
 }

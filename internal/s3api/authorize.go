@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -70,10 +71,14 @@ func (r *request) authorize() (err error) {
 	}
 	switch {
 	case !r.route.permission.isGrantedTo(r.accessKey, r.bucketName, key):
-		if flags&isPublic == 0 || r.query.Has("versionId") {
-			return object.ErrAccessDenied
+		if flags&isPublic != 0 && !r.query.Has("versionId") {
+			r.bucket, err = r.findPublicBucket(r.bucketName)
+			return err
 		}
-		r.bucket, err = r.findPublicBucket(r.bucketName)
+		if r.accessKey == nil && flags&skipsBucketLookup == 0 {
+			_, err = r.findBucket(r.bucketName)
+		}
+		return cmp.Or(err, error(object.ErrAccessDenied))
 	case flags&skipsBucketLookup != 0:
 	case flags&prefersFreshMap != 0:
 		r.bucket, err = r.findFreshBucket(r.bucketName)

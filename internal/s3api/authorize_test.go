@@ -125,7 +125,7 @@ func TestUnknownSubresourceOrHeaderHasNoEffect(t *testing.T) {
 			}
 		}
 	}
-	for _, target := range []string{"/photos/a?acl", "/photos/a?partNumber=1", "/photos/a?tagging&retention"} {
+	for _, target := range []string{"/photos/a?restore", "/photos/a?partNumber=1", "/photos/a?tagging&retention"} {
 		f.requireCode("NotImplemented", "PUT", target, "data")
 		f.requireCode("NotImplemented", "DELETE", target, "")
 	}

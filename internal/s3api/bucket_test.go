@@ -71,6 +71,9 @@ func TestListObjects(t *testing.T) {
 	page, err := f.client.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: new(bucketName), Marker: new("a/b"), Delimiter: new(""), MaxKeys: new(int32(2))})
 	require.NoError(t, err)
 	require.Equal(t, []string{"a/c", "b <&>\r", "b <&>\r"}, []string{*page.Contents[0].Key, *page.Contents[1].Key, *page.NextMarker})
+	for prefix, expected := range map[string]string{"%C3%A9%20": "é ", "a%2B": "a%2B", "%01": "%01"} {
+		require.Contains(t, f.requireSuccess("GET", "/photos?encoding-type=url&prefix="+prefix, "").body, "<Prefix>"+expected+"</Prefix>")
+	}
 	require.Contains(t, f.requireSuccess("GET", "/photos?prefix=d", "").body, "<Key>d&#x1;</Key>")
 	require.Contains(t, f.requireSuccess("GET", "/photos?max-keys=5000", "").body, "<MaxKeys>1000</MaxKeys>")
 	require.NotContains(t, f.requireSuccess("GET", "/photos?max-keys=0", "").body, "<Contents>")

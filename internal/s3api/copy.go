@@ -17,9 +17,10 @@ import (
 type copySource struct {
 	bucketName, key string
 	versionID       object.VersionID
-	// bucket and conditions are set by openCopySource.
-	bucket     *cluster.Bucket
-	conditions readConditions
+	// The remaining fields are set by openCopySource. isPublicAccess means that the caller's key does not cover the source.
+	isPublicAccess bool
+	bucket         *cluster.Bucket
+	conditions     readConditions
 }
 
 type copyResult struct {
@@ -53,6 +54,7 @@ func (r *request) openCopySource() (*copySource, error) {
 		source.bucket, err = r.findBucket(source.bucketName)
 	case source.versionID == 0:
 		source.bucket, err = r.findPublicBucket(source.bucketName)
+		source.isPublicAccess = true
 	default:
 		err = object.ErrAccessDenied
 	}
@@ -68,6 +70,8 @@ func (s *copySource) newQuery(get object.GetQuery) *object.Query {
 // checkResult returns the reason why the version in result cannot be copied, or nil.
 func (s *copySource) checkResult(result *object.QueryResult) error {
 	switch {
+	case s.isPublicAccess && result.Version != nil && result.Version.Attributes.IsPrivate:
+		return object.ErrAccessDenied
 	case errors.Is(result.Error.AsError(), object.ErrMethodNotAllowed):
 		return object.ErrInvalidRequest.WithMessage("The copy source is a delete marker.")
 	case result.Error != nil:
@@ -149,7 +153,7 @@ func (r *request) parseDirective(name string) (isReplace bool, err error) {
 	return value == "REPLACE", nil
 }
 
-// mergeAttributes returns the attributes of the copy of version. A lock is never inherited.
+// mergeAttributes returns the attributes of the copy of version. A lock or ACL is never inherited.
 func (c *objectCopy) mergeAttributes(version *object.Version) object.Attributes {
 	attributes := c.attributes
 	if !c.replacesMetadata {

@@ -87,6 +87,9 @@ func (d *download) start(result *object.QueryResult) (io.Writer, error) {
 	if version == nil || version.IsDeleteMarker {
 		return nil, cmp.Or(r.reportQueryError(result), error(object.ErrNoSuchKey))
 	}
+	if version.Attributes.IsPrivate && !permitReadObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
+		return nil, object.ErrAccessDenied
+	}
 	d.result = result
 	conditions := parseReadConditions(r.http.Header, "")
 	ifRange := r.getHeader("If-Range")

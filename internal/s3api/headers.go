@@ -52,6 +52,9 @@ func (r *request) checkHeadersSupported(header http.Header) error {
 			"X-Amz-Optional-Object-Attributes":
 			// These only describe the client or offer something.
 			isSupported = true
+		case "X-Amz-Object-Annotation-Directive", "X-Amz-Transition-Default-Minimum-Object-Size":
+			// No object has annotations and no rule has transitions, so every value holds.
+			isSupported = true
 		case "X-Amz-Security-Token":
 			if value != "" {
 				return errNotImplemented.WithMessage("Session tokens are not implemented.")
@@ -67,7 +70,10 @@ func (r *request) checkHeadersSupported(header http.Header) error {
 		case storageClassHeader:
 			isSupported = value == storageClass
 		case aclHeader:
-			isSupported = r.isCannedACLSupported(value)
+			if err := r.checkCannedACL(value); err != nil {
+				return err
+			}
+			isSupported = true
 		default:
 			isSupported = strings.HasPrefix(name, userMetadataPrefix) || getHeaderAlgorithm(name) != 0
 		}
@@ -154,6 +160,8 @@ func (r *request) parseAttributes(header http.Header) (attributes object.Attribu
 	if attributes.Tags, err = parseTaggingHeader(getFirstValue(header, "X-Amz-Tagging")); err != nil {
 		return attributes, err
 	}
+	// The bucket-owner-* ACLs are what AWS accepts in a bucket whose policy alone decides, so they restrict nothing.
+	attributes.IsPrivate = getFirstValue(header, aclHeader) == privateACL
 	attributes.Lock, err = r.parseLockHeaders(header)
 	return attributes, err
 }

@@ -99,11 +99,20 @@ func (l *listing) describeVersions(elementName string, entryOwner *owner) []vers
 	return elements
 }
 
+// requiresURLEncoding reports whether URL decoding changes character, or XML 1.0 cannot represent it.
+func requiresURLEncoding(character rune) bool {
+	return strings.ContainsRune("%+\uFFFE\uFFFF", character) || character < ' ' && !strings.ContainsRune("\t\n\r", character)
+}
+
 func listObjects(r *request) error {
 	marker := r.query.Get("marker")
 	page, err := r.queryListing(object.ListObjects, object.Marker{Key: marker}, "max-keys")
 	if err != nil {
 		return err
+	}
+	if prefix := r.query.Get("prefix"); !strings.ContainsFunc(prefix, requiresURLEncoding) {
+		// Some SDKs decode this element and boto3 does not. Such a prefix is correct for both.
+		page.Prefix = exactText(prefix)
 	}
 	return r.writeXML("ListBucketResult", struct {
 		Name       string

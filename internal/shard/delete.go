@@ -25,7 +25,7 @@ func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance boo
 	switch {
 	case row != nil && !item.Conditions.Match(&row.Summary):
 		return object.DeleteResult{Error: object.ErrPreconditionFailed, VersionID: item.VersionID}
-	case item.VersionID == 0:
+	case item.VersionID == 0 && (row != nil || item.Conditions == object.Conditions{}):
 		return t.deleteCurrent(n, row, bypassesGovernance)
 	case row == nil:
 		return object.DeleteResult{VersionID: item.VersionID}

@@ -85,6 +85,9 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	if operation.ReplacesTags {
 		row.Attributes.Tags = operation.Tags
 	}
+	if operation.IsPrivate != nil {
+		row.Attributes.IsPrivate = *operation.IsPrivate
+	}
 	row.Revision++
 	t.storeVersion(t.name, row)
 	if t.bucket.Versioning == cluster.VersioningOff {

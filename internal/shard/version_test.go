@@ -54,6 +54,10 @@ func TestConditionalDelete(t *testing.T) {
 	failed := object.DeleteResult{Error: object.ErrPreconditionFailed}
 	require.Equal(t, []object.DeleteResult{failed, failed, failed, {}, {}}, results)
 	require.ErrorIs(t, f.get("key", 0).Error, object.ErrNoSuchKey)
+
+	f.setVersioning(cluster.VersioningEnabled)
+	f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: "key", Conditions: matching}}}})
+	require.Empty(t, f.listAll(object.ListQuery{Kind: object.ListVersions, Limit: 1}))
 }
 
 func TestReplaceMetadataKeepsChunksOfTheVersionThatWasRead(t *testing.T) {
