@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxSlowdown is the rise in client latency that backfill allows itself. The promise is a factor of two.
-	maxSlowdown = 1.5
+	maxSlowdown = 1.6
 	// initialPace, minPace and minBatchBytes are in bytes per second and bytes.
 	initialPace   = 64 << 20
 	minPace       = 2 << 20
