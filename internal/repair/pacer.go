@@ -60,23 +60,10 @@ func newPacer() *pacer {
 }
 
 func (p *pacer) getBatchBytes() int64 {
-	switch experiment {
-	case "small-batch":
-		return 64 << 10
-	case "large-batch", "unlimited":
-		return maxBatchBytes
-	}
 	return min(max(int64(float64(p.limiter.Limit())*batchDuration.Seconds()), minBatchBytes), maxBatchBytes)
 }
 
 func (p *pacer) wait(ctx context.Context, byteCount int64) error {
-	switch experiment {
-	case "unlimited":
-		return nil
-	case "fixed":
-		p.limiter.SetLimit(400 << 20)
-		return p.limiter.WaitN(ctx, int(min(byteCount, maxBatchBytes)))
-	}
 	for ; byteCount > 0; byteCount -= maxBatchBytes {
 		if err := p.limiter.WaitN(ctx, int(min(byteCount, maxBatchBytes))); err != nil {
 			return err
@@ -96,7 +83,7 @@ func (p *pacer) waitForProbe(ctx context.Context) error {
 func (p *pacer) beginProbe() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.rebuild.hasClientLoad || experiment == "inline" {
+	if !p.rebuild.hasClientLoad {
 		return 0
 	}
 	delay := getProbeDelay(time.Now())
@@ -147,9 +134,7 @@ func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLim
 	r.hasClientLoad = slowdown > 0
 	// Time spent in a probe says nothing about what the disks and the network deliver.
 	achieved = p.periodBytes / max(elapsed-p.periodProbeTime, pacePeriod/4).Seconds()
-	if experiment != "fixed" {
-		p.limiter.SetLimit(rate.Limit(r.choosePace(float64(p.limiter.Limit()), achieved, floor, slowdown)))
-	}
+	p.limiter.SetLimit(rate.Limit(r.choosePace(float64(p.limiter.Limit()), achieved, floor, slowdown)))
 	p.periodProbeTime = 0
 	p.periodStart, p.periodBodies, p.periodBytes = now, 0, 0
 	clear(p.slowdowns)

@@ -133,16 +133,7 @@ func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	slots := make(chan struct{}, maxFetchesPerReplica)
-	switch experiment {
-	case "small-window":
-		slots = make(chan struct{}, 2)
-	case "unlimited":
-		slots = make(chan struct{}, 64)
-	}
 	return s.walkMissing(ctx, w.group.ID(), maxLogIndex, func(chunks []shard.ChunkRow) error {
-		if experiment == "key-order" {
-			rand.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
-		}
 		for len(chunks) > 0 {
 			batch := takeBatch(chunks, s.pacer.getBatchBytes())
 			chunks = chunks[len(batch):]

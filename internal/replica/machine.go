@@ -21,7 +21,6 @@ type stateMachine struct {
 	bodies *chunkstore.Store
 	// removed are the chunks whose references the current batch deletes.
 	removed []chunk.ID
-	added   []chunk.Reference
 }
 
 // NewStateMachine returns the state machine of the node's replica of a shard.
@@ -38,15 +37,12 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 	if err != nil {
 		return nil, err
 	}
-	m.added = append(m.added, changes.Added...)
 	m.removed = append(m.removed, changes.Removed...)
 	return result, m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
 }
 
 // NotifyCommitted hints that bodies are garbage. The reference scan deletes those whose hint is dropped.
 func (m *stateMachine) NotifyCommitted() {
-	m.repair.FetchInline(m.shard, m.added)
-	m.added = nil
 	if len(m.removed) > 0 {
 		m.bodies.Delete(m.shard, m.removed...)
 		m.removed = nil
