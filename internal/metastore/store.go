@@ -4,7 +4,9 @@ package metastore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -77,7 +79,7 @@ func Open(config Config) (*Store, error) {
 	}}
 	options.EnsureDefaults()
 	database, err := pebble.Open(config.Directory, options)
-	if pebble.IsCorruptionError(err) {
+	if isDamage(err) {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if err != nil {
@@ -88,6 +90,13 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(err, database.Close())
 	}
 	return store, nil
+}
+
+// isDamage reports whether an error of pebble.Open is caused by the content of the directory.
+// Pebble does not mark a missing file or a truncated table as corruption, and has no error value for the latter.
+func isDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		err != nil && strings.Contains(err.Error(), "object size mismatch")
 }
 
 func (s *Store) checkFormat() error {
