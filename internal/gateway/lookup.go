@@ -4,15 +4,21 @@ import (
 	"context"
 	"hash/maphash"
 	"sync/atomic"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
-const hintSlotCount = 32 << 10
+const (
+	hintSlotCount = 32 << 10
+	// queryWithBodyTimeout bounds the wait for a leader whose body disk hangs while its Raft group works.
+	queryWithBodyTimeout = time.Second
+)
 
 // lookupKey is equal for Get queries that have the same answer.
 type lookupKey struct {
@@ -73,7 +79,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *
 				request.CachedChunk = id
 			}
 		}
-		answer, err := shard.queryLeader(ctx, method, request)
+		answer, err := shard.queryLeaderOrOmitBody(ctx, method, request)
 		defer buffer.ReleaseAll(answer.bodies)
 		if method == replica.QueryWithBody {
 			memory.release()
@@ -92,4 +98,18 @@ func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *
 		}
 		return answer.result, nil
 	})
+}
+
+// queryLeaderOrOmitBody repeats a slow QueryWithBody as a Query, so that another replica can supply the body.
+func (s *shardRouter) queryLeaderOrOmitBody(
+	ctx context.Context, method peer.Method[replica.QueryRequest, replica.QueryResponse], request *replica.QueryRequest,
+) (queryAnswer, error) {
+	if method == replica.QueryWithBody {
+		bodyContext, cancel := context.WithTimeout(ctx, queryWithBodyTimeout)
+		defer cancel()
+		if answer, err := s.queryLeader(bodyContext, method, request); err == nil || bodyContext.Err() == nil {
+			return answer, err
+		}
+	}
+	return s.queryLeader(ctx, replica.Query, request)
 }

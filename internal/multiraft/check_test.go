@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,6 +64,44 @@ func TestAnsweredCheckStillRefusesShorterLogs(t *testing.T) {
 		c.startNode(2)
 		c.waitUntil("the check is answered", func() bool { return len(c.getGroup(1).GetStatus().AwaitedNodes) == 0 })
 		c.requireNoLeader(20 * time.Second)
+	})
+}
+
+// answerProbes brings node 0 back without its replica, so it answers the check but takes no part in elections.
+func answerProbes(c *testCluster, answer probeAnswer) {
+	c.RestartNode(c.t, 0)
+	probeMethod.Handle(c.Endpoints[0], func(context.Context, cluster.NodeID, *probeRequest) (*probeAnswer, error) { return &answer, nil })
+	restored := c.getGroup(1)
+	c.waitUntil("the check is answered", func() bool {
+		isAnswered, err := callInGroup(c.t.Context(), restored, func() bool { return restored.check == nil || restored.check.isAnswered })
+		return isAnswered && err == nil
+	})
+}
+
+func getHardState(c *testCluster, index int) hardState {
+	group := c.getGroup(index)
+	state, err := callInGroup(c.t.Context(), group, func() hardState { return group.storage.state })
+	require.NoError(c.t, err)
+	return state
+}
+
+// Node 0 has forgotten the write too, so no answer reveals it. Only the marker does.
+func TestReplicaBehindItsMarkerVotesForNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		forgetWrite(c, false)
+		answerProbes(c, probeAnswer{})
+		c.requireNoLeader(20 * time.Second)
+	})
+}
+
+func TestCheckMovesPastEveryTermThatMayHoldAForgottenVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const answeredTerm = 100
+		c := newTestCluster(t, 3, 3)
+		forgetWrite(c, true)
+		answerProbes(c, probeAnswer{Term: answeredTerm})
+		require.Greater(t, getHardState(c, 1).Term, uint64(answeredTerm))
 	})
 }
 

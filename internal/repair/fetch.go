@@ -20,6 +20,8 @@ const (
 	// fetchTimeout allows for the wait behind other receivers at a source's rate limit.
 	fetchTimeout   = 2 * time.Minute
 	recheckTimeout = 10 * time.Second
+	// sourceReadTimeout bounds the time that a source spends on its disks for one fetch.
+	sourceReadTimeout = 5 * time.Second
 )
 
 var (
@@ -50,15 +52,39 @@ func (s *Service) handleFetch(ctx context.Context, _ cluster.NodeID, request *fe
 	if len(request.IDs) > maxBatchBodyCount {
 		return nil, nil, fmt.Errorf("fetch of %d bodies exceeds the limit of %d", len(request.IDs), maxBatchBodyCount)
 	}
-	if err := s.reads.Acquire(ctx, 1); err != nil {
-		return nil, nil, err
+	bodies, err := s.readForFetch(ctx, request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: the body disks did not answer within %s: %w", transport.ErrOverloaded, sourceReadTimeout, err)
 	}
-	defer s.reads.Release(1)
-	bodies := s.bodies.GetMany(ctx, chunkstore.ClassRepair, request.Shard, request.IDs)
 	if slices.ContainsFunc(bodies, func(body *buffer.Buffer) bool { return body != nil }) {
 		s.Foreground.recordRepairActivity()
 	}
 	return &fetchResponse{Slowdown: s.Foreground.GetSlowdown()}, bodies, nil
+}
+
+// readForFetch returns within sourceReadTimeout even if a disk hangs, so that the receiver turns to another source.
+func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) ([]*buffer.Buffer, error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceReadTimeout)
+	defer cancel()
+	if err := s.reads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	result := make(chan []*buffer.Buffer)
+	s.tasks.Go(func() {
+		defer s.reads.Release(1)
+		bodies := s.bodies.GetMany(ctx, chunkstore.ClassRepair, request.Shard, request.IDs)
+		select {
+		case result <- bodies:
+		case <-ctx.Done():
+			buffer.ReleaseAll(bodies)
+		}
+	})
+	select {
+	case bodies := <-result:
+		return bodies, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // handleRecheck trusts only its own verification, against its committed reference if it has one.

@@ -68,7 +68,7 @@ func truncateSegments(m *machine) {
 	}
 }
 
-// stall holds back some I/O on segment files.
+// stall holds back some I/O.
 type stall struct {
 	waiterCount atomic.Int32
 	release     func()
@@ -76,12 +76,25 @@ type stall struct {
 
 // stallSegments blocks each operation of that kind on the segments of machines until release or the end of the test.
 func (f *fixture) stallSegments(kind disktest.Operation, machines ...*machine) *stall {
+	return f.stallOperations(machines, func(volume simcluster.Volume, operation disktest.Operation, path string) bool {
+		return volume == simcluster.VolumeBodies && operation == kind && strings.HasSuffix(path, segmentSuffix)
+	})
+}
+
+// stallLog blocks the log writer of m at the marker, which is part of each log sync.
+func (f *fixture) stallLog(m *machine) *stall {
+	return f.stallOperations([]*machine{m}, func(volume simcluster.Volume, _ disktest.Operation, _ string) bool {
+		return volume == simcluster.VolumeRuntime
+	})
+}
+
+func (f *fixture) stallOperations(machines []*machine, isStalled func(simcluster.Volume, disktest.Operation, string) bool) *stall {
 	released := make(chan struct{})
 	s := &stall{release: sync.OnceFunc(func() { close(released) })}
 	f.stalls = append(f.stalls, s)
 	for _, m := range machines {
 		m.SetInjector(func(volume simcluster.Volume, operation disktest.Operation, path string) error {
-			if volume == simcluster.VolumeBodies && operation == kind && strings.HasSuffix(path, segmentSuffix) {
+			if isStalled(volume, operation, path) {
 				s.waiterCount.Add(1)
 				<-released
 			}

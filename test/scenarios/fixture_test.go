@@ -112,12 +112,17 @@ func (f *fixture) requireObjects(machines ...*machine) {
 	f.t.Helper()
 	for _, m := range machines {
 		for _, key := range slices.Sorted(maps.Keys(f.objects)) {
-			if expected := f.objects[key]; expected == nil {
-				f.requireStatus(http.StatusNotFound, m, http.MethodGet, key, nil)
-			} else {
-				require.True(f.t, bytes.Equal(expected, f.requireStatus(http.StatusOK, m, http.MethodGet, key, nil).Body), "body of %q on %s", key, m)
-			}
+			f.requireObject(m, key)
 		}
+	}
+}
+
+func (f *fixture) requireObject(m *machine, key string) {
+	f.t.Helper()
+	if expected := f.objects[key]; expected == nil {
+		f.requireStatus(http.StatusNotFound, m, http.MethodGet, key, nil)
+	} else {
+		require.True(f.t, bytes.Equal(expected, f.requireStatus(http.StatusOK, m, http.MethodGet, key, nil).Body), "body of %q on %s", key, m)
 	}
 }
 
