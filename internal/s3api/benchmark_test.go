@@ -44,6 +44,10 @@ func (b *nullBackend) Download(_ context.Context, _ *cluster.Bucket, _ *object.Q
 	return err
 }
 
+func (b *nullBackend) Query(context.Context, *cluster.Bucket, *object.Query) (*object.QueryResult, error) {
+	return &b.queryResult, nil
+}
+
 type nullResponseWriter struct {
 	header http.Header
 	status int
@@ -67,9 +71,6 @@ func BenchmarkRequest(b *testing.B) {
 func benchmarkRequest(b *testing.B, method string, data []byte, payloadHash string) {
 	backend := &nullBackend{Backend: newFakeBackend(b), data: bytes.Clone(data)}
 	backend.queryResult = object.QueryResult{Length: int64(len(data)), Version: &object.Version{Summary: object.Summary{ETag: "etag"}}}
-	require.NoError(b, backend.CreateBucket(b.Context(), &cluster.Bucket{Name: bucketName}))
-	server, err := NewServer(Config{Backend: backend, RootKeys: []cluster.AccessKey{{ID: rootKeyID, Secret: rootSecret}}})
-	require.NoError(b, err)
 	body := bytes.NewReader(nil)
 	request := httptest.NewRequest(method, "/photos/user-17/photo-123456.jpg?x-id=Operation", body)
 	request.Header.Set("Amz-Sdk-Invocation-Id", "8f0c4bd2-5a63-4a3e-9d52-0f6f3c1e7a11")
@@ -79,11 +80,30 @@ func benchmarkRequest(b *testing.B, method string, data []byte, payloadHash stri
 			request.Header.Set("X-Amz-Checksum-Crc32", computeCRC32(string(data)))
 		}
 	}
+	repeatRequest(b, backend, request, payloadHash, func() { body.Reset(data) })
+}
+
+func BenchmarkListObjectsV2(b *testing.B) {
+	backend := &nullBackend{Backend: newFakeBackend(b)}
+	for index := range object.MaxPageSize {
+		backend.queryResult.Entries = append(backend.queryResult.Entries, object.ListEntry{
+			Key: fmt.Sprintf("user-17/photo-%06d.jpg", index), Version: object.Summary{Size: 160 << 10, ETag: sigv4.EmptyPayloadHash[:32]},
+		})
+	}
+	request := httptest.NewRequest("GET", "/photos?list-type=2&encoding-type=url", nil)
+	repeatRequest(b, backend, request, sigv4.EmptyPayloadHash, func() {})
+}
+
+// repeatRequest signs request and serves it in each iteration, after a call of prepare.
+func repeatRequest(b *testing.B, backend Backend, request *http.Request, payloadHash string, prepare func()) {
+	require.NoError(b, backend.CreateBucket(b.Context(), &cluster.Bucket{Name: bucketName}))
+	server, err := NewServer(Config{Backend: backend, RootKeys: []cluster.AccessKey{{ID: rootKeyID, Secret: rootSecret}}})
+	require.NoError(b, err)
 	require.NoError(b, (&sigv4.Signer{AccessKeyID: rootKeyID, Secret: rootSecret}).Sign(request, payloadHash, time.Now()))
 	writer := &nullResponseWriter{header: http.Header{}}
 	b.ReportAllocs()
 	for b.Loop() {
-		body.Reset(data)
+		prepare()
 		clear(writer.header)
 		server.serveHTTP(writer, request)
 	}

@@ -156,6 +156,7 @@ func readResponse(t *testing.T, response *http.Response) testResponse {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
+	require.NotContains(t, string(body), `xmlns=""`)
 	var document errorDocument
 	if response.StatusCode >= http.StatusBadRequest && len(body) > 0 {
 		require.NoError(t, xml.Unmarshal(body, &document))

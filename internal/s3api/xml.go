@@ -93,8 +93,14 @@ func (r *request) readXML(maxSize int64, document any) error {
 	return decodeXML(data, document)
 }
 
+// newRootElement declares namespace as a plain attribute. With Name.Space, encoding/xml would put xmlns="" on every
+// child that has an XMLName field, and parsers that honour namespaces, such as that of s3fs, would skip those.
 func newRootElement(namespace, name string) xml.StartElement {
-	return xml.StartElement{Name: xml.Name{Space: namespace, Local: name}}
+	root := xml.StartElement{Name: xml.Name{Local: name}}
+	if namespace != "" {
+		root.Attr = []xml.Attr{{Name: xml.Name{Local: "xmlns"}, Value: namespace}}
+	}
+	return root
 }
 
 // writeXML responds with 200 and document as the element rootName.
