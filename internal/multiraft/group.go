@@ -25,6 +25,8 @@ type Status struct {
 	// Leader is zero during an election.
 	Leader   cluster.ReplicaID
 	IsLeader bool
+	// Term is the one in which Leader last changed.
+	Term uint64
 	// Membership has generation zero until a new replica has installed its first snapshot.
 	Membership   cluster.Membership
 	AppliedIndex uint64

@@ -152,7 +152,9 @@ func (g *Group) truncateLog(batch *pebble.Batch) error {
 func (g *Group) handleRoleChange(state *raft.SoftState) {
 	leader, isLeader := cluster.ReplicaID(state.Lead), state.RaftState == raft.StateLeader
 	if previous := g.status.Load(); previous.Leader != leader || previous.IsLeader != isLeader {
-		g.updateStatus(func(status *Status) { status.Leader, status.IsLeader = leader, isLeader })
+		g.updateStatus(func(status *Status) {
+			status.Leader, status.IsLeader, status.Term = leader, isLeader, g.storage.state.Term
+		})
 		g.proposals.failAll()
 		g.reads.failUnconfirmed()
 	}

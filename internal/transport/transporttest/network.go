@@ -33,7 +33,7 @@ type Network struct {
 	hosts             map[string]*Host
 	defaultConditions Conditions
 	conditions        map[string]Conditions
-	blockedLinks      map[link]bool
+	blockedLinks      map[link]int
 	isolatedHosts     map[string]bool
 }
 
@@ -41,7 +41,7 @@ type Network struct {
 func NewNetwork(seed uint64) *Network {
 	n := &Network{
 		random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*Host{}, conditions: map[string]Conditions{},
-		blockedLinks: map[link]bool{}, isolatedHosts: map[string]bool{},
+		blockedLinks: map[link]int{}, isolatedHosts: map[string]bool{},
 	}
 	n.changed.L = &n.mutex
 	return n
@@ -73,9 +73,12 @@ func (n *Network) SetConditions(conditions Conditions, hostNames ...string) {
 	})
 }
 
-// Block stalls the bytes that one host sends to another, and dials between them, until Heal.
-func (n *Network) Block(from, to string) {
-	n.update(func() { n.blockedLinks[link{from, to}] = true })
+// Block stalls the bytes that one host sends to another, and dials between them, until Unblock or Heal.
+func (n *Network) Block(from, to string) { n.update(func() { n.blockedLinks[link{from, to}]++ }) }
+
+// Unblock ends one Block. The link stays blocked while another one applies to it.
+func (n *Network) Unblock(from, to string) {
+	n.update(func() { n.blockedLinks[link{from, to}] = max(n.blockedLinks[link{from, to}]-1, 0) })
 }
 
 // Partition blocks both directions between each host of side and each host of otherSide.
@@ -83,7 +86,8 @@ func (n *Network) Partition(side, otherSide []string) {
 	n.update(func() {
 		for _, name := range side {
 			for _, otherName := range otherSide {
-				n.blockedLinks[link{name, otherName}], n.blockedLinks[link{otherName, name}] = true, true
+				n.blockedLinks[link{name, otherName}]++
+				n.blockedLinks[link{otherName, name}]++
 			}
 		}
 	})
@@ -113,7 +117,7 @@ func (n *Network) ResetConnections(hostName string) {
 }
 
 func (n *Network) isBlockedLocked(from, to string) bool {
-	return from != to && (n.blockedLinks[link{from, to}] || n.isolatedHosts[from] || n.isolatedHosts[to])
+	return from != to && (n.blockedLinks[link{from, to}] > 0 || n.isolatedHosts[from] || n.isolatedHosts[to])
 }
 
 func (n *Network) getConditionsLocked(hostName string) Conditions {

@@ -94,7 +94,7 @@ func (p *process) makeNodeConfig() node.Config {
 	for index := range m.cluster.config.BodyDirectoryCount {
 		config.BodyDirectories = append(config.BodyDirectories, GetBodyDirectory(index))
 	}
-	for index := range m.cluster.config.NodeCount {
+	for index := range max(m.cluster.config.NodeCount, len(m.cluster.ListMachines())) {
 		config.JoinAddresses = append(config.JoinAddresses, transporttest.GetAddress(index))
 	}
 	if configure := m.cluster.config.ConfigureNode; configure != nil {
@@ -108,6 +108,10 @@ func (p *process) run(started chan<- error) {
 	var err error
 	var reportOnce sync.Once
 	defer func() {
+		if n := p.node.Load(); n != nil {
+			// OnFatalError ended this goroutine while it closed the components that use the failed database.
+			_ = n.Metadata.Close()
+		}
 		p.machine.recordExit(p, err)
 		reportOnce.Do(func() { started <- cmp.Or(err, errProcessEnded) })
 		close(p.done)

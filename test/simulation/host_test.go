@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const (
+	restartInterval = 250 * time.Millisecond
+	// A volume of this size has the smallest segments.
+	volumeBytes     = 128 << 20
+	fullVolumeBytes = 256 << 10
+)
+
+// host is a machine with the faults that apply to it and a service manager that restarts its process.
+type host struct {
+	*simcluster.Machine
+	// downCount faults keep the process from starting, and fullCount faults keep the body volume full.
+	downCount, fullCount atomic.Int32
+	// bodyFaultCount faults may have taken a body disk out of service, which hides its bodies until a restart.
+	bodyFaultCount atomic.Int32
+	// isRetired means that the machine never starts again.
+	isRetired atomic.Bool
+
+	mutex     sync.Mutex
+	injectors []*simcluster.Injector
+}
+
+// addHost takes over machine.
+func (r *run) addHost(machine *simcluster.Machine) {
+	h := &host{Machine: machine}
+	machine.SetInjector(h.inject)
+	h.addInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
+		if isSync(volume, operation) {
+			time.Sleep(rand.N(r.schedule.diskLatency))
+		}
+		return nil
+	})
+	r.mutex.Lock()
+	r.hosts = append(r.hosts, h)
+	r.mutex.Unlock()
+	r.services.Go(func() { r.supervise(r.ctx, h) })
+}
+
+// isSync reports whether a delay of the operation acts as a slow sync. The metadata volume cannot be delayed,
+// but the log writer updates the marker before it acknowledges a sync.
+func isSync(volume simcluster.Volume, operation disktest.Operation) bool {
+	return volume == simcluster.VolumeBodies && operation == disktest.OpSync || volume == simcluster.VolumeRuntime && operation == disktest.OpWrite
+}
+
+func (h *host) addInjector(injector simcluster.Injector) (remove func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.injectors = append(slices.Clip(h.injectors), &injector)
+	return func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.injectors = slices.DeleteFunc(slices.Clone(h.injectors), func(other *simcluster.Injector) bool { return other == &injector })
+	}
+}
+
+func (h *host) inject(volume simcluster.Volume, operation disktest.Operation, path string) error {
+	h.mutex.Lock()
+	injectors := h.injectors
+	h.mutex.Unlock()
+	for _, injector := range injectors {
+		if err := (*injector)(volume, operation, path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) supervise(ctx context.Context, h *host) {
+	for isRunning := true; isRunning && !h.isRetired.Load(); isRunning = async.Sleep(ctx, restartInterval) {
+		capacity := int64(volumeBytes)
+		if h.fullCount.Load() > 0 {
+			capacity = fullVolumeBytes
+		}
+		h.GetDisks().Bodies.SetCapacity(capacity)
+		if err := h.GetExitError(); err != nil && !isExpectedExit(err) {
+			r.fail("%v", err)
+		}
+		if h.downCount.Load() == 0 {
+			// A failed start is also the exit error.
+			_ = h.Start()
+		}
+	}
+}
+
+func isExpectedExit(err error) bool {
+	// Pebble passes on only the text of a fatal error.
+	return strings.Contains(err.Error(), disktest.ErrInjected.Error()) || errors.Is(err, disk.ErrNoSpace) || errors.Is(err, control.ErrNodeRemoved)
+}

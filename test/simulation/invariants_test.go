@@ -1,0 +1,225 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const (
+	leaderSampleInterval = 200 * time.Millisecond
+	// stateCheckCount is the number of times that rows and copies are checked during a schedule's faults.
+	stateCheckCount = 16
+	// collectionTimeout covers the retention of replaced versions, the expiry of abandoned uploads and a scan.
+	collectionTimeout = 90 * time.Minute
+	requiredCopyCount = 2
+)
+
+// groupPosition is a term or a log index of a group.
+type groupPosition struct {
+	group    cluster.GroupID
+	position uint64
+}
+
+type stateDigest struct {
+	replica cluster.ReplicaID
+	hash    uint64
+}
+
+// invariantChecker inspects the nodes while every other goroutine is blocked.
+type invariantChecker struct {
+	*run
+	hashSeed maphash.Seed
+	leaders  map[groupPosition]cluster.ReplicaID
+	digests  map[groupPosition]stateDigest
+}
+
+// replicaSample is an initialized replica on a running node.
+type replicaSample struct {
+	node   *node.Node
+	group  cluster.GroupID
+	status *multiraft.Status
+}
+
+func newInvariantChecker(r *run) *invariantChecker {
+	return &invariantChecker{
+		run: r, hashSeed: maphash.MakeSeed(), leaders: map[groupPosition]cluster.ReplicaID{}, digests: map[groupPosition]stateDigest{},
+	}
+}
+
+func (c *invariantChecker) watch(ctx context.Context) {
+	var stateCheckTime time.Time
+	for async.Sleep(ctx, leaderSampleInterval) {
+		err := c.checkLeaders(c.sampleReplicas())
+		if time.Since(stateCheckTime) >= c.schedule.duration/stateCheckCount {
+			stateCheckTime = time.Now()
+			synctest.Wait()
+			replicas := c.sampleReplicas()
+			err = errors.Join(err, c.checkRows(replicas), c.checkCopies(replicas))
+		}
+		if err != nil {
+			c.fail("invariant: %v", err)
+		}
+	}
+}
+
+func (c *invariantChecker) sampleReplicas() (replicas []replicaSample) {
+	for _, h := range c.listHosts() {
+		if n := h.GetNode(); n != nil {
+			for _, group := range n.Host.ListGroups() {
+				if status := group.GetStatus(); status.Membership.Generation > 0 && group.Context().Err() == nil {
+					replicas = append(replicas, replicaSample{n, group.ID(), status})
+				}
+			}
+		}
+	}
+	return replicas
+}
+
+// checkLeaders checks that no term has two leaders.
+func (c *invariantChecker) checkLeaders(replicas []replicaSample) error {
+	for _, replica := range replicas {
+		if status := replica.status; status.Leader != 0 {
+			term := groupPosition{replica.group, status.Term}
+			if leader, isKnown := c.leaders[term]; isKnown && leader != status.Leader {
+				return fmt.Errorf("group %s has leaders %s and %s in term %d", replica.group, leader, status.Leader, status.Term)
+			}
+			c.leaders[term] = status.Leader
+		}
+	}
+	return nil
+}
+
+func forEachRow(reader pebble.Reader, prefix []byte, visit func(key, value []byte) error) error {
+	iterator, err := metastore.NewPrefixIterator(reader, prefix)
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = visit(iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// checkRows checks that replicas at one applied index have the same rows and membership, now or at an earlier check.
+func (c *invariantChecker) checkRows(replicas []replicaSample) error {
+	for _, replica := range replicas {
+		var hash maphash.Hash
+		hash.SetSeed(c.hashSeed)
+		fmt.Fprint(&hash, replica.status.Membership)
+		err := forEachRow(replica.node.Metadata, metastore.SpaceState.MakeGroupKey(replica.group), func(key, value []byte) error {
+			hash.Write(key)
+			hash.Write(value)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		index := groupPosition{replica.group, replica.status.AppliedIndex}
+		if known, isKnown := c.digests[index]; isKnown && known.hash != hash.Sum64() {
+			return fmt.Errorf("replicas %s and %s of group %s differ at index %d", known.replica, replica.status.ID, replica.group, index.position)
+		}
+		c.digests[index] = stateDigest{replica.status.ID, hash.Sum64()}
+	}
+	return nil
+}
+
+// checkCopies checks that each reference of a shard's most advanced replica has two indexed bodies.
+// A machine that is damaged or cannot be inspected counts as having one.
+func (c *invariantChecker) checkCopies(replicas []replicaSample) error {
+	var nodes []*node.Node
+	assumedCount, damagedHost := 0, c.getDamage().host
+	if damagedHost != nil {
+		assumedCount++
+	}
+	for _, h := range c.listHosts() {
+		switch n := h.GetNode(); {
+		case h == damagedHost:
+		case n == nil || h.bodyFaultCount.Load() > 0 || h.fullCount.Load() > 0:
+			assumedCount++
+		default:
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortFunc(replicas, func(first, second replicaSample) int {
+		return int(second.status.AppliedIndex - first.status.AppliedIndex)
+	})
+	for group := range cluster.GroupID(c.schedule.cluster.ShardCount) {
+		index := slices.IndexFunc(replicas, func(replica replicaSample) bool { return replica.group == group })
+		if index < 0 || assumedCount >= requiredCopyCount {
+			continue
+		}
+		err := forEachRow(replicas[index].node.Metadata, shard.MakeChunkTablePrefix(group), func(key, _ []byte) error {
+			id, copyCount := metastore.ParseChunkID(key), assumedCount
+			for _, n := range nodes {
+				hasBody, err := chunkstore.HasBody(n.Metadata, group, id)
+				if hasBody {
+					copyCount++
+				}
+				if err != nil || copyCount == requiredCopyCount {
+					return err
+				}
+			}
+			return fmt.Errorf("chunk %s of shard %s has %d copies, of which %d are assumed", id, group, copyCount, assumedCount)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForCollection waits until the shards reference only their objects' chunks, and the disks hold only those.
+func (c *invariantChecker) waitForCollection() (err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, collectionTimeout)
+	defer cancel()
+	simcluster.WaitUntil(ctx, 15*time.Second, func() bool {
+		err = nil
+		for _, h := range c.listHosts() {
+			if n := h.GetNode(); n != nil {
+				err = errors.Join(err, findGarbage(h, n))
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+func findGarbage(h *host, n *node.Node) error {
+	var referencedBytes, storedBytes int64
+	for _, group := range n.Host.ListGroups() {
+		if group.ID() == cluster.ControlGroup {
+			continue
+		}
+		state, err := shard.ReadState(n.Metadata, group.ID())
+		if err != nil {
+			return err
+		}
+		if state.ChunkBytes != state.ObjectBytes {
+			return fmt.Errorf("shard %s on %s has %d bytes of chunks and %d bytes of objects", group.ID(), h, state.ChunkBytes, state.ObjectBytes)
+		}
+		referencedBytes += state.ChunkBytes
+	}
+	for _, disk := range n.Bodies.ListDisks() {
+		storedBytes += disk.LiveBytes
+	}
+	if storedBytes != referencedBytes {
+		return fmt.Errorf("%s stores %d bytes of bodies and references %d", h, storedBytes, referencedBytes)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const (
+	maxMachineCount      = 12
+	commandTimeout       = 15 * time.Second
+	commandRetryInterval = time.Second
+)
+
+// runCommand runs an admin operation on a random node.
+func runCommand[Input, Output any](ctx context.Context, r *run, operation adminapi.Operation[Input, Output], input Input) (*Output, error) {
+	machine, err := r.cluster.SelectRunningMachine()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	output, err := simcluster.CallAdmin(ctx, machine, operation, &input)
+	if !errors.Is(err, context.Canceled) {
+		r.cluster.Logf("%s %+v on %s: %+v, error %v", operation.Path, input, machine, output, err)
+	}
+	return output, err
+}
+
+func (f *fault) addNode() { f.addMachine() }
+
+func (r *run) addMachine() (isAdded bool) {
+	r.mutex.Lock()
+	var machine *simcluster.Machine
+	if len(r.cluster.ListMachines()) < maxMachineCount {
+		machine = r.cluster.AddMachine()
+	}
+	r.mutex.Unlock()
+	if machine != nil {
+		r.addHost(machine)
+	}
+	return machine != nil
+}
+
+// drainNode cancels the drain when the fault ends, unless the node has been removed by then.
+func (f *fault) drainNode() {
+	// A cancellation would race with the removal in another drain of the same node.
+	if f.isDraining.Swap(true) {
+		return
+	}
+	defer f.isDraining.Store(false)
+	_, _ = runCommand(f.ctx, f.run, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: f.target.Name, IsSet: true})
+	for async.Sleep(f.ctx, commandRetryInterval) {
+		progress, err := runCommand(f.ctx, f.run, adminapi.GetDrainProgress, adminapi.NodeRequest{Node: f.target.Name})
+		if err == nil && progress.IsDraining && progress.IsSafeToRemove && len(f.listHosts()) > 3 {
+			f.retireHost(f.target)
+			return
+		}
+	}
+	if f.random.IntN(2) == 0 {
+		_, _ = runCommand(f.run.ctx, f.run, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: f.target.Name})
+	}
+}
+
+// replaceMachine destroys a machine for good and adds one with another name.
+func (f *fault) replaceMachine() {
+	if f.beginDamage(false) && f.addMachine() {
+		f.target.isRetired.Store(true)
+		f.target.CutPower(0)
+		f.wait()
+		f.retireHost(f.target)
+	}
+}
+
+// retireHost does what the documentation asks of an operator whose machine will never return.
+// It continues in the background until the node is removed.
+func (r *run) retireHost(h *host) {
+	h.isRetired.Store(true)
+	h.Kill()
+	r.services.Go(func() {
+		for isRunning := true; isRunning; isRunning = async.Sleep(r.ctx, commandRetryInterval) {
+			if clusterMap := r.cluster.GetMap(); clusterMap != nil && clusterMap.FindNode(h.Name) != nil {
+				if _, err := runCommand(r.ctx, r, adminapi.RemoveNode, adminapi.RemoveRequest{Node: h.Name}); err != nil {
+					_, _ = runCommand(r.ctx, r, adminapi.SkipNode, adminapi.NodeRequest{Node: h.Name})
+				}
+			}
+		}
+	})
+}
+
+func (f *fault) drainDisk() {
+	if f.schedule.cluster.BodyDirectoryCount > 1 {
+		_, _ = runCommand(f.ctx, f.run, adminapi.DrainDisk, adminapi.DiskRequest{Node: f.target.Name, Directory: simcluster.GetBodyDirectory(0)})
+	}
+}

@@ -1,0 +1,169 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/bench/history"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const (
+	registerBucket = "registers"
+	// requestTimeout is that of simcluster's S3 client.
+	requestTimeout = 10 * time.Second
+	// healTimeout is promise P5.
+	healTimeout = 10 * time.Minute
+	// scrubTime covers the scrub's start delay and one full interval.
+	scrubTime = 6*time.Minute + 30*time.Second
+	// registerOperationCount is about the number of requests that the register clients send in a schedule.
+	registerOperationCount = 240
+	registerClientCount    = 4
+)
+
+// run is one execution of a schedule.
+type run struct {
+	t        *testing.T
+	cluster  *simcluster.Cluster
+	schedule *schedule
+	// ctx ends with the run or at its first failure. The goroutines of services run until then.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	services   sync.WaitGroup
+	isDraining atomic.Bool
+
+	mutex  sync.Mutex
+	hosts  []*host
+	damage damageRecord
+}
+
+func newRun(t *testing.T, c *simcluster.Cluster, s *schedule) *run {
+	r := &run{t: t, cluster: c, schedule: s}
+	r.ctx, r.cancel = context.WithCancel(t.Context())
+	return r
+}
+
+// fail reports the first failure and ends the run. Any goroutine may call it.
+func (r *run) fail(format string, values ...any) {
+	if r.ctx.Err() == nil {
+		r.cancel()
+		r.cluster.Logf("FAILURE: %s", fmt.Sprintf(format, values...))
+		r.t.Errorf("FAILURE: "+format, values...)
+	}
+}
+
+// requireSuccess ends the test's goroutine after an error or an earlier failure.
+func (r *run) requireSuccess(phase string, err error) {
+	if err != nil {
+		r.fail("%s: %v", phase, err)
+	}
+	if r.t.Failed() {
+		r.t.FailNow()
+	}
+}
+
+// listHosts returns the machines that are not retired.
+func (r *run) listHosts() []*host {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.isRetired.Load() })
+}
+
+func (r *run) execute() {
+	defer r.services.Wait()
+	defer r.cancel()
+	s := r.schedule
+	_, err := runCommand(r.ctx, r, adminapi.UpdateSettings, adminapi.Settings{
+		ReplaceAfterMillis: new(s.replaceAfter.Milliseconds()), SpreadAfterMillis: new(s.spreadAfter.Milliseconds()),
+	})
+	require.NoError(r.t, err)
+	registers, err := history.NewRecorder(r.cluster.NewS3Client(registerBucket), history.Config{
+		Prefix: "keys", Seed: s.cluster.Seed, ClientCount: registerClientCount, HotKeyCount: 3,
+		MaxSize: 3 * int64(s.cluster.ChunkSize), Interval: s.duration * registerClientCount / registerOperationCount,
+	})
+	require.NoError(r.t, err)
+	versions := newVersionWorkload(r)
+	for _, machine := range r.cluster.ListMachines() {
+		r.addHost(machine)
+	}
+	invariants := newInvariantChecker(r)
+	r.services.Go(func() { invariants.watch(r.ctx) })
+
+	r.runFaults(registers.Run, versions.runClient, r.watchDamage)
+	r.cluster.Logf("all faults have ended")
+	faultEndTime := time.Now()
+	r.requireSuccess("faults", nil)
+	r.requireSuccess("heal", r.cluster.WaitForStatus(healTimeout, r.isConverged))
+
+	// A healed cluster serves: every request of this last burst must succeed.
+	r.requireSuccess("write after healing", versions.writeOnEveryNode())
+	if s.isLong {
+		r.requireSuccess("abort uploads", versions.abortUploads())
+		async.Sleep(r.ctx, time.Until(faultEndTime.Add(scrubTime)))
+		r.requireSuccess("collect garbage", invariants.waitForCollection())
+	} else if r.getDamage().isSilent {
+		// In place of the scrub, which only a long schedule waits for.
+		_ = r.cluster.Verify(r.ctx)
+	}
+	r.requireSuccess("heal again", r.cluster.WaitForStatus(healTimeout, r.isConverged))
+	r.requireSuccess("verify", r.verifyCopies())
+	r.requireSuccess("read back", registers.ReadBack(r.ctx))
+	r.requireSuccess("read versions back", versions.checkAllKeys())
+	r.requireSuccess("check history", checkHistory(registers.GetHistory()))
+	r.t.Logf("%v, %d versioned keys, %s simulated", registers.GetHistory().CountOutcomes(), len(versions.keys), time.Since(faultEndTime)+s.duration)
+}
+
+// runFaults runs the steps and the workloads for the schedule's duration.
+func (r *run) runFaults(workloads ...func(context.Context)) {
+	ctx, cancel := context.WithTimeout(r.ctx, r.schedule.duration)
+	defer cancel()
+	var tasks sync.WaitGroup
+	for _, workload := range workloads {
+		tasks.Go(func() { workload(ctx) })
+	}
+	for _, s := range r.schedule.steps {
+		tasks.Go(func() {
+			if async.Sleep(ctx, s.start) {
+				r.injectFault(ctx, s)
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+// isConverged reports whether the cluster is healed, moves nothing and consists of exactly the remaining machines.
+func (r *run) isConverged(status *adminapi.Status) bool {
+	hostCount := len(r.listHosts())
+	return r.t.Failed() || isSettled(status) && status.NodeCount == hostCount && status.AnsweringNodeCount == hostCount
+}
+
+// verifyCopies repeats a verification only if a planned move overlapped it.
+func (r *run) verifyCopies() error {
+	for {
+		version := r.cluster.GetMap().Version
+		err := r.cluster.Verify(r.ctx)
+		if err == nil || r.cluster.GetMap().Version == version {
+			return err
+		}
+		if err := r.cluster.WaitForStatus(healTimeout, r.isConverged); err != nil {
+			return err
+		}
+	}
+}
+
+// checkHistory accepts a history without an acknowledged write, since the faults may leave no time for one.
+func checkHistory(operations history.History) error {
+	if !slices.ContainsFunc(operations, func(o history.Operation) bool { return o.Kind == history.KindPut && o.Outcome == history.OutcomeOK }) {
+		operations = append(operations, history.Operation{Kind: history.KindPut, Key: "unused", ETag: "unused", Outcome: history.OutcomeOK})
+	}
+	return history.Check(operations, 0)
+}

@@ -1,0 +1,62 @@
+// Package simulation runs seeded fault schedules against whole clusters. docs/simulation.md describes it.
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const (
+	schedulesPerCore = 12
+	// processTimeout is real time. It ends a schedule whose simulated clock has stopped, with a goroutine dump.
+	processTimeout = 5 * time.Minute
+	// maxReportedLineCount bounds the output of one failed schedule.
+	maxReportedLineCount = 1500
+)
+
+var (
+	firstSeed     = flag.Uint64("simulation.first-seed", 1, "seed of the first schedule")
+	scheduleCount = flag.Uint64("simulation.count", uint64(schedulesPerCore*runtime.GOMAXPROCS(0)),
+		"number of schedules; 1 runs the schedule in the test's own process")
+)
+
+// TestSchedules gives each schedule a process of its own, so that a panic or a hang is reported with its seed.
+func TestSchedules(t *testing.T) {
+	if *scheduleCount == 1 {
+		s := generateSchedule(*firstSeed)
+		t.Log(s)
+		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) { newRun(t, c, s).execute() })
+		return
+	}
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			if output, err := runInProcess(t.Context(), seed); err != nil {
+				lines := strings.Split(string(output), "\n")
+				t.Errorf("%v\n%s\nrepeat it with: go test ./test/simulation -simulation.count 1 -simulation.first-seed %d -count 20\n%s",
+					err, generateSchedule(seed), seed, strings.Join(lines[max(len(lines)-maxReportedLineCount, 0):], "\n"))
+			}
+		})
+	}
+}
+
+func runInProcess(ctx context.Context, seed uint64) ([]byte, error) {
+	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSchedules$", "-test.timeout="+processTimeout.String(),
+		"-simulation.log", "-simulation.count=1", fmt.Sprint("-simulation.first-seed=", seed))
+	// One thread is cheapest. Every eighth schedule has two, so that goroutines also run in parallel.
+	threadCount := 1
+	if seed%8 == 0 {
+		threadCount = 2
+	}
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=400")
+	return command.CombinedOutput()
+}
