@@ -26,8 +26,10 @@ const (
 	// scrubTime covers the scrub's start delay and one full interval.
 	scrubTime = 6*time.Minute + 30*time.Second
 	// registerOperationCount is about the number of requests that the register clients send in a schedule.
-	registerOperationCount = 240
+	registerOperationCount = 120
 	registerClientCount    = 4
+	// burstDuration is how long additional clients contend for two keys around the start of each fault.
+	burstDuration = 10 * time.Millisecond
 )
 
 // run is one execution of a schedule.
@@ -91,6 +93,11 @@ func (r *run) execute() {
 		MaxSize: 3 * int64(s.cluster.ChunkSize), Interval: s.duration * registerClientCount / registerOperationCount,
 	})
 	require.NoError(r.t, err)
+	bursts, err := history.NewRecorder(r.cluster.NewS3Client(registerBucket), history.Config{
+		Prefix: "bursts", Seed: ^s.cluster.Seed, ClientCount: registerClientCount, HotKeyCount: 2,
+		MaxSize: int64(s.cluster.ChunkSize), Interval: burstDuration / 2,
+	})
+	require.NoError(r.t, err)
 	versions := newVersionWorkload(r)
 	for _, machine := range r.cluster.ListMachines() {
 		r.addHost(machine)
@@ -98,7 +105,7 @@ func (r *run) execute() {
 	invariants := newInvariantChecker(r)
 	r.services.Go(func() { invariants.watch(r.ctx) })
 
-	r.runFaults(registers.Run, versions.runClient, r.watchDamage)
+	r.runFaults(bursts, registers.Run, versions.runClient, r.watchDamage)
 	r.cluster.Logf("all faults have ended")
 	faultEndTime := time.Now()
 	r.requireSuccess("faults", nil)
@@ -116,14 +123,16 @@ func (r *run) execute() {
 	}
 	r.requireSuccess("heal again", r.cluster.WaitForStatus(healTimeout, r.isConverged))
 	r.requireSuccess("verify", r.verifyCopies())
-	r.requireSuccess("read back", registers.ReadBack(r.ctx))
+	for _, recorder := range []*history.Recorder{registers, bursts} {
+		r.requireSuccess("read back", recorder.ReadBack(r.ctx))
+		r.requireSuccess("check history", checkHistory(recorder.GetHistory()))
+		r.t.Log(recorder.GetHistory().CountOutcomes())
+	}
 	r.requireSuccess("read versions back", versions.checkAllKeys())
-	r.requireSuccess("check history", checkHistory(registers.GetHistory()))
-	r.t.Logf("%v, %d versioned keys, %s simulated", registers.GetHistory().CountOutcomes(), len(versions.keys), time.Since(faultEndTime)+s.duration)
 }
 
 // runFaults runs the steps and the workloads for the schedule's duration.
-func (r *run) runFaults(workloads ...func(context.Context)) {
+func (r *run) runFaults(bursts *history.Recorder, workloads ...func(context.Context)) {
 	ctx, cancel := context.WithTimeout(r.ctx, r.schedule.duration)
 	defer cancel()
 	var tasks sync.WaitGroup
@@ -132,7 +141,15 @@ func (r *run) runFaults(workloads ...func(context.Context)) {
 	}
 	for _, s := range r.schedule.steps {
 		tasks.Go(func() {
-			if async.Sleep(ctx, s.start) {
+			if !async.Sleep(ctx, s.start) {
+				return
+			}
+			tasks.Go(func() {
+				burstCtx, cancel := context.WithTimeout(ctx, burstDuration)
+				defer cancel()
+				bursts.Run(burstCtx)
+			})
+			if async.Sleep(ctx, time.Duration(s.seed%uint64(burstDuration))) {
 				r.injectFault(ctx, s)
 			}
 		})

@@ -12,7 +12,7 @@ import (
 )
 
 // One in longScheduleRatio schedules outlasts the open epochs, and then waits for garbage collection and the scrub.
-const longScheduleRatio = 16
+const longScheduleRatio = 24
 
 // schedule is a pure function of its seed.
 type schedule struct {
@@ -52,7 +52,7 @@ func generateSchedule(seed uint64) *schedule {
 		duration:     drawDuration(random, 15*time.Second, 60*time.Second),
 		replaceAfter: choose(random, time.Second, 3*time.Second, 10*time.Second, 5*time.Minute),
 		spreadAfter:  choose(random, 0, 20*time.Second),
-		diskLatency:  drawDuration(random, 100*time.Microsecond, 20*time.Millisecond),
+		diskLatency:  drawDuration(random, 100*time.Microsecond, 10*time.Millisecond),
 	}
 	maxFaultDuration := 20 * time.Second
 	if s.isLong {

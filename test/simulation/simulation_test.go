@@ -57,6 +57,6 @@ func runInProcess(ctx context.Context, seed uint64) ([]byte, error) {
 	if seed%8 == 0 {
 		threadCount = 2
 	}
-	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=400")
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=600", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1")
 	return command.CombinedOutput()
 }
