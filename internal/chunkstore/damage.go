@@ -148,6 +148,9 @@ func (s *Store) finishDamagedSegment(segment *segment, isLost bool) error {
 		size, err = s.config.FileSystem.GetSize(segment.getPath())
 		if s.handleSegmentError(segment, err); err == nil {
 			err = s.markSealed(segment, size)
+		} else if !isResourceError(err) {
+			// The file or its disk was lost during the check, which maintenance repeats.
+			return nil
 		}
 	}
 	if err != nil {

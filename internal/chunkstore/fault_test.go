@@ -206,3 +206,21 @@ func TestRecoveryReadsPastBadHeaderAndIgnoresEmbeddedSegment(t *testing.T) {
 		f.requireAbsent(deleted, container)
 	})
 }
+
+func TestStartSurvivesTheLossOfASegmentThatItIsChecking(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		bodies := f.putBodies(2, 5000)
+		path, entry := f.locate(bodies[1])
+		f.close()
+		f.bodyFiles.TruncateFile(path, entry.offset)
+		f.bodyFiles.SetInjector(func(operation disktest.Operation, readPath string) error {
+			if operation == disktest.OpRead && readPath == path {
+				f.bodyFiles.DeleteAll(path)
+			}
+			return nil
+		})
+		require.NoError(f.t, f.open())
+		waitForMaintenance()
+		f.requireAbsent(bodies[1])
+	})
+}
