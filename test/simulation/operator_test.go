@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -83,6 +84,7 @@ func (r *run) retireHost(h *host) {
 	h.Kill()
 	r.services.Go(func() {
 		for isRunning := true; isRunning; isRunning = async.Sleep(r.ctx, commandRetryInterval) {
+			r.cluster.RedirectS3Clients(h.Machine, slices.MaxFunc(r.listHosts(), func(first, second *host) int { return first.Index - second.Index }).Machine)
 			if clusterMap := r.cluster.GetMap(); clusterMap != nil && clusterMap.FindNode(h.Name) != nil {
 				if _, err := runCommand(r.ctx, r, adminapi.RemoveNode, adminapi.RemoveRequest{Node: h.Name}); err != nil {
 					_, _ = runCommand(r.ctx, r, adminapi.SkipNode, adminapi.NodeRequest{Node: h.Name})

@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/bench/history"
+	"github.com/kavrel/kavrel/internal/bench/s3client"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -28,7 +29,7 @@ const (
 	// registerOperationCount is about the number of requests that the register clients send in a schedule.
 	registerOperationCount = 120
 	registerClientCount    = 4
-	// burstDuration is how long additional clients contend for two keys around the start of each fault.
+	// burstDuration is how long additional clients contend for one key around the start of each fault.
 	burstDuration = 10 * time.Millisecond
 )
 
@@ -42,6 +43,9 @@ type run struct {
 	cancel     context.CancelFunc
 	services   sync.WaitGroup
 	isDraining atomic.Bool
+
+	registerClient *s3client.Client
+	recorders      []*history.Recorder
 
 	mutex  sync.Mutex
 	hosts  []*host
@@ -80,7 +84,8 @@ func (r *run) listHosts() []*host {
 	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.isRetired.Load() })
 }
 
-func (r *run) execute() {
+// execute returns the history of the register clients.
+func (r *run) execute() (operations history.History) {
 	defer r.services.Wait()
 	defer r.cancel()
 	s := r.schedule
@@ -88,16 +93,11 @@ func (r *run) execute() {
 		ReplaceAfterMillis: new(s.replaceAfter.Milliseconds()), SpreadAfterMillis: new(s.spreadAfter.Milliseconds()),
 	})
 	require.NoError(r.t, err)
-	registers, err := history.NewRecorder(r.cluster.NewS3Client(registerBucket), history.Config{
+	r.registerClient = r.cluster.NewS3Client(registerBucket)
+	registers := r.addRecorder(history.Config{
 		Prefix: "keys", Seed: s.cluster.Seed, ClientCount: registerClientCount, HotKeyCount: 3,
 		MaxSize: 3 * int64(s.cluster.ChunkSize), Interval: s.duration * registerClientCount / registerOperationCount,
 	})
-	require.NoError(r.t, err)
-	bursts, err := history.NewRecorder(r.cluster.NewS3Client(registerBucket), history.Config{
-		Prefix: "bursts", Seed: ^s.cluster.Seed, ClientCount: registerClientCount, HotKeyCount: 2,
-		MaxSize: int64(s.cluster.ChunkSize), Interval: burstDuration / 2,
-	})
-	require.NoError(r.t, err)
 	versions := newVersionWorkload(r)
 	for _, machine := range r.cluster.ListMachines() {
 		r.addHost(machine)
@@ -105,7 +105,7 @@ func (r *run) execute() {
 	invariants := newInvariantChecker(r)
 	r.services.Go(func() { invariants.watch(r.ctx) })
 
-	r.runFaults(bursts, registers.Run, versions.runClient, r.watchDamage)
+	r.runFaults(registers.Run, versions.runClient, r.watchDamage)
 	r.cluster.Logf("all faults have ended")
 	faultEndTime := time.Now()
 	r.requireSuccess("faults", nil)
@@ -123,23 +123,34 @@ func (r *run) execute() {
 	}
 	r.requireSuccess("heal again", r.cluster.WaitForStatus(healTimeout, r.isConverged))
 	r.requireSuccess("verify", r.verifyCopies())
-	for _, recorder := range []*history.Recorder{registers, bursts} {
+	for _, recorder := range r.recorders {
 		r.requireSuccess("read back", recorder.ReadBack(r.ctx))
-		r.requireSuccess("check history", checkHistory(recorder.GetHistory()))
-		r.t.Log(recorder.GetHistory().CountOutcomes())
+		operations = append(operations, recorder.GetHistory()...)
 	}
 	r.requireSuccess("read versions back", versions.checkAllKeys())
+	return operations
+}
+
+func (r *run) addRecorder(config history.Config) *history.Recorder {
+	recorder, err := history.NewRecorder(r.registerClient, config)
+	require.NoError(r.t, err)
+	r.recorders = append(r.recorders, recorder)
+	return recorder
 }
 
 // runFaults runs the steps and the workloads for the schedule's duration.
-func (r *run) runFaults(bursts *history.Recorder, workloads ...func(context.Context)) {
+func (r *run) runFaults(workloads ...func(context.Context)) {
 	ctx, cancel := context.WithTimeout(r.ctx, r.schedule.duration)
 	defer cancel()
 	var tasks sync.WaitGroup
 	for _, workload := range workloads {
 		tasks.Go(func() { workload(ctx) })
 	}
-	for _, s := range r.schedule.steps {
+	for index, s := range r.schedule.steps {
+		bursts := r.addRecorder(history.Config{
+			Prefix: fmt.Sprint("burst-", index), Seed: s.seed, ClientCount: registerClientCount, HotKeyCount: 1,
+			MaxSize: int64(r.schedule.cluster.ChunkSize), Interval: burstDuration / 2,
+		})
 		tasks.Go(func() {
 			if !async.Sleep(ctx, s.start) {
 				return
@@ -178,9 +189,10 @@ func (r *run) verifyCopies() error {
 }
 
 // checkHistory accepts a history without an acknowledged write, since the faults may leave no time for one.
+// It runs outside the bubble, where its timeout is real.
 func checkHistory(operations history.History) error {
 	if !slices.ContainsFunc(operations, func(o history.Operation) bool { return o.Kind == history.KindPut && o.Outcome == history.OutcomeOK }) {
 		operations = append(operations, history.Operation{Kind: history.KindPut, Key: "unused", ETag: "unused", Outcome: history.OutcomeOK})
 	}
-	return history.Check(operations, 0)
+	return history.Check(operations, time.Minute)
 }

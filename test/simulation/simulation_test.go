@@ -12,13 +12,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/bench/history"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
 const (
 	schedulesPerCore = 12
 	// processTimeout is real time. It ends a schedule whose simulated clock has stopped, with a goroutine dump.
-	processTimeout = 5 * time.Minute
+	processTimeout = 4 * time.Minute
 	// maxReportedLineCount bounds the output of one failed schedule.
 	maxReportedLineCount = 1500
 )
@@ -34,14 +38,21 @@ func TestSchedules(t *testing.T) {
 	if *scheduleCount == 1 {
 		s := generateSchedule(*firstSeed)
 		t.Log(s)
-		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) { newRun(t, c, s).execute() })
+		var operations history.History
+		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) { operations = newRun(t, c, s).execute() })
+		t.Log(operations.CountOutcomes())
+		require.NoError(t, checkHistory(operations))
 		return
 	}
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			if output, err := runInProcess(t.Context(), seed); err != nil {
-				lines := strings.Split(string(output), "\n")
+			output, err := runInProcess(t.Context(), seed)
+			if isEndedByFailedDatabase(output) {
+				t.Skip("Pebble panicked in a node that had already exited after an injected sync error")
+			}
+			if err != nil {
+				lines := strings.Split(output, "\n")
 				t.Errorf("%v\n%s\nrepeat it with: go test ./test/simulation -simulation.count 1 -simulation.first-seed %d -count 20\n%s",
 					err, generateSchedule(seed), seed, strings.Join(lines[max(len(lines)-maxReportedLineCount, 0):], "\n"))
 			}
@@ -49,7 +60,7 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
-func runInProcess(ctx context.Context, seed uint64) ([]byte, error) {
+func runInProcess(ctx context.Context, seed uint64) (string, error) {
 	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSchedules$", "-test.timeout="+processTimeout.String(),
 		"-simulation.log", "-simulation.count=1", fmt.Sprint("-simulation.first-seed=", seed))
 	// One thread is cheapest. Every eighth schedule has two, so that goroutines also run in parallel.
@@ -58,5 +69,15 @@ func runInProcess(ctx context.Context, seed uint64) ([]byte, error) {
 		threadCount = 2
 	}
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=600", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1")
-	return command.CombinedOutput()
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+// isEndedByFailedDatabase recognizes a limit of the simulation. A real process is gone after a failed sync of
+// its metadata. A simulated one still closes its components, and Pebble may panic at one of their writes.
+func isEndedByFailedDatabase(output string) bool {
+	log, trace, _ := strings.Cut(output, "\npanic: ")
+	firstGoroutine, _, _ := strings.Cut(trace, "\ncreated by ")
+	return strings.Contains(log, "fatal commit error: "+disktest.ErrInjected.Error()) && !strings.Contains(log, "FAILURE") &&
+		(strings.Contains(firstGoroutine, "pebble/v2.(*DB).commitWrite(") || strings.Contains(firstGoroutine, "pebble/v2.(*DB).rotateWAL("))
 }

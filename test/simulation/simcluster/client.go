@@ -32,7 +32,15 @@ const (
 // ErrNoNode means that no node is running.
 var ErrNoNode = errors.New("no node is running")
 
+// RedirectS3Clients sends the new connections for the S3 address of from to that of to, as a DNS change would.
+func (c *Cluster) RedirectS3Clients(from, to *Machine) {
+	c.redirects.Store(from.GetS3Address(), to.GetS3Address())
+}
+
 func (c *Cluster) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	if target, isRedirected := c.redirects.Load(address); isRedirected {
+		address = target.(string)
+	}
 	return c.clientHost.Dial(ctx, address)
 }
 
@@ -104,7 +112,10 @@ func CallAdmin[Input, Output any](ctx context.Context, machine *Machine, operati
 	if err != nil {
 		return nil, err
 	}
-	response, err := machine.cluster.send(ctx, machine.GetAdminAddress(), Request{Method: http.MethodPost, Target: operation.Path, Body: body})
+	response, err := machine.cluster.send(ctx, machine.GetAdminAddress(), Request{
+		// A new connection cannot be one that an earlier fault has broken.
+		Method: http.MethodPost, Target: operation.Path, Header: http.Header{"Connection": {"close"}}, Body: body,
+	})
 	if err != nil {
 		return nil, err
 	}

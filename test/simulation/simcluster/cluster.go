@@ -51,6 +51,7 @@ type Cluster struct {
 	log        *logTail
 	clientHost *transporttest.Host
 	requests   *s3client.Transport
+	redirects  sync.Map
 	processes  sync.WaitGroup
 
 	mutex    sync.Mutex
