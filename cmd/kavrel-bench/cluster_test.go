@@ -20,6 +20,7 @@ func TestLocalClusterCommands(t *testing.T) {
 			`\nheal_seconds [0-9.]+\nwrites_per_second [0-9.]+\nlatency_ratio [0-9.]+\n$`,
 		},
 		"throughput": {"throughput --workloads put-4k --workers 2 --duration 500ms --settle 0s", `put-4k +[1-9]`},
+		"large-node": {"large-node --references 5000 --put-rate 50 --baseline 200ms", `\nreferences 15000\n(?s:.*)snapshot_seconds [0-9.]+\n$`},
 		"faults":     {"faults --kinds kill --seed 1 --duration 2s --delay 200ms --clients 4", `faults [1-9](?s:.*)verdict pass\n$`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -25,6 +25,7 @@ type commands struct {
 	Plot       plotCommand       `cmd:"" help:"Write an SVG of latency and backlog from a heal report."`
 	Throughput throughputCommand `cmd:"" help:"Measure PUT and GET rates and their CPU cost on temporary local clusters."`
 	Failover   failoverCommand   `cmd:"" help:"Measure failed requests and stalls when one node of a temporary local cluster fails under load."`
+	LargeNode  largeNodeCommand  `cmd:"" help:"Measure start-up, memory, the reference scan and a snapshot on a node with synthetic references."`
 	Disk       diskCommand       `cmd:"" help:"Measure the direct write and read limits of a disk."`
 	History    historyCommand    `cmd:"" help:"Record concurrent operations against any S3 endpoints and check their linearizability."`
 	Check      checkCommand      `cmd:"" help:"Check a recorded history."`
