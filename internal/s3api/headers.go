@@ -244,7 +244,10 @@ func formatISOTime(unixMilli int64) string {
 }
 
 // formatModifiedTime has whole seconds, so that a listing agrees with the Last-Modified header.
-func formatModifiedTime(unixMilli int64) string { return formatISOTime(unixMilli - unixMilli%1000) }
+func formatModifiedTime(unixMilli int64) string {
+	// Package time has a fast path for RFC3339, which has no fraction.
+	return strings.TrimSuffix(time.UnixMilli(unixMilli).UTC().Format(time.RFC3339), "Z") + ".000Z"
+}
 
 // formatVersionID returns "" in a bucket that never had versioning.
 func formatVersionID(bucket *cluster.Bucket, version *object.Version) string {

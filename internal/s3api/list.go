@@ -1,9 +1,10 @@
 package s3api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
-	"encoding/xml"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -27,21 +28,6 @@ type listing struct {
 }
 
 type commonPrefix struct{ Prefix exactText }
-
-// versionEntry is a Contents, Version or DeleteMarker element.
-type versionEntry struct {
-	XMLName           xml.Name
-	Key               exactText
-	VersionID         string `xml:"VersionId,omitempty"`
-	IsLatest          *bool
-	LastModified      string
-	ETag              string `xml:",omitempty"`
-	ChecksumAlgorithm string `xml:",omitempty"`
-	ChecksumType      string `xml:",omitempty"`
-	Size              *int64
-	Owner             *owner
-	StorageClass      string `xml:",omitempty"`
-}
 
 // queryListing reads the page that follows after. limitName is the parameter with the page size.
 func (r *request) queryListing(kind object.ListKind, after object.Marker, limitName string) (*listing, error) {
@@ -82,21 +68,54 @@ func (l *listing) encodeText(text string) exactText {
 	return exactText(text)
 }
 
-// describeVersions returns an element with the given name for each entry. entryOwner may be nil.
-func (l *listing) describeVersions(elementName string, entryOwner *owner) []versionEntry {
-	elements := make([]versionEntry, len(l.entries))
-	for index, entry := range l.entries {
-		version, element := &entry.Version, &elements[index]
-		element.Key, element.LastModified, element.Owner = l.encodeText(entry.Key), formatModifiedTime(version.ModifiedUnixMilli), entryOwner
-		if version.IsDeleteMarker {
-			element.XMLName.Local = "DeleteMarker"
-			continue
+// entryStyle selects the elements that describe a version.
+type entryStyle uint8
+
+const (
+	contentsWithoutOwner entryStyle = iota
+	contentsWithOwner
+	versionsWithOwner
+)
+
+// encodeVersions returns a Contents, Version or DeleteMarker element for each entry. It does not use encoding/xml,
+// which took most of the time of a listing.
+func (l *listing) encodeVersions(style entryStyle) []byte {
+	const (
+		typicalEntryBytes = 320
+		ownerElement      = "<Owner><ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName></Owner>"
+	)
+	var text bytes.Buffer
+	text.Grow(len(l.entries) * typicalEntryBytes)
+	write := func(parts ...string) {
+		for _, part := range parts {
+			text.WriteString(part)
 		}
-		element.XMLName.Local, element.StorageClass = elementName, storageClass
-		element.ETag, element.Size = quoteETag(version.ETag), &version.Size
-		element.ChecksumAlgorithm, element.ChecksumType = version.Checksum.Algorithm.String(), getChecksumType(version.Checksum)
 	}
-	return elements
+	for _, entry := range l.entries {
+		version, elementName := &entry.Version, "Contents"
+		if version.IsDeleteMarker {
+			elementName = "DeleteMarker"
+		} else if style == versionsWithOwner {
+			elementName = "Version"
+		}
+		write("<", elementName, "><Key>", l.encodeText(entry.Key).escape(), "</Key>")
+		if style == versionsWithOwner {
+			write("<VersionId>", version.GetVersionID().String(), "</VersionId><IsLatest>", strconv.FormatBool(!version.IsNoncurrent), "</IsLatest>")
+		}
+		write("<LastModified>", formatModifiedTime(version.ModifiedUnixMilli), "</LastModified>")
+		if !version.IsDeleteMarker {
+			write("<ETag>&quot;", version.ETag, "&quot;</ETag>")
+			if checksum := version.Checksum; checksum.Algorithm != 0 {
+				write("<ChecksumAlgorithm>", checksum.Algorithm.String(), "</ChecksumAlgorithm><ChecksumType>", getChecksumType(checksum), "</ChecksumType>")
+			}
+			write("<Size>", strconv.FormatInt(version.Size, 10), "</Size><StorageClass>"+storageClass+"</StorageClass>")
+		}
+		if style != contentsWithoutOwner {
+			write(ownerElement)
+		}
+		write("</", elementName, ">")
+	}
+	return text.Bytes()
 }
 
 // requiresURLEncoding reports whether URL decoding changes character, or XML 1.0 cannot represent it.
@@ -120,8 +139,8 @@ func listObjects(r *request) error {
 		NextMarker exactText `xml:",omitempty"`
 		MaxKeys    int
 		*listing
-		Contents []versionEntry
-	}{r.bucketName, page.encodeText(marker), page.encodeText(page.next.Key), page.limit, page, page.describeVersions("Contents", newOwner())})
+		Contents []byte `xml:",innerxml"`
+	}{r.bucketName, page.encodeText(marker), page.encodeText(page.next.Key), page.limit, page, page.encodeVersions(contentsWithOwner)})
 }
 
 // A continuation token is the last name of the previous page, so it works on any node and never expires.
@@ -155,9 +174,9 @@ func listObjectsV2(r *request) error {
 	if err != nil {
 		return err
 	}
-	var entryOwner *owner
+	style := contentsWithoutOwner
 	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
-		entryOwner = newOwner()
+		style = contentsWithOwner
 	}
 	return r.writeXML("ListBucketResult", struct {
 		Name                  string
@@ -166,10 +185,10 @@ func listObjectsV2(r *request) error {
 		NextContinuationToken string `xml:",omitempty"`
 		KeyCount, MaxKeys     int
 		*listing
-		Contents []versionEntry
+		Contents []byte `xml:",innerxml"`
 	}{
 		r.bucketName, page.encodeText(startAfter), token, encodeContinuationToken(page.next.Key),
-		len(page.entries) + len(page.CommonPrefixes), page.limit, page, page.describeVersions("Contents", entryOwner),
+		len(page.entries) + len(page.CommonPrefixes), page.limit, page, page.encodeVersions(style),
 	})
 }
 
@@ -187,10 +206,6 @@ func listObjectVersions(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	versions := page.describeVersions("Version", newOwner())
-	for index, entry := range page.entries {
-		versions[index].VersionID, versions[index].IsLatest = entry.Version.GetVersionID().String(), new(!entry.Version.IsNoncurrent)
-	}
 	return r.writeXML("ListVersionsResult", struct {
 		Name                string
 		KeyMarker           exactText
@@ -199,10 +214,10 @@ func listObjectVersions(r *request) (err error) {
 		NextVersionIDMarker string    `xml:"NextVersionIdMarker,omitempty"`
 		MaxKeys             int
 		*listing
-		Versions []versionEntry
+		Versions []byte `xml:",innerxml"`
 	}{
 		r.bucketName, page.encodeText(after.Key), after.VersionID.String(),
-		page.encodeText(page.next.Key), page.next.VersionID.String(), page.limit, page, versions,
+		page.encodeText(page.next.Key), page.next.VersionID.String(), page.limit, page, page.encodeVersions(versionsWithOwner),
 	})
 }
 

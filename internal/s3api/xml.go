@@ -129,19 +129,31 @@ func (r *request) writeDocument(status int, root xml.StartElement, document any)
 // another key; exactText writes them as character references, as AWS does.
 type exactText string
 
-// MarshalXML implements xml.Marshaler.
-func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+func requiresEscaping(character rune) bool {
+	return character < ' ' || character == '<' || character == '>' || character == '&' || character == '\uFFFE' || character == '\uFFFF'
+}
+
+// escape returns t as the content of an element.
+func (t exactText) escape() string {
+	if !strings.ContainsFunc(string(t), requiresEscaping) {
+		return string(t)
+	}
 	var escaped strings.Builder
 	for _, character := range t {
-		if character < ' ' || strings.ContainsRune("<>&\uFFFE\uFFFF", character) {
+		if requiresEscaping(character) {
 			fmt.Fprintf(&escaped, "&#x%X;", character)
 		} else {
 			escaped.WriteRune(character)
 		}
 	}
+	return escaped.String()
+}
+
+// MarshalXML implements xml.Marshaler.
+func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
 	return encoder.EncodeElement(struct {
 		Text string `xml:",innerxml"`
-	}{escaped.String()}, start)
+	}{t.escape()}, start)
 }
 
 // omitZero returns nil for the zero value, which omits an optional element.
