@@ -98,6 +98,20 @@ func TestLostVoterRetiresUntilItsLastCopyIsFetched(t *testing.T) {
 	})
 }
 
+// The node has bodies but no replica for as long as the group cannot add its new incarnation.
+func TestNodeThatLostItsMetadataKeepsTheLastCopy(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+		holder, follower, absent := f.getShardMachines()
+		f.keepOnlyCopyOn(holder)
+		absent.Kill()
+		holder.WipeMetadata()
+		f.startMachines(holder)
+		f.requireNotHealed(follower, 10*time.Minute)
+		f.startMachines(absent)
+		f.requireHealed()
+	})
+}
+
 func TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, holder, _ := f.getShardMachines()

@@ -86,6 +86,18 @@ func TestNodeWithDamagedMetadataRejoinsByItself(t *testing.T) {
 	}
 }
 
+func TestWipedNodeRejoinsUnderANewReplicaID(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		victim := f.waitForLeader(onlyShard)
+		f.putObjects(victim, 3)
+		previous := victim.GetNode().Host.GetGroup(onlyShard).GetStatus().ID
+		victim.Wipe()
+		f.startMachines(victim)
+		f.requireHealed()
+		require.NotContains(t, f.getMembership(onlyShard).Voters, previous)
+	})
+}
+
 func TestEmptyNodesStartNoClusterByThemselves(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		survivor, first, second := f.getShardMachines()

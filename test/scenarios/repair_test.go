@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -150,6 +151,30 @@ func TestPeriodicScanFindsBodiesThatTheMissingSetLost(t *testing.T) {
 		require.False(t, n.Repair.GetBacklog(n.Host.GetGroup(onlyShard)).IsScanRequired)
 		f.waitUntil("the bodies are back", 2*time.Minute, func() bool { return len(f.listBodies(victim)) == 10 })
 		f.requireHealed()
+	})
+}
+
+func TestBodiesBehindASnapshotAreBackfilledBeforeHealed(t *testing.T) {
+	runScenario(t, simcluster.Config{RetainedEntryCount: 4}, func(_ *testing.T, f *fixture) {
+		leader, _, victim := f.getShardMachines()
+		f.missWrites(victim, func() {
+			time.Sleep(time.Second)
+			f.putObjects(leader, 30)
+		})
+		f.Network.Heal()
+		f.requireHealed()
+	})
+}
+
+func TestFalseReportOfABadBodyDeletesNothing(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		reporter, holder, _ := f.getShardMachines()
+		f.putObjects(reporter, 1)
+		f.requireHealed()
+		request := &replica.BodyRequest{Shard: onlyShard, ID: f.listBodies(holder)[0]}
+		_, err := replica.ReportBadBody.Call(t.Context(), reporter.GetNode().Endpoint, holder.GetNode().Endpoint.Node(), request)
+		require.NoError(t, err)
+		require.Len(t, f.listBodies(holder), 1)
 	})
 }
 

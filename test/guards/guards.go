@@ -1,0 +1,162 @@
+package main
+
+import "slices"
+
+func nameScenario(name string) testName { return testName{"test/scenarios", name} }
+
+func namePackageTest(packageName, name string) testName {
+	return testName{"internal/" + packageName, name}
+}
+
+func listGuards() []guard {
+	return slices.Concat(listWriteGuards(), listRepairGuards(), listElectionGuards(), listMembershipGuards(), listTimeGuards(), listBoundGuards(), listReadGuards())
+}
+
+func listWriteGuards() []guard {
+	powerLoss := nameScenario("TestPowerLossOnEveryNodeUnderLoadLosesNoAcknowledgedWrite")
+	return []guard{
+		{"I1", "apply checks the receipts",
+			"internal/shard/chunktable.go", "!t.membership.HasQuorum(chunks[index].Receipts)", "false",
+			namePackageTest("shard", "TestChunkNeedsReceiptsFromBothVoterSets")},
+		{"I1", "a joint configuration needs both majorities",
+			"internal/cluster/membership.go", "(!m.IsJoint() || hasMajority(m.OutgoingVoters, replicas))", "true",
+			namePackageTest("shard", "TestChunkNeedsReceiptsFromBothVoterSets")},
+		{"I1", "one receipt of three is no majority",
+			"internal/cluster/membership.go", "count > len(voters)/2", "count > 0",
+			nameScenario("TestWriteIsRefusedWhileOnlyOneReplicaStoresBodies")},
+		{"I1", "a body is synced before its receipt",
+			"internal/chunkstore/writer.go", "err = w.file.Sync()", "", powerLoss},
+		{"P1", "a log entry is synced before its acknowledgement",
+			"internal/multiraft/marker.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)", powerLoss},
+		{"I2", "apply does not wait for a missing body",
+			"internal/repair/missing.go", "err = setMissing(batch, shardID, reference.ID, logIndex)",
+			"wait, cancel := context.WithTimeout(s.ctx, recheckTimeout); <-wait.Done(); cancel(); err = setMissing(batch, shardID, reference.ID, logIndex)",
+			nameScenario("TestApplyDoesNotWaitForBodiesAndRecordsThemDurably")},
+	}
+}
+
+func listRepairGuards() []guard {
+	return []guard{
+		{"I3", "apply records a missing body",
+			"internal/repair/missing.go", "err = setMissing(batch, shardID, reference.ID, logIndex)", "",
+			nameScenario("TestApplyDoesNotWaitForBodiesAndRecordsThemDurably")},
+		{"I3", "the periodic scan recomputes the missing set",
+			"internal/repair/scan.go", "!isRequired && time.Now().Before(w.nextScan)", "!isRequired",
+			nameScenario("TestPeriodicScanFindsBodiesThatTheMissingSetLost")},
+		{"I3", "a lost file requires a scan",
+			"internal/repair/missing.go", "codec.Marshal(rand.Uint64())", "codec.Marshal(0 * rand.Uint64())",
+			nameScenario("TestUnreadDamageIsRefilledWithoutARestart/deleted")},
+		{"I3", "a snapshot requires a scan",
+			"internal/repair/scan.go", "basis.SnapshotIndex, err = multiraft", "_, err = multiraft",
+			nameScenario("TestBodiesBehindASnapshotAreBackfilledBeforeHealed")},
+		{"I3", "unresolved damage makes a replica incomplete",
+			"internal/repair/inspect.go", "s.bodies.HasUnresolvedDamage()", "false",
+			nameScenario("TestReplicaIsIncompleteWhileADamagedFileIsBeingChecked")},
+		{"P5", "the scrub rereads every body",
+			"internal/repair/service.go", "s.scrubber.runPeriodicPasses(s.ctx)", "",
+			nameScenario("TestUnreadDamageIsRefilledWithoutARestart/rotted")},
+		{"I4", "a fetched body is verified against the receiver's reference",
+			"internal/repair/fetch.go", "err := row.Verify(body.Bytes())", "err := error(nil)",
+			nameScenario("TestBadBodyFromPeerIsRefusedAndItsHolderRepairs/older_version")},
+		{"I4", "a recheck compares with the committed reference",
+			"internal/repair/fetch.go", "isReferenced && err == nil {", "isReferenced && false {",
+			nameScenario("TestBadBodyFromPeerIsRefusedAndItsHolderRepairs/another_chunk")},
+		{"I4", "a chunk ID is referenced once",
+			"internal/shard/chunktable.go", "return 0, object.ErrChunkReferenced", "",
+			namePackageTest("shard", "TestChunkIsReferencedOnce")},
+	}
+}
+
+func listElectionGuards() []guard {
+	const checkPath = "internal/multiraft/check.go"
+	return []guard{
+		{"I6", "a missing or newer marker starts the check",
+			"internal/multiraft/marker.go", "isMarked && marked.Lineage == m.position.Lineage && marked.Count <= m.position.Count", "marked == marked",
+			nameScenario("TestWriteOnOneDownNodeIsNeitherLostNorHidden/old_image")},
+		{"I6", "the check waits for an absent voter",
+			"internal/multiraft/survey.go", "answerCount < requiredCount &&", "answerCount < requiredCount-1 &&",
+			nameScenario("TestWriteOnOneDownNodeIsNeitherLostNorHidden/old_image_and_reboot")},
+		{"I6", "no vote for a log behind the best answer",
+			checkPath, "!g.check.isRolledBack && last.Compare(g.check.best) >= 0", "!g.check.isRolledBack",
+			namePackageTest("multiraft", "TestAnsweredCheckStillRefusesShorterLogs")},
+		{"I6", "no vote at all behind the marker",
+			checkPath, "g.check.isAnswered && !g.check.isRolledBack &&", "g.check.isAnswered &&",
+			namePackageTest("multiraft", "TestReplicaBehindItsMarkerVotesForNobody")},
+		{"I6", "the check moves past every answered term",
+			checkPath, "term := max(state.Term, result.term)", "term := state.Term",
+			namePackageTest("multiraft", "TestCheckMovesPastEveryTermThatMayHoldAForgottenVote")},
+		{"I6", "empty metadata gets a new node ID",
+			"internal/node/identity.go", "cluster.NewNodeID(rand.Uint64())", "cluster.NewNodeID(uint64(config.Name[len(config.Name)-1]) * 0x9e3779b97f4a7c15)",
+			nameScenario("TestWipedNodeRejoinsUnderANewReplicaID")},
+		{"I6", "damaged metadata is set aside",
+			"internal/node/node.go", "errors.Is(err, metastore.ErrCorrupt) || ", "",
+			nameScenario("TestNodeWithDamagedMetadataRejoinsByItself/.sst_deleted")},
+	}
+}
+
+func listMembershipGuards() []guard {
+	const transitionPath = "internal/replica/transition.go"
+	return []guard{
+		{"I7", "a healthy voter is swapped only for a complete learner",
+			transitionPath, "(!replacesHealthyVoter || t.areComplete(learner))", "(!replacesHealthyVoter || true)",
+			nameScenario("TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete")},
+		{"I7", "a member retires until every voter is complete",
+			transitionPath, " && t.areComplete(t.current.Voters...)", "",
+			nameScenario("TestLostVoterRetiresUntilItsLastCopyIsFetched")},
+		{"I7", "bodies stay until their shard has settled elsewhere",
+			"internal/repair/cleanup.go", " && s.isHeldElsewhere(shardID);", ";",
+			nameScenario("TestNodeThatLostItsMetadataKeepsTheLastCopy")},
+	}
+}
+
+func listTimeGuards() []guard {
+	return []guard{
+		{"I5", "an unreferenced body of an open epoch is kept",
+			"internal/repair/view.go", "id.Epoch() < v.state.OldestOpenEpoch", "true",
+			nameScenario("TestUnreferencedBodyIsKeptUntilItsEpochCloses")},
+		{"I5", "apply refuses a chunk of a closed epoch",
+			"internal/shard/chunktable.go", "!t.state.IsEpochOpen(reference.ID.Epoch())", "false",
+			nameScenario("TestUnreferencedBodyIsKeptUntilItsEpochCloses")},
+		{"I5", "a peer's report alone deletes no body",
+			"internal/repair/fetch.go", "err = s.rehashBody(ctx, request.Shard, row.Reference)", "err = s.bodies.DeleteNow(ctx, request.Shard, row.ID)",
+			nameScenario("TestFalseReportOfABadBodyDeletesNothing")},
+		{"I8", "the log, not a body's age, makes it an orphan",
+			"internal/repair/scan.go", "view.isEpochClosed(last)",
+			"last.Compare(chunk.NewID(last.Epoch(), uint64(time.Now().Add(-10*time.Minute).UnixNano()), 0)) < 0",
+			nameScenario("TestIsolatedReplicaDeletesNoBodyHoweverLongItWaits")},
+		{"I8", "a leader confirms each read instead of holding a lease",
+			"internal/multiraft/group.go", "PreVote: ", "ReadOnlyOption: raft.ReadOnlyLeaseBased, PreVote: ",
+			nameScenario("TestDeposedLeaderAnswersNoRead")},
+		{"I8", "an epoch that began in the future ends",
+			"internal/shard/planner.go", " || age < -maxClockSkew.Milliseconds()", "",
+			nameScenario("TestClockJumpsOfHoursLoseNothing")},
+	}
+}
+
+func listBoundGuards() []guard {
+	return []guard{
+		{"I9", "the gateway bounds its active requests",
+			"internal/gateway/admission.go", "a.activeCount.Add(1) > maxActiveRequestCount", "a.activeCount.Add(1) < 0",
+			namePackageTest("gateway", "TestOverloadIsRefusedAtOnceAndSparesReads")},
+		{"I9", "the gateway bounds its retries",
+			"internal/gateway/retry.go", "elapsed < outageRetryTimeout ||", "elapsed < time.Hour ||",
+			nameScenario("TestMinorityRefusesReadsAndWrites")},
+		{"I9", "a connection bounds its send queue",
+			"internal/transport/connection.go", "queuedBytes >= maxQueuedBytes", "queuedBytes < 0",
+			namePackageTest("transport", "TestSendQueueIsBounded")},
+	}
+}
+
+func listReadGuards() []guard {
+	return []guard{
+		{"P2", "the gateway verifies each chunk",
+			"internal/gateway/fetch.go", "err := reference.Verify(body.Bytes())", "err := error(nil)",
+			nameScenario("TestChunkWithoutReachableGoodCopyIsAnErrorAndIsNamed/every_copy_is_bad")},
+		{"P2", "a query waits for ReadIndex",
+			"internal/replica/handlers.go", "_, err := group.ReadIndex(ctx);", "err := ctx.Err();",
+			nameScenario("TestDeposedLeaderAnswersNoRead")},
+		{"P2", "a repeated request takes effect once",
+			"internal/shard/request.go", "if isFinal(result) {", "if false {",
+			namePackageTest("shard", "TestLateDuplicateDoesNotDeleteNewerVersion")},
+	}
+}

@@ -1,0 +1,126 @@
+// Command guards shows that the tests notice the removal of each guard of the invariants.
+//
+// For each guard it runs a named test on the unmodified source, where it must pass, and then with the guard replaced
+// through `go test -overlay`, where it must fail. It changes no file of the module. Run it in the module's root:
+//
+//	go run ./test/guards [INVARIANT]...
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	testTimeout  = "5m"
+	coresPerTest = 2
+)
+
+// guard is a piece of source text without which an invariant does not hold.
+type guard struct {
+	invariant, description string
+	// original occurs exactly once in the file at path, which is relative to the module's root.
+	path, original, replacement string
+	test                        testName
+}
+
+// testName names a top-level test, or one of its subtests as `go test -run` does.
+type testName struct{ directory, name string }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	guards := listGuards()
+	if invariants := os.Args[1:]; len(invariants) > 0 {
+		guards = slices.DeleteFunc(guards, func(g guard) bool { return !slices.Contains(invariants, g.invariant) })
+	}
+	if err := checkGuards(ctx, guards); err != nil {
+		fmt.Fprintln(os.Stderr, "guards:", err)
+		os.Exit(1)
+	}
+	fmt.Printf("each of %d guards has a test that passes with it and fails without it\n", len(guards))
+}
+
+func checkGuards(ctx context.Context, guards []guard) error {
+	if len(guards) == 0 {
+		return errors.New("no guard is selected; expected arguments such as I1 or P2")
+	}
+	failures := make([]error, len(guards))
+	var group errgroup.Group
+	group.SetLimit(max(runtime.NumCPU()/coresPerTest, 1))
+	for index, g := range guards {
+		group.Go(func() error {
+			verdict := "ok  "
+			if err := g.check(ctx); err != nil {
+				verdict, failures[index] = "FAIL", fmt.Errorf("%s, %s: %w", g.invariant, g.description, err)
+			}
+			fmt.Printf("%s %s %-62s %s\n", verdict, g.invariant, g.description, g.test.name)
+			return nil
+		})
+	}
+	return errors.Join(append(failures, group.Wait())...)
+}
+
+func (g guard) check(ctx context.Context) error {
+	directory, err := os.MkdirTemp("", "kavrel-guard-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	overlayPath, err := g.writeOverlay(directory)
+	if err != nil {
+		return err
+	}
+	if err := g.test.requireOutcome(ctx, "PASS"); err != nil {
+		return fmt.Errorf("with the guard: %w", err)
+	}
+	if err := g.test.requireOutcome(ctx, "FAIL", "-count=1", "-vet=off", "-overlay", overlayPath); err != nil {
+		return fmt.Errorf("without the guard: %w", err)
+	}
+	return nil
+}
+
+// buildModifiedSource returns the guard's file under root without the guard.
+func (g guard) buildModifiedSource(root string) ([]byte, error) {
+	source, err := os.ReadFile(filepath.Join(root, g.path))
+	if err != nil {
+		return nil, err
+	}
+	if count := bytes.Count(source, []byte(g.original)); count != 1 {
+		return nil, fmt.Errorf("%s contains %q %d times, expected once; update test/guards/guards.go", g.path, g.original, count)
+	}
+	return bytes.Replace(source, []byte(g.original), []byte(g.replacement), 1), nil
+}
+
+func (g guard) writeOverlay(directory string) (overlayPath string, err error) {
+	source, err := g.buildModifiedSource(".")
+	if err != nil {
+		return "", err
+	}
+	overlayPath, sourcePath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "modified.go")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {g.path: sourcePath}})
+	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+// requireOutcome runs the test and requires its own result line, so a compile error or a timeout is neither outcome.
+func (n testName) requireOutcome(ctx context.Context, outcome string, flags ...string) error {
+	pattern := "^" + strings.ReplaceAll(n.name, "/", "$/^") + "$"
+	arguments := slices.Concat([]string{"test", "-v", "-timeout", testTimeout, "-run", pattern}, flags, []string{"./" + n.directory})
+	output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput()
+	if !bytes.Contains(output, []byte("--- "+outcome+": "+n.name+" ")) {
+		return errors.Join(fmt.Errorf("expected %s of %s; the output ends with:\n%s", outcome, n.name, output[max(len(output)-1000, 0):]), err)
+	}
+	return nil
+}
