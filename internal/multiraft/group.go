@@ -79,6 +79,7 @@ type Group struct {
 	election  election
 	proposals proposalTable
 	reads     readQueue
+	notices   commitNotices
 	// snapshotTargets are the replicas to which a snapshot is being sent.
 	snapshotTargets map[cluster.ReplicaID]bool
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
@@ -218,6 +219,8 @@ func (g *Group) run() {
 	defer close(g.exited)
 	g.election.timer = time.NewTimer(leaderTimeout)
 	defer g.election.timer.Stop()
+	g.notices.timer = time.NewTimer(maxNoticeDelay)
+	defer g.notices.timer.Stop()
 	g.restartRaft()
 	if g.check != nil {
 		g.startCheck(g.check.isRolledBack, 0)
@@ -230,6 +233,9 @@ func (g *Group) run() {
 			return
 		case <-g.election.timer.C:
 			g.handleElectionTimer()
+		case <-g.notices.timer.C:
+			g.notices.isTimerSet = false
+			g.sendNotices()
 		case <-g.wakeup:
 			g.mutex.Lock()
 			in, g.inbox = g.inbox, in

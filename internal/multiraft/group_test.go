@@ -163,3 +163,17 @@ func FuzzParseField(f *testing.F) {
 		}
 	})
 }
+
+func TestFollowerLearnsCommitIndexBeforeNextHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		leader := c.waitForLeader()
+		follower := c.getGroup((leader + 1) % 3)
+		for range 10 {
+			index, err := c.getGroup(leader).Propose(t.Context(), []byte("value"))
+			require.NoError(t, err)
+			time.Sleep(maxNoticeDelay + 5*time.Millisecond)
+			require.Equal(t, index, follower.GetStatus().AppliedIndex)
+		}
+	})
+}

@@ -40,8 +40,12 @@ func (g *Group) processReady() {
 func (g *Group) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
 		g.startSnapshotTransfer(message)
-		return
+	} else if !g.deferNotice(message) {
+		g.transmit(message)
 	}
+}
+
+func (g *Group) transmit(message *raftpb.Message) {
 	var isQueued bool
 	if g.scratch, isQueued = g.host.send(g.id, message, g.scratch); !isQueued {
 		g.raft.ReportUnreachable(message.GetTo())
@@ -102,6 +106,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 	g.appliedIndex.Store(g.storage.applied.Index)
 	if g.storage.membership.Generation != previousGeneration {
 		g.updateStatus(func(status *Status) { status.Membership = g.storage.membership })
+		g.sendNotices()
 	}
 	g.proposals.notifyApplied()
 	g.storage.evictAppliedEntries()
