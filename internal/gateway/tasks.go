@@ -2,8 +2,9 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 // taskGroup tracks goroutines that may outlive their request.
@@ -12,8 +13,7 @@ type taskGroup struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu      sync.RWMutex
-	running sync.WaitGroup
+	workers async.Pool
 }
 
 func newTaskGroup() *taskGroup {
@@ -22,21 +22,11 @@ func newTaskGroup() *taskGroup {
 }
 
 // start runs task in a goroutine. A task that a late request starts after close still runs, to release what it owns.
-func (t *taskGroup) start(task func()) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if t.ctx.Err() != nil {
-		go task()
-		return
-	}
-	t.running.Go(task)
-}
+func (t *taskGroup) start(task func()) { t.workers.Go(task) }
 
 func (t *taskGroup) close() {
-	t.mu.Lock()
 	t.cancel()
-	t.mu.Unlock()
-	t.running.Wait()
+	t.workers.Close()
 }
 
 // sleep returns after duration, or with the error of ctx.

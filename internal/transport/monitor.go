@@ -56,7 +56,6 @@ func (t *Transport) runMonitor() {
 		isPunctual := time.Since(startTime) < 2*tickInterval
 		t.checkConnections(isPunctual)
 		t.checkRemoteNodes()
-		t.workers.shrink()
 		timer.Reset(tickInterval)
 	}
 }

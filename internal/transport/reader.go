@@ -135,7 +135,7 @@ func (c *connection) readRequest(reader *frameReader) error {
 		finishRequest()
 		return err
 	}
-	c.transport.workers.run(func() {
+	c.transport.workers.Go(func() {
 		response := handler(ctx, c.node, request)
 		finishRequest()
 		c.respond(id, response)

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -38,7 +39,7 @@ type Transport struct {
 	listener  net.Listener
 	metrics   *metrics
 	budgets   [classCount]budget
-	workers   workerPool
+	workers   async.Pool
 
 	handlers  registry[Handler]
 	receivers registry[Receiver]
@@ -75,7 +76,6 @@ func New(config Config) (*Transport, error) {
 		tlsConfig:   tlsConfig,
 		listener:    listener,
 		metrics:     newMetrics(config.Registerer),
-		workers:     workerPool{tasks: make(chan func())},
 		connections: map[*connection]struct{}{},
 	}
 	for class := range Class(classCount) {
@@ -105,7 +105,7 @@ func (t *Transport) Close() error {
 		_ = c.close(errClosed)
 	}
 	t.goroutines.Wait()
-	t.workers.close()
+	t.workers.Close()
 	return err
 }
 

@@ -96,7 +96,7 @@ func (c *connection) claimWriterLocked() bool {
 
 func (c *connection) startWriterLocked() {
 	if c.claimWriterLocked() {
-		c.transport.workers.run(c.writeFunction)
+		c.transport.workers.Go(c.writeFunction)
 	}
 }
 
