@@ -33,6 +33,8 @@ const (
 	storageNodeCount = 5
 	testChunkSize    = 64 << 10
 	testMemoryBytes  = 32 << 20
+	// readIndexName is the key of callCounts for the queries that a leader confirms itself.
+	readIndexName = "read-index"
 )
 
 // fakeCluster serves the replica methods from one real state machine per shard, without Raft.
@@ -66,6 +68,7 @@ type fakeNode struct {
 	// delays is keyed by method name.
 	delays map[string]time.Duration
 	isFull bool
+	term   uint64
 }
 
 func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *fakeCluster)) {
@@ -200,16 +203,24 @@ func serveMethod[Request, Response any](
 }
 
 func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
-	id, node := endpoint.Node(), &fakeNode{bodies: map[chunk.ID][]byte{}, delays: map[string]time.Duration{}}
+	id, node := endpoint.Node(), &fakeNode{bodies: map[chunk.ID][]byte{}, delays: map[string]time.Duration{}, term: 1}
 	c.nodes[id] = node
 	runQuery := func(request *replica.QueryRequest, _ []*buffer.Buffer) (response *replica.QueryResponse, _ []byte, err error) {
 		response = &replica.QueryResponse{}
 		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
 			response.Result, err = shard.Query(c.database, request.Shard, request.Query)
+			if request.AcceptsUnconfirmed {
+				response.UnconfirmedTerm = node.term
+			} else {
+				c.callCounts[readIndexName]++
+			}
 		}
 		return response, nil, err
 	}
 	serveMethod(c, endpoint, replica.Query, runQuery)
+	serveMethod(c, endpoint, replica.GetTerm, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.TermResponse, []byte, error) {
+		return &replica.TermResponse{Replica: c.shards[request.Shard].membership.FindMember(id), Term: node.term}, nil, nil
+	})
 	serveMethod(c, endpoint, replica.QueryWithBody, func(request *replica.QueryRequest, _ []*buffer.Buffer) (*replica.QueryResponse, []byte, error) {
 		response, body, err := runQuery(request, nil)
 		if result := response.Result; result != nil && len(result.Extents) > 0 {

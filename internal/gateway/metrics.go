@@ -11,6 +11,7 @@ type metrics struct {
 	evictions, rejections               *prometheus.CounterVec
 	retries, timeouts, restores         prometheus.Counter
 	droppedCopies, delayedWrites        prometheus.Counter
+	unconfirmedReads                    prometheus.Counter
 	cacheHits, cacheMisses              prometheus.Counter
 	hedges, badBodies, unreadableChunks prometheus.Counter
 }
@@ -37,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		restores:         newCounter("kavrel_gateway_restored_commits_total", "Commits whose chunks were stored again for new voters or a new epoch."),
 		droppedCopies:    newCounter("kavrel_gateway_dropped_copies_total", "Copies beyond the quorum that were left to backfill."),
 		delayedWrites:    newCounter("kavrel_gateway_delayed_writes_total", "Chunks that waited for a lagging replica after their quorum."),
+		unconfirmedReads: newCounter("kavrel_gateway_unconfirmed_reads_total", "Queries repeated with ReadIndex because a voter did not confirm the leader in time."),
 		cacheHits:        newCounter("kavrel_gateway_cache_hits_total", "Chunk reads served from the cache."),
 		cacheMisses:      newCounter("kavrel_gateway_cache_misses_total", "Chunk reads not served from the cache."),
 		hedges:           newCounter("kavrel_gateway_hedged_reads_total", "Chunk reads sent to another replica because the first was slow."),

@@ -69,7 +69,15 @@ func (s *shardRouter) queryLeader(
 	ctx context.Context, method peer.Method[replica.QueryRequest, replica.QueryResponse], request *replica.QueryRequest,
 ) (answer queryAnswer, err error) {
 	err = s.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
+		confirmation := s.startConfirmation(ctx, node)
+		request.AcceptsUnconfirmed = confirmation != nil
 		response, bodies, err := method.CallWithBodies(ctx, s.gateway.endpoint, node, request)
+		if err == nil && response.UnconfirmedTerm != 0 && !confirmation.isConfirmed(node, response) {
+			s.gateway.metrics.unconfirmedReads.Inc()
+			buffer.ReleaseAll(bodies)
+			request.AcceptsUnconfirmed = false
+			response, bodies, err = method.CallWithBodies(ctx, s.gateway.endpoint, node, request)
+		}
 		if err != nil {
 			return 0, nil, err
 		}

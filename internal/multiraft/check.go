@@ -71,6 +71,7 @@ func (h *Host) handleProbe(ctx context.Context, _ cluster.NodeID, request *probe
 
 // startCheck replaces any running check. The replica will move past minimumTerm.
 func (g *Group) startCheck(isRolledBack bool, minimumTerm uint64) {
+	g.withdrawTerm()
 	g.cancelCheck()
 	ctx, cancel := context.WithCancel(g.ctx)
 	check := &startupCheck{isRolledBack: isRolledBack, cancel: cancel}

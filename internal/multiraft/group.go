@@ -59,6 +59,7 @@ type Group struct {
 	exited chan struct{}
 
 	status            atomic.Pointer[Status]
+	termView          atomic.Pointer[TermView]
 	appliedIndex      atomic.Uint64
 	pendingWriteCount atomic.Int32
 	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.
@@ -297,6 +298,7 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 
 // restartRaft rebuilds the Raft node from storage, as a restart of the process would. No write is in progress.
 func (g *Group) restartRaft() {
+	g.withdrawTerm()
 	g.enqueue(func(in *inbox) { in.storageResponses = nil })
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(g.replica),

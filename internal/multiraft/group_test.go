@@ -177,3 +177,22 @@ func TestFollowerLearnsCommitIndexBeforeNextHeartbeat(t *testing.T) {
 		}
 	})
 }
+
+func TestNoFollowerConfirmsDeposedLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		c.write("value")
+		leader := c.waitForLeader()
+		view := c.getGroup(leader).GetTermView()
+		require.True(t, view.IsLeading)
+		followers := []*Group{c.getGroup((leader + 1) % 3), c.getGroup((leader + 2) % 3)}
+		for _, follower := range followers {
+			c.waitUntil("the follower confirms the term", func() bool { return follower.GetTermView() == TermView{Term: view.Term} })
+		}
+		c.crashNode(leader)
+		c.waitForLeader()
+		for _, follower := range followers {
+			require.Greater(t, follower.GetTermView().Term, view.Term)
+		}
+	})
+}

@@ -32,6 +32,7 @@ func (g *Group) processReady() {
 		if ready.SoftState != nil {
 			g.handleRoleChange(ready.SoftState)
 		}
+		g.publishTerm()
 		g.reads.confirm(ready.ReadStates)
 		g.reads.release(g.storage.applied.Index)
 	}
@@ -168,6 +169,7 @@ func (g *Group) handleRoleChange(state *raft.SoftState) {
 
 // handleTermChange fails the requests of the previous term, which Raft may have dropped.
 func (g *Group) handleTermChange() {
+	g.withdrawTerm()
 	g.proposals.failAll()
 	g.reads.failUnconfirmed()
 }

@@ -42,6 +42,14 @@ func (s *Service) handleGetRoute(_ context.Context, _ cluster.NodeID, request *R
 	return &RouteResponse{Route: buildRoute(group), ByteCount: getShardState(group).ChunkBytes}, nil
 }
 
+func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *RouteRequest) (*TermResponse, error) {
+	group, status := s.getShard(request.Shard)
+	if group == nil {
+		return &TermResponse{}, nil
+	}
+	return &TermResponse{Replica: status.ID, Term: group.GetTermView().Term}, nil
+}
+
 func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*StoreResponse, []*buffer.Buffer, error) {
 	start := time.Now()
 	group, status := s.getShard(request.Shard)
@@ -118,7 +126,10 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 	case !status.IsLeader:
 		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	}
-	if _, err := group.ReadIndex(ctx); errors.Is(err, multiraft.ErrNotLeader) {
+	var unconfirmedTerm uint64
+	if view := group.GetTermView(); view.IsLeading && request.AcceptsUnconfirmed {
+		unconfirmedTerm = view.Term
+	} else if _, err := group.ReadIndex(ctx); errors.Is(err, multiraft.ErrNotLeader) {
 		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {
 		return nil, err
@@ -134,7 +145,7 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 	if request.Query.Get != nil {
 		s.config.Repair.Foreground.Observe(repair.OperationLookup, start)
 	}
-	return &QueryResponse{Route: buildRoute(group), Result: result}, nil
+	return &QueryResponse{Route: buildRoute(group), Result: result, UnconfirmedTerm: unconfirmedTerm}, nil
 }
 
 func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, request *QueryRequest, _ []*buffer.Buffer) (*QueryResponse, []*buffer.Buffer, error) {

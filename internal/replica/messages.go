@@ -21,7 +21,9 @@ var (
 	ReportBadBody = repair.RecheckBody
 	// Propose is served by the leader and answers after apply. An error means that the outcome is unknown.
 	Propose = peer.Method[ProposeRequest, ProposeResponse]{Name: "shard.propose", Class: transport.ClassMetadata}
-	// Query is served by the leader after ReadIndex.
+	// GetTerm is answered by any member from its local state.
+	GetTerm = peer.Method[RouteRequest, TermResponse]{Name: "shard.term", Class: transport.ClassMetadata}
+	// Query is served by the leader, after ReadIndex unless the caller confirms the read.
 	Query = peer.Method[QueryRequest, QueryResponse]{Name: "shard.query", Class: transport.ClassMetadata}
 	// QueryWithBody is Query that also returns the result's first chunk, unverified, if the leader has it.
 	QueryWithBody = peer.Method[QueryRequest, QueryResponse]{Name: "shard.query-body", Class: transport.ClassBody}
@@ -56,7 +58,7 @@ type Route struct {
 	OldestOpenEpoch chunk.Epoch       `cbor:"4,keyasint,omitempty"`
 }
 
-// RouteRequest is the argument of GetRoute.
+// RouteRequest is the argument of GetRoute and GetTerm.
 type RouteRequest struct {
 	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
 }
@@ -67,6 +69,12 @@ type RouteResponse struct {
 	Route   *Route  `cbor:"2,keyasint,omitempty"`
 	// ByteCount is the total size of the shard's chunks.
 	ByteCount int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// TermResponse is the result of GetTerm. Term is that of multiraft.TermView, or zero without a replica.
+type TermResponse struct {
+	Replica cluster.ReplicaID `cbor:"1,keyasint,omitempty"`
+	Term    uint64            `cbor:"2,keyasint,omitempty"`
 }
 
 // StoreRequest is the argument of StoreBody.
@@ -111,6 +119,8 @@ type QueryRequest struct {
 	Query *object.Query   `cbor:"2,keyasint,omitempty"`
 	// CachedChunk suppresses the body of QueryWithBody if it is the result's first chunk.
 	CachedChunk *chunk.ID `cbor:"3,keyasint,omitempty"`
+	// AcceptsUnconfirmed lets the leader skip ReadIndex and set QueryResponse.UnconfirmedTerm.
+	AcceptsUnconfirmed bool `cbor:"4,keyasint,omitempty"`
 }
 
 // QueryResponse is the result of a query. Route is nil only with RefusalNoReplica.
@@ -118,6 +128,9 @@ type QueryResponse struct {
 	Refusal Refusal             `cbor:"1,keyasint,omitempty"`
 	Route   *Route              `cbor:"2,keyasint,omitempty"`
 	Result  *object.QueryResult `cbor:"3,keyasint,omitempty"`
+	// UnconfirmedTerm, unless zero, means that Result is linearizable only if the sender and the voters that
+	// return this term from GetTerm are a quorum of Route.Membership.
+	UnconfirmedTerm uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // QueryManyRequest is the argument of QueryMany.

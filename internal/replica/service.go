@@ -47,6 +47,7 @@ func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, cancel: cancel}
 	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
+	GetTerm.Handle(config.Endpoint, s.handleGetTerm)
 	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
 	ReadBody.HandleWithBodies(config.Endpoint, s.handleReadBody)
 	Propose.Handle(config.Endpoint, s.handlePropose)
