@@ -58,7 +58,7 @@ func Open(config Config) (*Store, error) {
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.MemoryBytes,
-		MemTableSize:                uint64(min(max(config.MemoryBytes/8, 256<<10), 32<<20)),
+		MemTableSize:                uint64(min(max(config.MemoryBytes/8, 256<<10), 8<<20)),
 		MemTableStopWritesThreshold: 6,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       200,
