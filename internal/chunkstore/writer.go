@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -40,6 +41,8 @@ type writer struct {
 func (w *writer) run() {
 	s, queue := w.store, &w.volume.queues[w.class]
 	var err error
+	// Handlers that are ready to run may add their bodies to the first batch.
+	runtime.Gosched()
 	for {
 		s.mutex.Lock()
 		for _, body := range w.batch {

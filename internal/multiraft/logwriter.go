@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -61,6 +62,8 @@ func (w *logWriter) run(ctx context.Context) {
 			return
 		case <-w.wakeup:
 		}
+		// Groups that are ready to run may add their appends to this sync.
+		runtime.Gosched()
 		w.mutex.Lock()
 		writes, w.queue = w.queue, writes[:0]
 		w.mutex.Unlock()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -102,6 +103,8 @@ func (c *connection) startWriterLocked() {
 
 // writeQueue writes batches until the queue is empty. Frames that arrive during one write share the next.
 func (c *connection) writeQueue() {
+	// Goroutines that are ready to run may add frames first. With an idle processor, yielding costs no time.
+	runtime.Gosched()
 	for {
 		c.mutex.Lock()
 		batch := c.queue
