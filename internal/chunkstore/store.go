@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
 )
 
 // Store holds the bodies of one node. Its methods are safe for concurrent use.
@@ -20,6 +22,8 @@ type Store struct {
 	operations sync.WaitGroup
 	// indexLock serializes transactions. It is a channel because it is held across Pebble calls.
 	indexLock chan struct{}
+	// newestIDs is guarded by indexLock.
+	newestIDs map[cluster.GroupID]newestIDs
 	wakeup    chan struct{}
 
 	mutex    sync.Mutex
@@ -47,6 +51,7 @@ func Open(config Config) (*Store, error) {
 		metrics:         newMetrics(),
 		files:           fileCache{fileSystem: config.FileSystem, files: map[*segment]*cachedFile{}},
 		indexLock:       make(chan struct{}, 1),
+		newestIDs:       map[cluster.GroupID]newestIDs{},
 		wakeup:          make(chan struct{}, 1),
 		segments:        map[segmentID]*segment{},
 		damagedSegments: map[*segment]struct{}{},

@@ -101,6 +101,9 @@ func (t *transaction) count(table table, entry IndexEntry, delta int64) {
 }
 
 func (t *transaction) getEntry(table table, key bodyKey) (IndexEntry, bool) {
+	if table == tableIndex && !t.getNewestIDs(key.shard).mayContain(key.id) {
+		return IndexEntry{}, false
+	}
 	entry, isFound, err := table.getEntry(t.batch, key)
 	t.recordError(err)
 	return entry, isFound
@@ -113,6 +116,9 @@ func (t *transaction) hasRow(table table, row indexRow) bool {
 }
 
 func (t *transaction) insertRow(table table, row indexRow) {
+	if table == tableIndex {
+		t.recordID(row.key)
+	}
 	t.recordError(t.batch.Set(table.makeBodyKey(row.key), row.entry.encode(), nil))
 	t.count(table, row.entry, 1)
 }
