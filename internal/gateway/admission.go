@@ -39,7 +39,7 @@ type admission struct {
 func newAdmission(metrics *metrics, direction string, memoryBytes int64, stallTimeout, blockedStallTimeout time.Duration) *admission {
 	transferBytes := memoryBytes / 8
 	a := &admission{
-		memory:     newBudget(memoryBytes-transferBytes, evictionPolicy{stallTimeout, blockedStallTimeout, metrics.evictions.WithLabelValues(direction)}),
+		memory:     newBudget(memoryBytes-transferBytes, evictionPolicy{stallTimeout, blockedStallTimeout, metrics.evictions.WithLabelValues(direction), new(atomic.Int64)}),
 		rejections: metrics.rejections.WithLabelValues(direction),
 	}
 	a.freeTransferCount.Store(transferBytes / largeTransferBytes)

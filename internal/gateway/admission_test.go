@@ -98,7 +98,7 @@ func startStalledClients(count int, run func(index int, stall func()) error) (re
 
 func TestStalledUploadsStarveNobody(t *testing.T) {
 	const chunkSize = 4 << 20
-	for _, sentBytes := range []int{0, 20 << 10} {
+	for _, sentBytes := range []int{0, 20 << 10, 1 << 20} {
 		runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
 			watchMemory(t, c.gateway.writes, chunkSize)
 			data := generateData(chunkSize)
@@ -110,7 +110,8 @@ func TestStalledUploadsStarveNobody(t *testing.T) {
 			})
 			defer resume()
 			require.NoError(t, c.putObject("small", data[:1000]))
-			require.NoError(t, c.putObject("large", data))
+			time.Sleep(time.Second)
+			require.Less(t, measureTime(func() { require.NoError(t, c.putObject("large", data)) }), 3*time.Second)
 			c.requireObject("large", data)
 			require.Equal(t, sentBytes > 0, getCounterValue(t, c.gateway.writes.memory.evictions) > 0)
 		})

@@ -20,6 +20,9 @@ const (
 	// maxBudgetWait bounds the time that one reservation waits for memory.
 	maxBudgetWait    = 10 * time.Second
 	evictionInterval = 25 * time.Millisecond
+	// newestFirstDuration is how long after an eviction newer chunks overtake older ones. The queue is then likely to
+	// consist of stalled uploads, each of which would keep its memory for a stall timeout.
+	newestFirstDuration = 3 * time.Second
 	// evictedMark is the value of reservation.stalledSince after an eviction.
 	evictedMark = -1
 )
@@ -36,7 +39,7 @@ type budget struct {
 	overflow              *reservation
 	holders               map[*reservation]struct{}
 	waiters               []*reservation // ordered by sequence
-	sequence              uint64
+	sequence              int64
 	// hasReleased records a release, other than by eviction, since the last eviction pass.
 	hasReleased   bool
 	evictionTimer *time.Timer // non-nil while an eviction pass is scheduled
@@ -47,6 +50,8 @@ type evictionPolicy struct {
 	// blockedStallTimeout replaces it while no request at all completes.
 	stallTimeout, blockedStallTimeout time.Duration
 	evictions                         prometheus.Counter
+	// lastEvictionTime is a Unix time in nanoseconds, shared by the budgets that one request passes.
+	lastEvictionTime *atomic.Int64
 }
 
 func newBudget(capacity int64, policy evictionPolicy) *budget {
@@ -58,13 +63,15 @@ type reservation struct {
 	budget *budget
 	// body may be nil. Between startStall and stopStall it belongs to the budget, which may release it.
 	body *buffer.Buffer
+	// startTime, unless zero, is when an upload began to read this chunk. See newestFirstDuration.
+	startTime time.Time
 	// isPinned means that the memory came from tryPin, so the owner may block on its client without startStall.
 	isPinned bool
 	// stalledSince is the Unix time in nanoseconds since which the owner has waited for its client, or zero.
 	stalledSince atomic.Int64
 
 	// The remaining fields are guarded by budget.mu.
-	sequence            uint64
+	sequence            int64
 	size, requestedSize int64
 	granted             chan struct{}
 }
@@ -190,8 +197,11 @@ func (b *budget) fitsLarge(r *reservation) bool {
 
 func (b *budget) addWaiter(r *reservation) {
 	b.assignSequence(r)
+	if !r.startTime.IsZero() && time.Since(time.Unix(0, b.lastEvictionTime.Load())) < newestFirstDuration {
+		r.sequence = -r.startTime.UnixNano()
+	}
 	r.granted = make(chan struct{})
-	index, _ := slices.BinarySearchFunc(b.waiters, r.sequence, func(waiter *reservation, sequence uint64) int {
+	index, _ := slices.BinarySearchFunc(b.waiters, r.sequence, func(waiter *reservation, sequence int64) int {
 		return cmp.Compare(waiter.sequence, sequence)
 	})
 	b.waiters = slices.Insert(b.waiters, index, r)
@@ -256,6 +266,7 @@ func (b *budget) evictStalled() {
 		if len(b.waiters) > 0 && c.reservation.stalledSince.CompareAndSwap(c.stalledSince, evictedMark) {
 			b.free(c.reservation)
 			b.evictions.Inc()
+			b.lastEvictionTime.Store(time.Now().UnixNano())
 			b.grantWaiters()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/object"
@@ -61,6 +62,7 @@ func (c *chunker) readEvictable(ctx context.Context, size int) (memory *reservat
 	transfer := c.admission.getTransferBuffer()
 	defer c.admission.releaseTransferBuffer(transfer)
 	memory = c.admission.memory.newReservation()
+	startTime := time.Now()
 	for memory.body == nil || length < size && !c.isFinished {
 		destination := transfer.Bytes()[:min(transfer.Len(), size-length)]
 		count, err := c.readStalling(memory, destination, min(minProgressBytes, len(destination)))
@@ -73,6 +75,7 @@ func (c *chunker) readEvictable(ctx context.Context, size int) (memory *reservat
 				source, capacity = c.prefixMemory, prefixBytes
 			}
 			larger := source.newReservation()
+			larger.startTime = startTime
 			if err := larger.grow(ctx, buffer.AlignUp(capacity)); err != nil {
 				larger.release()
 				return memory, length, err
