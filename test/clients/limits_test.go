@@ -106,7 +106,7 @@ func TestStalledUploadsLeaveMemoryAndServiceToOthers(t *testing.T) {
 			key, contents, startTime := strconv.Itoa(size), generateData(size), time.Now()
 			_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &t.bucket, Key: &key, Body: bytes.NewReader(contents)}, func(options *s3.Options) {
 				if size > 1<<20 {
-					// A large upload queues behind the stalled ones until the node has evicted or refused them.
+					// A large upload shares a queue with the stalled ones, whose data the node may still be reading.
 					options.Retryer = retry.NewStandard()
 				}
 			})

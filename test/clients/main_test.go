@@ -29,8 +29,9 @@ import (
 )
 
 const (
-	region       = "us-east-1"
-	startTimeout = 2 * time.Minute
+	region            = "us-east-1"
+	virtualHostDomain = "s3.test"
+	startTimeout      = 2 * time.Minute
 )
 
 // TestMain sets these once. Node 0 of the cluster serves HTTP and node 1 serves HTTPS.
@@ -53,7 +54,7 @@ func runWithCluster(m *testing.M) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	config := localcluster.Config{Directory: filepath.Join(directory, "cluster"), NodeCount: 3}
+	config := localcluster.Config{Directory: filepath.Join(directory, "cluster"), NodeCount: 3, ServerFlags: []string{"--s3-domain", virtualHostDomain}}
 	if config.Binary, err = localcluster.BuildBinary(context.Background(), directory); err != nil {
 		return err
 	}
