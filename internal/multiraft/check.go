@@ -25,19 +25,21 @@ type probeAnswer struct {
 	Term       uint64             `cbor:"1,keyasint,omitempty"`
 	Last       EntryID            `cbor:"2,keyasint"`
 	Membership cluster.Membership `cbor:"3,keyasint"`
+	// IsRolledBack means that the replica is known to have forgotten writes and has not caught up.
+	IsRolledBack bool `cbor:"4,keyasint,omitempty"`
 }
 
 // startupCheck keeps a replica that may have forgotten entries or votes from electing a leader that lacks them.
 //
 // The replica first takes part in nothing and asks enough voters to intersect every majority that it belonged to.
 // It then moves past every term in which it may have voted. Until its log has caught up, it supports
-// no candidate behind the best answer, and no candidate at all if it is known to have been rolled back.
+// no candidate behind the best answer, and no other candidate at all if it is known to have been rolled back.
 type startupCheck struct {
 	isRolledBack bool
 	isAnswered   bool
-	// best and term are valid once isAnswered is true.
-	best EntryID
-	term uint64
+	// answers and term are valid once isAnswered is true.
+	answers surveyResult
+	term    uint64
 	// leaderMessage is the newest one that arrived before the answers.
 	leaderMessage *raftpb.Message
 	cancel        context.CancelFunc
@@ -65,7 +67,10 @@ func (h *Host) handleProbe(ctx context.Context, _ cluster.NodeID, request *probe
 		return &probeAnswer{}, nil
 	}
 	return callInGroup(ctx, group, func() *probeAnswer {
-		return &probeAnswer{Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership}
+		return &probeAnswer{
+			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
+			IsRolledBack: group.check != nil && group.check.isRolledBack,
+		}
 	})
 }
 
@@ -107,7 +112,7 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 	if !result.isComplete {
 		return
 	}
-	check.best = result.best
+	check.answers = result
 	state := &g.storage.state
 	if !check.isAnswered {
 		if !g.waitForWrites() {
@@ -135,7 +140,7 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 
 func (g *Group) isCaughtUp() bool {
 	last := g.storage.state.Last
-	return g.check.isAnswered && last.Compare(g.check.best) >= 0 && (!g.check.isRolledBack || last.Term >= g.check.term)
+	return g.check.isAnswered && last.Compare(g.check.answers.best) >= 0 && (!g.check.isRolledBack || last.Term >= g.check.term)
 }
 
 // endCheckIfCaughtUp reports whether the check ends with the write that is being prepared.
@@ -149,7 +154,18 @@ func (g *Group) endCheckIfCaughtUp() bool {
 
 // mayElect reports whether this replica may support a candidate, itself included, whose log ends at last.
 func (g *Group) mayElect(last EntryID) bool {
-	return g.check == nil || g.check.isAnswered && !g.check.isRolledBack && last.Compare(g.check.best) >= 0
+	return g.check == nil || g.check.isAnswered && !g.check.isRolledBack && last.Compare(g.check.answers.best) >= 0
+}
+
+// mayCampaign also admits a rolled-back replica whose log is ahead of a majority of intact voters. It then has
+// all that they could have committed, and their own checks may accept no other candidate.
+func (g *Group) mayCampaign() bool {
+	last := g.storage.state.Last
+	if g.mayElect(last) {
+		return true
+	}
+	answers := g.check.answers
+	return g.check.isAnswered && answers.hasIntactQuorum && last.Compare(answers.best) >= 0 && last.Compare(answers.intactBest) > 0
 }
 
 func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {

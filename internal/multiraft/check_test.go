@@ -57,12 +57,9 @@ func TestAnsweredCheckStillRefusesShorterLogs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3, 3)
 		forgetWrite(c, true)
-		c.crashNode(2)
-		c.startNode(0)
-		// Node 0 answers the probes, but its group does not campaign.
-		c.getGroup(0).post(func() { c.getGroup(0).startCheck(true, 0) })
-		c.startNode(2)
-		c.waitUntil("the check is answered", func() bool { return len(c.getGroup(1).GetStatus().AwaitedNodes) == 0 })
+		last := getLaterEntry(getHardState(c, 1).Last, getHardState(c, 2).Last)
+		last.Index++
+		answerProbes(c, probeAnswer{Last: last})
 		c.requireNoLeader(20 * time.Second)
 	})
 }

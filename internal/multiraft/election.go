@@ -123,7 +123,7 @@ func (g *Group) handleElectionTimer() {
 	default:
 		g.election.campaignCount++
 		// A vote that is not durable yet has not been sent, so a slow disk must not start another term.
-		if g.mayElect(g.storage.state.Last) && g.storage.membership.IsVoter(g.replica) && g.pendingWriteCount.Load() == 0 {
+		if g.mayCampaign() && g.storage.membership.IsVoter(g.replica) && g.pendingWriteCount.Load() == 0 {
 			_ = g.raft.Campaign()
 		}
 		g.scheduleCampaign(voteTimeout / 2)

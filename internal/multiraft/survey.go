@@ -24,7 +24,12 @@ type surveyResult struct {
 	// isVoter is whether this replica votes in the newest membership.
 	isVoter bool
 	term    uint64
-	best    EntryID
+	// best is the longest log of a voter. Other members are left out, because no election could choose their log.
+	best EntryID
+	// intactBest leaves out the voters that are known to be rolled back.
+	// hasIntactQuorum means that the remaining voters that answered are a majority without this replica.
+	intactBest      EntryID
+	hasIntactQuorum bool
 }
 
 // survey collects the answers of one start-up check on its own goroutine.
@@ -37,7 +42,7 @@ type survey struct {
 }
 
 // run reports a result after each answer until ctx ends. It continues after the result is complete,
-// because the holder of the best log may be wiped before this replica has caught up.
+// because the holder of the best log may lose it before this replica has caught up.
 func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 	type reply struct {
 		node   cluster.NodeID
@@ -82,12 +87,19 @@ func (s *survey) record(node cluster.NodeID, answer *probeAnswer, err error) {
 	if err != nil {
 		return
 	}
-	// Only the first answer counts as the log to reach, since a busy group's end keeps moving.
-	if s.answers[node] == nil {
-		s.answers[node] = answer
+	merged := *answer
+	if previous := s.answers[node]; previous != nil {
+		merged.Term = max(merged.Term, previous.Term)
+		// The shortest log counts as the one to reach: a busy group's end keeps moving, and no leader can supply
+		// entries that their only holder has lost since.
+		if previous.Last.Compare(merged.Last) < 0 && answer.Membership.Generation <= s.membership.Generation &&
+			previous.IsRolledBack == answer.IsRolledBack {
+			merged.Last = previous.Last
+		}
 	}
+	s.answers[node] = &merged
 	if answer.Membership.Generation > s.membership.Generation {
-		s.membership, s.answers[node] = answer.Membership, answer
+		s.membership = answer.Membership
 	}
 }
 
@@ -103,22 +115,27 @@ func (s *survey) isSkipped(node cluster.NodeID) bool {
 func (s *survey) summarize() surveyResult {
 	self := s.group.replica
 	result := surveyResult{isComplete: s.membership.Generation >= self.Generation(), isVoter: s.membership.IsVoter(self)}
+	var intactVoters []cluster.ReplicaID
 	for node, answer := range s.answers {
 		result.term = max(result.term, answer.Term)
-		if answer.Last.Compare(result.best) > 0 && !s.isSkipped(node) {
-			result.best = answer.Last
+		if member := s.membership.FindMember(node); s.membership.IsVoter(member) && !s.isSkipped(node) {
+			result.best = getLaterEntry(result.best, answer.Last)
+			if !answer.IsRolledBack {
+				result.intactBest, intactVoters = getLaterEntry(result.intactBest, answer.Last), append(intactVoters, member)
+			}
 		}
 	}
+	result.hasIntactQuorum = s.membership.HasQuorum(intactVoters)
 	for _, voters := range [][]cluster.ReplicaID{s.membership.Voters, s.membership.OutgoingVoters} {
 		var absentNodes []cluster.NodeID
 		answerCount := 0
 		for _, voter := range voters {
 			switch node := voter.Node(); {
 			case node == self.Node() || s.isSkipped(node):
-			case s.answers[node] != nil:
-				answerCount++
-			default:
+			case s.answers[node] == nil:
 				absentNodes = append(absentNodes, node)
+			case !s.answers[node].IsRolledBack:
+				answerCount++
 			}
 		}
 		// This many other voters include one from every majority, even if this replica belonged to it.
@@ -131,4 +148,11 @@ func (s *survey) summarize() surveyResult {
 	slices.Sort(result.awaitedNodes)
 	result.awaitedNodes = slices.Compact(result.awaitedNodes)
 	return result
+}
+
+func getLaterEntry(first, second EntryID) EntryID {
+	if first.Compare(second) < 0 {
+		return second
+	}
+	return first
 }
