@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +79,18 @@ func TestBalancerRetriesOnAnotherEndpoint(t *testing.T) {
 	})
 	require.ErrorIs(t, err, s3client.ErrNotSent)
 	require.ElementsMatch(t, []int{0, 1, 2}, endpoints)
+}
+
+func TestBalancerSpreadsTheShareOfAnAvoidedEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := s3client.NewTransport(func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
+		client, err := s3client.New(s3client.Config{Endpoints: []string{"a:1", "b:1", "c:1", "d:1"}, Bucket: "bucket", RoundTripper: transport})
+		require.NoError(t, err)
+		balancer, requestCounts := client.NewBalancer(1), map[int]int{}
+		require.Error(t, balancer.Run(t.Context(), func(endpoint int) error { return client.Delete(t.Context(), endpoint, "key") }))
+		for range 30 {
+			require.NoError(t, balancer.Run(t.Context(), func(endpoint int) error { requestCounts[endpoint]++; return nil }))
+		}
+		require.Equal(t, map[int]int{0: 10, 2: 10, 3: 10}, requestCounts)
+	})
 }

@@ -27,9 +27,8 @@ func (c *Client) NewBalancer(maxAttempts int) *Balancer {
 // Run calls attempt until it returns an error that is not transient, ctx ends or the attempts are used up,
 // and returns the last result. The first retry is immediate; later ones back off quadratically.
 func (b *Balancer) Run(ctx context.Context, attempt func(endpoint int) error) error {
-	endpoint := int(b.requestCount.Add(1) % uint64(len(b.avoidUntil)))
+	endpoint := b.selectFirstEndpoint()
 	for retryCount := 0; ; retryCount++ {
-		endpoint = b.selectNextEndpoint(endpoint)
 		err := attempt(endpoint)
 		if !IsTransient(err) {
 			return err
@@ -40,7 +39,19 @@ func (b *Balancer) Run(ctx context.Context, attempt func(endpoint int) error) er
 		if retryCount+1 >= b.maxAttempts || Sleep(ctx, time.Duration(retryCount*retryCount)*retryBackoffStep) != nil {
 			return err
 		}
+		endpoint = b.selectNextEndpoint(endpoint)
 	}
+}
+
+// selectFirstEndpoint advances the rotation past avoided endpoints, so that all others share their requests.
+func (b *Balancer) selectFirstEndpoint() (endpoint int) {
+	now := time.Now().UnixNano()
+	for range b.avoidUntil {
+		if endpoint = int(b.requestCount.Add(1) % uint64(len(b.avoidUntil))); b.avoidUntil[endpoint].Load() <= now {
+			break
+		}
+	}
+	return endpoint
 }
 
 // selectNextEndpoint returns the first endpoint after previous that is not avoided, or the next one if all are.
