@@ -30,7 +30,7 @@ func TestScopedKeyWorksUntilItIsRevoked(test *testing.T) {
 	require.NoError(t, putObject("alice/photo"))
 	require.ErrorContains(t, putObject("bob/photo"), "AccessDenied")
 
-	_, err = adminNode.RunAdminCommand(t.Context(), "key", "revoke", t.AccessKey)
+	_, err = adminNode.RunAdminCommand(t.Context(), "key", "revoke", "--yes", t.AccessKey)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return putObject("alice/photo") != nil }, startTimeout, 10*time.Millisecond)
 	require.ErrorContains(t, putObject("alice/photo"), "InvalidAccessKeyId")
