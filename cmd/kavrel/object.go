@@ -127,7 +127,8 @@ type writeOffCommand struct {
 
 func (*writeOffCommand) Help() string {
 	return formatHelp("A shard with a lost chunk never counts as healed. This command gives the chunk up, after every replica has confirmed that it has no copy. "+
-		"It ignores object lock. In a versioned bucket, the previous version becomes current.", "kavrel object write-off photos 2026/cat.jpg")
+		"It ignores object lock. In a versioned bucket, the previous version becomes current. "+
+		"If the chunk is less than five minutes old or belongs to an unfinished upload, uploads in progress in its shard may get a 503.", "kavrel object write-off photos 2026/cat.jpg")
 }
 
 func (c *writeOffCommand) Run(ctx context.Context, t *terminal) error {
@@ -146,7 +147,7 @@ func (c *writeOffCommand) Run(ctx context.Context, t *terminal) error {
 	if result, err = callWithProgress(ctx, t, &c.adminFlags, "Deleting", adminapi.WriteOff, request); err != nil {
 		return err
 	}
-	return t.printMessage(result, "Deleted %s of %q. The shard counts as healed once its chunks are collected, within about six minutes.", describeWriteOff(result), c.Key)
+	return t.printMessage(result, "Deleted %s of %q.", describeWriteOff(result), c.Key)
 }
 
 func describeWriteOff(result *adminapi.WriteOffResult) string {

@@ -204,6 +204,8 @@ func TestVerifyResumesAndLostObjectIsWrittenOff(t *testing.T) {
 	c.runCommand("object write-off photos key7 --yes")
 	code, _ := c.sendS3(http.MethodGet, 7, c.getRootKey())
 	require.Equal(t, http.StatusNotFound, code)
+	c.waitHealed()
+	c.runCommand("verify")
 }
 
 func TestSkipAnAbsentNodeAndRecoverALostMajority(t *testing.T) {

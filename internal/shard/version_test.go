@@ -115,12 +115,10 @@ func TestWriteOffRemovesTheOwnerOfAChunk(t *testing.T) {
 	for _, content := range []object.Content{inline.Put.Content, completed, pending, paged.Put.Content} {
 		query := object.Query{ChunkOwner: &content.Chunks[0].Reference.ID}
 		f.run("", object.Command{WriteOff: f.query("", query).ChunkOwner})
-		require.Equal(t, &object.ChunkOwner{Bucket: f.bucket.ID, Key: "key"}, f.query("", query).ChunkOwner)
+		require.ErrorIs(t, f.query("", query).Error, object.ErrNoSuchKey)
+		require.False(t, f.machine.GetState().IsEpochOpen(query.ChunkOwner.Epoch()), "a collected chunk could be referenced again")
 	}
-	f.requireSuccess(&object.Command{CollectGarbage: &object.CollectGarbage{}})
-	require.EqualValues(t, 13, f.machine.GetState().ChunkCount, "chunks of an open epoch stay")
-	f.advanceEpochs(OpenEpochCount)
-	f.runMaintenance()
+	f.requireConsistentRows()
 	require.EqualValues(t, 1, f.machine.GetState().ChunkCount)
 	require.Equal(t, intact, f.get("key", 0).Version.GetVersionID())
 	require.Len(t, f.listAll(object.ListQuery{Kind: object.ListUploads, Limit: 10}), 1)

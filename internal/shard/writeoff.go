@@ -62,15 +62,22 @@ func (v *view) findOwningUpload(target *ChunkRow) object.UploadID {
 	return object.UploadID{}
 }
 
-// writeOff removes a damaged version or upload. A version's chunks are due as soon as their epochs are closed.
+// writeOff removes a damaged version or upload and starts to collect its chunks. A chunk stays referenced while
+// its epoch is open, which would keep the shard lost for minutes, so writeOff closes those epochs first.
 func (t *transaction) writeOff(owner *object.ChunkOwner) *object.Result {
 	n := name{owner.Bucket, owner.Key}
+	dueEpoch := t.state.Epoch + OpenEpochCount
 	if row := t.findBySequence(n, owner.Sequence); row != nil {
-		t.removeVersion(n, row, max(t.state.Epoch, row.Epoch+OpenEpochCount))
+		dueEpoch = max(t.state.Epoch, row.Epoch+OpenEpochCount)
+		t.removeVersion(n, row, dueEpoch)
 	} else if upload := t.findUpload(n, owner.UploadID); upload != nil {
 		t.removeUpload(n, upload)
 	} else {
 		return newFailure(object.ErrNoSuchVersion)
 	}
+	for t.state.Epoch < dueEpoch {
+		t.advanceEpoch(&object.AdvanceEpoch{From: t.state.Epoch})
+	}
+	t.collectGarbage()
 	return &object.Result{}
 }
