@@ -26,7 +26,7 @@ const (
 	ErrUnsafe
 	// ErrUnsupported means that the command needs a higher cluster version.
 	ErrUnsupported
-	// ErrDuplicateName means that a running node has this node's name.
+	// ErrDuplicateName means that a node at another address has this node's name.
 	ErrDuplicateName
 	// ErrNodeReplaced means that this node's data directory belongs to an incarnation that may not return.
 	// The node must set the directory aside and restart empty.

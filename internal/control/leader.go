@@ -61,7 +61,8 @@ func propose(ctx context.Context, group *multiraft.Group, change command) error 
 	return nil
 }
 
-// admitNode registers a node. A new one must answer at its address, and the holder of its name must be dead.
+// admitNode registers a node. A new one must answer at its address. It succeeds the holder of its name only at the
+// holder's own address, where its answer proves that the holder is dead. Elsewhere it may be a mistaken duplicate.
 func (a *Agent) admitNode(ctx context.Context, group *multiraft.Group, change command) error {
 	m, request := getMachineHistory(group).getMap(), *change.Register
 	joiner := &request.Node
@@ -73,14 +74,9 @@ func (a *Agent) admitNode(ctx context.Context, group *multiraft.Group, change co
 	}
 	if holder := m.FindNode(joiner.Name); holder != nil {
 		request.Predecessor = holder.ID
-		// The joiner's answer at the holder's own address already proves that the holder is dead.
 		if holder.PeerAddress != joiner.PeerAddress {
-			if a.isAnsweringAtAddress(ctx, holder) {
-				return newRefusal(ErrDuplicateName, "node %q is running at %s; choose another --name", holder.Name, holder.PeerAddress)
-			}
-			if !holder.IsDown {
-				return newRefusal(ErrConflict, "node %q at %s is not yet known to be down", holder.Name, holder.PeerAddress)
-			}
+			return newRefusal(ErrDuplicateName, "node %[1]q has the address %[2]s, not %[3]s; choose another --name, or run `kavrel node remove %[1]s` if this node replaces it",
+				holder.Name, holder.PeerAddress, joiner.PeerAddress)
 		}
 	}
 	change.Register = &request

@@ -81,7 +81,7 @@ func TestOldImageOfAWipedNodeIsToldSo(t *testing.T) {
 	})
 }
 
-func TestDuplicateNameIsRefusedUntilItsHolderIsDown(t *testing.T) {
+func TestDuplicateNameIsRefusedUntilItsHolderIsRemoved(t *testing.T) {
 	runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
 		original, duplicate := c.nodes[3], c.addNode(3)
 		duplicate.config.Name = original.config.Name
@@ -91,8 +91,15 @@ func TestDuplicateNameIsRefusedUntilItsHolderIsDown(t *testing.T) {
 
 		duplicate.stop()
 		original.stop()
+		c.waitForMaps(c.nodes[:3], func(m *cluster.Map) bool { return m.Nodes[original.config.Node].IsDown })
 		c.start(duplicate)
-		c.waitForMaps(c.listNodesExcept(original), func(m *cluster.Map) bool { return m.IsGone(original.config.Node) })
+		c.requireFailure(duplicate, ErrDuplicateName)
+		require.False(t, c.nodes[0].GetMap().IsGone(original.config.Node))
+
+		duplicate.stop()
+		require.NoError(t, c.nodes[0].RemoveNode(t.Context(), original.config.Name, false))
+		c.start(duplicate)
+		c.waitForMaps(c.listNodesExcept(original), func(m *cluster.Map) bool { return m.Nodes[duplicate.config.Node] != nil })
 	})
 }
 
