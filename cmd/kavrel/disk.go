@@ -77,10 +77,11 @@ type diskDrainCommand struct {
 	adminFlags
 	Node      string `arg:"" help:"Name of the node."`
 	Directory string `arg:"" help:"Body directory, as disk list shows it."`
+	Cancel    bool   `help:"Stop the drain and let the disk take writes again."`
 }
 
 func (*diskDrainCommand) Help() string {
-	return formatHelp("Afterwards the disk takes no writes until its directory is emptied. A failed disk needs no drain: its bodies are fetched from other nodes.",
+	return formatHelp("Afterwards the disk takes no writes until --cancel, or until its directory is emptied. A failed disk needs no drain: its bodies are fetched from other nodes.",
 		"kavrel disk drain node3 /mnt/disk2/kavrel")
 }
 
@@ -88,12 +89,15 @@ func (c *diskDrainCommand) Run(ctx context.Context, t *terminal) error {
 	if err := c.connect(); err != nil {
 		return err
 	}
-	request := adminapi.DiskRequest{Node: c.Node, Directory: filepath.Clean(c.Directory)}
+	request := adminapi.DiskRequest{Node: c.Node, Directory: filepath.Clean(c.Directory), IsCanceled: c.Cancel}
 	if err := runWithProgress(ctx, t, c.describeProgress, func() error {
 		_, err := callWithTimeout(ctx, &c.adminFlags, math.MaxInt64, adminapi.DrainDisk, request)
 		return err
 	}); err != nil {
 		return err
+	}
+	if c.Cancel {
+		return t.printMessage(request, "%s on %s is no longer draining.", request.Directory, c.Node)
 	}
 	return t.printMessage(request, "%s on %s holds no body and is safe to remove.", request.Directory, c.Node)
 }

@@ -96,7 +96,7 @@ func (s *Server) SkipNode(ctx context.Context, request *adminapi.NodeRequest) (*
 	return total, nil
 }
 
-// DrainDisk returns once the bodies of a directory are on the other disks of its node.
+// DrainDisk returns once the bodies of a directory are on the other disks of its node, or cancels that.
 func (s *Server) DrainDisk(ctx context.Context, request *adminapi.DiskRequest) (*adminapi.Empty, error) {
 	m, _, err := s.getNewestMap(ctx)
 	if err != nil {

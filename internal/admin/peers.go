@@ -108,6 +108,9 @@ func (s *Server) handleDrainDisk(ctx context.Context, _ cluster.NodeID, request 
 	if s.config.Bodies == nil {
 		return nil, errStoresNothing
 	}
+	if request.IsCanceled {
+		return &peer.Empty{}, s.config.Bodies.CancelDrain(request.Directory)
+	}
 	return &peer.Empty{}, s.config.Bodies.DrainDisk(ctx, request.Directory)
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 
 	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
 )
 
 // reportDamage has maintenance check every body of segment.
@@ -168,6 +169,18 @@ func (s *Store) finishDamagedSegment(segment *segment, isLost bool) error {
 	s.hasGarbage = true
 	s.wakeMaintenance()
 	return nil
+}
+
+// ListQuarantinedChunks returns up to maxCount chunks of each shard whose copy here is quarantined.
+func (s *Store) ListQuarantinedChunks(maxCount int) (map[cluster.GroupID][]chunk.ID, error) {
+	chunks := map[cluster.GroupID][]chunk.ID{}
+	_, err := tableQuarantine.scan(s.config.Metadata, nil, func(encoded, _ []byte) (bool, error) {
+		if key := tableQuarantine.parseBodyKey(encoded); len(chunks[key.shard]) < maxCount {
+			chunks[key.shard] = append(chunks[key.shard], key.id)
+		}
+		return true, nil
+	})
+	return chunks, err
 }
 
 // retryQuarantine indexes the quarantined copies that pass verification again, as after a transient read error.

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,13 +16,15 @@ import (
 // maxDrainBatchBytes bounds the bodies that a drain holds in memory.
 const maxDrainBatchBytes = 8 << 20
 
+var errDrainCanceled = errors.New("the drain was canceled")
+
 func isSameDirectory(first, second string) bool {
 	return filepath.Clean(first) == filepath.Clean(second)
 }
 
 // DrainDisk stops writes to directory and moves its bodies to the other disks. When it returns nil, the index
-// durably names no body there, and the disk takes no writes until its directory is emptied. After an error the
-// disk takes writes again. After a crash it does not, and a second call continues the move.
+// durably names no body there, and the disk takes no writes until CancelDrain or until its directory is emptied.
+// After an error the disk takes writes again. After a crash it does not, and a second call continues the move.
 func (s *Store) DrainDisk(ctx context.Context, directory string) error {
 	if err := s.beginOperation(); err != nil {
 		return err
@@ -41,20 +44,45 @@ func (s *Store) DrainDisk(ctx context.Context, directory string) error {
 	if err == nil {
 		return s.config.Metadata.LogData(nil, pebble.Sync)
 	}
+	return fmt.Errorf("drain %s: %w", directory, errors.Join(err, s.endDrain(v)))
+}
+
+// CancelDrain makes a draining or drained directory take writes again. A running DrainDisk then fails.
+func (s *Store) CancelDrain(directory string) error {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	v, err := s.findVolume(directory)
+	if err != nil {
+		return fmt.Errorf("cancel the drain of %s: %w", directory, err)
+	}
+	return s.endDrain(v)
+}
+
+func (s *Store) endDrain(v *volume) error {
 	s.mutex.Lock()
 	v.isDraining = false
 	s.mutex.Unlock()
-	return fmt.Errorf("drain %s: %w", directory, errors.Join(err, s.config.Metadata.Delete(key, pebble.Sync)))
+	return s.config.Metadata.Delete(tableDraining.makeNumericKey(uint64(v.id)), pebble.Sync)
+}
+
+func (s *Store) findVolume(directory string) (*volume, error) {
+	for _, v := range s.listVolumes() {
+		if isSameDirectory(v.directory, directory) {
+			return v, nil
+		}
+	}
+	return nil, fmt.Errorf("not one of the body directories %q", s.config.Directories)
 }
 
 func (s *Store) beginDrain(directory string) (*volume, error) {
+	drained, err := s.findVolume(directory)
+	if err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.volumes, func(v *volume) bool { return isSameDirectory(v.directory, directory) })
-	if index < 0 {
-		return nil, fmt.Errorf("not one of the body directories %q", s.config.Directories)
-	}
-	drained := s.volumes[index]
 	if drained.failure != nil {
 		return nil, fmt.Errorf("disk is out of service: %w", drained.failure)
 	}
@@ -75,20 +103,31 @@ func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
 	for range maxPassCount {
 		err := tableIndex.forEachPage(s.config.Metadata,
 			func(entry IndexEntry) bool { return entry.DiskID == v.id },
-			func(rows []indexRow) error { return s.moveBodies(ctx, rows) })
-		s.mutex.Lock()
-		bodyCount, failure := v.bodyCount, v.failure
-		s.mutex.Unlock()
-		if err = errors.Join(err, failure); err != nil || bodyCount == 0 {
+			func(rows []indexRow) error { return s.moveBodies(ctx, v, rows) })
+		bodyCount, failure := s.checkDrain(v)
+		if err = cmp.Or(failure, err); err != nil || bodyCount == 0 {
 			return err
 		}
 	}
 	return fmt.Errorf("bodies remain after %d passes", maxPassCount)
 }
 
-// moveBodies verifies rows and stores them again. A bad copy is handled as by Verify.
-func (s *Store) moveBodies(ctx context.Context, rows []indexRow) (err error) {
+// checkDrain returns the number of bodies left on v, and the reason why its drain cannot go on.
+func (s *Store) checkDrain(v *volume) (bodyCount int64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !v.isDraining {
+		return v.bodyCount, errDrainCanceled
+	}
+	return v.bodyCount, v.failure
+}
+
+// moveBodies verifies rows of v and stores them again. A bad copy is handled as by Verify.
+func (s *Store) moveBodies(ctx context.Context, v *volume, rows []indexRow) (err error) {
 	for len(rows) > 0 && err == nil {
+		if _, err := s.checkDrain(v); err != nil {
+			return err
+		}
 		var bodies []Body
 		var sources []IndexEntry
 		for size := 0; len(rows) > 0 && size < maxDrainBatchBytes && err == nil; rows = rows[1:] {

@@ -232,6 +232,32 @@ func TestDrainEmptiesDiskAndSurvivesRestart(t *testing.T) {
 	})
 }
 
+func TestCanceledDrainReturnsTheDiskToService(t *testing.T) {
+	runWithTwoDisks(t, func(f *fixture) {
+		bodies := f.putBodies(40, 100_000)
+		require.NoError(f.t, f.DrainDisk(f.t.Context(), "/a"))
+		require.NoError(f.t, f.CancelDrain("/a"))
+		require.ErrorIs(f.t, f.moveAllBodies(f.t.Context(), f.volumes[0]), errDrainCanceled)
+		f.crash()
+		require.Equal(f.t, DiskActive, f.ListDisks()[0].State)
+		require.NoError(f.t, f.DrainDisk(f.t.Context(), "/b"))
+		f.requireStored(bodies...)
+	})
+}
+
+func TestQuarantinedChunksAreListedUntilDeleted(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		body := f.putBodies(2, 100)[0]
+		f.corrupt(body)
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), body.Shard, body.Reference.ID), chunk.ErrCorrupt)
+		chunks, err := f.ListQuarantinedChunks(10)
+		require.NoError(f.t, err)
+		require.Equal(f.t, []chunk.ID{body.Reference.ID}, chunks[body.Shard])
+		require.NoError(f.t, f.DeleteNow(f.t.Context(), body.Shard, chunks[body.Shard]...))
+		require.Zero(f.t, f.ListDisks()[0].QuarantinedCount)
+	})
+}
+
 func TestOpenFilesAreBounded(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
 		var bodies []Body

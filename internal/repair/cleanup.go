@@ -25,8 +25,19 @@ func (s *Service) runShardCleanup() {
 		for _, shardID := range shards {
 			err = errors.Join(err, s.deleteMovedShard(shardID))
 		}
-		s.logError("delete the bodies of a moved shard", err)
+		s.logError("delete the bodies of a moved shard", errors.Join(err, s.deleteMovedQuarantine()))
 	}
+}
+
+// deleteMovedQuarantine frees the bad copies of moved shards, which the body index does not list.
+func (s *Service) deleteMovedQuarantine() error {
+	chunks, err := s.bodies.ListQuarantinedChunks(cleanupPageSize)
+	for shardID, ids := range chunks {
+		if s.isHeldElsewhere(shardID) {
+			err = errors.Join(err, s.host.RunWithoutReplica(shardID, func() error { return s.bodies.DeleteNow(s.ctx, shardID, ids...) }))
+		}
+	}
+	return err
 }
 
 func (s *Service) listShardsWithRows() (shards []cluster.GroupID, err error) {

@@ -133,8 +133,9 @@ type SkipResult struct {
 	ReplicaCount int `json:"replica_count"`
 }
 
-// DiskRequest names a body directory of a node.
+// DiskRequest is the argument of DrainDisk.
 type DiskRequest struct {
-	Node      string `json:"node"`
-	Directory string `json:"directory"`
+	Node       string `json:"node"`
+	Directory  string `json:"directory"`
+	IsCanceled bool   `json:"cancel"`
 }
