@@ -44,7 +44,7 @@ type serverCommand struct {
 	AdminAddr     string   `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on."`
 	Join          []string `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
 	S3Domain      []string `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
-	TLSCert       string   `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS. It is reread when it changes."`
+	TLSCert       string   `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS on the S3 and admin addresses. It is reread when it changes."`
 	TLSKey        string   `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
 
 	ClusterSecretFile string `placeholder:"FILE" group:"Secrets" help:"File with the secret that all nodes share, at least 32 characters. Overrides KAVREL_CLUSTER_SECRET."`

@@ -87,7 +87,7 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 func (s *Server) addProfileRoutes(mux *http.ServeMux) {
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.HandleFunc(adminapi.ProfilePathPrefix+name, func(w http.ResponseWriter, r *http.Request) {
-			if _, err := s.readSignedBody(w, r); err != nil {
+			if _, _, err := s.readSignedBody(w, r); err != nil {
 				writeError(w, err)
 				return
 			}
@@ -113,13 +113,16 @@ const (
 
 func addRoute[Request, Response any](r router, operation adminapi.Operation[Request, Response],
 	method func(context.Context, *Request) (*Response, error), kind routeKind) {
-	run := func(w http.ResponseWriter, httpRequest *http.Request) (*Response, error) {
-		body, err := r.server.readSignedBody(w, httpRequest)
+	run := func(w http.ResponseWriter, httpRequest *http.Request) ([]byte, error) {
+		body, secretKey, err := r.server.readSignedBody(w, httpRequest)
 		if err != nil {
 			return nil, err
 		}
 		request := new(Request)
-		if err := json.Unmarshal(body, request); err != nil {
+		if body, err = operation.Decrypt(secretKey, body); err == nil {
+			err = json.Unmarshal(body, request)
+		}
+		if err != nil {
 			return nil, newError(http.StatusBadRequest, "decode request: %v", err)
 		}
 		ctx := httpRequest.Context()
@@ -130,44 +133,62 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 		}
 		response, err := method(ctx, request)
 		if kind == kindChange || kind == kindLongChange {
-			r.server.config.Logger.Info("admin request", "path", operation.Path, "client", httpRequest.RemoteAddr, "error", err)
+			r.server.logChange(operation.Path, httpRequest.RemoteAddr, err)
 		}
-		return response, err
+		if err == nil {
+			body, err = json.Marshal(response)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return operation.Encrypt(secretKey, body)
 	}
 	r.mux.HandleFunc("POST "+operation.Path, func(w http.ResponseWriter, httpRequest *http.Request) {
-		if response, err := run(w, httpRequest); err != nil {
+		body, err := run(w, httpRequest)
+		if err != nil {
 			writeError(w, err)
-		} else {
-			writeJSON(w, http.StatusOK, response)
+			return
 		}
+		w.Header().Set("Content-Type", "application/json")
+		if operation.IsConfidential() {
+			w.Header().Set("Content-Type", "application/octet-stream")
+		}
+		_, _ = w.Write(body) // It fails only if the client has disconnected.
 	})
 }
 
-// readSignedBody returns the body of a request whose headers and body a root key has signed.
-// It checks the signature first, so that nobody else can make the node buffer a body.
-func (s *Server) readSignedBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	payloadHash, err := s.verifySignature(r)
+func (s *Server) logChange(path, client string, err error) {
 	if err != nil {
-		return nil, newError(http.StatusForbidden, "access denied: %v", err)
+		s.config.Logger.Info("admin request failed", "path", path, "client", client, "error", err)
+	} else {
+		s.config.Logger.Info("admin request", "path", path, "client", client)
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
-	if err != nil {
-		return nil, newError(http.StatusBadRequest, "read request body: %v", err)
-	}
-	if sigv4.HashPayload(body) != payloadHash {
-		return nil, newError(http.StatusForbidden, "access denied: the signature does not cover the request body")
-	}
-	return body, nil
 }
 
-func (s *Server) verifySignature(r *http.Request) (payloadHash string, err error) {
+// readSignedBody returns the body of a request whose headers and body a root key has signed, and that key's secret.
+// It checks the signature first, so that nobody else can make the node buffer a body.
+func (s *Server) readSignedBody(w http.ResponseWriter, r *http.Request) (body []byte, secretKey string, err error) {
+	payloadHash, secretKey, err := s.verifySignature(r)
+	if err != nil {
+		return nil, "", newError(http.StatusForbidden, "access denied: %v", err)
+	}
+	if body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes)); err != nil {
+		return nil, "", newError(http.StatusBadRequest, "read request body: %v", err)
+	}
+	if sigv4.HashPayload(body) != payloadHash {
+		return nil, "", newError(http.StatusForbidden, "access denied: the signature does not cover the request body")
+	}
+	return body, secretKey, nil
+}
+
+func (s *Server) verifySignature(r *http.Request) (payloadHash, secretKey string, err error) {
 	query, err := sigv4.ParseQuery(nil, r.URL.RawQuery)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	authorization, err := sigv4.Parse(r, query)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	for _, key := range s.config.RootKeys {
 		if key.ID != authorization.AccessKeyID {
@@ -175,10 +196,10 @@ func (s *Server) verifySignature(r *http.Request) (payloadHash string, err error
 		}
 		var mismatch *sigv4.MismatchError
 		if err := s.verifier.Verify(r, query, &authorization, key.Secret, time.Now()); !errors.As(err, &mismatch) {
-			return authorization.PayloadHash, err
+			return authorization.PayloadHash, key.Secret, err
 		}
 	}
-	return "", errors.New("KAVREL_ACCESS_KEY and KAVREL_SECRET_KEY are not this node's root key")
+	return "", "", errors.New("KAVREL_ACCESS_KEY and KAVREL_SECRET_KEY are not this node's root key")
 }
 
 func newError(statusCode int, format string, values ...any) error {

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -113,4 +115,26 @@ func TestOnePortServesPlainAndTLS(t *testing.T) {
 		require.NotEmpty(t, profile)
 		client.Close()
 	}
+}
+
+func TestConfidentialDocumentsAreEncryptedWithoutTLS(t *testing.T) {
+	s, mux := newBareServer(), http.NewServeMux()
+	addRoute(router{s, mux}, adminapi.CreateKey, func(_ context.Context, request *adminapi.Key) (*adminapi.Key, error) {
+		return &adminapi.Key{SecretKey: "secret of " + request.Name}, nil
+	}, kindChange)
+	var traffic bytes.Buffer
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		recorder := httptest.NewRecorder()
+		r.Body = io.NopCloser(io.TeeReader(r.Body, &traffic))
+		mux.ServeHTTP(recorder, r)
+		_, _ = recorder.Body.WriteTo(io.MultiWriter(&traffic, w))
+	}))
+	client, err := adminapi.NewClient(server.URL, "root", "previous", nil)
+	require.NoError(t, err)
+	key, err := adminapi.CreateKey.Call(t.Context(), client, &adminapi.Key{Name: "backup"})
+	server.Close()
+	require.NoError(t, err)
+	require.Equal(t, "secret of backup", key.SecretKey)
+	require.NotZero(t, traffic.Len())
+	require.NotContains(t, traffic.String(), "backup")
 }

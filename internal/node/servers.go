@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/s3api"
 )
 
@@ -54,7 +55,9 @@ func (n *Node) startAdminServer() error {
 		Handler: n.Admin, ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() { n.serveErrors <- server.Serve(listener) }()
+	go func() {
+		n.serveErrors <- server.Serve(admin.AcceptTLS(listener, n.config.TLSCertificateFile, n.config.TLSKeyFile))
+	}()
 	n.closers = append(n.closers, server.Close)
 	return nil
 }

@@ -39,6 +39,9 @@ type Empty struct{}
 // Call runs the operation on the client's node. A refusal is an *Error; other errors leave the outcome unknown.
 func (o Operation[Request, Response]) Call(ctx context.Context, client *Client, request *Request) (*Response, error) {
 	payload, err := json.Marshal(request)
+	if err == nil {
+		payload, err = o.Encrypt(client.signer.Secret, payload)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("encode request for %s: %w", o.Path, err)
 	}
@@ -47,7 +50,10 @@ func (o Operation[Request, Response]) Call(ctx context.Context, client *Client, 
 		return nil, err
 	}
 	response := new(Response)
-	if err := json.Unmarshal(body, response); err != nil {
+	if body, err = o.Decrypt(client.signer.Secret, body); err == nil {
+		err = json.Unmarshal(body, response)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decode response of %s%s: %w", client.baseURL, o.Path, err)
 	}
 	return response, nil

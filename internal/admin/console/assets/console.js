@@ -180,5 +180,6 @@ getElement("login").onsubmit = (event) => {
 getElement("logout").onclick = () => changeSession("DELETE");
 getElement("node-filter").oninput = window.onresize = renderOverview;
 getElement("plaintext-warning").hidden = isSecureContext;
+getElement("plaintext-consent").required = !isSecureContext;
 getElement("legend").append(...healthValues.toReversed().map((health) => createElement("span", formatHealth(health), `badge ${health}`)));
 pollOverview();
