@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ const recoverTimeout = 30 * time.Minute
 type clusterCommands struct {
 	Init    initCommand    `cmd:"" help:"Create the cluster from the nodes that are waiting."`
 	Export  exportCommand  `cmd:"" help:"Save the settings, placement, buckets and keys to a file."`
-	Import  importCommand  `cmd:"" help:"Restore the settings, and the missing buckets and keys, from an export."`
+	Import  importCommand  `cmd:"" help:"Restore the settings, missing buckets and selected keys from an export."`
 	Recover recoverCommand `cmd:"" help:"Make the groups that lost their majority serve again."`
 }
 
@@ -95,12 +96,14 @@ func (c *exportCommand) Run(ctx context.Context, t *terminal) error {
 type importCommand struct {
 	adminFlags
 	confirmFlags
-	File string `arg:"" help:"File written by cluster export."`
+	File        string   `arg:"" help:"File written by cluster export."`
+	RestoreKeys []string `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all. Default: none, because they may have been revoked since the export."`
+	DryRun      bool     `help:"List what the cluster lacks and change nothing."`
 }
 
 func (*importCommand) Help() string {
 	return formatHelp("Use it after recovery of the control group, or to give a new cluster the buckets and keys of another.",
-		"kavrel cluster import cluster.json")
+		"kavrel cluster import cluster.json --dry-run", "kavrel cluster import cluster.json --restore-keys all")
 }
 
 func (c *importCommand) Run(ctx context.Context, t *terminal) error {
@@ -111,16 +114,51 @@ func (c *importCommand) Run(ctx context.Context, t *terminal) error {
 	if backup.Format == 0 {
 		return fmt.Errorf("%s was not written by `kavrel cluster export`", c.File)
 	}
-	if err := c.confirm(ctx, t, "This replaces the settings with those of cluster %s at map version %d, and adds those of its %d buckets and %d access keys "+
-		"that do not exist now. Keys that were revoked since the export become valid again.",
-		escapeText(backup.ClusterID), backup.MapVersion, backup.BucketCount, backup.KeyCount); err != nil {
-		return err
+	request := adminapi.ImportRequest{Backup: backup, IsDryRun: true}
+	if !slices.Equal(c.RestoreKeys, []string{"all"}) {
+		request.RestoredKeys = c.RestoreKeys
 	}
-	result, err := callAdmin(ctx, &c.adminFlags, adminapi.Import, backup)
+	plan, err := callAdmin(ctx, &c.adminFlags, adminapi.Import, request)
 	if err != nil {
 		return err
 	}
-	return t.printMessage(result, "Imported %s.", c.File)
+	if slices.Equal(c.RestoreKeys, []string{"all"}) {
+		plan.RestoredKeys, plan.SkippedKeys = plan.SkippedKeys, plan.RestoredKeys
+		for _, key := range plan.RestoredKeys {
+			request.RestoredKeys = append(request.RestoredKeys, key.AccessKey)
+		}
+	}
+	if c.DryRun {
+		return t.printResult(plan, func() { printImportPlan(t.stdout, plan) })
+	}
+	printImportPlan(t.stderr, plan)
+	if err := c.confirm(ctx, t, "This also replaces the settings with those of cluster %s at map version %d.", escapeText(backup.ClusterID), backup.MapVersion); err != nil {
+		return err
+	}
+	request.IsDryRun = false
+	result, err := callAdmin(ctx, &c.adminFlags, adminapi.Import, request)
+	if err != nil {
+		return err
+	}
+	return t.printMessage(result, "Imported the settings, %d buckets and %d access keys.", len(result.Buckets), len(result.RestoredKeys))
+}
+
+func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
+	var rows [][]any
+	for _, bucket := range plan.Buckets {
+		rows = append(rows, []any{"bucket", bucket.Name, "restore"})
+	}
+	for _, key := range plan.RestoredKeys {
+		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "restore, even if it was revoked"})
+	}
+	for _, key := range plan.SkippedKeys {
+		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "skip; it may have been revoked (see --restore-keys)"})
+	}
+	if len(rows) == 0 {
+		fmt.Fprintln(output, "The cluster has every bucket and access key of the export.")
+		return
+	}
+	printTable(output, "MISSING\tNAME\tACTION", rows, func(row []any) []any { return row })
 }
 
 type recoverCommand struct {

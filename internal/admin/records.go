@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -137,20 +138,52 @@ func (s *Server) Export(ctx context.Context, _ *adminapi.Empty) (*adminapi.Backu
 	if err != nil {
 		return nil, err
 	}
+	encoded := codec.Marshal(m)
 	return &adminapi.Backup{
 		Format: adminapi.BackupFormat, ClusterID: health.FormatClusterID(m.ClusterID), MapVersion: m.Version, IsMapCurrent: isCurrent,
-		BucketCount: len(m.Buckets), KeyCount: len(m.AccessKeys), Map: codec.Marshal(m),
+		BucketCount: len(m.Buckets), KeyCount: len(m.AccessKeys), Map: encoded, MapChecksum: crc32.ChecksumIEEE(encoded),
 	}, nil
 }
 
-// Import restores the settings of a backup, and the buckets and keys that the cluster lacks.
-func (s *Server) Import(ctx context.Context, backup *adminapi.Backup) (*adminapi.Empty, error) {
+// Import restores the settings of a backup, the buckets that the cluster lacks, and the selected access keys.
+func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*adminapi.ImportResult, error) {
+	backup := &request.Backup
 	if backup.Format != adminapi.BackupFormat {
 		return nil, newBadRequest("the export has format %d, expected %d; import it with the release that wrote it", backup.Format, adminapi.BackupFormat)
+	}
+	if checksum := crc32.ChecksumIEEE(backup.Map); checksum != backup.MapChecksum || len(backup.Map) == 0 {
+		return nil, newBadRequest("the export is damaged: its map has %d bytes with checksum %d, expected checksum %d", len(backup.Map), checksum, backup.MapChecksum)
 	}
 	var exported cluster.Map
 	if err := codec.Unmarshal(backup.Map, &exported); err != nil {
 		return nil, newBadRequest("the export is damaged: %v", err)
 	}
-	return &adminapi.Empty{}, s.config.Control.Import(ctx, &exported)
+	for _, id := range request.RestoredKeys {
+		if exported.AccessKeys[id] == nil {
+			return nil, newBadRequest("the export has no access key %q; --dry-run lists those that can be restored", id)
+		}
+	}
+	current, err := s.config.Control.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	missingKeys := selectMissing(exported.AccessKeys, current.AccessKeys)
+	exported.AccessKeys = maps.Clone(missingKeys)
+	maps.DeleteFunc(exported.AccessKeys, func(id string, _ *cluster.AccessKey) bool { return !slices.Contains(request.RestoredKeys, id) })
+	result := &adminapi.ImportResult{
+		Buckets:      describeRecords(selectMissing(exported.Buckets, current.Buckets), describeBucket),
+		RestoredKeys: describeRecords(exported.AccessKeys, describeKey),
+		SkippedKeys:  describeRecords(selectMissing(missingKeys, exported.AccessKeys), describeKey),
+	}
+	if request.IsDryRun {
+		return result, nil
+	}
+	return result, s.config.Control.Import(ctx, &exported)
+}
+
+// selectMissing returns the records whose name is not in present.
+func selectMissing[Record any](records, present map[string]*Record) map[string]*Record {
+	missing := maps.Clone(records)
+	maps.DeleteFunc(missing, func(name string, record *Record) bool { return record == nil || present[name] != nil })
+	return missing
 }

@@ -34,7 +34,23 @@ type Backup struct {
 	BucketCount  int  `json:"bucket_count"`
 	KeyCount     int  `json:"key_count"`
 	// Map is in the encoding that nodes store, which later releases can read.
-	Map []byte `json:"map,omitempty"`
+	Map         []byte `json:"map,omitempty"`
+	MapChecksum uint32 `json:"map_crc32"`
+}
+
+// ImportRequest is the argument of Import.
+type ImportRequest struct {
+	Backup Backup `json:"backup"`
+	// RestoredKeys are the access keys to add. Any key that the cluster lacks may have been revoked on purpose.
+	RestoredKeys []string `json:"restored_keys"`
+	IsDryRun     bool     `json:"dry_run"`
+}
+
+// ImportResult lists the records of an export that the cluster lacked.
+type ImportResult struct {
+	Buckets      []Bucket `json:"buckets"`
+	RestoredKeys []Key    `json:"restored_keys"`
+	SkippedKeys  []Key    `json:"skipped_keys"`
 }
 
 // RecoverRequest is the argument of Recover.

@@ -14,7 +14,7 @@ var (
 	WaitHealed  = Operation[WaitRequest, Summary]{PathPrefix + "wait-healed"}
 	InitCluster = Operation[InitRequest, Summary]{PathPrefix + "cluster/init"}
 	Export      = Operation[Empty, Backup]{PathPrefix + "cluster/export"}
-	Import      = Operation[Backup, Empty]{PathPrefix + "cluster/import"}
+	Import      = Operation[ImportRequest, ImportResult]{PathPrefix + "cluster/import"}
 	Recover     = Operation[RecoverRequest, RecoveryPlan]{PathPrefix + "cluster/recover"}
 
 	StartVerify    = Operation[VerifyRequest, Verification]{PathPrefix + "verify/start"}
