@@ -166,6 +166,7 @@ type recoverCommand struct {
 	confirmFlags
 	LostNodes []string `arg:"" optional:"" name:"lost-node" help:"The absent voters, as --dry-run lists them."`
 	DryRun    bool     `help:"Show the plan and change nothing."`
+	Recreate  bool     `help:"Create the groups without a survivor again: a shard empty, and the control group from the newest copy of the map."`
 }
 
 func (*recoverCommand) Help() string {
@@ -189,30 +190,25 @@ func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
 		})
 	}
 	printRecoveryPlan(t.stderr, plan)
-	if err := plan.CheckLostNodes(c.LostNodes); err != nil {
+	request := adminapi.RecoverRequest{LostNodes: c.LostNodes, ShouldRecreate: c.Recreate}
+	if err := plan.CheckRequest(&request); err != nil {
 		return err
 	}
 	if err := c.confirm(ctx, t, "\nThis cannot be undone."); err != nil {
 		return err
 	}
 	if err := runWithProgress(ctx, t, describeElapsed("Recovering"), func() (err error) {
-		plan, err = callWithTimeout(ctx, &c.adminFlags, recoverTimeout, adminapi.Recover, adminapi.RecoverRequest{LostNodes: c.LostNodes})
+		plan, err = callWithTimeout(ctx, &c.adminFlags, recoverTimeout, adminapi.Recover, request)
 		return err
 	}); err != nil {
 		return err
 	}
-	unrecoveredCount := countGroupsWithoutSurvivor(plan)
-	err = t.printMessage(plan, "Recovered %d groups. Next: add nodes if too few remain, then run `kavrel wait-healed` and `kavrel object damaged --lost`.",
-		len(plan.Groups)-unrecoveredCount)
-	if err == nil && unrecoveredCount > 0 {
-		err = fmt.Errorf("%d groups have no survivor and stay unavailable", unrecoveredCount)
-	}
-	return err
+	return t.printMessage(plan, "Recovered %d groups. Next: add nodes if too few remain, then run `kavrel wait-healed` and `kavrel object damaged --lost`.", len(plan.Groups))
 }
 
-func countGroupsWithoutSurvivor(plan *adminapi.RecoveryPlan) (count int) {
+func countShardsWithoutSurvivor(plan *adminapi.RecoveryPlan) (count int) {
 	for _, group := range plan.Groups {
-		if group.Survivor == "" {
+		if group.Survivor == "" && group.Group != "control" {
 			count++
 		}
 	}
@@ -222,7 +218,7 @@ func countGroupsWithoutSurvivor(plan *adminapi.RecoveryPlan) (count int) {
 func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	printTable(output, "GROUP\tSURVIVOR\tLAST LOG INDEX\tOBJECTS\tMISSING BODIES", plan.Groups, func(group adminapi.GroupRecovery) []any {
 		if group.Survivor == "" {
-			return []any{group.Group, "none", "-", "-", "-"}
+			return []any{group.Group, "none; recreate on " + group.RecreatedOn, "-", "-", "-"}
 		}
 		return []any{group.Group, group.Survivor, group.LastIndex, formatCount(group.ObjectCount), formatCount(group.MissingBodies)}
 	})
@@ -232,8 +228,8 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	if plan.Groups[0].Group == "control" {
 		fmt.Fprintln(output, "  - The newest changes of buckets, keys and settings. Run `kavrel cluster export` first, and import it afterwards.")
 	}
-	if count := countGroupsWithoutSurvivor(plan); count > 0 {
-		fmt.Fprintf(output, "  - Everything in the %d groups without a survivor, which stay unavailable.\n", count)
+	if count := countShardsWithoutSurvivor(plan); count > 0 {
+		fmt.Fprintf(output, "  - ALL objects of the %d shards without a survivor. Their keys will be reported as absent, and cannot be listed.\n", count)
 	}
 	if len(plan.LostNodes) > 0 {
 		fmt.Fprintf(output, "These nodes are removed for good, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))

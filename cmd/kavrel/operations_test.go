@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,10 +39,11 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// testCluster is a cluster of processes with objectCount objects in the bucket "photos". Commands go to node 0.
+// testCluster is a cluster of processes with objectCount objects in the bucket "photos". Requests go to askedNode.
 type testCluster struct {
 	*localcluster.Cluster
-	t *testing.T
+	t         *testing.T
+	askedNode *localcluster.Node
 }
 
 func startTestCluster(t *testing.T, nodeCount int) testCluster {
@@ -56,7 +59,7 @@ func startTestCluster(t *testing.T, nodeCount int) testCluster {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, local.Destroy()) })
 	require.NoError(t, local.Start(t.Context()))
-	c := testCluster{local, t}
+	c := testCluster{local, t, local.GetNode(0)}
 	c.runCommand("bucket create photos")
 	for index := range objectCount {
 		code, _ := c.sendS3(http.MethodPut, index, c.getRootKey())
@@ -77,7 +80,7 @@ func (c testCluster) sendS3(method string, index int, key adminapi.Key) (statusC
 	if method == http.MethodPut {
 		body = makeObjectBody(index)
 	}
-	request, err := http.NewRequest(method, fmt.Sprintf("%s/photos/key%d", c.GetNode(0).GetEndpoint(), index), bytes.NewReader(body))
+	request, err := http.NewRequest(method, fmt.Sprintf("%s/photos/key%d", c.askedNode.GetEndpoint(), index), bytes.NewReader(body))
 	require.NoError(c.t, err)
 	signer := sigv4.Signer{AccessKeyID: key.AccessKey, Secret: key.SecretKey}
 	require.NoError(c.t, signer.Sign(request, sigv4.HashPayload(body), time.Now()))
@@ -93,7 +96,7 @@ func (c testCluster) readResponse(response *http.Response, err error) (statusCod
 }
 
 func (c testCluster) tryCommand(command string) ([]byte, error) {
-	return c.GetNode(0).RunAdminCommand(c.t.Context(), strings.Fields(command)...)
+	return c.askedNode.RunAdminCommand(c.t.Context(), strings.Fields(command)...)
 }
 
 func (c testCluster) runCommand(command string) string {
@@ -231,6 +234,57 @@ func TestSkipAnAbsentNodeAndRecoverALostMajority(t *testing.T) {
 	c.runCommand("cluster recover node2 --yes")
 	require.NoError(t, c.GetNode(2).Start(t.Context()))
 	c.waitForOutput("status", "3 of 3 answer")
+	c.requireAllObjects()
+}
+
+func TestRecreateGroupsWithoutASurvivor(t *testing.T) {
+	c := startTestCluster(t, 5)
+	key := readDocument[adminapi.Key](c, "key create")
+	status := readDocument[adminapi.Status](c, "status")
+	// Every voter of the control group and of shard 0 is lost.
+	isLost := map[string]bool{}
+	for _, replica := range slices.Concat(status.Control.Replicas, status.Shards[0].Replicas) {
+		isLost[replica.Node] = true
+	}
+	c.runCommand("config set pause-rebalance true")
+	spare, err := c.AddNode(t.Context())
+	require.NoError(t, errors.Join(err, spare.WaitReady(t.Context())))
+	c.waitHealed()
+	c.askedNode = spare
+	for index := range objectCount {
+		_, body := c.sendS3(http.MethodGet, index, key)
+		require.Equal(t, makeObjectBody(index), body)
+	}
+	var lostNodes []*localcluster.Node
+	for _, node := range c.ListNodes() {
+		if isLost[node.Name] {
+			require.NoError(t, node.Wipe())
+			lostNodes = append(lostNodes, node)
+		}
+	}
+
+	plan := readDocument[adminapi.RecoveryPlan](c, "cluster recover --dry-run")
+	require.NotEmpty(t, plan.Groups[0].RecreatedOn)
+	require.NotEmpty(t, plan.Groups[1].RecreatedOn)
+	c.requireFailure("cluster recover --yes "+strings.Join(plan.LostNodes, " "), "--recreate")
+	c.runCommand(strings.TrimPrefix(plan.FormatCommand(), "kavrel ") + " --yes")
+	for _, node := range lostNodes {
+		require.NoError(t, node.Start(t.Context()))
+	}
+	c.waitForOutput("status", "6 of 6 answer")
+	c.waitHealed()
+
+	absentCount := 0
+	for index := range objectCount {
+		if code, body := c.sendS3(http.MethodGet, index, key); code == http.StatusNotFound {
+			absentCount++
+			code, _ = c.sendS3(http.MethodPut, index, key)
+			require.Equal(t, http.StatusOK, code)
+		} else {
+			require.Equal(t, makeObjectBody(index), body)
+		}
+	}
+	t.Logf("%d of %d objects were in recreated shards", absentCount, objectCount)
 	c.requireAllObjects()
 }
 

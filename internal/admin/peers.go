@@ -22,6 +22,7 @@ var (
 	trafficMethod     = peer.Method[peer.Empty, traffic]{Name: "admin.traffic", Class: transport.ClassMetadata}
 	skipMethod        = peer.Method[skipRequest, adminapi.SkipResult]{Name: "admin.skip", Class: transport.ClassMetadata}
 	forceMethod       = peer.Method[forceRequest, peer.Empty]{Name: "admin.force", Class: transport.ClassMetadata}
+	recreateMethod    = peer.Method[forceRequest, peer.Empty]{Name: "admin.recreate", Class: transport.ClassMetadata}
 	drainDiskMethod   = peer.Method[adminapi.DiskRequest, peer.Empty]{Name: "admin.drain-disk", Class: transport.ClassMetadata}
 	checkCopiesMethod = peer.Method[checkRequest, []adminapi.CopyState]{Name: "admin.check-copies", Class: transport.ClassMetadata}
 )
@@ -48,6 +49,7 @@ func (s *Server) registerPeerMethods() {
 	trafficMethod.Handle(endpoint, s.handleTraffic)
 	skipMethod.Handle(endpoint, s.handleSkip)
 	forceMethod.Handle(endpoint, s.handleForce)
+	recreateMethod.Handle(endpoint, s.handleRecreate)
 	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)
 	checkCopiesMethod.Handle(endpoint, s.handleCheckCopies)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/peer"
 )
 
 const (
@@ -24,6 +24,7 @@ const (
 
 // Recover makes the most advanced survivor the only voter of each group that has lost its majority, and removes
 // the lost nodes. The request must name exactly those nodes, so that a script cannot split a partitioned cluster.
+// A group without a survivor is created again, if the request permits it.
 // The control group comes first, because it records the removals. After an error, Recover can be repeated.
 func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
 	o, err := s.observe(ctx, recoveryReportTimeout)
@@ -37,15 +38,11 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	if request.IsDryRun || len(recovery.Groups) == 0 {
 		return &recovery.RecoveryPlan, nil
 	}
-	if err := recovery.CheckLostNodes(request.LostNodes); err != nil {
+	if err := recovery.CheckRequest(request); err != nil {
 		return nil, err
 	}
 	if recovery.Groups[0].Group == cluster.ControlGroup.String() {
-		survivor := recovery.Survivors[cluster.ControlGroup]
-		if survivor == 0 {
-			return nil, newError(http.StatusConflict, "no member of the control group answers, and recovery needs one; nothing was changed")
-		}
-		if err := s.recoverGroup(ctx, cluster.ControlGroup, survivor); err != nil {
+		if err := s.recoverGroup(ctx, recovery, cluster.ControlGroup); err != nil {
 			return nil, err
 		}
 	}
@@ -56,22 +53,54 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	}
 	var shards errgroup.Group
 	shards.SetLimit(maxConcurrentGroups)
-	for group, survivor := range recovery.Survivors {
-		if group != cluster.ControlGroup {
-			shards.Go(func() error { return s.recoverGroup(ctx, group, survivor) })
-		}
+	for shard := range cluster.GroupID(len(o.Map.Shards)) {
+		shards.Go(func() error { return s.recoverGroup(ctx, recovery, shard) })
 	}
 	return &recovery.RecoveryPlan, shards.Wait()
 }
 
-func (s *Server) recoverGroup(ctx context.Context, group cluster.GroupID, survivor cluster.ReplicaID) error {
+// recoverGroup does nothing for a group that recovery does not name.
+func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, group cluster.GroupID) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	if _, err := forceMethod.Call(ctx, s.config.Endpoint, survivor.Node(), &forceRequest{Group: group, Voter: survivor}); err != nil {
-		return fmt.Errorf("force the membership of group %s: %w", group, err)
+	if voter, isNew := recovery.NewVoters[group]; isNew {
+		if _, err := recreateMethod.Call(ctx, s.config.Endpoint, voter.Node(), &forceRequest{Group: group, Voter: voter}); err != nil {
+			return fmt.Errorf("recreate group %s: %w", group, err)
+		}
+	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
+		if _, err := forceMethod.Call(ctx, s.config.Endpoint, survivor.Node(), &forceRequest{Group: group, Voter: survivor}); err != nil {
+			return fmt.Errorf("force the membership of group %s: %w", group, err)
+		}
+		return s.resetPlacement(ctx, group, survivor.Node())
 	}
+	return nil
+}
+
+// handleRecreate starts a group without state, with this node as its only voter. A control leader without state
+// commits its node's map. The placement is reset from here, because no other node can find that leader.
+func (s *Server) handleRecreate(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
+	if s.config.Host == nil {
+		return nil, errStoresNothing
+	}
+	if existing := s.config.Host.GetGroup(request.Group); existing != nil && existing.GetStatus().Membership.Generation > 0 {
+		return nil, fmt.Errorf("%s has a replica with data; repeat the command with --dry-run", s.config.Name)
+	}
+	membership := cluster.Membership{Generation: request.Voter.Generation(), Voters: []cluster.ReplicaID{request.Voter}}
+	if err := s.config.Host.Bootstrap(request.Group, membership, nil); err != nil {
+		return nil, err
+	}
+	if created := s.config.Host.GetGroup(request.Group); created == nil || created.GetStatus().ID != request.Voter {
+		return nil, fmt.Errorf("%s has had a later replica than %s", s.config.Name, request.Voter)
+	}
+	s.config.Logger.Warn("recreated a group that had no survivor", "group", request.Group.String())
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	return &peer.Empty{}, s.resetPlacement(ctx, request.Group, request.Voter.Node())
+}
+
+func (s *Server) resetPlacement(ctx context.Context, group cluster.GroupID, voter cluster.NodeID) error {
 	for {
-		err := s.config.Control.ResetPlacement(ctx, group, []cluster.NodeID{survivor.Node()})
+		err := s.config.Control.ResetPlacement(ctx, group, []cluster.NodeID{voter})
 		if err == nil {
 			return nil
 		}

@@ -9,6 +9,9 @@ import (
 const (
 	nodeIDBits     = 39
 	generationBits = 24
+
+	// MaxGeneration is the highest membership generation that a ReplicaID can hold.
+	MaxGeneration = 1<<generationBits - 1
 )
 
 // ID identifies a cluster. It is drawn at random by cluster init; zero means "not yet a member".
@@ -42,7 +45,7 @@ type ReplicaID uint64
 
 // NewReplicaID returns the ID of the replica that the given membership generation adds on node.
 func NewReplicaID(node NodeID, generation uint32) ReplicaID {
-	if generation >= 1<<generationBits {
+	if generation > MaxGeneration {
 		panic(fmt.Sprintf("membership generation %d exceeds %d bits", generation, generationBits))
 	}
 	return ReplicaID(uint64(node)<<generationBits | uint64(generation))
@@ -52,6 +55,6 @@ func NewReplicaID(node NodeID, generation uint32) ReplicaID {
 func (id ReplicaID) Node() NodeID { return NodeID(id >> generationBits) }
 
 // Generation returns the membership generation that added the replica.
-func (id ReplicaID) Generation() uint32 { return uint32(id & (1<<generationBits - 1)) }
+func (id ReplicaID) Generation() uint32 { return uint32(id & MaxGeneration) }
 
 func (id ReplicaID) String() string { return fmt.Sprintf("%s.%d", id.Node(), id.Generation()) }

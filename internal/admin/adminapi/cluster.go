@@ -58,6 +58,8 @@ type RecoverRequest struct {
 	// LostNodes must equal RecoveryPlan.LostNodes, in any order, unless IsDryRun is set.
 	LostNodes []string `json:"lost_nodes"`
 	IsDryRun  bool     `json:"dry_run"`
+	// ShouldRecreate permits a plan that has groups without a survivor.
+	ShouldRecreate bool `json:"recreate"`
 }
 
 // RecoveryPlan says how the groups without an answering majority are made to serve again.
@@ -69,7 +71,23 @@ type RecoveryPlan struct {
 
 // FormatCommand returns the command that carries out the plan.
 func (p *RecoveryPlan) FormatCommand() string {
-	return strings.Join(append([]string{"kavrel cluster recover"}, p.LostNodes...), " ")
+	words := append([]string{"kavrel cluster recover"}, p.LostNodes...)
+	if p.hasGroupWithoutSurvivor() {
+		words = append(words, "--recreate")
+	}
+	return strings.Join(words, " ")
+}
+
+func (p *RecoveryPlan) hasGroupWithoutSurvivor() bool {
+	return slices.ContainsFunc(p.Groups, func(group GroupRecovery) bool { return group.Survivor == "" })
+}
+
+// CheckRequest returns an *Error unless request agrees to everything that the plan gives up.
+func (p *RecoveryPlan) CheckRequest(request *RecoverRequest) error {
+	if err := p.CheckLostNodes(request.LostNodes); err != nil || request.ShouldRecreate || !p.hasGroupWithoutSurvivor() {
+		return err
+	}
+	return &Error{http.StatusConflict, fmt.Sprintf("some groups have no survivor; start one of their nodes, or give up their data with `%s`", p.FormatCommand())}
 }
 
 // CheckLostNodes returns an *Error unless names are exactly the plan's LostNodes, which are sorted.
@@ -86,6 +104,9 @@ type GroupRecovery struct {
 	Group string `json:"group"`
 	// Survivor is the answering member with the most advanced log. It is empty if no member answers.
 	Survivor string `json:"survivor,omitempty"`
+	// RecreatedOn is the node on which a group without a survivor starts again: a shard without any object,
+	// and the control group from that node's copy of the map.
+	RecreatedOn string `json:"recreated_on,omitempty"`
 	// LastIndex ends the survivor's log. Later entries are lost, even if they were acknowledged.
 	LastIndex   uint64 `json:"last_index"`
 	ObjectCount int64  `json:"object_count"`

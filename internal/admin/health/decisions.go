@@ -30,6 +30,8 @@ type Recovery struct {
 	LostNodeIDs []cluster.NodeID
 	// Survivors has the new only voter of each group that has an answering member.
 	Survivors map[cluster.GroupID]cluster.ReplicaID
+	// NewVoters has the only voter of each other group, which does not exist yet.
+	NewVoters map[cluster.GroupID]cluster.ReplicaID
 }
 
 // PlanRecovery leaves out a group whose answering voters form a majority, even if it has no leader right now.
@@ -37,7 +39,9 @@ func (o *Observation) PlanRecovery() (*Recovery, error) {
 	recovery := &Recovery{
 		RecoveryPlan: adminapi.RecoveryPlan{LostNodes: []string{}, Groups: []adminapi.GroupRecovery{}},
 		Survivors:    map[cluster.GroupID]cluster.ReplicaID{},
+		NewVoters:    map[cluster.GroupID]cluster.ReplicaID{},
 	}
+	newHosts := o.listNewHosts()
 	for _, group := range o.ListGroups() {
 		if group.GetNewestReport().IsCurrent || group.hasAnsweringMajority() {
 			continue
@@ -50,15 +54,27 @@ func (o *Observation) PlanRecovery() (*Recovery, error) {
 			}
 		}
 		row := adminapi.GroupRecovery{Group: group.ID.String()}
-		if len(survivors) > 0 {
+		var voterNodes []cluster.NodeID
+		for _, voter := range slices.Concat(group.Membership.Voters, group.Membership.OutgoingVoters) {
+			voterNodes = append(voterNodes, voter.Node())
+		}
+		if len(survivors) == 0 {
+			voter, err := group.chooseNewVoter(newHosts)
+			if err != nil {
+				return nil, err
+			}
+			row.RecreatedOn, recovery.NewVoters[group.ID] = o.getName(voter.Node()), voter
+			// Without a report, any host of the placement may have become a voter.
+			voterNodes = append(voterNodes, group.Placement.ListHosts()...)
+		} else {
 			best := group.GetReport(slices.MaxFunc(survivors, group.compareSurvivors))
 			row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
 			row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
 			recovery.Survivors[group.ID] = best.ID
 		}
 		recovery.Groups = append(recovery.Groups, row)
-		for _, voter := range slices.Concat(group.Membership.Voters, group.Membership.OutgoingVoters) {
-			if node := voter.Node(); o.Reports[node] == nil && !o.IsGone(node) && !slices.Contains(recovery.LostNodeIDs, node) {
+		for _, node := range voterNodes {
+			if o.Reports[node] == nil && !o.IsGone(node) && !slices.Contains(recovery.LostNodeIDs, node) {
 				recovery.LostNodeIDs = append(recovery.LostNodeIDs, node)
 				recovery.LostNodes = append(recovery.LostNodes, o.getName(node))
 			}
@@ -72,4 +88,37 @@ func (o *Observation) PlanRecovery() (*Recovery, error) {
 func (g *Group) compareSurvivors(a, b cluster.ReplicaID) int {
 	first, second := g.GetReport(a), g.GetReport(b)
 	return cmp.Or(first.LastEntry.Compare(second.LastEntry), cmp.Compare(second.Backlog.BodyCount, first.Backlog.BodyCount))
+}
+
+// listNewHosts returns the answering storage nodes, those with the newest map first.
+func (o *Observation) listNewHosts() (nodes []cluster.NodeID) {
+	for id := range o.Reports {
+		if node := o.Map.Nodes[id]; node != nil && !node.IsGatewayOnly && !o.IsGone(id) {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b cluster.NodeID) int {
+		return cmp.Or(cmp.Compare(o.Reports[b].MapVersion, o.Reports[a].MapVersion), cmp.Compare(a, b))
+	})
+	return nodes
+}
+
+// chooseNewVoter returns the replica with which a group without a survivor starts again. Its generation exceeds
+// all that the group has had, so gateways adopt its membership and any former member that returns is destroyed.
+func (g *Group) chooseNewVoter(hosts []cluster.NodeID) (cluster.ReplicaID, error) {
+	// One placement version causes far fewer membership changes than this, forced ones included.
+	const generationsPerPlacement = 256
+	if len(hosts) == 0 {
+		return 0, fmt.Errorf("no storage node answers, so group %s cannot be recreated; create a new cluster and import an export", g.ID)
+	}
+	// Recovery of the control group adds to the upper half of a placement version only.
+	generation := max(uint64(uint32(g.Placement.Version)), uint64(g.Membership.Generation/generationsPerPlacement)) + 1
+	if generation *= generationsPerPlacement; generation > cluster.MaxGeneration/2 {
+		return 0, fmt.Errorf("group %s would need generation %d, expected at most %d", g.ID, generation, cluster.MaxGeneration/2)
+	}
+	host := hosts[0]
+	if g.ID != cluster.ControlGroup {
+		host = hosts[int(g.ID)%len(hosts)]
+	}
+	return cluster.NewReplicaID(host, uint32(generation)), nil
 }
