@@ -108,6 +108,10 @@ func TestServerConfig(t *testing.T) {
 	require.Equal(t, []string{"a:1", "b:2"}, config.JoinAddresses)
 	require.Equal(t, config.Name+":7000", config.AdvertiseAddress)
 	require.EqualValues(t, 2<<30, config.MemoryBytes)
+
+	config, err = parseServerConfig(t, "--peer-addr", ":7000", "--join", "127.0.0.1:7001")
+	require.NoError(t, err)
+	require.Equal(t, "127.0.0.1:7000", config.AdvertiseAddress)
 }
 
 func TestServerRefusesInvalidFlags(t *testing.T) {
@@ -118,6 +122,7 @@ func TestServerRefusesInvalidFlags(t *testing.T) {
 		`--join is "node1"`:     {"--join", "node1"},
 		`--s3-addr is ":99999"`: {"--s3-addr", ":99999"},
 		"without spaces":        {"--name", "a\x1bb"},
+		"other nodes can reach": {"--advertise-addr", "0.0.0.0:7000"},
 		"needs --join":          {"--gateway-only"},
 		"expected at least 32":  {"--cluster-secret-file", writeSecretFile(t, "short")},
 		"has 0 characters":      {"--secret-key-file", writeSecretFile(t, "\n")},

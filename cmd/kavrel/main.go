@@ -19,6 +19,8 @@ import (
 const (
 	exitFailure = 1
 	exitUsage   = 2
+	// exitRemoved tells a service manager not to restart the node.
+	exitRemoved = 3
 )
 
 type commandLine struct {
@@ -75,6 +77,9 @@ func runCommandLine(ctx context.Context, arguments []string, t *terminal) int {
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	if err := parsed.Run(t); err != nil {
 		t.printNotice("kavrel: %v", err)
+		if errors.Is(err, control.ErrNodeRemoved) {
+			return exitRemoved
+		}
 		return exitFailure
 	}
 	return 0

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -30,7 +31,7 @@ const (
 
 type serverCommand struct {
 	DataDir       string   `required:"" placeholder:"DIR" help:"Directory for the metadata. Put it on an SSD."`
-	BodyDir       []string `placeholder:"DIR" help:"Directory for bodies, once per disk. Default: DIR/bodies under --data-dir."`
+	BodyDir       []string `placeholder:"DIR" help:"Directory for bodies, once per disk. An unmounted disk is refused. Default: DIR/bodies under --data-dir."`
 	RuntimeDir    string   `placeholder:"DIR" help:"Directory for the marker that reveals a restored disk. It must be outside --data-dir. Default: under /dev/shm."`
 	Name          string   `help:"Unique name of the node, which it keeps after a wipe. Default: the host name."`
 	Zone          string   `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`
@@ -39,7 +40,7 @@ type serverCommand struct {
 	RepairRate    byteSize `default:"400MiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
 	LogLevel      string   `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`
 	PeerAddr      string   `default:":11000" group:"Network" help:"Address to listen on for other nodes."`
-	AdvertiseAddr string   `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr, with the host name if that names no host."`
+	AdvertiseAddr string   `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr. If that names no host: the local IP that reaches the first --join address, if that is an IP, or else the host name."`
 	S3Addr        string   `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
 	AdminAddr     string   `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on."`
 	Join          []string `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
@@ -97,20 +98,14 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 	}
 	config := node.Config{
 		Name: cmp.Or(c.Name, hostName), Zone: cmp.Or(c.Zone, hostName), IsGatewayOnly: c.GatewayOnly,
-		PeerAddress: c.PeerAddr, AdvertiseAddress: cmp.Or(c.AdvertiseAddr, c.PeerAddr), S3Address: c.S3Addr, AdminAddress: c.AdminAddr,
+		PeerAddress: c.PeerAddr, S3Address: c.S3Addr, AdminAddress: c.AdminAddr,
 		S3Domains: c.S3Domain, TLSCertificateFile: c.TLSCert, TLSKeyFile: c.TLSKey,
 		MemoryBytes: int64(c.Memory), RepairBytesPerSecond: int64(c.RepairRate),
-	}
-	if host, port, err := net.SplitHostPort(config.AdvertiseAddress); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		config.AdvertiseAddress = net.JoinHostPort(hostName, port)
 	}
 	problems := []error{
 		checkName("--name", config.Name), checkName("--zone", config.Zone), checkMemory(c.Memory),
 		checkAddress("--peer-addr", c.PeerAddr), checkAddress("--s3-addr", c.S3Addr), checkAddress("--admin-addr", c.AdminAddr),
 		c.resolveDirectories(&config), c.readSecrets(&config),
-	}
-	if c.AdvertiseAddr != "" {
-		problems = append(problems, checkAddress("--advertise-addr", c.AdvertiseAddr))
 	}
 	for _, address := range c.Join {
 		if address = strings.TrimSpace(address); address != "" {
@@ -118,6 +113,8 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 			problems = append(problems, checkAddress("--join", address))
 		}
 	}
+	config.AdvertiseAddress, err = c.resolveAdvertiseAddress(hostName, config.JoinAddresses)
+	problems = append(problems, err)
 	if c.RepairRate == 0 {
 		problems = append(problems, errors.New("--repair-rate is 0, so no peer could heal from this node; expected a rate such as 400MiB"))
 	}
@@ -125,6 +122,33 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 		problems = append(problems, errors.New("--gateway-only needs --join"))
 	}
 	return config, errors.Join(problems...)
+}
+
+// resolveAdvertiseAddress addresses this node the way that --join addresses the others. Where they are
+// given by IP, host names often do not resolve.
+func (c *serverCommand) resolveAdvertiseAddress(hostName string, joinAddresses []string) (string, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(c.AdvertiseAddr, c.PeerAddr))
+	isUnspecified := err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
+	switch {
+	case c.AdvertiseAddr != "" && isUnspecified:
+		return "", fmt.Errorf("--advertise-addr is %q, expected a host name or IP that other nodes can reach", c.AdvertiseAddr)
+	case c.AdvertiseAddr != "":
+		return c.AdvertiseAddr, checkAddress("--advertise-addr", c.AdvertiseAddr)
+	case !isUnspecified:
+		return c.PeerAddr, nil
+	}
+	if len(joinAddresses) > 0 {
+		if seed, err := netip.ParseAddrPort(joinAddresses[0]); err == nil {
+			// Connecting a UDP socket selects a route and sends nothing.
+			socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(seed))
+			if err != nil {
+				return "", fmt.Errorf("--peer-addr %q names no host, and no route leads to --join %s; pass --advertise-addr: %w", c.PeerAddr, seed, err)
+			}
+			defer socket.Close()
+			hostName = socket.LocalAddr().(*net.UDPAddr).IP.String()
+		}
+	}
+	return net.JoinHostPort(hostName, port), nil
 }
 
 func checkMemory(size byteSize) error {

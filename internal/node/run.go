@@ -35,9 +35,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// The data directory holds users' objects and the secrets of their access keys.
 	syscall.Umask(0o077)
+	mounts, err := checkMounts(config, fstabPath)
+	if err != nil {
+		return err
+	}
 	return runIncarnations(ctx, config, Environment{
 		Network: &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
-		MetadataFileSystem: vfs.Default, RuntimeFileSystem: vfs.Default, BodyFileSystem: disk.OS{},
+		MetadataFileSystem: vfs.Default, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
 		BootID: strings.TrimSpace(bootID),
 		OnFatalError: func(err error) {
 			config.Logger.Error("stopping, because the metadata disk failed", "error", err)
@@ -60,7 +64,7 @@ func runIncarnations(ctx context.Context, config Config, environment Environment
 		if err != nil {
 			return err
 		}
-		config.Logger.Info("node started", "name", config.Name, "id", n.Endpoint.Node().String(), "s3", config.S3Address)
+		config.Logger.Info("node started", "name", config.Name, "id", n.Endpoint.Node().String(), "peer", n.Endpoint.Address(), "s3", config.S3Address)
 		if err = n.Serve(ctx); !errors.Is(err, control.ErrNodeReplaced) {
 			return err
 		}

@@ -152,7 +152,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 	for _, disk := range node.Disks {
 		if !disk.IsInService {
 			list.add(adminapi.SeverityWarning, "disk_out_of_service", fmt.Sprintf("Disk %s of %s is out of service: %s.", disk.Directory, node.Name, disk.Error),
-				"Mount an empty disk there, or drop its --body-dir, and restart the node.")
+				"Mount an empty disk there, which needs no restart, or restart the node without that --body-dir.")
 		} else if disk.FreeBytes < disk.CapacityBytes/100*minFreeDiskPercent {
 			list.add(adminapi.SeverityWarning, "disk_nearly_full",
 				fmt.Sprintf("Disk %s of %s has only %s free.", disk.Directory, node.Name, humanize.IBytes(uint64(max(disk.FreeBytes, 0)))),

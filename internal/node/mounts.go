@@ -1,0 +1,132 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/kavrel/kavrel/internal/disk"
+)
+
+const (
+	fstabPath = "/etc/fstab"
+	// mountRecordName is the file in the data directory that maps each body directory to its last mount point.
+	mountRecordName = "mounts.json"
+)
+
+// expectedMounts tells an unmounted disk from a replaced one, although both leave an empty directory.
+type expectedMounts struct {
+	fstab      []string
+	recorded   map[string]string
+	recordPath string
+}
+
+// checkMounts refuses the directories of config that would be on the wrong file system, and records the
+// mount points of the body directories.
+func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
+	mounts := &expectedMounts{
+		fstab: readFstab(fstabPath), recorded: map[string]string{}, recordPath: filepath.Join(config.DataDirectory, mountRecordName),
+	}
+	if err := mounts.checkDirectory(config.DataDirectory); err != nil || len(config.BodyDirectories) == 0 {
+		return mounts, err
+	}
+	// The record only adds a check, so a damaged one is written again.
+	if content, err := os.ReadFile(mounts.recordPath); err == nil {
+		_ = json.Unmarshal(content, &mounts.recorded)
+	}
+	current := map[string]string{}
+	for _, directory := range config.BodyDirectories {
+		if err := mounts.checkDirectory(directory); err != nil {
+			return nil, fmt.Errorf("%w; to run without that disk, drop its --body-dir", err)
+		}
+		current[directory] = findMountPoint(directory)
+		_, err := os.Stat(directory)
+		if errors.Is(err, fs.ErrNotExist) && current[directory] == "/" && getTopDirectory(directory) != getTopDirectory(config.DataDirectory) {
+			return nil, fmt.Errorf("--body-dir %s does not exist and would be on the root file system; mount its disk, or create the directory if that is intended", directory)
+		}
+	}
+	mounts.recorded = current
+	content, err := json.Marshal(current)
+	if err == nil {
+		err = errors.Join(disk.OS{}.MakeDirectory(config.DataDirectory), os.WriteFile(mounts.recordPath, content, 0o600))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("record the mount points: %w", err)
+	}
+	return mounts, nil
+}
+
+func (m *expectedMounts) checkDirectory(directory string) error {
+	for _, mountPoint := range m.fstab {
+		if strings.HasPrefix(directory+"/", mountPoint+"/") && isUnmounted(mountPoint) {
+			return fmt.Errorf("%s is on %s, which %s lists but which is not mounted; mount it", directory, mountPoint, fstabPath)
+		}
+	}
+	if mountPoint := m.recorded[directory]; mountPoint != "" && isUnmounted(mountPoint) {
+		return fmt.Errorf("%s was on %s, which is not mounted; mount a disk there, or delete %s if the change is intended", directory, mountPoint, m.recordPath)
+	}
+	return nil
+}
+
+// readFstab returns the mount points in the file at path, if there is one. It leaves out bind mounts, which may
+// have the device of their parent.
+func readFstab(path string) (mountPoints []string) {
+	content, _ := os.ReadFile(path)
+	for line := range strings.Lines(string(content)) {
+		fields := strings.Fields(line)
+		if len(fields) < 4 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
+			continue
+		}
+		if options := strings.Split(fields[3], ","); !slices.Contains(options, "bind") && !slices.Contains(options, "rbind") {
+			mountPoints = append(mountPoints, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
+		}
+	}
+	return mountPoints
+}
+
+// isUnmounted reports whether mountPoint is absent or on the device of its parent. A failed disk that returns
+// errors is mounted: the chunk store takes it out of service.
+func isUnmounted(mountPoint string) bool {
+	var own, parent syscall.Stat_t
+	if err := syscall.Stat(mountPoint, &own); err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	// The kernel resolves ".." after any symbolic link. Only the root is its own parent.
+	return syscall.Stat(mountPoint+"/..", &parent) == nil && own.Dev == parent.Dev && own.Ino != parent.Ino
+}
+
+// findMountPoint returns the mount point of the file system that holds path, or would hold it.
+func findMountPoint(path string) string {
+	for path != filepath.Dir(path) && isUnmounted(path) {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = resolved
+		}
+		path = filepath.Dir(path)
+	}
+	return path
+}
+
+func getTopDirectory(path string) string {
+	top, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return top
+}
+
+// mountGuard keeps a disk that is unmounted while the node runs out of service, until one is mounted again.
+type mountGuard struct {
+	disk.FileSystem
+	mounts *expectedMounts
+}
+
+// MakeDirectory implements disk.FileSystem. The chunk store calls it before it labels a disk.
+func (g mountGuard) MakeDirectory(directory string) error {
+	if err := g.mounts.checkDirectory(directory); err != nil {
+		return err
+	}
+	return g.FileSystem.MakeDirectory(directory)
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/disk"
+)
+
+func TestUnmountedDiskIsRefusedAndEmptiedDiskIsNot(t *testing.T) {
+	root := t.TempDir()
+	mountPoint, fstab := filepath.Join(root, "disk 1"), filepath.Join(root, "fstab")
+	directory := filepath.Join(mountPoint, "kavrel")
+	config := Config{DataDirectory: filepath.Join(root, "data"), BodyDirectories: []string{directory}}
+	requireRefusal := func(expectedMessage string) {
+		_, err := checkMounts(config, fstab)
+		require.ErrorContains(t, err, expectedMessage)
+		require.NoDirExists(t, directory)
+	}
+	require.NoError(t, os.Mkdir(mountPoint, 0o700))
+
+	require.NoError(t, os.WriteFile(fstab, fmt.Appendf(nil, "/dev/sda / ext4 defaults\n/dev/sdb %s/disk\\0401/ xfs nofail 0 0\n", root), 0o600))
+	requireRefusal("which is not mounted")
+	require.NoError(t, os.WriteFile(fstab, fmt.Appendf(nil, "#/dev/sdb %[1]s xfs defaults\n/a %[1]s none bind\n/dev/sdc %[1]s/disk xfs defaults\n", root), 0o600))
+	for range 2 {
+		mounts, err := checkMounts(config, fstab)
+		require.NoError(t, err)
+		require.NoError(t, mountGuard{disk.OS{}, mounts}.MakeDirectory(directory))
+		require.NoError(t, os.RemoveAll(directory))
+		mounts.recorded[directory] = mountPoint
+		require.ErrorContains(t, mountGuard{disk.OS{}, mounts}.MakeDirectory(directory), "not mounted")
+	}
+
+	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, mountRecordName), fmt.Appendf(nil, "{%q:%q}", directory, mountPoint), 0o600))
+	requireRefusal("was on " + mountPoint)
+	config.BodyDirectories = []string{"/kavrel-absent-mount-point/bodies"}
+	requireRefusal("would be on the root file system")
+}
+
+func TestFindMountPoint(t *testing.T) {
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink("/dev", link))
+	require.Equal(t, "/dev", findMountPoint("/dev/absent/bodies"))
+	require.Equal(t, link, findMountPoint(filepath.Join(link, "absent")))
+	require.Equal(t, "/", findMountPoint("/kavrel-absent-mount-point"))
+}
