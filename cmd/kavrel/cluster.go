@@ -203,7 +203,7 @@ func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
 	}); err != nil {
 		return err
 	}
-	return t.printMessage(plan, "Recovered %d groups. Next: add nodes if too few remain, then run `kavrel wait-healed` and `kavrel object damaged --lost`.", len(plan.Groups))
+	return t.printMessage(plan, "Recovered %d groups. Next: add nodes if too few remain, with a surviving node in their --join, then run `kavrel wait-healed` and `kavrel object damaged --lost`.", len(plan.Groups))
 }
 
 func countShardsWithoutSurvivor(plan *adminapi.RecoveryPlan) (count int) {

@@ -241,17 +241,26 @@ func TestRecreateGroupsWithoutASurvivor(t *testing.T) {
 	c := startTestCluster(t, 5)
 	key := readDocument[adminapi.Key](c, "key create")
 	status := readDocument[adminapi.Status](c, "status")
-	// Every voter of the control group and of shard 0 is lost.
-	isLost := map[string]bool{}
-	for _, replica := range slices.Concat(status.Control.Replicas, status.Shards[0].Replicas) {
-		isLost[replica.Node] = true
+	// Every voter of the control group is lost, and every voter of the shard that shares the most nodes with it.
+	var isLost map[string]bool
+	for _, shard := range status.Shards {
+		nodes := map[string]bool{}
+		for _, replica := range slices.Concat(status.Control.Replicas, shard.Replicas) {
+			nodes[replica.Node] = true
+		}
+		if isLost == nil || len(nodes) < len(isLost) {
+			isLost = nodes
+		}
 	}
 	c.runCommand("config set pause-rebalance true")
 	spare, err := c.AddNode(t.Context())
 	require.NoError(t, errors.Join(err, spare.WaitReady(t.Context())))
 	c.waitHealed()
 	c.askedNode = spare
+	// The reads make the gateway cache the routes of the old groups.
+	var shards [objectCount]string
 	for index := range objectCount {
+		shards[index] = readDocument[adminapi.Location](c, fmt.Sprint("object locate photos key", index)).Shard.Group
 		_, body := c.sendS3(http.MethodGet, index, key)
 		require.Equal(t, makeObjectBody(index), body)
 	}
@@ -264,27 +273,32 @@ func TestRecreateGroupsWithoutASurvivor(t *testing.T) {
 	}
 
 	plan := readDocument[adminapi.RecoveryPlan](c, "cluster recover --dry-run")
-	require.NotEmpty(t, plan.Groups[0].RecreatedOn)
-	require.NotEmpty(t, plan.Groups[1].RecreatedOn)
+	var recreated []string
+	for _, group := range plan.Groups {
+		if group.RecreatedOn != "" {
+			recreated = append(recreated, group.Group)
+		}
+	}
+	require.Greater(t, len(recreated), 1)
+	require.Equal(t, "control", recreated[0])
 	c.requireFailure("cluster recover --yes "+strings.Join(plan.LostNodes, " "), "--recreate")
 	c.runCommand(strings.TrimPrefix(plan.FormatCommand(), "kavrel ") + " --yes")
 	for _, node := range lostNodes {
+		node.ExtraFlags = []string{"--join", spare.PeerAddress}
 		require.NoError(t, node.Start(t.Context()))
 	}
 	c.waitForOutput("status", "6 of 6 answer")
 	c.waitHealed()
 
-	absentCount := 0
 	for index := range objectCount {
-		if code, body := c.sendS3(http.MethodGet, index, key); code == http.StatusNotFound {
-			absentCount++
+		if code, body := c.sendS3(http.MethodGet, index, key); slices.Contains(recreated, shards[index]) {
+			require.Equal(t, http.StatusNotFound, code)
 			code, _ = c.sendS3(http.MethodPut, index, key)
 			require.Equal(t, http.StatusOK, code)
 		} else {
 			require.Equal(t, makeObjectBody(index), body)
 		}
 	}
-	t.Logf("%d of %d objects were in recreated shards", absentCount, objectCount)
 	c.requireAllObjects()
 }
 

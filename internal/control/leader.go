@@ -32,6 +32,12 @@ func (a *Agent) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, reque
 		_, err = group.ReadIndex(ctx)
 	case request.Command.Register != nil:
 		err = a.admitNode(ctx, group, *request.Command)
+	case request.Command.RemoveNode != nil:
+		// The detector may not have noticed yet that the node has stopped.
+		if node := history.getMap().FindNode(request.Command.RemoveNode.Name); node != nil && !node.IsDown {
+			a.confirmLiveness(ctx, group, []cluster.NodeID{node.ID}, false)
+		}
+		fallthrough
 	default:
 		err = propose(ctx, group, *request.Command)
 	}
