@@ -12,18 +12,12 @@ const tlsHandshakeRecordType = 0x16
 
 // AcceptTLS returns a listener that serves both HTTPS and plain HTTP on the port of listener. Operators can then
 // encrypt commands and console logins, while probes, scrapers and scripts that name only HOST:PORT keep working.
-// Each handshake reads the files, so a renewed certificate takes effect at once. Without a certificateFile,
-// AcceptTLS returns listener.
-func AcceptTLS(listener net.Listener, certificateFile, keyFile string) net.Listener {
-	if certificateFile == "" {
+// If getCertificate is nil, AcceptTLS returns listener.
+func AcceptTLS(listener net.Listener, getCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)) net.Listener {
+	if getCertificate == nil {
 		return listener
 	}
-	return &dualListener{Listener: listener, config: &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-			return &certificate, err
-		},
-	}}
+	return &dualListener{Listener: listener, config: &tls.Config{GetCertificate: getCertificate}}
 }
 
 type dualListener struct {

@@ -5,14 +5,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -89,17 +86,11 @@ func TestUnsignedRequests(t *testing.T) {
 func TestOnePortServesPlainAndTLS(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
-	require.NoError(t, err)
-	path := filepath.Join(t.TempDir(), "identity.pem")
-	identity := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	require.NoError(t, os.WriteFile(path, identity, 0o600))
 	trusted := &tls.Config{RootCAs: x509.NewCertPool()}
 	trusted.RootCAs.AddCert(issuer.Certificate())
 
 	server := httptest.NewUnstartedServer(newBareServer())
-	server.Listener = AcceptTLS(server.Listener, path, path)
+	server.Listener = AcceptTLS(server.Listener, func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &issuer.TLS.Certificates[0], nil })
 	server.Start()
 	defer server.Close()
 	address := server.Listener.Addr().String()

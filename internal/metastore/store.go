@@ -24,7 +24,7 @@ const corruptionFlagName = "CORRUPT"
 
 var (
 	// ErrNewerFormat means that the database was written by a later release.
-	ErrNewerFormat = errors.New("disk format is newer than this release supports")
+	ErrNewerFormat = errors.New("disk format is newer than this release supports; run the release that wrote it, or a later one")
 	// ErrCorrupt means that the database failed a checksum or lacks a file.
 	ErrCorrupt = errors.New("metadata is corrupt")
 )

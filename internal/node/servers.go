@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -18,7 +17,10 @@ const adminIdleTimeout = time.Minute
 const memoryPerS3Connection = 64 << 10
 
 func (n *Node) startServers() error {
-	return errors.Join(n.startS3Server(), n.startAdminServer())
+	if err := n.startS3Server(); err != nil {
+		return err
+	}
+	return n.startAdminServer()
 }
 
 func (n *Node) startS3Server() (err error) {
@@ -56,7 +58,7 @@ func (n *Node) startAdminServer() error {
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() {
-		n.serveErrors <- server.Serve(admin.AcceptTLS(listener, n.config.TLSCertificateFile, n.config.TLSKeyFile))
+		n.serveErrors <- server.Serve(admin.AcceptTLS(listener, n.s3.GetCertificateSource()))
 	}()
 	n.closers = append(n.closers, server.Close)
 	return nil

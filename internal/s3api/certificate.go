@@ -34,6 +34,11 @@ func (l *certificateLoader) loadFiles() error {
 	return nil
 }
 
+// GetCertificateSource returns the function that supplies the server's current certificate, or nil without TLS.
+func (s *Server) GetCertificateSource() func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return s.getCertificate
+}
+
 // getCertificate keeps the previous certificate while the files are unreadable or do not match.
 func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	loadTime := l.loadTime.Load()

@@ -76,6 +76,7 @@ type Server struct {
 
 	httpServer      *http.Server
 	usesTLS         bool
+	getCertificate  func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 	cancelRequests  context.CancelFunc
 	connectionCount atomic.Int64
 
@@ -124,6 +125,7 @@ func NewServer(config Config) (*Server, error) {
 		if err != nil {
 			return nil, err
 		}
+		server.getCertificate = loader.getCertificate
 		server.httpServer.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12}
 	}
 	server.metrics = newMetrics(config.Registerer, &server.connectionCount)
