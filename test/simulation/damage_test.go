@@ -2,11 +2,17 @@ package simulation
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -49,7 +55,7 @@ func (r *run) getDamage() damageRecord {
 func (r *run) watchDamage(ctx context.Context) {
 	for async.Sleep(ctx, damageCheckInterval) {
 		damage := r.getDamage()
-		if damage.host == nil || time.Since(damage.time) < receiptLifetime {
+		if damage.host == nil || time.Since(damage.time) < receiptLifetime || damage.host.bodyFaultCount.Load() > 0 {
 			continue
 		}
 		if status, err := r.cluster.GetStatus(ctx); err != nil || !isSettled(status) || r.cluster.Verify(ctx) != nil {
@@ -102,6 +108,58 @@ func (f *fault) rollBackDisks() {
 	if image, isCaptured := images[f.target]; isCaptured {
 		f.restoreVolumes(image)
 	}
+}
+
+// failBodyReads counts as damage, because an unreadable body leaves the index until it is repaired or read again.
+func (f *fault) failBodyReads() {
+	if !f.beginDamage(true) {
+		return
+	}
+	defer increment(&f.target.bodyFaultCount)()
+	remove := f.target.addInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
+		if volume == simcluster.VolumeBodies && operation == disktest.OpRead && rand.N(2) == 0 {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	f.wait()
+	remove()
+	// A disk whose label could not be read is out of service until a restart.
+	f.target.Kill()
+}
+
+// damageMetadata corrupts, zeroes or deletes a write-ahead log or a manifest of a stopped node.
+func (f *fault) damageMetadata() {
+	if !f.beginDamage(true) {
+		return
+	}
+	f.drawCrash()(f.target)
+	image := simcluster.Disks{Metadata: f.target.CaptureImage().Metadata}
+	const directory = simcluster.DataDirectory + "/metadata/"
+	names, _ := image.Metadata.List(directory) // A wiped machine has none.
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasSuffix(name, ".log") && !strings.HasPrefix(name, "MANIFEST")
+	})
+	if len(names) == 0 {
+		return
+	}
+	slices.Sort(names)
+	path := directory + choose(f.random, names...)
+	content, err := image.Metadata.UnsafeGetFileDataBuffer(path)
+	if err != nil || len(content) == 0 {
+		return
+	}
+	offset, variant := f.random.IntN(len(content)), choose(f.random, "corrupt", "zero the tail of", "delete")
+	f.cluster.Logf("%s %s of %s, offset %d of %d", variant, path, f.target, offset, len(content))
+	switch variant {
+	case "corrupt":
+		content[offset] ^= 0xff
+	case "delete":
+		assert.NoError(f.t, image.Metadata.Remove(path))
+	default:
+		clear(content[offset:])
+	}
+	f.target.RestoreImage(image)
 }
 
 // damageSegments corrupts, truncates or deletes body files under the running node.

@@ -34,6 +34,7 @@ func listFaultKinds() []*faultKind {
 		{"crash", (*fault).crashHost},
 		{"crash at a disk operation", (*fault).crashAtDiskOperation},
 		{"power loss everywhere", (*fault).cutAllPower},
+		{"crash loop", (*fault).crashRepeatedly},
 		{"slow disks", (*fault).slowDownDisks},
 		{"body disk errors", (*fault).failBodyDisk},
 		{"failed metadata sync", (*fault).failMetadataSync},
@@ -41,6 +42,8 @@ func listFaultKinds() []*faultKind {
 		{"wipe", (*fault).wipeDisks},
 		{"rollback", (*fault).rollBackDisks},
 		{"rot", (*fault).damageSegments},
+		{"body read errors", (*fault).failBodyReads},
+		{"metadata rot", (*fault).damageMetadata},
 		{"replace a machine", (*fault).replaceMachine},
 		{"add a node", (*fault).addNode},
 		{"drain a node", (*fault).drainNode},
@@ -206,6 +209,16 @@ func (f *fault) cutAllPower() {
 			h.CutPower(unsyncedPercent)
 		}
 	})
+}
+
+// crashRepeatedly crashes random machines while they recover.
+func (f *fault) crashRepeatedly() {
+	for range 6 {
+		f.drawCrash()(choose(f.random, f.listHosts()...))
+		if !async.Sleep(f.ctx, choose(f.random, 0, restartInterval)+drawDuration(f.random, time.Millisecond, restartInterval)) {
+			return
+		}
+	}
 }
 
 func (f *fault) slowDownDisks() {

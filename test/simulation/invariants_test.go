@@ -78,8 +78,8 @@ func (c *invariantChecker) watch(ctx context.Context) {
 	}
 }
 
-func (c *invariantChecker) sampleReplicas() (replicas []replicaSample) {
-	for _, h := range c.listHosts() {
+func (r *run) sampleReplicas() (replicas []replicaSample) {
+	for _, h := range r.listHosts() {
 		if n := h.GetNode(); n != nil {
 			for _, group := range n.Host.ListGroups() {
 				if status := group.GetStatus(); status.Membership.Generation > 0 && group.Context().Err() == nil {

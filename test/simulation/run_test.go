@@ -29,6 +29,7 @@ const (
 	// registerOperationCount is about the number of requests that the register clients send in a schedule.
 	registerOperationCount = 120
 	registerClientCount    = 4
+	maxDeferral            = 5 * time.Second
 	// burstDuration is how long additional clients contend for one key around the start of each fault.
 	burstDuration = 10 * time.Millisecond
 )
@@ -99,13 +100,14 @@ func (r *run) execute() (operations history.History) {
 		MaxSize: 3 * int64(s.cluster.ChunkSize), Interval: s.duration * registerClientCount / registerOperationCount,
 	})
 	versions := newVersionWorkload(r)
+	buckets := &bucketWorkload{run: r}
 	for _, machine := range r.cluster.ListMachines() {
 		r.addHost(machine)
 	}
 	invariants := newInvariantChecker(r)
 	r.services.Go(func() { invariants.watch(r.ctx) })
 
-	r.runFaults(registers.Run, versions.runClient, r.watchDamage)
+	r.runFaults(registers.Run, versions.runClient, buckets.runClient, r.watchDamage)
 	r.cluster.Logf("all faults have ended")
 	faultEndTime := time.Now()
 	r.requireSuccess("faults", nil)
@@ -128,6 +130,7 @@ func (r *run) execute() (operations history.History) {
 		operations = append(operations, recorder.GetHistory()...)
 	}
 	r.requireSuccess("read versions back", versions.checkAllKeys())
+	r.requireSuccess("check buckets", buckets.checkBuckets())
 	return operations
 }
 
@@ -155,6 +158,9 @@ func (r *run) runFaults(workloads ...func(context.Context)) {
 			if !async.Sleep(ctx, s.start) {
 				return
 			}
+			if s.isDeferred {
+				r.waitForGroupChange(ctx)
+			}
 			tasks.Go(func() {
 				burstCtx, cancel := context.WithTimeout(ctx, burstDuration)
 				defer cancel()
@@ -166,6 +172,22 @@ func (r *run) runFaults(workloads ...func(context.Context)) {
 		})
 	}
 	tasks.Wait()
+}
+
+// waitForGroupChange returns when a replica sees a new leader or membership, or after maxDeferral.
+func (r *run) waitForGroupChange(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxDeferral)
+	defer cancel()
+	for _, replica := range r.sampleReplicas() {
+		go func() {
+			select {
+			case <-ctx.Done():
+			case <-replica.status.Changed:
+				cancel()
+			}
+		}()
+	}
+	<-ctx.Done()
 }
 
 // isConverged reports whether the cluster is healed, moves nothing and consists of exactly the remaining machines.

@@ -30,6 +30,8 @@ type schedule struct {
 type step struct {
 	kind            *faultKind
 	start, duration time.Duration
+	// isDeferred delays the fault until the next change of a leader or a membership.
+	isDeferred bool
 	// seed selects the fault's target and variant.
 	seed uint64
 }
@@ -69,7 +71,8 @@ func generateSchedule(seed uint64) *schedule {
 			start = time.Duration(random.Int64N(int64(s.duration))).Round(time.Microsecond)
 		}
 		s.steps = append(s.steps, step{
-			kind: choose(random, kinds...), start: start, duration: drawDuration(random, 50*time.Millisecond, maxFaultDuration), seed: random.Uint64(),
+			kind: choose(random, kinds...), start: start, duration: drawDuration(random, 50*time.Millisecond, maxFaultDuration),
+			isDeferred: random.IntN(3) == 0, seed: random.Uint64(),
 		})
 	}
 	slices.SortFunc(s.steps, func(first, second step) int { return int(first.start - second.start) })
@@ -83,6 +86,9 @@ func (s *schedule) String() string {
 		s.replaceAfter, s.spreadAfter, s.diskLatency, s.duration)
 	for _, step := range s.steps {
 		fmt.Fprintf(&text, "\n  at %8.3f s for %8.3f s: %s", step.start.Seconds(), step.duration.Seconds(), step.kind.name)
+		if step.isDeferred {
+			text.WriteString(", at the next change of a group")
+		}
 	}
 	return text.String()
 }
