@@ -2,29 +2,127 @@ package metastore
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// manifestMarkerPrefix starts the name of the empty file with which Pebble selects its current manifest.
-const manifestMarkerPrefix = "marker.manifest."
+const (
+	manifestPrefix = "MANIFEST-"
+	// manifestMarkerPrefix starts the name of the empty file with which Pebble selects its current manifest.
+	manifestMarkerPrefix = "marker.manifest."
+	// checksumNameFormat names an empty file after the size and the CRC-32 of a manifest's synced bytes, and its name.
+	checksumNameFormat = "checksum.%d.%08x.%s"
+)
 
-// orderedFileSystem makes a new manifest's directory entry durable before the marker that names it.
-// Pebble syncs both entries at once, so a power loss could keep only the marker, and the database would not open.
-type orderedFileSystem struct{ vfs.FS }
+// guardedFileSystem closes two gaps in Pebble's handling of its manifest.
+//
+// Pebble syncs the directory entry of a new manifest together with that of the marker which names it, so a power
+// loss could keep only the marker. And it takes a damaged last record for an unfinished write, so it would drop
+// a flushed table but replay the newer log, which leaves a gap in the history that no later check can see.
+type guardedFileSystem struct{ vfs.FS }
 
-func (f orderedFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasPrefix(f.PathBase(path), manifestMarkerPrefix) {
-		directory, err := f.OpenDir(f.PathDir(path))
-		if err == nil {
-			err = errors.Join(directory.Sync(), directory.Close())
-		}
-		if err != nil {
+func (f guardedFileSystem) Unwrap() vfs.FS { return f.FS }
+
+func (f guardedFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	name := f.PathBase(path)
+	if strings.HasPrefix(name, manifestMarkerPrefix) {
+		if err := SyncDirectory(f.FS, f.PathDir(path)); err != nil {
 			return nil, err
 		}
 	}
-	return f.FS.Create(path, category)
+	file, err := f.FS.Create(path, category)
+	if err == nil && strings.HasPrefix(name, manifestPrefix) {
+		file = &manifestFile{File: file, fileSystem: f.FS, directory: f.PathDir(path), name: name}
+	}
+	return file, err
 }
 
-func (f orderedFileSystem) Unwrap() vfs.FS { return f.FS }
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// manifestFile records a checksum after each sync, and so before Pebble deletes what the manifest has made obsolete.
+type manifestFile struct {
+	vfs.File
+	fileSystem      vfs.FS
+	directory, name string
+	size            int64
+	checksum        uint32
+	// checksumPath is empty before the first sync.
+	checksumPath string
+}
+
+func (f *manifestFile) Write(data []byte) (int, error) {
+	f.size, f.checksum = f.size+int64(len(data)), crc32.Update(f.checksum, crc32.IEEETable, data)
+	return f.File.Write(data)
+}
+
+func (f *manifestFile) Sync() error {
+	previousPath := f.checksumPath
+	path := f.fileSystem.PathJoin(f.directory, fmt.Sprintf(checksumNameFormat, f.size, f.checksum, f.name))
+	if err := f.File.Sync(); err != nil || path == previousPath {
+		return err
+	}
+	file, err := f.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f.checksumPath = path
+	if err := errors.Join(file.Close(), SyncDirectory(f.fileSystem, f.directory)); err != nil || previousPath == "" {
+		return err
+	}
+	return f.fileSystem.Remove(previousPath)
+}
+
+// verifyManifests returns ErrCorrupt if a manifest in directory differs from one of its checksums. Otherwise it
+// removes the checksums, because Pebble starts a new manifest and may reuse the name of an unfinished one.
+func verifyManifests(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var checksumPaths []string
+	for _, name := range names {
+		var size int64
+		var checksum uint32
+		var manifestName string
+		if _, scanErr := fmt.Sscanf(name, checksumNameFormat, &size, &checksum, &manifestName); scanErr == nil {
+			checksumPaths = append(checksumPaths, fileSystem.PathJoin(directory, name))
+			err = errors.Join(err, verifyManifest(fileSystem, fileSystem.PathJoin(directory, manifestName), size, checksum))
+		}
+	}
+	if err != nil || len(checksumPaths) == 0 {
+		return err
+	}
+	for _, path := range checksumPaths {
+		err = errors.Join(err, fileSystem.Remove(path))
+	}
+	return errors.Join(err, SyncDirectory(fileSystem, directory))
+}
+
+// verifyManifest accepts an absent manifest, which is obsolete or which Pebble reports itself.
+func verifyManifest(fileSystem vfs.FS, path string, size int64, expected uint32) error {
+	file, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	checksum := crc32.NewIEEE()
+	count, err := io.Copy(checksum, io.LimitReader(file, size))
+	if err == nil && (count != size || checksum.Sum32() != expected) {
+		err = fmt.Errorf("the first %d bytes of %s differ from those that were synced: %w", size, path, ErrCorrupt)
+	}
+	return err
+}

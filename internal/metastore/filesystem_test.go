@@ -39,3 +39,18 @@ func TestPowerLossWhileTheManifestChangesKeepsTheDatabase(t *testing.T) {
 		require.NoError(t, store.Close())
 	}
 }
+
+func TestDamagedManifestTailIsCorruption(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store, err := openStore(fileSystem)
+	require.NoError(t, err)
+	require.NoError(t, store.Set(SpaceNode.MakeNamedKey("flushed"), nil, pebble.Sync))
+	require.NoError(t, store.Flush())
+	require.NoError(t, store.Set(SpaceNode.MakeNamedKey("logged"), nil, pebble.Sync))
+	require.NoError(t, store.Close())
+	manifest, err := fileSystem.UnsafeGetFileDataBuffer("MANIFEST-000001")
+	require.NoError(t, err)
+	manifest[len(manifest)-1] ^= 0xff
+	_, err = openStore(fileSystem)
+	require.ErrorIs(t, err, ErrCorrupt)
+}

@@ -54,7 +54,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	logger := pebbleLogger{config.Logger, config.OnFatalError}
 	options := &pebble.Options{
-		FS:                          orderedFileSystem{config.FileSystem},
+		FS:                          guardedFileSystem{config.FileSystem},
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.MemoryBytes,
@@ -69,6 +69,9 @@ func Open(config Config) (*Store, error) {
 	flagPath := config.FileSystem.PathJoin(config.Directory, corruptionFlagName)
 	if _, err := config.FileSystem.Stat(flagPath); err == nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, ErrCorrupt)
+	}
+	if err := verifyManifests(config.FileSystem, config.Directory); err != nil {
+		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		flag, err := config.FileSystem.Create(flagPath, vfs.WriteCategoryUnspecified)

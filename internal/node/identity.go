@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -48,9 +47,5 @@ func setMetadataAside(config Config, environment Environment, cause error) error
 	if err := fileSystem.Rename(directory, destination); err != nil {
 		return fmt.Errorf("set metadata aside: %w", err)
 	}
-	parent, err := fileSystem.OpenDir(config.DataDirectory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return metastore.SyncDirectory(fileSystem, config.DataDirectory)
 }
