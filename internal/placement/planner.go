@@ -34,6 +34,8 @@ type planner struct {
 	nodes     map[cluster.NodeID]*nodeLoad
 	// eligible lists the nodes that may receive a replica, ordered by ID.
 	eligible []*nodeLoad
+	// draining lists the nodes that would be eligible without their drain.
+	draining []*nodeLoad
 	// zoneCount counts the zones with a node that is not gone. A zone that is down still counts.
 	zoneCount int
 	// stayingCount counts the nodes that are neither gone nor being drained.
@@ -70,6 +72,8 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		}
 		if load.isEligible() {
 			p.eligible = append(p.eligible, load)
+		} else if node.State == cluster.NodeDraining && !node.IsDown && !node.IsInMaintenance {
+			p.draining = append(p.draining, load)
 		}
 	}
 	p.zoneCount = len(zoneIndexes)

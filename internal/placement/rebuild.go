@@ -67,8 +67,14 @@ func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placemen
 	for range voterCount - len(voters) {
 		addVoter(p.chooseTarget(group, voters, p.eligible))
 	}
+	if p.stayingCount < ShardVoterCount {
+		// Too few nodes remain for a drain to finish, so a draining node is better than a missing voter.
+		addVoter(p.chooseTarget(group, voters, p.draining))
+	}
 	// Without a target, a failed voter keeps its slot: a smaller group would tolerate no more failures.
-	for _, id := range failed {
+	// One that may return has precedence.
+	gone := filter(failed, p.m.IsGone)
+	for _, id := range append(subtract(failed, gone), gone...) {
 		addVoter(p.nodes[id])
 	}
 	if len(voters) >= voterCount {

@@ -80,9 +80,9 @@ func (t transition) adjustLearners(next *cluster.Membership) bool {
 // swapVoters enters a joint configuration that promotes the learners which are ready.
 func (t transition) swapVoters(next *cluster.Membership) bool {
 	outgoing := t.listOutgoingVoters()
-	// Lost voters go first.
-	healthy := removeMatching(outgoing, t.isLost)
-	outgoing = append(subtract(outgoing, healthy), healthy...)
+	// Gone voters go first, even one that is still a target: a voter that may return is worth more. Lost ones follow.
+	present, healthy := removeMatching(t.current.Voters, t.isGone), removeMatching(outgoing, t.isLost)
+	outgoing = slices.Concat(subtract(t.current.Voters, present), subtract(removeMatching(outgoing, t.isGone), healthy), healthy)
 	var promoted []cluster.ReplicaID
 	for _, learner := range t.current.Learners {
 		replacesHealthyVoter := len(promoted) < len(outgoing) && !t.isLost(outgoing[len(promoted)])

@@ -100,3 +100,17 @@ func TestRetargetedMovesKeepCompleteCopiesAndFinish(t *testing.T) {
 		require.True(t, step.isFinished(), "seed %d: %+v", seed, step.current)
 	}
 }
+
+func TestGoneVoterLeavesBeforeOneThatMayReturn(t *testing.T) {
+	states := map[cluster.NodeID]cluster.NodeState{2: cluster.NodeLost, 3: cluster.NodeGone}
+	for _, targets := range [][]cluster.NodeID{{1, 4, 5}, {1, 4, 3}} {
+		step := newTransition([]cluster.NodeID{1, 2, 3}, targets, states)
+		for len(step.current.OutgoingVoters) == 0 {
+			step.caughtUp = []cluster.ReplicaID{step.current.FindMember(4)}
+			next, hasStep := step.planStep()
+			require.True(t, hasStep)
+			step.current = next
+		}
+		require.Equal(t, []cluster.NodeID{1, 2, 4}, listNodes(step.current.Voters), "targets %v", targets)
+	}
+}
