@@ -27,11 +27,10 @@ const (
 type damageRecord struct {
 	host *host
 	time time.Time
-	// isSilent means that only a read or the scrub finds the damage.
-	isSilent bool
 }
 
 // beginDamage reports whether the target may lose data now. It may change the target to the damaged machine.
+// Silent damage is found only by a read or the scrub.
 func (f *fault) beginDamage(isSilent bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -41,7 +40,8 @@ func (f *fault) beginDamage(isSilent bool) bool {
 	if f.target.isRetired.Load() {
 		return false
 	}
-	f.damage = damageRecord{host: f.target, time: time.Now(), isSilent: isSilent || f.damage.isSilent}
+	f.damage = damageRecord{host: f.target, time: time.Now()}
+	f.hasSilentDamage = f.hasSilentDamage || isSilent
 	return true
 }
 

@@ -48,9 +48,10 @@ type run struct {
 	registerClient *s3client.Client
 	recorders      []*history.Recorder
 
-	mutex  sync.Mutex
-	hosts  []*host
-	damage damageRecord
+	mutex           sync.Mutex
+	hosts           []*host
+	damage          damageRecord
+	hasSilentDamage bool
 }
 
 func newRun(t *testing.T, c *simcluster.Cluster, s *schedule) *run {
@@ -119,11 +120,7 @@ func (r *run) execute() (operations history.History) {
 		r.requireSuccess("abort uploads", versions.abortUploads())
 		async.Sleep(r.ctx, time.Until(faultEndTime.Add(scrubTime)))
 		r.requireSuccess("collect garbage", invariants.waitForCollection())
-	} else if r.getDamage().isSilent {
-		// In place of the scrub, which only a long schedule waits for.
-		_ = r.cluster.Verify(r.ctx)
 	}
-	r.requireSuccess("heal again", r.cluster.WaitForStatus(healTimeout, r.isConverged))
 	r.requireSuccess("verify", r.verifyCopies())
 	for _, recorder := range r.recorders {
 		r.requireSuccess("read back", recorder.ReadBack(r.ctx))
@@ -196,15 +193,18 @@ func (r *run) isConverged(status *adminapi.Status) bool {
 	return r.t.Failed() || isSettled(status) && status.NodeCount == hostCount && status.AnsweringNodeCount == hostCount
 }
 
-// verifyCopies repeats a verification only if a planned move overlapped it.
+// verifyCopies repeats the verification only if a planned move overlapped it. After silent damage, a short schedule
+// first verifies once in place of the scrub.
 func (r *run) verifyCopies() error {
 	for {
 		version := r.cluster.GetMap().Version
-		err := r.cluster.Verify(r.ctx)
-		if err == nil || r.cluster.GetMap().Version == version {
-			return err
+		if r.hasSilentDamage && !r.schedule.isLong {
+			_ = r.cluster.Verify(r.ctx)
 		}
 		if err := r.cluster.WaitForStatus(healTimeout, r.isConverged); err != nil {
+			return err
+		}
+		if err := r.cluster.Verify(r.ctx); err == nil || r.cluster.GetMap().Version == version {
 			return err
 		}
 	}
