@@ -224,3 +224,17 @@ func TestStartSurvivesTheLossOfASegmentThatItIsChecking(t *testing.T) {
 		f.requireAbsent(bodies[1])
 	})
 }
+
+func TestNewIncarnationAdoptsAFullDisk(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		bodies := f.putBodies(2, 5000)
+		f.close()
+		f.bodyFiles.SetCapacity(0)
+		f.metadataFiles, f.config.Node = vfs.NewCrashableMem(), 2
+		require.NoError(f.t, f.open())
+		f.requireStored(bodies...)
+		f.bodyFiles.SetCapacity(1 << 30)
+		waitForMaintenance()
+		f.requireStored(f.putBodies(1, 5000)...)
+	})
+}

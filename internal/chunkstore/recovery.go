@@ -56,7 +56,8 @@ func (s *Store) attachVolumes(rows map[segmentID]segmentRow) error {
 	for _, row := range rows {
 		knownDisks[row.Disk] = true
 	}
-	var unlabelled []*volume
+	// hadLabel has an entry for each volume that needs a new label.
+	hadLabel := map[*volume]bool{}
 	for _, directory := range s.config.Directories {
 		found, isFound, readErr := s.readLabel(directory)
 		if isResourceError(readErr) {
@@ -81,11 +82,12 @@ func (s *Store) attachVolumes(rows map[segmentID]segmentRow) error {
 		if readErr != nil {
 			s.failVolume(v, readErr)
 		} else if !isFound || found.Node != s.config.Node || found.NodeName != s.config.NodeName {
-			unlabelled = append(unlabelled, v)
+			hadLabel[v] = isFound
 		}
 	}
-	for _, v := range unlabelled {
-		if err := s.writeLabel(v); err != nil {
+	for v, isAdopted := range hadLabel {
+		// A full disk serves under its old label, which names the same disk ID, until a later start replaces it.
+		if err := s.writeLabel(v); err != nil && (!isAdopted || !errors.Is(err, disk.ErrNoSpace)) {
 			s.failVolume(v, err)
 		}
 	}
