@@ -77,7 +77,7 @@ func listElectionGuards() []guard {
 			"internal/multiraft/survey.go", "answerCount < requiredCount &&", "answerCount < requiredCount-1 &&",
 			nameScenario("TestWriteOnOneDownNodeIsNeitherLostNorHidden/old_image_and_reboot")},
 		{"I6", "no vote for a log behind the best answer",
-			checkPath, "!g.check.isRolledBack && last.Compare(g.check.best) >= 0", "!g.check.isRolledBack",
+			checkPath, "!g.check.isRolledBack && last.Compare(g.check.answers.best) >= 0", "!g.check.isRolledBack",
 			namePackageTest("multiraft", "TestAnsweredCheckStillRefusesShorterLogs")},
 		{"I6", "no vote at all behind the marker",
 			checkPath, "g.check.isAnswered && !g.check.isRolledBack &&", "g.check.isAnswered &&",
