@@ -141,6 +141,16 @@ func TestForcedMembershipRecoversLostMajority(t *testing.T) {
 	})
 }
 
+func TestAbandonedReadsWithoutARoundAreBounded(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var queue readQueue
+	for range 3 * maxInboxLength {
+		queue.add([]*readRequest{{ctx: ctx}})
+	}
+	require.LessOrEqual(t, len(queue.waiting), maxInboxLength)
+}
+
 func FuzzParseEnvelope(f *testing.F) {
 	valid, err := envelope{testGroup, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(2))}}.appendTo(nil)
 	require.NoError(f, err)

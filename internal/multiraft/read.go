@@ -74,7 +74,13 @@ func (g *Group) requestReadIndex() {
 
 func isAbandoned(request *readRequest) bool { return request.ctx.Err() != nil }
 
-func (q *readQueue) add(requests []*readRequest) { q.waiting = append(q.waiting, requests...) }
+func (q *readQueue) add(requests []*readRequest) {
+	if len(q.waiting) >= maxInboxLength {
+		// A leader that cannot commit in its term starts no round, so nothing else removes these.
+		q.waiting = slices.DeleteFunc(q.waiting, isAbandoned)
+	}
+	q.waiting = append(q.waiting, requests...)
+}
 
 func (q *readQueue) confirm(states []raft.ReadState) {
 	for _, state := range states {

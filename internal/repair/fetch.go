@@ -114,9 +114,14 @@ type fetchOutcome struct {
 // fetchBatch asks the sources in turn, each for the bodies that the earlier ones did not supply.
 func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outcome fetchOutcome) {
 	s := w.service
-	candidates := s.listSources(w.group.ID(), w.group.GetStatus().Membership)
+	candidates, goneNodes := s.listSources(w.group.ID(), w.group.GetStatus().Membership)
 	hasAnswer := false
-	for len(chunks) > 0 && len(candidates) > 0 && ctx.Err() == nil {
+	for len(chunks) > 0 && ctx.Err() == nil {
+		if len(candidates) == 0 {
+			if candidates, goneNodes = s.listLaterIncarnations(goneNodes), nil; len(candidates) == 0 {
+				break
+			}
+		}
 		source := w.sources.acquire(candidates)
 		candidates = slices.DeleteFunc(candidates, func(node cluster.NodeID) bool { return node == source })
 		start := time.Now()
@@ -147,12 +152,31 @@ func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outco
 	return outcome
 }
 
-// listSources returns the other nodes that may hold bodies of the shard.
-func (s *Service) listSources(shardID cluster.GroupID, membership cluster.Membership) []cluster.NodeID {
+// listSources returns the other nodes that may hold bodies of the shard, and separately those that are gone.
+func (s *Service) listSources(shardID cluster.GroupID, membership cluster.Membership) (nodes, goneNodes []cluster.NodeID) {
 	clusterMap := s.config.Maps.GetMap()
-	return slices.DeleteFunc(s.host.ListPeers(shardID, membership), func(node cluster.NodeID) bool {
-		return clusterMap != nil && clusterMap.IsGone(node)
-	})
+	for _, node := range s.host.ListPeers(shardID, membership) {
+		if clusterMap != nil && clusterMap.IsGone(node) {
+			goneNodes = append(goneNodes, node)
+		} else {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, goneNodes
+}
+
+// listLaterIncarnations returns the other nodes that now have the names of goneNodes.
+// One that lost only its metadata still has the bodies, even if it has no replica of their shard.
+func (s *Service) listLaterIncarnations(goneNodes []cluster.NodeID) (nodes []cluster.NodeID) {
+	clusterMap := s.config.Maps.GetMap()
+	for _, node := range goneNodes {
+		if record := clusterMap.Nodes[node]; record != nil {
+			if later := clusterMap.FindNode(record.Name); later != nil && later.ID != s.config.Endpoint.Node() {
+				nodes = append(nodes, later.ID)
+			}
+		}
+	}
+	return nodes
 }
 
 // fetchFrom returns the bodies that match this replica's own references, and the chunks that remain missing.

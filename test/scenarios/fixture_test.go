@@ -3,6 +3,7 @@ package scenarios
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -29,7 +30,7 @@ import (
 
 const (
 	bucketName = "bucket"
-	// onlyShard is the shard of every key.
+	// onlyShard is the shard of every key, unless a scenario asks for more shards.
 	onlyShard cluster.GroupID = 0
 	// objectSize fits in one chunk.
 	objectSize     = 6000
@@ -52,7 +53,7 @@ type fixture struct {
 
 func runScenario(t *testing.T, config simcluster.Config, scenario func(t *testing.T, f *fixture)) {
 	t.Helper()
-	config.ShardCount = 1
+	config.ShardCount = cmp.Or(config.ShardCount, 1)
 	simcluster.Run(t, config, func(t *testing.T, c *simcluster.Cluster) {
 		f := &fixture{Cluster: c, t: t, client: c.NewS3Client(bucketName), objects: map[string][]byte{}}
 		defer f.releaseStalls()

@@ -112,6 +112,18 @@ func TestNodeThatLostItsMetadataKeepsTheLastCopy(t *testing.T) {
 	})
 }
 
+func TestLastCopyIsFetchedFromAReplacedNodeThatReturnsWithoutMetadata(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		holder, follower, _ := f.getShardMachines()
+		f.keepOnlyCopyOn(holder)
+		holder.WipeMetadata()
+		f.requireNotHealed(follower, 8*time.Minute)
+		require.NotContains(t, f.listVoters(onlyShard), holder)
+		f.startMachines(holder)
+		f.requireHealed()
+	})
+}
+
 func TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, holder, _ := f.getShardMachines()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/faults"
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/stats"
@@ -25,6 +26,9 @@ const (
 	peakGetWorkers = 32
 	// openLoopWorkers keeps the requests that wait for one shard from delaying those of the others.
 	openLoopWorkers = 8192
+
+	leaderBalanceTimeout = time.Minute
+	statusPollInterval   = 250 * time.Millisecond
 )
 
 // Config configures Run.
@@ -92,6 +96,9 @@ func measure(ctx context.Context, config Config, bed *testbed.Testbed) (*Result,
 	if err != nil {
 		return nil, fmt.Errorf("measure the peak: %w", err)
 	}
+	if err := waitForShareOfLeaders(ctx, bed, victim); err != nil {
+		return nil, err
+	}
 	workload.Duration = faultSecond*time.Second + config.FaultDuration
 	workload.Write = load.Stream{Rate: config.PeakShare * peak.Totals[load.KindPut].PerSecond, Workers: openLoopWorkers}
 	workload.Get = load.Stream{Rate: config.PeakShare * peak.Totals[load.KindGet].PerSecond, Workers: openLoopWorkers}
@@ -107,6 +114,25 @@ func measure(ctx context.Context, config Config, bed *testbed.Testbed) (*Result,
 	return buildResult(config.Fault, peak, report), report.Check()
 }
 
+// waitForShareOfLeaders waits until node leads as many shards as the others. In a new cluster it may lead none.
+func waitForShareOfLeaders(ctx context.Context, bed *testbed.Testbed, node *localcluster.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderBalanceTimeout)
+	defer cancel()
+	for {
+		var status adminapi.Status
+		if err := bed.ReadStatus(ctx, &status); err != nil {
+			return fmt.Errorf("wait until %s leads its share of the shards: %w", node.Name, err)
+		}
+		for _, row := range status.Nodes {
+			if row.Name == node.Name && row.LeaderCount >= status.ShardCount/status.NodeCount {
+				bed.Logf("%s leads %d of %d shards", node.Name, row.LeaderCount, status.ShardCount)
+				return nil
+			}
+		}
+		time.Sleep(statusPollInterval)
+	}
+}
+
 func injectFault(node *localcluster.Node, fault faults.Kind) {
 	if fault == faults.KindPause {
 		node.Pause()
@@ -119,9 +145,11 @@ func buildResult(fault faults.Kind, peak, report *load.Report) *Result {
 	result := &Result{Fault: fault}
 	for _, kind := range []load.Kind{load.KindPut, load.KindGet} {
 		series, total := report.Series[kind], report.Totals[kind]
+		// The last interval of the series is shorter than a second.
+		after, seconds := series.Summarize(faultSecond-1, len(series)), report.Seconds-(faultSecond-1)
+		after.PerSecond, after.MiBPerSecond = float64(after.Completed)/seconds, float64(after.Bytes)/seconds/(1<<20)
 		result.Operations = append(result.Operations, Operation{
-			Kind: kind, PeakPerSecond: peak.Totals[kind].PerSecond,
-			Before: series.Summarize(0, faultSecond-1), After: series.Summarize(faultSecond-1, len(series)),
+			Kind: kind, PeakPerSecond: peak.Totals[kind].PerSecond, Before: series.Summarize(0, faultSecond-1), After: after,
 		})
 		result.FailedCount += total.Errors + total.WrongAnswers + total.Unsent
 		result.MaxLatencyMs = max(result.MaxLatencyMs, total.MaxMs)
