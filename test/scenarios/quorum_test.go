@@ -82,6 +82,21 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	})
 }
 
+func TestGatewayThatReachesBothLeadersReadsNothingStale(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, first, second := f.getShardMachines()
+		outsider := excludeMachines(f.ListMachines(), leader, first, second)[0]
+		f.putObjects(outsider, 1)
+		f.requireHealed()
+		f.Network.Partition([]string{leader.Name}, []string{first.Name, second.Name})
+		f.putObject(first, formatKey(0), objectSize)
+		require.True(t, leader.GetNode().Host.GetGroup(onlyShard).GetStatus().IsLeader, "the old leader has already stepped down")
+		f.requireObjects(outsider)
+		f.Network.Heal()
+		f.requireHealed()
+	})
+}
+
 func TestWriteIsRefusedWhileOnlyOneReplicaStoresBodies(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, first, second := f.getShardMachines()
