@@ -168,6 +168,8 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 		return "was wiped or removed"
 	case g.observation.Reports[voter.Node()] == nil:
 		return "does not answer"
+	case g.observation.Reports[voter.Node()].MapVersion == 0:
+		return "has not received the cluster map"
 	case report == nil:
 		return "has no replica yet"
 	case len(report.AwaitedNodes) > 0:

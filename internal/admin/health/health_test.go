@@ -25,7 +25,7 @@ func newFixture(nodeCount, shardCount int) fixture {
 		Reports: map[cluster.NodeID]*NodeReport{}, Errors: map[cluster.NodeID]error{},
 	}}
 	for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
-		f.Map.Nodes[id], f.Reports[id] = &cluster.Node{ID: id, Name: fmt.Sprintf("node%d", id)}, &NodeReport{}
+		f.Map.Nodes[id], f.Reports[id] = &cluster.Node{ID: id, Name: fmt.Sprintf("node%d", id)}, &NodeReport{MapVersion: 1}
 	}
 	addPlacement := func(group cluster.GroupID, first int) *cluster.Placement {
 		placement := &cluster.Placement{}
@@ -137,6 +137,7 @@ func TestHealth(t *testing.T) {
 		}, adminapi.HealthHealing, []string{"few_replicas"}},
 		"unavailable chunk that a complete voter has": {func(f fixture) { f.modify(loseLastCopy, 3) }, adminapi.HealthHealing, nil},
 
+		"voter without a map":   {func(f fixture) { f.Reports[3].MapVersion = 0 }, adminapi.HealthHealing, nil},
 		"two incomplete voters": {func(f fixture) { f.modify(loseBodies, 2, 3) }, adminapi.HealthAtRisk, []string{"shards_at_risk"}},
 		"election":              {func(f fixture) { f.modify(loseQuorum, 1, 2, 3) }, adminapi.HealthUnavailable, []string{"no_leader"}},
 		"majority down": {func(f fixture) {
