@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -128,5 +129,48 @@ func TestInitRefusesDuplicateNames(t *testing.T) {
 		c.start(duplicate)
 		_, err := c.nodes[0].InitCluster(t.Context(), 3, 4, 0)
 		require.ErrorIs(t, err, ErrDuplicateName)
+	})
+}
+
+func TestInitPassesTheMapDownTheTree(t *testing.T) {
+	const nodeCount = 2 * treeFanOut
+	runWithNodes(t, nodeCount, 3, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		_, err := c.nodes[0].InitCluster(t.Context(), nodeCount, 1, 0)
+		require.NoError(t, err)
+		start := time.Now()
+		c.waitForMaps(c.nodes, func(*cluster.Map) bool { return true })
+		require.Less(t, time.Since(start), time.Second)
+		voters, others := c.splitByControlRole()
+		require.Nil(t, findInitParent(voters[0].GetMap(), voters[0].self.ID))
+		require.NotNil(t, findInitParent(voters[0].GetMap(), others[0].self.ID))
+	})
+}
+
+func TestInitReachesTheChildrenOfAStoppedParent(t *testing.T) {
+	const nodeCount = 2 * treeFanOut
+	runWithNodes(t, nodeCount, 1, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		stopping := make(chan struct{})
+		var parents []*testNode
+		go func() {
+			defer close(stopping)
+			if c.nodes[0].waitForVersion(t.Context(), 1) != nil {
+				return
+			}
+			for _, node := range c.nodes[1:] {
+				if slices.Contains(c.nodes[0].GetMap().Control.Nodes[:2], node.self.ID) {
+					parents = append(parents, node)
+					node.stop()
+				}
+			}
+		}()
+		// The control group may need the stopped voters for its first election, so init may time out.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = c.nodes[0].InitCluster(ctx, nodeCount, 1, 0)
+		<-stopping
+		require.NotEmpty(t, parents)
+		c.waitForMaps(c.listNodesExcept(parents...), func(*cluster.Map) bool { return true })
 	})
 }

@@ -68,6 +68,10 @@ func (a *Agent) repeatOffer(ctx context.Context, address string) {
 
 func (a *Agent) offer(ctx context.Context, address string) error {
 	response, err := callAddress(ctx, a, offerMethod, address, offerTimeout+requestTimeout, &a.self)
+	if err == nil && response.ParentAddress != "" {
+		// If the parent fails, the next offer is not held, and so gets the map from the seed.
+		response, err = callAddress(ctx, a, offerMethod, response.ParentAddress, offerTimeout+callTimeout, &a.self)
+	}
 	if err != nil {
 		return err
 	}
@@ -91,8 +95,13 @@ func (a *Agent) failIfFinal(err error) bool {
 // handleOffer gives the map to a node that it already names without asking the control group, which may need
 // that node for its first quorum.
 func (a *Agent) handleOffer(ctx context.Context, _ cluster.NodeID, node *cluster.Node) (*offerResponse, error) {
-	if a.GetMap() == nil && !a.holdOffer(ctx, node) {
-		return &offerResponse{}, nil
+	if a.GetMap() == nil {
+		if !a.holdOffer(ctx, node) {
+			return &offerResponse{}, nil
+		}
+		if parent := findInitParent(a.GetMap(), node.ID); parent != nil && parent.ID != a.self.ID {
+			return &offerResponse{ParentAddress: parent.PeerAddress}, nil
+		}
 	}
 	if a.GetMap().Nodes[node.ID] == nil {
 		var refused *refusal
@@ -103,6 +112,15 @@ func (a *Agent) handleOffer(ctx context.Context, _ cluster.NodeID, node *cluster
 		}
 	}
 	return &offerResponse{Map: newFullDelta(a.GetMap())}, nil
+}
+
+// findInitParent returns the parent of node in the distribution tree, or nil if a seed should send it the first map.
+// At init all held offers end at once, and a seed that answered each with the map would hold a copy per node.
+func findInitParent(m *cluster.Map, node cluster.NodeID) *cluster.Node {
+	if len(m.Nodes) <= treeFanOut || m.IsGone(node) || m.Nodes[node] == nil || slices.Contains(m.Control.Nodes, node) {
+		return nil
+	}
+	return m.Nodes[listUpstreams(m, node)[0]]
 }
 
 // holdOffer lists node as a candidate while it waits, and reports whether this seed got a map meanwhile.

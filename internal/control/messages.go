@@ -78,6 +78,8 @@ type confirmResponse struct {
 type offerResponse struct {
 	Map     *delta   `cbor:"1,keyasint,omitempty"`
 	Refusal *refusal `cbor:"2,keyasint,omitempty"`
+	// ParentAddress replaces Map at init. It names the node that passes the first map on to the caller.
+	ParentAddress string `cbor:"3,keyasint,omitempty"`
 }
 
 // invitation tells an empty node with this name to offer itself to a member's address.
