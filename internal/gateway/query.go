@@ -16,6 +16,9 @@ import (
 
 const (
 	maxBatchQueryCount = 256
+	// maxParallelNodeCount bounds the nodes that one listing asks at a time. A thousand TLS handshakes at once
+	// starve the gateway, which then takes its peers for silent.
+	maxParallelNodeCount = 128
 	// batchTimeout bounds a QueryMany. Its shards are then queried one by one, each following its own leader.
 	batchTimeout = 2 * time.Second
 )
@@ -102,6 +105,7 @@ func (g *Gateway) queryShards(ctx context.Context, queries []shardQuery) error {
 		queriesByNode[node] = append(queriesByNode[node], &queries[index])
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelNodeCount)
 	for node, nodeQueries := range queriesByNode {
 		for batch := range slices.Chunk(nodeQueries, maxBatchQueryCount) {
 			group.Go(func() error {

@@ -188,11 +188,28 @@ func findConfirmedLeader(answers []routeAnswer) *routeAnswer {
 	return nil
 }
 
+// fetchRouteFromLeader asks the presumed leader alone, and reports whether it leads. In a large cluster nearly every
+// write finds its route stale, and asking the followers too would cost it two more connections.
+func (s *shardRouter) fetchRouteFromLeader(ctx context.Context) bool {
+	node := s.getLeader()
+	if node == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, watchInterval)
+	defer cancel()
+	response, err := replica.GetRoute.Call(ctx, s.gateway.endpoint, node, &replica.RouteRequest{Shard: s.id})
+	if err != nil || response.Route == nil || response.Route.Leader.Node() != node {
+		return false
+	}
+	s.updateRoute(node, response.Route)
+	return true
+}
+
 // getFreshRoute returns a route whose epoch is recent enough for a write.
 func (s *shardRouter) getFreshRoute(ctx context.Context) (*replica.Route, error) {
 	retry := s.newRetry()
 	isStale := func() bool { return s.getRoute().Membership.Generation == 0 || s.getRouteAge() >= maxRouteAge }
-	if isStale() {
+	if isStale() && !s.fetchRouteFromLeader(ctx) {
 		s.refreshRoute(ctx)
 	}
 	for isStale() {

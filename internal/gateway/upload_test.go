@@ -259,3 +259,18 @@ func TestRouteNeverGoesBack(t *testing.T) {
 		require.Equal(t, expected, *router.getRoute())
 	})
 }
+
+func TestStaleRouteIsFetchedFromTheLeaderAlone(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		require.NoError(t, c.putObject("first", []byte("x")))
+		time.Sleep(maxRouteAge)
+		previousCount := c.getCallCount(replica.GetRoute.Name)
+		require.NoError(t, c.putObject("second", []byte("x")))
+		require.Equal(t, previousCount+1, c.getCallCount(replica.GetRoute.Name))
+
+		time.Sleep(maxRouteAge)
+		c.Network.Isolate(transporttest.GetHostName(0))
+		c.modify(func() { c.shards[0].leader = 2 })
+		require.NoError(t, c.putObject("third", []byte("x")))
+	})
+}
