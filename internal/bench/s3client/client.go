@@ -123,8 +123,8 @@ func IsTransient(err error) bool {
 // EnsureBucket creates the bucket unless it exists. It retries transient failures.
 func (c *Client) EnsureBucket(ctx context.Context) error {
 	return c.NewBalancer(bucketAttempts).Run(ctx, func(endpoint int) error {
-		_, err := c.ListPage(ctx, endpoint, "", "", 1)
-		if HasCode(err, "NoSuchBucket") {
+		err := c.send(ctx, c.newRequest(endpoint, http.MethodHead, ""), nil)
+		if GetStatus(err) == http.StatusNotFound {
 			err = c.send(ctx, c.newRequest(endpoint, http.MethodPut, ""), nil)
 		}
 		if HasCode(err, "BucketAlreadyOwnedByYou") {
