@@ -6,11 +6,18 @@ package codec
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
-const maxElementCount = 1 << 22
+const (
+	maxElementCount = 1 << 22
+	scratchSize     = 4 << 10
+)
+
+var scratchBuffers = sync.Pool{New: func() any { return new([scratchSize]byte) }}
 
 var (
 	encoder = requireNoError(cbor.EncOptions{Sort: cbor.SortBytewiseLexical, Time: cbor.TimeRFC3339Nano}.EncMode())
@@ -28,11 +35,29 @@ func requireNoError[T any](value T, err error) T {
 	return value
 }
 
-// Marshal encodes value. It panics if the type of value is not encodable.
-func Marshal(value any) []byte { return requireNoError(encoder.Marshal(value)) }
+// Marshal encodes value, which is faster through a pointer. It panics if the type of value is not encodable.
+func Marshal(value any) []byte {
+	p, address := getPlan(value)
+	if p == nil {
+		return requireNoError(encoder.Marshal(value))
+	}
+	scratch := scratchBuffers.Get().(*[scratchSize]byte)
+	defer scratchBuffers.Put(scratch)
+	return slices.Clone(p.appendValue(scratch[:0], address))
+}
 
-// Unmarshal decodes data into value, which does not alias data afterwards.
+// decodeByPlan reports whether it has decoded all of data. If not, it may have decoded some fields.
+func decodeByPlan(data []byte, value any) bool {
+	p, address := getPlan(value)
+	r := parser{unread: data}
+	return p != nil && r.readValue(p, address) && len(r.unread) == 0
+}
+
+// Unmarshal decodes data into value, which does not alias data afterwards and is undefined after an error.
 func Unmarshal(data []byte, value any) error {
+	if decodeByPlan(data, value) {
+		return nil
+	}
 	if err := decoder.Unmarshal(data, value); err != nil {
 		return fmt.Errorf("decode %T from %d bytes: %w", value, len(data), err)
 	}

@@ -86,7 +86,7 @@ func (m *marker) read() (position syncPosition, isValid bool) {
 // commit syncs batch together with the next sync position, and then records that position in the marker.
 func (m *marker) commit(batch *pebble.Batch) error {
 	m.position.Count++
-	if err := batch.Set(makeSyncPositionKey(), codec.Marshal(m.position), nil); err != nil {
+	if err := batch.Set(makeSyncPositionKey(), codec.Marshal(&m.position), nil); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {

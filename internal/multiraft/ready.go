@@ -100,7 +100,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 		g.host.requireNoError(g.applyEntry(batch, entry))
 	}
 	g.storage.applied = getEntryID(entries[len(entries)-1])
-	g.host.requireNoError(setRow(batch, g.id, rowApplied, g.storage.applied))
+	g.host.requireNoError(setRow(batch, g.id, rowApplied, &g.storage.applied))
 	g.host.requireNoError(g.truncateLog(batch))
 	g.host.requireNoError(batch.Commit(pebble.NoSync))
 	g.machine.NotifyCommitted()
