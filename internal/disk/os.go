@@ -102,6 +102,8 @@ type osFile struct {
 	descriptor int
 	path       string
 	inode      uint64
+	// staging is nil unless the file uses direct I/O on a device.
+	staging *stagingArea
 }
 
 func openFile(path string, flags int) (File, error) {
@@ -119,20 +121,22 @@ func openFile(path string, flags int) (File, error) {
 	}
 	file.inode = status.Ino
 	// A volume that refuses direct I/O, such as tmpfs before Linux 6.6, works through the page cache.
-	_ = enableDirectIO(file.descriptor)
+	if enableDirectIO(file.descriptor) == nil && !isInMemory(file.descriptor) {
+		file.staging = getStagingArea()
+	}
 	return file, nil
 }
 
 func (f *osFile) ReadAt(offset int64, buffers ...[]byte) error {
-	return f.transfer("read", unix.Preadv, offset, buffers)
+	return f.transfer("read", f.staging.wrapCall(unix.Preadv, false), offset, buffers)
 }
 
 func (f *osFile) WriteAt(offset int64, buffers ...[]byte) error {
-	return f.transfer("write", unix.Pwritev, offset, buffers)
+	return f.transfer("write", f.staging.wrapCall(unix.Pwritev, true), offset, buffers)
 }
 
 // transfer repeats call until all of buffers is transferred.
-func (f *osFile) transfer(operation string, call func(int, [][]byte, int64) (int, error), offset int64, buffers [][]byte) error {
+func (f *osFile) transfer(operation string, call vectorCall, offset int64, buffers [][]byte) error {
 	byteCount := 0
 	for {
 		for len(buffers) > 0 && byteCount >= len(buffers[0]) {

@@ -20,3 +20,7 @@ func syncData(descriptor int) error {
 func allocate(int, int64, int64) error { return errors.ErrUnsupported }
 
 func punchHole(int, int64, int64) error { return errors.ErrUnsupported }
+
+func isInMemory(int) bool { return false }
+
+func mapHugePages(int) ([]byte, error) { return nil, errors.ErrUnsupported }

@@ -1,6 +1,10 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 func enableDirectIO(descriptor int) error {
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
@@ -15,4 +19,19 @@ func allocate(descriptor int, offset, length int64) error {
 
 func punchHole(descriptor int, offset, length int64) error {
 	return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+func isInMemory(descriptor int) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(descriptor, &status) == nil && status.Type == unix.TMPFS_MAGIC
+}
+
+// mapHugePages returns size bytes that are never unmapped.
+func mapHugePages(size int) ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, size+hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, err
+	}
+	memory = memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePageSize:][:size]
+	return memory, unix.Madvise(memory, unix.MADV_HUGEPAGE)
 }
