@@ -87,6 +87,9 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		go adjustProcessorCount(ctx)
+	}
 	return node.Run(ctx, config)
 }
 
