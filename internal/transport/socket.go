@@ -3,9 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -101,24 +99,14 @@ func (s *socket) Read(output []byte) (int, error) {
 // fillReadBuffer makes one non-blocking read. It returns false, holding no buffer, if the caller has to wait.
 func (s *socket) fillReadBuffer(descriptor uintptr) bool {
 	memory := socketBuffers.Get().(*socketBuffer)
-	count, err := syscall.Read(int(descriptor), memory[:])
-	for errors.Is(err, syscall.EINTR) {
-		count, err = syscall.Read(int(descriptor), memory[:])
-	}
+	count, isDone, err := tryTransfer(readDescriptor, "read", descriptor, memory[:])
 	if count > 0 {
 		s.readBuffer, s.unread = memory, memory[:count]
-		return true
+	} else {
+		socketBuffers.Put(memory)
 	}
-	socketBuffers.Put(memory)
-	switch {
-	case err == nil:
-		s.readError = io.EOF
-	case errors.Is(err, syscall.EAGAIN):
-		return false
-	default:
-		s.readError = os.NewSyscallError("read", err)
-	}
-	return true
+	s.readError = err
+	return isDone
 }
 
 // Write buffers data until flush. After the handshake it never blocks, so TLS holds no lock across I/O.
