@@ -18,10 +18,11 @@ type throughputCommand struct {
 	Workloads []string `default:"put,put-latency,put-4k,put-4m,get-zipf,get-uniform" enum:"put,put-latency,put-4k,put-4m,get-zipf,get-uniform,overload" help:"Workloads, each on a new cluster: ${enum}."`
 	clusterFlags
 	outputFlags
-	Duration time.Duration `default:"10s" help:"Duration of each workload."`
-	Workers  int           `help:"Closed-loop concurrency. Default: 128, or 32 for put-4m."`
-	Objects  int           `default:"40000" help:"Objects that a GET workload reads from."`
-	Settle   time.Duration `default:"5s" help:"Idle time before each workload."`
+	Duration   time.Duration `default:"10s" help:"Duration of each workload."`
+	Workers    int           `help:"Closed-loop concurrency. Default: 128, or 32 for put-4m."`
+	Objects    int           `default:"40000" help:"Objects that a GET workload reads from."`
+	Settle     time.Duration `default:"5s" help:"Idle time before each workload."`
+	ProfileDir string        `type:"existingdir" help:"Save a CPU profile of one node per workload in this directory."`
 }
 
 func (c *throughputCommand) Run(ctx context.Context, terminal console) error {
@@ -31,7 +32,7 @@ func (c *throughputCommand) Run(ctx context.Context, terminal console) error {
 	for _, workload := range c.Workloads {
 		result, err := throughput.Run(ctx, throughput.Config{
 			Testbed: c.buildConfig(terminal), Workload: workload,
-			Duration: c.Duration, WorkerCount: c.Workers, ObjectCount: c.Objects, SettleTime: c.Settle,
+			Duration: c.Duration, WorkerCount: c.Workers, ObjectCount: c.Objects, SettleTime: c.Settle, ProfileDirectory: c.ProfileDir,
 		})
 		if result != nil {
 			results = append(results, result)

@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"text/tabwriter"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/stats"
@@ -37,6 +40,8 @@ type Config struct {
 	// ObjectCount is the number of objects that a GET workload reads from.
 	ObjectCount int
 	SettleTime  time.Duration
+	// ProfileDirectory, unless empty, receives a CPU profile of the first node as WORKLOAD.prof.
+	ProfileDirectory string
 }
 
 // Result describes one workload.
@@ -121,8 +126,16 @@ func runPlan(ctx context.Context, config Config, p plan, bed *testbed.Testbed) (
 		return nil, err
 	}
 	bed.Logf("running %s for %s", config.Workload, config.Duration)
+	var profiler errgroup.Group
+	if config.ProfileDirectory != "" {
+		profiler.Go(func() error {
+			_, err := bed.GetNode(0).RunAdminCommand(ctx, "debug", "profile", "cpu", "--duration", config.Duration.String(),
+				"--output", filepath.Join(config.ProfileDirectory, config.Workload+".prof"))
+			return err
+		})
+	}
 	result, report, err := measure(ctx, config.Workload, p.Workload, bed, generator)
-	if err != nil {
+	if err := errors.Join(err, profiler.Wait()); err != nil {
 		return nil, err
 	}
 	if !p.isOverload {
