@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	md5simd "github.com/minio/md5-simd"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -48,7 +47,6 @@ type Gateway struct {
 	metrics   *metrics
 	tasks     *taskGroup
 	startTime time.Time
-	md5Server md5simd.Server
 
 	reads, writes *admission
 	prefixMemory  *budget
@@ -74,7 +72,6 @@ func New(config Config) *Gateway {
 		metrics:   metrics,
 		tasks:     tasks,
 		startTime: time.Now(),
-		md5Server: md5simd.NewServer(),
 		// Eviction fails an upload, but only makes a download fetch its chunk again.
 		writes:       newAdmission(metrics, "write", 3*eighth-prefixMemoryBytes, 2*time.Second, 250*time.Millisecond),
 		reads:        newAdmission(metrics, "read", 2*eighth, 100*time.Millisecond, evictionInterval),
@@ -91,10 +88,7 @@ func New(config Config) *Gateway {
 }
 
 // Close drops the background copies and waits for all background work. Requests should have ended before.
-func (g *Gateway) Close() {
-	g.tasks.close()
-	g.md5Server.Close()
-}
+func (g *Gateway) Close() { g.tasks.close() }
 
 // GetMap returns the node's copy of the map, or nil before the node has joined a cluster.
 func (g *Gateway) GetMap() *cluster.Map { return g.control.GetMap() }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"encoding/hex"
 	"errors"
 	"hash"
@@ -39,9 +40,7 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 		return nil, err
 	}
 	defer g.writes.finishRequest()
-	digest := g.md5Server.NewHash()
-	defer digest.Close()
-	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key), digest: digest}
+	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key), digest: md5.New()}
 	source := &chunker{admission: g.writes, prefixMemory: g.prefixMemory, body: body, chunkSize: g.GetMap().ChunkSize}
 	result, err := u.run(ctx, source)
 	if u.content.Attempt != 0 && getResultError(result, err) != nil {
