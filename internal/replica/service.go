@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -35,9 +36,10 @@ type Config struct {
 
 // Service is the node's set of replicas.
 type Service struct {
-	config Config
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
+	config     Config
+	cancel     context.CancelFunc
+	tasks      sync.WaitGroup
+	forwarders async.Pool
 	// isStopping makes the node give up its leaderships and decline new ones.
 	isStopping atomic.Bool
 }
@@ -65,6 +67,7 @@ func Start(config Config) *Service {
 func (s *Service) Close() {
 	s.cancel()
 	s.tasks.Wait()
+	s.forwarders.Close()
 }
 
 // waitForLeadership returns the status of group once this replica leads it, or nil when ctx ends.
