@@ -40,8 +40,6 @@ type bodyStore struct {
 	body   *buffer.Buffer
 	stored chunk.Stored
 	retry  retry
-	// isForwarded means that the only copy goes to the leader, which forwards it.
-	isForwarded bool
 	// copies are those whose outcome has not been collected. finished signals that one has an outcome.
 	copies   []*bodyCopy
 	finished chan struct{}
@@ -84,11 +82,6 @@ func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buff
 func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored) *bodyStore {
 	stored.Receipts = append(make([]cluster.ReplicaID, 0, 4), stored.Receipts...)
 	s := &bodyStore{shard: shard, body: body, stored: stored, retry: shard.newRetry(), finished: make(chan struct{}, 1), err: errNoQuorum}
-	if leader := shard.getRoute().Leader; leader != 0 && len(stored.Receipts) == 0 {
-		s.isForwarded = true
-		s.startCopy(leader)
-		return s
-	}
 	s.startCopies(func(node cluster.NodeID) bool { return !g.isSuspected(node) && !g.backlog.isSaturated(node) })
 	return s
 }
@@ -108,7 +101,7 @@ func (s *bodyStore) startCopy(target cluster.ReplicaID) {
 	ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
 	c := &bodyCopy{target: target, cancel: cancel}
 	s.copies = append(s.copies, c)
-	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference, IsForwarded: s.isForwarded}
+	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference}
 	g.tasks.start(func() {
 		defer cancel()
 		defer body.Release()
@@ -144,8 +137,6 @@ func (s *bodyStore) collectOutcomes() {
 		case c.response.Refusal != replica.RefusalNone:
 			s.shard.updateRoute(node, c.response.Route)
 			s.err = fmt.Errorf("node %s takes no bodies of the shard", node)
-		case len(c.response.Receipts) > 0:
-			s.stored.Receipts = c.response.Receipts
 		case !slices.Contains(s.stored.Receipts, c.response.Receipt):
 			s.stored.Receipts = append(s.stored.Receipts, c.response.Receipt)
 		}
@@ -157,9 +148,6 @@ func (s *bodyStore) hasSpace(node cluster.NodeID) bool { return !slices.Contains
 
 // listExpectedReceipts returns the receipts that the store has if all running copies succeed.
 func (s *bodyStore) listExpectedReceipts() []cluster.ReplicaID {
-	if s.isForwarded && len(s.copies) > 0 {
-		return s.shard.getRoute().Membership.ListBodyTargets()
-	}
 	receipts := slices.Clone(s.stored.Receipts)
 	for _, c := range s.copies {
 		receipts = append(receipts, c.target)
@@ -215,7 +203,6 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 	if err := s.retry.recordFailure(s.err); err != nil {
 		return err
 	}
-	s.isForwarded = false
 	s.startCopies(s.hasSpace)
 	return nil
 }

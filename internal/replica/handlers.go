@@ -60,8 +60,6 @@ func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request
 		return &StoreResponse{Refusal: RefusalNotTarget, Route: buildRoute(group)}, nil, nil
 	case len(bodies) != 1 || bodies[0] == nil:
 		return nil, nil, fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
-	case request.IsForwarded:
-		return s.forwardBody(status.Membership, *request, bodies[0]), nil, nil
 	}
 	if err := request.Reference.Verify(bodies[0].Bytes()); err != nil {
 		return nil, nil, err

@@ -81,8 +81,6 @@ type TermResponse struct {
 type StoreRequest struct {
 	Shard     cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Reference chunk.Reference `cbor:"2,keyasint"`
-	// IsForwarded asks the receiver to send the body to the other targets.
-	IsForwarded bool `cbor:"3,keyasint,omitempty"`
 }
 
 // StoreResponse is the result of StoreBody. Route is set only with RefusalNotTarget.
@@ -91,8 +89,6 @@ type StoreResponse struct {
 	Route   *Route  `cbor:"2,keyasint,omitempty"`
 	// Receipt is the replica that now has a durable copy.
 	Receipt cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
-	// Receipts are a quorum if the body was forwarded.
-	Receipts []cluster.ReplicaID `cbor:"4,keyasint,omitempty"`
 }
 
 // BodyRequest is the argument of ReadBody and ReportBadBody.

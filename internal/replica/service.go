@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -36,10 +35,9 @@ type Config struct {
 
 // Service is the node's set of replicas.
 type Service struct {
-	config     Config
-	cancel     context.CancelFunc
-	tasks      sync.WaitGroup
-	forwarders async.Pool
+	config Config
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
 	// isStopping makes the node give up its leaderships and decline new ones.
 	isStopping atomic.Bool
 }
@@ -67,7 +65,6 @@ func Start(config Config) *Service {
 func (s *Service) Close() {
 	s.cancel()
 	s.tasks.Wait()
-	s.forwarders.Close()
 }
 
 // waitForLeadership returns the status of group once this replica leads it, or nil when ctx ends.
