@@ -14,7 +14,7 @@ import (
 )
 
 // cachedAppliedEntryCount is the number of applied entries that stay in memory for lagging followers.
-const cachedAppliedEntryCount = 64
+const cachedAppliedEntryCount = 512
 
 // storage implements raft.Storage for one group. Only the group's goroutine uses it.
 //
