@@ -26,7 +26,6 @@ type syncPosition struct {
 type marker struct {
 	file     vfs.File
 	bootID   string
-	log      *logFile
 	position syncPosition
 }
 
@@ -53,9 +52,6 @@ func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_
 		}
 	}()
 	if _, err := metastore.GetRow(config.Metadata, makeSyncPositionKey(), &m.position); err != nil {
-		return nil, err
-	}
-	if m.log, err = createLogFile(config.Metadata.Options.FS, config.Metadata.Directory); err != nil {
 		return nil, err
 	}
 	marked, isMarked := m.read()
@@ -93,7 +89,7 @@ func (m *marker) commit(batch *pebble.Batch) error {
 	if err := batch.Set(makeSyncPositionKey(), codec.Marshal(&m.position), nil); err != nil {
 		return err
 	}
-	if err := m.log.commit(batch); err != nil {
+	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
 	if _, err := m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.position.Lineage, m.position.Count, m.bootID), 0); err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // cachedAppliedEntryCount is the number of applied entries that stay in memory for lagging followers.
-const cachedAppliedEntryCount = 512
+const cachedAppliedEntryCount = 64
 
 // storage implements raft.Storage for one group. Only the group's goroutine uses it.
 //
