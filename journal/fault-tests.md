@@ -1,0 +1,49 @@
+# Fault tests
+
+The tests in `test/process`, `test/scenarios` and `test/guards` were written after the product, from its promises and
+from reading the code, by someone who had not written it.
+
+## Faults found
+
+None lost an acknowledged write or returned wrong bytes. The first could have reduced the copies of a chunk.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `wait-healed` succeeded, and a retiring member could leave, while a node knew that a file was truncated. | Damage required a scan at once, but dropped the index rows only after rereading the file. The scan finished in between and found nothing. | A replica is incomplete while the chunk store has unresolved damage. |
+| `status` called a chunk lost and suggested a write-off while a running node had it. | The node had been replaced and came back with its bodies but new metadata. Its new ID was in no membership, so nobody asked it. | When all sources fail, backfill asks the later incarnations of gone hosts. |
+| A holder never replaced a copy that peers kept refusing. | Its recheck compared the body with its own index row, which agreed with the wrong bytes. | The recheck uses the committed reference. |
+| A node with a missing or truncated Pebble table, or without its marker files, never started again. | Pebble does not mark these errors as corruption. | They set the metadata aside too. |
+| GETs on other nodes failed after 10 s while a leader's body disk hung. | The leader returns the first chunk with the lookup. Its Raft group was healthy, so nothing moved. | After 1 s the gateway asks for the reference alone. |
+| A source with a hanging disk delayed backfill by 121 s. | The fetch timeout is two minutes, to allow for the source's rate limit. | The source gives up after 5 s on its disks. A shorter timeout at the receiver would have discarded bytes that the rate limit had already admitted. |
+| `wait-healed` succeeded while a wiped node refused every request as uninitialized. | Seen once, without a log. Leaders can fill a registered node's replicas before its join is answered, and health did not look at the map. | A voter without a map is a defect. |
+| `status` did not name an object that had no reachable copy. | Only `object damaged` did. | The problem lists some of them. |
+| Reads could queue without bound on a leader that could not commit in its term. | Found by reading: only a running ReadIndex round removed abandoned reads. | A full queue drops them. |
+
+## Wrong guesses
+
+- `TestAnsweredCheckStillRefusesShorterLogs` looked as if it would pass without the vote gate. It failed 20 times in 20,
+  so it stayed. The gate's other half (no vote behind the marker) and the term increase had no test, and now have.
+- With a wiped node reusing its ID, the A/B/C test still passed, because every new replica runs the start-up check.
+  The two guards overlap, so the new ID has a test of its own.
+- The first failover benchmark reported 79 ms for a pause. For the first 5 s of a new cluster the last node to start
+  leads no shard, and that was the victim. The benchmark now waits until it leads its share.
+
+## Crash at each step
+
+The victim loses power before its first write or sync, then before its second, and so on, in one cluster. Goroutine
+order is not fixed, so step numbers vary between runs and the enumeration is not exhaustive. Runs had about 25 steps
+for a snapshot, 11 for backfill, 15 for collection and up to 74 for a swap.
+
+## Failover
+
+`kavrel-bench failover --dir /dev/shm --peak-duration 2s --duration 4s`: six nodes on tmpfs and 16 cores, 70% of the
+closed-loop peak, no client retries. The victim led 8 of 48 shards. The machine was busy with other work (load
+average 98 to 231 on 32 cores), so the peaks were low.
+
+| Fault | Bodies | Offered PUT/s + GET/s | Failed requests | Slowest request, ms |
+|---|---|---|---|---|
+| SIGKILL | 64 to 256 KiB | 2,618 + 1,306; 2,614 + 1,339; 2,452 + 1,232 | 0; 0; 0 | 140; 156; 134 |
+| SIGSTOP | 64 to 256 KiB | 2,725 + 1,213; 1,829 + 869; 2,824 + 1,303 | 0; 0; 0 | 2,827; 1,683; 1,748 |
+| SIGSTOP | 4 KiB | 5,616 + 2,354; 6,219 + 2,620; 5,790 + 2,437 | 0; 0; 0 | 1,720; 1,733; 1,836 |
+
+A pause costs the 1.5 s leader timeout plus one election.
