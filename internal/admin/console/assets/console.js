@@ -78,7 +78,7 @@ function renderMaps(status) {
     renderMaps(status);
   };
   drawGrid(getElement("node-map"),
-    nodes.map((node) => ({ health: getNodeHealth(node), label: node.name, isDimmed: group && !hasReplica(group, node.id) })),
+    nodes.map((node) => ({ health: getNodeHealth(node), label: node.name, section: node.zone, isDimmed: group && !hasReplica(group, node.id) })),
     (index) => select(nodes[index]?.id, -1));
   drawGrid(getElement("shard-map"),
     status.shards.map((shard) => ({ health: shard.health, label: shard.group, isDimmed: selectedNodeID && !hasReplica(shard, selectedNodeID) })),
@@ -90,16 +90,17 @@ function renderTables({ status, buckets, keys }) {
   const filter = getElement("node-filter").value.toLowerCase();
   const getRank = (node) => healthValues.indexOf(getNodeHealth(node));
   const nodes = status.nodes.filter((node) => `${node.name} ${node.zone}`.toLowerCase().includes(filter)).sort((a, b) => getRank(a) - getRank(b));
+  const requireAnswer = (getText) => (node) => (node.answering ? getText(node) : "–");
   fillTable(getElement("nodes"), {
     Name: (node) => node.name,
     Zone: (node) => node.zone,
     State: describeNodeState,
-    Replicas: (node) => node.replica_count,
-    Leaders: (node) => node.leader_count,
-    "Missing bodies": (node) => formatCount(node.missing_bodies),
-    Stored: (node) => formatBytes(sumDisks(node, "live_bytes")),
-    Free: (node) => formatBytes(sumDisks(node, "free_bytes")),
-    Version: (node) => node.version ?? "",
+    Replicas: requireAnswer((node) => node.replica_count),
+    Leaders: requireAnswer((node) => node.leader_count),
+    "Missing bodies": requireAnswer((node) => formatCount(node.missing_bodies)),
+    Stored: requireAnswer((node) => formatBytes(sumDisks(node, "live_bytes"))),
+    Free: requireAnswer((node) => formatBytes(sumDisks(node, "free_bytes"))),
+    Version: requireAnswer((node) => node.version ?? ""),
   }, nodes);
   fillTable(getElement("buckets"), {
     Name: (bucket) => bucket.name,

@@ -1,30 +1,46 @@
 // Maps with one square for each node or shard. Squares shrink as their number grows, so 8,000 fit on a screen.
 import { getColor, prepareCanvas } from "./format.js";
 
-// drawGrid draws cells of the form {health, label, isDimmed} and calls onHover with the index under the pointer, or -1.
+const sectionLabelWidth = 64;
+const maxSectionCount = 32;
+const minMeanSectionSize = 3;
+
+// drawGrid draws cells of the form {health, label, section, isDimmed} and calls onHover with the index under the
+// pointer, or -1. Cells are sorted by section. If sections are few and large, each starts a labeled row.
 export function drawGrid(canvas, cells, onHover) {
-  const width = canvas.clientWidth;
-  const size = Math.max(6, Math.min(56, Math.floor(Math.sqrt((width * 180) / Math.max(cells.length, 1)))));
+  const sectionCount = new Set(cells.map((cell) => cell.section)).size;
+  const hasSections = sectionCount > 1 && sectionCount <= Math.min(maxSectionCount, cells.length / minMeanSectionSize);
+  const left = hasSections ? sectionLabelWidth : 0;
+  const width = canvas.clientWidth - left;
+  const size = Math.max(5, Math.min(56, Math.floor(Math.sqrt((width * 180) / Math.max(cells.length, 1)))));
   const columnCount = Math.max(1, Math.floor(width / size));
-  const context = prepareCanvas(canvas, Math.ceil(cells.length / columnCount) * size);
+  const startsSection = (index) => hasSections && cells[index].section !== cells[index - 1]?.section;
+  let [column, y] = [0, 0];
+  const positions = cells.map((_, index) => {
+    if (column === columnCount || (index > 0 && startsSection(index))) [column, y] = [0, y + size + (startsSection(index) ? 6 : 0)];
+    return { x: left + column++ * size, y };
+  });
+
+  const context = prepareCanvas(canvas, y + size + (hasSections ? 6 : 0));
   const side = size - (size > 12 ? 2 : 1);
   const colors = {};
-  context.textAlign = "center";
   context.textBaseline = "middle";
   cells.forEach((cell, index) => {
-    const [x, y] = [(index % columnCount) * size, Math.floor(index / columnCount) * size];
-    context.globalAlpha = cell.isDimmed ? 0.2 : 1;
+    const { x, y } = positions[index];
+    if (startsSection(index)) {
+      Object.assign(context, { globalAlpha: 1, fillStyle: getColor("muted"), textAlign: "left" });
+      context.fillText(cell.section, 0, y + Math.max(side / 2, 6), sectionLabelWidth - 6);
+    }
+    // Among small squares, a pale healed one lets the others stand out.
+    context.globalAlpha = cell.isDimmed ? 0.15 : cell.health === "healed" && size < 12 ? 0.5 : 1;
     context.fillStyle = colors[cell.health] ??= getColor(cell.health);
     context.fillRect(x, y, side, side);
     if (size >= 24 && context.measureText(cell.label).width <= side - 2) {
-      context.fillStyle = "#fff";
+      Object.assign(context, { fillStyle: "#fff", textAlign: "center" });
       context.fillText(cell.label, x + side / 2, y + side / 2);
     }
   });
-  canvas.onpointerdown = canvas.onpointermove = (event) => {
-    const column = Math.floor(event.offsetX / size);
-    const index = Math.floor(event.offsetY / size) * columnCount + column;
-    onHover(column < columnCount && index < cells.length ? index : -1);
-  };
+  canvas.onpointerdown = canvas.onpointermove = ({ offsetX, offsetY }) =>
+    onHover(positions.findIndex(({ x, y }) => offsetX >= x && offsetX < x + size && offsetY >= y && offsetY < y + size));
   canvas.onpointerleave = () => onHover(-1);
 }

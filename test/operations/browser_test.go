@@ -1,0 +1,136 @@
+package operations
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "directory in which the console tests save screenshots")
+
+// browser drives one tab of headless Chromium with the DevTools protocol, whose messages end with a zero byte.
+type browser struct {
+	t            *testing.T
+	requests     *os.File
+	responseFile *os.File
+	responses    *bufio.Reader
+	lastID       int
+	sessionID    string
+	// exceptions are those that no script of the page caught.
+	exceptions []string
+}
+
+// startBrowser skips the test if Chromium is not installed.
+func startBrowser(t *testing.T) *browser {
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	requestReader, requestWriter, requestErr := os.Pipe()
+	responseReader, responseWriter, responseErr := os.Pipe()
+	require.NoError(t, errors.Join(requestErr, responseErr))
+	profile := t.TempDir()
+	// The resolver rule keeps the browser's own services off the network.
+	command := exec.Command(path, "--headless", "--no-sandbox", "--disable-gpu", "--hide-scrollbars", "--remote-debugging-pipe",
+		"--user-data-dir="+profile, "--disable-background-networking", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
+	command.ExtraFiles, command.SysProcAttr = []*os.File{requestReader, responseWriter}, &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, errors.Join(command.Start(), requestReader.Close(), responseWriter.Close()))
+	b := &browser{t: t, requests: requestWriter, responseFile: responseReader, responses: bufio.NewReader(responseReader)}
+	t.Cleanup(func() {
+		require.NoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGKILL))
+		_ = command.Wait() // It reports the signal.
+		require.NoError(t, errors.Join(requestWriter.Close(), responseReader.Close()))
+		require.Empty(t, b.exceptions)
+	})
+
+	var target struct{ TargetID, SessionID string }
+	b.call("Target.createTarget", map[string]any{"url": "about:blank"}, &target)
+	b.call("Target.attachToTarget", map[string]any{"targetId": target.TargetID, "flatten": true}, &target)
+	b.sessionID = target.SessionID
+	b.call("Runtime.enable", nil, new(any))
+	b.resize(1280, 900)
+	return b
+}
+
+func (b *browser) call(method string, parameters map[string]any, result any) {
+	b.t.Helper()
+	require.NoError(b.t, b.tryCall(method, parameters, result))
+}
+
+func (b *browser) tryCall(method string, parameters map[string]any, result any) error {
+	b.lastID++
+	request := requireResult(json.Marshal(struct {
+		ID         int            `json:"id"`
+		SessionID  string         `json:"sessionId,omitempty"`
+		Method     string         `json:"method"`
+		Parameters map[string]any `json:"params,omitempty"`
+	}{b.lastID, b.sessionID, method, parameters}))(b.t)
+	requireResult(b.requests.Write(append(request, 0)))(b.t)
+	require.NoError(b.t, b.responseFile.SetReadDeadline(time.Now().Add(waitTimeout)))
+	for {
+		var response struct {
+			ID                    int
+			Method                string
+			Result, Error, Params json.RawMessage
+		}
+		message := requireResult(b.responses.ReadBytes(0))(b.t)
+		require.NoError(b.t, json.Unmarshal(message[:len(message)-1], &response))
+		switch {
+		case response.Method == "Runtime.exceptionThrown":
+			b.exceptions = append(b.exceptions, string(response.Params))
+		case response.ID == b.lastID && response.Error != nil:
+			return fmt.Errorf("%s: %s", method, response.Error)
+		case response.ID == b.lastID:
+			return json.Unmarshal(response.Result, result)
+		}
+	}
+}
+
+func (b *browser) resize(width, height int) {
+	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false}, new(any))
+}
+
+// waitFor evaluates a JavaScript expression until it is true.
+func (b *browser) waitFor(expression string) {
+	b.t.Helper()
+	waitUntil(b.t, func() error {
+		var evaluation struct{ Result struct{ Value any } }
+		err := b.tryCall("Runtime.evaluate", map[string]any{"expression": expression}, &evaluation)
+		if err == nil && evaluation.Result.Value != true {
+			err = fmt.Errorf("%s is %v, expected true", expression, evaluation.Result.Value)
+		}
+		return err
+	})
+}
+
+func (b *browser) waitForText(selector, expected string) {
+	b.t.Helper()
+	b.waitFor(fmt.Sprintf("(e => e.checkVisibility() && e.textContent.includes(%s))(document.querySelector(%q))", strconv.Quote(expected), selector))
+}
+
+func (b *browser) logIn(url, accessKey, secretKey string) {
+	b.t.Helper()
+	b.call("Page.navigate", map[string]any{"url": url}, new(any))
+	b.waitForText("#login", "Log in")
+	b.waitFor(fmt.Sprintf("(f => (f.access_key.value = %q, f.secret_key.value = %q, f.requestSubmit(), true))(document.forms.login)", accessKey, secretKey))
+}
+
+// saveScreenshot does nothing unless -screenshots is set.
+func (b *browser) saveScreenshot(name string) {
+	if *screenshotDirectory != "" {
+		var screenshot struct{ Data []byte }
+		b.call("Page.captureScreenshot", nil, &screenshot)
+		require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), screenshot.Data, 0o644))
+	}
+}
