@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} bodies and fetches none."
           action: "`kavrel status` says why."
+      - alert: KavrelBacklogOld
+        expr: kavrel_repair_missing_bodies > 1000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has had a backlog for ten minutes, and lacks {{ $value }} bodies."
+          action: "`kavrel status` shows the rate and the estimate."
       - alert: KavrelDiskFailed
         expr: kavrel_chunkstore_disk_failed == 1
         labels: {severity: warning}

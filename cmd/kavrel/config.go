@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -41,7 +42,7 @@ func newRateSetting(name, meaning string, field **int64) setting {
 		var size byteSize
 		err := size.UnmarshalText([]byte(text))
 		*field = new(int64(size))
-		return err
+		return errors.Join(err, checkRate(name, size))
 	}, func() string {
 		// A rate that was typed in decimal units is shown in them.
 		if **field%1_000_000 == 0 {

@@ -41,6 +41,9 @@ func (c *diskListCommand) Run(ctx context.Context, t *terminal) error {
 	}
 	return t.printResult(disks, func() {
 		printTable(t.stdout, "NODE\tDIRECTORY\tSTATE\tBODIES\tLIVE\tUSED\tFREE\tLAST SCRUB", disks, func(disk diskRow) []any {
+			if !disk.IsInService {
+				return []any{disk.Node, disk.Directory, disk.State, "-", "-", "-", "-", "-"}
+			}
 			return []any{
 				disk.Node, disk.Directory, disk.State, formatCount(disk.BodyCount), formatBytes(disk.LiveBytes),
 				formatBytes(disk.UsedBytes), formatBytes(disk.FreeBytes), formatUnixMilli(disk.LastScrubUnixMilli),

@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 )
@@ -123,6 +124,7 @@ func TestServerRefusesInvalidFlags(t *testing.T) {
 		`--s3-addr is ":99999"`: {"--s3-addr", ":99999"},
 		"without spaces":        {"--name", "a\x1bb"},
 		"other nodes can reach": {"--advertise-addr", "0.0.0.0:7000"},
+		"add a unit":            {"--repair-rate", "400"},
 		"needs --join":          {"--gateway-only"},
 		"expected at least 32":  {"--cluster-secret-file", writeSecretFile(t, "short")},
 		"has 0 characters":      {"--secret-key-file", writeSecretFile(t, "\n")},
@@ -141,4 +143,17 @@ func TestTableEscapesControlCharacters(t *testing.T) {
 	keys := []string{"fotó 1.jpg", "a\tb\x1b[2J", "\xff"}
 	printTable(&output, "KEY", keys, func(key string) []any { return []any{key} })
 	require.Equal(t, strings.Join([]string{"KEY", keys[0], strconv.Quote(keys[1]), strconv.Quote(keys[2]), ""}, "\n"), output.String())
+}
+
+func TestManualNamesEveryServerFlagAndSetting(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/configuration.md")
+	require.NoError(t, err)
+	for _, command := range newSilentParser(&commandLine{}).Model.Leaves(true) {
+		for _, flag := range command.Flags {
+			require.True(t, command.Name != "server" || strings.Contains(string(manual), "`--"+flag.Name+"`"), flag.Name)
+		}
+	}
+	for _, setting := range listSettings(&adminapi.Settings{}) {
+		require.True(t, strings.Contains(string(manual), "`"+setting.name+"`"), setting.name)
+	}
 }

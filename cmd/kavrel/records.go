@@ -139,6 +139,6 @@ func (c *keyRevokeCommand) Run(ctx context.Context, t *terminal) error {
 	if err := t.printMessage(result, "Revoked %s.", c.AccessKey); err != nil || len(result.UnconfirmedNodes) == 0 {
 		return err
 	}
-	return fmt.Errorf("%s did not confirm, and may accept the key until they reach another node; stop them if they run but are cut off",
+	return fmt.Errorf("%s did not confirm, and may accept the key until they receive the current map; stop them if they run but are cut off",
 		strings.Join(result.UnconfirmedNodes, ", "))
 }

@@ -106,7 +106,7 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 		MemoryBytes: int64(c.Memory), RepairBytesPerSecond: int64(c.RepairRate),
 	}
 	problems := []error{
-		checkName("--name", config.Name), checkName("--zone", config.Zone), checkMemory(c.Memory),
+		checkName("--name", config.Name), checkName("--zone", config.Zone), checkMemory(c.Memory), checkRate("--repair-rate", c.RepairRate),
 		checkAddress("--peer-addr", c.PeerAddr), checkAddress("--s3-addr", c.S3Addr), checkAddress("--admin-addr", c.AdminAddr),
 		c.resolveDirectories(&config), c.readSecrets(&config),
 	}

@@ -25,6 +25,15 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// checkRate refuses a rate so low that its unit was probably left out. Zero has its own meanings.
+func checkRate(name string, rate byteSize) error {
+	const minRate = 10_000
+	if rate > 0 && rate < minRate {
+		return fmt.Errorf("%s is %d bytes per second, expected at least %d; add a unit, as in 400MiB", name, rate, minRate)
+	}
+	return nil
+}
+
 // duration is a non-negative flag value such as 90s, 1h30m or 30d.
 type duration time.Duration
 

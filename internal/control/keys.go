@@ -43,7 +43,7 @@ func (a *Agent) ListAccessKeys(ctx context.Context) ([]cluster.AccessKey, error)
 }
 
 // RevokeAccessKey deletes a key, or returns ErrNoSuchKey. It returns the sorted names of the nodes that did not
-// confirm, which accept the key until they reach another node.
+// confirm, which accept the key until they receive the current map.
 func (a *Agent) RevokeAccessKey(ctx context.Context, id string) (unconfirmedNames []string, err error) {
 	if err := a.execute(ctx, &command{RevokeAccessKey: &id}); err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ type RevokeRequest struct {
 
 // RevokeResult is the result of RevokeKey.
 type RevokeResult struct {
-	// UnconfirmedNodes accept the key until they reach another node.
+	// UnconfirmedNodes accept the key until they receive the current map.
 	UnconfirmedNodes []string `json:"unconfirmed_nodes"`
 }
 
