@@ -1,0 +1,79 @@
+# Operator safety
+
+Each section is a fault that came from running the commands as an operator would.
+
+## A deleted bucket answered for its successor
+
+A query carries a bucket ID from the gateway's map. After a bucket was deleted and created again, a gateway with an old
+map asked for the old ID and got NoSuchKey or an empty listing, which makes a sync tool delete files. Writes already met
+the seal. A query that finds no version now reports the seal too, and the gateway confirms the ID with the control group.
+The seal is a flag beside the result and not an error, because the result is right while the deletion can still be undone.
+A hit costs nothing, since a sealed bucket has no version. A miss or a list page costs one point lookup.
+
+## Secrets on the admin address
+
+The TLS listener existed but was never used, and the container image listens on all interfaces.
+
+| Option | Verdict |
+|---|---|
+| Refuse `key create`, export and import without TLS, except on loopback | Breaks scripts on a private network, and behind a proxy every client looks local. |
+| Encrypt those three documents under the root secret key | Chosen. Both sides have the key, so it needs no configuration. |
+
+The console cannot do the same, because browsers withhold their cryptography from plain HTTP pages. Its form needs a
+check mark before it sends the key over one. The admin listener first read the certificate files in each handshake, which
+fails between writing the certificate and writing the key. It now shares the S3 server's loader.
+
+## An unmounted disk against a replaced one
+
+Both leave an empty directory, and a replacement must need no command. Refusing every unlabelled directory on the root
+file system would also refuse a first trial on a laptop. So the node asks whether a mount point that it expects is one:
+from `/etc/fstab`, or from its own record of the last start. It compares device numbers and not the mount table, because
+a service manager's sandbox adds bind mounts. The refusal stops the start instead of failing the one disk, since a failed
+disk is fetched again in full. An existing, empty directory that was never mounted and is not in `/etc/fstab` goes unnoticed.
+
+## A known name at another address
+
+The earlier rule let the new node succeed the holder once that was down, so a copied configuration could destroy a node
+that was only restarting. It now needs `node remove`. The advertised address is compared as text, so a pod with a stable
+name and a new IP needs no command. Following the manual then showed that `node remove` called a node that had just died
+"up", until the slow detector caught up. The control leader now probes the node first.
+
+## Write-off
+
+A chunk stays referenced while its epoch is open, so that a late retry cannot reference it again. That kept a shard LOST for
+up to six minutes. Hiding such chunks from status, verify and repair would have needed a second notion of "referenced" in
+each. The write-off entry instead closes the epochs and collects. The price, only for a young chunk or an unfinished upload,
+is that the shard's retry window and the retention for running downloads end early once.
+
+## Groups without a survivor
+
+A recreated group must outrank the old one, whose last generation nobody knows: gateways ignore a route with a lower
+generation, and nodes keep tombstones. The placement version bounds it, because one placement causes few membership changes,
+so the new generation is 256 times the next version. The control group needed nothing more, since a leader without state
+already commits its node's map, as after init.
+
+The first test run ended with one healed node and no others. All three seeds had been lost, so the replacements could not
+find the survivor. The command and the manual now say to name one in `--join`.
+
+## Import
+
+The map keeps no record of revoked keys, so an import cannot tell a revoked key from a lost one. Tombstones would be lost
+in the very recovery that needs the import. The operator selects the keys, and the default is none.
+
+## Input as people type it
+
+Secret files and exports were reread with byte-order marks, CRLF and other reformatting. None was misread, and broken JSON
+is refused with its cause. `config set repair-rate 400` was accepted as 400 bytes a second, which stops repair, so rates
+under 10 kB/s are refused. An export now has a checksum, because a changed character in its base64 could alter a secret.
+
+## Console
+
+Synthetic data for 1,000 nodes and 8,000 shards showed what six nodes had not: figures overflowed their boxes, zones could not
+be told apart, and healing shards were hard to see among healed ones. A silent node was shown with 0 replicas and 0 bytes.
+The browser test speaks the DevTools protocol over a pipe, which needs no dependency.
+
+## The stored data directory
+
+`test/operations/testdata/format1.zip` (48 kB) was written by `go test ./test/operations -run WriteFixture -write-fixture format1`.
+The node is restarted halfway and killed at the end, so the archive has sealed and open segments, tables and an unflushed log.
+A release that changes a format adds an archive and keeps the old ones.
