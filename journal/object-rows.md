@@ -61,7 +61,5 @@ row, has a fixed binary layout.
 
 - Until Pebble compacts, a listing or a seal steps over the tombstones of deleted keys. Only the garbage queue avoids
   that, with a cursor in the state row.
-- If a client deletes the null version that its listing marker names, the next page starts again at that key's newest
-  version. It may repeat versions, but omits none.
-- Forcing a new membership after a lost majority can reuse log indexes, and so the version IDs and pins of the
-  entries that were lost.
+- Forcing a new membership after a lost majority can reuse log indexes, and so the version IDs of the entries that were
+  lost. Pins and listing markers had similar faults; `journal/s3-compatibility.md` has their fixes.

@@ -1,0 +1,87 @@
+# Real clients against the real cluster
+
+## Problem
+
+The front end had met only the Go SDK and minio-go, behind an in-memory backend. Ceph's s3-tests, seven more clients and
+a browser were run against server processes. All timings below are from tmpfs and 16 cores shared with other work.
+
+## Faults that only a real client showed
+
+| Fault | Found by | Cause | Fix |
+|---|---|---|---|
+| s3fs showed every directory as empty | `ls` after a copy | `encoding/xml` writes `xmlns=""` on a child with an `XMLName` field if the parent has a namespace. The SDKs and all of s3-tests ignore namespaces. | The root declares its namespace as a plain attribute. Every raw response in the tests is checked. |
+| Every `aws s3 cp` or `mv` of a small object between keys got 501 | AWS CLI 2.36 | It sends `x-amz-object-annotation-directive`, which the header allowlist lacked. | Accepted. The other request headers in boto3's model were compared with the allowlist too. |
+| An object uploaded as `private` was public in a public bucket | s3-tests | The header was accepted and ignored. | A version has a private flag, which GET, HEAD and copy sources check. |
+| boto3 returned a URL-encoded `Prefix` from ListObjects | s3-tests | It does not decode that one element, while the API says it is encoded. | The element is encoded only if decoding would change it or XML cannot hold it. |
+
+The s3fs script first printed "ok": its reads by name worked, and only a file count of 0 in the output was wrong. The
+allowlist will break again when a client adds a default header; running current clients in CI is the defence.
+
+s3-tests went from 439 to 464 passes. Not all of that is the server's: the second run turned off boto3's CRT signer,
+which raised errors in the client, and gave the `tenant` user a key that may create buckets.
+
+Public objects in private buckets would pass about ten more cases. They were left out, because any key that can write
+one prefix could then publish data, and every anonymous GET would cost a shard lookup.
+
+## Stalled requests
+
+The test sends 1,000 requests that stall after 1 MiB to a gateway with `--memory 256MiB`. A third have XML bodies. The
+gateway's own tests passed throughout, because they count only its budget.
+
+| Step | Peak resident size | Another client's 9 MiB PUT |
+|---|---|---|
+| At first, HTTP | 466 MiB | 20 s for all its requests |
+| Partial XML bodies share 16 MiB, HTTP | 253 MiB | 20 s |
+| The same over HTTPS, which negotiated HTTP/2 | 1,142 MiB | 10 s |
+| HTTP/2 off, and the heap limit 48 MiB below `--memory` | 211 MiB | 20 s |
+| Newest chunk first for 3 s after an eviction | 205 MiB | 0.5 to 0.7 s |
+
+`net/http` buffers an HTTP/2 connection's receive window, 1 MiB, while its handler waits for memory. A window of 64 KiB
+would bound that, but would cap an upload at 64 KiB per round trip. With HTTP/1.1 the kernel holds the data and tunes
+the window. The cost is that a browser fetches thumbnails over six connections. HTTP/2 was last served before 88b1e89.
+
+A stalled upload looks like any other until it has held memory for the stall timeout, so a FIFO queue of them drained
+at two or three per 250 ms, and a newcomer waited out the 10 s limit twice. Plain LIFO was not tried: under honest
+overload it would time out requests that FIFO serves. An eviction is evidence of stalled clients, so only that switches
+the order.
+
+## Pins and index reuse
+
+A pin was a sequence, which derives from the log index. After a forced membership change, another object can get the
+same index, and a running download would have continued with its chunks, each of which verifies.
+
+- Adding the term or the membership generation is not enough, since the lost end of the log can hold any later value.
+- Random content IDs need a collision check that also covers rows awaiting collection.
+- Chosen: the pin carries the request ID of the command that committed the content, and one row per pinned version
+  records it. An object of up to eight chunks has no pin and pays nothing.
+
+Version IDs and the IDs of pending attempts can still be reused. An attempt is also matched by key and offset.
+
+## The null version as a listing marker
+
+The marker `null` loses its position when that version is deleted, which tools that empty a bucket do after each page.
+Keeping a tombstone would leak a row per key. The next marker is now the version's sequence, which needs no row.
+
+## Slow copies
+
+After 15 s a copy sends 200 and whitespace. The version ID is a header and is not known until the commit, so such a
+response lacks it. Starting at once would lose it for every copy; 15 s is meant to stay within a 30 s read timeout. With
+the interval set to 1 ms, the copies of the AWS CLI, boto3, rclone and minio-go in `test/clients` all passed.
+
+## Operation times
+
+`docs/s3.md` has the table. Nothing grew faster than its input. Load from other work dominated the large transfers: at
+a load average of about 30 a 5 GiB PUT took 10.3 s, near the 0.59 GB/s of one core's MD5, and at about 200 it took 24 s.
+
+- A page of 1,000 keys took 10 ms, most of it in `encoding/xml`. Writing the entries directly took
+  `BenchmarkListObjectsV2` from 6.0 to 6.8 ms down to 1.3 to 1.4 ms, in three alternating runs. The end-to-end gain could
+  not be separated from the changing load.
+- Under callgrind, the front end's 4 KiB GET took 51,370 instructions before all these changes and 51,360 after, and its
+  PUT 58,270 and 58,560.
+
+Not fixed:
+
+- A copy rewrites its data, 26 to 32 s for 5 GiB. Sharing chunks needs reference counts across shards.
+- Until Pebble compacts, a listing steps over tombstones: 8 ms and 59 ms in two runs after deleting 100,000 versions.
+- With a delimiter, every shard returns the same common prefixes, so such a page costs three to seven times a plain one.
+- A range read fetches and verifies a whole chunk, 4 to 6 ms for 4 KiB.
