@@ -238,6 +238,9 @@ func (c *Client) exchange(request *http.Request, readResponse func(*http.Respons
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
 		responseError := &ResponseError{Status: response.StatusCode}
+		if request.Method == http.MethodHead {
+			return responseError
+		}
 		if err := decodeDocument(response.Body, responseError); err != nil && response.StatusCode < http.StatusInternalServerError {
 			// A 4xx response without its code cannot be classified: 404 may refer to the key or to the bucket.
 			return fmt.Errorf("read error document of status %d: %w", response.StatusCode, err)

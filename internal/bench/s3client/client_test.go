@@ -94,3 +94,17 @@ func TestBalancerSpreadsTheShareOfAnAvoidedEndpoint(t *testing.T) {
 		require.Equal(t, map[int]int{0: 10, 2: 10, 3: 10}, requestCounts)
 	})
 }
+
+func TestEnsureBucketCreatesAMissingBucket(t *testing.T) {
+	var createCount atomic.Int64
+	client, _ := startClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			createCount.Add(1)
+		} else if createCount.Load() == 0 {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+	}), 0)
+	require.NoError(t, client.EnsureBucket(t.Context()))
+	require.NoError(t, client.EnsureBucket(t.Context()))
+	require.EqualValues(t, 1, createCount.Load())
+}
