@@ -39,6 +39,10 @@ func (g *processorGovernor) addSample(usedCores float64) int {
 // adjustProcessorCount keeps GOMAXPROCS between minProcessorCount and its initial value until ctx ends.
 func adjustProcessorCount(ctx context.Context) {
 	governor := processorGovernor{limit: runtime.GOMAXPROCS(0)}
+	if governor.limit == 1 {
+		// A disk call keeps its processor until the runtime notices, so a single one would leave the core idle.
+		runtime.GOMAXPROCS(2)
+	}
 	if governor.limit <= minProcessorCount {
 		return
 	}
