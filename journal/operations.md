@@ -66,6 +66,19 @@ Secret files and exports were reread with byte-order marks, CRLF and other refor
 is refused with its cause. `config set repair-rate 400` was accepted as 400 bytes a second, which stops repair, so rates
 under 10 kB/s are refused. An export now has a checksum, because a changed character in its base64 could alter a secret.
 
+## Connections on a small node
+
+One node with `--memory 128MiB` on tmpfs, 4,096 closed-loop readers of 4 KiB objects, three alternating runs of 4 s. The
+machine was busy with other work, so compare only runs with the same position.
+
+| Connection limit | GET/s in each run | CPU share of the collector | Peak resident memory |
+|---|---|---|---|
+| 16,384 | 2,282; 3,563; 3,782 | 33 to 35% | 139 to 144 MiB |
+| 2,048 (one per 64 KiB) | 8,139; 23,504; 21,091 | 12 to 19% | 113 to 120 MiB |
+| 1,024 (one per 128 KiB) | 7,100; 24,534; 27,094 | 4 to 8% | 113 to 115 MiB |
+
+The limit stays at one per 64 KiB. Halving it again gains little and refuses clients that the node can serve.
+
 ## Console
 
 Synthetic data for 1,000 nodes and 8,000 shards showed what six nodes had not: figures overflowed their boxes, zones could not
