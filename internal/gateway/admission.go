@@ -31,6 +31,7 @@ type admission struct {
 	memory *budget
 	// activeCount excludes requests that are blocked on their clients.
 	activeCount atomic.Int64
+	leaderWaits *leaderWaits
 	// freeTransferCount is the number of large transfer buffers that may still be handed out.
 	freeTransferCount atomic.Int64
 	rejections        prometheus.Counter
@@ -49,7 +50,7 @@ func newAdmission(metrics *metrics, direction string, memoryBytes int64, stallTi
 
 // admitRequest returns errOverloaded, or nil and then requires a call of finishRequest.
 func (a *admission) admitRequest() error {
-	if a.activeCount.Add(1) > maxActiveRequestCount {
+	if a.activeCount.Add(1) > maxActiveRequestCount+a.leaderWaits.getExemptCount() {
 		a.finishRequest()
 		a.rejections.Inc()
 		return errOverloaded

@@ -83,6 +83,27 @@ func TestOverloadIsRefusedAtOnceAndSparesReads(t *testing.T) {
 	})
 }
 
+func TestRequestsThatWaitForASilentLeaderRaiseTheLimitByABoundedCount(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		require.NoError(t, c.putObject("key", nil))
+		c.setDelay(replica.Propose.Name, 5*time.Second, 1)
+		admitted := make(chan error)
+		c.gateway.leaderWaits.maxCount = 100
+		counts := []int{maxActiveRequestCount, 100}
+		for _, count := range counts {
+			for range count {
+				go func() { admitted <- c.putObject("other", nil) }()
+			}
+			time.Sleep(2 * watchInterval)
+		}
+		require.ErrorIs(t, c.putObject("refused", nil), object.ErrSlowDown)
+		for range counts[0] + counts[1] {
+			require.NoError(t, <-admitted)
+		}
+		require.Zero(t, c.gateway.leaderWaits.count.Load())
+	})
+}
+
 // startStalledClients starts clients that block in their stall function until the returned function is called.
 func startStalledClients(count int, run func(index int, stall func()) error) (resume func() []error) {
 	resumed, finished := make(chan struct{}), make(chan []error)

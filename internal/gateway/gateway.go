@@ -49,6 +49,7 @@ type Gateway struct {
 	startTime time.Time
 
 	reads, writes *admission
+	leaderWaits   leaderWaits
 	prefixMemory  *budget
 	backlog       *backlog
 	cache         *chunkCache
@@ -81,6 +82,8 @@ func New(config Config) *Gateway {
 		routeFetches: newCoalescer[cluster.GroupID, struct{}](tasks),
 		lookups:      newCoalescer[lookupKey, *object.QueryResult](tasks),
 	}
+	g.leaderWaits.maxCount = config.MemoryBytes / leaderWaitBytes
+	g.reads.leaderWaits, g.writes.leaderWaits = &g.leaderWaits, &g.leaderWaits
 	g.prefixMemory = newBudget(prefixMemoryBytes, g.writes.memory.evictionPolicy)
 	metrics.registerGauge("kavrel_gateway_background_copy_bytes", "Bytes of acknowledged chunks that are still on their way to a replica.",
 		nil, g.backlog.getTotalBytes)

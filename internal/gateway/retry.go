@@ -76,14 +76,16 @@ type leaderCall func(ctx context.Context, node cluster.NodeID) (replica.Refusal,
 
 // callLeader repeats call, following the leadership, until it gets a response that is no refusal.
 func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
-	retry := s.newRetry()
+	retry, wait := s.newRetry(), &leaderWait{shard: s}
+	defer wait.end()
 	for {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		cause := errNoLeader
 		if node := s.getLeader(); node != 0 {
-			if cause = s.attemptCall(ctx, node, retry.startTime+retryTimeout, call); cause == nil {
+			if cause = s.attemptCall(ctx, node, retry.startTime+retryTimeout, wait, call); cause == nil {
+				s.lastAnswerTime.Store(int64(s.gateway.getUptime()))
 				s.recordSuccess()
 				return nil
 			}
@@ -91,16 +93,18 @@ func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		wait.countIfSilent()
 		if err := retry.prepareAttempt(ctx, cause); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *shardRouter) attemptCall(ctx context.Context, node cluster.NodeID, deadline time.Duration, call leaderCall) error {
+func (s *shardRouter) attemptCall(ctx context.Context, node cluster.NodeID, deadline time.Duration, wait *leaderWait, call leaderCall) error {
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(watchInterval, func() {
+		wait.countIfSilent()
 		s.gateway.tasks.start(func() {
 			defer cancel()
 			s.watchLeader(attemptContext, node, deadline)

@@ -31,6 +31,8 @@ type shardRouter struct {
 	// updateTime, firstFailureTime and lastFailureTime are values of Gateway.getUptime.
 	// The failure times span the current run of failed attempts, and are zero after a success.
 	updateTime, firstFailureTime, lastFailureTime atomic.Int64
+	// lastAnswerTime is the value of Gateway.getUptime when a leader last served a call.
+	lastAnswerTime atomic.Int64
 }
 
 func (g *Gateway) getRouter(shard cluster.GroupID) *shardRouter {

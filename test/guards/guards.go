@@ -136,7 +136,7 @@ func listTimeGuards() []guard {
 func listBoundGuards() []guard {
 	return []guard{
 		{"I9", "the gateway bounds its active requests",
-			"internal/gateway/admission.go", "a.activeCount.Add(1) > maxActiveRequestCount", "a.activeCount.Add(1) < 0",
+			"internal/gateway/admission.go", "a.activeCount.Add(1) > maxActiveRequestCount", "a.activeCount.Add(1) < -1<<40",
 			namePackageTest("gateway", "TestOverloadIsRefusedAtOnceAndSparesReads")},
 		{"I9", "the gateway bounds its retries",
 			"internal/gateway/retry.go", "elapsed < outageRetryTimeout ||", "elapsed < time.Hour ||",
