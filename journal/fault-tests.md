@@ -38,7 +38,7 @@ for a snapshot, 11 for backfill, 15 for collection and up to 74 for a swap.
 
 `kavrel-bench failover --dir /dev/shm --peak-duration 2s --duration 4s`: six nodes on tmpfs and 16 cores, 70% of the
 closed-loop peak, no client retries. The victim led 8 of 48 shards. The machine was busy with other work (load
-average 98 to 231 on 32 cores), so the peaks were low.
+average 54 to 231 on 32 cores), so the peaks were low.
 
 | Fault | Bodies | Offered PUT/s + GET/s | Failed requests | Slowest request, ms |
 |---|---|---|---|---|
@@ -47,3 +47,14 @@ average 98 to 231 on 32 cores), so the peaks were low.
 | SIGSTOP | 4 KiB | 5,616 + 2,354; 6,219 + 2,620; 5,790 + 2,437 | 0; 0; 0 | 1,720; 1,733; 1,836 |
 
 A pause costs the 1.5 s leader timeout plus one election.
+
+Those rates were too low to reach a gateway's limit of 1,024 active writes. Three nodes concentrate the load on two
+gateways, and there a pause at 8,924 PUT/s of 4 KiB failed 8,814 writes with SlowDown, for healthy shards too. A higher
+limit would lengthen the queue under overload. Instead, a call whose shard has answered nothing for 200 ms stops
+counting, up to one call per 128 KiB of the gateway's memory. With that change:
+
+| Nodes | Fault | Bodies | Offered PUT/s + GET/s | Failed requests | Slowest request, ms |
+|---|---|---|---|---|---|
+| 3 | SIGSTOP | 4 KiB | 8,167 + 3,555; 10,797 + 4,487; 11,451 + 5,009 | 0; 0; 0 | 1,740; 1,891; 1,947 |
+| 6 | SIGKILL | 64 to 256 KiB | 3,417 + 1,395; 3,449 + 1,424; 3,901 + 1,625 | 0; 0; 0 | 107; 105; 147 |
+| 6 | SIGSTOP | 64 to 256 KiB | 3,544 + 1,473; 3,582 + 1,544; 3,632 + 1,554 | 0; 0; 0 | 1,647; 1,717; 1,733 |
