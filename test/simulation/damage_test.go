@@ -110,6 +110,16 @@ func (f *fault) rollBackDisks() {
 	}
 }
 
+// rollBackWhileHostLags leaves acknowledged writes on a single node, and then forces an election.
+func (f *fault) rollBackWhileHostLags() {
+	lagging := choose(f.random, f.listHosts()...)
+	defer f.block(func(from, to int) bool { return from == lagging.Index || to == lagging.Index })()
+	f.rollBackDisks()
+	for _, h := range f.listHosts() {
+		f.drawCrash()(h)
+	}
+}
+
 // failBodyReads counts as damage, because an unreadable body leaves the index until it is repaired or read again.
 func (f *fault) failBodyReads() {
 	if !f.beginDamage(true) {

@@ -41,6 +41,7 @@ func listFaultKinds() []*faultKind {
 		{"full disk", (*fault).fillDisk},
 		{"wipe", (*fault).wipeDisks},
 		{"rollback", (*fault).rollBackDisks},
+		{"rollback while a node lags", (*fault).rollBackWhileHostLags},
 		{"rot", (*fault).damageSegments},
 		{"body read errors", (*fault).failBodyReads},
 		{"metadata rot", (*fault).damageMetadata},
