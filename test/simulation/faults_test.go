@@ -263,6 +263,9 @@ func (f *fault) failMetadataSync() {
 }
 
 func (f *fault) fillDisk() {
-	defer increment(&f.target.fullCount)()
+	decrement := increment(&f.target.fullCount)
 	f.wait()
+	decrement()
+	// The fault lasts until the supervisor has resized the volume and the node has measured it again.
+	time.Sleep(restartInterval + usageCheckInterval)
 }

@@ -20,6 +20,8 @@ import (
 
 const (
 	restartInterval = 250 * time.Millisecond
+	// usageCheckInterval is how often a node measures its free space.
+	usageCheckInterval = 2 * time.Second
 	// A volume of this size has the smallest segments.
 	volumeBytes     = 128 << 20
 	fullVolumeBytes = 256 << 10

@@ -1,0 +1,83 @@
+# Simulation
+
+## Problem
+
+Membership changes, the start-up check and recovery had only been tested one fault at a time. The aim was many overlapping
+faults on the real code, at about a second of CPU for each schedule.
+
+## Choices
+
+- **A crash copies the disks and abandons the process.** Goroutines cannot be killed. The machine continues on a copy of
+  its file systems, taken while no disk operation can start, and the old node closes on the originals without a network.
+- **One process per schedule.** Pebble keeps channels in process-wide pools, and a channel belongs to one bubble, so
+  bubbles cannot run in parallel. A process also turns a panic or a hang into a report with a seed. It costs 13 ms.
+- **No latency on the metadata disk.** Pebble waits for a log sync while it holds a mutex, and a goroutine that waits for a
+  mutex stops the simulated clock. The marker write after each sync is delayed instead, and crashes are triggered
+  from inside a disk operation to reach the window before a sync.
+- **Seeds fix the schedule, not the run.** Determinism would need control of the Go scheduler and of map order.
+
+A schedule costs 0.5 to 1.1 s of CPU, depending on the machine's load. The profile is flat. TLS handshakes were the largest
+part, 21%, and are 14% without the post-quantum key exchange, which the schedules' processes turn off.
+
+## Faults found in the product
+
+Each fix has a test that failed before it.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A shard lost its majority for good, although only one machine was wiped (twice). | One voter was lost and one gone, with a single target. The lost one was swapped out and the gone one stayed. | The planner and the leader both replace gone voters first. |
+| Two replicas differed at one index. | Pebble takes a damaged last manifest record for an unfinished write. It dropped a flushed table and replayed the newer log, so the marker matched. | A checksum of the manifest's synced bytes, kept in a file name. |
+| A shard never elected a leader again. | Two rebooted voters accepted only the longest log, and its holder was rolled back and did not campaign. | It campaigns if its log is ahead of a majority of intact voters. |
+| The same; found by reading the code after that failure. | The log to reach was a learner's, or an unsynced tail that its holder then lost. Power losses alone cause both. | Only voters count, each with the shortest log that it has reported. |
+| A node did not start after an ordinary power loss. | Pebble syncs the directory once for a new manifest and the marker that names it. Only the marker survived. | The directory is synced before the marker is created. |
+| Groups stayed at two voters. | A node was draining and another was removed, which left no target. | A draining node is a target if fewer than three others remain. |
+| A disk stayed out of service after a metadata wipe. | The volume was full, so the new label could not be written. | The disk serves under its old label. |
+| A node exited while it started. | A damaged segment was deleted during its check. | Maintenance repeats the check. |
+
+The start-up check also no longer counts the answer of a voter that is known to be rolled back. With five voters, that
+answer could stand in for the only one that still had a write. No test covers this case.
+
+Not fixed:
+
+- **A deleted write-ahead log goes unnoticed if a newer file survives.** One run ended with `log entry 1 is missing` at start.
+  The gap could also be silent. A file that records each live log would detect it, but adds directory syncs to each log
+  rotation, and that cost has not been measured.
+- **A node refuses to start on metadata and bodies of two different incarnations.** This is the guard against foreign disks, and
+  its message says what to do, so the simulated operator empties the body directory.
+
+## Mistakes in the tests
+
+- The checker's timeout ran on the simulated clock, so a search over many concurrent reads of one key never ended. The check now
+  runs outside the bubble, and each burst has its own key.
+- `verify` reused a connection that a fault had broken, and clients kept addresses of removed machines.
+- A planned move adopted a rotted, stale body after `verify` had been clean. Only the scrub is promised to find that, so short
+  schedules verify once in its place. Long schedules stay strict.
+- A write right after a full disk was freed got 507, because a node measures its free space every 2 s. That time is now part of the fault.
+
+## Can it fail?
+
+| Guard removed | Failed schedules |
+|---|---|
+| Sync of a body | 13 of 40 |
+| Sync of the Raft log | 14 of 40 |
+| Majority of receipts | 9 of 40 |
+| ReadIndex before a query | 5 of 40 |
+| Refusal of shorter logs after the start-up check's answers | 0 of 40; 8 of 120 with a fault that combines a lagging node, a rollback and an election |
+
+Independent faults rarely line up three conditions. The lost majority and the election deadlock each appeared once in 3,800 schedules.
+
+## The long run
+
+15,866 schedules ran on 16 shared cores in 30 minutes, while fixes and new kinds of fault were added. Their register clients
+had 2.7 million successful operations, and no history violated linearizability.
+
+| Code | Schedules | Failed | Ended by Pebble's panic after an injected sync error |
+|---|---|---|---|
+| Before the fixes of voter order, drain and manifest checksum | 5,810 | 8 | 6 |
+| After them | 10,056 | 2: the deleted log, and the early write above | 5 |
+
+Another 1,800 or so starts failed in their setup on a commit that had broken the S3 client's bucket creation, and are not counted.
+
+Six schedules passed with `-race` and four threads. An earlier crash of the race detector in the runtime's timers did not recur; the
+simulated network arms only timers that lie in the future. Clusters have at most 12 nodes, so the failure detector's limit of 14
+probes of down nodes is not reached.
