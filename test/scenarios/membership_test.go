@@ -18,31 +18,42 @@ import (
 )
 
 func TestTrafficElectionsAndBackfillGoOnWithoutTheControlGroup(t *testing.T) {
-	runScenario(t, simcluster.Config{NodeCount: 9}, func(t *testing.T, f *fixture) {
-		voters := f.listVoters(onlyShard)
-		stopped := excludeMachines(f.listVoters(cluster.ControlGroup), voters...)
-		require.GreaterOrEqual(t, len(stopped), 3, "control voters that have no replica of the shard")
-		for _, m := range stopped {
-			m.CutPower(0)
-		}
-		require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("control_unavailable")))
-		for round := range 6 {
-			leader := f.waitForLeader(onlyShard)
-			leader.CutPower(50)
-			gateway := excludeMachines(f.ListRunningMachines(), voters...)[0]
-			f.putObjects(gateway, 4)
-			f.deleteObject(gateway, formatKey(round%4))
-			f.startMachines(leader)
-			f.waitUntil("the restarted voter is complete", time.Minute, func() bool { return f.isReplicaComplete(leader) })
-			f.requireObjects(leader)
-			f.requireNotHealed(gateway, 2*time.Minute)
-		}
-		response, err := voters[0].SendS3Request(t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/unknown/key"})
-		require.NoError(t, err)
-		require.Equal(t, http.StatusServiceUnavailable, response.Status)
-		f.startMachines(stopped...)
-		f.requireHealed()
-	})
+	// Placement is random, and the scenario needs a majority of the control voters to have no replica of the shard.
+	const maxClusterCount, controlMajority = 30, 3
+	isPlacementSuitable := false
+	for count := 0; count < maxClusterCount && !isPlacementSuitable && !t.Failed(); count++ {
+		runScenario(t, simcluster.Config{NodeCount: 9}, func(t *testing.T, f *fixture) {
+			voters := f.listVoters(onlyShard)
+			stopped := excludeMachines(f.listVoters(cluster.ControlGroup), voters...)
+			if isPlacementSuitable = len(stopped) >= controlMajority; isPlacementSuitable {
+				checkControlOutage(t, f, voters, stopped)
+			}
+		})
+	}
+	require.True(t, isPlacementSuitable)
+}
+
+func checkControlOutage(t *testing.T, f *fixture, voters, stopped []*machine) {
+	for _, m := range stopped {
+		m.CutPower(0)
+	}
+	require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("control_unavailable")))
+	for round := range 6 {
+		leader := f.waitForLeader(onlyShard)
+		leader.CutPower(50)
+		gateway := excludeMachines(f.ListRunningMachines(), voters...)[0]
+		f.putObjects(gateway, 4)
+		f.deleteObject(gateway, formatKey(round%4))
+		f.startMachines(leader)
+		f.waitUntil("the restarted voter is complete", time.Minute, func() bool { return f.isReplicaComplete(leader) })
+		f.requireObjects(leader)
+		f.requireNotHealed(gateway, 2*time.Minute)
+	}
+	response, err := voters[0].SendS3Request(t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/unknown/key"})
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, response.Status)
+	f.startMachines(stopped...)
+	f.requireHealed()
 }
 
 func TestDeadNodesAreReplacedUntilNoOriginalVoterIsLeft(t *testing.T) {
