@@ -14,7 +14,7 @@ client and one replica do. Timings are single runs of Go microbenchmarks on a bu
 
 The round trips are equal, but the body crosses one hop instead of two, and a leader change does not move it again:
 only a small command is retried. Apply checks the receipts, so a gateway with an old route is refused and stores
-again. The first option was not built; this is a count, not a measurement.
+again. `performance-trade-offs.md` measures both options.
 
 MD5 takes 256 µs per 160 KiB and 6.6 ms per 4 MiB, against 52 µs and 1.5 ms for BLAKE3. So it runs after the copies
 have started, on the goroutine that would otherwise only wait for them. In a stream, one goroutine reads and runs
