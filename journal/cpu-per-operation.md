@@ -50,7 +50,7 @@ The first six rows, which are mostly work per byte, come to 1.75 ms. So 1.5 CPU-
 `crypto/tls`, which makes four of the six copies per transfer. On a disk, the copy per replica is the one into huge pages.
 
 The guess of 500 µs was wrong because the control path is bound by cache misses: one skip-list search took about 3 µs,
-and no function outside Pebble and the kernel has over 2%. Fewer cores per process helped more than fewer messages.
+and with 4 KiB bodies no function outside Pebble and the kernel had over 2%. Fewer cores per process helped more than fewer messages.
 
 ## Each change by itself
 
@@ -69,7 +69,6 @@ and no function outside Pebble and the kernel has over 2%. Fewer cores per proce
 | | PUT | 2.65, 2.63, 2.68 | 2.77, 2.62, 2.63 |
 | Commit index on the next append | PUT of 4 KiB | 1.29, 1.27, 1.29 | 1.29, 1.25, 1.31 |
 | One LIFO worker pool | PUT of 4 KiB | 1.21, 1.29 | 1.33, 1.26 |
-| Log extended with zeros | p50 in ms at 500 PUT/s, disk | 5.92, 5.98 | 5.42, 5.47 |
 | Two processors on one core | PUT/s, six single-core nodes, disk | 1,754, 1,698 | 2,414, 2,397 |
 
 - The processor count saves CPU, but its effect on the rate was within the noise. A burst waits about a second for its
@@ -87,10 +86,16 @@ and no function outside Pebble and the kernel has over 2%. Fewer cores per proce
 |---|---|---|
 | A second body batch only from 256 KiB of work; 4 KiB PUT/s on disk | 9,334, 7,801, 8,608 | 8,592, 8,549, 9,234 |
 | That, and 1 ms between log syncs | the same | 7,522, 8,906, 9,007 |
+| Pebble's log extended with zeros, so that a sync changes no file metadata; p50 in ms at 500 PUT/s on disk | 8.06, 7.23, 5.05, 4.85, 5.10 | 7.60, 4.71, 5.05, 5.05, 4.95 |
+| The same; median of five runs, 4 KiB PUT/s on disk | 8,398 | 8,147 |
 | Huge pages for the whole heap; CPU-ms per PUT of 4 KiB | 1.21, 1.15 | 1.14, 1.00 |
 | `ftruncate` instead of `fallocate` on tmpfs; CPU-ms per PUT | 3.11, 3.28, 3.16 | 2.99, 3.21, 3.02 |
 
 The last two gain a little. `huge-pages.md` says why the heap is not advised, and the other would only flatter a benchmark.
+
+The zero-extended log (commit "Use the zero-extended write-ahead log") first seemed to save 0.5 ms: 5.92 and 5.98 against
+5.42 and 5.47. The linter then showed that its code was never called. So two identical builds differed by 8% in two
+alternating runs on disk, and the small gains above that rest on two runs are no better than that.
 
 ## What is left
 

@@ -41,8 +41,8 @@ index, truncation or recovery, so it is an upper bound of the gain.
 | **Pebble** (chosen) | 1.05, 1.09, 1.10 | 7,877, 6,743, 7,556 | 5.15, 4.90, 4.95 |
 | Dedicated | 1.05, 1.10, 1.02 | 7,627, 7,352, 7,662 | 4.95, 4.90, 4.95 |
 
-The bound is within the noise. The usual advantage of a dedicated log, a sync that changes no file metadata, came more
-cheaply from extending Pebble's log with zeros. Runs of 3 to 4 s understate the cost of compacting log entries.
+The bound is within the noise, although the dedicated log's syncs change no file metadata. Runs of 3 to 4 s understate
+the cost of compacting log entries.
 
 ## Multi-buffer MD5
 

@@ -54,7 +54,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	logger := pebbleLogger{config.Logger, config.OnFatalError}
 	options := &pebble.Options{
-		FS:                          guardedFileSystem{logFileSystem{config.FileSystem}},
+		FS:                          guardedFileSystem{config.FileSystem},
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.MemoryBytes,
