@@ -78,6 +78,7 @@ and with 4 KiB bodies no function outside Pebble and the kernel had over 2%. Few
 - **Two expected gains did not appear.** At saturation, commit notices already shared their socket writes with other
   messages; the change stays because it sends fewer messages, which a small node pays for singly (not measured). The
   pool cut stack growth from 2.6% to 1.5% of a profile, and stays because it replaced two mechanisms with one.
+- A later check of two processors on one core gave 1,253, 1,275 and 1,294 PUT/s against 2,003, 1,872 and 1,851.
 - Six single-core nodes on one disk went from 912 and 818 PUT/s to about 2,400 with all changes together.
 
 ## Tried and dropped
@@ -88,6 +89,7 @@ and with 4 KiB bodies no function outside Pebble and the kernel had over 2%. Few
 | That, and 1 ms between log syncs | the same | 7,522, 8,906, 9,007 |
 | Pebble's log extended with zeros, so that a sync changes no file metadata; p50 in ms at 500 PUT/s on disk | 8.06, 7.23, 5.05, 4.85, 5.10 | 7.60, 4.71, 5.05, 5.05, 4.95 |
 | The same; median of five runs, 4 KiB PUT/s on disk | 8,398 | 8,147 |
+| Twice the `--memory`, and so the cache; CPU-ms per Zipf GET of 35,000 objects, one run of 6 s | 0.53 | 0.54 |
 | Huge pages for the whole heap; CPU-ms per PUT of 4 KiB | 1.21, 1.15 | 1.14, 1.00 |
 | `ftruncate` instead of `fallocate` on tmpfs; CPU-ms per PUT | 3.11, 3.28, 3.16 | 2.99, 3.21, 3.02 |
 

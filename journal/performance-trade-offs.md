@@ -69,5 +69,6 @@ is committed. To try again:
 ## Not built
 
 - **Streaming of 4 MiB chunks.** A chunk is still received whole before it is sent on. Streaming would shorten one
-  upload's latency by its transfer time, but not raise a rate that the disk limits.
+  upload's latency by its transfer time, but not raise a rate that the disk limits. A lone upload of 4 MiB takes 22 to
+  23 ms on disk, of which MD5 is 6.6 ms.
 - **Kernel TLS,** which would remove four copies per transfer. The test kernel lacks it.
