@@ -85,6 +85,12 @@ func (m *LatencyMonitor) GetSlowdown() float64 {
 	return m.slowdown
 }
 
+func (m *LatencyMonitor) hasClientLoad() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.lastOperationTime) <= loadTimeout
+}
+
 func (m *LatencyMonitor) advancePeriod(now time.Time) {
 	periodStart := now.Truncate(latencyPeriod)
 	if periodStart.Equal(m.periodStart) {

@@ -59,7 +59,7 @@ func (w *worker) scanIfDue(ctx context.Context) error {
 		if after, isDone, err = s.scanPage(ctx, w.group.ID(), after); err != nil {
 			return err
 		}
-		if !isRequired && !isDone {
+		if !isDone && (!isRequired || s.Foreground.hasClientLoad()) {
 			yieldAfter(pageStart)
 		}
 	}
