@@ -20,6 +20,9 @@ import (
 // reportTimeout exceeds the second that a node may spend on its report, and lets status answer within two.
 const reportTimeout = 1600 * time.Millisecond
 
+// maxParallelReportCount keeps the TLS handshakes of a first round in a large cluster from starving each other.
+const maxParallelReportCount = 128
+
 var errKnownDown = errors.New("it is down")
 
 // callNodes runs call for all nodes at once. It does not wait for a node that both failure detectors consider down.
@@ -35,7 +38,7 @@ func callNodes[Response any](ctx context.Context, s *Server, m *cluster.Map, nod
 			if record := m.Nodes[node]; record == nil || !record.IsDown || !s.config.Endpoint.IsSuspected(node) {
 				response, err = call(node)
 			}
-			if err != nil && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+			if errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 				err = errors.New("the request timed out")
 			}
 			mutex.Lock()
@@ -49,6 +52,20 @@ func callNodes[Response any](ctx context.Context, s *Server, m *cluster.Map, nod
 	}
 	calls.Wait()
 	return responses, failures
+}
+
+// limitCalls returns a function that runs call for at most maxParallelReportCount nodes at a time.
+// The timeout of a call begins when it starts, so a node that waits for its turn is not reported as silent.
+func limitCalls[Response any](ctx context.Context, timeout time.Duration,
+	call func(context.Context, cluster.NodeID) (Response, error)) func(cluster.NodeID) (Response, error) {
+	slots := make(chan struct{}, maxParallelReportCount)
+	return func(node cluster.NodeID) (Response, error) {
+		slots <- struct{}{}
+		defer func() { <-slots }()
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return call(callCtx, node)
+	}
 }
 
 // listPresentNodes returns the nodes that are not gone.
@@ -70,25 +87,26 @@ func (s *Server) getNewestMap(ctx context.Context) (m *cluster.Map, isCurrent bo
 }
 
 // observe asks every node for its report while the control group confirms the map, so that neither an unavailable
-// control group nor a silent node makes it outlast timeout. It fails only if this node has no map.
+// control group nor a silent node makes it outlast timeout, up to maxParallelReportCount nodes.
+// It fails only if this node has no map.
 func (s *Server) observe(ctx context.Context, timeout time.Duration) (*health.Observation, error) {
 	m := s.config.Control.GetMap()
 	if m == nil {
 		return nil, control.ErrNotInitialized
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	requestReport := func(node cluster.NodeID) (*health.NodeReport, error) {
+	requestReport := func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
 		return reportMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
 	}
+	roundCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	o := &health.Observation{}
 	var confirmation sync.WaitGroup
-	confirmation.Go(func() { o.Map, o.IsMapCurrent, _ = s.getNewestMap(ctx) })
-	o.Reports, o.Errors = callNodes(ctx, s, m, listPresentNodes(m), requestReport)
+	confirmation.Go(func() { o.Map, o.IsMapCurrent, _ = s.getNewestMap(roundCtx) })
+	o.Reports, o.Errors = callNodes(ctx, s, m, listPresentNodes(m), limitCalls(ctx, timeout, requestReport))
 	confirmation.Wait()
 
 	newNodes := slices.DeleteFunc(listPresentNodes(o.Map), func(node cluster.NodeID) bool { return m.Nodes[node] != nil })
-	reports, failures := callNodes(ctx, s, o.Map, newNodes, requestReport)
+	reports, failures := callNodes(roundCtx, s, o.Map, newNodes, limitCalls(roundCtx, timeout, requestReport))
 	maps.Copy(o.Reports, reports)
 	maps.Copy(o.Errors, failures)
 	return o, nil

@@ -19,7 +19,7 @@ const (
 	roundIntervalPerNode = 2 * time.Millisecond
 )
 
-// GetStatus asks every node and describes the cluster. It answers within reportTimeout and never fails.
+// GetStatus asks every node and describes the cluster. It gives each reportTimeout to answer, and never fails.
 func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.Status, error) {
 	status, _ := s.buildStatus(ctx)
 	return status, nil
