@@ -33,6 +33,8 @@ type election struct {
 	leaderContact time.Time
 	// campaignCount is the number of campaigns since a leader was last known.
 	campaignCount int
+	// lastLeader is the replica that this one followed last. The others do not wait for its turn to campaign.
+	lastLeader cluster.ReplicaID
 }
 
 // TransferLeadership asks target to take over. It does nothing unless this replica leads.
@@ -90,11 +92,13 @@ func (g *Group) resetElectionTimer(state *raft.SoftState) {
 		g.election.campaignCount = 0
 		g.election.timer.Stop()
 	case state.Lead != raft.None:
-		g.election.campaignCount = 0
+		g.election.campaignCount, g.election.lastLeader = 0, cluster.ReplicaID(state.Lead)
 		g.election.timer.Reset(leaderTimeout)
 	case state.RaftState == raft.StateFollower && g.election.campaignCount == 0 && !g.isAwaitingWinner():
-		rank := max(slices.Index(g.storage.membership.Voters, g.replica), 0)
-		g.scheduleCampaign(campaignStagger * time.Duration(rank))
+		candidates := slices.DeleteFunc(slices.Clone(g.storage.membership.Voters), func(voter cluster.ReplicaID) bool {
+			return voter == g.election.lastLeader && voter != g.replica
+		})
+		g.scheduleCampaign(campaignStagger * time.Duration(max(slices.Index(candidates, g.replica), 0)))
 	default:
 		g.scheduleCampaign(voteTimeout)
 	}
@@ -120,10 +124,12 @@ func (g *Group) handleElectionTimer() {
 		g.election.timer.Reset(remaining)
 	case status.Leader != 0:
 		g.suspectLeader(status.Leader.Node())
+	case g.pendingWriteCount.Load() > 0:
+		// A vote that is not durable yet has not been sent, so a slow disk must not start another term.
+		g.scheduleCampaign(0)
 	default:
 		g.election.campaignCount++
-		// A vote that is not durable yet has not been sent, so a slow disk must not start another term.
-		if g.mayCampaign() && g.storage.membership.IsVoter(g.replica) && g.pendingWriteCount.Load() == 0 {
+		if g.mayCampaign() && g.storage.membership.IsVoter(g.replica) {
 			_ = g.raft.Campaign()
 		}
 		g.scheduleCampaign(voteTimeout / 2)
