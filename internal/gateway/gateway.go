@@ -35,12 +35,16 @@ type Config struct {
 	// MemoryBytes is divided among uploads (3/8), downloads and listings (1/4), the chunk cache (1/4) and
 	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
 	MemoryBytes int64
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// OnUploadCommitted, unless nil, is told when the last byte of each committed upload arrived.
+	OnUploadCommitted func(receivedTime time.Time)
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Gateway implements s3api.Backend. Its methods are safe for concurrent use.
 type Gateway struct {
+	onUploadCommitted func(receivedTime time.Time)
+
 	endpoint  *peer.Endpoint
 	control   Control
 	logger    *slog.Logger
@@ -67,12 +71,13 @@ func New(config Config) *Gateway {
 	metrics, tasks, eighth := newMetrics(config.Registerer), newTaskGroup(), config.MemoryBytes/8
 	prefixMemoryBytes := eighth * 3 / 4
 	g := &Gateway{
-		endpoint:  config.Endpoint,
-		control:   config.Control,
-		logger:    config.Logger,
-		metrics:   metrics,
-		tasks:     tasks,
-		startTime: time.Now(),
+		endpoint:          config.Endpoint,
+		control:           config.Control,
+		onUploadCommitted: config.OnUploadCommitted,
+		logger:            config.Logger,
+		metrics:           metrics,
+		tasks:             tasks,
+		startTime:         time.Now(),
 		// Eviction fails an upload, but only makes a download fetch its chunk again.
 		writes:       newAdmission(metrics, "write", 3*eighth-prefixMemoryBytes, 2*time.Second, 250*time.Millisecond),
 		reads:        newAdmission(metrics, "read", 2*eighth, 100*time.Millisecond, evictionInterval),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -196,10 +197,14 @@ func (n *Node) newStateMachine(group cluster.GroupID) multiraft.StateMachine {
 }
 
 func (n *Node) startServices() error {
-	n.Gateway = gateway.New(gateway.Config{
+	gatewayConfig := gateway.Config{
 		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent),
 		Logger: n.config.Logger, Registerer: n.Registry,
-	})
+	}
+	if n.Repair != nil {
+		gatewayConfig.OnUploadCommitted = func(start time.Time) { n.Repair.Foreground.Observe(repair.OperationUpload, start) }
+	}
+	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
 	services := control.Services{
 		Endpoint: n.Endpoint, Host: n.Host, GetShardBytes: n.fetchShardBytes, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,

@@ -237,9 +237,8 @@ func (s *Service) storeFetched(ctx context.Context, shardID cluster.GroupID, bod
 	}
 	s.metrics.fetchedBodies.Add(float64(len(bodies)))
 	s.metrics.fetchedBytes.Add(float64(byteCount))
-	s.pacer.observeSlowdown(s.config.Endpoint.Node(), s.Foreground.GetSlowdown())
 	_, backlogBytes := s.sumBacklogs()
-	s.pacer.recordProgress(len(bodies), byteCount, backlogBytes, s.getUploadLimit())
+	s.pacer.recordProgress(len(bodies), byteCount, backlogBytes, s.getUploadLimit(), s.Foreground.GetSlowdown())
 	return s.clearMissing(shardID, ids)
 }
 

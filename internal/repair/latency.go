@@ -33,6 +33,8 @@ const (
 	OperationLookup
 	// OperationRead reads a body.
 	OperationRead
+	// OperationUpload replicates and commits a chunk as a gateway, and so also waits for the node's own link.
+	OperationUpload
 	operationCount
 )
 

@@ -13,17 +13,17 @@ import (
 
 const (
 	// maxSlowdown is the rise in client latency that backfill allows itself. The promise is a factor of two.
-	maxSlowdown = 1.6
-	// initialPace, minPace and minBatchBytes are in bytes per second and bytes.
+	maxSlowdown = 1.5
+	// initialPace is in bytes per second.
 	initialPace   = 64 << 20
-	minPace       = 2 << 20
 	minBatchBytes = 128 << 10
 	// batchDuration is how much of the pace one fetch takes, so that slow repair also has small bursts.
 	batchDuration = 2 * time.Millisecond
 	pacePeriod    = 200 * time.Millisecond
 	// healDeadline sets the floor of the pace: the largest backlog of a rebuild takes at most this long.
 	healDeadline = 8 * time.Minute
-	// maxFloorShare is the part of the repair rate up to which the floor overrides client latency.
+	// minFloorShare and maxFloorShare bound the floor, which overrides client latency, as parts of the repair rate.
+	minFloorShare = 1.0 / 32
 	maxFloorShare = 0.25
 	// idleTimeout is the pause after which the next fetch begins a new rebuild.
 	idleTimeout = 5 * time.Second
@@ -38,7 +38,7 @@ type pacer struct {
 
 	mutex       sync.Mutex
 	periodStart time.Time
-	// slowdowns, periodBodies and periodBytes are the observations of the running period.
+	// slowdowns, which are the sources', periodBodies and periodBytes are the observations of the running period.
 	slowdowns                 map[cluster.NodeID]float64
 	periodBodies, periodBytes float64
 	// periodProbeTime is the part of the running period in which fetches were paused.
@@ -108,7 +108,7 @@ func (p *pacer) observeSlowdown(node cluster.NodeID, slowdown float64) {
 }
 
 // recordProgress counts stored bodies and, once per period, adjusts the rate.
-func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLimit int64) {
+func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLimit int64, ownSlowdown float64) {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -128,9 +128,10 @@ func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLim
 	r.bytesPerSecond += (achieved - r.bytesPerSecond) * weight
 	r.bodiesPerSecond += (p.periodBodies/elapsed.Seconds() - r.bodiesPerSecond) * weight
 	r.peakBacklogBytes = max(r.peakBacklogBytes, backlogBytes)
-	floor := max(min(float64(r.peakBacklogBytes)/healDeadline.Seconds(), float64(uploadLimit)*maxFloorShare), minPace)
+	floor := max(min(float64(r.peakBacklogBytes)/healDeadline.Seconds(), float64(uploadLimit)*maxFloorShare), float64(uploadLimit)*minFloorShare)
 	floor *= float64(probeInterval) / float64(probeInterval-probeDrainTime-latencyPeriod)
-	slowdown := p.getMeanSlowdown()
+	// The receiver takes all the bytes, so its own slowdown is not averaged with those of its many sources.
+	slowdown := max(ownSlowdown, p.getMeanSlowdown())
 	r.hasClientLoad = slowdown > 0
 	// Time spent in a probe says nothing about what the disks and the network deliver.
 	achieved = p.periodBytes / max(elapsed-p.periodProbeTime, pacePeriod/4).Seconds()
@@ -140,7 +141,7 @@ func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLim
 	clear(p.slowdowns)
 }
 
-// getMeanSlowdown returns zero if no node reported client work.
+// getMeanSlowdown returns zero if no source reported client work.
 func (p *pacer) getMeanSlowdown() (mean float64) {
 	for _, slowdown := range p.slowdowns {
 		mean += slowdown / float64(len(p.slowdowns))

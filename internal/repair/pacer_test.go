@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
 )
 
 const (
@@ -38,8 +40,11 @@ func (m *diskModel) run(t *testing.T, duration time.Duration) (rate float64, lat
 		}
 		if pace > 0 {
 			m.monitor.recordRepairActivity()
-			m.pacer.observeSlowdown(1, m.monitor.GetSlowdown())
-			m.pacer.recordProgress(1, int64(pace*step.Seconds()), m.backlogBytes, testUploadLimit)
+			// Unaffected sources must not hide the receiver's slowdown.
+			for source := range cluster.NodeID(8) {
+				m.pacer.observeSlowdown(source, min(m.monitor.GetSlowdown(), 1))
+			}
+			m.pacer.recordProgress(1, int64(pace*step.Seconds()), m.backlogBytes, testUploadLimit, m.monitor.GetSlowdown())
 		}
 		rate, latency = rate+pace/mebibyte/float64(stepCount), latency+stepLatency/time.Duration(stepCount)
 		time.Sleep(step)

@@ -23,7 +23,7 @@ const (
 	maxBatchBytes     = 1 << 20
 	maxBatchBodyCount = 128
 	// maxFetchesPerReplica bounds the fetches in flight for one replica.
-	maxFetchesPerReplica = 16
+	maxFetchesPerReplica = 64
 	// maxSampleCount bounds Backlog.Unavailable.
 	maxSampleCount = 16
 )
