@@ -30,6 +30,8 @@ func TestRangeReadsOnlyItsChunks(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		data := generateData(10 * testChunkSize)
 		require.NoError(t, c.putObject("key", data))
+		// A replica whose copy is still in flight would cost one more read.
+		synctest.Wait()
 		var actual bytes.Buffer
 		require.NoError(t, c.downloadStream("key", &object.Range{First: 4*testChunkSize - 1, Last: 5 * testChunkSize}, &actual))
 		require.Equal(t, data[4*testChunkSize-1:5*testChunkSize+1], actual.Bytes())
