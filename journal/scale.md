@@ -33,7 +33,8 @@ was not found. The guess is gateways with old routes, whose bodies miss a new vo
 On 988 one-core machines the same overload appeared twice more. `status` on a node without connections made all its
 handshakes at once, and 0 to 7 nodes answered within the shared timeout. It now asks 128 at a time, each with its own
 timeout; only a unit test covers that. And the seeds were reported silent while 988 nodes dialled them, so init waited
-about 35 s for its nodes. That is not fixed. A limit on concurrent handshakes in the transport would cover all three cases.
+about 35 s for its nodes. The transport has since bounded and halved the work of handshakes (journal/transport.md),
+which was not measured at that size.
 
 The load run on those machines gave no result (see docs/scale.md). Its build also kept up to 2,400 idle connections
 instead of 512, to save handshakes. With nothing measured, that change was dropped.

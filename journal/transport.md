@@ -66,3 +66,35 @@ Each secret determines an Ed25519 key through HKDF, and a peer must prove posses
 There is no certificate authority and no validity period, so no clock matters. Anyone who can connect sees the public
 key and can test guesses offline, so the secret has to be random, not a password. Rotation takes three rolling
 restarts: accept the new secret, present it, drop the old one.
+
+## Handshakes
+
+On 988 one-core nodes, bursts of handshakes delayed heartbeats until peers were declared silent (journal/scale.md).
+`go test -run xxx -bench Handshake -cpu 1 ./internal/transport` gives the CPU time of both sides for a new connection and
+one call. The four variants ran at the same time, three times each, on the shared machine.
+
+| Variant | CPU ms per connection |
+|---|---|
+| Go's default: X25519MLKEM768, no resumption | 1.43, 1.42, 1.40 |
+| X25519 | 1.15, 1.04, 0.87 |
+| Resumption | 1.20, 1.29, 1.23 |
+| **Both** | 0.78, 0.70, 0.91 |
+
+With the permits below, the old and the final code ran alternately: 1.62, 1.64 and 4.59 ms against 0.86, 0.82 and 0.92 ms.
+
+- **X25519** gives up protection against someone who records peer traffic now and has a quantum computer later.
+- **Resumption** helps a cold node too, because the ticket key derives from the cluster secret and any node accepts any
+  node's ticket. Whoever knows that key can already sign as a node. A resumed session still makes a key exchange, and the
+  peer's key in the ticket is checked against the accepted secrets. A wrong clock only causes a full handshake.
+- **A limit on whole handshakes** was rejected, since a few silent peers would use it up. A permit covers only the
+  computation between a read and the next read or write. Time spent waiting for one is not the peer's silence.
+- **Wrong guess: a semaphore alone is enough.** On one core a step ends before the next begins, so nothing ever waits in the
+  semaphore. The holder has to yield once. The table gives the slowest call on an established connection while 1,000
+  others open, with both sides on one thread. The rest is probably the connects and accepts, which need no permit.
+
+| Variant | Slowest call, ms | Without a limit, alternately |
+|---|---|---|
+| One permit, no yield | 587, 469, 462 | 710, 615, 776 |
+| **Eight permits per core, yielding** | 187, 233, 814 | 468, 761, 892 |
+
+The load run on 988 machines has not been repeated.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +56,45 @@ func BenchmarkCall(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkHandshake makes each call on a new loopback connection and reports the CPU time of both sides together.
+func BenchmarkHandshake(b *testing.B) {
+	client, server := startLoopbackPair(b)
+	server.Handle("echo", handleEcho)
+	b.ReportAllocs()
+	startNanoseconds := getProcessNanoseconds(b)
+	for b.Loop() {
+		_, err := client.CallAddress(b.Context(), server.Address(), transport.ClassMetadata, "echo", transport.Message{})
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(getProcessNanoseconds(b)-startNanoseconds)/float64(b.N), "cpu-ns/op")
+}
+
+// BenchmarkHandshakeBurst opens 1,000 connections at once and reports the slowest call on an established one.
+func BenchmarkHandshakeBurst(b *testing.B) {
+	client, server := startLoopbackPair(b)
+	server.Handle("echo", handleEcho)
+	var slowest time.Duration
+	callServer := func() {
+		_, err := client.Call(b.Context(), serverID, transport.ClassMetadata, "echo", transport.Message{})
+		require.NoError(b, err)
+	}
+	callServer()
+	for b.Loop() {
+		var pendingCount atomic.Int32
+		for range 1000 {
+			pendingCount.Add(1)
+			go func() {
+				defer pendingCount.Add(-1)
+				if _, err := client.CallAddress(b.Context(), server.Address(), transport.ClassMetadata, "echo", transport.Message{}); err != nil {
+					b.Error(err)
+				}
+			}()
+		}
+		for pendingCount.Load() > 0 {
+			slowest = max(slowest, measureDuration(callServer))
+		}
+	}
+	b.ReportMetric(slowest.Seconds()*1000, "slowest-call-ms")
 }

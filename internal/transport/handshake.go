@@ -68,6 +68,21 @@ func (c *connection) writeHello(class Class) error {
 	return err
 }
 
+// startTLS makes the TLS handshake on the stream that newStream returns.
+func (c *connection) startTLS(newStream func(net.Conn, *tls.Config) *tls.Conn) error {
+	c.stream = newStream(&c.socket, c.transport.tlsConfig)
+	permit := &c.socket.permit
+	permit.semaphore, permit.closed = c.transport.handshakeSemaphore, c.ctx.Done()
+	defer permit.finish()
+	// An acceptor has nothing to compute before its first read.
+	if !c.isInbound {
+		if err := permit.acquire(); err != nil {
+			return err
+		}
+	}
+	return c.stream.Handshake()
+}
+
 // dial connects to address and checks that the expected node, if there is one, answers.
 func (c *connection) dial(address string) error {
 	raw, err := c.transport.config.Network.Dial(c.ctx, address)
@@ -75,7 +90,9 @@ func (c *connection) dial(address string) error {
 		return err
 	}
 	c.attach(raw)
-	c.stream = tls.Client(&c.socket, c.transport.tlsConfig)
+	if err := c.startTLS(tls.Client); err != nil {
+		return fmt.Errorf("handshake with %s: %w", address, err)
+	}
 	if err := c.writeHello(c.class); err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
@@ -97,7 +114,9 @@ func (c *connection) dial(address string) error {
 
 // accept makes the acceptor's handshake. It also answers an incompatible dialer, which can then report the reason.
 func (c *connection) accept() error {
-	c.stream = tls.Server(&c.socket, c.transport.tlsConfig)
+	if err := c.startTLS(tls.Server); err != nil {
+		return err
+	}
 	h, err := readHello(c.stream, c.transport.getMap().ClusterID)
 	if err == nil {
 		c.class = h.Class

@@ -3,7 +3,9 @@ package transport_test
 import (
 	"crypto/tls"
 	"io"
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -77,6 +79,65 @@ func TestStalledHandshakeIsClosed(t *testing.T) {
 		_, err = raw.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 	})
+}
+
+func TestHandshakeWaitsForPermitOnEachSide(t *testing.T) {
+	// A dialer does not count its own delay as silence of the peer.
+	for index, delay := range []time.Duration{8 * time.Second, time.Second} {
+		runSimulation(t, 2, func(t *testing.T, f *fixture) {
+			unblock := transport.BlockHandshakes(f.Endpoints[index].Transport)
+			result := f.startCall(transport.ClassMetadata, "echo", 0)
+			time.Sleep(delay)
+			require.Empty(t, result)
+			unblock()
+			require.NoError(t, <-result)
+		})
+	}
+}
+
+func TestCloseEndsWaitForPermit(t *testing.T) {
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		transport.BlockHandshakes(f.client.Transport)
+		result := f.startCall(transport.ClassMetadata, "echo", 0)
+		require.NoError(t, f.client.Close())
+		require.ErrorIs(t, <-result, transport.ErrUnreachable)
+	})
+}
+
+func TestStalledHandshakesHoldNoPermit(t *testing.T) {
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		outsider := f.Network.StartHost("outsider")
+		listener, err := outsider.Listen("outsider:1")
+		require.NoError(t, err)
+		defer listener.Close()
+		for range 2 * runtime.GOMAXPROCS(0) {
+			raw, err := outsider.Dial(t.Context(), f.server.Address())
+			require.NoError(t, err)
+			const handshakeRecordType = 22
+			_, err = raw.Write([]byte{handshakeRecordType})
+			require.NoError(t, err)
+			go func() {
+				_, _ = f.client.CallAddress(t.Context(), "outsider:1", transport.ClassMetadata, "echo", transport.Message{})
+			}()
+		}
+		time.Sleep(100 * time.Millisecond)
+		require.Less(t, measureDuration(func() { require.NoError(t, f.pingServer()) }), 100*time.Millisecond)
+	})
+}
+
+func TestTicketResumesSessionOnlyWithItsSecret(t *testing.T) {
+	runSimulation(t, 3, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.pingServer())
+		require.Zero(t, transport.CountResumedConnections(f.client.Transport))
+		_, err := f.client.Call(t.Context(), serverID+1, transport.ClassMetadata, "echo", transport.Message{})
+		require.NoError(t, err)
+		require.Equal(t, 1, transport.CountResumedConnections(f.client.Transport), "another node accepts the ticket")
+
+		f.restartServer(useSecrets("new"))
+		synctest.Wait()
+		_, err = f.client.CallAddress(t.Context(), f.server.Address(), transport.ClassMetadata, "echo", transport.Message{})
+		require.ErrorContains(t, err, "accepted cluster secret")
+	}, useSecrets("old"))
 }
 
 func TestNodeOfAnotherClusterIsRefused(t *testing.T) {

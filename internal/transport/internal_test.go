@@ -101,6 +101,28 @@ func WriteRawFrames(t testing.TB, raw net.Conn, secret, data []byte) {
 	_, _ = stream.Write(append((&hello{Node: 9}).encode(), data...))
 }
 
+// BlockHandshakes holds all handshake permits of node until the result is called.
+func BlockHandshakes(node *Transport) (unblock func()) {
+	for range cap(node.handshakeSemaphore) {
+		node.handshakeSemaphore <- struct{}{}
+	}
+	return func() {
+		for range cap(node.handshakeSemaphore) {
+			<-node.handshakeSemaphore
+		}
+	}
+}
+
+// CountResumedConnections returns the number of established connections of node that resumed a session.
+func CountResumedConnections(node *Transport) (count int) {
+	for _, c := range node.listConnections() {
+		if c.isEstablished.Load() && c.stream.ConnectionState().DidResume {
+			count++
+		}
+	}
+	return count
+}
+
 // ListSeedFrames returns a valid frame of each kind and of two invalid kinds.
 func ListSeedFrames() (frames [][]byte) {
 	for kind := range frameKeepAlive + 2 {

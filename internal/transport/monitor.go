@@ -99,6 +99,11 @@ func (t *Transport) checkConnections(isPunctual bool) {
 
 func (c *connection) checkHandshake() {
 	state := &c.monitorState
+	if c.socket.permit.isWaiting.Load() {
+		// The delay is this node's own and says nothing about the peer.
+		state.silentTicks = 0
+		return
+	}
 	state.ageTicks++
 	if !c.isInbound && state.silentTicks >= silenceTicks {
 		c.failSilent()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 const (
@@ -38,6 +40,7 @@ type socket struct {
 	class          Class
 	isBuffering    bool
 	handshakeBytes int
+	permit         handshakePermit
 	// hasRead and hasWritten are set by I/O and cleared by the monitor.
 	hasRead, hasWritten atomic.Bool
 
@@ -74,6 +77,18 @@ func (s *socket) finishHandshake(class Class) {
 }
 
 func (s *socket) Read(output []byte) (int, error) {
+	if s.permit.semaphore == nil || len(s.unread) > 0 {
+		return s.read(output)
+	}
+	s.permit.release()
+	count, err := s.read(output)
+	if err == nil {
+		err = s.permit.acquire()
+	}
+	return count, err
+}
+
+func (s *socket) read(output []byte) (int, error) {
 	if s.descriptor == nil {
 		count, err := s.Conn.Read(output)
 		s.countRead(count)
@@ -112,6 +127,8 @@ func (s *socket) fillReadBuffer(descriptor uintptr) bool {
 // Write buffers data until flush. After the handshake it never blocks, so TLS holds no lock across I/O.
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isBuffering {
+		// A write ends a step of the handshake. The next step begins with a read, which acquires the permit again.
+		s.permit.release()
 		s.handshakeBytes += len(data)
 		return s.Conn.Write(data)
 	}
@@ -169,8 +186,8 @@ func (s *socket) waitForTokens(ctx context.Context, size int) (int, error) {
 			return sliceSize, nil
 		}
 		// Unless ctx ended, the limit is zero or the burst was lowered concurrently.
-		if err := sleep(ctx, pacingRetryDelay); err != nil {
-			return 0, err
+		if !async.Sleep(ctx, pacingRetryDelay) {
+			return 0, ctx.Err()
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,8 @@ type Transport struct {
 	// remoteNodes maps cluster.NodeID to *remoteNode.
 	remoteNodes    sync.Map
 	handshakeCount atomic.Int32
+	// handshakeSemaphore has an element for each handshakePermit that is held.
+	handshakeSemaphore chan struct{}
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -72,11 +75,12 @@ func New(config Config) (*Transport, error) {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	t := &Transport{
-		config:      config,
-		tlsConfig:   tlsConfig,
-		listener:    listener,
-		metrics:     newMetrics(config.Registerer),
-		connections: map[*connection]struct{}{},
+		config:             config,
+		tlsConfig:          tlsConfig,
+		listener:           listener,
+		metrics:            newMetrics(config.Registerer),
+		connections:        map[*connection]struct{}{},
+		handshakeSemaphore: make(chan struct{}, permitsPerCore*runtime.GOMAXPROCS(0)),
 	}
 	for class := range Class(classCount) {
 		t.budgets[class].configure(class, config.MemoryBytes)
@@ -216,7 +220,7 @@ func (t *Transport) acceptConnections() {
 		}
 		if err != nil {
 			t.config.Logger.Warn("accept peer connection", "error", err)
-			_ = sleep(t.ctx, acceptRetryDelay)
+			async.Sleep(t.ctx, acceptRetryDelay)
 			continue
 		}
 		c := t.newConnection(ClassMetadata, nil)
@@ -263,15 +267,6 @@ func (t *Transport) getMap() *cluster.Map {
 		return clusterMap
 	}
 	return &cluster.Map{}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // registry is a copy-on-write map from method names, so that a lookup takes no lock.

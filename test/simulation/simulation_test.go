@@ -68,7 +68,7 @@ func runInProcess(ctx context.Context, seed uint64) (string, error) {
 	if seed%8 == 0 {
 		threadCount = 2
 	}
-	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=600", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1")
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=600", "GODEBUG=gcshrinkstackoff=1")
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
