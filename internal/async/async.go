@@ -18,9 +18,12 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 }
 
 // Signal leaves one token in a channel of capacity one, without blocking.
-func Signal(channel chan<- struct{}) {
+func Signal(channel chan<- struct{}) { TrySend(channel, struct{}{}) }
+
+// TrySend sends value unless that would block.
+func TrySend[Value any](channel chan<- Value, value Value) {
 	select {
-	case channel <- struct{}{}:
+	case channel <- value:
 	default:
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 const (
@@ -50,12 +52,8 @@ func (s *Store) runMaintenance() {
 			s.config.Logger.Warn("body store maintenance failed", "error", err)
 			pause = maxPause
 		}
-		if pause > 0 {
-			select {
-			case <-s.lifetime.Done():
-				return
-			case <-time.After(pause):
-			}
+		if pause > 0 && !async.Sleep(s.lifetime, pause) {
+			return
 		}
 	}
 }

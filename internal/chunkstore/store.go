@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -98,12 +99,7 @@ func (s *Store) beginOperation() error {
 	return nil
 }
 
-func (s *Store) wakeMaintenance() {
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
-}
+func (s *Store) wakeMaintenance() { async.Signal(s.wakeup) }
 
 // getSegment returns nil for an unknown id.
 func (s *Store) getSegment(id segmentID) *segment {

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/liveness"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -110,7 +110,7 @@ func NewAgent(config Config) (*Agent, error) {
 
 // NewStateMachine returns a state machine for this node's replica of cluster.ControlGroup.
 func (a *Agent) NewStateMachine() multiraft.StateMachine {
-	return newMachine(func() { sendIfReady(a.machineChanged, struct{}{}) })
+	return newMachine(func() { async.Signal(a.machineChanged) })
 }
 
 // Start registers the peer methods and begins to join, follow the map, probe and reconcile.
@@ -163,7 +163,7 @@ func (a *Agent) GetMap() *cluster.Map { return a.history.getMap() }
 // WatchMap implements cluster.MapSource.
 func (a *Agent) WatchMap() (*cluster.Map, <-chan struct{}) { return a.history.watch() }
 
-func (a *Agent) fail(err error) { sendIfReady(a.failure, err) }
+func (a *Agent) fail(err error) { async.TrySend(a.failure, err) }
 
 // runWithStore calls action as the only user of the agent's rows, unless the agent is closed.
 func (a *Agent) runWithStore(ctx context.Context, action func() error) error {
@@ -234,21 +234,4 @@ func (a *Agent) getControlGroup() *multiraft.Group {
 
 func getMachineHistory(group *multiraft.Group) *history {
 	return group.GetStateMachine().(*machine).history
-}
-
-func sendIfReady[Value any](channel chan<- Value, value Value) {
-	select {
-	case channel <- value:
-	default:
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

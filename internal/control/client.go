@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -105,7 +106,7 @@ func (a *Agent) callLeader(ctx context.Context, request leaderRequest) error {
 		if err == nil {
 			return nil
 		}
-		if a.ctx.Err() != nil || !sleep(ctx, delay) {
+		if a.ctx.Err() != nil || !async.Sleep(ctx, delay) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}

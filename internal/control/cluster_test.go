@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -119,7 +120,7 @@ func (c *testCluster) start(node *testNode) {
 		HasUsableDisk: func() bool { return !node.isDiskBroken.Load() },
 		GetShardBytes: func(context.Context, cluster.GroupID) (int64, error) { return c.shardBytes.Load(), nil },
 		ResumeBucketOperation: func(_ context.Context, bucket *cluster.Bucket) error {
-			sendIfReady(c.resumed, bucket)
+			async.TrySend(c.resumed, bucket)
 			return nil
 		},
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -32,12 +32,7 @@ func (a *Agent) confirmMap(ctx context.Context, m *cluster.Map, nodes []cluster.
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	subtrees := slices.Collect(slices.Chunk(nodes, max(1, (len(nodes)+treeFanOut-1)/treeFanOut)))
-	unconfirmed := make([][]cluster.NodeID, len(subtrees))
-	var calls sync.WaitGroup
-	for index, subtree := range subtrees {
-		calls.Go(func() { unconfirmed[index] = a.confirmSubtree(ctx, m, subtree) })
-	}
-	calls.Wait()
+	unconfirmed := async.Map(subtrees, func(subtree []cluster.NodeID) []cluster.NodeID { return a.confirmSubtree(ctx, m, subtree) })
 	return slices.Concat(unconfirmed...)
 }
 

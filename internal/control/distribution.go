@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -73,7 +74,7 @@ func (a *Agent) installOrLog(change *delta) {
 
 // followUpstream long-polls for newer maps while this node's own control replica does not supply them.
 func (a *Agent) followUpstream() {
-	for delay := pollInterval; sleep(a.ctx, delay); {
+	for delay := pollInterval; async.Sleep(a.ctx, delay); {
 		if a.isFedByReplica() {
 			a.setConnected(true)
 			delay = maxRetryDelay

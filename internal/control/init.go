@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -78,7 +79,7 @@ func retryUnlessRefused(ctx context.Context, attempt func() error) error {
 		if cause == nil || ctx.Err() == nil {
 			cause = err
 		}
-		if !sleep(ctx, initRetryDelay+rand.N(initRetryDelay)) {
+		if !async.Sleep(ctx, initRetryDelay+rand.N(initRetryDelay)) {
 			return fmt.Errorf("initialize the cluster: %w: %w", cause, ctx.Err())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
@@ -60,7 +61,7 @@ func (a *Agent) repeatOffer(ctx context.Context, address string) {
 			logTime = time.Now()
 			a.config.Logger.Warn("cannot join the cluster yet", "seed", address, "error", err)
 		}
-		if !sleep(ctx, delay) {
+		if !async.Sleep(ctx, delay) {
 			return
 		}
 	}
@@ -167,7 +168,7 @@ func (a *Agent) inviteSuccessor(ctx context.Context, replaced *cluster.Node) {
 
 func (a *Agent) handleInvitation(_ context.Context, _ cluster.NodeID, request *invitation) (*peer.Empty, error) {
 	if request.Name == a.self.Name {
-		sendIfReady(a.invitations, request.Address)
+		async.TrySend(a.invitations, request.Address)
 	}
 	return &peer.Empty{}, nil
 }
@@ -180,7 +181,7 @@ func (a *Agent) isRegistered(m *cluster.Map) bool {
 // updateRegistration records this run's address, zone and release. It compares with a current map, because the
 // persisted one may be older than the node's last registration.
 func (a *Agent) updateRegistration() {
-	for sleep(a.ctx, offerRetryDelay) {
+	for async.Sleep(a.ctx, offerRetryDelay) {
 		m, err := a.SyncMap(a.ctx)
 		if err == nil && !a.isRegistered(m) {
 			err = a.execute(a.ctx, &command{Register: &registration{Node: a.self, HasJoined: true}})

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/placement"
@@ -45,7 +46,7 @@ type reconciler struct {
 
 func (a *Agent) runReconciler() {
 	var leader *reconciler
-	for sleep(a.ctx, reconcilePause) {
+	for async.Sleep(a.ctx, reconcilePause) {
 		// Until there is a replica, it is a change of the node's map that announces one.
 		_, mapChanged := a.WatchMap()
 		var statusChanged <-chan struct{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -16,7 +17,7 @@ const (
 // resumeBucketOperations, on the control leader, resumes the operations that stay pending between two rounds.
 func (a *Agent) resumeBucketOperations() {
 	var pendingRevisions map[cluster.BucketID]uint64
-	for sleep(a.ctx, resumeAfter) {
+	for async.Sleep(a.ctx, resumeAfter) {
 		previousRevisions := pendingRevisions
 		pendingRevisions = map[cluster.BucketID]uint64{}
 		if group := a.getControlGroup(); group == nil || !group.GetStatus().IsLeader {

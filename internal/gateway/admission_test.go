@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/object"
@@ -21,7 +22,7 @@ import (
 // watchMemory fails the test if a exceeds its budget by more than one chunk before the test ends.
 func watchMemory(t *testing.T, a *admission, chunkSize int) {
 	go func() {
-		for sleep(t.Context(), time.Millisecond) == nil {
+		for async.Sleep(t.Context(), time.Millisecond) {
 			if usedBytes := a.memory.getUsedBytes(); usedBytes > a.memory.capacity+int64(chunkSize) {
 				t.Errorf("%d bytes in use, capacity %d", usedBytes, a.memory.capacity)
 				return

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -192,8 +193,8 @@ func serveMethod[Request, Response any](
 		response, body, err := handler(request, bodies)
 		c.mu.Unlock()
 		// Timers that expire at once crash the race detector when many goroutines of a bubble create them.
-		if delay > 0 {
-			err = errors.Join(err, sleep(ctx, delay))
+		if delay > 0 && !async.Sleep(ctx, delay) {
+			err = errors.Join(err, ctx.Err())
 		}
 		if err != nil || body == nil {
 			return response, nil, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/replica"
@@ -64,8 +65,8 @@ func (r *retry) prepareAttempt(ctx context.Context, cause error) error {
 	if err := r.recordFailure(cause); err != nil {
 		return err
 	}
-	if err := sleep(ctx, r.advanceBackoff()); err != nil {
-		return err
+	if !async.Sleep(ctx, r.advanceBackoff()) {
+		return ctx.Err()
 	}
 	r.shard.refreshRoute(ctx)
 	return ctx.Err()
@@ -138,7 +139,7 @@ func (s *shardRouter) watchLeader(ctx context.Context, node cluster.NodeID, dead
 		if leader := s.getRoute().Leader; leader != 0 && leader.Node() != node {
 			return
 		}
-		if sleep(ctx, watchInterval/2) != nil {
+		if !async.Sleep(ctx, watchInterval/2) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -117,10 +118,7 @@ func (s *bodyStore) startCopy(target cluster.ReplicaID) {
 				g.metrics.droppedCopies.Inc()
 			}
 		}
-		select {
-		case s.finished <- struct{}{}:
-		default:
-		}
+		async.Signal(s.finished)
 	})
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
 )
@@ -27,16 +26,4 @@ func (t *taskGroup) start(task func()) { t.workers.Go(task) }
 func (t *taskGroup) close() {
 	t.cancel()
 	t.workers.Close()
-}
-
-// sleep returns after duration, or with the error of ctx.
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

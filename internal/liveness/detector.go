@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/transport"
@@ -78,12 +78,7 @@ func (d *Detector) Run(ctx context.Context) {
 	var ringMap *cluster.Map
 	var upNodes, downNodes []*cluster.Node
 	var failureCounts map[cluster.NodeID]int
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(probeInterval):
-		}
+	for async.Sleep(ctx, probeInterval) {
 		if m := d.config.Maps.GetMap(); m != ringMap {
 			ringMap = m
 			upNodes, downNodes = listSuccessors(m, d.config.Endpoint.Node())
@@ -96,16 +91,13 @@ func (d *Detector) Run(ctx context.Context) {
 
 // runRound probes targets and returns their counts of consecutive failures.
 func (d *Detector) runRound(ctx context.Context, targets []*cluster.Node, previousCounts map[cluster.NodeID]int) map[cluster.NodeID]int {
-	results := make([]error, len(targets))
-	var probes sync.WaitGroup
-	for index, target := range targets {
-		probes.Go(func() {
-			if results[index] = d.Probe(ctx, target.ID); errors.Is(results[index], transport.ErrReplaced) {
-				d.config.OnReplaced(ctx, target)
-			}
-		})
-	}
-	probes.Wait()
+	results := async.Map(targets, func(target *cluster.Node) error {
+		err := d.Probe(ctx, target.ID)
+		if errors.Is(err, transport.ErrReplaced) {
+			d.config.OnReplaced(ctx, target)
+		}
+		return err
+	})
 	failureCounts := map[cluster.NodeID]int{}
 	var changed []cluster.NodeID
 	for index, target := range targets {

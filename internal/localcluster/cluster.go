@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 const (
@@ -77,13 +79,7 @@ func (c *Cluster) runOnNodes(ctx context.Context, operation func(*Node, context.
 
 // Close stops every node gracefully and deletes the trash. Data directories and logs remain.
 func (c *Cluster) Close() error {
-	nodes := c.ListNodes()
-	stopErrors := make([]error, len(nodes))
-	var group sync.WaitGroup
-	for index, node := range nodes {
-		group.Go(func() { stopErrors[index] = node.Stop() })
-	}
-	group.Wait()
+	stopErrors := async.Map(c.ListNodes(), (*Node).Stop)
 	return errors.Join(append(stopErrors, c.DeleteTrash())...)
 }
 

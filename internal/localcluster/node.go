@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 const (
@@ -86,10 +88,8 @@ func (n *Node) waitForPath(ctx context.Context, path string) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !async.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("wait for %s of %s: %w (last error: %w)", path, n.Name, context.Cause(ctx), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 const (
@@ -68,10 +70,7 @@ func (b *Balancer) selectNextEndpoint(previous int) int {
 // Sleep waits for duration, or returns the cause of ctx if that ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
 	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
+		async.Sleep(ctx, duration)
 	}
 	return context.Cause(ctx)
 }
