@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/chunk"
 )
@@ -168,29 +167,4 @@ func (q *writeQueue) takeBatch(batch []pendingBody, maxBytes int64) []pendingBod
 	}
 	q.pending = slices.Delete(q.pending, 0, len(batch))
 	return batch
-}
-
-func (s *Store) recordSync(class Class, duration time.Duration) {
-	s.metrics.syncDuration[class].Observe(duration.Seconds())
-	if class != ClassClient {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(s.lastSyncTime) > time.Second {
-		s.syncLatency = duration
-	}
-	s.syncLatency += (duration - s.syncLatency) / 8
-	s.lastSyncTime = time.Now()
-}
-
-// GetSyncLatency returns the smoothed write and sync time of ClassClient batches,
-// or 0 if there was none in the last second.
-func (s *Store) GetSyncLatency() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(s.lastSyncTime) > time.Second {
-		return 0
-	}
-	return s.syncLatency
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -40,8 +39,6 @@ type Store struct {
 	quarantinedCount int64
 	isIndexDirty     bool
 	hasGarbage       bool
-	syncLatency      time.Duration
-	lastSyncTime     time.Time
 }
 
 // Open checks the disks against the metadata, recovers the index and starts background maintenance.

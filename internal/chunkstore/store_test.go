@@ -142,12 +142,10 @@ func TestConcurrentPutsShareHeadersAndSyncs(t *testing.T) {
 		}
 		group.Wait()
 		require.Less(f.t, syncCount.Load(), int64(10))
-		require.Equal(f.t, time.Millisecond, f.GetSyncLatency())
 		f.crash()
 		waitForMaintenance()
 		f.requireStored(bodies...)
 		require.Less(f.t, f.getUsedBytes(), int64(220*4096))
-		require.Zero(f.t, f.GetSyncLatency())
 		_, err := f.config.Registerer.(*prometheus.Registry).Gather()
 		require.NoError(f.t, err)
 	})

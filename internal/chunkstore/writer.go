@@ -77,7 +77,7 @@ func (w *writer) storeBatch() error {
 		err = w.file.Sync()
 	}
 	if err == nil {
-		w.store.recordSync(w.class, time.Since(startTime))
+		w.store.metrics.syncDuration[w.class].Observe(time.Since(startTime).Seconds())
 		err = w.checkFile()
 	}
 	if err != nil {

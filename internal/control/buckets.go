@@ -134,23 +134,9 @@ func (a *Agent) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) 
 	return err
 }
 
-// BeginVersioningChange records mode as pending. The caller then delivers the result to every shard and passes it
-// to FinishVersioningChange. It returns ErrInvalidArgument for VersioningOff, or if object lock forbids mode.
-func (a *Agent) BeginVersioningChange(ctx context.Context, bucket *cluster.Bucket, mode cluster.Versioning) (*cluster.Bucket, error) {
-	return a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
-		if mode == cluster.VersioningOff || current.ObjectLock.IsEnabled && mode != cluster.VersioningEnabled {
-			return newRefusal(ErrInvalidArgument, "bucket %q cannot change to versioning mode %d", bucket.Name, mode)
-		}
-		if current.GetTargetVersioning() == mode {
-			return errUnchanged
-		}
-		current.PendingVersioning = mode
-		return nil
-	})
-}
-
-// FinishVersioningChange makes the pending mode current, after every shard has applied bucket.Revision.
-// It returns ErrConflict if a change is pending at a later revision, which must be delivered instead.
+// FinishVersioningChange makes the PendingVersioning that UpdateBucket recorded current, after every shard has
+// applied bucket.Revision. It returns ErrConflict if a change is pending at a later revision, which must be
+// delivered instead.
 func (a *Agent) FinishVersioningChange(ctx context.Context, bucket *cluster.Bucket) error {
 	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
 		if current.PendingVersioning == cluster.VersioningOff {

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// DefaultChunkSize is the chunk size of a cluster whose InitCluster was given zero.
-	DefaultChunkSize = 4 << 20
+	// defaultChunkSize is the chunk size of a cluster whose InitCluster was given zero.
+	defaultChunkSize = 4 << 20
 
 	minChunkSize  = 4 << 10
 	maxChunkSize  = 16 << 20
@@ -41,7 +41,7 @@ const (
 // The seeds choose the first map by single-decree Paxos, so calls can be repeated and can race.
 func (a *Agent) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSize int) (*cluster.Map, error) {
 	if chunkSize == 0 {
-		chunkSize = DefaultChunkSize
+		chunkSize = defaultChunkSize
 	}
 	if nodeCount < 1 || shardCount < 1 || shardCount > maxShardCount || chunkSize < minChunkSize || chunkSize > maxChunkSize {
 		return nil, newRefusal(ErrInvalidArgument, "got %d nodes, %d shards and chunk size %d, expected at least 1, 1 to %d, and %d to %d",
@@ -177,7 +177,7 @@ func (i *initializer) collectNodes(seeds map[string]*inspection) (map[cluster.No
 func (i *initializer) buildFirstMap(nodes map[cluster.NodeID]*cluster.Node) *cluster.Map {
 	first := &cluster.Map{
 		Version: 1, ClusterID: cluster.ID(rand.Uint64N(math.MaxUint64) + 1), ChunkSize: i.chunkSize,
-		Settings: GetDefaultSettings(), Nodes: nodes, ClusterVersion: getCommonVersion(nodes),
+		Settings: getDefaultSettings(), Nodes: nodes, ClusterVersion: getCommonVersion(nodes),
 	}
 	first.Control, first.Shards = placement.BuildInitial(nodes, i.shardCount)
 	return first

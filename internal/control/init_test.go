@@ -29,7 +29,7 @@ func TestInitBootstrapsEveryGroup(t *testing.T) {
 		m, err := c.nodes[6].InitCluster(t.Context(), 7, 14, 0)
 		require.NoError(t, err)
 		require.Len(t, m.Control.Nodes, 5)
-		require.Equal(t, DefaultChunkSize, m.ChunkSize)
+		require.Equal(t, defaultChunkSize, m.ChunkSize)
 		c.waitUntil("a leader of each shard", 10*time.Second, func() bool {
 			leaderCount := 0
 			for _, node := range c.nodes {
@@ -78,7 +78,7 @@ func TestConcurrentInitsCreateOneCluster(t *testing.T) {
 func TestRepeatedInitAdoptsAnAcceptedMap(t *testing.T) {
 	runWithNodes(t, 3, 3, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
-		interrupted := &initializer{Agent: c.nodes[0].Agent, nodeCount: 3, shardCount: 4, chunkSize: DefaultChunkSize}
+		interrupted := &initializer{Agent: c.nodes[0].Agent, nodeCount: 3, shardCount: 4, chunkSize: defaultChunkSize}
 		seeds, err := interrupted.inspectSeeds(t.Context())
 		require.NoError(t, err)
 		nodes, err := interrupted.collectNodes(seeds)

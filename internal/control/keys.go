@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,20 +25,6 @@ func (a *Agent) CreateAccessKey(ctx context.Context, template cluster.AccessKey)
 		return nil, err
 	}
 	return &template, nil
-}
-
-// ListAccessKeys returns the keys ordered by ID, without their secrets.
-func (a *Agent) ListAccessKeys(ctx context.Context) ([]cluster.AccessKey, error) {
-	m, err := a.SyncMap(ctx)
-	if err != nil {
-		return nil, err
-	}
-	keys := make([]cluster.AccessKey, len(m.AccessKeys))
-	for index, id := range slices.Sorted(maps.Keys(m.AccessKeys)) {
-		keys[index] = *m.AccessKeys[id]
-		keys[index].Secret = ""
-	}
-	return keys, nil
 }
 
 // RevokeAccessKey deletes a key, or returns ErrNoSuchKey. It returns the sorted names of the nodes that did not

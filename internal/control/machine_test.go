@@ -27,7 +27,7 @@ func newTestMap(nodeCount, shardCount int) *cluster.Map {
 	for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
 		nodes[id] = new(newTestNode(id))
 	}
-	return (&initializer{shardCount: shardCount, chunkSize: DefaultChunkSize}).buildFirstMap(nodes)
+	return (&initializer{shardCount: shardCount, chunkSize: defaultChunkSize}).buildFirstMap(nodes)
 }
 
 type testMachine struct {

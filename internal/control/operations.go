@@ -8,8 +8,8 @@ import (
 	"github.com/kavrel/kavrel/internal/placement"
 )
 
-// GetDefaultSettings returns the settings of a new cluster.
-func GetDefaultSettings() cluster.Settings {
+// getDefaultSettings returns the settings of a new cluster.
+func getDefaultSettings() cluster.Settings {
 	return cluster.Settings{ScrubBytesPerSecond: 10_000_000, ReplaceAfter: 5 * time.Minute, SpreadAfter: 20 * time.Second}
 }
 

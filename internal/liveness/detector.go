@@ -26,8 +26,8 @@ const (
 	maxDownProbeCount = 14
 )
 
-// ErrNoUsableDisk means that a node answers but cannot store bodies, which counts as being down.
-var ErrNoUsableDisk = errors.New("node has no usable body disk")
+// errNoUsableDisk means that a node answers but cannot store bodies, which counts as being down.
+var errNoUsableDisk = errors.New("node has no usable body disk")
 
 type probeResponse struct {
 	HasUsableDisk bool `cbor:"1,keyasint,omitempty"`
@@ -68,7 +68,7 @@ func (d *Detector) Probe(ctx context.Context, node cluster.NodeID) error {
 	case err != nil:
 		return err
 	case !response.HasUsableDisk:
-		return fmt.Errorf("probe node %s: %w", node, ErrNoUsableDisk)
+		return fmt.Errorf("probe node %s: %w", node, errNoUsableDisk)
 	}
 	return nil
 }

@@ -103,7 +103,7 @@ func (p *plan) getLastCommand() *object.Command {
 func (p *plan) planEpoch() {
 	// An epoch that began in the future, by this clock, ends too. Otherwise one wrong clock would stop collection.
 	age := p.nowUnixMilli - p.state.EpochStartUnixMilli
-	if age >= EpochDuration.Milliseconds() || age < -maxClockSkew.Milliseconds() {
+	if age >= epochDuration.Milliseconds() || age < -maxClockSkew.Milliseconds() {
 		p.addCommand(&object.Command{AdvanceEpoch: &object.AdvanceEpoch{From: p.state.Epoch}})
 	}
 }

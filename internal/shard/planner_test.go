@@ -38,7 +38,7 @@ func (f *fixture) setTags(key string, tags ...object.Tag) {
 func TestPlannerAdvancesEpochOncePerDuration(t *testing.T) {
 	f := newFixture(t)
 	f.runMaintenance()
-	f.runMaintenanceAfter(EpochDuration - time.Second)
+	f.runMaintenanceAfter(epochDuration - time.Second)
 	require.EqualValues(t, 1, f.machine.GetState().Epoch)
 	f.runMaintenanceAfter(time.Second)
 	require.EqualValues(t, 2, f.machine.GetState().Epoch)

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// EpochDuration is how long the Planner leaves an epoch current. Safety does not depend on it.
-	EpochDuration = time.Minute
+	// epochDuration is how long the Planner leaves an epoch current. Safety does not depend on it.
+	epochDuration = time.Minute
 	// OpenEpochCount is the number of epochs, the current one included, whose chunks and requests are accepted.
 	OpenEpochCount = 5
 

@@ -22,8 +22,8 @@ const (
 	PayloadHashHeader = "X-Amz-Content-Sha256"
 	// MaxClockSkew is the largest accepted difference between the signing time and the verifier's clock.
 	MaxClockSkew = 15 * time.Minute
-	// MaxValidity is the longest lifetime of a presigned URL.
-	MaxValidity = 7 * 24 * time.Hour
+	// maxValidity is the longest lifetime of a presigned URL.
+	maxValidity = 7 * 24 * time.Hour
 	// TimeFormat is the layout of X-Amz-Date.
 	TimeFormat = "20060102T150405Z"
 
@@ -191,7 +191,7 @@ func (a *Authorization) checkTime(now time.Time) error {
 	switch {
 	case age < -MaxClockSkew, !a.IsPresigned && age > MaxClockSkew:
 		return ErrTimeSkewed
-	case a.validity > MaxValidity:
+	case a.validity > maxValidity:
 		return fmt.Errorf("%w: X-Amz-Expires exceeds 604800 seconds", ErrExpired)
 	case a.IsPresigned && (a.validity <= 0 || age > a.validity):
 		return ErrExpired

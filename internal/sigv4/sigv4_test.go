@@ -100,7 +100,7 @@ func TestPresignedValidity(t *testing.T) {
 		{"3600", time.Hour + time.Second, ErrExpired},
 		{"3600", -MaxClockSkew, nil},
 		{"3600", -MaxClockSkew - time.Second, ErrTimeSkewed},
-		{"604800", MaxValidity, nil},
+		{"604800", maxValidity, nil},
 		{"604801", 0, ErrExpired},
 		{"-1", 0, ErrExpired},
 	} {
