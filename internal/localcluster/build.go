@@ -2,7 +2,9 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 )
@@ -20,4 +22,21 @@ func BuildBinary(ctx context.Context, outputDirectory string) (string, error) {
 		return "", fmt.Errorf("build %s: %w: %s", mainPackage, err, output)
 	}
 	return binary, nil
+}
+
+// RunWithBinary is the body of a TestMain. It builds the kavrel command in a temporary directory, which run may also
+// use, and deletes that directory when run returns. After an error it prints the error and exits with status 1.
+func RunWithBinary(run func(binary string) error) {
+	directory, err := os.MkdirTemp("", "kavrel-test-")
+	if err == nil {
+		var binary string
+		if binary, err = BuildBinary(context.Background(), directory); err == nil {
+			err = run(binary)
+		}
+		err = errors.Join(err, os.RemoveAll(directory))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
 }

@@ -2,8 +2,6 @@ package s3api
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -14,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +25,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/testcert"
 )
 
 const (
@@ -88,17 +88,11 @@ func newFixture(t *testing.T, options ...func(*Config)) *fixture {
 
 // writeCertificate writes a new self-signed certificate for 127.0.0.1 and its key to the one file path.
 func writeCertificate(t *testing.T, path string) (certificate []byte) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	pair, err := testcert.Issue("127.0.0.1", 1)
 	require.NoError(t, err)
-	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
-	certificate, err = x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	require.NoError(t, err)
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	require.NoError(t, err)
-	contents := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
-	require.NoError(t, os.WriteFile(path, contents, 0o600))
-	return certificate
+	require.NoError(t, os.WriteFile(path, slices.Concat(pair.Certificate, pair.Key), 0o600))
+	block, _ := pem.Decode(pair.Certificate)
+	return block.Bytes
 }
 
 func enableTLS(t *testing.T) func(*Config) {

@@ -3,16 +3,10 @@ package clients
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
-	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -26,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/localcluster"
+	"github.com/kavrel/kavrel/internal/testcert"
 )
 
 const (
@@ -42,22 +37,12 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := runWithCluster(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+	localcluster.RunWithBinary(func(binary string) error { return runWithCluster(m, binary) })
 }
 
-func runWithCluster(m *testing.M) (err error) {
-	directory, err := os.MkdirTemp("", "kavrel-clients-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	config := localcluster.Config{Directory: filepath.Join(directory, "cluster"), NodeCount: 3, ServerFlags: []string{"--s3-domain", virtualHostDomain}}
-	if config.Binary, err = localcluster.BuildBinary(context.Background(), directory); err != nil {
-		return err
-	}
+func runWithCluster(m *testing.M, binary string) (err error) {
+	directory := filepath.Dir(binary)
+	config := localcluster.Config{Binary: binary, Directory: filepath.Join(directory, "cluster"), NodeCount: 3, ServerFlags: []string{"--s3-domain", virtualHostDomain}}
 	if err := config.ChooseFreeAddresses(); err != nil {
 		return err
 	}
@@ -83,20 +68,11 @@ func runWithCluster(m *testing.M) (err error) {
 
 // writeCertificate writes a self-signed certificate for the IP address host, and its private key.
 func writeCertificate(host, certificatePath, keyPath string) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	pair, err := testcert.Issue(host, 1)
 	if err != nil {
 		return err
 	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: host}, IPAddresses: []net.IP{net.ParseIP(host)},
-		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(24 * time.Hour),
-		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
-	}
-	certificate, certificateError := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	encodedKey, keyError := x509.MarshalPKCS8PrivateKey(key)
-	return errors.Join(certificateError, keyError,
-		os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600),
-		os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
+	return errors.Join(os.WriteFile(certificatePath, pair.Certificate, 0o600), os.WriteFile(keyPath, pair.Key, 0o600))
 }
 
 // target is an endpoint and the name of a bucket that does not exist yet.

@@ -3,8 +3,6 @@ package operations
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -30,17 +28,11 @@ const (
 var binaryPath string
 
 func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "kavrel-operations-")
-	if err == nil {
-		binaryPath, err = localcluster.BuildBinary(context.Background(), directory)
-	}
-	if err == nil {
+	localcluster.RunWithBinary(func(binary string) error {
+		binaryPath = binary
 		m.Run()
-	}
-	if err = errors.Join(err, os.RemoveAll(directory)); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+		return nil
+	})
 }
 
 // newCluster completes config and returns a cluster that is not started yet.

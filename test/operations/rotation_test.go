@@ -3,16 +3,11 @@ package operations
 import (
 	"bytes"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"math/big"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -26,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/localcluster"
+	"github.com/kavrel/kavrel/internal/testcert"
 )
 
 // runUnderLoad calls action while each client writes and reads back objects. Any failed request fails the test.
@@ -107,27 +103,18 @@ func runSignedCommand(t *testing.T, node *localcluster.Node, signer localcluster
 	return err
 }
 
-// issueCertificate returns a self-signed certificate for host and its key, as PEM.
-func issueCertificate(t *testing.T, host string, serialNumber int64) (certificate, key []byte) {
-	private := requireResult(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.ParseIP(host)}}
-	encoded := requireResult(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))(t)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: requireResult(x509.MarshalPKCS8PrivateKey(private))(t)})
-}
-
 func TestCertificateRotatesUnderLoadWithoutARestart(t *testing.T) {
 	t.Parallel()
 	ctx, certificatePath, keyPath := t.Context(), writeTemporaryFile(t, ""), writeTemporaryFile(t, "")
 	cluster := newCluster(t, localcluster.Config{NodeCount: 1, ServerFlags: []string{"--tls-cert", certificatePath, "--tls-key", keyPath}})
 	node, config := cluster.GetNode(0), cluster.GetConfig()
-	oldCertificate, oldKey := issueCertificate(t, config.Host, 1)
-	newCertificate, newKey := issueCertificate(t, config.Host, 2)
-	require.NoError(t, errors.Join(os.WriteFile(certificatePath, oldCertificate, 0o600), os.WriteFile(keyPath, oldKey, 0o600), cluster.Start(ctx)))
+	oldPair := requireResult(testcert.Issue(config.Host, 1))(t)
+	newPair := requireResult(testcert.Issue(config.Host, 2))(t)
+	require.NoError(t, errors.Join(os.WriteFile(certificatePath, oldPair.Certificate, 0o600), os.WriteFile(keyPath, oldPair.Key, 0o600), cluster.Start(ctx)))
 	requireResult(cluster.RunAdminCommand(ctx, "bucket", "create", bucketName))(t)
 
 	trusted := &tls.Config{RootCAs: x509.NewCertPool()}
-	require.True(t, trusted.RootCAs.AppendCertsFromPEM(bytes.Join([][]byte{oldCertificate, newCertificate}, nil)))
+	require.True(t, trusted.RootCAs.AppendCertsFromPEM(bytes.Join([][]byte{oldPair.Certificate, newPair.Certificate}, nil)))
 	// Every request makes a new handshake.
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: trusted, DisableKeepAlives: true}}
 	getSerialNumber := func(address string) int64 {
@@ -137,9 +124,9 @@ func TestCertificateRotatesUnderLoadWithoutARestart(t *testing.T) {
 	}
 	client := newS3Client("https://"+node.S3Address, config.Credentials.AccessKey, config.Credentials.SecretKey, httpClient)
 	runUnderLoad(t, []*s3.Client{client}, func() {
-		require.NoError(t, os.WriteFile(certificatePath, newCertificate, 0o600))
+		require.NoError(t, os.WriteFile(certificatePath, newPair.Certificate, 0o600))
 		require.EqualValues(t, 1, getSerialNumber(node.AdminAddress), "the key does not match yet")
-		require.NoError(t, os.WriteFile(keyPath, newKey, 0o600))
+		require.NoError(t, os.WriteFile(keyPath, newPair.Key, 0o600))
 		waitUntil(t, func() error {
 			if serialNumber := getSerialNumber(node.S3Address); serialNumber != 2 {
 				return fmt.Errorf("serial number is %d, expected 2", serialNumber)

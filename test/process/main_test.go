@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -31,17 +30,11 @@ const (
 var binaryPath string
 
 func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "kavrel-process-")
-	if err == nil {
-		binaryPath, err = localcluster.BuildBinary(context.Background(), directory)
-	}
-	if err == nil {
+	localcluster.RunWithBinary(func(binary string) error {
+		binaryPath = binary
 		m.Run()
-	}
-	if err = errors.Join(err, os.RemoveAll(directory)); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+		return nil
+	})
 }
 
 // buildConfig also marks the test as parallel, since each cluster has its own addresses.
