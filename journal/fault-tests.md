@@ -26,18 +26,18 @@ None lost an acknowledged write or returned wrong bytes. The first could have re
 - With a wiped node reusing its ID, the A/B/C test still passed, because every new replica runs the start-up check.
   The two guards overlap, so the new ID has a test of its own.
 - The first failover benchmark reported 79 ms for a pause. For the first 5 s of a new cluster the last node to start
-  leads no shard, and that was the victim. The benchmark now waits until it leads its share.
+  leads no shard, and that was the target node. The benchmark now waits until it leads its share.
 
 ## Crash at each step
 
-The victim loses power before its first write or sync, then before its second, and so on, in one cluster. Goroutine
+The target node loses power before its first write or sync, then before its second, and so on, in one cluster. Goroutine
 order is not fixed, so step numbers vary between runs and the enumeration is not exhaustive. Runs had about 25 steps
 for a snapshot, 11 for backfill, 15 for collection and up to 74 for a swap.
 
 ## Failover
 
 `kavrel-bench failover --dir /dev/shm --peak-duration 2s --duration 4s`: six nodes on tmpfs and 16 cores, 70% of the
-closed-loop peak, no client retries. The victim led 8 of 48 shards. The machine was busy with other work (load
+closed-loop peak, no client retries. The target node led 8 of 48 shards. The machine was busy with other work (load
 average 54 to 231 on 32 cores), so the peaks were low.
 
 | Fault | Bodies | Offered PUT/s + GET/s | Failed requests | Slowest request, ms |

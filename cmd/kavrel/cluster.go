@@ -232,6 +232,6 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 		fmt.Fprintf(output, "  - ALL objects of the %d shards without a survivor. Their keys will be reported as absent, and cannot be listed.\n", count)
 	}
 	if len(plan.LostNodes) > 0 {
-		fmt.Fprintf(output, "These nodes are removed for good, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))
+		fmt.Fprintf(output, "These nodes are removed permanently, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))
 	}
 }

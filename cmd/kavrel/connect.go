@@ -79,7 +79,7 @@ func (f *adminFlags) isTransient(err error) bool {
 	return f.client != nil && !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
 }
 
-// pollUntil repeats check until it is done or fails for good. When ctx ends, the error says what check was waiting for.
+// pollUntil repeats check until it is done or fails permanently. When ctx ends, the error says what check was waiting for.
 func (f *adminFlags) pollUntil(ctx context.Context, t *terminal, interval time.Duration, check func() (isDone bool, progress string, err error)) error {
 	lastProgress := "the node did not answer"
 	for {

@@ -17,7 +17,7 @@ type nodeCommands struct {
 	OkToStop    okToStopCommand    `cmd:"" help:"Check that nodes can stop without putting data or service at risk."`
 	Maintenance maintenanceCommand `cmd:"" help:"Let a node stay down without having its replicas rebuilt elsewhere."`
 	Drain       nodeDrainCommand   `cmd:"" help:"Move all replicas off a node."`
-	Remove      nodeRemoveCommand  `cmd:"" help:"Remove a drained or dead node for good."`
+	Remove      nodeRemoveCommand  `cmd:"" help:"Remove a drained or dead node permanently."`
 	Skip        nodeSkipCommand    `cmd:"" help:"Stop waiting for an absent node in the start-up check."`
 }
 
@@ -85,12 +85,12 @@ func (*okToStopCommand) Help() string {
 
 func (c *okToStopCommand) Run(ctx context.Context, t *terminal) error {
 	deadline, names := time.Now().Add(time.Duration(c.Wait)), strings.Join(c.Names, ", ")
-	var verdict *adminapi.StopVerdict
+	var result *adminapi.StopResult
 	for {
 		var err error
-		verdict, err = callAdmin(ctx, &c.adminFlags, adminapi.CheckStop, adminapi.StopRequest{Nodes: c.Names})
-		if err == nil && verdict.IsSafe {
-			return t.printMessage(verdict, "It is safe to stop %s.", names)
+		result, err = callAdmin(ctx, &c.adminFlags, adminapi.CheckStop, adminapi.StopRequest{Nodes: c.Names})
+		if err == nil && result.IsSafe {
+			return t.printMessage(result, "It is safe to stop %s.", names)
 		}
 		if err != nil && !c.isTransient(err) || !time.Now().Before(deadline) || !async.Sleep(ctx, nodePollInterval) {
 			if err != nil {
@@ -100,10 +100,10 @@ func (c *okToStopCommand) Run(ctx context.Context, t *terminal) error {
 		}
 		t.printProgress("Waiting until it is safe to stop %s", names)
 	}
-	if err := t.printResult(verdict, func() { printGroups(t, verdict.BlockingGroups, maxListedGroupCount) }); err != nil {
+	if err := t.printResult(result, func() { printGroups(t, result.BlockingGroups, maxListedGroupCount) }); err != nil {
 		return err
 	}
-	return fmt.Errorf("without %s, %d groups would lack a majority of complete voters; run `kavrel wait-healed`, or stop fewer nodes", names, len(verdict.BlockingGroups))
+	return fmt.Errorf("without %s, %d groups would lack a majority of complete voters; run `kavrel wait-healed`, or stop fewer nodes", names, len(result.BlockingGroups))
 }
 
 type maintenanceCommand struct {
@@ -206,7 +206,7 @@ func (c *nodeRemoveCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	if !progress.IsSafeToRemove {
-		if err := c.confirm(ctx, t, "This gives up the %d replicas on %s for good and rebuilds them from the other copies. The node can return only with an empty data directory.",
+		if err := c.confirm(ctx, t, "This discards the %d replicas on %s permanently and rebuilds them from the other copies. The node can return only with an empty data directory.",
 			progress.WaitingCount+progress.MovingCount, c.Name); err != nil {
 			return err
 		}

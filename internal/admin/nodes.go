@@ -66,7 +66,7 @@ func (s *Server) SetMaintenance(ctx context.Context, request *adminapi.NodeFlagR
 	return &adminapi.Empty{}, s.config.Control.SetMaintenance(ctx, request.Node, request.IsSet)
 }
 
-// RemoveNode removes a node for good.
+// RemoveNode removes a node permanently.
 func (s *Server) RemoveNode(ctx context.Context, request *adminapi.RemoveRequest) (*adminapi.Empty, error) {
 	return &adminapi.Empty{}, s.config.Control.RemoveNode(ctx, request.Node, request.IsForced)
 }

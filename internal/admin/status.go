@@ -97,7 +97,7 @@ func hasMapOnAnsweringNodes(o *health.Observation) bool {
 }
 
 // CheckStop says whether the named nodes can stop together without leaving a group short of complete voters.
-func (s *Server) CheckStop(ctx context.Context, request *adminapi.StopRequest) (*adminapi.StopVerdict, error) {
+func (s *Server) CheckStop(ctx context.Context, request *adminapi.StopRequest) (*adminapi.StopResult, error) {
 	o, err := s.observe(ctx, reportTimeout)
 	if err != nil {
 		return nil, err

@@ -78,7 +78,7 @@ type Node struct {
 	PeerAddress   string    `cbor:"4,keyasint,omitempty"`
 	State         NodeState `cbor:"5,keyasint,omitempty"`
 	IsGatewayOnly bool      `cbor:"6,keyasint,omitempty"`
-	// IsDown is the failure detector's verdict. It is a hint and never affects safety.
+	// IsDown is the failure detector's result. It is a hint and never affects safety.
 	IsDown bool `cbor:"7,keyasint,omitempty"`
 	// IsInMaintenance keeps a down node from becoming NodeLost. The node receives no new replicas.
 	IsInMaintenance bool `cbor:"8,keyasint,omitempty"`

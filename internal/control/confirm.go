@@ -61,7 +61,7 @@ func (a *Agent) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []cl
 
 func (a *Agent) handleConfirm(ctx context.Context, from cluster.NodeID, request *confirmRequest) (*confirmResponse, error) {
 	if version := getVersion(a.GetMap()); version < request.MapVersion {
-		if err := a.awaitMap(ctx, from, request.MapVersion); err != nil {
+		if err := a.obtainMap(ctx, from, request.MapVersion); err != nil {
 			return nil, fmt.Errorf("update map version %d to %d: %w", version, request.MapVersion, err)
 		}
 	}
@@ -70,9 +70,9 @@ func (a *Agent) handleConfirm(ctx context.Context, from cluster.NodeID, request 
 	return &confirmResponse{Unconfirmed: a.confirmMap(ctx, a.GetMap(), request.Subtree)}, nil
 }
 
-// awaitMap fetches version from source, which has it. If that fails, for example because this node does not
+// obtainMap fetches version from source, which has it. If that fails, for example because this node does not
 // know the source's address yet, it waits for the distribution tree.
-func (a *Agent) awaitMap(ctx context.Context, source cluster.NodeID, version uint64) error {
+func (a *Agent) obtainMap(ctx context.Context, source cluster.NodeID, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeConfirmTimeout)
 	defer cancel()
 	if response, err := fetchMethod.Call(ctx, a.services.Endpoint, source, &fetchRequest{MapVersion: getVersion(a.GetMap())}); err == nil {

@@ -59,7 +59,7 @@ func (a *Agent) SetMaintenance(ctx context.Context, name string, isInMaintenance
 	return a.execute(ctx, &command{SetMaintenance: &nodeFlag{Name: name, IsSet: isInMaintenance}})
 }
 
-// RemoveNode marks a node as gone for good. Unless isForced, it returns ErrUnsafe for a node that is up and
+// RemoveNode marks a node as gone permanently. Unless isForced, it returns ErrUnsafe for a node that is up and
 // hosts replicas, or without which a group would lack a majority.
 func (a *Agent) RemoveNode(ctx context.Context, name string, isForced bool) error {
 	return a.execute(ctx, &command{RemoveNode: &nodeRemoval{Name: name, IsForced: isForced}})

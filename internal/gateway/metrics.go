@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		evictions:        newDirectionCounter("kavrel_gateway_evictions_total", "Buffers taken from stalled clients under memory pressure."),
 		rejections:       newDirectionCounter("kavrel_gateway_rejected_requests_total", "Requests refused because too many were in progress."),
 		retries:          newCounter("kavrel_gateway_retries_total", "Shard requests repeated after a failure or a refusal."),
-		timeouts:         newCounter("kavrel_gateway_shard_timeouts_total", "Shard requests given up after their retries."),
+		timeouts:         newCounter("kavrel_gateway_shard_timeouts_total", "Shard requests that failed after their retries."),
 		restores:         newCounter("kavrel_gateway_restored_commits_total", "Commits whose chunks were stored again for new voters or a new epoch."),
 		droppedCopies:    newCounter("kavrel_gateway_dropped_copies_total", "Copies beyond the quorum that were left to backfill."),
 		delayedWrites:    newCounter("kavrel_gateway_delayed_writes_total", "Chunks that waited for a lagging replica after their quorum."),

@@ -129,7 +129,7 @@ func (s *shardRouter) recordResponse(node cluster.NodeID, refusal replica.Refusa
 	return fmt.Errorf("node %s does not lead the shard", node)
 }
 
-// watchLeader returns when a call to node should be given up: a silent leader is replaced before its connection
+// watchLeader returns when a call to node should be canceled: a silent leader is replaced before its connection
 // fails, and one with a stalled disk keeps its connection.
 func (s *shardRouter) watchLeader(ctx context.Context, node cluster.NodeID, deadline time.Duration) {
 	for s.gateway.getUptime() < deadline && s.gateway.tasks.ctx.Err() == nil {

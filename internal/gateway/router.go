@@ -16,8 +16,8 @@ const (
 	// maxRouteAge bounds the age of the epoch that a write uses, well within the open epochs.
 	maxRouteAge       = time.Minute
 	routeFetchTimeout = 2 * time.Second
-	// routeFetchGrace is how long a fetch that has one answer still waits for a confirmed leader.
-	routeFetchGrace = 30 * time.Millisecond
+	// routeFetchGracePeriod is how long a fetch that has one answer still waits for a confirmed leader.
+	routeFetchGracePeriod = 30 * time.Millisecond
 )
 
 var errNoLeader = errors.New("no reachable member knows a reachable leader")
@@ -167,7 +167,7 @@ func (s *shardRouter) fetchRoute(ctx context.Context) {
 				return
 			}
 			if graceEnd == nil {
-				graceEnd = time.After(routeFetchGrace)
+				graceEnd = time.After(routeFetchGracePeriod)
 			}
 		}
 	}

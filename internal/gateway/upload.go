@@ -77,7 +77,7 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	return result, err
 }
 
-// pendingChunk is a chunk on its way from the reader to the committer.
+// pendingChunk is a chunk in flight from the reader to the committer.
 type pendingChunk struct {
 	memory *reservation
 	store  *bodyStore

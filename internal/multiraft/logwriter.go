@@ -14,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 )
 
-// diskStallTimeout is how long one sync may take before the node gives up its leaderships.
+// diskStallTimeout is how long one sync may take before the node transfers its leaderships.
 const diskStallTimeout = 2 * time.Second
 
 // logWrite is one group's append. Its responses are delivered once it and every earlier write is durable.

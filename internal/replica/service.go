@@ -38,7 +38,7 @@ type Service struct {
 	config Config
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
-	// isStopping makes the node give up its leaderships and decline new ones.
+	// isStopping makes the node transfer its leaderships and decline new ones.
 	isStopping atomic.Bool
 }
 

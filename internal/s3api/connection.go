@@ -17,7 +17,7 @@ const (
 	// of common clients.
 	maxDiscardBytes = 32 << 20
 	discardTimeout  = 10 * time.Second
-	// deadlineRefreshInterval spares most reads the cost of moving the deadline.
+	// deadlineRefreshInterval lets most reads skip updating the deadline.
 	deadlineRefreshInterval = time.Second
 )
 

@@ -34,7 +34,7 @@ func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance boo
 	return object.DeleteResult{Error: failure, VersionID: item.VersionID, IsDeleteMarker: row.IsDeleteMarker}
 }
 
-// deleteVersion removes row for good, unless object lock protects it.
+// deleteVersion removes row permanently, unless object lock protects it.
 func (t *transaction) deleteVersion(n name, row *versionRow, bypassesGovernance bool) *object.Error {
 	if !row.Attributes.Lock.AllowsDeletion(t.command.UnixMilli, bypassesGovernance) {
 		return errLocked

@@ -62,11 +62,11 @@ func checkGuards(ctx context.Context, guards []guard) error {
 	group.SetLimit(max(runtime.NumCPU()/coresPerTest, 1))
 	for index, g := range guards {
 		group.Go(func() error {
-			verdict := "ok  "
+			status := "ok  "
 			if err := g.check(ctx); err != nil {
-				verdict, failures[index] = "FAIL", fmt.Errorf("%s, %s: %w", g.invariant, g.description, err)
+				status, failures[index] = "FAIL", fmt.Errorf("%s, %s: %w", g.invariant, g.description, err)
 			}
-			fmt.Printf("%s %s %-62s %s\n", verdict, g.invariant, g.description, g.test.name)
+			fmt.Printf("%s %s %-62s %s\n", status, g.invariant, g.description, g.test.name)
 			return nil
 		})
 	}

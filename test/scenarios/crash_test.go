@@ -16,36 +16,36 @@ import (
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-// operation is one run of background work that is about to begin on victim.
+// operation is one run of background work that is about to begin on target.
 type operation struct {
-	victim *machine
-	// isDone is polled while the victim runs.
+	target *machine
+	// isDone is polled while the target runs.
 	isDone func() bool
 }
 
-// crashAtEachStep repeats an operation, cutting the victim's power before its first write or sync, then before its
+// crashAtEachStep repeats an operation, cutting the target's power before its first write or sync, then before its
 // second, and so on, until the operation finishes sooner. After each crash the operation must finish by itself.
 func (f *fixture) crashAtEachStep(begin func() operation) {
 	for step := int32(1); ; step++ {
 		current := begin()
-		victim := current.victim
+		target := current.target
 		var stepCount atomic.Int32
-		victim.SetInjector(func(_ simcluster.Volume, kind disktest.Operation, path string) error {
+		target.SetInjector(func(_ simcluster.Volume, kind disktest.Operation, path string) error {
 			if (kind == disktest.OpWrite || kind == disktest.OpSync) && stepCount.Add(1) == step {
 				f.Logf("crash at step %d, on %s", step, path)
-				victim.CutPower(int(step) % 3 * 50)
+				target.CutPower(int(step) % 3 * 50)
 			}
 			return nil
 		})
 		f.Network.Heal()
-		f.waitUntil("the operation has finished or crashed", time.Minute, func() bool { return victim.GetNode() == nil || current.isDone() })
-		victim.SetInjector(nil)
+		f.waitUntil("the operation has finished or crashed", time.Minute, func() bool { return target.GetNode() == nil || current.isDone() })
+		target.SetInjector(nil)
 		if stepCount.Load() < step {
 			f.t.Logf("the operation has %d steps", step-1)
 			require.Greater(f.t, step, int32(3))
 			return
 		}
-		f.startMachines(victim)
+		f.startMachines(target)
 		f.waitUntil("the operation has finished after the crash", healTimeout, current.isDone)
 		f.requireHealed()
 	}
@@ -71,9 +71,9 @@ func TestCrashAtEachStepOfSnapshotInstallation(t *testing.T) {
 	runScenario(t, simcluster.Config{RetainedEntryCount: retainedEntryCount}, func(t *testing.T, f *fixture) {
 		f.putObjects(f.GetMachine(0), 3)
 		f.crashAtEachStep(func() operation {
-			leader, _, victim := f.getShardMachines()
+			leader, _, target := f.getShardMachines()
 			missedIndex := leader.GetNode().Host.GetGroup(onlyShard).GetStatus().AppliedIndex + 1
-			f.missWrites(victim, func() {
+			f.missWrites(target, func() {
 				// The leader keeps its log for a follower that it has not yet found to be unreachable.
 				time.Sleep(time.Second)
 				f.putObject(leader, formatKey(0), 0)
@@ -81,8 +81,8 @@ func TestCrashAtEachStepOfSnapshotInstallation(t *testing.T) {
 					f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, "absent", nil)
 				}
 			})
-			return operation{victim, func() bool {
-				index, err := multiraft.GetSnapshotIndex(victim.GetNode().Metadata, onlyShard)
+			return operation{target, func() bool {
+				index, err := multiraft.GetSnapshotIndex(target.GetNode().Metadata, onlyShard)
 				require.NoError(t, err)
 				return index >= missedIndex
 			}}
@@ -93,9 +93,9 @@ func TestCrashAtEachStepOfSnapshotInstallation(t *testing.T) {
 func TestCrashAtEachStepOfBackfill(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
 		f.crashAtEachStep(func() operation {
-			leader, _, victim := f.getShardMachines()
-			f.missWrites(victim, func() { f.putObjects(leader, 2) })
-			return operation{victim, func() bool { return f.isReplicaComplete(victim) }}
+			leader, _, target := f.getShardMachines()
+			f.missWrites(target, func() { f.putObjects(leader, 2) })
+			return operation{target, func() bool { return f.isReplicaComplete(target) }}
 		})
 	})
 }
@@ -103,15 +103,15 @@ func TestCrashAtEachStepOfBackfill(t *testing.T) {
 func TestCrashAtEachStepOfCollection(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
 		f.crashAtEachStep(func() operation {
-			victim := f.waitForLeader(onlyShard)
+			target := f.waitForLeader(onlyShard)
 			// The live bodies share a segment with the garbage.
-			f.putObjects(victim, 3)
+			f.putObjects(target, 3)
 			garbage := [][]byte{f.objects[formatKey(0)], f.objects[formatKey(1)]}
-			f.putObject(victim, formatKey(0), objectSize)
-			f.deleteObject(victim, formatKey(1))
+			f.putObject(target, formatKey(0), objectSize)
+			f.deleteObject(target, formatKey(1))
 			f.closeOpenEpochs()
-			return operation{victim, func() bool {
-				return len(f.listBodies(victim)) == 2 && len(f.findCopies(victim, garbage[0]))+len(f.findCopies(victim, garbage[1])) == 0
+			return operation{target, func() bool {
+				return len(f.listBodies(target)) == 2 && len(f.findCopies(target, garbage[0]))+len(f.findCopies(target, garbage[1])) == 0
 			}}
 		})
 	})
@@ -125,17 +125,17 @@ func TestCrashAtEachStepOfReplicaSwap(t *testing.T) {
 				f.crashAtEachStep(func() operation {
 					leader, outgoing, _ := f.getShardMachines()
 					learner := excludeMachines(f.ListMachines(), f.listVoters(onlyShard)...)[0]
-					victim := leader
+					target := leader
 					switch role {
 					case "learner":
-						victim = learner
+						target = learner
 					case "outgoing leader":
 						outgoing = leader
 					}
 					f.putObjects(leader, 1)
 					requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: learner.Name})
 					requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: outgoing.Name, IsSet: true})
-					return operation{victim, func() bool {
+					return operation{target, func() bool {
 						n := outgoing.GetNode()
 						return n != nil && n.Host.GetGroup(onlyShard) == nil && f.GetMap().GetPlacement(onlyShard).IsSettled() &&
 							slices.Contains(f.listVoters(onlyShard), learner)

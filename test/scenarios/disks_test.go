@@ -92,12 +92,12 @@ func TestLossOfOneOfThreeBodyDisksIsRefilled(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, simcluster.Config{BodyDirectoryCount: 3}, func(t *testing.T, f *fixture) {
-				victim, follower, _ := f.getShardMachines()
+				target, follower, _ := f.getShardMachines()
 				f.putObjects(follower, keyCount)
 				f.requireHealed()
 				lostCount := 0
 				for _, body := range f.objects {
-					for path := range f.findCopies(victim, body) {
+					for path := range f.findCopies(target, body) {
 						if strings.HasPrefix(path, directory) {
 							lostCount++
 						}
@@ -105,18 +105,18 @@ func TestLossOfOneOfThreeBodyDisksIsRefilled(t *testing.T) {
 				}
 				require.Positive(t, lostCount)
 				require.Less(t, lostCount, keyCount)
-				id := victim.GetNode().Endpoint.Node()
+				id := target.GetNode().Endpoint.Node()
 
-				loseDisk(f, victim)
+				loseDisk(f, target)
 				for index := range keyCount {
-					f.putObject(victim, formatKey(keyCount+index), objectSize)
+					f.putObject(target, formatKey(keyCount+index), objectSize)
 				}
-				f.requireObjects(victim)
+				f.requireObjects(target)
 				f.waitUntil("the lost bodies are fetched", time.Minute, func() bool {
-					return f.getMetric(victim, "kavrel_repair_fetched_bodies_total") >= lostCount
+					return f.getMetric(target, "kavrel_repair_fetched_bodies_total") >= lostCount
 				})
 				f.requireHealed()
-				require.Equal(t, id, victim.GetNode().Endpoint.Node())
+				require.Equal(t, id, target.GetNode().Endpoint.Node())
 			})
 		})
 	}

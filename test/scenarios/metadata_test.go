@@ -63,16 +63,16 @@ func TestNodeWithDamagedMetadataRejoinsByItself(t *testing.T) {
 			}
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-					leader, victim, lagging := f.getShardMachines()
+					leader, target, lagging := f.getShardMachines()
 					f.putObjects(leader, 5)
 					lagging.Kill()
 					f.putObjects(leader, 3)
-					require.NoError(t, victim.GetNode().Metadata.Flush())
+					require.NoError(t, target.GetNode().Metadata.Flush())
 					f.putObjects(leader, 2)
 					leader.Kill()
-					victim.Kill()
-					f.damageMetadata(victim, pattern, damage)
-					f.startMachines(lagging, victim)
+					target.Kill()
+					f.damageMetadata(target, pattern, damage)
+					f.startMachines(lagging, target)
 					for key, expected := range f.objects {
 						if response := send(lagging, http.MethodGet, key, nil); response.Status != http.StatusServiceUnavailable {
 							require.True(t, slices.Equal(expected, response.Body), "status %d for %q", response.Status, key)
@@ -88,11 +88,11 @@ func TestNodeWithDamagedMetadataRejoinsByItself(t *testing.T) {
 
 func TestWipedNodeRejoinsUnderANewReplicaID(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		victim := f.waitForLeader(onlyShard)
-		f.putObjects(victim, 3)
-		previous := victim.GetNode().Host.GetGroup(onlyShard).GetStatus().ID
-		victim.Wipe()
-		f.startMachines(victim)
+		target := f.waitForLeader(onlyShard)
+		f.putObjects(target, 3)
+		previous := target.GetNode().Host.GetGroup(onlyShard).GetStatus().ID
+		target.Wipe()
+		f.startMachines(target)
 		f.requireHealed()
 		require.NotContains(t, f.getMembership(onlyShard).Voters, previous)
 	})

@@ -111,12 +111,12 @@ func TestUnreadDamageIsRefilledWithoutARestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-				leader, follower, victim := f.getShardMachines()
+				leader, follower, target := f.getShardMachines()
 				f.putObjects(leader, keyCount)
 				f.requireHealed()
 				sourceReads := f.stallSegments(disktest.OpRead, leader, follower)
-				damage(f, victim)
-				f.waitUntil("the node has noticed", 6*time.Minute, func() bool { return len(f.listBodies(victim)) < keyCount })
+				damage(f, target)
+				f.waitUntil("the node has noticed", 6*time.Minute, func() bool { return len(f.listBodies(target)) < keyCount })
 				f.requireNotHealed(leader, 3*time.Minute)
 				sourceReads.release()
 				f.requireHealed()
@@ -128,11 +128,11 @@ func TestUnreadDamageIsRefilledWithoutARestart(t *testing.T) {
 // Between noticing a damaged file and dropping its index rows, the node reads its whole index.
 func TestReplicaIsIncompleteWhileADamagedFileIsBeingChecked(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		leader, _, victim := f.getShardMachines()
+		leader, _, target := f.getShardMachines()
 		f.putObjects(leader, 20)
 		f.requireHealed()
-		reads := f.stallSegments(disktest.OpRead, victim)
-		truncateSegments(victim)
+		reads := f.stallSegments(disktest.OpRead, target)
+		truncateSegments(target)
 		f.waitUntil("the node rereads the file", 10*time.Second, func() bool { return reads.waiterCount.Load() > 0 })
 		f.requireNotHealed(leader, 30*time.Second)
 		reads.release()
@@ -142,22 +142,22 @@ func TestReplicaIsIncompleteWhileADamagedFileIsBeingChecked(t *testing.T) {
 
 func TestPeriodicScanFindsBodiesThatTheMissingSetLost(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		leader, _, victim := f.getShardMachines()
+		leader, _, target := f.getShardMachines()
 		f.putObjects(leader, 10)
 		f.requireHealed()
-		n, prefix := victim.GetNode(), metastore.SpaceMissing.MakeGroupKey(onlyShard)
-		require.NoError(t, n.Bodies.DeleteNow(t.Context(), onlyShard, f.listBodies(victim)...))
+		n, prefix := target.GetNode(), metastore.SpaceMissing.MakeGroupKey(onlyShard)
+		require.NoError(t, n.Bodies.DeleteNow(t.Context(), onlyShard, f.listBodies(target)...))
 		require.NoError(t, n.Metadata.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), pebble.Sync))
 		require.False(t, n.Repair.GetBacklog(n.Host.GetGroup(onlyShard)).IsScanRequired)
-		f.waitUntil("the bodies are back", 2*time.Minute, func() bool { return len(f.listBodies(victim)) == 10 })
+		f.waitUntil("the bodies are back", 2*time.Minute, func() bool { return len(f.listBodies(target)) == 10 })
 		f.requireHealed()
 	})
 }
 
 func TestBodiesBehindASnapshotAreBackfilledBeforeHealed(t *testing.T) {
 	runScenario(t, simcluster.Config{RetainedEntryCount: 4}, func(_ *testing.T, f *fixture) {
-		leader, _, victim := f.getShardMachines()
-		f.missWrites(victim, func() {
+		leader, _, target := f.getShardMachines()
+		f.missWrites(target, func() {
 			time.Sleep(time.Second)
 			f.putObjects(leader, 30)
 		})
@@ -180,15 +180,15 @@ func TestFalseReportOfABadBodyDeletesNothing(t *testing.T) {
 
 func TestApplyDoesNotWaitForBodiesAndRecordsThemDurably(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		leader, follower, victim := f.getShardMachines()
-		syncs := f.stallSegments(disktest.OpSync, victim)
+		leader, follower, target := f.getShardMachines()
+		syncs := f.stallSegments(disktest.OpSync, target)
 		f.putObjects(leader, 10)
-		f.waitUntil("the references are applied", time.Second, func() bool { return len(f.listChunks(victim)) == 10 })
+		f.waitUntil("the references are applied", time.Second, func() bool { return len(f.listChunks(target)) == 10 })
 		f.requireNotHealed(leader, time.Second)
 		sourceReads := f.stallSegments(disktest.OpRead, leader, follower)
-		victim.CutPower(0)
+		target.CutPower(0)
 		syncs.release()
-		f.startMachines(victim)
+		f.startMachines(target)
 		f.requireNotHealed(leader, 10*time.Second)
 		sourceReads.release()
 		f.requireHealed()

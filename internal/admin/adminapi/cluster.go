@@ -64,7 +64,7 @@ type RecoverRequest struct {
 
 // RecoveryPlan says how the groups without an answering majority are made to serve again.
 type RecoveryPlan struct {
-	// LostNodes are the absent voters of those groups that are not known to be wiped. Recovery removes them for good.
+	// LostNodes are the absent voters of those groups that are not known to be wiped. Recovery removes them permanently.
 	LostNodes []string        `json:"lost_nodes"`
 	Groups    []GroupRecovery `json:"groups"`
 }
@@ -82,12 +82,12 @@ func (p *RecoveryPlan) hasGroupWithoutSurvivor() bool {
 	return slices.ContainsFunc(p.Groups, func(group GroupRecovery) bool { return group.Survivor == "" })
 }
 
-// CheckRequest returns an *Error unless request agrees to everything that the plan gives up.
+// CheckRequest returns an *Error unless request agrees to everything that the plan discards.
 func (p *RecoveryPlan) CheckRequest(request *RecoverRequest) error {
 	if err := p.CheckLostNodes(request.LostNodes); err != nil || request.ShouldRecreate || !p.hasGroupWithoutSurvivor() {
 		return err
 	}
-	return &Error{http.StatusConflict, fmt.Sprintf("some groups have no survivor; start one of their nodes, or give up their data with `%s`", p.FormatCommand())}
+	return &Error{http.StatusConflict, fmt.Sprintf("some groups have no survivor; start one of their nodes, or discard their data with `%s`", p.FormatCommand())}
 }
 
 // CheckLostNodes returns an *Error unless names are exactly the plan's LostNodes, which are sorted.
@@ -157,8 +157,8 @@ type StopRequest struct {
 	Nodes []string `json:"nodes"`
 }
 
-// StopVerdict is the result of CheckStop.
-type StopVerdict struct {
+// StopResult is the result of CheckStop.
+type StopResult struct {
 	IsSafe bool `json:"ok_to_stop"`
 	// BlockingGroups would be left without a majority of complete voters.
 	BlockingGroups []GroupStatus `json:"blocking_groups"`

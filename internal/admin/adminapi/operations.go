@@ -25,7 +25,7 @@ var (
 	GetDrainProgress = Operation[NodeRequest, DrainProgress]{PathPrefix + "node/drain-progress"}
 	SetMaintenance   = Operation[NodeFlagRequest, Empty]{PathPrefix + "node/maintenance"}
 	RemoveNode       = Operation[RemoveRequest, Empty]{PathPrefix + "node/remove"}
-	CheckStop        = Operation[StopRequest, StopVerdict]{PathPrefix + "node/ok-to-stop"}
+	CheckStop        = Operation[StopRequest, StopResult]{PathPrefix + "node/ok-to-stop"}
 	SkipNode         = Operation[NodeRequest, SkipResult]{PathPrefix + "node/skip"}
 	DrainDisk        = Operation[DiskRequest, Empty]{PathPrefix + "disk/drain"}
 

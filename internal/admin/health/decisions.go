@@ -10,17 +10,17 @@ import (
 )
 
 // CheckStop says whether every group with a member on nodes keeps a majority of complete voters without them.
-func (o *Observation) CheckStop(nodes []cluster.NodeID) *adminapi.StopVerdict {
+func (o *Observation) CheckStop(nodes []cluster.NodeID) *adminapi.StopResult {
 	isStopping := func(member cluster.ReplicaID) bool { return slices.Contains(nodes, member.Node()) }
-	verdict := &adminapi.StopVerdict{BlockingGroups: []adminapi.GroupStatus{}}
+	result := &adminapi.StopResult{BlockingGroups: []adminapi.GroupStatus{}}
 	for _, group := range o.ListGroups() {
 		remaining := slices.DeleteFunc(group.listMembers(isComplete), isStopping)
 		if slices.ContainsFunc(group.Membership.ListMembers(), isStopping) && !group.Membership.HasQuorum(remaining) {
-			verdict.BlockingGroups = append(verdict.BlockingGroups, group.BuildStatus())
+			result.BlockingGroups = append(result.BlockingGroups, group.BuildStatus())
 		}
 	}
-	verdict.IsSafe = len(verdict.BlockingGroups) == 0
-	return verdict
+	result.IsSafe = len(result.BlockingGroups) == 0
+	return result
 }
 
 // Recovery is the plan for the groups that have lost their majority.

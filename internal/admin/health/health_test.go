@@ -97,7 +97,7 @@ func listCodes(status *adminapi.Status) (codes []string) {
 }
 
 func TestHealth(t *testing.T) {
-	newcomer := cluster.NewReplicaID(4, 2)
+	addedReplica := cluster.NewReplicaID(4, 2)
 	for name, test := range map[string]struct {
 		change         func(fixture)
 		expectedHealth adminapi.Health
@@ -107,11 +107,11 @@ func TestHealth(t *testing.T) {
 		"node without replica down": {func(f fixture) { f.silence(transport.ErrUnreachable, 4) }, adminapi.HealthHealed, []string{"node_down"}},
 		"planned move with an incomplete learner": {func(f fixture) {
 			f.retarget(cluster.MoveDrain, 1, 2, 4)
-			f.setMembership(func(m *cluster.Membership) { m.Learners = []cluster.ReplicaID{newcomer} }, 1, 2)
-			f.addReport(replica.Report{ID: newcomer, Backlog: repair.Backlog{BodyCount: 9}})
+			f.setMembership(func(m *cluster.Membership) { m.Learners = []cluster.ReplicaID{addedReplica} }, 1, 2)
+			f.addReport(replica.Report{ID: addedReplica, Backlog: repair.Backlog{BodyCount: 9}})
 		}, adminapi.HealthHealed, nil},
 		"absent retiring member": {func(f fixture) {
-			f.setMembership(func(m *cluster.Membership) { m.Retiring = []cluster.ReplicaID{newcomer} }, 1, 2, 3)
+			f.setMembership(func(m *cluster.Membership) { m.Retiring = []cluster.ReplicaID{addedReplica} }, 1, 2, 3)
 		}, adminapi.HealthHealed, nil},
 
 		"unconfirmed map":              {func(f fixture) { f.IsMapCurrent = false }, adminapi.HealthHealing, []string{"map_not_current"}},

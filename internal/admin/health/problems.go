@@ -22,7 +22,7 @@ const (
 	minFreeDiskPercent = 10
 	maxListedCount     = 5
 
-	noMajorityAction = "Start the absent nodes. If they are lost for good, run `kavrel cluster recover --dry-run`."
+	noMajorityAction = "Start the absent nodes. If they are lost permanently, run `kavrel cluster recover --dry-run`."
 	noLeaderAction   = "A majority answers, so an election ends this within seconds, unless a start-up check waits or the nodes cannot reach each other."
 )
 

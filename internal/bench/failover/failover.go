@@ -77,8 +77,8 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 }
 
 func measure(ctx context.Context, config Config, bed *testbed.Testbed) (*Result, error) {
-	victim := bed.GetNode(config.Testbed.NodeCount - 1)
-	generator, err := bed.NewGenerator(slices.Delete(bed.ListEndpoints(), victim.Index, victim.Index+1), config.MinSize, config.MaxSize, 1)
+	target := bed.GetNode(config.Testbed.NodeCount - 1)
+	generator, err := bed.NewGenerator(slices.Delete(bed.ListEndpoints(), target.Index, target.Index+1), config.MinSize, config.MaxSize, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -96,20 +96,20 @@ func measure(ctx context.Context, config Config, bed *testbed.Testbed) (*Result,
 	if err != nil {
 		return nil, fmt.Errorf("measure the peak: %w", err)
 	}
-	if err := waitForShareOfLeaders(ctx, bed, victim); err != nil {
+	if err := waitForShareOfLeaders(ctx, bed, target); err != nil {
 		return nil, err
 	}
 	workload.Duration = faultSecond*time.Second + config.FaultDuration
 	workload.Write = load.Stream{Rate: config.PeakShare * peak.Totals[load.KindPut].PerSecond, Workers: openLoopWorkers}
 	workload.Get = load.Stream{Rate: config.PeakShare * peak.Totals[load.KindGet].PerSecond, Workers: openLoopWorkers}
-	bed.Logf("offering %.0f PUT/s and %.0f GET/s; %s of %s after %d s", workload.Write.Rate, workload.Get.Rate, config.Fault, victim.Name, faultSecond)
-	timer := time.AfterFunc(faultSecond*time.Second, func() { injectFault(victim, config.Fault) })
+	bed.Logf("offering %.0f PUT/s and %.0f GET/s; %s of %s after %d s", workload.Write.Rate, workload.Get.Rate, config.Fault, target.Name, faultSecond)
+	timer := time.AfterFunc(faultSecond*time.Second, func() { injectFault(target, config.Fault) })
 	defer timer.Stop()
 	report, err := generator.Run(ctx, workload)
 	if err != nil {
 		return nil, err
 	}
-	victim.Kill()
+	target.Kill()
 	report.ReadBack = generator.ReadBack(ctx, testbed.BatchWorkerCount)
 	return buildResult(config.Fault, peak, report), report.Check()
 }
