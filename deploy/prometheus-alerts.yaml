@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "{{ $labels.directory }} on {{ $labels.instance }} has {{ $value | humanizePercentage }} free."
           action: Add disks or nodes, or delete objects.
+      - alert: KavrelDiskInodesLow
+        expr: kavrel_chunkstore_disk_free_inodes / (kavrel_chunkstore_disk_inodes > 0) < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} has {{ $value | humanizePercentage }} of its inodes free."
+          action: Remove the files of other programs from the volume.
       - alert: KavrelCorruptBodies
         expr: increase(kavrel_repair_corrupt_bodies_total[1h]) > 0
         labels: {severity: warning}

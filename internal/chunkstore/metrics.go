@@ -45,6 +45,8 @@ func newMetrics() *metrics {
 	}
 	addGauge("capacity_bytes", "Size of the volume.", func(d DiskStatus) int64 { return d.CapacityBytes })
 	addGauge("free_bytes", "Free space of the volume.", func(d DiskStatus) int64 { return d.FreeBytes })
+	addGauge("inodes", "Inodes of the volume, or 0 if it has no limit.", func(d DiskStatus) int64 { return d.InodeCount })
+	addGauge("free_inodes", "Free inodes of the volume.", func(d DiskStatus) int64 { return d.FreeInodeCount })
 	addGauge("live_bytes", "Total size of the indexed bodies.", func(d DiskStatus) int64 { return d.LiveBytes })
 	addGauge("bodies", "Indexed bodies.", func(d DiskStatus) int64 { return d.BodyCount })
 	addGauge("quarantined_bodies", "Bad copies that await a good one.", func(d DiskStatus) int64 { return d.QuarantinedCount })

@@ -41,6 +41,8 @@ type DiskStatus struct {
 	Error string
 	// CapacityBytes, FreeBytes and UsedBytes describe the whole volume, which other programs may share.
 	CapacityBytes, FreeBytes, UsedBytes int64
+	// InodeCount and FreeInodeCount are those of disk.Usage.
+	InodeCount, FreeInodeCount int64
 	// LiveBytes is the total size of the BodyCount indexed bodies.
 	LiveBytes, BodyCount int64
 	// QuarantinedCount is the number of copies that failed verification and are not yet replaced.
@@ -149,7 +151,8 @@ func (s *Store) ListDisks() []DiskStatus {
 		statuses[index] = DiskStatus{
 			ID: v.id, Directory: v.directory, State: v.getState(),
 			CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes,
-			UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes,
+			UsedBytes:  v.usage.CapacityBytes - v.usage.FreeBytes,
+			InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
 			LiveBytes: v.liveBytes, BodyCount: v.bodyCount, QuarantinedCount: v.quarantinedCount,
 		}
 		if v.failure != nil {

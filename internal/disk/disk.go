@@ -31,6 +31,8 @@ type Usage struct {
 	CapacityBytes int64
 	// FreeBytes is the space available to this process.
 	FreeBytes int64
+	// InodeCount and FreeInodeCount are zero on a file system without a limit, such as Btrfs.
+	InodeCount, FreeInodeCount int64
 }
 
 // File bypasses the page cache where the volume allows it. Every offset, length and buffer address

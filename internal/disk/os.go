@@ -57,7 +57,10 @@ func (OS) GetUsage(directory string) (Usage, error) {
 	var status unix.Statfs_t
 	err := runSystemCall("statfs", directory, func() error { return unix.Statfs(directory, &status) })
 	blockSize := uint64(status.Bsize)
-	return Usage{CapacityBytes: int64(status.Blocks * blockSize), FreeBytes: int64(status.Bavail * blockSize)}, err
+	return Usage{
+		CapacityBytes: int64(status.Blocks * blockSize), FreeBytes: int64(status.Bavail * blockSize),
+		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree),
+	}, err
 }
 
 // Create implements FileSystem.
