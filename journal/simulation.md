@@ -32,6 +32,7 @@ Each fix has a test that failed before it.
 | A node did not start after an ordinary power loss. | Pebble syncs the directory once for a new manifest and the marker that names it. Only the marker survived. | The directory is synced before the marker is created. |
 | Groups stayed at two voters. | A node was draining and another was removed, which left no target. | A draining node is a target if fewer than three others remain. |
 | A disk stayed out of service after a metadata wipe. | The volume was full, so the new label could not be written. | The disk serves under its old label. |
+| `log entry 1 is missing` at start; the gap could also be silent. | A deleted write-ahead log went unnoticed if a newer file survived. | A record of each log, which needs no sync of its own. |
 | A node exited while it started. | A damaged segment was deleted during its check. | Maintenance repeats the check. |
 
 The start-up check also no longer counts the answer of a voter that is known to be rolled back. With five voters, that
@@ -39,9 +40,6 @@ answer could stand in for the only one that still had a write. No test covers th
 
 Not fixed:
 
-- **A deleted write-ahead log goes unnoticed if a newer file survives.** One run ended with `log entry 1 is missing` at start.
-  The gap could also be silent. A file that records each live log would detect it, but adds directory syncs to each log
-  rotation, and that cost has not been measured.
 - **A node refuses to start on metadata and bodies of two different incarnations.** This is the guard against foreign disks, and
   its message says what to do, so the simulated operator empties the body directory.
 

@@ -54,7 +54,6 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	logger := pebbleLogger{config.Logger, config.OnFatalError}
 	options := &pebble.Options{
-		FS:                          guardedFileSystem{config.FileSystem},
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.MemoryBytes,
@@ -73,6 +72,11 @@ func Open(config Config) (*Store, error) {
 	if err := verifyManifests(config.FileSystem, config.Directory); err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
+	logs, err := loadLogRecords(config.FileSystem, config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
+	}
+	options.FS = guardedFileSystem{logs}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		flag, err := config.FileSystem.Create(flagPath, vfs.WriteCategoryUnspecified)
 		if err == nil {
@@ -80,6 +84,14 @@ func Open(config Config) (*Store, error) {
 		}
 		logger.Fatalf("%s is corrupt; a restart sets the metadata aside: %v", info.Path, errors.Join(info.Details, err))
 	}}
+	options.EventListener.WALCreated = func(info pebble.WALCreateInfo) {
+		if info.Err != nil {
+			return
+		}
+		if err := logs.recordNewLog(info.Path); err != nil {
+			logger.Fatalf("record the log %s: %v", info.Path, err)
+		}
+	}
 	options.EnsureDefaults()
 	database, err := pebble.Open(config.Directory, options)
 	if isDamage(err) {
