@@ -23,6 +23,11 @@ import (
 // The largest consumer, a batched delete, allocates two sequences for each of object.MaxPageSize items.
 const sequenceBits = 12
 
+// generationShift weights the membership generation in a sequence. A recovery continues from an earlier log index
+// but in a later generation, so it reuses no sequence of up to 2^27 lost entries for each generation that it skips.
+// Shifted by it, cluster.MaxGeneration stays below 2^63.
+const generationShift = 39
+
 // ChunkChanges lists the rows that one entry added to and removed from the chunk table.
 type ChunkChanges struct {
 	Added   []chunk.Reference
@@ -85,7 +90,7 @@ func (m *Machine) Apply(
 		state:        m.state,
 		buckets:      m.buckets,
 		filters:      m.filters,
-		lastSequence: index<<sequenceBits + uint64(object.NullVersionID),
+		lastSequence: uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID),
 	}
 	result := t.executeOnce()
 	if content := command.GetContent(); content != nil && isFinal(result) {

@@ -123,3 +123,17 @@ func TestWriteOffRemovesTheOwnerOfAChunk(t *testing.T) {
 	require.Equal(t, intact, f.get("key", 0).Version.GetVersionID())
 	require.Len(t, f.listAll(object.ListQuery{Kind: object.ListUploads, Limit: 10}), 1)
 }
+
+// A recovery continues from an earlier log index, in a later membership generation.
+func TestSequencesOfLostEntriesAreNotReused(t *testing.T) {
+	lost, recovered := newFixture(t), newFixture(t)
+	lost.index = 1 << 20
+	recovered.membership.Generation++
+	var sequences []object.Sequence
+	for _, f := range []*fixture{lost, recovered} {
+		result := f.apply(f.newCommand("key", object.Command{AppendChunks: new(f.newContent(1))}))
+		require.Nil(t, result.Error)
+		sequences = append(sequences, object.Sequence(result.Attempt))
+	}
+	require.Greater(t, sequences[1], sequences[0])
+}
