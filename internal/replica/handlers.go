@@ -126,6 +126,8 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 	case !status.IsLeader:
 		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	}
+	// The route precedes the view, because the membership of a later term says nothing about a quorum of this one.
+	route := buildRoute(group)
 	var unconfirmedTerm uint64
 	if view := group.GetTermView(); view.IsLeading && request.AcceptsUnconfirmed {
 		unconfirmedTerm = view.Term
@@ -145,7 +147,7 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 	if request.Query.Get != nil {
 		s.config.Repair.Foreground.Observe(repair.OperationLookup, start)
 	}
-	return &QueryResponse{Route: buildRoute(group), Result: result, UnconfirmedTerm: unconfirmedTerm}, nil
+	return &QueryResponse{Route: route, Result: result, UnconfirmedTerm: unconfirmedTerm}, nil
 }
 
 func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, request *QueryRequest, _ []*buffer.Buffer) (*QueryResponse, []*buffer.Buffer, error) {
