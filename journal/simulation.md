@@ -36,7 +36,7 @@ Each fix has a test that failed before it.
 | A node exited while it started. | A damaged segment was deleted during its check. | Maintenance repeats the check. |
 
 The start-up check also no longer counts the answer of a voter that is known to be rolled back. With five voters, that
-answer could stand in for the only one that still had a write. No test covers this case.
+answer could stand in for the only one that still had a write. `TestAnswerOfARolledBackVoterDoesNotCountAmongFive` covers it.
 
 Not fixed:
 

@@ -18,6 +18,8 @@ var probeMethod = peer.Method[probeRequest, probeAnswer]{Name: "raft.probe", Cla
 
 type probeRequest struct {
 	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	// FenceTerm, unless zero, is a term that the replica must reach before it answers.
+	FenceTerm uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // probeAnswer is a node's state in one group. It is zero if the node has no replica.
@@ -27,6 +29,8 @@ type probeAnswer struct {
 	Membership cluster.Membership `cbor:"3,keyasint"`
 	// IsRolledBack means that the replica is known to have forgotten writes and has not caught up.
 	IsRolledBack bool `cbor:"4,keyasint,omitempty"`
+	// IsFenced means that the replica accepts no further entry from a leader of a term below the request's FenceTerm.
+	IsFenced bool `cbor:"5,keyasint,omitempty"`
 }
 
 // startupCheck keeps a replica that may have forgotten entries or votes from electing a leader that lacks them.
@@ -55,23 +59,40 @@ func (g *Group) SkipVoter(node cluster.NodeID) {
 	}
 }
 
-func (h *Host) probe(ctx context.Context, node cluster.NodeID, group cluster.GroupID) (*probeAnswer, error) {
+func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return probeMethod.Call(ctx, h.config.Endpoint, node, &probeRequest{Group: group})
+	return probeMethod.Call(ctx, h.config.Endpoint, node, &request)
 }
 
 func (h *Host) handleProbe(ctx context.Context, _ cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
 	group := h.GetGroup(request.Group)
 	if group == nil {
-		return &probeAnswer{}, nil
+		// A replica that is created later runs the check itself.
+		return &probeAnswer{IsFenced: request.FenceTerm != 0}, nil
 	}
 	return callInGroup(ctx, group, func() *probeAnswer {
+		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
 		return &probeAnswer{
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
-			IsRolledBack: group.check != nil && group.check.isRolledBack,
+			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced,
 		}
 	})
+}
+
+// advanceTerm reports whether the replica has durably left the terms below term. One that awaits the answers of
+// its own check accepts no entry, and will move past the terms that those answers name.
+func (g *Group) advanceTerm(term uint64) bool {
+	if g.check != nil && !g.check.isAnswered {
+		return true
+	}
+	if g.storage.state.Term < term {
+		// A response from a later term only makes its receiver a follower in that term. Raft refuses it in a non-member.
+		self := new(uint64(g.replica))
+		_ = g.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: self, To: self, Term: &term})
+		g.processReady()
+	}
+	return g.storage.state.Term >= term && g.waitForWrites()
 }
 
 // startCheck replaces any running check. The replica will move past minimumTerm.

@@ -169,7 +169,7 @@ func (h *Host) isRemoved(group *Group) bool {
 		return true
 	}
 	return status.Leader == 0 && slices.ContainsFunc(h.ListPeers(group.id, status.Membership), func(node cluster.NodeID) bool {
-		answer, err := h.probe(h.ctx, node, group.id)
+		answer, err := h.probe(h.ctx, node, probeRequest{Group: group.id})
 		return err == nil && isExcludedBy(answer.Membership)
 	})
 }

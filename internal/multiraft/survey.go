@@ -21,6 +21,8 @@ const (
 type surveyResult struct {
 	isComplete   bool
 	awaitedNodes []cluster.NodeID
+	// isFenceRequired means that enough voters have answered, but too few of them with IsFenced.
+	isFenceRequired bool
 	// isVoter is whether this replica votes in the newest membership.
 	isVoter bool
 	term    uint64
@@ -39,6 +41,8 @@ type survey struct {
 	membership    cluster.Membership
 	answers       map[cluster.NodeID]*probeAnswer
 	replacedNodes []cluster.NodeID
+	// fenceTerm is zero until a round of probes ends with isFenceRequired.
+	fenceTerm uint64
 }
 
 // run reports a result after each answer until ctx ends. It continues after the result is complete,
@@ -52,12 +56,16 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for interval := minProbeRetryInterval; ; interval = min(2*interval, maxProbeRetryInterval) {
-		report(s.summarize())
-		nodes := s.listNodesToProbe()
+		result := s.summarize()
+		if result.isFenceRequired && s.fenceTerm == 0 {
+			s.fenceTerm = result.term + 1
+		}
+		report(result)
+		nodes, request := s.listNodesToProbe(), probeRequest{Group: s.group.id, FenceTerm: s.fenceTerm}
 		replies := make(chan reply, len(nodes))
 		for _, node := range nodes {
 			probes.Go(func() {
-				answer, err := s.group.host.probe(ctx, node, s.group.id)
+				answer, err := s.group.host.probe(ctx, node, request)
 				replies <- reply{node, answer, err}
 			})
 		}
@@ -93,7 +101,7 @@ func (s *survey) record(node cluster.NodeID, answer *probeAnswer, err error) {
 		// The shortest log counts as the one to reach: a busy group's end keeps moving, and no leader can supply
 		// entries that their only holder has lost since.
 		if previous.Last.Compare(merged.Last) < 0 && answer.Membership.Generation <= s.membership.Generation &&
-			previous.IsRolledBack == answer.IsRolledBack {
+			previous.IsRolledBack == answer.IsRolledBack && previous.IsFenced == answer.IsFenced {
 			merged.Last = previous.Last
 		}
 	}
@@ -127,27 +135,44 @@ func (s *survey) summarize() surveyResult {
 	}
 	result.hasIntactQuorum = s.membership.HasQuorum(intactVoters)
 	for _, voters := range [][]cluster.ReplicaID{s.membership.Voters, s.membership.OutgoingVoters} {
-		var absentNodes []cluster.NodeID
-		answerCount := 0
-		for _, voter := range voters {
-			switch node := voter.Node(); {
-			case node == self.Node() || s.isSkipped(node):
-			case s.answers[node] == nil:
-				absentNodes = append(absentNodes, node)
-			case !s.answers[node].IsRolledBack:
-				answerCount++
-			}
-		}
-		// This many other voters include one from every majority, even if this replica belonged to it.
-		requiredCount := len(voters) - len(voters)/2
-		if answerCount < requiredCount && len(absentNodes) > 0 {
-			result.isComplete = false
-			result.awaitedNodes = append(result.awaitedNodes, absentNodes...)
-		}
+		s.checkVoterSet(voters, &result)
 	}
 	slices.Sort(result.awaitedNodes)
 	result.awaitedNodes = slices.Compact(result.awaitedNodes)
 	return result
+}
+
+// checkVoterSet marks result as incomplete unless the answers cover every entry that a majority of voters can commit.
+func (s *survey) checkVoterSet(voters []cluster.ReplicaID, result *surveyResult) {
+	var absentNodes []cluster.NodeID
+	answerCount, fencedCount := 0, 0
+	for _, voter := range voters {
+		switch node := voter.Node(); {
+		case node == s.group.replica.Node() || s.isSkipped(node):
+		case s.answers[node] == nil:
+			absentNodes = append(absentNodes, node)
+		case !s.answers[node].IsRolledBack:
+			answerCount++
+			if s.answers[node].IsFenced {
+				fencedCount++
+			}
+		}
+	}
+	if len(absentNodes) == 0 {
+		return
+	}
+	// This many other voters include one from every majority, even if this replica belonged to it.
+	requiredCount := len(voters) - len(voters)/2
+	switch {
+	case answerCount < requiredCount:
+		result.isComplete = false
+		result.awaitedNodes = append(result.awaitedNodes, absentNodes...)
+	case fencedCount < requiredCount && slices.Contains(voters, s.group.replica):
+		// An absent leader may hold an acknowledgement that this replica has forgotten, and complete its majority
+		// with a voter that has already answered. Only the answers of voters that have left its term exclude that.
+		result.isComplete, result.isFenceRequired = false, true
+		result.awaitedNodes = append(result.awaitedNodes, absentNodes...)
+	}
 }
 
 func getLaterEntry(first, second EntryID) EntryID {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
 // rebootNodes restarts nodes together and without their markers.
@@ -87,5 +88,88 @@ func TestCheckDoesNotWaitForTheEntriesOfALearner(t *testing.T) {
 		time.Sleep(time.Second)
 		rebootNodes(c, 0)
 		require.Equal(t, []string{"committed"}, c.readValues(1))
+	})
+}
+
+// The leader still counts the acknowledgement that the restored voter has forgotten, and reaches a third voter
+// only after that one has answered the check.
+func TestEntryThatCommitsAfterTheAnswersSurvivesAmongFive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5, 5)
+		c.write("old")
+		for index := range 5 {
+			c.readValues(index)
+		}
+		leader := c.waitForLeader()
+		restored := (leader + 1) % 5
+		// hosts are the leader, the restored voter, the third voter and the two that never receive the entry.
+		var hosts []string
+		for offset := range 5 {
+			hosts = append(hosts, transporttest.GetHostName((leader+offset)%5))
+		}
+		image := c.captureImage(restored)
+		c.Network.Partition(hosts[:1], hosts[2:])
+		outcome, group := make(chan error, 1), c.getGroup(leader)
+		go func() {
+			_, err := group.Propose(t.Context(), []byte("new"))
+			outcome <- err
+		}()
+		time.Sleep(50 * time.Millisecond)
+		c.crashNode(restored)
+		c.Network.Partition(hosts[:1], hosts[1:2])
+		c.nodes[restored].disk, c.nodes[restored].runtime = image, vfs.NewMem()
+		c.startNode(restored)
+		time.Sleep(200 * time.Millisecond)
+
+		c.Network.Partition(hosts[2:3], []string{hosts[1], hosts[3], hosts[4]})
+		c.Network.Unblock(hosts[0], hosts[2])
+		c.Network.Unblock(hosts[2], hosts[0])
+		require.NoError(t, <-outcome)
+		time.Sleep(20 * time.Second)
+		c.Network.Heal()
+		c.write("last")
+		require.Equal(t, []string{"old", "new", "last"}, c.readValues(restored))
+	})
+}
+
+func TestRebootedVotersOfFiveElectALeaderWithoutTheFifth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5, 5)
+		c.write("first")
+		c.crashNode(0)
+		rebootNodes(c, 1, 2, 3, 4)
+		c.write("second")
+		// The rebooted voter is needed for the next majority.
+		rebootNodes(c, 1)
+		c.readValues(1)
+		c.crashNode(2)
+		c.write("third")
+		require.Equal(t, []string{"first", "second", "third"}, c.readValues(1))
+	})
+}
+
+func TestAnswerOfARolledBackVoterDoesNotCountAmongFive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5, 5)
+		c.write("old")
+		for index := range 5 {
+			c.readValues(index)
+		}
+		firstImage, secondImage := c.captureImage(1), c.captureImage(2)
+		c.crashNode(3)
+		c.crashNode(4)
+		c.write("new")
+		for index := range 3 {
+			c.crashNode(index)
+		}
+		// Only node 0 still has the write. Node 2 knows from its marker that it is rolled back, and node 1 does not.
+		c.nodes[1].disk, c.nodes[1].runtime, c.nodes[2].disk = firstImage, vfs.NewMem(), secondImage
+		for index := 1; index < 5; index++ {
+			c.startNode(index)
+		}
+		c.requireNoLeader(20 * time.Second)
+		require.Equal(t, []cluster.NodeID{c.Endpoints[0].Node()}, c.getGroup(1).GetStatus().AwaitedNodes)
+		c.startNode(0)
+		require.Equal(t, []string{"old", "new"}, c.readValues(1))
 	})
 }
