@@ -53,6 +53,11 @@ The third is no clear gain, and leaves little of the two minutes.
 
 ## Open
 
+- **Retries went on for 13 s after a slow link was restored.** The in-memory network does not reproduce it. One gateway
+  of six nodes took 200 PUT/s of 160 KiB while it sent at 100 Mbit/s with 100 ms of delay for 15 s. Most PUTs failed and the
+  others took up to 9.7 s, but from one second after the restoration none failed or took over 8 ms. That network loses no
+  packets, and the client's link was not slowed. The guess is TCP's retransmission backoff on client connections, followed
+  by the generator's 10 s timeout.
 - **A receiver does not see its own link.** Its latency monitor times disk writes and commits, and its verdict is averaged
   with those of all its sources. Ten nodes refilled at about 250 MiB/s each while they served as gateways, and the
   cluster's p99 rose 2.3 times. That the link is the cause is inferred. Timing the gateway's requests, and taking the

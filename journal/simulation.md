@@ -64,6 +64,26 @@ Not fixed:
 
 Independent faults rarely line up three conditions. The lost majority and the election deadlock each appeared once in 3,800 schedules.
 
+## Multipart objects, locks, expiry and DeleteObjects
+
+The scan for expired versions is hourly, which is too long to simulate often. But a replica also scans when it first leads
+after its start, so faults cause scans, and a final kill of all nodes forces one. The 5 MiB minimum of a part was kept
+instead of made a setting for tests, so few schedules pay for it.
+
+| Injected bug | Failed schedules of 24 |
+|---|---|
+| A deletion ignores the lock | 19 |
+| An abort keeps the upload | 22 |
+| A completion ignores the ETags | 22 |
+| A completion swaps two parts | 2 |
+| DeleteObjects skips its second shard | 7 |
+| Expiry ignores the prefix | 16 |
+| Expiry ignores the tag | 19 |
+| Expiry deletes nothing | 4 |
+
+Without them, seeds 1,000 to 1,999 all passed. Whether schedules reach a change of an object between the scan and its
+command was not measured.
+
 ## The long run
 
 15,866 schedules ran on 16 shared cores in 30 minutes, while fixes and new kinds of fault were added. Their register clients

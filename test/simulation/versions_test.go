@@ -2,11 +2,10 @@ package simulation
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -24,11 +23,7 @@ const (
 	// versionOperationCount is about the number of mutations that the client attempts in a schedule.
 	versionOperationCount = 40
 	maxMutationsPerKey    = 6
-	maxAttemptCount       = 3
 )
-
-// errUnavailable means that no attempt got a final answer, so the outcome of a mutation is unknown.
-var errUnavailable = errors.New("no final answer")
 
 // version is an object version or a delete marker.
 type version struct {
@@ -37,6 +32,7 @@ type version struct {
 	// content is a digest of the body. It is empty for a delete marker.
 	content string
 	tag     string
+	lock    objectLock
 }
 
 // versionedKey is the model of a key that one client writes.
@@ -50,80 +46,29 @@ type versionedKey struct {
 	possibleVersions []version
 }
 
-// versionWorkload is one sequential client of a versioned bucket. Like an SDK, it repeats a request with
-// the same invocation ID, so a retry that takes effect twice shows as an additional version.
+// versionWorkload writes to a bucket with versioning and object lock. A retry that takes effect twice
+// shows as an additional version.
 type versionWorkload struct {
-	*run
-	random *rand.Rand
-	keys   []*versionedKey
+	*bucketClient
+	keys []*versionedKey
+	// isLargeUploadDue is set until an upload with a first part of object.MinPartSize has begun.
+	isLargeUploadDue bool
 }
 
 func newVersionWorkload(r *run) *versionWorkload {
-	w := &versionWorkload{run: r, random: rand.New(rand.NewPCG(r.schedule.cluster.Seed, 2))}
-	r.cluster.NewS3Client(versionBucket)
+	w := &versionWorkload{bucketClient: newBucketClient(r, versionBucket, 2)}
+	w.isLargeUploadDue = w.random.IntN(largeUploadRatio) == 0
 	_, err := w.send(http.MethodPut, "?versioning", nil, []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
 	require.NoError(r.t, err)
+	_, err = w.send(http.MethodPut, "?object-lock", nil, []byte("<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>"))
+	require.NoError(r.t, err)
 	return w
-}
-
-// send returns a successful response, an error that wraps errUnavailable, or an error for a refusal.
-func (w *versionWorkload) send(method, target string, header http.Header, body []byte) (response *simcluster.Response, err error) {
-	request := simcluster.Request{Method: method, Target: "/" + versionBucket + "/" + target, Header: http.Header{}, Body: body}
-	for name, values := range header {
-		request.Header[name] = values
-	}
-	request.Header.Set("Amz-Sdk-Invocation-Id", fmt.Sprintf("%016x", w.random.Uint64()))
-	for range maxAttemptCount {
-		var machine *simcluster.Machine
-		if machine, err = w.cluster.SelectRunningMachine(); err != nil {
-			break
-		}
-		if response, err = w.sendOnce(machine, request); !errors.Is(err, errUnavailable) {
-			return response, err
-		}
-	}
-	return nil, errors.Join(errUnavailable, err)
-}
-
-func (w *versionWorkload) sendOnce(machine *simcluster.Machine, request simcluster.Request) (*simcluster.Response, error) {
-	ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
-	defer cancel()
-	response, err := machine.SendS3Request(ctx, request)
-	if err != nil {
-		return nil, errors.Join(errUnavailable, err)
-	}
-	// A long copy or completion reports its error in the body of a 200 response.
-	text := string(response.Body)
-	if response.Status < http.StatusMultipleChoices && !strings.Contains(text, "<Error>") {
-		return response, nil
-	}
-	err = fmt.Errorf("%s %s on %s: status %d: %s", request.Method, request.Target, machine, response.Status, text)
-	if response.Status >= http.StatusInternalServerError || response.Status == http.StatusOK || strings.Contains(text, "RequestTimeout") {
-		err = errors.Join(errUnavailable, err)
-	}
-	return nil, err
-}
-
-func (w *versionWorkload) fetchDocument(method, target string, document any) error {
-	response, err := w.send(method, target, nil, nil)
-	if err != nil {
-		return err
-	}
-	return xml.Unmarshal(response.Body, document)
-}
-
-func digestBody(body []byte) string { return fmt.Sprintf("%d:%.6x", len(body), sha256.Sum256(body)) }
-
-func (w *versionWorkload) generateBody() []byte {
-	body := make([]byte, w.random.IntN(choose(w.random, 2, 4, 8)*w.schedule.cluster.ChunkSize))
-	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, w.random.Uint64()))).Read(body) // It never fails.
-	return body
 }
 
 func (w *versionWorkload) runClient(ctx context.Context) {
 	var key *versionedKey
 	for async.Sleep(ctx, time.Duration(w.random.Int64N(int64(2*w.schedule.duration/versionOperationCount)))) {
-		if key == nil || key.isUncertain || key.mutationCount == maxMutationsPerKey {
+		if key == nil || key.isUncertain || key.mutationCount >= maxMutationsPerKey {
 			key = &versionedKey{name: fmt.Sprintf("key-%04d", len(w.keys))}
 			w.keys = append(w.keys, key)
 		}
@@ -152,52 +97,116 @@ func (w *versionWorkload) commit(key *versionedKey, next []version, method, quer
 	return nil
 }
 
+// prepend returns the versions of the key after added was written.
+func (k *versionedKey) prepend(added version) []version {
+	return slices.Concat([]version{added}, k.versions)
+}
+
+// remove returns the versions of the key without the one at index.
+func (k *versionedKey) remove(index int) []version {
+	return slices.Delete(slices.Clone(k.versions), index, index+1)
+}
+
 func (w *versionWorkload) mutateKey(key *versionedKey) error {
-	prepend := func(added version) []version { return slices.Concat([]version{added}, key.versions) }
 	tag := fmt.Sprint("tag", w.random.IntN(1000))
 	source := choose(w.random, w.keys...)
 	switch percentile := w.random.IntN(100); {
-	case percentile < 15:
-		return w.commit(key, prepend(version{}), http.MethodDelete, "", nil, nil)
-	case percentile < 45 && len(key.versions) > 0:
-		index, next := w.random.IntN(len(key.versions)), slices.Clone(key.versions)
-		query := "?versionId=" + url.QueryEscape(next[index].id)
-		if percentile < 30 || next[index].content == "" {
-			return w.commit(key, slices.Delete(next, index, index+1), http.MethodDelete, query, nil, nil)
-		}
-		next[index].tag = tag
-		document := "<Tagging><TagSet><Tag><Key>name</Key><Value>" + tag + "</Value></Tag></TagSet></Tagging>"
-		return w.commit(key, next, http.MethodPut, query+"&tagging", nil, []byte(document))
-	case percentile < 60 && source != key && !source.isUncertain && len(source.versions) > 0 && source.versions[0].content != "":
+	case percentile < 8:
+		return w.commit(key, key.prepend(version{}), http.MethodDelete, "", nil, nil)
+	case percentile < 20:
+		return w.deleteObjects(key, source)
+	case percentile < 52 && len(key.versions) > 0:
+		return w.mutateVersion(key, w.random.IntN(len(key.versions)), tag)
+	case percentile < 62 && source != key && !source.isUncertain && len(source.versions) > 0 && source.versions[0].content != "":
 		header := http.Header{"X-Amz-Copy-Source": {versionBucket + "/" + source.name}}
-		return w.commit(key, prepend(version{content: source.versions[0].content, tag: source.versions[0].tag}), http.MethodPut, "", header, nil)
-	case percentile < 80:
-		query, document, body, err := w.uploadParts(key)
-		if err != nil {
-			return err
-		}
-		return w.commit(key, prepend(version{content: digestBody(body)}), http.MethodPost, query, nil, []byte(document))
+		return w.commit(key, key.prepend(version{content: source.versions[0].content, tag: source.versions[0].tag}), http.MethodPut, "", header, nil)
+	case percentile >= 62 && percentile < 80:
+		return w.runUpload(key)
 	}
-	body := w.generateBody()
-	return w.commit(key, prepend(version{content: digestBody(body), tag: tag}), http.MethodPut, "", http.Header{"X-Amz-Tagging": {"name=" + tag}}, body)
+	body, lock := w.generateBody(), w.drawLock()
+	header := lock.encodeHeader()
+	header.Set("X-Amz-Tagging", "name="+tag)
+	return w.commit(key, key.prepend(version{content: digestBody(body), tag: tag, lock: lock}), http.MethodPut, "", header, body)
 }
 
-// uploadParts uploads two parts, of which the completion drops the first: all but the last would need 5 MiB.
-func (w *versionWorkload) uploadParts(key *versionedKey) (query, document string, body []byte, err error) {
-	var upload struct {
-		ID string `xml:"UploadId"`
+// mutateVersion deletes the version at index, sets its tag or toggles its legal hold.
+func (w *versionWorkload) mutateVersion(key *versionedKey, index int, tag string) error {
+	next := slices.Clone(key.versions)
+	selected, query := &next[index], "?versionId="+url.QueryEscape(next[index].id)
+	switch percentile := w.random.IntN(100); {
+	case percentile < 50 || selected.content == "":
+		header, bypassesGovernance := w.drawBypassHeader()
+		if selected.lock.allowsDeletion(bypassesGovernance) {
+			return w.commit(key, key.remove(index), http.MethodDelete, query, header, nil)
+		}
+		defer w.retireKeyAfterLostAttempt(key, w.lostAttemptCount)
+		_, err := w.send(http.MethodDelete, key.name+query, header, nil)
+		return checkRefusal("deletion of locked version "+key.name+query, err, "AccessDenied")
+	case percentile < 75:
+		selected.lock.hasLegalHold = !selected.lock.hasLegalHold
+		document := "<LegalHold><Status>" + selected.lock.getLegalHoldStatus() + "</Status></LegalHold>"
+		return w.commit(key, next, http.MethodPut, query+"&legal-hold", nil, []byte(document))
 	}
-	err = w.fetchDocument(http.MethodPost, key.name+"?uploads", &upload)
-	query = "?uploadId=" + url.QueryEscape(upload.ID)
-	for number := 1; number <= 2 && err == nil; number++ {
-		body = w.generateBody()
-		var response *simcluster.Response
-		if response, err = w.send(http.MethodPut, fmt.Sprintf("%s%s&partNumber=%d", key.name, query, number), nil, body); err == nil {
-			document = fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>",
-				number, response.Header.Get("Etag"))
+	selected.tag = tag
+	return w.commit(key, next, http.MethodPut, query+"&tagging", nil, encodeTagging(tag))
+}
+
+// retireKeyAfterLostAttempt ends the mutations of key if lostAttemptCount has grown from previousCount.
+// A lost attempt to delete a locked version could otherwise succeed after its legal hold is removed.
+func (w *versionWorkload) retireKeyAfterLostAttempt(key *versionedKey, previousCount int) {
+	if w.lostAttemptCount > previousCount {
+		key.mutationCount = maxMutationsPerKey
+	}
+}
+
+// deleteObjects adds a delete marker to key or deletes one of its versions, and does the same to other in one request.
+func (w *versionWorkload) deleteObjects(key, other *versionedKey) error {
+	keys := []*versionedKey{key}
+	if other != key && !other.isUncertain {
+		keys = append(keys, other)
+	}
+	header, bypassesGovernance := w.drawBypassHeader()
+	var document strings.Builder
+	expectedCodes := map[string]string{}
+	for _, k := range keys {
+		k.isUncertain, k.possibleVersions, expectedCodes[k.name] = true, k.prepend(version{}), ""
+		fmt.Fprintf(&document, "<Object><Key>%s</Key>", k.name)
+		if index := w.random.IntN(len(k.versions) + 1); index < len(k.versions) {
+			fmt.Fprintf(&document, "<VersionId>%s</VersionId>", k.versions[index].id)
+			if k.possibleVersions = k.remove(index); !k.versions[index].lock.allowsDeletion(bypassesGovernance) {
+				k.possibleVersions, expectedCodes[k.name] = k.versions, "AccessDenied"
+			}
+		}
+		document.WriteString("</Object>")
+	}
+	defer w.retireKeyAfterLostAttempt(key, w.lostAttemptCount)
+	response, err := w.send(http.MethodPost, "?delete", header, []byte("<Delete>"+document.String()+"</Delete>"))
+	w.cluster.Logf("DeleteObjects %s %v: failed %t", &document, header, err != nil)
+	if err != nil {
+		return err
+	}
+	var result struct {
+		Entries []struct {
+			Key, Code             string
+			DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId"`
+		} `xml:",any"`
+	}
+	if err := xml.Unmarshal(response.Body, &result); err != nil {
+		return err
+	}
+	actualCodes, markerIDs := map[string]string{}, map[string]string{}
+	for _, entry := range result.Entries {
+		actualCodes[entry.Key], markerIDs[entry.Key] = entry.Code, entry.DeleteMarkerVersionID
+	}
+	if !maps.Equal(actualCodes, expectedCodes) {
+		return fmt.Errorf("DeleteObjects returned %s, expected the error codes %q", response.Body, expectedCodes)
+	}
+	for _, k := range keys {
+		if k.isUncertain, k.versions = false, k.possibleVersions; len(k.versions) > 0 && k.versions[0].id == "" {
+			k.versions[0].id = markerIDs[k.name]
 		}
 	}
-	return query, document, body, err
+	return nil
 }
 
 func (w *versionWorkload) readVersions(key *versionedKey) (versions []version, err error) {
@@ -225,7 +234,7 @@ func (w *versionWorkload) readVersions(key *versionedKey) (versions []version, e
 			if err != nil {
 				return nil, err
 			}
-			versions = append(versions, version{entry.ID, digestBody(response.Body), tagging.Value})
+			versions = append(versions, version{entry.ID, digestBody(response.Body), tagging.Value, parseLock(response.Header)})
 		}
 	}
 	return versions, nil
@@ -235,7 +244,8 @@ func (w *versionWorkload) checkKey(key *versionedKey) error {
 	actual, err := w.readVersions(key)
 	isMatch := func(expected []version) bool {
 		return slices.EqualFunc(expected, actual, func(expected, actual version) bool {
-			return (expected.id == "" || expected.id == actual.id) && expected.content == actual.content && expected.tag == actual.tag
+			return (expected.id == "" || expected.id == actual.id) && expected.content == actual.content && expected.tag == actual.tag &&
+				expected.lock == actual.lock
 		})
 	}
 	if err == nil && !isMatch(key.versions) && (!key.isUncertain || !isMatch(key.possibleVersions)) {
@@ -258,21 +268,6 @@ func (w *versionWorkload) writeOnEveryNode() (err error) {
 		_, _ = w.sendOnce(h.Machine, simcluster.Request{Method: http.MethodHead, Target: "/" + versionBucket})
 		_, sendErr := w.sendOnce(h.Machine, request)
 		err = errors.Join(err, sendErr)
-	}
-	return err
-}
-
-func (w *versionWorkload) abortUploads() error {
-	var listing struct {
-		Uploads []struct {
-			Key string
-			ID  string `xml:"UploadId"`
-		} `xml:"Upload"`
-	}
-	err := w.fetchDocument(http.MethodGet, "?uploads", &listing)
-	for _, upload := range listing.Uploads {
-		_, abortErr := w.send(http.MethodDelete, upload.Key+"?uploadId="+url.QueryEscape(upload.ID), nil, nil)
-		err = errors.Join(err, abortErr)
 	}
 	return err
 }
