@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -103,6 +104,9 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 	}
 	// A page with more absent bodies than can be in flight belongs to a backlog.
 	if len(absent) <= urgentQueueLength {
+		if request.IsRehash {
+			s.prioritizeNewReferences(request.Shard, absent)
+		}
 		if absent, err = s.waitForBodies(ctx, request.Shard, absent, false); err != nil {
 			return nil, err
 		}
@@ -114,6 +118,26 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 		}
 	}
 	return result, err
+}
+
+// prioritizeNewReferences fetches those of chunks that are in their grace period, which outlasts waitForBodies.
+// A write that skipped this replica a moment ago is not damage.
+func (s *Service) prioritizeNewReferences(shardID cluster.GroupID, chunks []shard.ChunkRow) {
+	w := s.getWorker(shardID)
+	if w == nil {
+		return
+	}
+	for _, row := range chunks {
+		value, closer, err := s.config.Metadata.Get(metastore.SpaceMissing.MakeChunkKey(shardID, row.ID))
+		if err != nil {
+			// waitForBodies reports the chunk, or the error of the database.
+			continue
+		}
+		logIndex, _ := binary.Uvarint(value)
+		if closer.Close() == nil && logIndex > w.settledIndex.Load() {
+			s.Prioritize(shardID, row.ID)
+		}
+	}
 }
 
 // readReferencePage returns the next references, whether or not they have a body.

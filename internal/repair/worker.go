@@ -35,6 +35,8 @@ type worker struct {
 	sources sourceTable
 	// missingBodies and missingBytes are counted at the start of a pass and reduced as it stores bodies.
 	missingBodies, missingBytes atomic.Int64
+	// settledIndex bounds the references that backfill fetches. Later ones are in their grace period.
+	settledIndex atomic.Uint64
 	// isAborted ends the running pass, because no source answers or no disk takes bodies.
 	isAborted atomic.Bool
 	nextScan  time.Time
@@ -70,6 +72,7 @@ func (w *worker) run(ctx context.Context) {
 		if time.Since(observedTime) >= inFlightGracePeriod {
 			settledIndex, observedIndex, observedTime = observedIndex, status.AppliedIndex, time.Now()
 		}
+		w.settledIndex.Store(settledIndex)
 		isStalled := false
 		if slices.Contains(status.Membership.ListBodyTargets(), status.ID) {
 			err := w.scanIfDue(ctx)

@@ -240,3 +240,17 @@ func TestChunkWithoutReachableGoodCopyIsAnErrorAndIsNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestVerifyDoesNotReportAWriteThatJustSkippedAReplica(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, follower, skipped := f.getShardMachines()
+		verification, err := simcluster.CallAdmin(t.Context(), leader, adminapi.StartVerify, &adminapi.VerifyRequest{})
+		require.NoError(t, err)
+		require.NoError(t, f.commitCommand(leader, f.storeBody("key", makeBody(objectSize), leader, follower)))
+		f.waitUntil("the reference is applied", time.Second, func() bool { return len(f.listChunks(skipped)) == 1 })
+		verification, err = simcluster.CallAdmin(t.Context(), leader, adminapi.ContinueVerify, verification)
+		require.NoError(t, err)
+		require.Empty(t, verification.Pending)
+		require.Empty(t, verification.BadCopies)
+	})
+}
