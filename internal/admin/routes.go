@@ -101,7 +101,8 @@ type router struct {
 	mux    *http.ServeMux
 }
 
-// routeKind says whether an operation is logged as a change, and whether it may outlast operationTimeout.
+// routeKind says whether an operation is a change, which needs a nonce and is logged,
+// and whether it may outlast operationTimeout.
 type routeKind uint8
 
 const (
@@ -111,10 +112,15 @@ const (
 	kindLongChange
 )
 
+func (k routeKind) isChange() bool { return k == kindChange || k == kindLongChange }
+
 func addRoute[Request, Response any](r router, operation adminapi.Operation[Request, Response],
 	method func(context.Context, *Request) (*Response, error), kind routeKind) {
 	run := func(w http.ResponseWriter, httpRequest *http.Request) ([]byte, error) {
 		body, secretKey, err := r.server.readSignedBody(w, httpRequest)
+		if err == nil && kind.isChange() {
+			err = r.server.nonces.consumeNonce(httpRequest)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +138,7 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 			defer cancel()
 		}
 		response, err := method(ctx, request)
-		if kind == kindChange || kind == kindLongChange {
+		if kind.isChange() {
 			r.server.logChange(operation.Path, httpRequest.RemoteAddr, err)
 		}
 		if err == nil {
@@ -212,9 +218,10 @@ func writeError(w http.ResponseWriter, err error) {
 	var refusal *adminapi.Error
 	var objectError *object.Error
 	var code control.Code
+	var nonce string
 	switch {
 	case errors.As(err, &refusal):
-		statusCode = refusal.StatusCode
+		statusCode, nonce = refusal.StatusCode, refusal.Nonce
 	case errors.As(err, &objectError):
 		statusCode = http.StatusBadRequest
 	case errors.Is(err, control.ErrNotInitialized):
@@ -228,7 +235,7 @@ func writeError(w http.ResponseWriter, err error) {
 			control.ErrNoSuchBucket: "; `kavrel bucket list` shows the names",
 		}[code]
 	}
-	writeJSON(w, statusCode, adminapi.Error{Message: err.Error() + advice})
+	writeJSON(w, statusCode, adminapi.Error{Message: err.Error() + advice, Nonce: nonce})
 }
 
 func writeJSON(w http.ResponseWriter, statusCode int, document any) {

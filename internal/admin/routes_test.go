@@ -56,11 +56,33 @@ func TestOnlyARootKeyThatSignsTheBodyIsAdmitted(t *testing.T) {
 		"unsigned body": {"root", "current", sigv4.UnsignedPayload, 0, http.StatusForbidden},
 		"old request":   {"root", "current", bodyHash, time.Hour, http.StatusForbidden},
 	} {
-		request := httptest.NewRequest(http.MethodPost, adminapi.CreateBucket.Path, strings.NewReader(body))
+		s := newBareServer()
+		request := httptest.NewRequest(http.MethodPost, makeChangeTarget(s), strings.NewReader(body))
 		signer := sigv4.Signer{AccessKeyID: test.accessKey, Secret: test.secret}
 		require.NoError(t, signer.Sign(request, test.payloadHash, time.Now().Add(-test.age)))
-		require.Equal(t, test.expectedCode, serveRequest(newBareServer(), request), name)
+		require.Equal(t, test.expectedCode, serveRequest(s, request), name)
 	}
+}
+
+func makeChangeTarget(s *Server) string {
+	return adminapi.CreateBucket.Path + "?" + adminapi.NonceParameter + "=" + s.nonces.issueNonce()
+}
+
+func TestRecordedChangeIsAdmittedOnceAndOnOneNode(t *testing.T) {
+	const body = `{"name":"_"}`
+	s, signer := newBareServer(), sigv4.Signer{AccessKeyID: "root", Secret: "current"}
+	target := makeChangeTarget(s)
+	recorded := httptest.NewRequest(http.MethodPost, target, nil)
+	require.NoError(t, signer.Sign(recorded, sigv4.HashPayload([]byte(body)), time.Now()))
+	sendRecorded := func(receiver *Server, target string) int {
+		request := httptest.NewRequest(http.MethodPost, target, strings.NewReader(body))
+		request.Header = recorded.Header
+		return serveRequest(receiver, request)
+	}
+	require.Equal(t, http.StatusPreconditionRequired, sendRecorded(newBareServer(), target))
+	require.Equal(t, http.StatusBadRequest, sendRecorded(s, target))
+	require.Equal(t, http.StatusPreconditionRequired, sendRecorded(s, target))
+	require.Equal(t, http.StatusForbidden, sendRecorded(s, makeChangeTarget(s)))
 }
 
 func TestUnsignedRequests(t *testing.T) {
@@ -118,6 +140,7 @@ func TestConfidentialDocumentsAreEncryptedWithoutTLS(t *testing.T) {
 		recorder := httptest.NewRecorder()
 		r.Body = io.NopCloser(io.TeeReader(r.Body, &traffic))
 		mux.ServeHTTP(recorder, r)
+		w.WriteHeader(recorder.Code)
 		_, _ = recorder.Body.WriteTo(io.MultiWriter(&traffic, w))
 	}))
 	client, err := adminapi.NewClient(server.URL, "root", "previous", nil)

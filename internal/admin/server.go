@@ -46,6 +46,7 @@ type Server struct {
 	release   string
 	handler   http.Handler
 	verifier  sigv4.Verifier
+	nonces    nonceSet
 	overviews singleflight.Group
 
 	// lifetime ends in Close, under mutex, so that no request is added to requests afterwards.

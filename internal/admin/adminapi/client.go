@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -26,6 +27,8 @@ type Error struct {
 	// StatusCode is the HTTP status. A 503 means that the request may succeed later.
 	StatusCode int    `json:"-"`
 	Message    string `json:"error"`
+	// Nonce, unless empty, means that the request had no effect and must be repeated with it.
+	Nonce string `json:"nonce,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -46,6 +49,9 @@ func (o Operation[Request, Response]) Call(ctx context.Context, client *Client, 
 		return nil, fmt.Errorf("encode request for %s: %w", o.Path, err)
 	}
 	body, err := client.send(ctx, http.MethodPost, o.Path, payload)
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && refusal.Nonce != "" {
+		body, err = client.send(ctx, http.MethodPost, o.Path+"?"+NonceParameter+"="+url.QueryEscape(refusal.Nonce), payload)
+	}
 	if err != nil {
 		return nil, err
 	}

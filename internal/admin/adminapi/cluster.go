@@ -87,7 +87,7 @@ func (p *RecoveryPlan) CheckRequest(request *RecoverRequest) error {
 	if err := p.CheckLostNodes(request.LostNodes); err != nil || request.ShouldRecreate || !p.hasGroupWithoutSurvivor() {
 		return err
 	}
-	return &Error{http.StatusConflict, fmt.Sprintf("some groups have no survivor; start one of their nodes, or discard their data with `%s`", p.FormatCommand())}
+	return &Error{StatusCode: http.StatusConflict, Message: fmt.Sprintf("some groups have no survivor; start one of their nodes, or discard their data with `%s`", p.FormatCommand())}
 }
 
 // CheckLostNodes returns an *Error unless names are exactly the plan's LostNodes, which are sorted.
@@ -95,7 +95,7 @@ func (p *RecoveryPlan) CheckLostNodes(names []string) error {
 	if slices.Equal(slices.Compact(slices.Sorted(slices.Values(names))), p.LostNodes) {
 		return nil
 	}
-	return &Error{http.StatusConflict, fmt.Sprintf("the absent voters are %q, but the command names %q; if they can never return, run `%s`",
+	return &Error{StatusCode: http.StatusConflict, Message: fmt.Sprintf("the absent voters are %q, but the command names %q; if they can never return, run `%s`",
 		p.LostNodes, names, p.FormatCommand())}
 }
 

@@ -6,6 +6,8 @@ const (
 	PathPrefix = "/_admin/v1/"
 	// ProfilePathPrefix starts the paths of net/http/pprof, which need a signature too.
 	ProfilePathPrefix = "/debug/pprof/"
+	// NonceParameter is the query parameter in which a change returns Error.Nonce.
+	NonceParameter = "nonce"
 )
 
 // The operations. The admin.Server method of the same name documents each.

@@ -112,10 +112,14 @@ func CallAdmin[Input, Output any](ctx context.Context, machine *Machine, operati
 	if err != nil {
 		return nil, err
 	}
-	response, err := machine.cluster.send(ctx, machine.GetAdminAddress(), Request{
-		// A new connection cannot be one that an earlier fault has broken.
-		Method: http.MethodPost, Target: operation.Path, Header: http.Header{"Connection": {"close"}}, Body: body,
-	})
+	// A new connection cannot be one that an earlier fault has broken.
+	request := Request{Method: http.MethodPost, Target: operation.Path, Header: http.Header{"Connection": {"close"}}, Body: body}
+	response, err := machine.cluster.send(ctx, machine.GetAdminAddress(), request)
+	var refusal adminapi.Error
+	if err == nil && response.Status == http.StatusPreconditionRequired && json.Unmarshal(response.Body, &refusal) == nil {
+		request.Target += "?" + adminapi.NonceParameter + "=" + refusal.Nonce
+		response, err = machine.cluster.send(ctx, machine.GetAdminAddress(), request)
+	}
 	if err != nil {
 		return nil, err
 	}
