@@ -1,0 +1,63 @@
+# Safety review
+
+## Problem
+
+The read path, the start-up check and several fast paths had been checked only by their authors and by random fault
+schedules. This review, by a model that had not written them, tried to construct counterexamples from the code.
+
+## Faults found
+
+| Fault | Cause | Fix | Test that failed before |
+|---|---|---|---|
+| Metadata opened with a gap in its history. | Pebble replays the logs that it finds. | An empty record file for each log. | `metastore.TestLostLogBeforeANewerOneIsCorruption` |
+| A group of five voters, which is the control group, lost an acknowledged write. | A restored voter accepted three answers. The absent leader then committed with that voter's forgotten acknowledgement and with one of the three, which had answered before it received the entry. | If a voter is absent, the others leave the leader's term before their answers count. | `multiraft.TestEntryThatCommitsAfterTheAnswersSurvivesAmongFive` |
+| Version IDs and attempt IDs were reused after a recovery. | They came from the log index alone. | The membership generation is added, shifted by 39 bits. | `shard.TestSequencesOfLostEntriesAreNotReused` |
+| A recorded admin change could be repeated for 15 minutes, on any node. | The signature was the only check. | A single-use nonce of the receiving node. | `admin.TestRecordedChangeIsAdmittedOnceAndOnOneNode`, written with the fix |
+| `verify` under load called a new write missing. | It waited 0.6 s for a body that backfill leaves alone for 1 to 2 s. | It fetches the references in their grace period, and only those. | `TestVerifyDoesNotReportAWriteThatJustSkippedAReplica` |
+| A deposed leader could have a stale read confirmed. | It read its membership after the query, so that could belong to a later term. | The membership is read before the term. | None: the handler must stall for a whole membership change. |
+
+## Options for the lost log
+
+| Option | Verdict |
+|---|---|
+| A chain of sync counters in distinct keys | One more key in each commit, and blind to a log without a Raft write. |
+| A record that is synced when a log is created and removed | Two more directory syncs in each rotation, which blocks commits. |
+| An unsynced record, and a directory listing that includes recorded logs | Chosen. Pebble syncs the directory before it relies on a newer file, and opens only the logs that it needs, so a stale record raises no alarm. |
+
+A rotation gains one file creation, one rename and one removal. Their cost was not measured.
+
+## Options for five voters
+
+Three voters are not affected, because both others answer and one of them is the leader. Waiting for all four would stop the
+control group after a power loss with one node down. Treating the replica as rolled back would do the same. The fence costs
+one more round of probes, after up to 3 s for the silent voter, and one more election.
+
+## Read without finding a fault
+
+- **Read confirmation.** A voter withdraws its term before it queues a vote, and reports none during its check. Learners and
+  replaced replica IDs are in no quorum. A leader proposes a membership change only after it has applied the previous one, so
+  no other replica is more than one change ahead of it.
+- **Commit notices** are delayed or lost messages to Raft.
+- **Configuration changes** are applied without a sync. The write that appends a change also stores a commit index at or after
+  the previous change, so a restart is at most one change behind.
+- **The CBOR fast path** has a differential property test and a fuzz test, and leaves all other input to the library.
+- **Staged direct I/O** holds its slots until the call returns, and resumes after a short transfer.
+- **Raw socket calls** run inside `RawConn`, which holds the descriptor, and handle `EAGAIN`, `EINTR` and short writes.
+- **Syncs and holes.** A segment is retired after a failed sync. Garbage rows are durable before a hole is punched.
+
+## Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| Setup of `TestAnsweredCheckStillRefusesShorterLogs` | As strict: it fails without its guard. |
+| Placement for the control outage | As strict: the assertions are the same, and only an unsuitable setup is repeated. |
+| Verification after silent damage | Weaker, but within P5, which leaves unread rot to the scrub. A short schedule with any silent damage now ignores its first `verify`, so it cannot notice a premature `wait-healed`. Long schedules and those without silent damage still do. |
+| End of the full-disk fault | No assertion changed. The cluster gets the supervisor's interval and one measurement of free space longer. |
+| Skipped schedules | Right: a real process has exited by then, and the match is narrow. The history of such a schedule is not checked, so it counts as not run. |
+
+## Remaining limits
+
+- A damaged tail of the newest log looks like a power loss, and is left to the marker and the start-up check. A snapshot that was
+  ingested after that tail survives it.
+- Without TLS, a recorded admin query can be repeated, and a console login sends the root key.
+- A recovery also moves the upload epoch and the table of remembered requests backwards. That was not examined.
