@@ -102,7 +102,9 @@ func (g *Group) startCheck(isRolledBack bool, minimumTerm uint64) {
 	ctx, cancel := context.WithCancel(g.ctx)
 	check := &startupCheck{isRolledBack: isRolledBack, cancel: cancel}
 	g.check = check
-	survey := &survey{group: g, membership: g.storage.membership, answers: map[cluster.NodeID]*probeAnswer{}}
+	survey := &survey{
+		group: g, membership: g.storage.membership, answers: map[cluster.NodeID]*probeAnswer{}, hasFailed: map[cluster.NodeID]bool{},
+	}
 	g.tasks.Go(func() {
 		survey.run(ctx, func(result surveyResult) {
 			result.term = max(result.term, minimumTerm)

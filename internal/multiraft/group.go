@@ -30,7 +30,7 @@ type Status struct {
 	// Membership has generation zero until a new replica has installed its first snapshot.
 	Membership   cluster.Membership
 	AppliedIndex uint64
-	// AwaitedNodes are the voters without whose answer the start-up check cannot finish.
+	// AwaitedNodes are the voters without whose answer or log the start-up check cannot finish.
 	AwaitedNodes []cluster.NodeID
 	// Changed is closed when a field other than AppliedIndex changes.
 	Changed chan struct{}

@@ -41,6 +41,8 @@ type survey struct {
 	membership    cluster.Membership
 	answers       map[cluster.NodeID]*probeAnswer
 	replacedNodes []cluster.NodeID
+	// hasFailed is whether the latest probe of a node failed.
+	hasFailed map[cluster.NodeID]bool
 	// fenceTerm is zero until a round of probes ends with isFenceRequired.
 	fenceTerm uint64
 }
@@ -92,7 +94,7 @@ func (s *survey) record(node cluster.NodeID, answer *probeAnswer, err error) {
 	if errors.Is(err, transport.ErrReplaced) {
 		s.replacedNodes = append(s.replacedNodes, node)
 	}
-	if err != nil {
+	if s.hasFailed[node] = err != nil; err != nil {
 		return
 	}
 	merged := *answer
@@ -124,15 +126,26 @@ func (s *survey) summarize() surveyResult {
 	self := s.group.replica
 	result := surveyResult{isComplete: s.membership.Generation >= self.Generation(), isVoter: s.membership.IsVoter(self)}
 	var intactVoters []cluster.ReplicaID
+	var failedVoterNodes []cluster.NodeID
+	var reachableBest EntryID
 	for node, answer := range s.answers {
 		result.term = max(result.term, answer.Term)
 		if member := s.membership.FindMember(node); s.membership.IsVoter(member) && !s.isSkipped(node) {
 			result.best = getLaterEntry(result.best, answer.Last)
+			if s.hasFailed[node] {
+				failedVoterNodes = append(failedVoterNodes, node)
+			} else {
+				reachableBest = getLaterEntry(reachableBest, answer.Last)
+			}
 			if !answer.IsRolledBack {
 				result.intactBest, intactVoters = getLaterEntry(result.intactBest, answer.Last), append(intactVoters, member)
 			}
 		}
 	}
+	// A voter that failed after its answer is still awaited if no other has a log that this replica may vote for.
+	result.awaitedNodes = slices.DeleteFunc(failedVoterNodes, func(node cluster.NodeID) bool {
+		return s.answers[node].Last.Compare(reachableBest) <= 0
+	})
 	result.hasIntactQuorum = s.membership.HasQuorum(intactVoters)
 	for _, voters := range [][]cluster.ReplicaID{s.membership.Voters, s.membership.OutgoingVoters} {
 		s.checkVoterSet(voters, &result)

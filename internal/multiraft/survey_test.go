@@ -173,3 +173,22 @@ func TestAnswerOfARolledBackVoterDoesNotCountAmongFive(t *testing.T) {
 		require.Equal(t, []string{"old", "new"}, c.readValues(1))
 	})
 }
+
+func TestVoterThatAnsweredWithTheLongestLogAndDiedIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		c.write("committed")
+		var last atomic.Pointer[EntryID]
+		last.Store(&EntryID{Term: 100, Index: 100})
+		reportLastEntry(c, 0, &last)
+		rebootNodes(c, 1, 2)
+		c.requireNoLeader(5 * time.Second)
+		c.Hosts[0].Crash()
+		c.requireNoLeader(10 * time.Second)
+		for index := 1; index < 3; index++ {
+			require.Equal(t, []cluster.NodeID{c.Endpoints[0].Node()}, c.getGroup(index).GetStatus().AwaitedNodes)
+			c.getGroup(index).SkipVoter(c.Endpoints[0].Node())
+		}
+		require.Equal(t, []string{"committed"}, c.readValues(1))
+	})
+}
