@@ -60,5 +60,7 @@ one more round of probes, after up to 3 s for the silent voter, and one more ele
 
 - A damaged tail of the newest log looks like a power loss, and is left to the marker and the start-up check. A snapshot that was
   ingested after that tail survives it.
+- Of 1,000 schedules after these fixes, 998 passed. Two ended with Pebble's panic in `rotateWAL` while a sync error was being
+  injected. That stops a real node, as it should, but the rule for skipping does not match it and was not widened.
 - Without TLS, a recorded admin query can be repeated, and a console login sends the root key.
 - A recovery also moves the upload epoch and the table of remembered requests backwards. That was not examined.
