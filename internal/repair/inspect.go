@@ -174,7 +174,14 @@ func (s *Service) rehashBodies(ctx context.Context, shardID cluster.GroupID, chu
 		case errors.Is(outcome, chunk.ErrCorrupt):
 			corrupt = append(corrupt, describeDamage(chunks[index], true))
 		case errors.Is(outcome, chunk.ErrMissing):
-			absent = append(absent, chunks[index])
+			// The chunk may have been collected since its reference was read.
+			_, isReferenced, err := shard.GetChunk(s.config.Metadata, shardID, chunks[index].ID)
+			if err != nil {
+				return nil, nil, err
+			}
+			if isReferenced {
+				absent = append(absent, chunks[index])
+			}
 		case outcome != nil:
 			return nil, nil, outcome
 		}

@@ -254,3 +254,36 @@ func TestVerifyDoesNotReportAWriteThatJustSkippedAReplica(t *testing.T) {
 		require.Empty(t, verification.BadCopies)
 	})
 }
+
+// A page lists its references before it reads their bodies, and collection can delete both in between.
+func TestVerifyDoesNotReportChunksCollectedDuringItsPage(t *testing.T) {
+	// The count exceeds the 64 absent bodies for which a page waits.
+	const keyCount = 100
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, _, target := f.getShardMachines()
+		f.putObjects(leader, keyCount)
+		for index := range keyCount {
+			f.deleteObject(leader, formatKey(index))
+		}
+		f.requireHealed()
+		verification := requireAdminCall(t, leader, adminapi.StartVerify, adminapi.VerifyRequest{Node: target.Name})
+		reads := f.stallSegments(disktest.OpRead, target)
+		verifyError := make(chan error, 1)
+		go func() {
+			var err error
+			verification, err = simcluster.CallAdmin(t.Context(), leader, adminapi.ContinueVerify, verification)
+			verifyError <- err
+		}()
+		f.waitUntil("the page reads its bodies", time.Second, func() bool { return reads.waiterCount.Load() > 0 })
+		var offset time.Duration
+		f.waitUntil("the bodies are collected", 30*time.Second, func() bool {
+			offset += time.Minute
+			f.runMaintenance(t.Context(), offset)
+			return len(f.listBodies(target)) == 0
+		})
+		reads.release()
+		require.NoError(t, <-verifyError)
+		require.EqualValues(t, keyCount, verification.CopyCount)
+		require.Zero(t, verification.MissingCount)
+	})
+}
