@@ -34,7 +34,7 @@ Counting each identifier's uses outside tests found them.
 - Each backoff is one expression, `min(2*delay, limit)`, with its own reset rule. A shared type would be longer.
 - The two `byteSize` flag types accept different input: the server's takes `/s` and zero, and refuses a comma.
 - The `waitUntil` functions of the tests differ in their clock and in how they report a timeout.
-- `s3client.Sleep` returns the context's cause, and `async.Sleep` a boolean. `transport` still has a private `sleep`.
+- `s3client.Sleep` returns the context's cause, and `async.Sleep` a boolean.
 - No file was split. Most repeated runs of lines were import blocks and struct declarations.
 
 ## A fault that the review's test run found
@@ -43,4 +43,4 @@ Counting each identifier's uses outside tests found them.
 `wait-healed`. Without the review's changes it failed in 5 of 16 runs, four at a time on 16 shared cores. All seven
 copies that were reported belonged to chunks 0.74 to 1.03 s old and had a row in the missing set. They were new writes
 whose third copy had not reached the rebuilt node. Backfill fetches such a body after 1 to 2 s, but `repair.Inspect`
-waited only 0.6 s for it and did not request it.
+waited only 0.6 s for it and did not request it. It now leaves out the writes that are still in their grace period.

@@ -169,6 +169,8 @@ func TestBodiesOverBudgetAreRefusedWhileMetadataIsServed(t *testing.T) {
 		require.NoError(t, f.callServer(transport.ClassBody, "echo", 1000))
 		require.NoError(t, f.pingServer())
 
+		// A reset during the handshake of a further body connection would start the dial backoff.
+		synctest.Wait()
 		f.Network.ResetConnections(clientHost)
 		synctest.Wait()
 		require.NoError(t, f.callServer(transport.ClassBody, "echo", 2<<20))

@@ -49,7 +49,7 @@ func TestSchedules(t *testing.T) {
 			t.Parallel()
 			output, err := runInProcess(t.Context(), seed)
 			if isEndedByFailedDatabase(output) {
-				t.Skip("Pebble panicked in a node that had already exited after an injected sync error")
+				t.Skip("Pebble panicked after an injected sync error, which ends a real node but cannot be confined to a simulated one")
 			}
 			if err != nil {
 				lines := strings.Split(output, "\n")
@@ -75,9 +75,14 @@ func runInProcess(ctx context.Context, seed uint64) (string, error) {
 
 // isEndedByFailedDatabase recognizes a limit of the simulation. A real process is gone after a failed sync of
 // its metadata. A simulated one still closes its components, and Pebble may panic at one of their writes.
+// If the sync belongs to a log rotation, the panic is how Pebble stops the node, and it stops the other nodes too.
 func isEndedByFailedDatabase(output string) bool {
 	log, trace, _ := strings.Cut(output, "\npanic: ")
 	firstGoroutine, _, _ := strings.Cut(trace, "\ncreated by ")
-	return strings.Contains(log, "fatal commit error: "+disktest.ErrInjected.Error()) && !strings.Contains(log, "FAILURE") &&
-		(strings.Contains(firstGoroutine, "pebble/v2.(*DB).commitWrite(") || strings.Contains(firstGoroutine, "pebble/v2.(*DB).rotateWAL("))
+	injected := disktest.ErrInjected.Error()
+	isRotation := strings.Contains(firstGoroutine, "pebble/v2.(*DB).rotateWAL(")
+	isAfterExit := strings.Contains(log, "fatal commit error: "+injected) &&
+		(isRotation || strings.Contains(firstGoroutine, "pebble/v2.(*DB).commitWrite("))
+	panicValue, _, _ := strings.Cut(trace, "\n")
+	return !strings.Contains(log, "FAILURE") && (isAfterExit || isRotation && strings.Contains(panicValue, injected))
 }
