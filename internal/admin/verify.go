@@ -55,16 +55,57 @@ func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyReques
 		BadCopies: []adminapi.BadCopy{}, Pending: []adminapi.VerifyCursor{}, Failed: []adminapi.VerifyCursor{},
 	}
 	for _, shard := range o.ListGroups()[1:] {
-		for _, node := range shard.ListNodes() {
-			name := health.GetNodeName(o.Map, node)
-			isRebuilding := shard.Placement.Reason == cluster.MoveRebuild && slices.Contains(shard.Placement.Nodes, node)
-			if (isRebuilding || shard.Membership.IsVoter(shard.Membership.FindMember(node))) && (request.Node == "" || request.Node == name) {
-				v.Pending = append(v.Pending, adminapi.VerifyCursor{Node: name, NodeID: uint64(node), Shard: uint32(shard.ID)})
+		for _, cursor := range listCursors(o.Map, shard) {
+			if request.Node == "" || request.Node == cursor.Node {
+				v.Pending = append(v.Pending, cursor)
 				v.ExpectedCopyCount += shard.GetNewestReport().ChunkCount
 			}
 		}
 	}
 	return v, nil
+}
+
+// listCursors returns a cursor at the start of each replica of shard that is expected to be complete.
+func listCursors(m *cluster.Map, shard *health.Group) (cursors []adminapi.VerifyCursor) {
+	var nodeIDs []uint64
+	for _, node := range shard.ListNodes() {
+		isRebuilding := shard.Placement.Reason == cluster.MoveRebuild && slices.Contains(shard.Placement.Nodes, node)
+		if isRebuilding || shard.Membership.IsVoter(shard.Membership.FindMember(node)) {
+			nodeIDs = append(nodeIDs, uint64(node))
+		}
+	}
+	for _, id := range nodeIDs {
+		name := health.GetNodeName(m, cluster.NodeID(id))
+		cursors = append(cursors, adminapi.VerifyCursor{Node: name, NodeID: id, Shard: uint32(shard.ID), ShardNodeIDs: nodeIDs})
+	}
+	return cursors
+}
+
+// followMoves replaces each failed cursor whose replica has moved with cursors on the shard's new nodes.
+func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
+	o, err := s.observe(ctx, reportTimeout)
+	if err != nil {
+		return // The cursors stay failed.
+	}
+	cursorsByShard := map[uint32][]adminapi.VerifyCursor{}
+	for _, shard := range o.ListGroups()[1:] {
+		cursorsByShard[uint32(shard.ID)] = listCursors(o.Map, shard)
+	}
+	v.Failed = slices.DeleteFunc(v.Failed, func(failed adminapi.VerifyCursor) (hasMoved bool) {
+		current := cursorsByShard[failed.Shard]
+		if slices.ContainsFunc(current, failed.IsSameReplica) {
+			return false
+		}
+		for _, cursor := range current {
+			if !slices.Contains(failed.ShardNodeIDs, cursor.NodeID) {
+				hasMoved = true
+				if (v.Node == "" || v.Node == cursor.Node) && !slices.ContainsFunc(v.Pending, cursor.IsSameReplica) {
+					v.Pending = append(v.Pending, cursor)
+				}
+			}
+		}
+		return hasMoved
+	})
 }
 
 // ContinueVerify advances the pending replicas for a few seconds, on all their nodes at once. It modifies v.
@@ -89,7 +130,11 @@ func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (
 		}
 		step.queues[cursor.NodeID] = append(step.queues[cursor.NodeID], cursor)
 	}
+	failedCount := len(v.Failed)
 	step.run(ctx)
+	if len(v.Failed) > failedCount {
+		s.followMoves(ctx, v)
+	}
 	return v, ctx.Err()
 }
 

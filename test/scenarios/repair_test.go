@@ -287,3 +287,23 @@ func TestVerifyDoesNotReportChunksCollectedDuringItsPage(t *testing.T) {
 		require.Zero(t, verification.MissingCount)
 	})
 }
+
+func TestVerifyFollowsAMovedReplicaButNotAnAbsentOne(t *testing.T) {
+	const keyCount = 3
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, drained, stopped := f.getShardMachines()
+		f.putObjects(leader, keyCount)
+		f.requireHealed()
+		verification := requireAdminCall(t, leader, adminapi.StartVerify, adminapi.VerifyRequest{})
+		requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: drained.Name, IsSet: true})
+		f.waitUntil("the drained node has no body", healTimeout, func() bool { return len(f.listBodies(drained)) == 0 })
+		stopped.Stop()
+		for len(verification.Pending) > 0 {
+			verification = requireAdminCall(t, leader, adminapi.ContinueVerify, *verification)
+		}
+		require.EqualValues(t, 2*keyCount, verification.CopyCount)
+		require.Len(t, verification.Failed, 1)
+		require.Equal(t, stopped.Name, verification.Failed[0].Node)
+		f.startMachines(stopped)
+	})
+}

@@ -33,9 +33,16 @@ type VerifyCursor struct {
 	Node   string `json:"node"`
 	NodeID uint64 `json:"node_id"`
 	Shard  uint32 `json:"shard"`
+	// ShardNodeIDs are the nodes that had the shard's replicas when the cursor was created.
+	ShardNodeIDs []uint64 `json:"shard_node_ids,omitempty"`
 	// After is the ID of the last verified chunk.
 	After []byte `json:"after,omitempty"`
 	Error string `json:"error,omitempty"`
+}
+
+// IsSameReplica reports whether both cursors name the same node and shard.
+func (c VerifyCursor) IsSameReplica(other VerifyCursor) bool {
+	return c.NodeID == other.NodeID && c.Shard == other.Shard
 }
 
 // ChunkName identifies a chunk and the object that it belongs to.
