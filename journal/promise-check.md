@@ -39,12 +39,72 @@ second 50 and use all six. The client reaches both sides of every partition.
 P4 runs on a second cluster of the same kind: 30 s of baseline, a wipe at the default cap, and a second wipe at
 `repair-rate 20MiB`. Each node's upload counter is sampled four times a second.
 
+## Results
+
+The final run used "Record the method and the findings of the promise check", whose last product change is "Follow a
+replica that moves during a verification". Two earlier runs of the schedule, on "Add the README and tidy the module
+file" and "Do not report a collected chunk as missing", also lost no write and gave no wrong answer.
+
+| Promise | Verdict | Figures of the final run |
+|---|---|---|
+| P1: an acknowledged write survives | held | 46,500 keys of `load` and every key of the histories were read back; none was lost. |
+| P2: a read is current and exact | held | 594,602 operations in four histories are linearizable; Porcupine decided three of them (see below). No wrong answer in 212,500 checked GETs. |
+| P3: a minority refuses | held | None of 3,901 requests to a node that was cut off succeeded. Clients that waited got a 503 within 11.1 s. With two nodes cut off, no key was served on both sides. |
+| One failed node only delays the others' clients | held | No request of the clients with a 20 s timeout failed. The slowest took 2.1 s. |
+| P4: latency within twice the baseline | held, with little margin at p99 | Worst ratios 1.26 at p50 and 1.87 at p99. |
+| P4: upload under the cap | held | At most 19.5 MiB/s in any sampled second at a cap of 20. |
+| P5: every copy within ten minutes | held | Healed at most 25 s after each fault that the node could notice, and 15 s after the last. `verify` found 604,209 good copies and no bad one. |
+| A wiped node needs only its usual command | held | In every wipe. |
+| I8: no clock is trusted for safety | held | None of 32,982 operations failed around the jumps. Both skewed nodes' own histories pass. |
+| README | held | From a fresh clone: `kavrel dev`, `aws s3 mb`, `aws s3 sync`, `kavrel status` and `go test ./...` (85 s). |
+
+On an earlier commit, a policy and an ACL grant got NotImplemented, a read-only key for one bucket could neither delete
+nor list another, and the macOS binary built.
+
+### Latency during a rebuild
+
+Each cell is p50 / p99 over the baseline's, on all shards. The wiped node held 2.1-2.5 GiB, and 3.6 GiB in the second wipe.
+
+| Commit | Load | Default cap: heal | PUT | GET | 20 MiB/s: heal | PUT | GET |
+|---|---|---|---|---|---|---|---|
+| "Add the README and tidy the module file" | A | 12 s | 1.17 / 1.27 | 1.14 / 1.55 | 39 s | 1.21 / 1.58 | 1.18 / 1.47 |
+| "Fence the absent leader in a start-up check of five voters" | A | 11 s | 1.13 / 1.26 | 1.16 / 1.75 | 38 s | 1.16 / 1.37 | 1.15 / 1.33 |
+| "Do not report a collected chunk as missing" | B | 25 s | 1.01 / 0.94 | 1.02 / 0.76 | 37 s | 1.00 / 1.75 | 1.06 / 1.38 |
+| final | B | 24 s | 1.03 / 1.22 | 1.03 / 1.47 | 37 s | 1.21 / 1.75 | 1.26 / 1.87 |
+| final | A | 17 s | 1.23 / 1.09 | 1.21 / 1.20 | 38 s | 1.01 / 0.98 | 1.02 / 0.95 |
+
+A is 200 PUT/s and 500 GET/s of 64-256 KiB. B is 800 PUT/s and 1,000 GET/s of 48 KiB. No request failed. The baseline is
+noisy: against the 43 s between its two wipes, the third row's second wipe has p99 ratios of 2.35 and 2.15, above the bound.
+
+### Soak
+
+The soaks shared one 8-core machine. The 30-minute ones ran on "Add the README and tidy the module file".
+
+| Soak | RSS per node | Goroutines | Descriptors | Disk |
+|---|---|---|---|---|
+| 30 min; 5,000 keys, 48 overwrites, 12 deletes and 200 GETs a second; three nodes, `--memory 512MiB` | 394 MiB at minute 6, 398 at the end | 164-184 | 43 to 56 | Bodies per node: 1,425 MiB at minute 6, 1,618 at the end. Metadata: 64 to 74 MiB. |
+| 30 min; `faults --kinds none --interval 50ms`; five nodes, 2 GiB | 463 MiB at minute 8, 721 at the end | 187-213 | 50 to 77 | Grows, because 15% of the operations add a key. |
+
+With a fixed set of keys, memory and goroutines level off. Disk use stops following the writes at minute 5, but still
+creeps by 8 MiB a minute, 4% of the write rate; a segment's headers stay until it is empty, which may explain it. Descriptors
+grow slowly too, and the cache of segment files bounds its share at 256. With growing data, memory had not levelled off, at a
+third of its budget. Thirty minutes do not show where these three end.
+
+## Not checked
+
+- A 30-minute soak on the final commit.
+- P4 on the rebuilding shards alone, or at saturation. P5 with a backlog above 4 GiB.
+- Rot that only the scrub finds, torn 4 KiB blocks, full or hanging disks, and replacement after `replace-after`.
+- Multipart uploads, versioning and lifecycle under faults, and the commands of the pages under `docs/`.
+
 ## Faults found
 
 1. **`verify` reported collected chunks as missing.** The soak with faults failed after 14 minutes with "142 missing", all
    overwritten versions about five minutes old. A page lists references and then reads bodies, and collection can delete
    both in between. Up to 64 absent bodies were checked again, but more were taken for a backlog. Shorter runs never reach
-   collection. Fixed by "Do not report a collected chunk as missing".
+   collection. The soak without faults, on the same commit, ended the same way with 2,586 missing; its listed keys were
+   also old contended ones. Fixed by "Do not report a collected chunk as missing". On the final commit, four
+   verifications passed while 43,000 copies were collected.
 2. **`verify` failed when a replica moved.** The rebalance after a rebuild removed eight replicas during a verification,
    which then called them unreadable. Fixed by "Follow a replica that moves during a verification". A verification that
    starts during a joint configuration can still report the outgoing replica as unread.
