@@ -84,6 +84,9 @@ The soaks shared one 8-core machine. The 30-minute ones ran on "Add the README a
 |---|---|---|---|---|
 | 30 min; 5,000 keys, 48 overwrites, 12 deletes and 200 GETs a second; three nodes, `--memory 512MiB` | 394 MiB at minute 6, 398 at the end | 164-184 | 43 to 56 | Bodies per node: 1,425 MiB at minute 6, 1,618 at the end. Metadata: 64 to 74 MiB. |
 | 30 min; `faults --kinds none --interval 50ms`; five nodes, 2 GiB | 463 MiB at minute 8, 721 at the end | 187-213 | 50 to 77 | Grows, because 15% of the operations add a key. |
+| 25 min; `faults --seed 2 --interval 50ms`, with the fix of fault 1 below | 113-529 MiB; restarts reset it | 217-289 | 63-110 | Grows likewise. |
+
+The last one repeats the seed that failed at its 127th fault, and passes: 216 faults and 422,199 operations.
 
 With a fixed set of keys, memory and goroutines level off. Disk use stops following the writes at minute 5, but still
 creeps by 8 MiB a minute, 4% of the write rate; a segment's headers stay until it is empty, which may explain it. Descriptors
