@@ -59,8 +59,14 @@ Version IDs and the IDs of pending attempts can still be reused. An attempt is a
 
 ## The null version as a listing marker
 
-The marker `null` loses its position when that version is deleted, which tools that empty a bucket do after each page.
-Keeping a tombstone would leak a row per key. The next marker is now the version's sequence, which needs no row.
+The marker `null` lost its position when that version was deleted, which tools that empty a bucket do after each page.
+The next marker is therefore the version's sequence, which needs no row. A client that builds its marker from the last
+entry still sends `null`, and got the key's newer versions again.
+
+A tombstone was first rejected for leaking a row per key. But a null version is the oldest of its key unless versioning
+was suspended, and then nothing of the key follows it. So only a null version with older versions leaves a row, which
+goes with the key's last version. Deleting that last version costs one more point lookup. A null version that is
+replaced between two pages stays ambiguous, because the marker then names a version that exists.
 
 ## Slow copies
 

@@ -33,7 +33,8 @@ const (
 	tablePin table = 'i'
 	// tableManifest maps (content ID, end offset, page index) to a page of a multipart version's parts.
 	tableManifest table = 'm'
-	// tableNull maps (name) to the sequence of the key's null version, while that is in tableHistory.
+	// tableNull maps (name) to the sequence of the key's null version, while that is in tableHistory. If a null
+	// version is deleted before older versions, the row locates it as a listing marker until the key has no version.
 	tableNull table = 'n'
 	// tableObject maps (name) to the versionRow of the current version, unless that is a delete marker.
 	tableObject table = 'o'

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"math"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,12 +59,14 @@ func (l *listing) findMarkerSequence() object.Sequence {
 	if marker.VersionID != object.NullVersionID {
 		return object.Sequence(marker.VersionID)
 	}
-	if row := l.findByID(name{l.bucket, marker.Key}, object.NullVersionID); row != nil {
+	n := name{l.bucket, marker.Key}
+	if row := l.findByID(n, object.NullVersionID); row != nil {
 		return row.Sequence
 	}
-	// The client made this marker itself, and the position of a deleted null version is unknown.
-	// Repeating versions of its key is better than omitting some.
-	return math.MaxUint64
+	// A deleted null version has no row in tableNull if it was the oldest, and zero skips the rest of its key.
+	var sequence object.Sequence
+	l.get(tableNull.makeNameKey(l.shard, n), &sequence)
+	return sequence
 }
 
 // makeStartKey returns the lowest key in source that can follow the query's marker.

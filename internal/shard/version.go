@@ -157,11 +157,19 @@ func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epo
 func (t *transaction) removeVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
 	t.discardVersion(n, row, dueEpoch)
 	t.state.DeletedUnixMilli = max(t.state.DeletedUnixMilli, row.ModifiedUnixMilli)
-	if row.IsNoncurrent {
+	if row.IsNoncurrent && row.HasVersionID {
 		return
 	}
-	if older := t.findInHistory(n, row.Sequence); older != nil {
+	older, nullKey := t.findInHistory(n, row.Sequence), tableNull.makeNameKey(t.shard, n)
+	if older != nil && !row.HasVersionID {
+		t.set(nullKey, row.Sequence)
+	}
+	switch {
+	case row.IsNoncurrent:
+	case older != nil:
 		t.setNoncurrent(n, older, false, 0)
+	case t.get(nullKey, nil):
+		t.delete(nullKey)
 	}
 }
 

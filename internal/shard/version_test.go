@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,6 +97,38 @@ func TestVersionListingSurvivesDeletionOfItsMarker(t *testing.T) {
 		if expected != retained {
 			f.delete("key", expected)
 		}
+	}
+}
+
+func TestLiteralNullMarkerRepeatsNoVersionAfterItsDeletion(t *testing.T) {
+	// Each character is one version of the key, newest first: v has a version ID, and n is the null version.
+	for _, layout := range []string{"n", "vn", "nv", "vvnvv"} {
+		t.Run(layout, func(t *testing.T) {
+			f := newFixture(t)
+			for _, kind := range slices.Backward([]byte(layout)) {
+				f.setVersioning(map[byte]cluster.Versioning{'v': cluster.VersioningEnabled, 'n': cluster.VersioningSuspended}[kind])
+				f.put("key", 1)
+			}
+			f.put("later", 1)
+			entries := f.listAll(object.ListQuery{Kind: object.ListVersions, Limit: 2})
+			listAfterNull := func() (sequences []object.Sequence) {
+				query := object.ListQuery{Kind: object.ListVersions, Limit: 2, After: object.Marker{Key: "key", VersionID: object.NullVersionID}}
+				for _, entry := range f.listAll(query) {
+					sequences = append(sequences, entry.Version.Sequence)
+				}
+				return sequences
+			}
+			expected := listAfterNull()
+			require.Len(t, expected, len(layout)-strings.Index(layout, "n"))
+			f.delete("key", object.NullVersionID)
+			require.Equal(t, expected, listAfterNull())
+			require.ErrorIs(t, f.get("key", object.NullVersionID).Error, object.ErrNoSuchVersion)
+
+			for _, entry := range entries {
+				f.delete(entry.Key, entry.Version.GetVersionID())
+			}
+			require.Empty(t, f.dumpRows(tableNull.makeKey(testShard)))
+		})
 	}
 }
 
