@@ -110,7 +110,8 @@ third of its budget. Thirty minutes do not show where these three end.
    verifications passed while 43,000 copies were collected.
 2. **`verify` failed when a replica moved.** The rebalance after a rebuild removed eight replicas during a verification,
    which then called them unreadable. Fixed by "Follow a replica that moves during a verification". A verification that
-   starts during a joint configuration can still report the outgoing replica as unread.
+   started during a joint configuration listed both voter sets, so no new replica explained the removal of the outgoing
+   one. It lists only the new voters since "Leave the outgoing voter out of a verification".
 3. **`go test ./...` failed once from a fresh clone**, in `TestThreeNodesAreWipedInTurnUnderLoad`, with one copy missing
    under load. It matches the fault that "Do not report a write in its grace period as missing" fixed at the same time.
 

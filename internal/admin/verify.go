@@ -37,6 +37,7 @@ func (s *Server) Verify(ctx context.Context, request *adminapi.VerifyRequest) (*
 
 // StartVerify lists the replicas to verify: the voters, and the targets that should already be voters.
 // Learners of planned moves and retiring members are left out, because they are not expected to be complete.
+// The outgoing voter of a joint configuration is retiring too, and may be removed at any time.
 func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyRequest) (*adminapi.Verification, error) {
 	o, err := s.observe(ctx, reportTimeout)
 	if err != nil {
@@ -70,7 +71,7 @@ func listCursors(m *cluster.Map, shard *health.Group) (cursors []adminapi.Verify
 	var nodeIDs []uint64
 	for _, node := range shard.ListNodes() {
 		isRebuilding := shard.Placement.Reason == cluster.MoveRebuild && slices.Contains(shard.Placement.Nodes, node)
-		if isRebuilding || shard.Membership.IsVoter(shard.Membership.FindMember(node)) {
+		if isRebuilding || slices.Contains(shard.Membership.Voters, shard.Membership.FindMember(node)) {
 			nodeIDs = append(nodeIDs, uint64(node))
 		}
 	}
