@@ -70,9 +70,21 @@ replaced between two pages stays ambiguous, because the marker then names a vers
 
 ## Slow copies
 
-After 15 s a copy sends 200 and whitespace. The version ID is a header and is not known until the commit, so such a
-response lacks it. Starting at once would lose it for every copy; 15 s is meant to stay within a 30 s read timeout. With
-the interval set to 1 ms, the copies of the AWS CLI, boto3, rclone and minio-go in `test/clients` all passed.
+After 15 s a copy sends 200 and whitespace, to stay within a 30 s read timeout. With the interval set to 1 ms, the copies
+of the AWS CLI, boto3, rclone and minio-go in `test/clients` all passed. The version ID is a header and was not known until
+the commit, so such a response lacked it. These options were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Interim 1xx responses, or a trailer | They depend on each client and proxy, and SDKs read the ID from the header. |
+| No whitespace in buckets with versioning | A copy that outlasts the read timeout could never finish. |
+| A version ID that the gateway chooses | The ID is no longer the position, so it needs an index and a tombstone for listing markers. |
+| Reserve a sequence with a log entry before the header is sent | Chosen. It stores nothing, and a fast copy pays nothing. |
+
+Versions are ordered by sequence, so the commit is refused if the key has gained a newer version since the reservation.
+The commit has a random request ID, because a remembered result would name another version than the header. An SDK's retry
+after a lost response therefore adds a second version. The whitespace ends before the commit starts, so no header can be
+sent while the ID is undecided.
 
 ## Operation times
 

@@ -177,6 +177,8 @@ func (u *upload) setDigests(body object.Body) error {
 	etag, checksum := hex.EncodeToString(sum), body.Reader.GetChecksum()
 	if put := u.command.Put; put != nil {
 		put.ETag, put.Checksum = etag, checksum
+		// The remembered result of an earlier attempt would have another version ID than the client was told.
+		u.command.IsRequestIDDerived = u.command.IsRequestIDDerived && put.ReservedID == 0
 	} else {
 		u.command.PutPart.ETag, u.command.PutPart.Checksum = etag, checksum
 	}

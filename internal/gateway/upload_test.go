@@ -153,6 +153,20 @@ func TestDerivedRequestIDCoversContent(t *testing.T) {
 	})
 }
 
+func TestRetryWithAnotherReservedIDGetsThatID(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.bucket = &cluster.Bucket{ID: 8, Versioning: cluster.VersioningEnabled}
+		for range 2 {
+			reservation, err := c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Key: "key", ReserveVersion: &object.ReserveVersion{}})
+			require.NoError(t, err)
+			command := &object.Command{Key: "key", Put: &object.Put{ReservedID: reservation.VersionID}, RequestID: object.RequestID{1}, IsRequestIDDerived: true}
+			result, err := c.gateway.Upload(t.Context(), c.bucket, command, object.Body{Reader: plainReader{bytes.NewReader([]byte("one"))}, Size: 3})
+			require.NoError(t, getResultError(result, err))
+			require.Equal(t, reservation.VersionID, result.VersionID)
+		}
+	})
+}
+
 func TestFailoverIsOnlyADelay(t *testing.T) {
 	faults := map[string]func(*fakeCluster){
 		"crash":   func(c *fakeCluster) { c.Hosts[0].Crash() },

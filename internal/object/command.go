@@ -49,6 +49,7 @@ type Command struct {
 	PutPart         *PutPart         `cbor:"14,keyasint,omitempty"`
 	CompleteUpload  *CompleteUpload  `cbor:"15,keyasint,omitempty"`
 	AbortUpload     *AbortUpload     `cbor:"16,keyasint,omitempty"`
+	ReserveVersion  *ReserveVersion  `cbor:"25,keyasint,omitempty"`
 
 	SyncBucket   *SyncBucket   `cbor:"17,keyasint,omitempty"`
 	SealBucket   *SealBucket   `cbor:"18,keyasint,omitempty"`
@@ -98,7 +99,14 @@ type Put struct {
 	// Attributes.Lock must already include the bucket's default: see Lock.WithDefaultRetention.
 	Attributes Attributes `cbor:"4,keyasint,omitempty"`
 	Conditions Conditions `cbor:"5,keyasint,omitempty"`
+	// ReservedID, unless zero, is the result of a ReserveVersion. The new version gets that ID, or the command is
+	// refused with ErrVersionChanged. A gateway reads it only after the end of the body.
+	ReservedID VersionID `cbor:"6,keyasint,omitempty"`
 }
+
+// ReserveVersion allocates the ID of a version before its commit, and stores nothing.
+// The result has VersionID if versioning is enabled.
+type ReserveVersion struct{}
 
 // Delete deletes up to MaxPageSize keys or versions. The result has one element of Deleted for each item.
 type Delete struct {

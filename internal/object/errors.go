@@ -52,7 +52,8 @@ var (
 	ErrBucketSealed = newRefusal("BucketSealed", "The bucket is being deleted.")
 	// ErrNoSuchAttempt means that the pending attempt was aborted, expired or committed.
 	ErrNoSuchAttempt = newRefusal("NoSuchAttempt", "The upload attempt no longer exists.")
-	// ErrVersionChanged means that the version named by ReplaceMetadata is no longer current.
+	// ErrVersionChanged means that the version named by ReplaceMetadata is no longer current,
+	// or that a newer version or a change of versioning has superseded Put.ReservedID.
 	ErrVersionChanged = newRefusal("VersionChanged", "The object changed during the request.")
 	// ErrCopyRequired means that ReplaceMetadata would have to keep the old version, so the data must be copied.
 	ErrCopyRequired = newRefusal("CopyRequired", "The new version needs its own chunks.")

@@ -83,12 +83,14 @@ func (s *copySource) checkResult(result *object.QueryResult) error {
 }
 
 // streamCopy pipes the selected bytes of one version of source into store, which runs on another goroutine
-// and selects the checksum algorithm of payload.
-func (r *request) streamCopy(source *copySource, byteRange *object.Range, store func(*object.Version, *payloadReader) error) error {
-	defer r.startKeepAlive()()
+// and selects the checksum algorithm of payload. If the response starts before the commit, prepareHeader runs first,
+// and returns before payload ends.
+func (r *request) streamCopy(
+	source *copySource, byteRange *object.Range, prepareHeader func() error, store func(*object.Version, *payloadReader) error,
+) error {
 	pipeReader, pipeWriter := io.Pipe()
 	var storeErrors chan error
-	var sourceVersionID string
+	stopKeepAlive := func() {}
 	query := source.newQuery(object.GetQuery{Range: byteRange})
 	err := r.server.backend.Download(r.ctx, source.bucket, query, func(result *object.QueryResult) (io.Writer, error) {
 		switch err := source.checkResult(result); {
@@ -99,7 +101,14 @@ func (r *request) streamCopy(source *copySource, byteRange *object.Range, store 
 		case result.Length > maxUploadBytes:
 			return nil, object.ErrInvalidRequest.WithMessage("The copy source is larger than 5 GiB; copy it in parts.")
 		}
-		sourceVersionID = formatVersionID(source.bucket, result.Version)
+		r.setHeader("X-Amz-Copy-Source-Version-Id", formatVersionID(source.bucket, result.Version))
+		stopKeepAlive = r.startKeepAlive(func() bool {
+			err := prepareHeader()
+			if err != nil {
+				pipeWriter.CloseWithError(err)
+			}
+			return err == nil
+		})
 		payload := &payloadReader{source: pipeReader, size: result.Length, maxSize: maxUploadBytes}
 		version := result.Version
 		storeErrors = make(chan error, 1)
@@ -109,13 +118,11 @@ func (r *request) streamCopy(source *copySource, byteRange *object.Range, store 
 		}()
 		return pipeWriter, nil
 	})
+	stopKeepAlive()
 	// A failure of the download reaches store through the pipe, so the result of store is the result of both.
 	pipeWriter.CloseWithError(err)
 	if storeErrors != nil {
 		err = <-storeErrors
-	}
-	if err == nil {
-		r.setHeader("X-Amz-Copy-Source-Version-Id", sourceVersionID)
 	}
 	return err
 }
@@ -180,9 +187,10 @@ func copyObject(r *request) error {
 		}
 	}
 	var document copyResult
-	err = r.streamCopy(c.source, nil, func(version *object.Version, payload *payloadReader) error {
+	put := &object.Put{Conditions: c.conditions}
+	err = r.streamCopy(c.source, nil, func() error { return r.reserveVersionID(put) }, func(version *object.Version, payload *payloadReader) error {
 		payload.setAlgorithm(cmp.Or(c.algorithm, version.Checksum.Algorithm))
-		put := &object.Put{Attributes: c.mergeAttributes(version), Conditions: c.conditions}
+		put.Attributes = c.mergeAttributes(version)
 		// A change of metadata must not bring back data that a concurrent upload has replaced.
 		pinsSource := isOntoItself && c.conditions == object.Conditions{}
 		if pinsSource {
@@ -200,6 +208,20 @@ func copyObject(r *request) error {
 		return err
 	}
 	return r.writeXML("CopyObjectResult", document)
+}
+
+// reserveVersionID sets the version ID header before put is committed.
+func (r *request) reserveVersionID(put *object.Put) error {
+	if r.bucket.GetTargetVersioning() != cluster.VersioningEnabled {
+		return nil
+	}
+	// The request ID is not derived, because a retry after ErrVersionChanged needs a new reservation.
+	result, err := unwrapResult(r.server.backend.Mutate(r.ctx, r.bucket, &object.Command{Key: r.key, ReserveVersion: &object.ReserveVersion{}}))
+	if err == nil {
+		put.ReservedID = result.VersionID
+		r.setHeader(versionIDHeader, result.VersionID.String())
+	}
+	return err
 }
 
 // replaceMetadata copies an object onto itself without moving its data, or returns object.ErrCopyRequired.
@@ -246,7 +268,7 @@ func uploadPartCopy(r *request) error {
 		return err
 	}
 	var result *object.Result
-	err = r.streamCopy(source, byteRange, func(_ *object.Version, payload *payloadReader) (err error) {
+	err = r.streamCopy(source, byteRange, func() error { return nil }, func(_ *object.Version, payload *payloadReader) (err error) {
 		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)
 		result, err = r.runUpload(&object.Command{PutPart: part}, object.Body{Reader: payload, Size: payload.size})
 		return err

@@ -3,19 +3,16 @@ package s3api
 import (
 	"encoding/xml"
 	"io"
-	"maps"
 	"net/http"
 	"time"
 )
 
 // startKeepAlive keeps a slow operation within the client's read timeout until stop is called. After the server's
-// keepAliveInterval it sends the status 200, and then a space per interval. As on AWS, the document that follows may
-// be an error, which SDKs detect by its root element. Headers that the operation sets are lost in that case.
+// keepAliveInterval it calls prepareHeader and, if that returns true, sends the status 200 and then a space per
+// interval. As on AWS, the document that follows may be an error, which SDKs detect by its root element.
 //
-// The caller may set headers before it calls stop, but must not write the response.
-func (r *request) startKeepAlive() (stop func()) {
-	sentHeader := r.responseHeader
-	r.responseHeader = http.Header{}
+// Only prepareHeader may use the response until stop has returned. Headers that are set later may be lost.
+func (r *request) startKeepAlive(prepareHeader func() bool) (stop func()) {
 	stopped, finished := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(finished)
@@ -28,8 +25,11 @@ func (r *request) startKeepAlive() (stop func()) {
 			case <-ticker.C:
 			}
 			if !r.isKeptAlive {
+				if !prepareHeader() {
+					return
+				}
 				r.isKeptAlive = true
-				sentHeader.Set("Content-Type", xmlContentType)
+				r.setHeader("Content-Type", xmlContentType)
 			}
 			r.refreshWriteDeadline()
 			// A failed write cancels the request's context.
@@ -41,7 +41,5 @@ func (r *request) startKeepAlive() (stop func()) {
 	return func() {
 		close(stopped)
 		<-finished
-		maps.Copy(sentHeader, r.responseHeader)
-		r.responseHeader = sentHeader
 	}
 }

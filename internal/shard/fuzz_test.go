@@ -39,6 +39,7 @@ func (f *fixture) populate() []*object.Command {
 		{Expire: &object.Expire{Versions: []object.ExpiredVersion{{Key: "key", Sequence: null.Sequence, Revision: 1}}}},
 		{ExpireAttempts: &object.ExpireAttempts{Attempts: []object.AttemptID{attempt}}},
 		{CollectGarbage: &object.CollectGarbage{}},
+		{ReserveVersion: &object.ReserveVersion{}},
 	} {
 		commands = append(commands, f.newCommand("key", command))
 	}

@@ -163,6 +163,8 @@ func (t *transaction) executeOnBucket() *object.Result {
 		return newFailure(newKeyError(command.Key))
 	case command.Put != nil:
 		return t.put(command.Put)
+	case command.ReserveVersion != nil:
+		return t.reserveVersion()
 	case command.PutPart != nil:
 		return t.putPart(command.PutPart)
 	case command.AppendChunks != nil:

@@ -35,6 +35,9 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 		return newFailure(failure)
 	}
 	row := &versionRow{Epoch: t.state.Epoch}
+	if row.Sequence = object.Sequence(operation.ReservedID); row.Sequence != 0 && !t.isReservationValid(row.Sequence, write.current) {
+		return newFailure(object.ErrVersionChanged)
+	}
 	row.Size, row.ETag, row.Checksum, row.Attributes = size, operation.ETag, operation.Checksum, operation.Attributes
 	if content.Attempt != 0 || len(content.Chunks) > maxInlineChunks {
 		row.Pin = t.storePin(object.Pin{ContentID: uint64(t.commitAttempt(content))})
@@ -48,6 +51,19 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 	return t.addVersion(write, row)
 }
 
+func (t *transaction) reserveVersion() *object.Result {
+	if t.bucket.Versioning != cluster.VersioningEnabled {
+		return &object.Result{}
+	}
+	return &object.Result{VersionID: object.VersionID(t.allocateSequence())}
+}
+
+// isReservationValid reports whether a new version can have sequence as its ID and still follow current, which may be nil.
+func (t *transaction) isReservationValid(sequence object.Sequence, current *versionRow) bool {
+	return t.bucket.Versioning == cluster.VersioningEnabled && uint64(sequence) < t.lastSequence &&
+		(current == nil || current.Sequence < sequence)
+}
+
 func (t *transaction) replaceMetadata(operation *object.ReplaceMetadata) *object.Result {
 	write, failure := t.prepareConditionalWrite(&operation.Conditions)
 	switch {
@@ -59,7 +75,7 @@ func (t *transaction) replaceMetadata(operation *object.ReplaceMetadata) *object
 		return newFailure(object.ErrCopyRequired)
 	}
 	row := *write.current
-	row.Attributes = operation.Attributes
+	row.Sequence, row.Attributes = 0, operation.Attributes
 	// The new row takes over the content, so discarding the old row must not release it.
 	write.replaced.Chunks, write.replaced.Pin = nil, object.Pin{}
 	result := t.addVersion(write, &row)

@@ -196,9 +196,12 @@ func (t *transaction) prepareWrite(n name, current *versionRow) (versionWrite, *
 	return write, nil
 }
 
-// addVersion makes row the current version. It sets the row's sequence, version ID and modification time.
+// addVersion makes row the current version. It sets the row's version ID and modification time,
+// and its sequence if that is zero.
 func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Result {
-	row.Sequence = object.Sequence(t.allocateSequence())
+	if row.Sequence == 0 {
+		row.Sequence = object.Sequence(t.allocateSequence())
+	}
 	row.HasVersionID = t.bucket.Versioning == cluster.VersioningEnabled
 	row.ModifiedUnixMilli = max(t.command.UnixMilli, t.state.DeletedUnixMilli)
 	if write.replaced != nil {

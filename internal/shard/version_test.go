@@ -132,6 +132,29 @@ func TestLiteralNullMarkerRepeatsNoVersionAfterItsDeletion(t *testing.T) {
 	}
 }
 
+func TestPutGetsItsReservedIDOrIsRefused(t *testing.T) {
+	f := newFixture(t)
+	reserveID := func() object.VersionID {
+		return f.run("key", object.Command{ReserveVersion: &object.ReserveVersion{}}).VersionID
+	}
+	newPut := func(id object.VersionID) *object.Command {
+		command := f.newPut("key", 1)
+		command.Put.ReservedID = id
+		return command
+	}
+	require.Zero(t, reserveID(), "versioning is off")
+	f.setVersioning(cluster.VersioningEnabled)
+	older, newer := reserveID(), reserveID()
+	f.put("other", 1)
+	require.Equal(t, newer, f.requireSuccess(newPut(newer)).VersionID)
+	for _, id := range []object.VersionID{older, newer, 1 << 62} {
+		f.requireFailure(newPut(id), object.ErrVersionChanged)
+	}
+	id := reserveID()
+	f.setVersioning(cluster.VersioningSuspended)
+	f.requireFailure(newPut(id), object.ErrVersionChanged)
+}
+
 func TestWriteOffRemovesTheOwnerOfAChunk(t *testing.T) {
 	f := newFixture(t)
 	f.setVersioning(cluster.VersioningEnabled)
