@@ -24,7 +24,7 @@ const (
 	inspectPageSize  = 4096
 	inspectPageBytes = 128 << 20
 	rehashReadCount  = 4
-	// inFlightPollInterval and inFlightPollCount bound the wait for a body that may be on its way.
+	// inFlightPollInterval and inFlightPollCount bound the wait for a body that may be in flight.
 	inFlightPollInterval = 25 * time.Millisecond
 	inFlightPollCount    = 24
 	inFlightFetchPoll    = 4

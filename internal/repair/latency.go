@@ -14,6 +14,7 @@ const (
 	// before it. That period shows the latency of the present load without repair.
 	probeInterval  = 2 * time.Second
 	probeDrainTime = 50 * time.Millisecond
+	probeDuration  = probeDrainTime + latencyPeriod
 	// currentWeight is the share of a period in the moving average of the slowdown.
 	currentWeight = 0.5
 	// loadTimeout is how long after its last client operation a node counts as idle.
@@ -128,4 +129,10 @@ func (m *LatencyMonitor) advancePeriod(now time.Time) {
 func getProbeDelay(now time.Time) time.Duration {
 	probeStart := now.Add(probeDrainTime).Truncate(probeInterval)
 	return max(probeStart.Add(latencyPeriod).Sub(now), 0)
+}
+
+// getProbeTime returns how much of the time from start to end lies within probes.
+func getProbeTime(start, end time.Time) time.Duration {
+	begunCount := end.Add(probeDrainTime).Truncate(probeInterval).Sub(start.Add(probeDrainTime).Truncate(probeInterval)) / probeInterval
+	return getProbeDelay(start) + begunCount*probeDuration - getProbeDelay(end)
 }

@@ -41,9 +41,7 @@ type pacer struct {
 	// slowdowns, which are the sources', periodBodies and periodBytes are the observations of the running period.
 	slowdowns                 map[cluster.NodeID]float64
 	periodBodies, periodBytes float64
-	// periodProbeTime is the part of the running period in which fetches were paused.
-	periodProbeTime time.Duration
-	rebuild         rebuildState
+	rebuild                   rebuildState
 }
 
 // rebuildState is what the pacer has learned since it was last idle.
@@ -73,22 +71,20 @@ func (p *pacer) wait(ctx context.Context, byteCount int64) error {
 }
 
 func (p *pacer) waitForProbe(ctx context.Context) error {
-	if delay := p.beginProbe(); delay > 0 && !async.Sleep(ctx, delay) {
+	if delay := p.getPauseTime(); delay > 0 && !async.Sleep(ctx, delay) {
 		return ctx.Err()
 	}
 	return nil
 }
 
-// beginProbe returns the time for which fetches pause now, so that nodes can measure their latency without repair.
-func (p *pacer) beginProbe() time.Duration {
+// getPauseTime returns the time for which fetches pause now, so that nodes can measure their latency without repair.
+func (p *pacer) getPauseTime() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.rebuild.hasClientLoad {
 		return 0
 	}
-	delay := getProbeDelay(time.Now())
-	p.periodProbeTime = max(p.periodProbeTime, delay)
-	return delay
+	return getProbeDelay(time.Now())
 }
 
 // waitUrgently charges a fetch without waiting for its turn, so that the backlog yields to it.
@@ -129,14 +125,15 @@ func (p *pacer) recordProgress(bodyCount int, byteCount, backlogBytes, uploadLim
 	r.bodiesPerSecond += (p.periodBodies/elapsed.Seconds() - r.bodiesPerSecond) * weight
 	r.peakBacklogBytes = max(r.peakBacklogBytes, backlogBytes)
 	floor := max(min(float64(r.peakBacklogBytes)/healDeadline.Seconds(), float64(uploadLimit)*maxFloorShare), float64(uploadLimit)*minFloorShare)
-	floor *= float64(probeInterval) / float64(probeInterval-probeDrainTime-latencyPeriod)
+	floor *= float64(probeInterval) / float64(probeInterval-probeDuration)
+	if r.hasClientLoad {
+		// Time spent in a probe says nothing about what the disks and the network deliver.
+		achieved = p.periodBytes / (elapsed - getProbeTime(p.periodStart, now)).Seconds()
+	}
 	// The receiver takes all the bytes, so its own slowdown is not averaged with those of its many sources.
 	slowdown := max(ownSlowdown, p.getMeanSlowdown())
 	r.hasClientLoad = slowdown > 0
-	// Time spent in a probe says nothing about what the disks and the network deliver.
-	achieved = p.periodBytes / max(elapsed-p.periodProbeTime, pacePeriod/4).Seconds()
 	p.limiter.SetLimit(rate.Limit(r.choosePace(float64(p.limiter.Limit()), achieved, floor, slowdown)))
-	p.periodProbeTime = 0
 	p.periodStart, p.periodBodies, p.periodBytes = now, 0, 0
 	clear(p.slowdowns)
 }
@@ -158,11 +155,9 @@ func (r *rebuildState) choosePace(pace, achieved, floor, slowdown float64) float
 		r.isThrottled, pace = false, 2*pace
 	case load > 1:
 		r.isThrottled, pace = true, min(pace, 1.25*achieved)*max(1-(load-1)/2, 0.75)
-	case r.isThrottled:
+	default:
 		// The constant term lets the pace leave the floor quickly once the baseline has followed a burst.
 		pace += (pace + initialPace) * (1 - load) / 2
-	default:
-		pace *= 1.1 + (1 - load)
 	}
 	return max(min(pace, ceiling), floor)
 }

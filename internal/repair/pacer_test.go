@@ -31,7 +31,7 @@ func (m *diskModel) run(t *testing.T, duration time.Duration) (rate float64, lat
 	stepCount := int(duration / step)
 	for range stepCount {
 		pace := min(float64(m.pacer.limiter.Limit()), 0.95*m.capacity)
-		if m.backlogBytes == 0 || m.pacer.beginProbe() > 0 {
+		if m.backlogBytes == 0 || m.pacer.getPauseTime() > 0 {
 			pace = 0
 		}
 		stepLatency := time.Duration(float64(m.idleLatency) / (1 - pace/m.capacity))
@@ -90,5 +90,15 @@ func TestFloorMeetsDeadlineUpToItsShareOfTheRepairRate(t *testing.T) {
 			rate, _ := model.run(t, 10*time.Second)
 			require.InEpsilon(t, expectedRate, rate, 0.03)
 		})
+	}
+}
+
+func TestProbeTimeCountsOnlyTheOverlap(t *testing.T) {
+	probeStart := time.Unix(1_000_000, 0).Add(-probeDrainTime)
+	for _, row := range []struct{ startMs, endMs, expectedMs time.Duration }{
+		{-300, -100, 0}, {-180, 20, 20}, {20, 220, 130}, {-20, 180, 150}, {30, 40, 10}, {100, 4050, 250},
+	} {
+		start, end := probeStart.Add(row.startMs*time.Millisecond), probeStart.Add(row.endMs*time.Millisecond)
+		require.Equal(t, row.expectedMs*time.Millisecond, getProbeTime(start, end), "%+v", row)
 	}
 }

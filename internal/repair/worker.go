@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// inFlightGracePeriod is how long backfill leaves a new reference alone, since its body is usually on its way.
+	// inFlightGracePeriod is how long backfill leaves a new reference alone, since its body is usually in flight.
 	inFlightGracePeriod = time.Second
 	// maxPassInterval bounds the backoff after passes that obtained nothing.
 	maxPassInterval = 8 * time.Second
