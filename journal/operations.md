@@ -19,8 +19,9 @@ The TLS listener existed but was never used, and the container image listens on 
 | Refuse `key create`, export and import without TLS, except on loopback | Breaks scripts on a private network, and behind a proxy every client looks local. |
 | Encrypt those three documents under the root secret key | Chosen. Both sides have the key, so it needs no configuration. |
 
-The console cannot do the same, because browsers withhold their cryptography from plain HTTP pages. Its form needs a
-check mark before it sends the key over one. The admin listener first read the certificate files in each handshake, which
+The console cannot do the same, because browsers withhold their cryptography from plain HTTP pages. Its form first needed a
+check mark before it sent the key over one, and now offers only a link there: see [the safety review](safety-review.md#the-admin-address-without-tls).
+The admin listener first read the certificate files in each handshake, which
 fails between writing the certificate and writing the key. It now shares the S3 server's loader.
 
 ## An unmounted disk against a replaced one

@@ -33,6 +33,24 @@ Three voters are not affected, because both others answer and one of them is the
 control group after a power loss with one node down. Treating the replica as rolled back would do the same. The fence costs
 one more round of probes, after up to 3 s for the silent voter, and one more election.
 
+## The admin address without TLS
+
+A console login sent the root key as plain text, after a check mark.
+
+| Option | Verdict |
+|---|---|
+| Challenge and response in the page | Plain HTTP pages have no `crypto.subtle`, so it needs a SHA-256 in JavaScript. Whoever can alter the page still reads the key as it is typed. |
+| A single-use link from a signed command | It needs state on one node, and protects nothing more: whoever records the link also records the session cookie. |
+| A link that the command signs offline, valid for 15 minutes | Chosen. The key never enters the browser, and outside a secure context the page has no field for it. |
+
+Queries keep working without a nonce. Every operation that changes the cluster needs one. A recorded query is valid for the
+15 minutes of its signature, cannot be altered, and returns a newer answer to a question whose answer the recorder has already
+read. The export, which is the only query with secrets, is encrypted. A repeated verification page or profile costs the node
+work. A nonce for each query would double the requests of every poll, and would break `status` behind a load balancer.
+
+A node that is cut off accepts a revoked key until it gets a newer map. Refusing all keys there would stop traffic whenever the
+control group is down, so `key revoke` fails with the node's name instead.
+
 ## Read without finding a fault
 
 - **Read confirmation.** A voter withdraws its term before it queues a vote, and reports none during its check. Learners and
@@ -62,5 +80,5 @@ one more round of probes, after up to 3 s for the silent voter, and one more ele
   ingested after that tail survives it.
 - Of 1,000 schedules after these fixes, 998 passed. Two ended with Pebble's panic in `rotateWAL` while a sync error was being
   injected. That stops a real node, as it should, but the rule for skipping does not match it and was not widened.
-- Without TLS, a recorded admin query can be repeated, and a console login sends the root key.
+- Without TLS, a recorded admin query can be repeated, and a recorded console session can read the overview.
 - A recovery also moves the upload epoch and the table of remembered requests backwards. That was not examined.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/console"
 	"github.com/kavrel/kavrel/internal/async"
 )
 
@@ -26,7 +27,9 @@ type adminFlags struct {
 	AdminCA   string `name:"admin-ca" placeholder:"FILE" help:"PEM certificates to trust for an https:// address. Default: those of the system."`
 	rootKeyFlags
 
-	client *adminapi.Client
+	// client and rootKey are set by connect.
+	client  *adminapi.Client
+	rootKey console.Credential
 }
 
 // connect creates the client on first use. It reads the secrets and sends nothing.
@@ -50,6 +53,7 @@ func (f *adminFlags) connect() error {
 		}
 	}
 	var err error
+	f.rootKey = console.Credential{AccessKey: accessKey, SecretKey: secretKey}
 	f.client, err = adminapi.NewClient(f.AdminAddr, accessKey, secretKey, tlsConfig)
 	return err
 }

@@ -29,6 +29,7 @@ type commandLine struct {
 	Dev        devCommand        `cmd:"" help:"Run a cluster on this machine."`
 	Server     serverCommand     `cmd:"" help:"Run one node."`
 	Status     statusCommand     `cmd:"" help:"Show what is lost, at risk or healing."`
+	Console    consoleCommand    `cmd:"" help:"Print a link that logs in to the web console."`
 	WaitHealed waitHealedCommand `cmd:"" help:"Wait until every replica is complete."`
 	Verify     verifyCommand     `cmd:"" help:"Reread and rehash every copy."`
 	Cluster    clusterCommands   `cmd:"" help:"Create, export, import or recover the cluster."`

@@ -19,6 +19,9 @@ import (
 
 var screenshotDirectory = flag.String("screenshots", "", "directory in which the console tests save screenshots")
 
+// insecureHostName resolves to 127.0.0.1 in the browser, which does not treat its pages as a secure context.
+const insecureHostName = "console.test"
+
 // browser drives one tab of headless Chromium with the DevTools protocol, whose messages end with a zero byte.
 type browser struct {
 	t            *testing.T
@@ -43,7 +46,8 @@ func startBrowser(t *testing.T) *browser {
 	profile := t.TempDir()
 	// The resolver rule keeps the browser's own services off the network.
 	command := exec.Command(path, "--headless", "--no-sandbox", "--disable-gpu", "--hide-scrollbars", "--remote-debugging-pipe",
-		"--user-data-dir="+profile, "--disable-background-networking", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
+		"--user-data-dir="+profile, "--disable-background-networking", "--no-proxy-server",
+		"--host-resolver-rules=MAP "+insecureHostName+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.*")
 	command.ExtraFiles, command.SysProcAttr = []*os.File{requestReader, responseWriter}, &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, errors.Join(command.Start(), requestReader.Close(), responseWriter.Close()))
 	b := &browser{t: t, requests: requestWriter, responseFile: responseReader, responses: bufio.NewReader(responseReader)}

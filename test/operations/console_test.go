@@ -46,6 +46,35 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	b.saveScreenshot("node-down")
 	b.waitFor("document.querySelector('#logout').click(), true")
 	b.waitForText("#login", "Log in")
+
+	link := requireResult(cluster.RunAdminCommand(ctx, "console"))(t)
+	b.call("Page.navigate", map[string]any{"url": strings.TrimSpace(string(link))}, new(any))
+	b.waitForText("#buckets", bucketName)
+}
+
+func TestConsoleTakesALinkAndNoSecretKeyOverPlainHTTP(t *testing.T) {
+	t.Parallel()
+	b, root := startBrowser(t), console.Credential{AccessKey: "root", SecretKey: "secret"}
+	url := strings.Replace(serveConsole(t, root, makeLargeStatus(3, 6)), "127.0.0.1", insecureHostName, 1)
+
+	b.call("Page.navigate", map[string]any{"url": url + "/#1.expired"}, new(any))
+	b.waitForText("#error", "The link has expired")
+	b.waitForText("#login", "kavrel console")
+	b.waitFor("!document.querySelector('#login input')")
+	b.call("Page.navigate", map[string]any{"url": url + "/" + console.MakeLinkFragment(root)}, new(any))
+	b.waitForText("#nodes", "node2")
+	b.waitFor("location.hash === ''")
+}
+
+// serveConsole returns the URL of a console that shows status.
+func serveConsole(t *testing.T, root console.Credential, status *adminapi.Status) string {
+	overview := requireResult(json.Marshal(map[string]any{
+		"unix_milli": 1, "status": status, "buckets": []any{}, "keys": []any{}, "traffic": struct{}{}, "commit_bounds": []any{},
+	}))(t)
+	server := httptest.NewServer(console.NewHandler([]console.Credential{root},
+		http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(overview) })))
+	t.Cleanup(server.Close)
+	return server.URL
 }
 
 func makeLargeStatus(nodeCount, shardCount int) *adminapi.Status {
@@ -79,14 +108,7 @@ func makeLargeStatus(nodeCount, shardCount int) *adminapi.Status {
 func TestConsoleShows1000Nodes(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)
-	overview := requireResult(json.Marshal(map[string]any{
-		"unix_milli": 1, "status": makeLargeStatus(1000, 8000), "buckets": []any{}, "keys": []any{}, "traffic": struct{}{}, "commit_bounds": []any{},
-	}))(t)
-	server := httptest.NewServer(console.NewHandler([]console.Credential{{AccessKey: "root", SecretKey: "secret"}},
-		http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(overview) })))
-	defer server.Close()
-
-	b.logIn(server.URL, "root", "secret")
+	b.logIn(serveConsole(t, console.Credential{AccessKey: "root", SecretKey: "secret"}, makeLargeStatus(1000, 8000)), "root", "secret")
 	b.waitForText("#figures", "990 / 1,000")
 	b.waitForText("#nodes tr:nth-of-type(2)", "not answering")
 	b.waitFor("document.querySelector('#shard-map').clientHeight < innerHeight / 2 && " + hasNoHorizontalScroll)

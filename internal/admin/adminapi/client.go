@@ -97,6 +97,9 @@ func NewClient(address, accessKey, secretKey string, tlsConfig *tls.Config) (*Cl
 	}, nil
 }
 
+// GetBaseURL returns the node's admin address as SCHEME://HOST:PORT.
+func (c *Client) GetBaseURL() string { return c.baseURL }
+
 // Close closes the client's idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 

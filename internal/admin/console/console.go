@@ -16,6 +16,12 @@ const (
 	sessionCookieName = "kavrel_session"
 	sessionLifetime   = 12 * time.Hour
 	maxLoginBytes     = 4 << 10
+	// linkLifetime is how long the token of a login link starts sessions.
+	linkLifetime = 15 * time.Minute
+
+	// A token is valid for one purpose, so that a session cannot be extended as if it were a link.
+	sessionPurpose = "kavrel console session"
+	linkPurpose    = "kavrel console link"
 
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
@@ -60,39 +66,54 @@ func NewHandler(credentials []Credential, overview http.Handler) http.Handler {
 	})
 }
 
+// MakeLinkFragment returns the URL fragment that logs a browser in without giving it the secret key.
+func MakeLinkFragment(credential Credential) string {
+	return "#" + makeToken(linkPurpose, credential, time.Now().Add(linkLifetime).Unix())
+}
+
+// logIn takes the token of a link, or the root key, which the page offers to send only from a secure context.
 func (c *console) logIn(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, maxLoginBytes)
-	offered := Credential{strings.TrimSpace(r.PostFormValue("access_key")), strings.TrimSpace(r.PostFormValue("secret_key"))}
-	token := makeToken(offered, time.Now().Add(sessionLifetime).Unix())
-	if !c.isTokenValid(token) {
-		http.Error(w, "The access key or secret key is not the root key.", http.StatusForbidden)
+	token, refusal := r.PostFormValue("token"), "The link has expired, or was not made with the root key."
+	if token == "" {
+		offered := Credential{strings.TrimSpace(r.PostFormValue("access_key")), strings.TrimSpace(r.PostFormValue("secret_key"))}
+		token, refusal = makeToken(linkPurpose, offered, time.Now().Add(linkLifetime).Unix()), "The access key or secret key is not the root key."
+	}
+	credential, isValid := c.verifyToken(linkPurpose, token)
+	if !isValid {
+		http.Error(w, refusal, http.StatusForbidden)
 		return
 	}
-	setSessionCookie(w, r, token, int(sessionLifetime.Seconds()))
+	setSessionCookie(w, r, makeToken(sessionPurpose, credential, time.Now().Add(sessionLifetime).Unix()), int(sessionLifetime.Seconds()))
 }
 
 func (c *console) hasSession(r *http.Request) bool {
 	cookie, err := r.Cookie(sessionCookieName)
-	return err == nil && c.isTokenValid(cookie.Value)
+	if err != nil {
+		return false
+	}
+	_, isValid := c.verifyToken(sessionPurpose, cookie.Value)
+	return isValid
 }
 
-func (c *console) isTokenValid(token string) bool {
+// verifyToken returns the credential that made token, and reports whether there is one and token has not expired.
+func (c *console) verifyToken(purpose, token string) (Credential, bool) {
 	expiry, _, _ := strings.Cut(token, ".")
 	expiryUnix, err := strconv.ParseInt(expiry, 10, 64)
 	if err != nil || time.Now().Unix() >= expiryUnix {
-		return false
+		return Credential{}, false
 	}
 	for _, credential := range c.credentials {
-		if hmac.Equal([]byte(token), []byte(makeToken(credential, expiryUnix))) {
-			return true
+		if hmac.Equal([]byte(token), []byte(makeToken(purpose, credential, expiryUnix))) {
+			return credential, true
 		}
 	}
-	return false
+	return Credential{}, false
 }
 
-func makeToken(credential Credential, expiryUnix int64) string {
+func makeToken(purpose string, credential Credential, expiryUnix int64) string {
 	expiry := strconv.FormatInt(expiryUnix, 10)
-	mac := hmac.New(sha256.New, []byte("kavrel console session\n"+credential.SecretKey))
+	mac := hmac.New(sha256.New, []byte(purpose+"\n"+credential.SecretKey))
 	mac.Write([]byte(expiry + "\n" + credential.AccessKey))
 	return expiry + "." + hex.EncodeToString(mac.Sum(nil))
 }

@@ -20,7 +20,10 @@ func newTestHandler(credentials ...Credential) http.Handler {
 }
 
 func postLogin(handler http.Handler, credential Credential) *http.Response {
-	form := url.Values{"access_key": {credential.AccessKey}, "secret_key": {credential.SecretKey}}
+	return postForm(handler, url.Values{"access_key": {credential.AccessKey}, "secret_key": {credential.SecretKey}})
+}
+
+func postForm(handler http.Handler, form url.Values) *http.Response {
 	request := httptest.NewRequest(http.MethodPost, "/console/session", strings.NewReader(form.Encode()))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	recorder := httptest.NewRecorder()
@@ -58,6 +61,20 @@ func TestSessionEndsOnExpiryAndRotation(t *testing.T) {
 
 		time.Sleep(sessionLifetime)
 		require.Equal(t, http.StatusUnauthorized, getOverviewCode(handler, token))
+	})
+}
+
+func TestLinkStartsASessionUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, link := newTestHandler(rootCredential), MakeLinkFragment(rootCredential)[1:]
+		session := postForm(handler, url.Values{"token": {link}}).Cookies()[0].Value
+		require.Equal(t, http.StatusUnauthorized, getOverviewCode(handler, link))
+		for _, token := range []string{session, "9" + link, MakeLinkFragment(Credential{"root", "other"})[1:]} {
+			require.Equal(t, http.StatusForbidden, postForm(handler, url.Values{"token": {token}}).StatusCode, token)
+		}
+		time.Sleep(linkLifetime)
+		require.Equal(t, http.StatusForbidden, postForm(handler, url.Values{"token": {link}}).StatusCode)
+		require.Equal(t, http.StatusOK, getOverviewCode(handler, session))
 	})
 }
 

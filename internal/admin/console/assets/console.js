@@ -174,13 +174,23 @@ async function changeSession(method, body) {
   }
 }
 
+// The fragment of a login link is its token, which must not stay in the address bar.
+async function logInFromLink() {
+  const token = location.hash.slice(1);
+  if (!token) return;
+  history.replaceState(null, "", location.pathname);
+  await changeSession("POST", new URLSearchParams({ token }));
+}
+
+window.onhashchange = logInFromLink;
 getElement("login").onsubmit = (event) => {
   event.preventDefault();
   changeSession("POST", new URLSearchParams(new FormData(event.target)));
 };
 getElement("logout").onclick = () => changeSession("DELETE");
 getElement("node-filter").oninput = window.onresize = renderOverview;
-getElement("plaintext-warning").hidden = isSecureContext;
-getElement("plaintext-consent").required = !isSecureContext;
+// Elsewhere the secret key would cross the network as plain text.
+if (isSecureContext) getElement("root-key").hidden = false;
+else getElement("root-key").remove();
 getElement("legend").append(...healthValues.toReversed().map((health) => createElement("span", formatHealth(health), `badge ${health}`)));
-pollOverview();
+logInFromLink().then(pollOverview);
