@@ -117,11 +117,18 @@ third of its budget. Thirty minutes do not show where these three end.
 
 All three were false alarms of `verify`. None lost data or gave an S3 client a wrong answer.
 
-**`kavrel-bench history` cannot decide the history of 64 clients.** After a stall, up to 42 operations on one key overlap,
-and Porcupine's search is exponential in concurrent reads too, so it ends with "inconclusive". The workload was kept. A
+**`kavrel-bench history` could not decide the history of 64 clients.** After a stall, up to 42 operations on one key overlap,
+and Porcupine's search is exponential in concurrent reads too, so it ended with "inconclusive". The workload was kept. A
 second checker, outside the repository, linearizes each pending read as soon as the value satisfies it. That loses no
 linearization, because a read changes no state, and it decides every history in seconds. It agrees with Porcupine on
 the other histories and rejected every stale read injected as a control. Nobody else has reviewed it.
+
+`history.Check` has since reduced the reads before Porcupine, without changing any verdict. A read that encloses another of
+the same value is dropped. Of a value that is written once, only the earliest return and the latest call remain. Reads of
+the absent key, which many deletions can explain, are tried in one order only. A bound on concurrent reads was rejected,
+because it would have changed the workload. On one history of 64 clients with three stalls of 2 s (8,251 operations), the
+check fell from 9.8 s to 0.1 s. `TestReductionKeepsTheVerdict` compares the verdicts with and without the reduction on
+20,000 random histories. The history of the run above was not checked again.
 
 In the first run, the copy of the disk image timed out, so node 1 was restored from an incomplete image. The image is
 taken earlier since.

@@ -39,7 +39,7 @@ func Check(history History, timeoutPerKey time.Duration) error {
 		if len(failures) >= maxReportedViolations {
 			break
 		}
-		switch operations := operationsByKey[key]; porcupine.CheckOperationsTimeout(model, operations, timeoutPerKey) {
+		switch operations := reduceReads(operationsByKey[key]); porcupine.CheckOperationsTimeout(model, operations, timeoutPerKey) {
 		case porcupine.Illegal:
 			failures = append(failures, fmt.Errorf("%w: key %q is not linearizable:\n%s", ErrViolation, key, describeViolation(model, operations, timeoutPerKey)))
 		case porcupine.Unknown:
@@ -99,22 +99,32 @@ func partitionByKey(history History) (operationsByKey map[string][]porcupine.Ope
 	return operationsByKey, failures
 }
 
-// newRegisterModel returns the sequential specification of one key. The state is its ETag, or "" if it is absent.
+type registerState struct {
+	// etag is "" if the key is absent.
+	etag string
+	// nextReadNumber is the number of the read that numberReads has ordered next.
+	nextReadNumber int
+}
+
+// newRegisterModel returns the sequential specification of one key. An operation's output is nil or its read number.
 func newRegisterModel() porcupine.Model {
 	seed := maphash.MakeSeed()
 	return porcupine.Model{
-		Init: func() any { return "" },
-		Hash: func(state any) uint64 { return maphash.String(seed, state.(string)) },
-		Step: func(state, input, _ any) (bool, any) {
-			current, operation := state.(string), input.(*Operation)
+		Init: func() any { return registerState{} },
+		Hash: func(state any) uint64 { return maphash.String(seed, state.(registerState).etag) },
+		Step: func(state, input, output any) (bool, any) {
+			current, operation := state.(registerState), input.(*Operation)
+			if readNumber, isNumbered := output.(int); isNumbered {
+				return operation.ETag == current.etag && readNumber == current.nextReadNumber, registerState{current.etag, readNumber + 1}
+			}
 			if !operation.isMutation() {
-				return operation.ETag == current, state
+				return operation.ETag == current.etag, state
 			}
 			condition := operation.Condition
-			if condition.IfAbsent && current != "" || condition.IfMatch != "" && condition.IfMatch != current {
+			if condition.IfAbsent && current.etag != "" || condition.IfMatch != "" && condition.IfMatch != current.etag {
 				return operation.Outcome != OutcomeOK, state
 			}
-			return operation.Outcome != OutcomeConditionFailed, operation.ETag
+			return operation.Outcome != OutcomeConditionFailed, registerState{operation.ETag, current.nextReadNumber}
 		},
 	}
 }
