@@ -70,15 +70,30 @@ control group is down, so `key revoke` fails with the node's name instead.
 |---|---|
 | Setup of `TestAnsweredCheckStillRefusesShorterLogs` | As strict: it fails without its guard. |
 | Placement for the control outage | As strict: the assertions are the same, and only an unsuitable setup is repeated. |
-| Verification after silent damage | Weaker, but within P5, which leaves unread rot to the scrub. A short schedule with any silent damage now ignores its first `verify`, so it cannot notice a premature `wait-healed`. Long schedules and those without silent damage still do. |
+| Verification after silent damage | It was weaker: a short schedule with any silent damage ignored its first `verify`, so it could not notice a premature `wait-healed`. It has been replaced; see below. |
 | End of the full-disk fault | No assertion changed. The cluster gets the supervisor's interval and one measurement of free space longer. |
 | Skipped schedules | Right: a real process has exited by then, and the match is narrow. The history of such a schedule is not checked, so it counts as not run. |
+| Skipping after a panic in a log rotation | The test was wrong: Pebble panics in `rotateWAL` when the last sync of a log fails, so 2 of 1,000 schedules failed on an intended exit. The wider rule was slightly weaker, because it also matched a node that outlived a failed sync and panicked at a later rotation. The fault now fails the schedule unless the node exits within 1 µs of simulated time, and a failed schedule is never skipped. With the exit removed, 9 of 40 schedules fail that check. |
+
+### The first verification
+
+Before it waits for the status, a short schedule reads each indexed body from a clone of the disks. A copy is silently
+damaged if its bytes are wrong and either a fault changed that range of that file, or it is a hole or a deleted file on a node
+whose metadata was rolled back or damaged. The first verification may report only those copies, and the second none. A copy
+that the node had already found bad is not indexed, so the status must account for it.
+
+| Product | Failed schedules, ignoring the first verification | With this rule |
+|---|---|---|
+| Unchanged | | 0 of 600, and 1 skipped |
+| The reference scan records no missing body | 31 of 100 | 69 of 100 |
+| Every replica reports that it has all bodies | 16 of 300 | 12 of 300 |
+
+The last row shows no gain: that defect also made the second verification premature, so the old rule noticed it too.
 
 ## Remaining limits
 
 - A damaged tail of the newest log looks like a power loss, and is left to the marker and the start-up check. A snapshot that was
   ingested after that tail survives it.
-- Of 1,000 schedules after these fixes, 998 passed. Two ended with Pebble's panic in `rotateWAL` while a sync error was being
-  injected. That stops a real node, as it should, but the rule for skipping does not match it and was not widened.
+- About 2 in 1,000 schedules end with a panic of Pebble after an injected sync error. They are skipped, so their histories are not checked.
 - Without TLS, a recorded admin query can be repeated, and a recorded console session can read the overview.
 - A recovery also moves the upload epoch and the table of remembered requests backwards. That was not examined.

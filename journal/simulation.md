@@ -49,7 +49,7 @@ Not fixed:
   runs outside the bubble, and each burst has its own key.
 - `verify` reused a connection that a fault had broken, and clients kept addresses of removed machines.
 - A planned move adopted a rotted, stale body after `verify` had been clean. Only the scrub is promised to find that, so short
-  schedules verify once in its place. Long schedules stay strict.
+  schedules verify once instead, and that may report only the copies that a fault damaged silently.
 - A write right after a full disk was freed got 507, because a node measures its free space every 2 s. That time is now part of the fault.
 
 ## Can it fail?

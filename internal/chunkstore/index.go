@@ -87,6 +87,11 @@ type IndexEntry struct {
 
 func (e IndexEntry) getEnd() int64 { return e.offset + getStoredSize(e.Size) }
 
+// GetLocation returns the name of the body's segment file and the byte range that it occupies, with its padding.
+func (e IndexEntry) GetLocation() (fileName string, start, end int64) {
+	return formatSegmentName(e.segment), e.offset, e.getEnd()
+}
+
 func (e IndexEntry) getReference(id chunk.ID) chunk.Reference {
 	return chunk.Reference{ID: id, Size: e.Size, Hash: e.Hash}
 }

@@ -54,9 +54,9 @@ type segment struct {
 	isActive bool
 }
 
-func (s *segment) getPath() string {
-	return filepath.Join(s.volume.directory, fmt.Sprintf("%016x%s", uint64(s.id), segmentSuffix))
-}
+func (s *segment) getPath() string { return filepath.Join(s.volume.directory, formatSegmentName(s.id)) }
+
+func formatSegmentName(id segmentID) string { return fmt.Sprintf("%016x%s", uint64(id), segmentSuffix) }
 
 func parseSegmentName(name string) (segmentID, bool) {
 	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)

@@ -30,8 +30,7 @@ type damageRecord struct {
 }
 
 // beginDamage reports whether the target may lose data now. It may change the target to the damaged machine.
-// Silent damage is found only by a read or the scrub.
-func (f *fault) beginDamage(isSilent bool) bool {
+func (f *fault) beginDamage() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.damage.host != nil {
@@ -41,7 +40,6 @@ func (f *fault) beginDamage(isSilent bool) bool {
 		return false
 	}
 	f.damage = damageRecord{host: f.target, time: time.Now()}
-	f.hasSilentDamage = f.hasSilentDamage || isSilent
 	return true
 }
 
@@ -89,7 +87,7 @@ func (f *fault) restoreVolumes(image simcluster.Disks) {
 }
 
 func (f *fault) wipeDisks() {
-	if f.beginDamage(false) {
+	if f.beginDamage() {
 		defer increment(&f.target.downCount)()
 		f.restoreVolumes(simcluster.NewDisks())
 		f.wait()
@@ -102,10 +100,11 @@ func (f *fault) rollBackDisks() {
 		images[h] = h.CaptureImage()
 	}
 	f.wait()
-	if !f.beginDamage(true) {
+	if !f.beginDamage() {
 		return
 	}
 	if image, isCaptured := images[f.target]; isCaptured {
+		f.target.hasOldIndex.Store(true)
 		f.restoreVolumes(image)
 	}
 }
@@ -122,7 +121,7 @@ func (f *fault) rollBackWhileHostLags() {
 
 // failBodyReads counts as damage, because an unreadable body leaves the index until it is repaired or read again.
 func (f *fault) failBodyReads() {
-	if !f.beginDamage(true) {
+	if !f.beginDamage() {
 		return
 	}
 	defer increment(&f.target.bodyFaultCount)()
@@ -140,7 +139,7 @@ func (f *fault) failBodyReads() {
 
 // damageMetadata corrupts, zeroes or deletes a write-ahead log or a manifest of a stopped node.
 func (f *fault) damageMetadata() {
-	if !f.beginDamage(true) {
+	if !f.beginDamage() {
 		return
 	}
 	f.drawCrash()(f.target)
@@ -169,17 +168,23 @@ func (f *fault) damageMetadata() {
 	default:
 		clear(content[offset:])
 	}
+	f.target.hasOldIndex.Store(true)
 	f.target.RestoreImage(image)
 }
 
 // damageSegments corrupts, truncates or deletes body files under the running node.
 func (f *fault) damageSegments() {
-	if !f.beginDamage(true) {
+	if !f.beginDamage() {
 		return
 	}
 	bodies := f.target.GetDisks().Bodies
 	if f.random.IntN(8) == 0 {
 		f.cluster.Logf("delete the first body directory of %s", f.target)
+		for _, path := range bodies.ListFiles(".segment") {
+			if strings.HasPrefix(path, simcluster.GetBodyDirectory(0)) {
+				f.target.recordDamagedRange(path, 0, endOfFile)
+			}
+		}
 		bodies.DeleteAll(simcluster.GetBodyDirectory(0))
 	}
 	for _, path := range bodies.ListFiles(".segment") {
@@ -188,14 +193,18 @@ func (f *fault) damageSegments() {
 		case 0:
 			f.cluster.Logf("delete %s of %s", path, f.target)
 			bodies.DeleteAll(path)
+			f.target.recordDamagedRange(path, 0, endOfFile)
 		case 1:
 			size := f.random.Int64N(usedBytes)
 			f.cluster.Logf("truncate %s of %s to %d bytes", path, f.target, size)
 			bodies.TruncateFile(path, size)
+			f.target.recordDamagedRange(path, size, endOfFile)
 		case 2, 3, 4:
 			f.cluster.Logf("corrupt %s of %s", path, f.target)
 			for range 16 {
-				bodies.CorruptByte(path, f.random.Int64N(usedBytes))
+				if offset := f.random.Int64N(usedBytes); bodies.CorruptByte(path, offset) {
+					f.target.recordDamagedRange(path, offset, offset+1)
+				}
 			}
 		}
 	}

@@ -248,16 +248,25 @@ func (f *fault) failBodyDisk() {
 	f.drawCrash()(f.target)
 }
 
-// failMetadataSync fails one sync of the write-ahead log, after which the process must exit.
-// It spares a starting node, which would leave its components open.
+// failMetadataSync fails one sync of the write-ahead log, and checks that the process exits within exitTimeout.
+// It skips a starting node, which would leave its components open.
 func (f *fault) failMetadataSync() {
+	const exitTimeout = time.Microsecond
 	var hasFailed atomic.Bool
 	defer f.target.addInjector(func(volume simcluster.Volume, operation disktest.Operation, path string) error {
-		if volume == simcluster.VolumeMetadata && operation == disktest.OpSync && strings.HasSuffix(path, ".log") &&
-			f.target.GetNode() != nil && !hasFailed.Swap(true) {
-			return disktest.ErrInjected
+		if volume != simcluster.VolumeMetadata || operation != disktest.OpSync || !strings.HasSuffix(path, ".log") {
+			return nil
 		}
-		return nil
+		n := f.target.GetNode()
+		if n == nil || hasFailed.Swap(true) {
+			return nil
+		}
+		f.services.Go(func() {
+			if async.Sleep(f.run.ctx, exitTimeout) && f.target.GetNode() == n {
+				f.fail("%s still runs %s after a failed sync of %s", f.target, exitTimeout, path)
+			}
+		})
+		return disktest.ErrInjected
 	})()
 	f.wait()
 }

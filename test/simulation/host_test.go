@@ -36,9 +36,12 @@ type host struct {
 	bodyFaultCount atomic.Int32
 	// isRetired means that the machine never starts again.
 	isRetired atomic.Bool
+	// hasOldIndex means that a fault may have restored the index rows of deleted bodies.
+	hasOldIndex atomic.Bool
 
-	mutex     sync.Mutex
-	injectors []*simcluster.Injector
+	mutex         sync.Mutex
+	injectors     []*simcluster.Injector
+	damagedRanges []damagedRange
 }
 
 // addHost takes over machine.

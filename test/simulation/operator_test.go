@@ -69,7 +69,7 @@ func (f *fault) drainNode() {
 
 // replaceMachine destroys a machine for good and adds one with another name.
 func (f *fault) replaceMachine() {
-	if f.beginDamage(false) && f.addMachine() {
+	if f.beginDamage() && f.addMachine() {
 		f.target.isRetired.Store(true)
 		f.target.CutPower(0)
 		f.wait()

@@ -48,10 +48,9 @@ type run struct {
 	registerClient *s3client.Client
 	recorders      []*history.Recorder
 
-	mutex           sync.Mutex
-	hosts           []*host
-	damage          damageRecord
-	hasSilentDamage bool
+	mutex  sync.Mutex
+	hosts  []*host
+	damage damageRecord
 }
 
 func newRun(t *testing.T, c *simcluster.Cluster, s *schedule) *run {
@@ -193,23 +192,6 @@ func (r *run) waitForGroupChange(ctx context.Context) {
 func (r *run) isConverged(status *adminapi.Status) bool {
 	hostCount := len(r.listHosts())
 	return r.t.Failed() || isSettled(status) && status.NodeCount == hostCount && status.AnsweringNodeCount == hostCount
-}
-
-// verifyCopies repeats the verification only if a planned move overlapped it. After silent damage, a short schedule
-// first verifies once in place of the scrub.
-func (r *run) verifyCopies() error {
-	for {
-		version := r.cluster.GetMap().Version
-		if r.hasSilentDamage && !r.schedule.isLong {
-			_ = r.cluster.Verify(r.ctx)
-		}
-		if err := r.cluster.WaitForStatus(healTimeout, r.isConverged); err != nil {
-			return err
-		}
-		if err := r.cluster.Verify(r.ctx); err == nil || r.cluster.GetMap().Version == version {
-			return err
-		}
-	}
 }
 
 // checkHistory accepts a history without an acknowledged write, since the faults may leave no time for one.

@@ -76,6 +76,7 @@ func runInProcess(ctx context.Context, seed uint64) (string, error) {
 // isEndedByFailedDatabase recognizes a limit of the simulation. A real process is gone after a failed sync of
 // its metadata. A simulated one still closes its components, and Pebble may panic at one of their writes.
 // If the sync belongs to a log rotation, the panic is how Pebble stops the node, and it stops the other nodes too.
+// A node that outlives a failed sync and panics at a later rotation does not match: failMetadataSync logs a FAILURE first.
 func isEndedByFailedDatabase(output string) bool {
 	log, trace, _ := strings.Cut(output, "\npanic: ")
 	firstGoroutine, _, _ := strings.Cut(trace, "\ncreated by ")

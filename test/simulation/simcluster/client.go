@@ -173,16 +173,22 @@ func (c *Cluster) WaitForStatus(timeout time.Duration, isExpected func(*adminapi
 	return fmt.Errorf("unexpected status after %s: %s", timeout, formatJSON(status))
 }
 
-// Verify rereads every copy, as `kavrel verify` does, and returns an error unless all are present and good.
-func (c *Cluster) Verify(ctx context.Context) error {
+// RunVerification rereads every copy, as `kavrel verify` does.
+func (c *Cluster) RunVerification(ctx context.Context) (*adminapi.Verification, error) {
 	machine, err := c.SelectRunningMachine()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	verification, err := CallAdmin(ctx, machine, adminapi.StartVerify, &adminapi.VerifyRequest{})
 	for err == nil && len(verification.Pending) > 0 {
 		verification, err = CallAdmin(ctx, machine, adminapi.ContinueVerify, verification)
 	}
+	return verification, err
+}
+
+// Verify runs a verification and returns an error unless all copies are present and good.
+func (c *Cluster) Verify(ctx context.Context) error {
+	verification, err := c.RunVerification(ctx)
 	if err == nil && !verification.IsClean() {
 		err = fmt.Errorf("verification is not clean: %s", formatJSON(verification))
 	}

@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"path"
+	"slices"
+	"testing/synctest"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+// endOfFile is the end of a damagedRange that a truncation or a deletion caused.
+const endOfFile = math.MaxInt64
+
+// damagedRange is a part of a segment file that a fault changed without an error that the node could see.
+type damagedRange struct {
+	fileName   string
+	start, end int64
+}
+
+// bodyCopy names one node's copy of a chunk, as a verification reports it.
+type bodyCopy struct {
+	node    string
+	shard   uint32
+	chunkID string
+}
+
+func (h *host) recordDamagedRange(filePath string, start, end int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.damagedRanges = append(h.damagedRanges, damagedRange{path.Base(filePath), start, end})
+}
+
+// verifyCopies requires a clean verification of a converged cluster. It repeats only if a planned move overlapped it.
+// A short schedule ends before the scrub, so its first verification may report the silently damaged copies.
+func (r *run) verifyCopies() (err error) {
+	for {
+		version := r.cluster.GetMap().Version
+		if !r.schedule.isLong {
+			err = r.verifyExceptSilentDamage()
+		}
+		if err == nil {
+			if err := r.cluster.WaitForStatus(healTimeout, r.isConverged); err != nil {
+				return err
+			}
+			err = r.cluster.Verify(r.ctx)
+		}
+		if err == nil || r.cluster.GetMap().Version == version {
+			return err
+		}
+	}
+}
+
+// verifyExceptSilentDamage does nothing without silent damage. It lists that damage before it waits for the status,
+// which must therefore account for every copy that a node had already found bad.
+func (r *run) verifyExceptSilentDamage() error {
+	synctest.Wait()
+	var damagedCopies []bodyCopy
+	for _, h := range r.listHosts() {
+		copies, err := h.listSilentlyDamagedCopies()
+		if err != nil {
+			return err
+		}
+		damagedCopies = append(damagedCopies, copies...)
+	}
+	if len(damagedCopies) == 0 {
+		return nil
+	}
+	r.cluster.Logf("silently damaged copies: %v", damagedCopies)
+	if err := r.cluster.WaitForStatus(healTimeout, r.isConverged); err != nil {
+		return err
+	}
+	verification, err := r.cluster.RunVerification(r.ctx)
+	if err != nil {
+		return err
+	}
+	var expectedCount int64
+	for _, bad := range verification.BadCopies {
+		if slices.Contains(damagedCopies, bodyCopy{bad.Node, bad.Shard, bad.ChunkID}) {
+			expectedCount++
+		}
+	}
+	if len(verification.Failed) > 0 || verification.MissingCount+verification.CorruptCount != expectedCount {
+		return fmt.Errorf("verification reports more than the silently damaged copies %v: %+v", damagedCopies, verification)
+	}
+	return nil
+}
+
+// listSilentlyDamagedCopies returns the copies that the node's index lists and that a fault has made unreadable.
+// It reads a clone of the disks, so the node learns nothing.
+func (h *host) listSilentlyDamagedCopies() (copies []bodyCopy, err error) {
+	n := h.GetNode()
+	if n == nil {
+		return nil, nil
+	}
+	bodies := h.GetDisks().Bodies.Clone()
+	err = forEachRow(n.Metadata, []byte{byte(metastore.SpaceBodyIndex)}, func(key, value []byte) error {
+		entry, err := chunkstore.ParseIndexValue(value)
+		if id := metastore.ParseChunkID(key); err == nil && h.isSilentlyDamaged(bodies, id, entry) {
+			copies = append(copies, bodyCopy{h.Name, uint32(metastore.ParseGroup(key)), id.String()})
+		}
+		return err
+	})
+	return copies, err
+}
+
+// isSilentlyDamaged reports whether a body's bytes are wrong for a reason that the schedule accounts for:
+// a fault changed them, or the node deleted the body and a fault then restored its index row.
+func (h *host) isSilentlyDamaged(bodies *disktest.FileSystem, id chunk.ID, entry chunkstore.IndexEntry) bool {
+	fileName, start, end := entry.GetLocation()
+	h.mutex.Lock()
+	isInDamagedRange := slices.ContainsFunc(h.damagedRanges, func(damaged damagedRange) bool {
+		return damaged.fileName == fileName && damaged.start < end && start < damaged.end
+	})
+	h.mutex.Unlock()
+	hasOldIndex := h.hasOldIndex.Load()
+	if !isInDamagedRange && !hasOldIndex {
+		return false
+	}
+	filePaths := bodies.ListFiles(fileName)
+	if len(filePaths) == 0 {
+		return true
+	}
+	file, err := bodies.Open(filePaths[0])
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	body := buffer.Get(int(entry.Size))
+	defer body.Release()
+	if file.ReadAt(start, body.AlignedBytes()) == nil && chunk.NewReference(id, body.Bytes()).Hash == entry.Hash {
+		return false
+	}
+	holeOffset, err := file.FindHole(start)
+	return isInDamagedRange || err == nil && holeOffset < end
+}
