@@ -23,6 +23,9 @@ which raised errors in the client, and gave the `tenant` user a key that may cre
 Public objects in private buckets would pass about ten more cases. They were left out, because any key that can write
 one prefix could then publish data, and every anonymous GET would cost a shard lookup.
 
+The two cases with `Expect: 200` were left too. `net/http` answers 417 itself and has no option for it.
+Avoiding that means parsing and rewriting every request below the server, above TLS, for a header that no tested client sends.
+
 ## Stalled requests
 
 The test sends 1,000 requests that stall after 1 MiB to a gateway with `--memory 256MiB`. A third have XML bodies. The

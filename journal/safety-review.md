@@ -33,6 +33,24 @@ Three voters are not affected, because both others answer and one of them is the
 control group after a power loss with one node down. Treating the replica as rolled back would do the same. The fence costs
 one more round of probes, after up to 3 s for the silent voter, and one more election.
 
+## A recovery moves the epochs backwards
+
+The survivor's epoch and remembered requests can be older than those that the lost replicas and the gateways have seen.
+
+- **Chunk IDs are not reused.** Beside the epoch, an ID has a timestamp and 64 random bits.
+- **The survivor collects nothing wrongly.** It deletes by its own applied state, which never moves backwards. A chunk that was
+  stored for the lost history is refused for its epoch, and later for its receipts.
+- **A request still applies at most once.** Its effect and its remembered result are one entry, so both survive or neither does.
+
+`TestRecoveryToAnEarlierEpochKeepsEveryReferencedBody` passed without a change. The remaining suspect was a learner that is down
+during the recovery, has applied lost entries and stays a member. Three versions of a test for it passed, and the reason was
+a fault too:
+
+| Fault | Cause | Fix | Test that failed before |
+|---|---|---|---|
+| A recovered group kept one voter while its survivor lacked a body. | Voters were added by planned moves, which wait for every rebuild, and that rebuild lasts until a write-off. | Groups of fewer than three voters grow during a rebuild. | `TestRecoveredShardRegainsItsVotersWhileABodyIsLost` |
+| With that fixed, the returning learner deleted three live bodies. | It kept its replica ID and its state, in which their epoch was closed. | A forced membership keeps only the members that answered. | `TestLearnerThatMissesARecoveryDiscardsItsLostEntries` |
+
 ## The admin address without TLS
 
 A console login sent the root key as plain text, after a check mark.
@@ -96,4 +114,7 @@ The last row shows no gain: that defect also made the second verification premat
   ingested after that tail survives it.
 - About 2 in 1,000 schedules end with a panic of Pebble after an injected sync error. They are skipped, so their histories are not checked.
 - Without TLS, a recorded admin query can be repeated, and a recorded console session can read the overview.
-- A recovery also moves the upload epoch and the table of remembered requests backwards. That was not examined.
+- A recreated shard starts at epoch 0. Bodies of its earlier life that a node still has stay on disk until the shard leaves that
+  node or reaches their epoch.
+- A recovery trusts that an answering member has applied nothing that the best log lacks. A member could have, if it learned a
+  commit index from a leader without receiving any entry of that leader's term. This was reasoned, not reproduced.

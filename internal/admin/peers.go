@@ -36,6 +36,8 @@ type skipRequest struct {
 type forceRequest struct {
 	Group cluster.GroupID   `cbor:"1,keyasint,omitempty"`
 	Voter cluster.ReplicaID `cbor:"2,keyasint,omitempty"`
+	// Survivors are the members that Voter was chosen from.
+	Survivors []cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
 }
 
 type checkRequest struct {
@@ -100,7 +102,7 @@ func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *for
 	if group == nil {
 		return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, request.Group)
 	}
-	if err := group.ForceMembership(ctx, []cluster.ReplicaID{request.Voter}); err != nil {
+	if err := group.ForceMembership(ctx, request.Survivors); err != nil {
 		return nil, err
 	}
 	return &peer.Empty{}, nil

@@ -68,7 +68,8 @@ func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, gr
 			return fmt.Errorf("recreate group %s: %w", group, err)
 		}
 	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
-		if _, err := forceMethod.Call(ctx, s.config.Endpoint, survivor.Node(), &forceRequest{Group: group, Voter: survivor}); err != nil {
+		request := &forceRequest{Group: group, Voter: survivor, Survivors: recovery.AnsweringMembers[group]}
+		if _, err := forceMethod.Call(ctx, s.config.Endpoint, survivor.Node(), request); err != nil {
 			return fmt.Errorf("force the membership of group %s: %w", group, err)
 		}
 		return s.resetPlacement(ctx, group, survivor.Node())

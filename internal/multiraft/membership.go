@@ -33,29 +33,30 @@ func (g *Group) ChangeMembership(ctx context.Context, next cluster.Membership) e
 	return err
 }
 
-// ForceMembership recovers from the loss of a majority: this replica commits its whole log and makes voters the
-// group's only voters. Entries that only the lost replicas held are lost, and those replicas must never return.
-func (g *Group) ForceMembership(ctx context.Context, voters []cluster.ReplicaID) error {
-	forceErr, err := callInGroup(ctx, g, func() error { return g.forceMembership(voters) })
+// ForceMembership recovers from the loss of a majority: this replica commits its whole log and becomes the group's
+// only voter. Entries that only the lost replicas held are lost.
+//
+// The members among survivors, whose logs must not be ahead of this one, stay as retiring. The others are removed,
+// because they may have applied lost entries. If one returns, its node keeps the bodies and destroys the replica.
+func (g *Group) ForceMembership(ctx context.Context, survivors []cluster.ReplicaID) error {
+	forceErr, err := callInGroup(ctx, g, func() error { return g.forceMembership(survivors) })
 	if err != nil {
 		return err
 	}
 	return forceErr
 }
 
-func (g *Group) forceMembership(voters []cluster.ReplicaID) error {
+func (g *Group) forceMembership(survivors []cluster.ReplicaID) error {
 	current := g.storage.membership
-	members := current.ListMembers()
-	isStranger := func(voter cluster.ReplicaID) bool { return !slices.Contains(members, voter) }
-	if !slices.Contains(voters, g.replica) || slices.ContainsFunc(voters, isStranger) {
-		return fmt.Errorf("group %s: voters %v must include %s and be among the members %v", g.id, voters, g.replica, members)
+	members, voters := current.ListMembers(), []cluster.ReplicaID{g.replica}
+	if !slices.Contains(survivors, g.replica) || !slices.Contains(members, g.replica) {
+		return fmt.Errorf("group %s: replica %s must be among the survivors %v and the members %v", g.id, g.replica, survivors, members)
 	}
-	// The other members stay as retiring, because they may hold the last copy of a body. The generation skips
-	// those of changes that the lost replicas may have applied.
+	// The generation skips those of changes that the lost replicas may have applied.
 	const skippedGenerationCount = 16
 	change := membershipChange{IsForced: true, Next: cluster.Membership{
 		Generation: current.Generation + skippedGenerationCount, Voters: voters,
-		Retiring: slices.DeleteFunc(members, func(member cluster.ReplicaID) bool { return slices.Contains(voters, member) }),
+		Retiring: slices.DeleteFunc(members, func(member cluster.ReplicaID) bool { return member == g.replica || !slices.Contains(survivors, member) }),
 	}}
 	entry, err := change.makeEntry(false)
 	if err != nil {

@@ -28,9 +28,7 @@ func (p *planner) adjustGroup(group cluster.GroupID, placement *cluster.Placemen
 		return
 	}
 	if len(voters) < p.getVoterCount(group) {
-		if target := p.chooseTarget(group, voters, p.eligible); target != nil && p.hasMoveCapacity(target) {
-			p.addMove(group, append(slices.Clip(voters), target.ID), cluster.MoveRedundancy)
-		}
+		p.addVoter(group, voters, cluster.MoveRedundancy)
 		return
 	}
 	// Of the voters whose zone has most voters, this is the one with most replicas.
@@ -43,6 +41,12 @@ func (p *planner) adjustGroup(group cluster.GroupID, placement *cluster.Placemen
 		p.addMove(group, subtract(voters, []cluster.NodeID{surplus.ID}), cluster.MoveRedundancy)
 	} else if p.zoneCount > 1 && p.countZonePeers(surplus, voters) > 0 {
 		p.moveVoter(group, surplus, cluster.MoveRedundancy, p.eligible)
+	}
+}
+
+func (p *planner) addVoter(group cluster.GroupID, voters []cluster.NodeID, reason cluster.MoveReason) {
+	if target := p.chooseTarget(group, voters, p.eligible); target != nil && (reason == cluster.MoveRebuild || p.hasMoveCapacity(target)) {
+		p.addMove(group, append(slices.Clip(voters), target.ID), reason)
 	}
 }
 

@@ -53,7 +53,11 @@ func (p *planner) plan() {
 	for group, placement := range p.m.IteratePlacements {
 		p.repairGroup(group, placement)
 	}
-	if len(p.moves) > 0 || p.isRebuildRunning() {
+	if len(p.moves) > 0 {
+		return
+	}
+	if p.isRebuildRunning() {
+		p.growShortGroups()
 		return
 	}
 	for group, placement := range p.m.IteratePlacements {

@@ -84,6 +84,17 @@ func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placemen
 	}
 }
 
+// growShortGroups adds a voter to each group that a recovery has left with too few. It does not wait for rebuilds,
+// because that of a survivor which lacks a body lasts until the operator writes the object off.
+func (p *planner) growShortGroups() {
+	for group, placement := range p.m.IteratePlacements {
+		isShort := len(placement.Nodes) < min(ShardVoterCount, p.stayingCount)
+		if isShort && (placement.IsSettled() || placement.Reason == cluster.MoveRebuild) && p.areAllUp(placement.Nodes) {
+			p.addVoter(group, placement.Nodes, cluster.MoveRebuild)
+		}
+	}
+}
+
 // isRebuildRunning ignores rebuilds that wait for a target or for the operator, since those may never end.
 func (p *planner) isRebuildRunning() bool {
 	isLost := func(id cluster.NodeID) bool { return p.nodes[id].isLost() }

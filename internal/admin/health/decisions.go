@@ -30,6 +30,8 @@ type Recovery struct {
 	LostNodeIDs []cluster.NodeID
 	// Survivors has the new only voter of each group that has an answering member.
 	Survivors map[cluster.GroupID]cluster.ReplicaID
+	// AnsweringMembers has the members that each of Survivors was chosen from.
+	AnsweringMembers map[cluster.GroupID][]cluster.ReplicaID
 	// NewVoters has the only voter of each other group, which does not exist yet.
 	NewVoters map[cluster.GroupID]cluster.ReplicaID
 }
@@ -37,9 +39,10 @@ type Recovery struct {
 // PlanRecovery leaves out a group whose answering voters form a majority, even if it has no leader right now.
 func (o *Observation) PlanRecovery() (*Recovery, error) {
 	recovery := &Recovery{
-		RecoveryPlan: adminapi.RecoveryPlan{LostNodes: []string{}, Groups: []adminapi.GroupRecovery{}},
-		Survivors:    map[cluster.GroupID]cluster.ReplicaID{},
-		NewVoters:    map[cluster.GroupID]cluster.ReplicaID{},
+		RecoveryPlan:     adminapi.RecoveryPlan{LostNodes: []string{}, Groups: []adminapi.GroupRecovery{}},
+		Survivors:        map[cluster.GroupID]cluster.ReplicaID{},
+		AnsweringMembers: map[cluster.GroupID][]cluster.ReplicaID{},
+		NewVoters:        map[cluster.GroupID]cluster.ReplicaID{},
 	}
 	newHosts := o.listNewHosts()
 	for _, group := range o.ListGroups() {
@@ -70,7 +73,7 @@ func (o *Observation) PlanRecovery() (*Recovery, error) {
 			best := group.GetReport(slices.MaxFunc(survivors, group.compareSurvivors))
 			row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
 			row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
-			recovery.Survivors[group.ID] = best.ID
+			recovery.Survivors[group.ID], recovery.AnsweringMembers[group.ID] = best.ID, survivors
 		}
 		recovery.Groups = append(recovery.Groups, row)
 		for _, node := range voterNodes {
