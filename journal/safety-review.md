@@ -49,7 +49,7 @@ a fault too:
 | Fault | Cause | Fix | Test that failed before |
 |---|---|---|---|
 | A recovered group kept one voter while its survivor lacked a body. | Voters were added by planned moves, which wait for every rebuild, and that rebuild lasts until a write-off. | Groups of fewer than three voters grow during a rebuild. | `TestRecoveredShardRegainsItsVotersWhileABodyIsLost` |
-| With that fixed, the returning learner deleted three live bodies. | It kept its replica ID and its state, in which their epoch was closed. | A forced membership keeps only the members that answered. | `TestLearnerThatMissesARecoveryDiscardsItsLostEntries` |
+| With that fixed, the returning learner deleted its copies of three live bodies. | It kept its replica ID and its state, in which their epoch was closed. | A forced membership keeps only the members that answered. | `TestLearnerThatMissesARecoveryDiscardsItsLostEntries` |
 
 ## The admin address without TLS
 

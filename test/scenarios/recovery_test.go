@@ -83,10 +83,13 @@ func TestLearnerThatMissesARecoveryDiscardsItsLostEntries(t *testing.T) {
 		learner.Stop()
 		f.startMachines(survivor)
 		f.recoverLostMajority(survivor)
-		time.Sleep(10 * time.Second)
 
+		// A complete survivor would remove its retiring members before the learner's node becomes a target.
+		syncs = f.stallSegments(disktest.OpSync, survivor)
 		f.startMachines(learner)
 		time.Sleep(time.Minute)
+		require.Len(t, f.GetMap().GetPlacement(onlyShard).Nodes, 2)
+		syncs.release()
 		f.putObjects(survivor, 3)
 		time.Sleep(2 * time.Minute)
 		require.NoError(t, learner.GetExitError())
