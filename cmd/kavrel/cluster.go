@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 )
 
@@ -89,8 +91,8 @@ func (c *exportCommand) Run(ctx context.Context, t *terminal) error {
 		t.printNotice("The control group did not answer, so the export may lack the newest changes.")
 	}
 	backup.Map = nil
-	return t.printMessage(backup, "Wrote map version %d, with %d buckets and %d access keys, to %s. Keep it secret.",
-		backup.MapVersion, backup.BucketCount, backup.KeyCount, c.File)
+	return t.printMessage(backup, "Wrote map version %d, with %s and %s, to %s. Keep it secret.",
+		backup.MapVersion, english.Plural(backup.BucketCount, "bucket", ""), english.Plural(backup.KeyCount, "access key", ""), c.File)
 }
 
 type importCommand struct {
@@ -140,7 +142,8 @@ func (c *importCommand) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return err
 	}
-	return t.printMessage(result, "Imported the settings, %d buckets and %d access keys.", len(result.Buckets), len(result.RestoredKeys))
+	return t.printMessage(result, "Imported the settings, %s and %s.",
+		english.Plural(len(result.Buckets), "bucket", ""), english.Plural(len(result.RestoredKeys), "access key", ""))
 }
 
 func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 )
 
@@ -106,7 +108,7 @@ func (c *damagedCommand) Run(ctx context.Context, t *terminal) error {
 				return []any{chunk.CopyCount, chunk.Shard, chunk.ChunkID, chunk.Bucket, chunk.Key}
 			})
 		} else if len(list.Shards) == 0 {
-			t.printLine("No chunk is known to have fewer than %d copies.", request.MaxCopyCount+1)
+			t.printLine("No chunk is known to have fewer than %s.", english.Plural(request.MaxCopyCount+1, "copy", ""))
 		}
 		if list.IsTruncated {
 			t.printLine("More chunks follow; raise --limit.")

@@ -200,7 +200,9 @@ func TestVerifyResumesAndLostObjectIsWrittenOff(t *testing.T) {
 	c.waitForOutput("status", "LOST")
 	lost := readDocument[adminapi.DamageList](c, "object damaged --lost").Chunks
 	require.Equal(t, []adminapi.DamagedChunk{{ChunkName: verification.BadCopies[0].ChunkName}}, lost)
-	require.NotContains(t, readDocument[adminapi.Location](c, "object locate photos key7").Chunks[0].Copies, adminapi.CopyGood)
+	location := readDocument[adminapi.Location](c, "object locate photos key7")
+	require.NotContains(t, location.Chunks[0].Copies, adminapi.CopyGood)
+	require.NotContains(t, location.Shard.Reason, "cluster map")
 
 	c.requireFailure("object write-off photos key8 --yes", "no version or upload")
 	c.requireFailure("object write-off photos key7", "not confirmed")

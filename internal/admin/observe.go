@@ -123,7 +123,8 @@ func (s *Server) observeGroup(ctx context.Context, m *cluster.Map, group cluster
 		if err != nil {
 			return nil, err
 		}
-		return &health.NodeReport{Replicas: []replica.Report{*report}}, nil
+		// The answer has no map version, and zero would mean that the node has no map.
+		return &health.NodeReport{MapVersion: m.Version, Replicas: []replica.Report{*report}}, nil
 	})
 	return o.GetGroup(group)
 }

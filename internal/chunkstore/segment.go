@@ -58,6 +58,12 @@ func (s *segment) getPath() string { return filepath.Join(s.volume.directory, fo
 
 func formatSegmentName(id segmentID) string { return fmt.Sprintf("%016x%s", uint64(id), segmentSuffix) }
 
+// IsSegmentName reports whether a file with this name in a body directory holds bodies.
+func IsSegmentName(name string) bool {
+	_, isSegment := parseSegmentName(name)
+	return isSegment
+}
+
 func parseSegmentName(name string) (segmentID, bool) {
 	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)
 	id, err := strconv.ParseUint(digits, 16, 64)

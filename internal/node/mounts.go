@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/disk"
 )
 
@@ -18,6 +19,8 @@ const (
 	fstabPath = "/etc/fstab"
 	// mountRecordName is the file in the data directory that maps each body directory to its last mount point.
 	mountRecordName = "mounts.json"
+	// defaultBodyDirectoryName is the directory in the data directory that a node without --body-dir uses.
+	defaultBodyDirectoryName = "bodies"
 )
 
 // expectedMounts tells an unmounted disk from a replaced one, although both leave an empty directory.
@@ -35,6 +38,9 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	}
 	if err := mounts.checkDirectory(config.DataDirectory); err != nil || len(config.BodyDirectories) == 0 {
 		return mounts, err
+	}
+	if err := checkDefaultBodyDirectory(config); err != nil {
+		return nil, err
 	}
 	// The record only adds a check, so a damaged one is written again.
 	if content, err := os.ReadFile(mounts.recordPath); err == nil {
@@ -60,6 +66,20 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 		return nil, fmt.Errorf("record the mount points: %w", err)
 	}
 	return mounts, nil
+}
+
+// checkDefaultBodyDirectory refuses a first --body-dir that would replace the default directory while that has bodies.
+func checkDefaultBodyDirectory(config Config) error {
+	defaultDirectory := filepath.Join(config.DataDirectory, defaultBodyDirectoryName)
+	defaultInfo, _ := os.Stat(defaultDirectory) // An absent or unreadable directory has no usable body.
+	isListed := slices.ContainsFunc(config.BodyDirectories, func(directory string) bool {
+		info, _ := os.Stat(directory)
+		return os.SameFile(info, defaultInfo)
+	})
+	if names, _ := (disk.OS{}).List(defaultDirectory); isListed || !slices.ContainsFunc(names, chunkstore.IsSegmentName) {
+		return nil
+	}
+	return fmt.Errorf("%[1]s has bodies, but --body-dir does not list it; add --body-dir %[1]s, or rename the directory to run without those bodies", defaultDirectory)
 }
 
 func (m *expectedMounts) checkDirectory(directory string) error {

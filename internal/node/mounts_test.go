@@ -41,6 +41,24 @@ func TestUnmountedDiskIsRefusedAndEmptiedDiskIsNot(t *testing.T) {
 	requireRefusal("would be on the root file system")
 }
 
+func TestDefaultBodyDirectoryWithBodiesMustStayListed(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir(), BodyDirectories: []string{t.TempDir()}}
+	defaultDirectory := filepath.Join(config.DataDirectory, defaultBodyDirectoryName)
+	require.NoError(t, os.Mkdir(defaultDirectory, 0o700))
+	_, err := checkMounts(config, os.DevNull)
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(filepath.Join(defaultDirectory, "0123456789abcdef.segment"), nil, 0o600))
+	_, err = checkMounts(config, os.DevNull)
+	require.ErrorContains(t, err, "add --body-dir "+defaultDirectory)
+
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(defaultDirectory, link))
+	config.BodyDirectories = append(config.BodyDirectories, link)
+	_, err = checkMounts(config, os.DevNull)
+	require.NoError(t, err)
+}
+
 func TestFindMountPoint(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink("/dev", link))

@@ -158,7 +158,7 @@ func (n *Node) openStorage() (err error) {
 	})
 	directories := config.BodyDirectories
 	if len(directories) == 0 {
-		directories = []string{n.environment.MetadataFileSystem.PathJoin(config.DataDirectory, "bodies")}
+		directories = []string{n.environment.MetadataFileSystem.PathJoin(config.DataDirectory, defaultBodyDirectoryName)}
 	}
 	n.Bodies, err = chunkstore.Open(chunkstore.Config{
 		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name,
