@@ -14,7 +14,7 @@ None lost an acknowledged write or returned wrong bytes. The first could have re
 | A holder never replaced a copy that peers kept refusing. | Its recheck compared the body with its own index row, which agreed with the wrong bytes. | The recheck uses the committed reference. |
 | A node with a missing or truncated Pebble table, or without its marker files, never started again. | Pebble does not mark these errors as corruption. | They set the metadata aside too. |
 | GETs on other nodes failed after 10 s while a leader's body disk hung. | The leader returns the first chunk with the lookup. Its Raft group was healthy, so nothing moved. | After 1 s the gateway asks for the reference alone. |
-| A source with a hanging disk delayed backfill by 121 s. | The fetch timeout is two minutes, to allow for the source's rate limit. | The source gives up after 5 s on its disks. A shorter timeout at the receiver would have discarded bytes that the rate limit had already admitted. |
+| A source with a hanging disk delayed backfill by 121 s. | The fetch timeout is two minutes, to allow for the source's rate limit. | The source times out after 5 s on its disks. A shorter timeout at the receiver would have discarded bytes that the rate limit had already admitted. |
 | `wait-healed` succeeded while a wiped node refused every request as uninitialized. | Seen once, without a log. Leaders can fill a registered node's replicas before its join is answered, and health did not look at the map. | A voter without a map is a defect. |
 | `status` did not name an object that had no reachable copy. | Only `object damaged` did. | The problem lists some of them. |
 | Reads could queue without bound on a leader that could not commit in its term. | Found by reading: only a running ReadIndex round removed abandoned reads. | A full queue drops them. |

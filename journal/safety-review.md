@@ -14,7 +14,7 @@ schedules. This review, by a model that had not written them, tried to construct
 | Version IDs and attempt IDs were reused after a recovery. | They came from the log index alone. | The membership generation is added, shifted by 39 bits. | `shard.TestSequencesOfLostEntriesAreNotReused` |
 | A recorded admin change could be repeated for 15 minutes, on any node. | The signature was the only check. | A single-use nonce of the receiving node. | `admin.TestRecordedChangeIsAdmittedOnceAndOnOneNode`, written with the fix |
 | `verify` under load called a new write missing. | It waited 0.6 s for a body that backfill leaves alone for 1 to 2 s. | It fetches the references in their grace period, and only those. | `TestVerifyDoesNotReportAWriteThatJustSkippedAReplica` |
-| A group stayed without a leader, and `node skip` had no effect (1 of 500 simulated schedules). | The voter with the longest log answered a check and then died for good. Having answered, it was not listed as awaited. | It is listed again when its probes fail. | `multiraft.TestVoterThatAnsweredWithTheLongestLogAndDiedIsAwaited` |
+| A group stayed without a leader, and `node skip` had no effect (1 of 500 simulated schedules). | The voter with the longest log answered a check and then failed permanently. Having answered, it was not listed as awaited. | It is listed again when its probes fail. | `multiraft.TestVoterThatAnsweredWithTheLongestLogAndCrashedIsAwaited` |
 | A deposed leader could have a stale read confirmed. | It read its membership after the query, so that could belong to a later term. | The membership is read before the term. | None: the handler must stall for a whole membership change. |
 
 ## Options for the lost log

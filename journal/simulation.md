@@ -25,7 +25,7 @@ Each fix has a test that failed before it.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A shard lost its majority for good, although only one machine was wiped (twice). | One voter was lost and one gone, with a single target. The lost one was swapped out and the gone one stayed. | The planner and the leader both replace gone voters first. |
+| A shard lost its majority permanently, although only one machine was wiped (twice). | One voter was lost and one gone, with a single target. The lost one was swapped out and the gone one stayed. | The planner and the leader both replace gone voters first. |
 | Two replicas differed at one index. | Pebble takes a damaged last manifest record for an unfinished write. It dropped a flushed table and replayed the newer log, so the marker matched. | A checksum of the manifest's synced bytes, kept in a file name. |
 | A shard never elected a leader again. | Two rebooted voters accepted only the longest log, and its holder was rolled back and did not campaign. | It campaigns if its log is ahead of a majority of intact voters. |
 | The same; found by reading the code after that failure. | The log to reach was a learner's, or an unsynced tail that its holder then lost. Power losses alone cause both. | Only voters count, each with the shortest log that it has reported. |

@@ -82,7 +82,7 @@ one call. The four variants ran at the same time, three times each, on the share
 
 With the permits below, the old and the final code ran alternately: 1.62, 1.64 and 4.59 ms against 0.86, 0.82 and 0.92 ms.
 
-- **X25519** gives up protection against someone who records peer traffic now and has a quantum computer later.
+- **X25519** has no protection against someone who records peer traffic now and has a quantum computer later.
 - **Resumption** helps a cold node too, because the ticket key derives from the cluster secret and any node accepts any
   node's ticket. Whoever knows that key can already sign as a node. A resumed session still makes a key exchange, and the
   peer's key in the ticket is checked against the accepted secrets. A wrong clock only causes a full handshake.

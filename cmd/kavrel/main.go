@@ -53,7 +53,7 @@ func main() {
 func newParser(commands *commandLine, t *terminal) *kong.Kong {
 	return kong.Must(commands,
 		kong.Name("kavrel"),
-		kong.Description("An S3-compatible object store that heals itself. To try it, run `kavrel dev`."),
+		kong.Description("An S3-compatible object store that repairs lost copies automatically. To try it, run `kavrel dev`."),
 		kong.DefaultEnvars("KAVREL"),
 		kong.Writers(t.stdout, t.stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))

@@ -17,7 +17,7 @@ type nodeCommands struct {
 	OkToStop    okToStopCommand    `cmd:"" help:"Check that nodes can stop without putting data or service at risk."`
 	Maintenance maintenanceCommand `cmd:"" help:"Let a node stay down without having its replicas rebuilt elsewhere."`
 	Drain       nodeDrainCommand   `cmd:"" help:"Move all replicas off a node."`
-	Remove      nodeRemoveCommand  `cmd:"" help:"Remove a drained or dead node permanently."`
+	Remove      nodeRemoveCommand  `cmd:"" help:"Remove a drained or failed node permanently."`
 	Skip        nodeSkipCommand    `cmd:"" help:"Stop waiting for an absent node in the start-up check."`
 }
 
@@ -130,12 +130,12 @@ type nodeDrainCommand struct {
 	Name   string `arg:"" help:"Name of the node."`
 	DryRun bool   `xor:"mode" help:"List the moves and change nothing."`
 	Cancel bool   `xor:"mode" help:"Stop the drain and revert its moves in progress."`
-	NoWait bool   `xor:"mode" help:"Start the drain and return at once."`
+	NoWait bool   `xor:"mode" help:"Start the drain and return immediately."`
 }
 
 func (*nodeDrainCommand) Help() string {
 	return formatHelp("Copies each replica before giving it up, so no chunk has fewer copies meanwhile. It returns when the node is safe to remove. "+
-		"After Ctrl-C the drain goes on, and the same command shows its progress again.",
+		"After Ctrl-C the drain continues, and the same command shows its progress again.",
 		"kavrel node drain node3 --dry-run", "kavrel node drain node3 && kavrel node remove node3")
 }
 
@@ -196,7 +196,7 @@ type nodeRemoveCommand struct {
 }
 
 func (*nodeRemoveCommand) Help() string {
-	return formatHelp("It asks first unless the node hosts no replica. The replicas of a dead node are rebuilt at once, without waiting for replace-after.",
+	return formatHelp("It asks first unless the node hosts no replica. The replicas of a failed node are rebuilt immediately, without waiting for replace-after.",
 		"kavrel node remove node3")
 }
 

@@ -255,10 +255,10 @@ func TestRecreateGroupsWithoutASurvivor(t *testing.T) {
 		}
 	}
 	c.runCommand("config set pause-rebalance true")
-	spare, err := c.AddNode(t.Context())
-	require.NoError(t, errors.Join(err, spare.WaitReady(t.Context())))
+	emptyNode, err := c.AddNode(t.Context())
+	require.NoError(t, errors.Join(err, emptyNode.WaitReady(t.Context())))
 	c.waitHealed()
-	c.askedNode = spare
+	c.askedNode = emptyNode
 	// The reads make the gateway cache the routes of the old groups.
 	var shards [objectCount]string
 	for index := range objectCount {
@@ -286,7 +286,7 @@ func TestRecreateGroupsWithoutASurvivor(t *testing.T) {
 	c.requireFailure("cluster recover --yes "+strings.Join(plan.LostNodes, " "), "--recreate")
 	c.runCommand(strings.TrimPrefix(plan.FormatCommand(), "kavrel ") + " --yes")
 	for _, node := range lostNodes {
-		node.ExtraFlags = []string{"--join", spare.PeerAddress}
+		node.ExtraFlags = []string{"--join", emptyNode.PeerAddress}
 		require.NoError(t, node.Start(t.Context()))
 	}
 	c.waitForOutput("status", "6 of 6 answer")

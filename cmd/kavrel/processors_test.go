@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestProcessorCountFollowsLoadUpAtOnceAndDownLater(t *testing.T) {
+func TestProcessorCountRisesImmediatelyAndFallsAfterADelay(t *testing.T) {
 	governor := processorGovernor{limit: 32}
 	count := governor.addSample(0)
 	require.Equal(t, minProcessorCount, count)

@@ -69,7 +69,7 @@ type keyCreateCommand struct {
 }
 
 func (*keyCreateCommand) Help() string {
-	return formatHelp("The secret is shown only once. The key works on every node at once, and never for admin commands.",
+	return formatHelp("The secret is shown only once. The key works on every node immediately, and never for admin commands.",
 		"kavrel key create backup --bucket photos --read-only --expires-in 90d")
 }
 

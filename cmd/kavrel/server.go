@@ -93,7 +93,7 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 	return node.Run(ctx, config)
 }
 
-// buildConfig reports all invalid flags and secrets at once.
+// buildConfig reports all invalid flags and secrets in one error.
 func (c *serverCommand) buildConfig() (node.Config, error) {
 	hostName, err := os.Hostname()
 	if err != nil {

@@ -25,7 +25,7 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// checkRate refuses a rate so low that its unit was probably left out. Zero has its own meanings.
+// checkRate refuses a rate so low that its unit was probably omitted. Zero has its own meanings.
 func checkRate(name string, rate byteSize) error {
 	const minRate = 10_000
 	if rate > 0 && rate < minRate {
@@ -59,7 +59,7 @@ func formatBytes[Integer ~int | ~int64](size Integer) string {
 
 func formatCount[Integer ~int | ~int64](count Integer) string { return humanize.Comma(int64(count)) }
 
-// formatSeconds rounds an estimate to the precision that it deserves.
+// formatSeconds rounds an estimate to a precision that matches its magnitude.
 func formatSeconds(seconds float64) string {
 	switch {
 	case seconds < 120:

@@ -26,7 +26,7 @@ type verifyCommand struct {
 }
 
 func (*verifyCommand) Help() string {
-	return formatHelp("Reads every copy from its disk, on all nodes at once, and compares it with the committed hash. "+
+	return formatHelp("Reads every copy from its disk, on all nodes concurrently, and compares it with the committed hash. "+
 		"Exits with status 0 only if none is missing, bad or unreachable. Bad copies are queued for repair.",
 		"kavrel verify", "kavrel verify --node node3 --state-file verify.json")
 }

@@ -25,7 +25,7 @@ const maxParallelReportCount = 128
 
 var errKnownDown = errors.New("it is down")
 
-// callNodes runs call for all nodes at once. It does not wait for a node that both failure detectors consider down.
+// callNodes runs call for all nodes concurrently. It does not wait for a node that both failure detectors consider down.
 func callNodes[Response any](ctx context.Context, s *Server, m *cluster.Map, nodes []cluster.NodeID,
 	call func(cluster.NodeID) (Response, error)) (map[cluster.NodeID]Response, map[cluster.NodeID]error) {
 	responses, failures := map[cluster.NodeID]Response{}, map[cluster.NodeID]error{}
@@ -55,7 +55,7 @@ func callNodes[Response any](ctx context.Context, s *Server, m *cluster.Map, nod
 }
 
 // limitCalls returns a function that runs call for at most maxParallelReportCount nodes at a time.
-// The timeout of a call begins when it starts, so a node that waits for its turn is not reported as silent.
+// The timeout of a call begins when it starts, so a node that waits for a slot is not reported as silent.
 func limitCalls[Response any](ctx context.Context, timeout time.Duration,
 	call func(context.Context, cluster.NodeID) (Response, error)) func(cluster.NodeID) (Response, error) {
 	slots := make(chan struct{}, maxParallelReportCount)

@@ -43,7 +43,7 @@ func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminap
 		}
 	}
 	if slices.Contains(request.Prefixes, "") {
-		return nil, newBadRequest("an empty prefix matches every object key; leave out --prefix if that is intended")
+		return nil, newBadRequest("an empty prefix matches every object key; omit --prefix if that is intended")
 	}
 	key, err := s.config.Control.CreateAccessKey(ctx, cluster.AccessKey{
 		Name: request.Name, Buckets: request.Buckets, Prefixes: request.Prefixes,

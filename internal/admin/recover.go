@@ -111,7 +111,7 @@ func (s *Server) resetPlacement(ctx context.Context, group cluster.GroupID, vote
 	}
 }
 
-// removeLostNode leaves the name alone if a later incarnation has taken it since the plan was made.
+// removeLostNode does nothing if a later incarnation has taken the name since the plan was made.
 func (s *Server) removeLostNode(ctx context.Context, node cluster.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()

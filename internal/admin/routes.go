@@ -22,7 +22,7 @@ import (
 const (
 	// maxRequestBytes admits the export of a large cluster.
 	maxRequestBytes = 64 << 20
-	// operationTimeout bounds the operations that have no reason to take long.
+	// operationTimeout bounds the operations that are expected to be short.
 	operationTimeout     = 30 * time.Second
 	maxConcurrentScrapes = 4
 )
@@ -172,7 +172,7 @@ func (s *Server) logChange(path, client string, err error) {
 }
 
 // readSignedBody returns the body of a request whose headers and body a root key has signed, and that key's secret.
-// It checks the signature first, so that nobody else can make the node buffer a body.
+// It checks the signature first, so that an unauthenticated client cannot make the node buffer a body.
 func (s *Server) readSignedBody(w http.ResponseWriter, r *http.Request) (body []byte, secretKey string, err error) {
 	payloadHash, secretKey, err := s.verifySignature(r)
 	if err != nil {

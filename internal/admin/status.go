@@ -35,7 +35,7 @@ func (s *Server) buildStatus(ctx context.Context) (*adminapi.Status, *health.Obs
 }
 
 // WaitHealed returns as soon as a round finds the cluster healed, or with the latest summary after MaxWaitMillis.
-// Between rounds it polls only the group that has most left to do, so it is both cheap and prompt.
+// Between rounds it polls only the group with the largest backlog, so it sends few requests and returns promptly.
 func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) (*adminapi.Summary, error) {
 	waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.MaxWaitMillis)*time.Millisecond)
 	defer cancel()

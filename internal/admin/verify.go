@@ -36,7 +36,7 @@ func (s *Server) Verify(ctx context.Context, request *adminapi.VerifyRequest) (*
 }
 
 // StartVerify lists the replicas to verify: the voters, and the targets that should already be voters.
-// Learners of planned moves and retiring members are left out, because they are not expected to be complete.
+// Learners of planned moves and retiring members are excluded, because they are not expected to be complete.
 // The outgoing voter of a joint configuration is retiring too, and may be removed at any time.
 func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyRequest) (*adminapi.Verification, error) {
 	o, err := s.observe(ctx, reportTimeout)
@@ -109,7 +109,7 @@ func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
 	})
 }
 
-// ContinueVerify advances the pending replicas for a few seconds, on all their nodes at once. It modifies v.
+// ContinueVerify advances the pending replicas for a few seconds, on all their nodes concurrently. It modifies v.
 func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (*adminapi.Verification, error) {
 	m, _, err := s.getNewestMap(ctx)
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package chunkstore keeps bodies in segment files and indexes them. It knows nothing of references.
+// Package chunkstore keeps bodies in segment files and indexes them. It does not use the shards' references.
 package chunkstore
 
 import (
@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	// ErrFull means that no disk has room for the write.
+	// ErrFull means that no disk has space for the write.
 	ErrFull = errors.New("body disks are full")
 	// ErrNoDisk means that no body disk is in service.
 	ErrNoDisk = errors.New("no body disk is in service")

@@ -112,7 +112,7 @@ func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
 	return fmt.Errorf("bodies remain after %d passes", maxPassCount)
 }
 
-// checkDrain returns the number of bodies left on v, and the reason why its drain cannot go on.
+// checkDrain returns the number of bodies left on v, and the reason why its drain cannot continue.
 func (s *Store) checkDrain(v *volume) (bodyCount int64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

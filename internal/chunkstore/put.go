@@ -68,7 +68,7 @@ func (s *Store) Put(ctx context.Context, class Class, bodies ...Body) error {
 	return s.storeBodies(ctx, class, bodies, nil)
 }
 
-// storeBodies tries each writable disk in turn. sources is nil or holds the moved copy of each body.
+// storeBodies tries each writable disk in sequence. sources is nil or holds the moved copy of each body.
 func (s *Store) storeBodies(ctx context.Context, class Class, bodies []Body, sources []IndexEntry) error {
 	if len(bodies) == 0 {
 		return nil

@@ -239,7 +239,7 @@ func readAndHash(file disk.File, row indexRow) (*buffer.Buffer, error) {
 	body := buffer.Get(int(row.entry.Size))
 	err := file.ReadAt(row.entry.offset, body.AlignedBytes())
 	if err != nil {
-		// One transient error does not condemn a copy.
+		// One transient error does not mark a copy as corrupt.
 		err = file.ReadAt(row.entry.offset, body.AlignedBytes())
 	}
 	if err != nil {

@@ -185,7 +185,7 @@ func (s *Store) indexNewRecords(v *volume) error {
 	return nil
 }
 
-// indexSegment indexes the bodies after offset: all at once from a footer, or else record by record.
+// indexSegment indexes the bodies after offset: in one step from a footer, or else record by record.
 func (s *Store) indexSegment(segment *segment, file disk.File, offset int64) error {
 	// After a process crash, a record may be readable although it is not durable.
 	if err := file.Sync(); err != nil {

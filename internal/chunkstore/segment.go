@@ -16,7 +16,7 @@ const (
 	segmentSuffix = ".segment"
 	// maxSegmentBodyCount bounds the footer, and so the memory of an open segment.
 	maxSegmentBodyCount = 8192
-	// maxFooterSize bounds what recovery reads on the word of a footer block.
+	// maxFooterSize bounds what recovery reads for the size that a footer block declares.
 	maxFooterSize = 4 << 20
 	// searchWindowSize is the read size while a scan looks for the next valid header.
 	searchWindowSize = 256 << 10

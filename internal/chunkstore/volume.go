@@ -24,7 +24,7 @@ type DiskState string
 // Disk states.
 const (
 	DiskActive DiskState = "active"
-	// DiskFull refuses client writes. Reads, deletes and, down to a smaller reserve, repair go on.
+	// DiskFull refuses client writes. Reads, deletes and, down to a smaller reserve, repair continue.
 	DiskFull DiskState = "full"
 	// DiskDraining serves reads and takes no writes.
 	DiskDraining DiskState = "draining"

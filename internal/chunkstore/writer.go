@@ -194,7 +194,7 @@ func (w *writer) createSegment() error {
 	return nil
 }
 
-// retireSegment hands the segment, if there is one, to maintenance.
+// retireSegment passes the segment, if there is one, to maintenance.
 func (w *writer) retireSegment() {
 	if w.segment == nil {
 		return

@@ -92,7 +92,7 @@ func (u *update) importMap(exported *cluster.Map) *refusal {
 }
 
 // importBuckets marks each added bucket as a canceled deletion. The bucket may have been deleted since the export,
-// and the reconciler then lifts the seals that this left in the shards.
+// and the reconciler then removes the seals that this left in the shards.
 func (u *update) importBuckets(buckets map[string]*cluster.Bucket) *refusal {
 	names := map[cluster.BucketID]string{}
 	for name, bucket := range u.m.Buckets {

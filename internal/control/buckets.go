@@ -66,7 +66,7 @@ func (a *Agent) compareAndSwap(ctx context.Context, build func(*cluster.Map) (*c
 		}
 		change, err := build(m)
 		if errors.Is(err, errUnchanged) {
-			// Whoever made the change may not have waited for the other nodes yet.
+			// The caller that made the change may not have waited for the other nodes yet.
 			a.confirmOnLiveNodes(ctx)
 			return nil
 		}

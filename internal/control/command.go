@@ -41,7 +41,7 @@ type command struct {
 // registration adds a node or updates what it says about itself.
 type registration struct {
 	Node cluster.Node `cbor:"1,keyasint"`
-	// Predecessor is the holder of the name that the leader found dead, or zero.
+	// Predecessor is the holder of the name that the leader found unreachable, or zero.
 	Predecessor cluster.NodeID `cbor:"2,keyasint,omitempty"`
 	// HasJoined says that the node has persisted a map, so it must not be added as a new node.
 	HasJoined bool `cbor:"3,keyasint,omitempty"`

@@ -14,7 +14,7 @@ const (
 	// confirmTimeout bounds a whole confirmation, and nodeConfirmTimeout the wait for one node.
 	confirmTimeout     = 5 * time.Second
 	nodeConfirmTimeout = time.Second
-	// suspectConfirmTimeout replaces nodeConfirmTimeout for a node that is probably dead.
+	// suspectConfirmTimeout replaces nodeConfirmTimeout for a node that is probably down.
 	suspectConfirmTimeout = 100 * time.Millisecond
 	// replyAllowance is the part of a subtree's timeout that is kept for its answer.
 	replyAllowance = 250 * time.Millisecond
@@ -37,7 +37,7 @@ func (a *Agent) confirmMap(ctx context.Context, m *cluster.Map, nodes []cluster.
 }
 
 // confirmSubtree makes the first node of subtree responsible for the others, once it has confirmed itself.
-// If it fails, this node takes the others over.
+// If it fails, this node confirms the others itself.
 func (a *Agent) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []cluster.NodeID) []cluster.NodeID {
 	delegate, others := subtree[0], subtree[1:]
 	timeout := nodeConfirmTimeout

@@ -129,7 +129,7 @@ func (a *Agent) pollUpstreams() bool {
 	return false
 }
 
-// fetchFromAnyNode helps a node whose map is so old that the control group has moved since.
+// fetchFromAnyNode serves a node whose map is so old that the control group has moved since.
 func (a *Agent) fetchFromAnyNode() {
 	m := a.GetMap()
 	address := m.Nodes[chooseRandom(listNodes(m, func(*cluster.Node) bool { return true }))].PeerAddress

@@ -220,7 +220,7 @@ func (a *Agent) handleVote(ctx context.Context, _ cluster.NodeID, request *voteR
 	})
 }
 
-// callAddresses calls all addresses at once. It returns the responses by address, and the errors of the others.
+// callAddresses calls all addresses concurrently. It returns the responses by address, and the errors of the others.
 func callAddresses[Request, Response any](
 	ctx context.Context, a *Agent, method peer.Method[Request, Response], addresses []string, request *Request,
 ) (map[string]*Response, error) {

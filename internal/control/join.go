@@ -116,7 +116,7 @@ func (a *Agent) handleOffer(ctx context.Context, _ cluster.NodeID, node *cluster
 }
 
 // findInitParent returns the parent of node in the distribution tree, or nil if a seed should send it the first map.
-// At init all held offers end at once, and a seed that answered each with the map would hold a copy per node.
+// At init all held offers end simultaneously, and a seed that answered each with the map would hold a copy per node.
 func findInitParent(m *cluster.Map, node cluster.NodeID) *cluster.Node {
 	if len(m.Nodes) <= treeFanOut || m.IsGone(node) || m.Nodes[node] == nil || slices.Contains(m.Control.Nodes, node) {
 		return nil

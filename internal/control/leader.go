@@ -68,7 +68,7 @@ func propose(ctx context.Context, group *multiraft.Group, change command) error 
 }
 
 // admitNode registers a node. A new one must answer at its address. It succeeds the holder of its name only at the
-// holder's own address, where its answer proves that the holder is dead. Elsewhere it may be a mistaken duplicate.
+// holder's own address, where its answer proves that the holder has stopped. Elsewhere it may be a mistaken duplicate.
 func (a *Agent) admitNode(ctx context.Context, group *multiraft.Group, change command) error {
 	m, request := getMachineHistory(group).getMap(), *change.Register
 	joiner := &request.Node

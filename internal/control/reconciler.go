@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// reconcileInterval is the period of the timeouts below. A map change starts a round at once.
+	// reconcileInterval is the period of the timeouts below. A map change starts a round immediately.
 	reconcileInterval = time.Second
 	// reconcilePause merges a burst of map changes into one round.
 	reconcilePause = 10 * time.Millisecond
@@ -172,7 +172,7 @@ func (r *reconciler) estimateBytes(ctx context.Context, shards []cluster.GroupID
 	defer cancel()
 	var byteCount, answerCount atomic.Int64
 	var calls errgroup.Group
-	// Shards have similar sizes, so a sample that can be asked at once is enough.
+	// Shards have similar sizes, so a sample that can be queried concurrently is enough.
 	for _, shard := range shards[:min(len(shards), shardSampleCount)] {
 		calls.Go(func() error {
 			size, err := r.services.GetShardBytes(ctx, shard)

@@ -143,11 +143,11 @@ func TestMapRoutesAroundFailedParents(t *testing.T) {
 			c.start(gateway)
 		}
 		c.waitForMaps(c.nodes, func(m *cluster.Map) bool { return len(m.Nodes) == len(c.nodes) })
-		dead, partitioned := c.nodes[3], c.nodes[4]
-		require.Equal(t, partitioned.config.Node, listUpstreams(dead.GetMap(), c.nodes[74].config.Node)[0])
-		dead.stop()
+		stopped, partitioned := c.nodes[3], c.nodes[4]
+		require.Equal(t, partitioned.config.Node, listUpstreams(stopped.GetMap(), c.nodes[74].config.Node)[0])
+		stopped.stop()
 		c.network.Partition([]string{partitioned.hostName}, []string{"node0", "node1", "node2"})
-		live := c.listNodesExcept(dead, partitioned)
+		live := c.listNodesExcept(stopped, partitioned)
 		require.NoError(t, c.nodes[0].SetMaintenance(t.Context(), "node0", true))
 		c.waitForMaps(live, func(m *cluster.Map) bool { return m.FindNode("node0").IsInMaintenance })
 

@@ -32,7 +32,7 @@ type admission struct {
 	// activeCount excludes requests that are blocked on their clients.
 	activeCount atomic.Int64
 	leaderWaits *leaderWaits
-	// freeTransferCount is the number of large transfer buffers that may still be handed out.
+	// freeTransferCount is the number of large transfer buffers that may still be allocated.
 	freeTransferCount atomic.Int64
 	rejections        prometheus.Counter
 }

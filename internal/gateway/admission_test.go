@@ -65,7 +65,7 @@ func TestWaitingUploadsLeaveTheBudgetToRunningOnes(t *testing.T) {
 	})
 }
 
-func TestOverloadIsRefusedAtOnceAndSparesReads(t *testing.T) {
+func TestWriteOverloadIsRefusedImmediatelyWhileReadsSucceed(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("key", []byte("data")))
 		c.setDelay(replica.Propose.Name, 100*time.Millisecond, 1)
@@ -118,7 +118,7 @@ func startStalledClients(count int, run func(index int, stall func()) error) (re
 	}
 }
 
-func TestStalledUploadsStarveNobody(t *testing.T) {
+func TestStalledUploadsStarveNoOtherRequest(t *testing.T) {
 	const chunkSize = 4 << 20
 	for _, sentBytes := range []int{0, 20 << 10, 1 << 20} {
 		runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
@@ -160,7 +160,7 @@ func TestEvictedUploadFails(t *testing.T) {
 	})
 }
 
-func TestStalledDownloadsStarveNobodyAndResume(t *testing.T) {
+func TestStalledDownloadsStarveNoOtherRequestAndResume(t *testing.T) {
 	const objectCount, chunkSize = 100, 200 << 10
 	runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
 		watchMemory(t, c.gateway.reads, chunkSize)

@@ -57,7 +57,7 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 }
 
 // ResumeBucketOperation finishes or undoes the deletion or versioning change that bucket records.
-// Any number of nodes may call it at once.
+// Any number of nodes may call it concurrently.
 func (g *Gateway) ResumeBucketOperation(ctx context.Context, bucket *cluster.Bucket) error {
 	switch {
 	case bucket.DeletionAttempt == 0:
@@ -122,7 +122,7 @@ func (g *Gateway) deliverVersioning(ctx context.Context, bucket *cluster.Bucket)
 }
 
 // broadcastCommand commits an idempotent command on every shard and returns the first error.
-// An unseal goes on after an error, so that one unavailable shard leaves no other shard sealed.
+// An unseal continues after an error, so that one unavailable shard leaves no other shard sealed.
 func (g *Gateway) broadcastCommand(ctx context.Context, bucket *cluster.Bucket, template object.Command) error {
 	template.Bucket = object.NewBucketState(bucket)
 	var group errgroup.Group

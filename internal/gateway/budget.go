@@ -15,7 +15,7 @@ import (
 
 const (
 	// smallReservationBytes separates two classes. Large reservations may use three quarters of a budget,
-	// so that slow transfers of full chunks leave room for small requests.
+	// so that slow transfers of full chunks leave memory for small requests.
 	smallReservationBytes = 256 << 10
 	// maxBudgetWait bounds the time that one reservation waits for memory.
 	maxBudgetWait    = 10 * time.Second

@@ -11,7 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 )
 
-// readAheadCount is the number of chunks that a download fetches beyond the one it sends, if memory is plentiful.
+// readAheadCount is the number of chunks that a download fetches beyond the one it sends, if enough memory is free.
 const readAheadCount = 2
 
 // download sends the selected bytes of one pinned version.
@@ -127,7 +127,7 @@ func (d *download) startPrefetches(ctx context.Context, following []object.Exten
 }
 
 // sendExtent writes straight from a pinned chunk. Otherwise it writes through a transfer buffer, so that the chunk
-// can be evicted while the client stalls, at the price of fetching it again.
+// can be evicted while the client stalls, and is then fetched again.
 func (d *download) sendExtent(ctx context.Context, extent object.Extent) error {
 	defer func() { d.memory.release() }()
 	end := min(extent.GetEnd(), d.end)

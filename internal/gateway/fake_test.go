@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	// Nodes 1 to 3 are the initial voters, nodes 4 and 5 are spare, and node 6 runs the gateway.
+	// Nodes 1 to 3 are the initial voters, nodes 4 and 5 have no replica, and node 6 runs the gateway.
 	storageNodeCount = 5
 	testChunkSize    = 64 << 10
 	testMemoryBytes  = 32 << 20
@@ -60,7 +60,7 @@ type fakeShard struct {
 	machine    *shard.Machine
 	membership cluster.Membership
 	leader     cluster.NodeID
-	// staleLeader calls itself the leader, whatever leader is.
+	// staleLeader reports itself as the leader, regardless of leader.
 	staleLeader cluster.NodeID
 }
 
@@ -192,7 +192,7 @@ func serveMethod[Request, Response any](
 		delay := c.nodes[endpoint.Node()].delays[method.Name]
 		response, body, err := handler(request, bodies)
 		c.mu.Unlock()
-		// Timers that expire at once crash the race detector when many goroutines of a bubble create them.
+		// Timers that expire immediately crash the race detector when many goroutines of a bubble create them.
 		if delay > 0 && !async.Sleep(ctx, delay) {
 			err = errors.Join(err, ctx.Err())
 		}

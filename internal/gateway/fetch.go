@@ -82,7 +82,7 @@ func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID) [
 	return sources
 }
 
-// fetchFromSources asks the sources in order, moving on when one fails or is slow. Its error satisfies isBodyAbsent
+// fetchFromSources asks the sources in order, continuing with the next when one fails or is slow. Its error satisfies isBodyAbsent
 // only if every source answered that it has no good copy.
 func (g *Gateway) fetchFromSources(
 	ctx context.Context, shard cluster.GroupID, reference chunk.Reference, sources []cluster.NodeID, deadline time.Duration,

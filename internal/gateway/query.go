@@ -16,7 +16,7 @@ import (
 
 const (
 	maxBatchQueryCount = 256
-	// maxParallelNodeCount bounds the nodes that one listing asks at a time. A thousand TLS handshakes at once
+	// maxParallelNodeCount bounds the nodes that one listing asks at a time. A thousand concurrent TLS handshakes
 	// starve the gateway, which then suspects its peers of having failed.
 	maxParallelNodeCount = 128
 	// batchTimeout bounds a QueryMany. Its shards are then queried one by one, each following its own leader.

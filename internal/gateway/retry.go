@@ -15,7 +15,7 @@ const (
 	// retryTimeout bounds one step of a request: a route, the quorum of a chunk, a commit, a query or a chunk read.
 	retryTimeout = 10 * time.Second
 	// outageRetryTimeout replaces retryTimeout for a shard that has been failing for longer than that,
-	// so that its requests do not use up the admission of the other shards.
+	// so that its requests do not exhaust the admission of the other shards.
 	outageRetryTimeout = time.Second
 	minBackoff         = time.Millisecond
 	maxBackoff         = 40 * time.Millisecond

@@ -177,7 +177,7 @@ func (s *shardRouter) fetchRoute(ctx context.Context) {
 }
 
 // findConfirmedLeader returns the answer of a leader that another member follows, or nil.
-// A node with a stalled disk may still call itself the leader after it has been replaced.
+// A node with a stalled disk may still report itself as the leader after it has been replaced.
 func findConfirmedLeader(answers []routeAnswer) *routeAnswer {
 	for index, candidate := range answers {
 		isFollower := func(other routeAnswer) bool {

@@ -153,7 +153,7 @@ func (s *bodyStore) listExpectedReceipts() []cluster.ReplicaID {
 	return receipts
 }
 
-// waitForQuorum returns the chunk with the receipts of a quorum. Further copies go on in the background.
+// waitForQuorum returns the chunk with the receipts of a quorum. Further copies continue in the background.
 func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
 	if s.shard == nil {
 		return chunk.Stored{}, s.err
@@ -206,7 +206,7 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 }
 
 // detachCopies moves the running copies to the backlog. While that is full it waits briefly for a peer that has
-// kept up so far, because a dropped copy costs more as repair. It drops the copies of a peer that stays behind.
+// kept up so far, because a dropped copy costs more as repair. It drops the copies of a peer that keeps lagging.
 func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetCount int) {
 	g := s.shard.gateway
 	g.metrics.droppedCopies.Add(float64(max(targetCount-len(s.stored.Receipts)-len(s.copies), 0)))

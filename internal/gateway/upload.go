@@ -117,7 +117,7 @@ func (u *upload) streamChunks(ctx context.Context, source *chunker, first *reser
 	return memory, nil
 }
 
-// commitBatches consumes pending until it is closed. It leaves room in u.content for the last chunk.
+// commitBatches consumes pending until it is closed. It leaves capacity in u.content for the last chunk.
 func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk) error {
 	var batchDue <-chan time.Time
 	for {

@@ -9,11 +9,11 @@ import (
 
 const (
 	// Random base ports keep all three ranges below 32768, where Linux starts its ephemeral ports.
-	minRandomBasePort   = 14000
-	maxRandomBasePort   = 32768 - 3*PortRangeSize
-	maxAddressAttempts  = 20
-	portRangeCount      = 3
-	spareNodeProbeCount = 4
+	minRandomBasePort        = 14000
+	maxRandomBasePort        = 32768 - 3*PortRangeSize
+	maxAddressAttempts       = 20
+	portRangeCount           = 3
+	additionalNodeProbeCount = 4
 )
 
 // ChooseFreeAddresses sets Host and BasePort so that clusters started in parallel do not collide: a random
@@ -31,7 +31,7 @@ func (c *Config) ChooseFreeAddresses() error {
 
 func (c *Config) probePorts() error {
 	for rangeIndex := range portRangeCount {
-		for nodeIndex := range c.NodeCount + spareNodeProbeCount {
+		for nodeIndex := range c.NodeCount + additionalNodeProbeCount {
 			port := c.BasePort + rangeIndex*PortRangeSize + nodeIndex
 			listener, err := net.Listen("tcp", net.JoinHostPort(c.Host, strconv.Itoa(port)))
 			if err != nil {

@@ -76,7 +76,7 @@ func (n *Node) Start(ctx context.Context) error {
 	return n.waitForPath(ctx, "/healthz")
 }
 
-// WaitReady waits until the node answers /readyz. It fails at once if the process exits.
+// WaitReady waits until the node answers /readyz. It fails immediately if the process exits.
 func (n *Node) WaitReady(ctx context.Context) error { return n.waitForPath(ctx, "/readyz") }
 
 func (n *Node) waitForPath(ctx context.Context, path string) error {

@@ -58,7 +58,7 @@ func TestLostLogBeforeANewerOneIsCorruption(t *testing.T) {
 			t.Run(fmt.Sprint(name, index), func(t *testing.T) {
 				image, logNames := captureUnflushedLogs(t)
 				require.NoError(t, damage(image, logNames[index]))
-				// A failed attempt must not erase the evidence.
+				// A failed attempt must not remove the record of the lost log.
 				for range 2 {
 					_, err := openStore(image)
 					require.ErrorIs(t, err, ErrCorrupt)

@@ -141,8 +141,8 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 		if !g.waitForWrites() {
 			return
 		}
-		// The new term also makes the leader step down, which resets what it believes this replica has.
-		// A learner has cast no vote that counts, so it spares the leader that election.
+		// The new term also makes the leader step down, which resets its match index for this replica.
+		// A learner has cast no vote that counts, so it does not force that election.
 		term := max(state.Term, result.term)
 		if result.isVoter || check.isRolledBack {
 			term++

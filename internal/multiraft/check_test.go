@@ -83,7 +83,7 @@ func getHardState(c *testCluster, index int) hardState {
 }
 
 // Node 0 has forgotten the write too, so no answer reveals it. Only the marker does.
-func TestReplicaBehindItsMarkerVotesForNobody(t *testing.T) {
+func TestReplicaBehindItsMarkerGrantsNoVote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3, 3)
 		forgetWrite(c, false)
@@ -111,7 +111,7 @@ func TestOperatorSkipsAbsentVoter(t *testing.T) {
 	})
 }
 
-func TestRestartWithMarkerNeedsNoAnswerFromDeadVoter(t *testing.T) {
+func TestRestartWithMarkerNeedsNoAnswerFromAbsentVoter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3, 3)
 		c.write("first")

@@ -15,7 +15,7 @@ import (
 const (
 	// leaderTimeout is how long a follower waits for a silent leader.
 	leaderTimeout = 1500 * time.Millisecond
-	// quorumTimeout is how long a leader stays in office without hearing from a majority.
+	// quorumTimeout is how long a leader keeps its leadership without a response from a majority.
 	quorumTimeout = 2 * time.Second
 	// voteTimeout is how long a replica that has voted waits for the winner, before backoff.
 	voteTimeout = 200 * time.Millisecond
@@ -33,11 +33,11 @@ type election struct {
 	leaderContact time.Time
 	// campaignCount is the number of campaigns since a leader was last known.
 	campaignCount int
-	// lastLeader is the replica that this one followed last. The others do not wait for its turn to campaign.
+	// lastLeader is the replica that this one followed last. The others do not wait for its campaign delay.
 	lastLeader cluster.ReplicaID
 }
 
-// TransferLeadership asks target to take over. It does nothing unless this replica leads.
+// TransferLeadership asks target to become the leader. It does nothing unless this replica leads.
 func (g *Group) TransferLeadership(target cluster.ReplicaID) {
 	g.post(func() {
 		if g.status.Load().IsLeader {
@@ -78,8 +78,8 @@ func (g *Group) tickLeader() {
 
 func (g *Group) recordLeaderContact() { g.election.leaderContact = time.Now() }
 
-// suspectLeader gives up a leader on node, so that this replica grants pre-votes and soon campaigns.
-// After a false alarm, the other follower ignores the pre-vote and the next heartbeat restores the leader.
+// suspectLeader clears the known leader if it is on node, so that this replica grants pre-votes and soon campaigns.
+// After a false suspicion, the other follower ignores the pre-vote and the next heartbeat restores the leader.
 func (g *Group) suspectLeader(node cluster.NodeID) {
 	if cluster.ReplicaID(g.raft.BasicStatus().Lead).Node() == node {
 		_ = g.raft.ForgetLeader()

@@ -37,7 +37,7 @@ func (g *Group) deferNotice(message *raftpb.Message) bool {
 		return false
 	}
 	n.messages = slices.DeleteFunc(n.messages, func(held *raftpb.Message) bool { return held.GetTo() == message.GetTo() })
-	// The control group's followers distribute the map, so they apply at once.
+	// The control group's followers distribute the map, so they apply immediately.
 	if len(message.GetEntries()) > 0 || g.id == cluster.ControlGroup || !g.isReplicating(message.GetTo()) {
 		return false
 	}

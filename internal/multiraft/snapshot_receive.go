@@ -183,7 +183,7 @@ func (g *Group) ingestSnapshot(rows []namedRow) error {
 	if err = errors.Join(err, writer.Close()); err != nil {
 		return fmt.Errorf("write snapshot table: %w", err)
 	}
-	// An ingested table is durable at once, so the unsynced writes before it must be too.
+	// An ingested table is durable immediately, so the unsynced writes before it must be too.
 	if err := g.host.syncMetadata(); err != nil {
 		return err
 	}

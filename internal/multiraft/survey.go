@@ -26,9 +26,9 @@ type surveyResult struct {
 	// isVoter is whether this replica votes in the newest membership.
 	isVoter bool
 	term    uint64
-	// best is the longest log of a voter. Other members are left out, because no election could choose their log.
+	// best is the longest log of a voter. Other members are excluded, because no election could choose their log.
 	best EntryID
-	// intactBest leaves out the voters that are known to be rolled back.
+	// intactBest excludes the voters that are known to be rolled back.
 	// hasIntactQuorum means that the remaining voters that answered are a majority without this replica.
 	intactBest      EntryID
 	hasIntactQuorum bool

@@ -57,14 +57,19 @@ func TestRestoredReplicaWithTheLongestLogIsElected(t *testing.T) {
 	})
 }
 
+// rebootBehindLongestLog reboots nodes 1 and 2, while node 0 only answers probes, with last as the end of its log.
+func rebootBehindLongestLog(t *testing.T) (c *testCluster, last *atomic.Pointer[EntryID]) {
+	c, last = newTestCluster(t, 3, 3), &atomic.Pointer[EntryID]{}
+	c.write("committed")
+	last.Store(&EntryID{Term: 100, Index: 100})
+	reportLastEntry(c, 0, last)
+	rebootNodes(c, 1, 2)
+	return c, last
+}
+
 func TestCheckStopsWaitingForEntriesThatTheirHolderHasLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3, 3)
-		c.write("committed")
-		var last atomic.Pointer[EntryID]
-		last.Store(&EntryID{Term: 100, Index: 100})
-		reportLastEntry(c, 0, &last)
-		rebootNodes(c, 1, 2)
+		c, last := rebootBehindLongestLog(t)
 		c.requireNoLeader(10 * time.Second)
 		// A power loss drops entries that were reported but not yet synced.
 		last.Store(&EntryID{})
@@ -174,14 +179,9 @@ func TestAnswerOfARolledBackVoterDoesNotCountAmongFive(t *testing.T) {
 	})
 }
 
-func TestVoterThatAnsweredWithTheLongestLogAndDiedIsAwaited(t *testing.T) {
+func TestVoterThatAnsweredWithTheLongestLogAndCrashedIsAwaited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3, 3)
-		c.write("committed")
-		var last atomic.Pointer[EntryID]
-		last.Store(&EntryID{Term: 100, Index: 100})
-		reportLastEntry(c, 0, &last)
-		rebootNodes(c, 1, 2)
+		c, _ := rebootBehindLongestLog(t)
 		c.requireNoLeader(5 * time.Second)
 		c.Hosts[0].Crash()
 		c.requireNoLeader(10 * time.Second)

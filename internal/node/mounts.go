@@ -94,7 +94,7 @@ func (m *expectedMounts) checkDirectory(directory string) error {
 	return nil
 }
 
-// readFstab returns the mount points in the file at path, if there is one. It leaves out bind mounts, which may
+// readFstab returns the mount points in the file at path, if there is one. It omits bind mounts, which may
 // have the device of their parent.
 func readFstab(path string) (mountPoints []string) {
 	content, _ := os.ReadFile(path)

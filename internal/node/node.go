@@ -84,7 +84,7 @@ func startOnce(config Config, environment Environment) (*Node, error) {
 	return n, nil
 }
 
-// Close stops the node at once, without handing over its leaderships.
+// Close stops the node immediately, without transferring its leaderships.
 func (n *Node) Close() (err error) {
 	if n.Endpoint != nil {
 		// Closing the transport first ends the peers' requests, which use every other component.

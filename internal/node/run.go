@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	handoverTimeout = 3 * time.Second
+	leadershipTransferTimeout = 3 * time.Second
 	// requestDrainTimeout is how long a graceful stop lets running S3 requests finish.
 	requestDrainTimeout = 20 * time.Second
 )
@@ -77,7 +77,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	var err error
 	select {
 	case <-ctx.Done():
-		n.handOver()
+		n.drainAndTransferLeaderships()
 	case err = <-n.Control.Failure():
 	case err = <-n.serveErrors:
 	}
@@ -90,15 +90,15 @@ func (n *Node) Serve(ctx context.Context) error {
 	return errors.Join(err, closeErr)
 }
 
-// handOver lets running requests finish and gives the node's leaderships away.
-func (n *Node) handOver() {
+// drainAndTransferLeaderships lets running requests finish and transfers the node's leaderships.
+func (n *Node) drainAndTransferLeaderships() {
 	ctx, cancel := context.WithTimeout(context.Background(), requestDrainTimeout)
 	defer cancel()
 	if err := n.s3.Shutdown(ctx); err != nil {
 		n.config.Logger.Warn("stopping before all requests have finished", "error", err)
 	}
 	if n.Replicas != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), leadershipTransferTimeout)
 		defer cancel()
 		n.Replicas.TransferLeaderships(ctx)
 	}

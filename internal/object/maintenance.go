@@ -15,7 +15,7 @@ type ExpireAttempts struct {
 	Attempts []AttemptID `cbor:"1,keyasint,omitempty"`
 }
 
-// Expire carries out lifecycle decisions for one bucket. It has no effect if the shard knows a newer revision of
+// Expire applies lifecycle decisions for one bucket. It has no effect if the shard knows a newer revision of
 // the bucket, and it skips each version or upload that has changed since the decision.
 type Expire struct {
 	Versions []ExpiredVersion `cbor:"1,keyasint,omitempty"`

@@ -27,7 +27,7 @@ func (p *planner) balanceLeaders() {
 			break
 		}
 		if visited, isShifted := b.shiftLeader(source); !isShifted {
-			// No path leaves the visited nodes, so none of them can shed a leadership either.
+			// No path leaves the visited nodes, so none of them can transfer a leadership either.
 			sources = slices.DeleteFunc(sources, func(node *nodeLoad) bool { return visited[node] != nil })
 		}
 	}
@@ -40,7 +40,7 @@ func (p *planner) balanceLeaders() {
 	}
 }
 
-// leaderStep says that a node can take over group from the node before it on a path.
+// leaderStep says that a node can receive the leadership of group from the node before it on a path.
 type leaderStep struct {
 	from  *nodeLoad
 	group cluster.GroupID

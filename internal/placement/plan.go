@@ -42,7 +42,7 @@ type Options struct {
 }
 
 // Plan returns the moves to start now, at most one per group, that of the control group first.
-// It replaces all lost replicas at once. Planned moves start only while no rebuild runs.
+// It replaces all lost replicas in one step. Planned moves start only while no rebuild runs.
 func Plan(m *cluster.Map, options Options) []Move {
 	p := newPlanner(m, options, MaxMovesPerNode)
 	p.plan()

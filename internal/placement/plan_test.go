@@ -12,7 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// newTestMap returns a first map whose nodes have the IDs 1 to nodeCount and take turns in the zones.
+// newTestMap returns a first map whose nodes have the IDs 1 to nodeCount and are assigned to the zones round-robin.
 func newTestMap(nodeCount, zoneCount, shardCount int) *cluster.Map {
 	m := &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}}
 	for index := range nodeCount {

@@ -45,7 +45,7 @@ const (
 	RefusalNotTarget
 	// RefusalMissingBody means that the replica lacks the body. It fetches that body next.
 	RefusalMissingBody
-	// RefusalDiskFull means that the node has no room for the body.
+	// RefusalDiskFull means that the node has no space for the body.
 	RefusalDiskFull
 )
 

@@ -14,9 +14,9 @@ const (
 	// minStepInterval and maxStepInterval bound the backoff while a membership step is not possible yet.
 	minStepInterval = 20 * time.Millisecond
 	maxStepInterval = 500 * time.Millisecond
-	// leaderCheckInterval is how often a leader considers handing over to a better one.
+	// leaderCheckInterval is how often a leader considers a transfer to a better voter.
 	leaderCheckInterval = 5 * time.Second
-	// maxLeaderBacklog is the number of missing bodies above which a leader hands over to a complete voter.
+	// maxLeaderBacklog is the number of missing bodies above which a leader transfers leadership to a complete voter.
 	maxLeaderBacklog = 256
 )
 
@@ -95,7 +95,7 @@ func (s *Service) takeStep(ctx context.Context, group *multiraft.Group, self clu
 	return group.ChangeMembership(ctx, next)
 }
 
-// balanceLeadership hands over to the placement's preferred leader or, while this replica backfills, to any voter.
+// balanceLeadership transfers leadership to the placement's preferred leader or, while this replica backfills, to any voter.
 func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group, placement *cluster.Placement) {
 	status := group.GetStatus()
 	candidates := []cluster.ReplicaID{status.Membership.FindMember(placement.Nodes[0])}
@@ -113,7 +113,7 @@ func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group,
 	}
 }
 
-// TransferLeaderships hands every group that this node leads to another voter before a graceful stop.
+// TransferLeaderships transfers every group that this node leads to another voter before a graceful stop.
 // It returns when none is left that has a successor, or when ctx ends.
 func (s *Service) TransferLeaderships(ctx context.Context) {
 	s.isStopping.Store(true)

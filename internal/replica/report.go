@@ -102,7 +102,7 @@ func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, requ
 		return nil, fmt.Errorf("node has no initialized replica of shard %s", request.Shard)
 	}
 	readCtx, cancel := context.WithTimeout(ctx, reportTimeout)
-	// Without a quorum, the local references are still worth inspecting.
+	// Without a quorum, the local references can still be inspected.
 	_, _ = group.ReadIndex(readCtx)
 	cancel()
 	result, err := s.config.Repair.Inspect(ctx, request)

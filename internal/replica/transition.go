@@ -80,7 +80,7 @@ func (t transition) adjustLearners(next *cluster.Membership) bool {
 // swapVoters enters a joint configuration that promotes the learners which are ready.
 func (t transition) swapVoters(next *cluster.Membership) bool {
 	outgoing := t.listOutgoingVoters()
-	// Gone voters go first, even one that is still a target: a voter that may return is worth more. Lost ones follow.
+	// Gone voters go first, even one that is still a target: a voter that may return can still complete a quorum. Lost ones follow.
 	present, healthy := removeMatching(t.current.Voters, t.isGone), removeMatching(outgoing, t.isLost)
 	outgoing = slices.Concat(subtract(t.current.Voters, present), subtract(removeMatching(outgoing, t.isGone), healthy), healthy)
 	var promoted []cluster.ReplicaID

@@ -76,7 +76,7 @@ func (t *transaction) replaceMetadata(operation *object.ReplaceMetadata) *object
 	}
 	row := *write.current
 	row.Sequence, row.Attributes = 0, operation.Attributes
-	// The new row takes over the content, so discarding the old row must not release it.
+	// The new row now owns the content, so discarding the old row must not release it.
 	write.replaced.Chunks, write.replaced.Pin = nil, object.Pin{}
 	result := t.addVersion(write, &row)
 	result.ETag, result.Checksum = row.ETag, row.Checksum

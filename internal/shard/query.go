@@ -24,7 +24,7 @@ func Query(reader pebble.Reader, shard cluster.GroupID, query *object.Query) (*o
 	}
 	var result *object.QueryResult
 	err := readConsistently(reader, shard, func(v *view) {
-		// A sealed bucket has no version, so finding one rules a seal out.
+		// A sealed bucket has no version, so finding one excludes a seal.
 		if result = v.runQuery(n, query); result.Version == nil && query.Extents == nil {
 			bucket, _ := v.getBucket(query.Bucket)
 			result.IsBucketSealed = bucket.isSealed()

@@ -71,7 +71,7 @@ func BenchmarkHandshake(b *testing.B) {
 	b.ReportMetric(float64(getProcessNanoseconds(b)-startNanoseconds)/float64(b.N), "cpu-ns/op")
 }
 
-// BenchmarkHandshakeBurst opens 1,000 connections at once and reports the slowest call on an established one.
+// BenchmarkHandshakeBurst opens 1,000 connections concurrently and reports the slowest call on an established one.
 func BenchmarkHandshakeBurst(b *testing.B) {
 	client, server := startLoopbackPair(b)
 	server.Handle("echo", handleEcho)

@@ -128,7 +128,7 @@ func (c *connection) accept() error {
 	return err
 }
 
-// recordHello notes that the sender of h is alive at its advertised address. An unspecified host in that address
+// recordHello notes that the sender of h is reachable at its advertised address. An unspecified host in that address
 // stands for the host at the other end of this connection.
 func (c *connection) recordHello(h *hello) {
 	c.node = h.Node

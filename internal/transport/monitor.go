@@ -18,7 +18,7 @@ const (
 	// inboundSilenceTicks without a received byte close a busy inbound connection.
 	inboundSilenceTicks = 2 * silenceTicks
 	// repairSilenceTicks replaces both on ClassRepair, where the sender may be waiting for its rate limiter.
-	// A dead node is found sooner, by pings on ClassMetadata.
+	// A failed node is detected sooner, by pings on ClassMetadata.
 	repairSilenceTicks = int(time.Minute / tickInterval)
 	handshakeTicks     = int(10 * time.Second / tickInterval)
 	// idleTicks without use close an outbound connection. An acceptor waits twice as long.
@@ -26,7 +26,7 @@ const (
 	// Of the outbound connections unused for minIdleTicks, the maxIdleCount most recently used ones stay open.
 	minIdleTicks = int(5 * time.Second / tickInterval)
 	maxIdleCount = 512
-	// probeTicks is how long a suspected node is probed after a caller last met the suspicion.
+	// probeTicks is how long a suspected node is probed after a caller last received the suspicion error.
 	probeTicks = int32(time.Minute / tickInterval)
 )
 
@@ -148,7 +148,7 @@ func (c *connection) checkOutbound(hasRead bool) {
 	case state.silentTicks >= pingTicks:
 		c.probe()
 	case state.unwrittenTicks >= pingTicks && c.queuedBytes.Load() == 0:
-		// The pong may be queued behind a long download, during which the acceptor has to hear from this side.
+		// The pong may be queued behind a long download, during which the acceptor must receive bytes from this side.
 		c.sendPing()
 	}
 }
@@ -176,7 +176,7 @@ func (c *connection) failSilent() {
 	}
 }
 
-// checkRemoteNodes probes suspected nodes, and forgets gone nodes that nobody asks about.
+// checkRemoteNodes probes suspected nodes, and forgets gone nodes that no caller queries.
 func (t *Transport) checkRemoteNodes() {
 	t.remoteNodes.Range(func(_, value any) bool {
 		remote := value.(*remoteNode)

@@ -10,7 +10,7 @@ import (
 // busy with other work would make only one step of one handshake per round.
 const permitsPerCore = 8
 
-// handshakePermit bounds the TLS handshakes that compute at once, so that a burst of them queues in the semaphore
+// handshakePermit bounds the TLS handshakes that compute concurrently, so that a burst of them queues in the semaphore
 // instead of ahead of heartbeats in the scheduler. It is never held across I/O, so a stalled peer delays no other.
 // Except for isWaiting, it belongs to the connection's goroutine.
 type handshakePermit struct {

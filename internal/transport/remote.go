@@ -31,7 +31,7 @@ type remoteNode struct {
 	id        cluster.NodeID
 	// isSuspected mirrors suspicion != nil.
 	isSuspected atomic.Bool
-	// unusedTicks counts monitor ticks since a caller last met the suspicion.
+	// unusedTicks counts monitor ticks since a caller last received the suspicion error.
 	unusedTicks   atomic.Int32
 	roundTripTime atomic.Int64
 

@@ -15,7 +15,7 @@ import (
 const (
 	// flushSize is the amount of plaintext after which a writer flushes.
 	flushSize = 256 << 10
-	// socketBufferSize leaves room for TLS record overhead on flushSize bytes.
+	// socketBufferSize leaves capacity for TLS record overhead on flushSize bytes.
 	socketBufferSize = flushSize + 32<<10
 	// A paced write takes about 1/pacingSlicesPerSecond of the limit, so that connections alternate quickly.
 	pacingSlicesPerSecond = 100

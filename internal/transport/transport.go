@@ -60,7 +60,7 @@ type Transport struct {
 	isClosed            bool
 }
 
-// New binds config.ListenAddress. The transport can make calls at once, and accepts connections after Start.
+// New binds config.ListenAddress. The transport can make calls immediately, and accepts connections after Start.
 // An empty config.AdvertiseAddress selects the bound address.
 func New(config Config) (*Transport, error) {
 	tlsConfig, err := newTLSConfig(config.Secrets)

@@ -131,7 +131,7 @@ func (c *connection) writeBatch(batch *frameBatch) error {
 		if err := c.writeBytes(queued.body.Bytes()); err != nil {
 			return err
 		}
-		// Releasing at once keeps the queue size accurate while a long batch is paced.
+		// Releasing immediately keeps the queue size accurate while a long batch is paced.
 		size := int64(queued.body.Len())
 		batch.size -= size
 		c.addQueuedBytes(-size)

@@ -68,7 +68,7 @@ func truncateSegments(m *machine) {
 	}
 }
 
-// stall holds back some I/O.
+// stall blocks selected I/O.
 type stall struct {
 	waiterCount atomic.Int32
 	release     func()

@@ -81,7 +81,7 @@ func TestLossOfOneOfThreeBodyDisksIsRefilled(t *testing.T) {
 		}
 	}
 	for name, loseDisk := range map[string]func(*fixture, *machine){
-		"dead":         failDisk(disktest.OpRead, disktest.OpWrite, disktest.OpSync, disktest.OpInspect),
+		"failed":       failDisk(disktest.OpRead, disktest.OpWrite, disktest.OpSync, disktest.OpInspect),
 		"failing sync": failDisk(disktest.OpSync),
 		"emptied":      func(_ *fixture, m *machine) { m.GetDisks().Bodies.DeleteAll(directory) },
 		"replaced while down": func(f *fixture, m *machine) {

@@ -38,7 +38,7 @@ func (f *fixture) getShardState() shard.State {
 	return state
 }
 
-// closeOpenEpochs closes every open epoch at once, which also makes the versions removed so far due.
+// closeOpenEpochs closes every open epoch in one step, which also makes the versions removed so far due.
 func (f *fixture) closeOpenEpochs() {
 	for range shard.OpenEpochCount {
 		command := &object.Command{UnixMilli: time.Now().UnixMilli(), AdvanceEpoch: &object.AdvanceEpoch{From: f.getShardState().Epoch}}

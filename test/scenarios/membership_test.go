@@ -17,7 +17,7 @@ import (
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-func TestTrafficElectionsAndBackfillGoOnWithoutTheControlGroup(t *testing.T) {
+func TestTrafficElectionsAndBackfillContinueWithoutTheControlGroup(t *testing.T) {
 	// Placement is random, and the scenario needs a majority of the control voters to have no replica of the shard.
 	const maxClusterCount, controlMajority = 30, 3
 	isPlacementSuitable := false
@@ -56,18 +56,18 @@ func checkControlOutage(t *testing.T, f *fixture, voters, stopped []*machine) {
 	f.requireHealed()
 }
 
-func TestDeadNodesAreReplacedUntilNoOriginalVoterIsLeft(t *testing.T) {
+func TestFailedNodesAreReplacedUntilNoOriginalVoterIsLeft(t *testing.T) {
 	for name, group := range map[string]cluster.GroupID{"shard": onlyShard, "control": cluster.ControlGroup} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, simcluster.Config{NodeCount: 6}, func(t *testing.T, f *fixture) {
 				original := f.listVoters(group)
-				for round, dead := range original {
-					f.putObjects(dead, 5+round)
+				for round, failed := range original {
+					f.putObjects(failed, 5+round)
 					f.requireHealed()
-					dead.CutPower(0)
+					failed.CutPower(0)
 					f.putObjects(f.ListRunningMachines()[0], 2)
 					f.requireHealed()
-					require.NotContains(t, f.listVoters(group), dead)
+					require.NotContains(t, f.listVoters(group), failed)
 					require.Len(t, f.listVoters(group), 3)
 				}
 				requireAdminCall(t, f.ListRunningMachines()[0], adminapi.CreateBucket, adminapi.Bucket{Name: "created-later"})
@@ -176,13 +176,13 @@ func TestNodeWithoutTheSecretOrFromAnotherClusterIsRefused(t *testing.T) {
 
 		status := requireAdminCall(t, f.GetMachine(0), adminapi.GetStatus, adminapi.Empty{})
 		require.False(t, slices.ContainsFunc(status.Nodes, func(n adminapi.NodeStatus) bool { return n.Name == wrongSecret.Name || n.Name == foreign.Name }))
-		for _, stranger := range []*machine{wrongSecret, foreign} {
-			require.NotEqual(t, http.StatusOK, send(stranger, http.MethodGet, formatKey(0), nil).Status)
-			if n := stranger.GetNode(); n != nil {
+		for _, refused := range []*machine{wrongSecret, foreign} {
+			require.NotEqual(t, http.StatusOK, send(refused, http.MethodGet, formatKey(0), nil).Status)
+			if n := refused.GetNode(); n != nil {
 				_, err := replica.GetRoute.CallAddress(t.Context(), n.Endpoint, transporttest.GetAddress(0), &replica.RouteRequest{Shard: onlyShard})
 				require.Error(t, err)
 			}
-			stranger.Kill()
+			refused.Kill()
 		}
 		f.requireHealed()
 	})

@@ -58,7 +58,7 @@ func TestNodeWithDamagedMetadataRejoinsByItself(t *testing.T) {
 	for _, pattern := range []string{".log", ".sst", "MANIFEST-", "marker.", "OPTIONS-"} {
 		for name, damage := range damages {
 			if pattern == ".sst" && name == "rotted" {
-				// Pebble meets this damage on its own goroutine, which only a real exit can end. Package process covers it.
+				// Pebble detects this damage on its own goroutine, which only a real exit can end. Package process covers it.
 				continue
 			}
 			t.Run(pattern+" "+name, func(t *testing.T) {

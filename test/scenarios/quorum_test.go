@@ -65,7 +65,7 @@ func TestMinorityRefusesReadsAndWrites(t *testing.T) {
 	})
 }
 
-// A leader that has lost its connections is replaced at once, long before it notices that it has no quorum.
+// A leader that has lost its connections is replaced immediately, long before it notices that it has no quorum.
 func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, follower, _ := f.getShardMachines()

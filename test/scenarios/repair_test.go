@@ -44,7 +44,7 @@ func TestBadBodyFromPeerIsRefusedAndItsHolderRepairs(t *testing.T) {
 					f.putObjects(first, keyCount)
 				}
 				f.requireHealed()
-				// Each holder has half of the bad copies, so the receiver meets some whichever it asks first.
+				// Each holder has half of the bad copies, so the receiver gets some whichever it asks first.
 				for index, row := range f.listChunks(first)[1+keyCount:] {
 					damage(f, []*machine{first, second}[index%2], row, olderVersions[row.Key])
 				}
@@ -60,7 +60,7 @@ func TestBadBodyFromPeerIsRefusedAndItsHolderRepairs(t *testing.T) {
 				f.Network.Heal()
 				countBadCopies := func() int { return f.countBadCopies(first) + f.countBadCopies(second) }
 				f.waitUntil("the reported copies are replaced", time.Minute, func() bool { return countBadCopies() <= keyCount-rejectedCount })
-				// A restart empties the gateways' caches, so their reads meet the remaining bad copies.
+				// A restart empties the gateways' caches, so their reads reach the remaining bad copies.
 				for _, holder := range []*machine{first, second} {
 					holder.Stop()
 					f.startMachines(holder)

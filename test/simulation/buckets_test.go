@@ -16,13 +16,13 @@ import (
 // bucketRaceCount is about the number of buckets that a schedule creates.
 const bucketRaceCount = 4
 
-// bucketRace is a new bucket to which a PUT and a DeleteBucket were sent at once. A status is zero without an answer.
+// bucketRace is a new bucket to which a PUT and a DeleteBucket were sent concurrently. A status is zero without an answer.
 type bucketRace struct {
 	name                    string
 	putStatus, deleteStatus int
 }
 
-// bucketWorkload checks that deleting a bucket never drops an acknowledged object and never leaves a seal behind.
+// bucketWorkload checks that deleting a bucket never drops an acknowledged object and never leaves a shard sealed.
 type bucketWorkload struct {
 	*run
 	races []bucketRace

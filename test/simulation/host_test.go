@@ -44,7 +44,7 @@ type host struct {
 	damagedRanges []damagedRange
 }
 
-// addHost takes over machine.
+// addHost installs the injectors of machine and starts its supervisor.
 func (r *run) addHost(machine *simcluster.Machine) {
 	h := &host{Machine: machine}
 	machine.SetInjector(h.inject)

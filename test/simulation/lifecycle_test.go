@@ -19,7 +19,7 @@ const (
 	lifecycleOperationCount = 20
 	selectedPrefix          = "selected-"
 	selectedTag             = "expire"
-	// lifecycleDocument has a date before the start of the simulated clock, so a selected object is due at once.
+	// lifecycleDocument has a date before the start of the simulated clock, so a selected object is due immediately.
 	lifecycleDocument = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter><And><Prefix>" + selectedPrefix +
 		"</Prefix><Tag><Key>name</Key><Value>" + selectedTag + "</Value></Tag></And></Filter>" +
 		"<Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>"

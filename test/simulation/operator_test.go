@@ -67,7 +67,7 @@ func (f *fault) drainNode() {
 	}
 }
 
-// replaceMachine destroys a machine for good and adds one with another name.
+// replaceMachine destroys a machine permanently and adds one with another name.
 func (f *fault) replaceMachine() {
 	if f.beginDamage() && f.addMachine() {
 		f.target.isRetired.Store(true)

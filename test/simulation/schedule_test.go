@@ -66,7 +66,7 @@ func generateSchedule(seed uint64) *schedule {
 	kinds = kinds[:3+random.IntN(8)]
 	var start time.Duration
 	for range 6 + random.IntN(20) {
-		// Half of the faults hit the reaction to the previous one.
+		// Half of the faults occur during the recovery from the previous one.
 		if start += drawDuration(random, time.Millisecond, 3*time.Second); random.IntN(2) == 0 || start > s.duration {
 			start = time.Duration(random.Int64N(int64(s.duration))).Round(time.Microsecond)
 		}

@@ -41,7 +41,7 @@ type Backup struct {
 // ImportRequest is the argument of Import.
 type ImportRequest struct {
 	Backup Backup `json:"backup"`
-	// RestoredKeys are the access keys to add. Any key that the cluster lacks may have been revoked on purpose.
+	// RestoredKeys are the access keys to add. Any key that the cluster lacks may have been revoked deliberately.
 	RestoredKeys []string `json:"restored_keys"`
 	IsDryRun     bool     `json:"dry_run"`
 }
@@ -69,7 +69,7 @@ type RecoveryPlan struct {
 	Groups    []GroupRecovery `json:"groups"`
 }
 
-// FormatCommand returns the command that carries out the plan.
+// FormatCommand returns the command that executes the plan.
 func (p *RecoveryPlan) FormatCommand() string {
 	words := append([]string{"kavrel cluster recover"}, p.LostNodes...)
 	if p.hasGroupWithoutSurvivor() {

@@ -53,7 +53,7 @@ type Summary struct {
 	MapVersion uint64 `json:"map_version"`
 	// IsMapCurrent is false if the control group did not confirm the asked node's map.
 	IsMapCurrent bool `json:"map_current"`
-	// NodeCount leaves out wiped and removed incarnations.
+	// NodeCount excludes wiped and removed incarnations.
 	NodeCount          int `json:"node_count"`
 	AnsweringNodeCount int `json:"answering_node_count"`
 	ShardCount         int `json:"shard_count"`
@@ -67,7 +67,7 @@ type Summary struct {
 	LogicalBytes int64         `json:"logical_bytes"`
 	Repair       RepairSummary `json:"repair"`
 	Scrub        ScrubSummary  `json:"scrub"`
-	// Problems is ordered by severity. Long lists of similar problems are cut short.
+	// Problems is ordered by severity. Long lists of similar problems are truncated.
 	Problems []Problem `json:"problems"`
 }
 
@@ -105,7 +105,7 @@ type Problem struct {
 	// Code is a stable identifier of the kind of problem.
 	Code    string `json:"code"`
 	Message string `json:"message"`
-	// Action says what the operator can do. It is empty if the cluster needs no help.
+	// Action says what the operator can do. It is empty if no action is required.
 	Action string `json:"action,omitempty"`
 }
 

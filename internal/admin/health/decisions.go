@@ -36,7 +36,7 @@ type Recovery struct {
 	NewVoters map[cluster.GroupID]cluster.ReplicaID
 }
 
-// PlanRecovery leaves out a group whose answering voters form a majority, even if it has no leader right now.
+// PlanRecovery omits a group whose answering voters form a majority, even if it has no leader right now.
 func (o *Observation) PlanRecovery() (*Recovery, error) {
 	recovery := &Recovery{
 		RecoveryPlan:     adminapi.RecoveryPlan{LostNodes: []string{}, Groups: []adminapi.GroupRecovery{}},

@@ -204,7 +204,7 @@ func TestCheckStop(t *testing.T) {
 	require.True(t, f.CheckStop([]cluster.NodeID{3}).IsSafe)
 }
 
-func TestRecoveryLeavesAnAnsweringMajorityAlone(t *testing.T) {
+func TestRecoverySkipsAGroupWithAnAnsweringMajority(t *testing.T) {
 	f := newFixture(7, 1)
 	f.silence(transport.ErrUnreachable, 3)
 	f.modify(loseQuorum, 1, 2)

@@ -20,7 +20,7 @@ type Kind string
 const (
 	// KindKill kills one node and restarts it after the fault's duration.
 	KindKill Kind = "kill"
-	// KindKillAll kills every node at once and restarts them.
+	// KindKillAll kills every node simultaneously and restarts them.
 	KindKillAll Kind = "kill-all"
 	// KindPause suspends one node for the fault's duration.
 	KindPause Kind = "pause"

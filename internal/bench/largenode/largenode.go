@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// realObjectsPerShard makes it all but certain that every shard gets an object to copy.
+	// realObjectsPerShard makes it very probable that every shard gets an object to copy.
 	realObjectsPerShard = 32
 	bodySize            = 64 << 10
 	pollInterval        = 100 * time.Millisecond

@@ -103,7 +103,7 @@ type run struct {
 func (r *run) getEnd() time.Duration { return time.Duration(r.end.Load()) }
 
 // Run runs workload. An open loop measures latency from each operation's scheduled start.
-// Failed operations are part of the report; the error is for a run that could not be carried out.
+// Failed operations are part of the report; the error is for a run that could not be executed.
 func (g *Generator) Run(ctx context.Context, workload Workload) (*Report, error) {
 	if err := workload.Validate(); err != nil {
 		return nil, err

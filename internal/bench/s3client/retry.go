@@ -26,7 +26,7 @@ func (c *Client) NewBalancer(maxAttempts int) *Balancer {
 	return &Balancer{maxAttempts: maxAttempts, avoidUntil: make([]atomic.Int64, len(c.endpoints))}
 }
 
-// Run calls attempt until it returns an error that is not transient, ctx ends or the attempts are used up,
+// Run calls attempt until it returns an error that is not transient, ctx ends or the attempts are exhausted,
 // and returns the last result. The first retry is immediate; later ones back off quadratically.
 func (b *Balancer) Run(ctx context.Context, attempt func(endpoint int) error) error {
 	endpoint := b.selectFirstEndpoint()

@@ -27,7 +27,7 @@ type Defect string
 // Defects. DefectNone and DefectUnknownOutcome break no promise.
 const (
 	DefectNone Defect = "none"
-	// DefectUnknownOutcome answers a mutation with 503, and applies it at once, later or never.
+	// DefectUnknownOutcome answers a mutation with 503, and applies it immediately, later or never.
 	DefectUnknownOutcome Defect = "unknown outcome"
 	// DefectStaleRead returns the previous version of a key.
 	DefectStaleRead Defect = "stale read"

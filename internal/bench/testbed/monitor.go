@@ -128,7 +128,7 @@ func (m *Monitor) sampleNode(ctx context.Context, node *localcluster.Node) NodeS
 	}
 }
 
-// sumAllocatedBytes leaves out holes, and files that disappear during the walk.
+// sumAllocatedBytes excludes holes, and files that disappear during the walk.
 func sumAllocatedBytes(directory string) (total int64) {
 	const statBlockBytes = 512
 	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {

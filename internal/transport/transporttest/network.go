@@ -160,7 +160,7 @@ func (n *Network) StartHost(name string) *Host {
 // Crash acts like a killed process: connections are reset and dials are refused.
 func (h *Host) Crash() { h.network.update(func() { h.crashLocked(true) }) }
 
-// CrashSilently acts like a power loss: peers hear nothing, and dials stall until the next StartHost.
+// CrashSilently acts like a power loss: peers receive no reset, and dials stall until the next StartHost.
 func (h *Host) CrashSilently() { h.network.update(func() { h.crashLocked(false) }) }
 
 func (h *Host) crashLocked(isAnnounced bool) {

@@ -154,7 +154,7 @@ func (c *Cluster) GetMap() (newest *cluster.Map) {
 	return newest
 }
 
-// FindLeader returns a running machine whose replica of group regards itself as the leader, or nil.
+// FindLeader returns a running machine whose replica of group reports itself as the leader, or nil.
 func (c *Cluster) FindLeader(group cluster.GroupID) *Machine {
 	for _, machine := range c.ListMachines() {
 		if n := machine.GetNode(); n != nil && n.Host != nil {

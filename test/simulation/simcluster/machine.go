@@ -124,7 +124,7 @@ func (m *Machine) killLocked() {
 	}
 }
 
-// CutPower stops the machine without a word to its peers. The marker is lost, and each unsynced block and
+// CutPower stops the machine without closing its connections. The marker is lost, and each unsynced block and
 // directory entry survives with probability unsyncedPercent/100. It also applies to a machine without a process.
 func (m *Machine) CutPower(unsyncedPercent int) {
 	seed := m.cluster.drawSeed()
