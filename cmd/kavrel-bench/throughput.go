@@ -22,7 +22,7 @@ type throughputCommand struct {
 	Workers    int           `help:"Closed-loop concurrency. Default: 128, or 32 for put-4m."`
 	Objects    int           `default:"40000" help:"Objects that a GET workload reads from."`
 	Settle     time.Duration `default:"5s" help:"Idle time before each workload."`
-	ProfileDir string        `type:"existingdir" help:"Save a CPU profile of one node per workload in this directory."`
+	ProfileDir string        `type:"path" help:"Save a CPU profile of one node per workload in this directory."`
 }
 
 func (c *throughputCommand) Run(ctx context.Context, terminal console) error {

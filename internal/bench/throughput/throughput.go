@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"text/tabwriter"
 	"time"
@@ -40,7 +41,7 @@ type Config struct {
 	// ObjectCount is the number of objects that a GET workload reads from.
 	ObjectCount int
 	SettleTime  time.Duration
-	// ProfileDirectory, unless empty, receives a CPU profile of the first node as WORKLOAD.prof.
+	// ProfileDirectory, unless empty, receives a CPU profile of the first node as WORKLOAD.prof. It is created if absent.
 	ProfileDirectory string
 }
 
@@ -129,6 +130,9 @@ func runPlan(ctx context.Context, config Config, p plan, bed *testbed.Testbed) (
 	var profiler errgroup.Group
 	if config.ProfileDirectory != "" {
 		profiler.Go(func() error {
+			if err := os.MkdirAll(config.ProfileDirectory, 0o750); err != nil {
+				return err
+			}
 			_, err := bed.GetNode(0).RunAdminCommand(ctx, "debug", "profile", "cpu", "--duration", config.Duration.String(),
 				"--output", filepath.Join(config.ProfileDirectory, config.Workload+".prof"))
 			return err
