@@ -39,12 +39,16 @@ type BodyRequest struct {
 type fetchRequest struct {
 	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	IDs   []chunk.ID      `cbor:"2,keyasint,omitempty"`
+	// CommitLatency passes the value of a fetchResponse on to the sources that lead no shard.
+	CommitLatency time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // fetchResponse comes with one body per requested ID, which is empty if the source lacks it.
 type fetchResponse struct {
 	// Slowdown is the source's LatencyMonitor.GetSlowdown.
 	Slowdown float64 `cbor:"1,keyasint,omitempty"`
+	// CommitLatency is the source's latency of a commit without repair, or zero if it commits nothing.
+	CommitLatency time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // handleFetch serves any body that the node has, with or without a replica. The transport paces the response.
@@ -57,9 +61,10 @@ func (s *Service) handleFetch(ctx context.Context, _ cluster.NodeID, request *fe
 		return nil, nil, fmt.Errorf("%w: the body disks did not answer within %s: %w", transport.ErrOverloaded, sourceReadTimeout, err)
 	}
 	if slices.ContainsFunc(bodies, func(body *buffer.Buffer) bool { return body != nil }) {
-		s.Foreground.recordRepairActivity()
+		s.Foreground.recordRepairActivity(request.CommitLatency)
 	}
-	return &fetchResponse{Slowdown: s.Foreground.GetSlowdown()}, bodies, nil
+	commitLatency, _ := s.Foreground.getCommitLatencies()
+	return &fetchResponse{Slowdown: s.Foreground.GetSlowdown(), CommitLatency: commitLatency}, bodies, nil
 }
 
 // readForFetch returns within sourceReadTimeout even if a disk hangs, so that the receiver turns to another source.
@@ -183,7 +188,8 @@ func (s *Service) listLaterIncarnations(goneNodes []cluster.NodeID) (nodes []clu
 func (s *Service) fetchFrom(ctx context.Context, source cluster.NodeID, shardID cluster.GroupID, chunks []shard.ChunkRow) (
 	verified []chunkstore.Body, remaining []shard.ChunkRow, err error,
 ) {
-	request := &fetchRequest{Shard: shardID, IDs: make([]chunk.ID, len(chunks))}
+	_, commitLatency := s.Foreground.getCommitLatencies()
+	request := &fetchRequest{Shard: shardID, IDs: make([]chunk.ID, len(chunks)), CommitLatency: commitLatency}
 	for index, row := range chunks {
 		request.IDs[index] = row.ID
 	}
@@ -208,6 +214,9 @@ func (s *Service) fetchFrom(ctx context.Context, source cluster.NodeID, shardID 
 			verified = append(verified, chunkstore.Body{Shard: shardID, Reference: row.Reference, Data: body.Retain()})
 		}
 	}
+	if len(verified) > 0 {
+		s.Foreground.recordRepairActivity(response.CommitLatency)
+	}
 	return verified, remaining, nil
 }
 
@@ -225,7 +234,6 @@ func (s *Service) storeFetched(ctx context.Context, shardID cluster.GroupID, bod
 	if len(bodies) == 0 {
 		return nil
 	}
-	s.Foreground.recordRepairActivity()
 	err := s.bodies.Put(ctx, chunkstore.ClassRepair, bodies...)
 	ids := make([]chunk.ID, len(bodies))
 	for index, body := range bodies {

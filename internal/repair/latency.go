@@ -46,6 +46,9 @@ type LatencyMonitor struct {
 	periodStart, lastOperationTime, lastRepairTime time.Time
 	operations                                     [operationCount]operationLatency
 	slowdown                                       float64
+	lastCommitTime                                 time.Time
+	// peerCommitLatency is a leader's commit latency without repair, or zero if this rebuild has not shown one.
+	peerCommitLatency time.Duration
 }
 
 type operationLatency struct {
@@ -61,21 +64,33 @@ func (m *LatencyMonitor) Observe(operation Operation, start time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advancePeriod(now)
-	m.lastOperationTime = now
+	if m.lastOperationTime = now; operation == OperationCommit {
+		m.lastCommitTime = now
+	}
 	m.operations[operation].sum += now.Sub(start)
 	m.operations[operation].count++
 }
 
-// recordRepairActivity marks the current period as one with repair.
-func (m *LatencyMonitor) recordRepairActivity() {
+// recordRepairActivity marks the current period as one with repair. peerCommitLatency is zero if unknown.
+func (m *LatencyMonitor) recordRepairActivity(peerCommitLatency time.Duration) {
 	now := time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advancePeriod(now)
 	if now.Sub(m.lastRepairTime) > idleTimeout {
-		m.slowdown = 0
+		m.slowdown, m.peerCommitLatency = 0, 0
 	}
-	m.lastRepairTime = now
+	m.lastRepairTime, m.peerCommitLatency = now, cmp.Or(peerCommitLatency, m.peerCommitLatency)
+}
+
+// getCommitLatencies returns the latency of a commit without repair on this node and on a peer. Zero is unknown.
+func (m *LatencyMonitor) getCommitLatencies() (own, peer time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if time.Since(m.lastCommitTime) <= loadTimeout {
+		own = time.Duration(m.operations[OperationCommit].baseline)
+	}
+	return own, m.peerCommitLatency
 }
 
 // GetSlowdown returns the ratio of the recent latency to the baseline, or zero without client work or a baseline.
@@ -119,7 +134,8 @@ func (m *LatencyMonitor) advancePeriod(now time.Time) {
 		}
 	}
 	if baseline > 0 && hadRepair {
-		ratio := min(current/baseline, 2*maxSlowdown)
+		// A node that only stores copies sees a small part of a write. Doubling that part does not double the write.
+		ratio := min(1+(current-baseline)/max(baseline, float64(m.peerCommitLatency)), 2*maxSlowdown)
 		m.slowdown = cmp.Or(m.slowdown, ratio)
 		m.slowdown += (ratio - m.slowdown) * currentWeight
 	}

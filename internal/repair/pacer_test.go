@@ -20,9 +20,11 @@ type diskModel struct {
 	pacer   *pacer
 	monitor LatencyMonitor
 	// idleLatency is zero for a node without client work.
-	idleLatency  time.Duration
-	capacity     float64
-	backlogBytes int64
+	idleLatency time.Duration
+	// commitLatency is what the sources report.
+	commitLatency time.Duration
+	capacity      float64
+	backlogBytes  int64
 }
 
 // run fetches for duration and returns the mean rate in MiB/s and the mean client latency.
@@ -39,7 +41,7 @@ func (m *diskModel) run(t *testing.T, duration time.Duration) (rate float64, lat
 			m.monitor.Observe(OperationStore, time.Now().Add(-stepLatency))
 		}
 		if pace > 0 {
-			m.monitor.recordRepairActivity()
+			m.monitor.recordRepairActivity(m.commitLatency)
 			// Unaffected sources must not hide the receiver's slowdown.
 			for source := range cluster.NodeID(8) {
 				m.pacer.observeSlowdown(source, min(m.monitor.GetSlowdown(), 1))
@@ -68,6 +70,18 @@ func TestPaceHoldsClientLatencyAsLoadChanges(t *testing.T) {
 			require.InEpsilon(t, maxSlowdown, float64(latency)/float64(idleLatency), 0.15)
 			require.InEpsilon(t, 600*(1-1/maxSlowdown), rate, 0.2)
 		}
+	})
+}
+
+func TestFollowerLatencyIsJudgedAsPartOfACommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := &diskModel{pacer: newPacer(), idleLatency: time.Millisecond, commitLatency: 6 * time.Millisecond, capacity: 600 * mebibyte}
+		model.run(t, 3*time.Second)
+		model.backlogBytes = 1 << 30
+		model.run(t, 10*time.Second)
+		rate, latency := model.run(t, 10*time.Second)
+		require.InEpsilon(t, maxSlowdown, float64(model.commitLatency-model.idleLatency+latency)/float64(model.commitLatency), 0.15)
+		require.Greater(t, rate, 350.0)
 	})
 }
 
