@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -41,7 +42,11 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	defer g.reads.finishRequest()
 	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key), memory: g.reads.memory.newReservation()}
 	defer d.close()
+	startTime := time.Now()
 	result, err := g.lookUpVersion(ctx, d.shard, query, d.memory)
+	if err == nil && g.onLookupFinished != nil {
+		g.onLookupFinished(startTime)
+	}
 	if result, err = g.checkSeal(ctx, bucket, result, err); err != nil {
 		return err
 	}

@@ -37,13 +37,15 @@ type Config struct {
 	MemoryBytes int64
 	// OnUploadCommitted, unless nil, is told when the last byte of each committed upload arrived.
 	OnUploadCommitted func(receivedTime time.Time)
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// OnLookupFinished, unless nil, is told when the version lookup of each download began.
+	OnLookupFinished func(startTime time.Time)
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Gateway implements s3api.Backend. Its methods are safe for concurrent use.
 type Gateway struct {
-	onUploadCommitted func(receivedTime time.Time)
+	onUploadCommitted, onLookupFinished func(receivedTime time.Time)
 
 	endpoint  *peer.Endpoint
 	control   Control
@@ -74,6 +76,7 @@ func New(config Config) *Gateway {
 		endpoint:          config.Endpoint,
 		control:           config.Control,
 		onUploadCommitted: config.OnUploadCommitted,
+		onLookupFinished:  config.OnLookupFinished,
 		logger:            config.Logger,
 		metrics:           metrics,
 		tasks:             tasks,

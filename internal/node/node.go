@@ -203,6 +203,7 @@ func (n *Node) startServices() error {
 	}
 	if n.Repair != nil {
 		gatewayConfig.OnUploadCommitted = func(start time.Time) { n.Repair.Foreground.Observe(repair.OperationUpload, start) }
+		gatewayConfig.OnLookupFinished = func(start time.Time) { n.Repair.Foreground.Observe(repair.OperationDownload, start) }
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)

@@ -17,6 +17,8 @@ const (
 	probeDuration  = probeDrainTime + latencyPeriod
 	// currentWeight is the share of a period in the moving average of the slowdown.
 	currentWeight = 0.5
+	// minDownloadLatency is the least that a client sees, because of HTTP and its own network.
+	minDownloadLatency = time.Millisecond
 	// loadTimeout is how long after its last client operation a node counts as idle.
 	loadTimeout = time.Second
 )
@@ -36,6 +38,8 @@ const (
 	OperationRead
 	// OperationUpload replicates and commits a chunk as a gateway, and so also waits for the node's own link.
 	OperationUpload
+	// OperationDownload asks a leader for a version as a gateway, and so waits for the links of both nodes.
+	OperationDownload
 	operationCount
 )
 
@@ -45,8 +49,9 @@ type LatencyMonitor struct {
 	mutex                                          sync.Mutex
 	periodStart, lastOperationTime, lastRepairTime time.Time
 	operations                                     [operationCount]operationLatency
-	slowdown                                       float64
-	lastCommitTime                                 time.Time
+	// downloadSlowdown is separate, because reads are too short to show in the sum of all operations.
+	slowdown, downloadSlowdown float64
+	lastCommitTime             time.Time
 	// peerCommitLatency is a leader's commit latency without repair, or zero if this rebuild has not shown one.
 	peerCommitLatency time.Duration
 }
@@ -78,7 +83,7 @@ func (m *LatencyMonitor) recordRepairActivity(peerCommitLatency time.Duration) {
 	defer m.mutex.Unlock()
 	m.advancePeriod(now)
 	if now.Sub(m.lastRepairTime) > idleTimeout {
-		m.slowdown, m.peerCommitLatency = 0, 0
+		m.slowdown, m.downloadSlowdown, m.peerCommitLatency = 0, 0, 0
 	}
 	m.lastRepairTime, m.peerCommitLatency = now, cmp.Or(peerCommitLatency, m.peerCommitLatency)
 }
@@ -100,7 +105,7 @@ func (m *LatencyMonitor) GetSlowdown() float64 {
 	if time.Since(m.lastOperationTime) > loadTimeout {
 		return 0
 	}
-	return m.slowdown
+	return max(m.slowdown, m.downloadSlowdown)
 }
 
 func (m *LatencyMonitor) hasClientLoad() bool {
@@ -116,6 +121,9 @@ func (m *LatencyMonitor) advancePeriod(now time.Time) {
 	}
 	hadRepair := m.lastRepairTime.Truncate(latencyPeriod).Equal(m.periodStart)
 	m.periodStart = periodStart
+	if m.operations[OperationDownload].count == 0 {
+		m.downloadSlowdown = 0
+	}
 	var current, baseline float64
 	for index := range m.operations {
 		latency := &m.operations[index]
@@ -126,6 +134,9 @@ func (m *LatencyMonitor) advancePeriod(now time.Time) {
 		latency.sum, latency.count = 0, 0
 		if latency.baseline > 0 {
 			current, baseline = current+mean, baseline+latency.baseline
+			if hadRepair && Operation(index) == OperationDownload {
+				m.downloadSlowdown = averageSlowdown(m.downloadSlowdown, mean, latency.baseline, minDownloadLatency)
+			}
 		}
 		if !hadRepair {
 			// One stall, such as an election, must not multiply the baseline.
@@ -135,10 +146,15 @@ func (m *LatencyMonitor) advancePeriod(now time.Time) {
 	}
 	if baseline > 0 && hadRepair {
 		// A node that only stores copies sees a small part of a write. Doubling that part does not double the write.
-		ratio := min(1+(current-baseline)/max(baseline, float64(m.peerCommitLatency)), 2*maxSlowdown)
-		m.slowdown = cmp.Or(m.slowdown, ratio)
-		m.slowdown += (ratio - m.slowdown) * currentWeight
+		m.slowdown = averageSlowdown(m.slowdown, current, baseline, m.peerCommitLatency)
 	}
+}
+
+// averageSlowdown adds one period to a moving average, for requests that take at least minLatency without repair.
+func averageSlowdown(average, current, baseline float64, minLatency time.Duration) float64 {
+	ratio := min(1+(current-baseline)/max(baseline, float64(minLatency)), 2*maxSlowdown)
+	average = cmp.Or(average, ratio)
+	return average + (ratio-average)*currentWeight
 }
 
 // getProbeDelay returns how long a fetch at now has to wait for the end of a probe.

@@ -85,6 +85,23 @@ func TestFollowerLatencyIsJudgedAsPartOfACommit(t *testing.T) {
 	})
 }
 
+func TestSlowReadsAreNotHiddenByWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var monitor LatencyMonitor
+		for period := range 20 {
+			downloadLatency := 2 * time.Millisecond
+			if period >= 10 {
+				monitor.recordRepairActivity(0)
+				downloadLatency *= 2
+			}
+			monitor.Observe(OperationUpload, time.Now().Add(-50*time.Millisecond))
+			monitor.Observe(OperationDownload, time.Now().Add(-downloadLatency))
+			time.Sleep(latencyPeriod)
+		}
+		require.InEpsilon(t, 2, monitor.GetSlowdown(), 0.01)
+	})
+}
+
 func TestIdleNodeFetchesAsFastAsItCan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		model := &diskModel{pacer: newPacer(), capacity: 2000 * mebibyte, backlogBytes: 1 << 30}
@@ -109,10 +126,10 @@ func TestFloorMeetsDeadlineUpToItsShareOfTheRepairRate(t *testing.T) {
 
 func TestProbeTimeCountsOnlyTheOverlap(t *testing.T) {
 	probeStart := time.Unix(1_000_000, 0).Add(-probeDrainTime)
-	for _, row := range []struct{ startMs, endMs, expectedMs time.Duration }{
+	for _, row := range []struct{ startMs, endMs, expectedMs int }{
 		{-300, -100, 0}, {-180, 20, 20}, {20, 220, 130}, {-20, 180, 150}, {30, 40, 10}, {100, 4050, 250},
 	} {
-		start, end := probeStart.Add(row.startMs*time.Millisecond), probeStart.Add(row.endMs*time.Millisecond)
-		require.Equal(t, row.expectedMs*time.Millisecond, getProbeTime(start, end), "%+v", row)
+		start, end := probeStart.Add(time.Duration(row.startMs)*time.Millisecond), probeStart.Add(time.Duration(row.endMs)*time.Millisecond)
+		require.Equal(t, time.Duration(row.expectedMs)*time.Millisecond, getProbeTime(start, end), "%+v", row)
 	}
 }
