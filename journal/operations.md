@@ -91,3 +91,35 @@ The browser test speaks the DevTools protocol over a pipe, which needs no depend
 `test/operations/testdata/format1.zip` (48 kB) was written by `go test ./test/operations -run WriteFixture -write-fixture format1`.
 The node is restarted halfway and killed at the end, so the archive has sealed and open segments, tables and an unflushed log.
 A release that changes a format adds an archive and keeps the old ones.
+
+## The manual, run as written
+
+A model that had not written the manual ran the commands of the README and of `docs/` from a fresh clone, on one machine with
+all data on tmpfs. Only the paths under `/etc` and `/usr/local` were changed, and the benchmarks were scaled down with their flags.
+
+| Procedure | Result |
+|---|---|
+| `kavrel dev`; aws-cli and rclone upload, list, range-read and compare 28 JPEG files and 1 GiB of random bytes | Every byte matched. |
+| restic, s3cmd and boto3 set-up; HTTPS and virtual hosts; profiles, probes and the metric names | Worked. |
+| Three nodes on 127.0.0.1 to 127.0.0.3; a node down; a failed, a replaced and a drained disk | Worked. |
+| A node replaced at the same address and at another; growth to five and six nodes; drain and removal | Worked. After a rebuild, new nodes stay empty for the 30 s that `membership.md` gives. |
+| Rotation of the cluster secret, the root key, an access key and the certificate | Worked. The old root key and the revoked key were refused. |
+| `node skip`; write-off; recovery of a lost majority, also with `--recreate`; export, import and restore into a new cluster | Worked. |
+| Every `kavrel-bench` command and `heal` scenario; `go test ./...`; the guards of I6; the microbenchmarks | See below. |
+
+| Fault | Fix |
+|---|---|
+| "Add a `--body-dir` and restart" replaced the default directory. The node fetched every body again and left the old files on the full disk. On all nodes at the same time, that would have left no indexed copy. | The server refuses to start while the default directory has segments and is not listed. |
+| `wait-healed`, the manual's check after a recovery, succeeded on the sole survivor. | The manual first asks for the warning about fewer than 3 replicas to end. The command is unchanged, since one node is a valid cluster. |
+| `object locate` gave "has not received the cluster map" as the reason for a shard that had lost a chunk. | Its reports lacked a map version. |
+| `--yes` was listed for every command, and only destructive ones accept it. | The manual says so. |
+| `throughput --profile-dir` failed unless the directory existed. | It is created. |
+| "1 buckets", "fewer than 1 copies". | Plurals follow the count. |
+| `go test ./...` failed once, in a start-up check test. | The test raced with an intended election: see `safety-review.md`. |
+
+Not fixed: `kavrel-bench failover` at its default share of 0.7 failed both of its runs with 503 SlowDown, about 10,000 requests
+in the kill phase of each. The nodes and the generator shared 16 cores with other work, and in the second run the refusals began
+before the kill. At `--share 0.4` no request failed.
+
+Not run: the systemd, Docker and Kubernetes steps, s3fs, the JavaScript SDK, and the four large timing tests. The Go SDK and
+minio-go ran only in `test/clients`.

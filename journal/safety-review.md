@@ -89,6 +89,7 @@ control group is down, so `key revoke` fails with the node's name instead.
 | Setup of `TestAnsweredCheckStillRefusesShorterLogs` | As strict: it fails without its guard. |
 | Placement for the control outage | As strict: the assertions are the same, and only an unsuitable setup is repeated. |
 | Verification after silent damage | It was weaker: a short schedule with any silent damage ignored its first `verify`, so it could not notice a premature `wait-healed`. It has been replaced; see below. |
+| Last write of `TestEntryThatCommitsAfterTheAnswersSurvivesAmongFive` | The test was wrong, and failed 6 of 1,800 runs: the restored voter ends its check with a new term, as designed, which deposed the leader during that write. No entry was lost in the 19 failures that were examined. The test now first reads the entries from that voter, which is one more assertion, and still fails without its guard. |
 | End of the full-disk fault | No assertion changed. The cluster gets the supervisor's interval and one measurement of free space longer. |
 | Skipped schedules | Right: a real process has exited by then, and the match is narrow. The history of such a schedule is not checked, so it counts as not run. |
 | Skipping after a panic in a log rotation | The test was wrong: Pebble panics in `rotateWAL` when the last sync of a log fails, so 2 of 1,000 schedules failed on an intended exit. The wider rule was slightly weaker, because it also matched a node that outlived a failed sync and panicked at a later rotation. The fault now fails the schedule unless the node exits within 1 µs of simulated time, and a failed schedule is never skipped. With the exit removed, 9 of 40 schedules fail that check. |

@@ -132,6 +132,8 @@ func TestEntryThatCommitsAfterTheAnswersSurvivesAmongFive(t *testing.T) {
 		require.NoError(t, <-outcome)
 		time.Sleep(20 * time.Second)
 		c.Network.Heal()
+		// The restored voter's check ends with a new term, which would depose a leader during the next write.
+		require.Equal(t, []string{"old", "new"}, c.readValues(restored))
 		c.write("last")
 		require.Equal(t, []string{"old", "new", "last"}, c.readValues(restored))
 	})
