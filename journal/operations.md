@@ -114,6 +114,7 @@ all data on tmpfs. Only the paths under `/etc` and `/usr/local` were changed, an
 | `object locate` gave "has not received the cluster map" as the reason for a shard that had lost a chunk. | Its reports lacked a map version. |
 | `--yes` was listed for every command, and only destructive ones accept it. | The manual says so. |
 | `throughput --profile-dir` failed unless the directory existed. | It is created. |
+| In a shell with the manual's `KAVREL_SECRET_KEY_FILE`, the nodes of every local benchmark used that key and refused their client with 403. They would also have inherited `KAVREL_BODY_DIR`. | Local clusters inherit only `KAVREL_LOG_LEVEL`. |
 | "1 buckets", "fewer than 1 copies". | Plurals follow the count. |
 | `go test ./...` failed once, in a start-up check test. | The test raced with an intended election: see `safety-review.md`. |
 

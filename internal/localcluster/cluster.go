@@ -161,9 +161,14 @@ func (c *Cluster) formatJoinAddresses() string {
 	return strings.Join(addresses, ",")
 }
 
+// buildEnvironment inherits no KAVREL_ variable but the log level. The others may name the secret files or the
+// body directories of another cluster.
 func (c *Cluster) buildEnvironment() []string {
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "KAVREL_") && !strings.HasPrefix(variable, "KAVREL_LOG_LEVEL=")
+	})
 	credentials := c.config.Credentials
-	return slices.Concat(os.Environ(), c.config.Environment, []string{
+	return slices.Concat(inherited, c.config.Environment, []string{
 		"KAVREL_ACCESS_KEY=" + credentials.AccessKey,
 		"KAVREL_SECRET_KEY=" + credentials.SecretKey,
 		"KAVREL_CLUSTER_SECRET=" + credentials.ClusterSecret,

@@ -148,6 +148,15 @@ func TestFailedStartReportsTheLog(t *testing.T) {
 	node.Kill()
 }
 
+func TestSettingsOfAnotherClusterAreNotInherited(t *testing.T) {
+	t.Setenv("KAVREL_SECRET_KEY_FILE", "other-key")
+	t.Setenv("KAVREL_LOG_LEVEL", "debug")
+	cluster, err := newMockCluster(t.TempDir(), 1)
+	require.NoError(t, err)
+	require.NotContains(t, cluster.buildEnvironment(), "KAVREL_SECRET_KEY_FILE=other-key")
+	require.Contains(t, cluster.buildEnvironment(), "KAVREL_LOG_LEVEL=debug")
+}
+
 func TestNodesEndWithTheirParent(t *testing.T) {
 	parent := exec.Command(os.Args[0], t.TempDir())
 	parent.Env = append(os.Environ(), roleVariable+"=parent")
