@@ -103,7 +103,7 @@ that the node had already found bad is not indexed, so the status must account f
 
 | Product | Failed schedules, ignoring the first verification | With this rule |
 |---|---|---|
-| Unchanged | | 0 of 600, and 1 skipped |
+| Unchanged | | 0 of 1,000, and 2 skipped |
 | The reference scan records no missing body | 31 of 100 | 69 of 100 |
 | Every replica reports that it has all bodies | 16 of 300 | 12 of 300 |
 
