@@ -25,8 +25,6 @@ const (
 	maxNameLength  = 253
 	// gcPercent lets the heap grow to five times its live size between collections. The memory limit caps that.
 	gcPercent = 400
-	// unmanagedMemoryBytes is resident memory that the limit of the Go runtime does not count, mostly the executable.
-	unmanagedMemoryBytes = 48 << 20
 )
 
 type serverCommand struct {
@@ -82,7 +80,7 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 		config.Logger = slog.New(slog.NewJSONHandler(t.stderr, options))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(config.MemoryBytes - min(unmanagedMemoryBytes, config.MemoryBytes/4))
+		debug.SetMemoryLimit(node.GetRuntimeMemoryLimit(config.MemoryBytes))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

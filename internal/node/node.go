@@ -26,14 +26,6 @@ import (
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
-// Shares of Config.MemoryBytes, in percent. The rest is for Raft, the runtime and garbage that awaits collection.
-const (
-	gatewayMemoryPercent   = 45
-	metadataMemoryPercent  = 15
-	transportMemoryPercent = 15
-	repairMemoryPercent    = 3
-)
-
 // Node is one running server. The storage components are nil on a gateway-only node.
 type Node struct {
 	Registry *prometheus.Registry
@@ -103,8 +95,6 @@ func (n *Node) deferClose(closeComponent func()) {
 		return nil
 	})
 }
-
-func (n *Node) getMemoryShare(percent int64) int64 { return n.config.MemoryBytes / 100 * percent }
 
 func (n *Node) openMetadata() (err error) {
 	fileSystem := n.environment.MetadataFileSystem

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -144,7 +145,7 @@ func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 			if w.isAborted.Load() {
 				return errStopWalk
 			}
-			release, err := s.reserve(ctx, sumSizes(batch))
+			release, err := s.reserve(ctx, batch)
 			if err != nil {
 				return err
 			}
@@ -157,13 +158,17 @@ func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 	})
 }
 
-// reserve waits until the node may fetch byteCount more bytes.
-func (s *Service) reserve(ctx context.Context, byteCount int64) (release func(), err error) {
-	weight := min(byteCount, s.config.MemoryBytes)
+// reserve waits until the node may fetch chunks.
+func (s *Service) reserve(ctx context.Context, chunks []shard.ChunkRow) (release func(), err error) {
+	var weight int64
+	for _, row := range chunks {
+		// Even the smallest body occupies an aligned buffer.
+		weight = min(weight+int64(buffer.AlignUp(int(row.Size))), s.config.MemoryBytes)
+	}
 	if err := s.window.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	if err := s.pacer.wait(ctx, byteCount); err != nil {
+	if err := s.pacer.wait(ctx, sumSizes(chunks)); err != nil {
 		s.window.Release(weight)
 		return nil, err
 	}

@@ -1,0 +1,25 @@
+package node
+
+import "github.com/kavrel/kavrel/internal/metastore"
+
+// Shares of Config.MemoryBytes, in percent. The rest is for Raft, the runtime and garbage that awaits collection.
+const (
+	gatewayMemoryPercent   = 45
+	metadataMemoryPercent  = 15
+	transportMemoryPercent = 15
+	repairMemoryPercent    = 3
+)
+
+// unmanagedMemoryBytes is resident memory that the limit of the Go runtime does not count, mostly the executable.
+const unmanagedMemoryBytes = 48 << 20
+
+func (n *Node) getMemoryShare(percent int64) int64 { return n.config.MemoryBytes / 100 * percent }
+
+// GetRuntimeMemoryLimit returns the limit for the Go runtime that keeps a node's process within memoryBytes.
+func GetRuntimeMemoryLimit(memoryBytes int64) int64 {
+	limit := memoryBytes - min(unmanagedMemoryBytes, memoryBytes/4)
+	if !metastore.IsMemoryInHeap {
+		limit -= memoryBytes / 100 * metadataMemoryPercent
+	}
+	return limit
+}
