@@ -1,0 +1,29 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, and the failures. The entries describe the
+time of their writing. Current figures are in [docs/performance.md](../docs/performance.md).
+
+| Area | Entry | Decision or result |
+|---|---|---|
+| Design | [architecture](architecture.md) | departures from the first design |
+| | [baseline](baseline.md) | the first working version and its figures |
+| | [design-review](design-review.md) | duplicates, dead code and import direction |
+| Healing | [repair-pacing](repair-pacing.md) | how fast a receiver fetches; inline, unlimited and fixed-rate alternatives |
+| | [health-status](health-status.md) | when a cluster counts as healed |
+| | [placement](placement.md) | zones, balance and spread rebuilds |
+| | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
+| Requests | [write-path](write-path.md), [read-path](read-path.md) | quorums, admission, hedging and caching |
+| | [upload-epochs](upload-epochs.md) | orphans and retries without clocks |
+| | [object-rows](object-rows.md) | the layout of versions and parts |
+| | [s3-front-end](s3-front-end.md), [s3-compatibility](s3-compatibility.md) | wire forms, and what real clients found |
+| Storage | [segment-io](segment-io.md), [huge-pages](huge-pages.md) | direct I/O and group commit |
+| | [space-reclamation](space-reclamation.md) | hole punching or recycled segments |
+| | [body-hash](body-hash.md) | the BLAKE3 implementation |
+| Speed | [transport](transport.md) | framing, TLS and connection classes |
+| | [cpu-per-operation](cpu-per-operation.md) | where a write's CPU time goes |
+| | [performance-trade-offs](performance-trade-offs.md) | designs that were built both ways |
+| | [scale](scale.md) | what broke at 90 and 1,000 nodes |
+| | [load-generator](load-generator.md) | checked load and the history checker |
+| Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
+| | [safety-review](safety-review.md), [promise-check](promise-check.md) | independent checks |
+| | [operations](operations.md) | faults found by following the manual |

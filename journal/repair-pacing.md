@@ -1,0 +1,79 @@
+# Repair pacing
+
+**Problem.** A rebuild should take under a minute and leave client latency within a factor of two. With three nodes on one
+disk, 300,000 bodies of 64 KiB in 60 s is 312 MiB/s, which is about where that disk's latency doubles. No fixed rate is
+right for both that disk and a cluster whose limit is a link.
+
+**Method.** `kavrel-bench heal --scenario single-replica` on 32-core AMD EPYC virtual machines, unless a section says
+otherwise. Ratios are PUT latency during the rebuild over that before it. The virtual disk has two traits that cost several
+wrong conclusions. After about 26 GB in a burst, its host limits writes to 350-470 MiB/s for seconds (seen with plain
+direct writes, without Kavrel). And without any repair, the p99 of one second moves between 4 and 12 ms.
+
+## The alternatives
+
+Commit a2725a7, "Add the repair alternatives for comparison"; the next commit removes them. 30,000 objects, three runs.
+
+| Variant | MiB/s | p50 ratio | p99 ratio |
+|---|---|---|---|
+| No limit | 483, 504, 458 | 1.52, 1.53, 1.75 | 6.96, 2.65, 7.24 |
+| Fixed 400 MiB/s | 362, 365, 362 | 1.30, 1.42, 1.40 | 8.16, 7.77, 2.15 |
+| **Adaptive** (chosen); two runs, the second on a throttled disk | 387, 102 | 1.32, 1.31 | 5.41, 6.43 |
+| Adaptive, 40,000 objects, an earlier commit | 311 to 350 | | 1.32, 1.39, 1.56 (the larger of both ratios) |
+| Key order instead of disk order | 358, 329, 312 | 1.40, 1.30, 1.26 | 1.52, 1.55, 1.66 |
+| Batches of 64 KiB | 267, 266, 276 | 1.12, 1.22, 1.27 | 1.21, 1.30, 1.73 |
+| Batches of 1 MiB | 356, 398, 377 | 1.31, 1.35, 1.53 | 1.58, 1.63, 1.91 |
+| Two fetches in flight | 265, 284, 255 | 1.17, 1.15, 1.14 | 1.27, 1.49, 1.21 |
+
+The p99 ratios above 5 coincide with a 100 ms failover stall when the wiped node was the leader, which is over 1% of so
+short a rebuild. So that column does not separate the first three rows, and the failure of unlimited fetching shows only in
+its p50. "Campaign without waiting for the failed leader's turn" shortened the stall. A fixed rate is as good as the
+adaptive one on the disk that it was chosen for; it cannot yield to a burst. Disk order gains about 15% on this SSD. A
+batch is now 2 ms of the pace, between 128 KiB and 1 MiB.
+
+**Fetching inline on apply**, after a 4 s outage at 1,500 writes a second, healed in 15.0 to 15.8 s instead of 6.9 to 7.2 s,
+because the replica's log waits for one round trip per body.
+
+**One receiver or a spread rebuild.** One receiver reached 236 MiB/s, 92% of its link. Ten wiped nodes of ninety, spread
+over the cluster, were rebuilt at up to 4.4 GiB/s on machines of the same kind (`docs/scale.md`). The clusters differ, so
+this shows the limit of one link and is not a controlled comparison.
+
+## What the pacer compares with
+
+1. **The latency before the rebuild.** The first version. That period included the saturated preload, so the baseline was
+   several times too high and the pacer hardly ever slowed down: 439 to 486 MiB/s at ratios of 1.68, 1.68 and 3.5, and 2.55
+   on another machine. A real cluster has the same fault whenever its load changes.
+2. **Probes** (chosen). Under client load all nodes stop fetching for 150 ms of every two seconds, aligned to the wall
+   clock, and the last 100 ms are the baseline. This costs 7.5% of the rate: 311 to 350 MiB/s at 1.32 to 1.56. A wrong
+   clock only makes the baseline older.
+
+One probe has about 50 operations, and the pace is about three times as sensitive as the latency. On a machine with a load
+average of 17, noise therefore made the pace swing between 46 and 540 MiB/s, and 306,000 bodies took 100 s at a ratio
+of 0.9. That errs on the side of the promise, and was left.
+
+Two faults showed in a trace of the controller. A probe that straddled two periods was charged to the first, so the second
+looked slow and cost a quarter of the pace. The faster first ramp overshot to 660 MiB/s where 420 was steady. Both were
+fixed together and not measured apart.
+
+## What the pacer watches
+
+Three eight-core machines and a client, 89,500 bodies, one run per row. The receiver's link took 389 to 440 MiB/s.
+
+| Signal | Healed, s | PUT p50 ratio | GET p50 ratio |
+|---|---|---|---|
+| Each node's own operations | 41.5 | not computed | not computed |
+| A follower's added latency as a part of a commit | 28.0 | 1.68 | 2.55 |
+| **And the gateway's reads, separately** | 37.6 | 0.94 | 0.89 |
+
+The first row had been blamed on the 16 fetches in flight and on the single connection. The trace showed something else: the
+receiver led no shard and served no client, so it saw only its own 1 ms sync. Whenever that drifted to 2 ms it cut its
+pace, down to 14 MiB/s, although a commit took 6 ms and a PUT 15. Sources now send their commit latency, and added
+latency is divided by at least that.
+
+The second row then broke the promise for reads. Repair bytes queued on the sources' links delayed their answers, and no
+watched operation included that wait. Gateways now time each lookup, and its slowdown is not summed with the far longer
+writes. The third row's baseline was slow (GET p50 11.8 ms against 6.4 in the second), so its ratios flatter it; in
+absolute terms GET p50 fell from 16.2 to 10.4 ms and p99 from 61 to 26. Once its load ended, that run reached 330 MiB/s,
+76% of the link.
+
+Six longer runs on separate machines, with 300,000 bodies, were lost with their machines before they were read.
+
