@@ -58,3 +58,7 @@ counting, up to one call per 128 KiB of the gateway's memory. With that change:
 | 3 | SIGSTOP | 4 KiB | 8,167 + 3,555; 10,797 + 4,487; 11,451 + 5,009 | 0; 0; 0 | 1,740; 1,891; 1,947 |
 | 6 | SIGKILL | 64 to 256 KiB | 3,417 + 1,395; 3,449 + 1,424; 3,901 + 1,625 | 0; 0; 0 | 107; 105; 147 |
 | 6 | SIGSTOP | 64 to 256 KiB | 3,544 + 1,473; 3,582 + 1,544; 3,632 + 1,554 | 0; 0; 0 | 1,647; 1,717; 1,733 |
+
+On 32 idle cores the peak is higher, and at about 6,000 PUT/s of 64 to 256 KiB the same command fails thousands of writes with
+SlowDown (`docs/performance.md`). Goodput after the fault is 3,100 to 4,200 a second for seconds, so this is more than the
+stalled shards. It does not happen with 4 KiB bodies at 14,700 a second. The cause is open.

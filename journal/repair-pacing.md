@@ -77,3 +77,38 @@ absolute terms GET p50 fell from 16.2 to 10.4 ms and p99 from 61 to 26. Once its
 
 Six longer runs on separate machines, with 300,000 bodies, were lost with their machines before they were read.
 
+## The 99th percentile
+
+At full size the mean-based pacer healed in 71, 58 and 65 s, but at PUT p99 ratios of 4.54, 1.78 and 3.87; the 1.78 had a
+noisy baseline. The promise outranks the 60 s, so each node now estimates its p99 without repair and counts the requests
+above 1.8 times that. More than 1% of them over four seconds lowers the pace.
+
+| Pacer | 65,000 objects, alternating: MiB/s | PUT p99 ratio | PUT p99, ms | 300,000 objects: s | PUT p99 ratio |
+|---|---|---|---|---|---|
+| Means only | 198, 251, 236 | 1.60, 1.83, 1.69 | 15.4, 9.7, 10.3 | 71, 58, 65 | 4.54, 1.78, 3.87 |
+| **With the tail count** (chosen) | 287, 241, 91 | 1.16, 1.36, 1.15 | 8.7, 10.8, 13.7 | 52, 76, 65 | 2.22, 2.79, 2.99 |
+
+The evidence is weak. In the short runs the absolute p99 is no lower, and the baselines differ. The full-size runs were on
+two machines, and the first row's also lack the changes of the previous section; there the p99 fell from 17-22 ms to 12-14.
+The promise is still missed. In one trace the pace sat at its floor for ten seconds with p50 at 5.5 ms and p99 at 12, so
+at least part of the excess does not follow the pace at that time scale. It may be the host writing back the preload, or
+earlier repair. The missing experiment is the same minute after the same preload without any repair.
+
+Fixed caps did not give a usable curve either: 45, 85 and 70 MiB/s had p99 ratios of 1.49, 2.90 and 1.42.
+
+## Half of the peak load
+
+`wiped-node` offers half the preload's rate. On this disk that is half a burst rate, and more than the throttled disk takes.
+Client latency went to seconds with repair at 6 to 10 MiB/s, in the baseline too. In one such run the sources uploaded 1.7
+times the lost bytes, which was not explained; third copies that overloaded gateways drop are a likely part.
+
+## Memory in the overflow scenario
+
+A node with `--memory 512MiB` reached 574 MiB. With cgo, Pebble's cache is outside the Go heap, and the heap's limit had
+not left room for it. The repair window also counted a 1 KiB body as 1 KiB, although its buffer has 4. With both fixed the
+peak was 505 MiB.
+
+## Not built
+
+- Priority for chunks with one known copy. A receiver would have to learn what its peers lack.
+- An estimate of the remaining time that anticipates the pacer. The 8 s average is within 25% only at a steady pace.
