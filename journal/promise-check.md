@@ -1,7 +1,7 @@
 # Independent promise check
 
 A model that wrote none of Kavrel listed the promises, recorded client histories on separate machines under faults, and
-checked the record against each promise.
+checked the record against each promise. A [second check](#second-check) followed the last fixes.
 
 ## Method
 
@@ -93,14 +93,7 @@ creeps by 8 MiB a minute, 4% of the write rate; a segment's headers stay until i
 grow slowly too, and the cache of segment files bounds its share at 256. With growing data, memory had not levelled off, at a
 third of its budget. Thirty minutes do not show where these three end.
 
-## Not checked
-
-- A 30-minute soak on the final commit.
-- P4 on the rebuilding shards alone, or at saturation. P5 with a backlog above 4 GiB.
-- Rot that only the scrub finds, torn 4 KiB blocks, full or hanging disks, and replacement after `replace-after`.
-- Multipart uploads, versioning and lifecycle under faults, and the commands of the pages under `docs/`.
-
-## Faults found
+## Faults found by the first check
 
 1. **`verify` reported collected chunks as missing.** The soak with faults failed after 14 minutes with "142 missing", all
    overwritten versions about five minutes old. A page lists references and then reads bodies, and collection can delete
@@ -132,3 +125,116 @@ check fell from 9.8 s to 0.1 s. `TestReductionKeepsTheVerdict` compares the verd
 
 In the first run, the copy of the disk image timed out, so node 1 was restored from an incomplete image. The image is
 taken earlier since.
+
+## Second check
+
+Another model that wrote none of Kavrel repeated the check on the same kinds of machine. The fault schedule, the recoveries
+and the soak ran on `7fbe721`, "Keep the process within its memory budget in two more cases". P4 ran on `b999118`, whose only
+product change since is "Slow the rebuild when it adds rare stalls". No fault that loses data or gives a wrong answer was found.
+
+### The fault schedule
+
+The schedule and the workloads are those above, run once.
+
+| Promise | Verdict | Figures |
+|---|---|---|
+| P1 | held | 46,500 keys of `load` and every key of the histories were read back; none was lost. |
+| P2 | held | `kavrel-bench check` passed all four histories, 598,126 operations, in at most 2 s each. No wrong answer in 212,301 checked GETs. |
+| P3 | held | None of 3,908 requests to a node that was cut off alone succeeded. Clients that waited got a 503 within 11.2 s. With two nodes cut off, no key was served on both sides. |
+| One failed node only delays the others' clients | held | No request of the clients with a 20 s timeout failed. The slowest took 2.1 s. |
+| P5 | held | Healed 18 s after the last restart. The 200 inverted bytes damaged 146 copies, which were repaired 17 s after `verify --node` began. The final `verify` found 602,524 good copies and no bad one. |
+| I8 | held | No request failed around the clock jumps, and both skewed nodes' own histories pass. |
+
+`check` now decides the history of 64 clients. The second checker agrees on all four histories, and rejected all 178 stale reads
+injected as a control. `load` gave up on 496 of 257,125 operations after nine attempts each.
+
+### Recovery of a lost majority
+
+Nodes 1 and 2 of six are lost for good while 32 clients write unique keys and record each outcome. `cluster recover` follows,
+then empty replacements. Node 3 is made to lag first, so that some survivors lack acknowledged data.
+
+| Node 3 | Shards recovered | Acknowledged writes | Lost |
+|---|---|---|---|
+| Is down for the last 4 s, so it lacks log entries. | 9 | 21,906 | 64 read as absent. All date from those 4 s, and are in the three shards whose only survivor was node 3. |
+| Returns 4 s before the loss at `repair-rate 1MiB`, so it has the entries of its 31 s outage but not their bodies. | 10 | 23,366 | 349 answer 503, never 404. `object damaged --lost` names exactly these. |
+
+Both losses are of the kinds that the command announces. Every other write was read back exactly, and the histories that
+began right after the recoveries pass, with 46,642 and 40,689 operations and no failed request. Within 20 s the recovered
+groups had three replicas again, including the two that lacked bodies. Both clusters ended healed, and `verify` passed.
+
+Two costs showed in the second case. `object write-off` takes one key and about a second, so the 349 took six minutes. Until the
+lost chunks were written off, no replica moved to the replacements; the cluster was balanced within 40 s of that.
+
+### Soak
+
+The fixed-key soak above, for 30 minutes, alone on a 4-core machine. None of 477,000 operations failed or was wrong, the
+read-back passed, `verify` found 54,507 good copies and no bad one, and no node logged a warning.
+
+| Per node | Minute 5 | Minute 10 | Minute 20 | Minute 30 |
+|---|---|---|---|---|
+| RSS, MiB | 364-370 | 393-398 | 393-399 | 393-399 |
+| Goroutines | 155-158 | 157-160 | 157-158 | 208-242 during the final checks; 146 on the first node a minute later |
+| Descriptors | 40-41 | 40-42 | 44-45 | 50-53 |
+| Bodies, MiB | 1,365-1,392 | 1,413-1,439 | 1,473-1,538 | 1,553-1,591 |
+| Metadata, MiB | 61 | 63 | 67 | 73-74 |
+
+Memory and goroutines level off. Descriptors peaked at 113 in the first minute. Bodies still creep by about 8 MiB a minute and metadata
+by 0.5, as in the first check, so the end of that growth remains unknown.
+
+### Latency during a rebuild
+
+**The upload cap held. The latency bound held at p50, and was missed at p99 in 3 of 18 rebuilds**, all at the default cap, with
+ratios of 2.01, 2.01 and 2.11. No request failed, and every run ended with a clean read-back and `verify`.
+
+Each run starts a new cluster and wipes one node at second 30, at the default cap, and one at second 110, at a lower cap.
+Loads A and B are those above, on six nodes. C is 100 PUT/s and 250 GET/s of 64-256 KiB on three nodes, where every shard
+rebuilds. The first wipe loses 1.9-2.3 GiB and the second 3.4-3.5 GiB. Cap, peak and rate are in MiB/s. The peak is one node's
+highest upload in a sampled second. The rate is the upload of all nodes over the heal time, which includes the restart.
+The PUT and GET columns give p50 / p99 over those of the period before the wipe. The last column compares p99 with the period after it.
+
+| Run | Load | Cap | Peak | Heal, s | Rate | Baseline p99, PUT / GET, ms | PUT | GET | p99 over the later baseline, PUT / GET |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | A | 400 | 75.5 | 10.9 | 216 | 98 / 84 | 1.36 / 1.40 | 1.37 / 1.33 | 1.43 / 1.45 |
+| 1 | A | 20 | 19.5 | 40.2 | 92 | 96 / 77 | 0.64 / 0.73 | 0.58 / 0.64 | **2.55** / **2.76** |
+| 1 | B | 400 | 119.5 | 8.6 | 233 | 29 / 16 | 1.28 / 1.83 | 1.20 / 1.93 | 1.16 / 0.87 |
+| 1 | B | 20 | 19.5 | 40.2 | 88 | 46 / 36 | 0.91 / 1.43 | 0.90 / 1.16 | **2.03** / 1.68 |
+| 1 | C | 400 | 129.0 | 22.8 | 107 | 25 / 16 | 1.36 / 1.69 | 1.40 / **2.01** | 1.30 / 1.64 |
+| 1 | C | 50 | 48.5 | 38.0 | 95 | 32 / 20 | 1.04 / 1.13 | 1.13 / 1.33 | 1.14 / 1.22 |
+| 2 | A | 400 | 100.3 | 9.2 | 255 | 30 / 18 | 1.27 / 1.42 | 1.23 / **2.01** | 1.24 / 1.78 |
+| 2 | A | 20 | 19.5 | 39.3 | 94 | 34 / 21 | 1.21 / 1.80 | 1.16 / 1.83 | 1.18 / 1.24 |
+| 2 | B | 400 | 108.7 | 10.2 | 194 | 23 / 15 | 1.14 / 1.27 | 1.04 / 1.28 | 1.08 / 1.24 |
+| 2 | B | 20 | 19.5 | 41.7 | 85 | 27 / 15 | 1.04 / 1.53 | 1.02 / 1.56 | 1.95 / 1.99 |
+| 2 | C | 400 | 88.8 | 33.1 | 73 | 63 / 45 | 1.09 / 0.63 | 1.05 / 0.77 | 1.23 / 1.64 |
+| 2 | C | 50 | 48.5 | 38.2 | 95 | 32 / 21 | 0.91 / 0.91 | 0.88 / 1.05 | 1.14 / 1.32 |
+| 3 | A | 400 | 104.7 | 9.3 | 250 | 29 / 18 | 1.16 / 1.33 | 1.14 / 1.58 | 0.93 / 1.30 |
+| 3 | A | 20 | 19.5 | 39.5 | 93 | 42 / 22 | 1.01 / 0.84 | 1.01 / 0.98 | 0.75 / 0.73 |
+| 3 | B | 400 | 118.0 | 9.7 | 205 | 29 / 17 | 1.75 / **2.11** | 1.76 / **2.09** | 1.82 / 1.83 |
+| 3 | B | 20 | 19.5 | 39.8 | 89 | 34 / 19 | 0.92 / 1.46 | 0.93 / 1.47 | **2.03** / 1.93 |
+| 3 | C | 400 | 97.6 | 20.8 | 115 | 51 / 31 | 1.00 / 0.83 | 1.13 / 1.17 | 1.22 / 1.60 |
+| 3 | C | 50 | 48.5 | 45.1 | 82 | 35 / 23 | 1.31 / 1.39 | 1.27 / 1.83 | 0.62 / 0.82 |
+| earlier | A | 400 | 102.7 | 14.9 | 160 | 4473 / 4796 | 1.06 / 0.09 | 1.15 / 0.10 | 0.20 / 0.18 |
+| earlier | A | 20 | 19.5 | 38.9 | 95 | 1978 / 2693 | 1.02 / 1.83 | 1.04 / 1.42 | **3.17** / **2.17** |
+| earlier | B | 400 | 142.3 | 7.7 | 258 | 42 / 22 | 1.20 / 1.52 | 1.10 / 1.64 | **2.09** / **2.15** |
+| earlier | B | 20 | 19.5 | 38.1 | 93 | 31 / 17 | 1.45 / **5.59** | 1.42 / **6.36** | **6.56** / **6.96** |
+| earlier | C | 400 | 86.1 | 25.7 | 92 | 80 / 80 | 1.03 / 0.94 | 0.92 / 0.98 | 1.61 / **2.50** |
+| earlier | C | 50 | 48.5 | 40.7 | 89 | 47 / 31 | 1.30 / 1.31 | 1.45 / 1.36 | 1.07 / 1.18 |
+
+The baselines are noisy. The hosts took up to 10% of a server's CPU time, and p99 without repair varied more than fourfold
+within one run. Against the later baseline, three other rebuilds exceed the bound, by ratios up to 2.76. So these machines
+neither confirm the bound at p99 nor show by how much repair itself misses it.
+
+The rows marked "earlier" ran on `7fbe721`. Their ratios of 5.59 and 6.36 come mainly from four seconds in the middle of the
+rebuild, whose cause was not found. Their load A is no measurement of repair: one server lost much of its CPU time to its host, and
+requests took seconds without any fault. Four of that cluster's machines were replaced before run 1. One attempt at run 3 has no
+row, because its load generators missed their start time and sent no load.
+
+## Not checked
+
+After both checks:
+
+- The fault schedule and the soak after "Slow the rebuild when it adds rare stalls". A soak of more than 30 minutes.
+- P4 on machines with a steady baseline, at saturation, or on the rebuilding shards alone with more than three nodes.
+- P5 with a backlog above 4 GiB.
+- Recovery of the control group, `cluster recover --recreate`, and a learner that returns after a recovery.
+- Rot that only the scrub finds, torn 4 KiB blocks, full or hanging disks, and replacement after `replace-after`.
+- Multipart uploads, versioning and lifecycle under faults, and most commands of the pages under `docs/`.
