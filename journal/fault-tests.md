@@ -61,4 +61,6 @@ counting, up to one call per 128 KiB of the gateway's memory. With that change:
 
 On 32 idle cores the peak is higher, and at about 6,000 PUT/s of 64 to 256 KiB the same command fails thousands of writes with
 SlowDown (`docs/performance.md`). Goodput after the fault is 3,100 to 4,200 a second for seconds, so this is more than the
-stalled shards. It does not happen with 4 KiB bodies at 14,700 a second. The cause is open.
+stalled shards. It does not happen with 4 KiB bodies at 14,700 a second. Measuring the peak for 10 s instead of 2 changed
+nothing. Without a fault, a closed loop gave 6,943 a second for 2 s and 4,445 for 12 s, so the machine's capacity varies
+by more than the 30% of headroom. The cause of the rest is open.
