@@ -45,7 +45,7 @@ type Config struct {
 
 // Gateway implements s3api.Backend. Its methods are safe for concurrent use.
 type Gateway struct {
-	onUploadCommitted, onLookupFinished func(receivedTime time.Time)
+	onUploadCommitted, onLookupFinished func(time.Time)
 
 	endpoint  *peer.Endpoint
 	control   Control

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -112,10 +113,7 @@ func (s *Service) Close() {
 
 // Prioritize asks for a body ahead of the backlog. It is a hint and never blocks.
 func (s *Service) Prioritize(shard cluster.GroupID, id chunk.ID) {
-	select {
-	case s.urgent <- BodyRequest{Shard: shard, ID: id}:
-	default:
-	}
+	async.TrySend(s.urgent, BodyRequest{Shard: shard, ID: id})
 }
 
 // GetStatus returns the node's repair activity.
