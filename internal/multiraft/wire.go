@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -84,10 +85,7 @@ func (h *Host) receiveMessage(from cluster.NodeID, payload []byte) {
 	if group := h.GetGroup(received.group); group != nil && group.replica == target {
 		group.deliver(received.message)
 	} else if isLeaderMessage(received.message) {
-		select {
-		case h.creations <- received:
-		default:
-		}
+		async.TrySend(h.creations, received)
 	}
 }
 
