@@ -48,6 +48,12 @@ at two or three per 250 ms, and a newcomer waited out the 10 s limit twice. Plai
 overload it would time out requests that FIFO serves. An eviction is evidence of stalled clients, so only that switches
 the order.
 
+Partial XML bodies were first evicted in the order of their latest data. CI then failed once: the healthy client's
+DeleteObjects, about 100 bytes, was evicted. While the node still reads the 333 large bodies, 16 MiB pass in milliseconds, so
+a handler that is descheduled between its data and its end of file has the oldest body, and evicting it frees nothing.
+Largest first would let many stalled bodies of moderate size block every large one. Now a body of up to 8 KiB is not
+counted, and the others are evicted by size times stall length. Two unit tests fail with the old order.
+
 ## Pins and index reuse
 
 A pin was a sequence, which derives from the log index. After a forced membership change, another object can get the
