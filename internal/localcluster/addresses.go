@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// Random base ports keep all three ranges below 32768, where Linux starts its ephemeral ports.
-	minRandomBasePort        = 14000
-	maxRandomBasePort        = 32768 - 3*PortRangeSize
+	// Random base ports keep all three ranges below the ephemeral ports, which outgoing connections may take between
+	// the probe and a node's start. Linux starts those at 32768 by default, and some systems at 16384.
+	minRandomBasePort        = 2000
+	maxRandomBasePort        = 16384 - 3*PortRangeSize
 	maxAddressAttempts       = 20
 	portRangeCount           = 3
 	additionalNodeProbeCount = 4

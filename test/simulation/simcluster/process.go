@@ -108,6 +108,10 @@ func (p *process) run(started chan<- error) {
 	var err error
 	var reportOnce sync.Once
 	defer func() {
+		if value := recover(); value != nil {
+			// Pebble panics with its commit mutex locked, so closing it would block and hide the panic.
+			panic(value)
+		}
 		if n := p.node.Load(); n != nil {
 			// OnFatalError ended this goroutine while it closed the components that use the failed database.
 			_ = n.Metadata.Close()
