@@ -49,6 +49,8 @@ Evaluating the reports of 1,000 nodes and 8,000 shards takes 51 ms (`BenchmarkBu
   separates "a majority answers but has no leader" from "no majority answers".
 - A write-off was expected to make its shard healed at once. Its chunks stay referenced until their epochs close,
   so the shard stays lost for some minutes. The command now says so.
+- After `cluster recover`, a sole survivor counted as healed, because one node is also a valid small cluster, and the records
+  of removed nodes are pruned. A warning in the manual was no fix. The map now remembers the voter count that shards had.
 
 ## Recovery needs the names of the lost nodes
 

@@ -22,6 +22,9 @@ type Map struct {
 	AccessKeys map[string]*AccessKey `cbor:"9,keyasint,omitempty"`
 	// ClusterVersion is the protocol version that every node supports. It gates new log commands.
 	ClusterVersion uint32 `cbor:"10,keyasint,omitempty"`
+	// FormerVoterCount is the most voters that a shard had settled on before a move, up to the normal count. It tells
+	// a cluster that has lost nodes from one that was always small.
+	FormerVoterCount int `cbor:"11,keyasint,omitempty"`
 }
 
 // MapSource provides a node's copy of the map.

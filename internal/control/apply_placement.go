@@ -27,6 +27,13 @@ func areStorageNodes(m *cluster.Map, nodes []cluster.NodeID, isAccepted func(*cl
 	return len(nodes) > 0
 }
 
+func (u *update) replacePlacement(group cluster.GroupID, next *cluster.Placement) {
+	if current := u.m.GetPlacement(group); group != cluster.ControlGroup && current.IsSettled() {
+		u.Header.FormerVoterCount = max(u.Header.FormerVoterCount, min(len(current.Nodes), placement.ShardVoterCount))
+	}
+	u.Placements[group] = next
+}
+
 // startMoves skips each move that was planned for an older placement or that adds a node which is gone by now.
 func (u *update) startMoves(moves []placement.Move) *refusal {
 	for _, move := range moves {
@@ -38,7 +45,7 @@ func (u *update) startMoves(moves []placement.Move) *refusal {
 			return node.State != cluster.NodeGone || slices.Contains(current.Nodes, node.ID)
 		}
 		if areStorageNodes(u.m, move.Nodes, isUsable) {
-			u.Placements[move.Group] = current.Retarget(move.Nodes, move.Reason)
+			u.replacePlacement(move.Group, current.Retarget(move.Nodes, move.Reason))
 		}
 	}
 	return nil
@@ -61,7 +68,7 @@ func (u *update) resetPlacement(reset *placementReset) *refusal {
 	}
 	next := current.Retarget(reset.Voters, cluster.MoveRebuild)
 	next.SourceNodes = reset.Voters
-	u.Placements[reset.Group] = next
+	u.replacePlacement(reset.Group, next)
 	if reset.Group == cluster.ControlGroup {
 		u.supersedeDiscardedUpdates(reset.KnownMapVersion)
 	}

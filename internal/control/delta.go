@@ -9,16 +9,17 @@ import (
 
 // header holds the scalar fields of a map.
 type header struct {
-	Version        uint64           `cbor:"1,keyasint,omitempty"`
-	ClusterID      cluster.ID       `cbor:"2,keyasint,omitempty"`
-	ChunkSize      int              `cbor:"3,keyasint,omitempty"`
-	Settings       cluster.Settings `cbor:"4,keyasint"`
-	ClusterVersion uint32           `cbor:"5,keyasint,omitempty"`
-	ShardCount     int              `cbor:"6,keyasint,omitempty"`
+	Version          uint64           `cbor:"1,keyasint,omitempty"`
+	ClusterID        cluster.ID       `cbor:"2,keyasint,omitempty"`
+	ChunkSize        int              `cbor:"3,keyasint,omitempty"`
+	Settings         cluster.Settings `cbor:"4,keyasint"`
+	ClusterVersion   uint32           `cbor:"5,keyasint,omitempty"`
+	ShardCount       int              `cbor:"6,keyasint,omitempty"`
+	FormerVoterCount int              `cbor:"7,keyasint,omitempty"`
 }
 
 func getHeader(m *cluster.Map) header {
-	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards)}
+	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards), m.FormerVoterCount}
 }
 
 // delta holds the final value of each record that changed between two map versions. A nil record is a deletion.
@@ -84,7 +85,7 @@ func (d *delta) applyTo(base *cluster.Map) *cluster.Map {
 		next = *base
 	}
 	next.Version, next.ClusterID, next.ChunkSize = d.Header.Version, d.Header.ClusterID, d.Header.ChunkSize
-	next.Settings, next.ClusterVersion = d.Header.Settings, d.Header.ClusterVersion
+	next.Settings, next.ClusterVersion, next.FormerVoterCount = d.Header.Settings, d.Header.ClusterVersion, d.Header.FormerVoterCount
 	next.Nodes = applyRecords(next.Nodes, d.Nodes)
 	next.Buckets = applyRecords(next.Buckets, d.Buckets)
 	next.AccessKeys = applyRecords(next.AccessKeys, d.AccessKeys)

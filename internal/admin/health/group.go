@@ -159,7 +159,7 @@ func (g *Group) getExpectedVoterCount() int {
 	if storageNodeCount >= placement.ShardVoterCount {
 		return placement.ShardVoterCount
 	}
-	return len(g.Placement.Nodes)
+	return max(len(g.Placement.Nodes), g.observation.Map.FormerVoterCount)
 }
 
 func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
