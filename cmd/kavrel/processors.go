@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"syscall"
 	"time"
@@ -29,9 +30,10 @@ type processorGovernor struct {
 	next    int
 }
 
-// addSample returns the processor count after an interval in which the process used usedCores.
-func (g *processorGovernor) addSample(usedCores float64) int {
-	g.demands[g.next] = int(math.Ceil(usedCores * processorsPerCore))
+// addSample returns the processor count after an interval in which the process used usedCores, and at whose end
+// systemCallCount goroutines were in system calls. A disk call uses no core, but keeps its processor for much of its time.
+func (g *processorGovernor) addSample(usedCores float64, systemCallCount int) int {
+	g.demands[g.next] = int(math.Ceil(usedCores*processorsPerCore)) + systemCallCount
 	g.next = (g.next + 1) % usageSampleCount
 	return min(max(slices.Max(g.demands[:]), minProcessorCount), g.limit)
 }
@@ -49,9 +51,16 @@ func adjustProcessorCount(ctx context.Context) {
 	for sampleTime, cpuTime := time.Now(), getCPUTime(); async.Sleep(ctx, usageSampleInterval); {
 		previousSampleTime, previousCPUTime := sampleTime, cpuTime
 		sampleTime, cpuTime = time.Now(), getCPUTime()
+		usedCores := float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousSampleTime))
 		// This stops the world only if the count changes.
-		runtime.GOMAXPROCS(governor.addSample(float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousSampleTime))))
+		runtime.GOMAXPROCS(governor.addSample(usedCores, countSystemCalls()))
 	}
+}
+
+func countSystemCalls() int {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/not-in-go:goroutines"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
 }
 
 func getCPUTime() time.Duration {
