@@ -89,6 +89,7 @@ func (r *Result) computeMetrics() {
 	}
 	baselineGet, rebuildGet := r.summarize(load.KindGet)
 	baselinePut, rebuildPut := r.summarize(load.KindPut)
+	r.addNoiseMetrics()
 	r.addMetric("get_p50_ratio", rebuildGet.P50Ms/baselineGet.P50Ms)
 	r.addMetric("get_p99_ratio", rebuildGet.P99Ms/baselineGet.P99Ms)
 	r.addMetric("put_p50_ratio", rebuildPut.P50Ms/baselinePut.P50Ms)
@@ -96,6 +97,16 @@ func (r *Result) computeMetrics() {
 	r.addMetric("heal_seconds", r.HealSeconds)
 	r.addMetric("writes_per_second", rebuildPut.PerSecond)
 	r.addMetric("latency_ratio", max(rebuildPut.P50Ms/baselinePut.P50Ms, rebuildPut.P99Ms/baselinePut.P99Ms))
+}
+
+// addNoiseMetrics shows how far the machine alone moves the latency ratios.
+func (r *Result) addNoiseMetrics() {
+	puts, middleSecond := r.Load.Series[load.KindPut], (warmUpSeconds+r.BaselineEndSecond)/2
+	r.addMetric("control_put_p99_ratio", puts.Summarize(middleSecond, r.BaselineEndSecond).P99Ms/puts.Summarize(warmUpSeconds, middleSecond).P99Ms)
+	if len(r.Samples) > 0 {
+		first, last := r.Samples[0], r.Samples[len(r.Samples)-1]
+		r.addMetric("stolen_cores", (last.StolenSeconds-first.StolenSeconds)/(last.Seconds-first.Seconds))
+	}
 }
 
 // computeEstimateError returns the median error of the status estimate relative to the true remaining time,

@@ -34,7 +34,7 @@ func buildResult() *Result {
 			node.PID, node.UploadBytes = 2, int64(min(second, 15)-10)*mebibyte
 		}
 		estimate := 1.1 * (15.5 - float64(second))
-		result.Samples = append(result.Samples, testbed.Sample{Seconds: float64(second), Nodes: []testbed.NodeSample{node}, EstimatedSeconds: &estimate})
+		result.Samples = append(result.Samples, testbed.Sample{Seconds: float64(second), StolenSeconds: 100 + float64(second)/4, Nodes: []testbed.NodeSample{node}, EstimatedSeconds: &estimate})
 	}
 	result.Load = &load.Report{Series: map[load.Kind]stats.Series{load.KindPut: recorder.GetSeries()}}
 	result.computeMetrics()
@@ -45,7 +45,8 @@ func TestTextEndsWithTheHeadlineMetrics(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, buildResult().WriteText(&output, true))
 	require.True(t, strings.HasSuffix(output.String(), "\nheal_seconds 10.50\nwrites_per_second 1.00\nlatency_ratio 3.00\n"), output.String())
-	for _, line := range []string{"healed_bodies_per_second 200.00", "estimate_median_error_percent 10.00", "uploaded_to_lost_bytes_ratio 1.00", "cap_2_mib_max_use 0.50"} {
+	for _, line := range []string{"healed_bodies_per_second 200.00", "estimate_median_error_percent 10.00", "uploaded_to_lost_bytes_ratio 1.00", "cap_2_mib_max_use 0.50",
+		"control_put_p99_ratio 1.00", "stolen_cores 0.25"} {
 		require.Contains(t, output.String(), line+"\n")
 	}
 	require.NotContains(t, output.String(), "get_p50_ratio")

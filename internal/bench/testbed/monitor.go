@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
 	"github.com/kavrel/kavrel/internal/localcluster"
@@ -41,6 +43,8 @@ type Sample struct {
 	EstimatedSeconds *float64 `json:"estimated_seconds,omitempty"`
 	// DiskUsedBytes is the space allocated to all data directories.
 	DiskUsedBytes int64 `json:"disk_used_bytes"`
+	// StolenSeconds is the CPU time that a hypervisor has withheld from this machine since it booted. Only Linux reports it.
+	StolenSeconds float64 `json:"stolen_seconds"`
 }
 
 // Monitor samples the cluster periodically.
@@ -90,7 +94,7 @@ func (m *Monitor) takeSample(ctx context.Context) Sample {
 	ctx, cancel := context.WithTimeout(ctx, m.interval*9/10)
 	defer cancel()
 	nodes := m.bed.ListNodes()
-	sample := Sample{Seconds: time.Since(m.start).Seconds(), Nodes: make([]NodeSample, len(nodes))}
+	sample := Sample{Seconds: time.Since(m.start).Seconds(), Nodes: make([]NodeSample, len(nodes)), StolenSeconds: readStolenSeconds()}
 	var scrapes sync.WaitGroup
 	for index, node := range nodes {
 		if node.IsActive() {
@@ -126,6 +130,15 @@ func (m *Monitor) sampleNode(ctx context.Context, node *localcluster.Node) NodeS
 		GoroutineCount:  int64(metrics.GetSum("go_goroutines")),
 		DescriptorCount: int64(metrics.GetSum("process_open_fds")),
 	}
+}
+
+func readStolenSeconds() float64 {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	statistics, _ := fileSystem.Stat() // It is zero after an error.
+	return statistics.CPUTotal.Steal
 }
 
 // sumAllocatedBytes excludes holes, and files that disappear during the walk.
