@@ -35,6 +35,7 @@ const (
 // its sources stays within maxSlowdown, and lowers it otherwise, down to a floor that meets healDeadline.
 type pacer struct {
 	limiter *rate.Limiter
+	window  *fetchWindow
 
 	mutex       sync.Mutex
 	periodStart time.Time
@@ -54,20 +55,31 @@ type rebuildState struct {
 }
 
 func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(initialPace, maxBatchBytes), slowdowns: map[cluster.NodeID]float64{}}
+	return &pacer{limiter: rate.NewLimiter(initialPace, maxBatchBytes), window: newFetchWindow(), slowdowns: map[cluster.NodeID]float64{}}
 }
 
 func (p *pacer) getBatchBytes() int64 {
 	return min(max(int64(float64(p.limiter.Limit())*batchDuration.Seconds()), minBatchBytes), maxBatchBytes)
 }
 
-func (p *pacer) wait(ctx context.Context, byteCount int64) error {
-	for ; byteCount > 0; byteCount -= maxBatchBytes {
-		if err := p.limiter.WaitN(ctx, int(min(byteCount, maxBatchBytes))); err != nil {
-			return err
+// beginFetch waits until a fetch of byteCount bytes may start. Unless it fails, endFetch must follow.
+func (p *pacer) beginFetch(ctx context.Context, byteCount int64) (endFetch func(isComplete bool), err error) {
+	for remainingBytes := byteCount; remainingBytes > 0; remainingBytes -= maxBatchBytes {
+		if err := p.limiter.WaitN(ctx, int(min(remainingBytes, maxBatchBytes))); err != nil {
+			return nil, err
 		}
 	}
-	return p.waitForProbe(ctx)
+	if err := p.waitForProbe(ctx); err != nil || !p.hasClientLoad() {
+		return func(bool) {}, err
+	}
+	start, err := p.window.acquire(ctx, float64(p.limiter.Limit())/float64(max(byteCount, 1)))
+	return func(isComplete bool) { p.window.release(start, isComplete) }, err
+}
+
+func (p *pacer) hasClientLoad() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.rebuild.hasClientLoad
 }
 
 func (p *pacer) waitForProbe(ctx context.Context) error {
@@ -79,9 +91,7 @@ func (p *pacer) waitForProbe(ctx context.Context) error {
 
 // getPauseTime returns the time for which fetches pause now, so that nodes can measure their latency without repair.
 func (p *pacer) getPauseTime() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.rebuild.hasClientLoad {
+	if !p.hasClientLoad() {
 		return 0
 	}
 	return getProbeDelay(time.Now())

@@ -63,8 +63,8 @@ type Service struct {
 	Foreground LatencyMonitor
 	pacer      *pacer
 	scrubber   *scrubber
-	// window, scans and reads bound the bytes being fetched, the running scans and the fetches being served.
-	window, scans, reads *semaphore.Weighted
+	// memory, scans and reads bound the bytes being fetched, the running scans and the fetches being served.
+	memory, scans, reads *semaphore.Weighted
 	urgent               chan BodyRequest
 
 	mutex   sync.Mutex
@@ -76,7 +76,7 @@ func New(config Config) *Service {
 	config.MemoryBytes = max(config.MemoryBytes, maxBatchBytes)
 	s := &Service{
 		config:  config,
-		window:  semaphore.NewWeighted(config.MemoryBytes),
+		memory:  semaphore.NewWeighted(config.MemoryBytes),
 		scans:   semaphore.NewWeighted(maxScanCount),
 		urgent:  make(chan BodyRequest, urgentQueueLength),
 		workers: map[cluster.GroupID]*worker{},

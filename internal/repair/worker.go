@@ -131,7 +131,7 @@ func (w *worker) runPass(ctx context.Context, maxLogIndex uint64) (isStalled boo
 	return isStalled, err
 }
 
-// fetchMissing fetches in batches, paced by the node's rate and bounded by its window.
+// fetchMissing fetches in batches, paced by the node's rate and bounded by its window and its memory.
 func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 	s := w.service
 	var fetches sync.WaitGroup
@@ -150,8 +150,10 @@ func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 				return err
 			}
 			fetches.Go(func() {
-				defer func() { release(); <-slots }()
-				w.recordOutcome(w.fetchBatch(ctx, batch))
+				outcome := w.fetchBatch(ctx, batch)
+				w.recordOutcome(outcome)
+				release(outcome.storedCount == int64(len(batch)))
+				<-slots
 			})
 		}
 		return nil
@@ -159,20 +161,24 @@ func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 }
 
 // reserve waits until the node may fetch chunks.
-func (s *Service) reserve(ctx context.Context, chunks []shard.ChunkRow) (release func(), err error) {
+func (s *Service) reserve(ctx context.Context, chunks []shard.ChunkRow) (release func(isComplete bool), err error) {
 	var weight int64
 	for _, row := range chunks {
 		// Even the smallest body occupies an aligned buffer.
 		weight = min(weight+int64(buffer.AlignUp(int(row.Size))), s.config.MemoryBytes)
 	}
-	if err := s.window.Acquire(ctx, weight); err != nil {
+	if err := s.memory.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	if err := s.pacer.wait(ctx, sumSizes(chunks)); err != nil {
-		s.window.Release(weight)
+	endFetch, err := s.pacer.beginFetch(ctx, sumSizes(chunks))
+	if err != nil {
+		s.memory.Release(weight)
 		return nil, err
 	}
-	return func() { s.window.Release(weight) }, nil
+	return func(isComplete bool) {
+		endFetch(isComplete)
+		s.memory.Release(weight)
+	}, nil
 }
 
 func takeBatch(chunks []shard.ChunkRow, maxBytes int64) []shard.ChunkRow {

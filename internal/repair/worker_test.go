@@ -12,12 +12,12 @@ import (
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
-func TestWindowCountsTheBuffersOfTinyBodies(t *testing.T) {
+func TestMemoryLimitCountsTheBuffersOfTinyBodies(t *testing.T) {
 	const bodyCount, memoryBytes = 8, 8 * buffer.Alignment
-	service := &Service{config: Config{MemoryBytes: memoryBytes}, window: semaphore.NewWeighted(memoryBytes), pacer: newPacer()}
+	service := &Service{config: Config{MemoryBytes: memoryBytes}, memory: semaphore.NewWeighted(memoryBytes), pacer: newPacer()}
 	release, err := service.reserve(t.Context(), slices.Repeat([]shard.ChunkRow{{Reference: chunk.Reference{Size: 1}}}, bodyCount))
 	require.NoError(t, err)
-	require.False(t, service.window.TryAcquire(1))
-	release()
-	require.True(t, service.window.TryAcquire(memoryBytes))
+	require.False(t, service.memory.TryAcquire(1))
+	release(true)
+	require.True(t, service.memory.TryAcquire(memoryBytes))
 }
