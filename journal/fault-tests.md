@@ -63,4 +63,19 @@ On 32 idle cores the peak is higher, and at about 6,000 PUT/s of 64 to 256 KiB t
 SlowDown (`docs/performance.md`). Goodput after the fault is 3,100 to 4,200 a second for seconds, so this is more than the
 stalled shards. It does not happen with 4 KiB bodies at 14,700 a second. Measuring the peak for 10 s instead of 2 changed
 nothing. Without a fault, a closed loop gave 6,943 a second for 2 s and 4,445 for 12 s, so the machine's capacity varies
-by more than the 30% of headroom. The cause of the rest is open.
+by more than the 30% of headroom.
+
+**The cause was the test machine's memory.** Twelve `dd` writers filled the tmpfs at 5,288 MiB/s for the first 6 GiB, then at
+2,031 to 2,124 MiB/s, and at 9,872 to 13,703 MiB/s when they reused pages that had just been freed. The host takes free pages
+back from the guest, and supplies new ones at about 2 GiB/s. Three copies of 160 KiB at that rate are 4,370 PUT/s, which is the
+goodput of the "collapse". The peak was measured on pages that were still resident, and the fault came about when they ran out.
+As a control, a ballast file was written first and then truncated just ahead of the benchmark's use. Alternating runs:
+
+| Memory | Fault | Offered PUT/s | Goodput after the fault | Failed requests | Slowest request, ms |
+|---|---|---|---|---|---|
+| New | SIGKILL | 7,024; 6,643; 5,195 | 4,211; 4,574; 4,424 | 15,106; 7,304; 0 | 4,342; 3,037; 1,216 |
+| New | SIGSTOP | 6,486; 4,919; 6,524 | 4,461; 4,418; 4,175 | 7,473; 0; 9,023 | 3,556; 1,718; 3,705 |
+| Resident | SIGKILL | 6,131; 6,542; 5,660 | 6,105; 6,542; 5,631 | 0; 0; 0 | 126; 125; 268 |
+| Resident | SIGSTOP | 6,294; 5,037; 5,561 | 6,281; 5,038; 5,542 | 0; 0; 0 | 1,637; 1,730; 1,703 |
+
+The same limit was suspected in the tmpfs throughput, wrongly: with resident memory, 4 s runs gave 7,331 to 9,693 PUT/s, as before.

@@ -99,3 +99,15 @@ Another 1,800 or so starts failed in their setup on a commit that had broken the
 Six schedules passed with `-race` and four threads. An earlier crash of the race detector in the runtime's timers did not recur; the
 simulated network arms only timers that lie in the future. Clusters have at most 12 nodes, so the failure detector's limit of 14
 probes of down nodes is not reached.
+
+## Repeating the whole suite
+
+After one failure in CI, `go test ./...` ran in a loop on eight machines of two and eight cores. Nine of the first 43 runs failed,
+for two reasons, both in the tests' own code.
+
+| Failure | Cause | After the fix |
+|---|---|---|
+| Seed 72 stopped its clock until the timeout, twice | After an injected sync error, Pebble panics with its commit mutex locked. The simulated process then closed the database in a deferred call, which waited for that mutex and hid the panic. | Of 3,000 runs of that seed, 9 hung before, all in `DB.Close`, and none after. Another 39 ended in the known panic before, and 42 after. |
+| "Address already in use", six times | Random test ports went up to 32,767, and those machines start their ephemeral ports at 16,384. | Ports stay below 16,384. |
+
+The next 51 runs passed, 33 of them on two cores.
