@@ -51,6 +51,7 @@ type LatencyMonitor struct {
 	operations                                     [operationCount]operationLatency
 	// downloadSlowdown is separate, because reads are too short to show in the sum of all operations.
 	slowdown, downloadSlowdown float64
+	tailBudget                 tailBudget
 	lastCommitTime             time.Time
 	// peerCommitLatency is a leader's commit latency without repair, or zero if this rebuild has not shown one.
 	peerCommitLatency time.Duration
@@ -61,6 +62,7 @@ type operationLatency struct {
 	count int
 	// baseline is a moving geometric mean of the periods without repair, in nanoseconds, or zero before the first.
 	baseline float64
+	tail     tailLatency
 }
 
 // Observe records one operation that began at start.
@@ -74,6 +76,7 @@ func (m *LatencyMonitor) Observe(operation Operation, start time.Time) {
 	}
 	m.operations[operation].sum += now.Sub(start)
 	m.operations[operation].count++
+	m.operations[operation].tail.observe(now.Sub(start))
 }
 
 // recordRepairActivity marks the current period as one with repair. peerCommitLatency is zero if unknown.
@@ -83,7 +86,7 @@ func (m *LatencyMonitor) recordRepairActivity(peerCommitLatency time.Duration) {
 	defer m.mutex.Unlock()
 	m.advancePeriod(now)
 	if now.Sub(m.lastRepairTime) > idleTimeout {
-		m.slowdown, m.downloadSlowdown, m.peerCommitLatency = 0, 0, 0
+		m.slowdown, m.downloadSlowdown, m.tailBudget, m.peerCommitLatency = 0, 0, tailBudget{}, 0
 	}
 	m.lastRepairTime, m.peerCommitLatency = now, cmp.Or(peerCommitLatency, m.peerCommitLatency)
 }
@@ -105,7 +108,7 @@ func (m *LatencyMonitor) GetSlowdown() float64 {
 	if time.Since(m.lastOperationTime) > loadTimeout {
 		return 0
 	}
-	return max(m.slowdown, m.downloadSlowdown)
+	return max(m.slowdown, m.downloadSlowdown, m.tailBudget.getSlowdown())
 }
 
 func (m *LatencyMonitor) hasClientLoad() bool {
@@ -124,13 +127,17 @@ func (m *LatencyMonitor) advancePeriod(now time.Time) {
 	if m.operations[OperationDownload].count == 0 {
 		m.downloadSlowdown = 0
 	}
-	var current, baseline float64
+	var current, baseline, slowCount, requestCount float64
 	for index := range m.operations {
 		latency := &m.operations[index]
 		if latency.count == 0 {
 			continue
 		}
 		mean := float64(latency.sum) / float64(latency.count)
+		if operation := Operation(index); operation == OperationCommit || operation == OperationUpload || operation == OperationDownload {
+			slowCount += latency.tail.endPeriod(latency.count, mean, hadRepair)
+			requestCount += float64(latency.count)
+		}
 		latency.sum, latency.count = 0, 0
 		if latency.baseline > 0 {
 			current, baseline = current+mean, baseline+latency.baseline
@@ -147,6 +154,7 @@ func (m *LatencyMonitor) advancePeriod(now time.Time) {
 	if baseline > 0 && hadRepair {
 		// A node that only stores copies sees a small part of a write. Doubling that part does not double the write.
 		m.slowdown = averageSlowdown(m.slowdown, current, baseline, m.peerCommitLatency)
+		m.tailBudget.addPeriod(slowCount, requestCount)
 	}
 }
 

@@ -133,3 +133,33 @@ func TestProbeTimeCountsOnlyTheOverlap(t *testing.T) {
 		require.Equal(t, time.Duration(row.expectedMs)*time.Millisecond, getProbeTime(start, end), "%+v", row)
 	}
 }
+
+func TestRareStallsCountAsSlowdownOnlyIfRepairAddsThem(t *testing.T) {
+	for _, row := range []struct {
+		name                              string
+		baselineInterval, rebuildInterval int
+		isThrottled                       bool
+	}{
+		{"2% of requests stall during repair", 1000, 50, true},
+		{"0.4% of requests stall during repair", 1000, 250, false},
+		{"2% of requests always stall", 50, 50, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var monitor LatencyMonitor
+			const requestInterval, phaseRequestCount = 2 * time.Millisecond, 10_000
+			for index := range 2 * phaseRequestCount {
+				stallInterval, latency := row.baselineInterval, 3*time.Millisecond
+				if index >= phaseRequestCount {
+					stallInterval = row.rebuildInterval
+					monitor.recordRepairActivity(0)
+				}
+				if index%stallInterval == 1 {
+					latency *= 5
+				}
+				monitor.Observe(OperationUpload, time.Now().Add(-latency))
+				time.Sleep(requestInterval)
+			}
+			require.Equal(t, row.isThrottled, monitor.GetSlowdown() > maxSlowdown, row.name)
+		})
+	}
+}
