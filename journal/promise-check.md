@@ -1,7 +1,7 @@
 # Independent promise check
 
 A model that wrote none of Kavrel listed the promises, recorded client histories on separate machines under faults, and
-checked the record against each promise. A [second check](#second-check) followed the last fixes.
+checked the record against each promise. A [second](#second-check) and a [third check](#third-check) followed later fixes.
 
 ## Method
 
@@ -228,13 +228,84 @@ rebuild, whose cause was not found. Their load A is no measurement of repair: on
 requests took seconds without any fault. Four of that cluster's machines were replaced before run 1. One attempt at run 3 has no
 row, because its load generators missed their start time and sent no load.
 
+## Third check
+
+A third model that wrote none of Kavrel checked `9dcba80`, "Remove the replay of a rebuild's disk I/O", on the same kinds of
+machine, and reviewed the changes since `57e1cf6`. No write was lost and no read was wrong. It found three faults in healing
+and in its reporting.
+
+### The fault schedule
+
+The schedule and the workloads are those above, run once.
+
+| Promise | Verdict | Figures |
+|---|---|---|
+| P1 | held | 46,500 keys of `load` and every key of the histories were read back; none was lost. |
+| P2 | held | Both checkers pass all four histories, 586,651 operations. The second rejected all 176 injected stale reads. No wrong answer in 212,499 GETs. |
+| P3 | held | None of 3,876 requests to a node that was cut off alone succeeded. Clients that waited got a 503 within 11.0 s. With two nodes cut off, no key was served on both sides. |
+| One failed node only delays the others' clients | held | No request of the clients with a 20 s timeout failed. The slowest took 2.2 s. |
+| P5 | held here; see fault 1 | Healed 36 to 42 s after the last restart, against 18 s in the second check. The 168 rotted copies were repaired 11 s after `verify --node` began. The final `verify` found 601,476 good copies and no bad one. |
+| I8 | held | No request failed around the clock jumps, and both skewed nodes' own histories pass. |
+
+`load` gave up on 175 of 256,950 operations. The first evaluation of P3 showed successes at the end of most faults, even on a node
+without power. It took a recorder's launch for its time origin, but three recorders began up to 1.1 s later, during the pause of
+node 1. The table evaluates the same histories from the origin that each recorder writes into its key prefix.
+
+### Latency during a rebuild
+
+**The upload cap held. The latency bound held in all 7 rebuilds at the default cap, and was missed at p99 in 2 of 7 at a lower
+cap**, by ratios of 2.01 and 2.26. Against the later baseline, all three rebuilds of load B at 20 MiB/s miss it. The method and
+the columns are those of the second check.
+
+| Run | Load | Cap | Peak | Heal, s | Rate | Baseline p99, PUT / GET, ms | PUT | GET | p99 over the later baseline, PUT / GET |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | A | 400 | 125.5 | 10.6 | 223 | 52 / 43 | 1.03 / 0.84 | 1.06 / 0.89 | 1.42 / 1.64 |
+| 1 | A | 20 | 19.5 | 41.6 | 88 | 31 / 23 | 0.96 / 1.09 | 0.95 / 0.94 | 1.53 / 1.52 |
+| 1 | B | 400 | 99.0 | 14.9 | 134 | 60 / 31 | 1.43 / 1.69 | 1.35 / 1.78 | 1.42 / 1.20 |
+| 1 | B | 20 | 19.5 | 42.6 | 83 | 72 / 46 | 1.33 / **2.01** | 1.33 / 1.89 | **2.76** / **2.84** |
+| 1 | C | 400 | 59.6 | 50.2 | 48 | 64 / 36 | 1.28 / 1.32 | 1.09 / 1.31 | 1.49 / 1.47 |
+| 1 | C | 50 | 48.4 | 63.5 | 58 | 57 / 32 | 1.06 / 1.07 | 1.06 / 1.13 | none |
+| 2 | B | 400 | 95.4 | 14.2 | 141 | 50 / 29 | 1.45 / 1.33 | 1.40 / 1.30 | 1.30 / 1.13 |
+| 2 | B | 20 | 19.5 | 41.8 | 85 | 51 / 33 | 1.12 / 1.71 | 1.15 / 1.52 | **2.87** / **2.65** |
+| 2 | C | 400 | 68.0 | 32.3 | 75 | 44 / 18 | 0.89 / 0.80 | 0.90 / 1.03 | 0.84 / 0.95 |
+| 2 | C | 50 | 46.4 | 55.7 | 66 | 42 / 20 | 1.05 / 0.96 | 1.01 / 1.03 | 0.84 / 1.16 |
+| 3 | B | 400 | 104.9 | 9.7 | 206 | 28 / 15 | 1.17 / 1.16 | 1.09 / 1.33 | 1.42 / 1.52 |
+| 3 | B | 20 | 19.5 | 41.3 | 85 | 23 / 13 | 1.23 / **2.26** | 1.23 / **2.13** | **2.22** / **2.03** |
+| 3 | C | 400 | 65.5 | 36.2 | 71 | 39 / 20 | 0.92 / 0.90 | 0.94 / 1.21 | 1.30 / 1.82 |
+| 3 | C | 50 | 48.5 | 49.4 | 76 | 27 / 14 | 1.04 / 1.12 | 1.06 / 1.21 | 1.08 / 1.15 |
+
+The hosts took up to 7% of a server's CPU time under load A. In the three runs they took up to 23%, 17% and 5% under B, and 28%, 26%
+and 5% under C. So the miss of 2.26 is from B's quietest run. No request failed, and every read-back passed. So did `verify`, except
+in run 1 of B, where the next run's setup ended it after 571,875 good copies of 600,000. Three further runs were stopped
+unfinished and unread, to report the faults below sooner.
+
+### Faults found by the third check
+
+1. **The fetch window slows a rebuild sixfold when the sources differ in latency.** Six 2-core servers take 20 PUT/s and
+   100 GET/s. Three of them delay what they send by 60 ms, and one of the others is wiped with 1.2 GiB. Three alternating runs on two
+   clusters healed in 62, 63 and 66 s, and in 10, 10 and 11 s on `57e1cf6`. The window is sized from the fastest recent fetch, so
+   it stays at four, and the shards whose sources are both distant fill it. The pacer's floor does not widen it. At the measured
+   125 bodies a second, 300,000 would take 40 minutes, which breaks P5. The window alone, in simulated time, admits 78 of
+   500 fetches a second when they alternate between 2 and 100 ms. It leaks no slot, because each expires after 100 ms.
+2. **A sole survivor still counts as healed.** Start three nodes, kill two and run `cluster recover`: `status` said HEALED with one
+   copy in four of four runs. Recovery of the control group leaves every placement unsettled, and `FormerVoterCount` is taken only
+   from settled ones. With the count also taken in `supersedeDiscardedUpdates`, the cluster stayed at "1 of 3 voters".
+3. **`status` said LOST although nothing was lost**, in two samples, 2 and 3 s after node 5's partition ended. The probable cause
+   is a count of unavailable chunks from a pass during the partition, which is trusted as soon as every member answers.
+
+The review found no fault in the eviction of XML bodies or in the processor count, and no valid cluster that can never be healed.
+The changed tests are as strict as before: the simulated process still ends in its panic, the ports are still probed, and the
+tests of XML bodies now also compare the bytes.
+
 ## Not checked
 
-After both checks:
+After all three checks:
 
-- The fault schedule and the soak after "Slow the rebuild when it adds rare stalls". A soak of more than 30 minutes.
+- A soak by a checker after "Slow the rebuild when it adds rare stalls", or of more than 30 minutes.
+- Any fix of the third check's faults.
 - P4 on machines with a steady baseline, at saturation, or on the rebuilding shards alone with more than three nodes.
 - P5 with a backlog above 4 GiB.
-- Recovery of the control group, `cluster recover --recreate`, and a learner that returns after a recovery.
+- Servers of more than four cores, the only ones whose processor count changes.
+- Recovery of the control group under load, `cluster recover --recreate`, and a learner that returns after a recovery.
 - Rot that only the scrub finds, torn 4 KiB blocks, full or hanging disks, and replacement after `replace-after`.
 - Multipart uploads, versioning and lifecycle under faults, and most commands of the pages under `docs/`.
