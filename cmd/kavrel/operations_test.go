@@ -242,6 +242,16 @@ func TestSkipAnAbsentNodeAndRecoverALostMajority(t *testing.T) {
 	c.requireAllObjects()
 }
 
+func TestSoleSurvivorIsNotHealed(t *testing.T) {
+	c := startTestCluster(t, 3)
+	c.GetNode(1).Kill()
+	c.GetNode(2).Kill()
+	c.waitForOutput("cluster recover --dry-run", "run: kavrel cluster recover node1 node2\n")
+	c.runCommand("cluster recover node1 node2 --yes")
+	c.waitForOutput("status --json", "it has 1 of 3 voters")
+	c.requireFailure("wait-healed --timeout 2s", "0 of 4 shards healed")
+}
+
 func TestRecreateGroupsWithoutASurvivor(t *testing.T) {
 	c := startTestCluster(t, 5)
 	key := readDocument[adminapi.Key](c, "key create")

@@ -28,8 +28,12 @@ func areStorageNodes(m *cluster.Map, nodes []cluster.NodeID, isAccepted func(*cl
 }
 
 func (u *update) replacePlacement(group cluster.GroupID, next *cluster.Placement) {
-	if current := u.m.GetPlacement(group); group != cluster.ControlGroup && current.IsSettled() {
-		u.Header.FormerVoterCount = max(u.Header.FormerVoterCount, min(len(current.Nodes), placement.ShardVoterCount))
+	if current := u.m.GetPlacement(group); group != cluster.ControlGroup {
+		settledNodes := current.SourceNodes
+		if current.IsSettled() {
+			settledNodes = current.Nodes
+		}
+		u.Header.FormerVoterCount = max(u.Header.FormerVoterCount, min(len(settledNodes), placement.ShardVoterCount))
 	}
 	u.Placements[group] = next
 }

@@ -111,6 +111,8 @@ type fetchOutcome struct {
 	storedCount, storedBytes int64
 	// unavailable are the chunks that no source supplied.
 	unavailable []shard.ChunkRow
+	// hasSilentSource means that a source did not say whether it has them.
+	hasSilentSource bool
 	// isFutile means that further fetches would fail too.
 	isFutile bool
 	err      error
@@ -133,7 +135,7 @@ func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outco
 		verified, remaining, err := s.fetchFrom(ctx, source, w.group.ID(), chunks)
 		w.sources.release(source, time.Since(start), len(verified) > 0)
 		if err != nil {
-			outcome.err = fmt.Errorf("fetch from node %s: %w", source, err)
+			outcome.hasSilentSource, outcome.err = true, fmt.Errorf("fetch from node %s: %w", source, err)
 			continue
 		}
 		storedBytes := sumSizes(chunks) - sumSizes(remaining)

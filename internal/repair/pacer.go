@@ -63,17 +63,17 @@ func (p *pacer) getBatchBytes() int64 {
 }
 
 // beginFetch waits until a fetch of byteCount bytes may start. Unless it fails, endFetch must follow.
-func (p *pacer) beginFetch(ctx context.Context, byteCount int64) (endFetch func(isComplete bool), err error) {
+func (p *pacer) beginFetch(ctx context.Context, byteCount int64) (endFetch func(), err error) {
 	for remainingBytes := byteCount; remainingBytes > 0; remainingBytes -= maxBatchBytes {
 		if err := p.limiter.WaitN(ctx, int(min(remainingBytes, maxBatchBytes))); err != nil {
 			return nil, err
 		}
 	}
 	if err := p.waitForProbe(ctx); err != nil || !p.hasClientLoad() {
-		return func(bool) {}, err
+		return func() {}, err
 	}
 	start, err := p.window.acquire(ctx, float64(p.limiter.Limit())/float64(max(byteCount, 1)))
-	return func(isComplete bool) { p.window.release(start, isComplete) }, err
+	return func() { p.window.release(start) }, err
 }
 
 func (p *pacer) hasClientLoad() bool {

@@ -20,6 +20,8 @@ type Backlog struct {
 	UnavailableCount int64 `cbor:"5,keyasint,omitempty"`
 	// StallReason says why backfill makes no progress. It is empty otherwise.
 	StallReason string `cbor:"6,keyasint,omitempty"`
+	// HasSilentSource means that a peer which may have one of those chunks did not answer in that pass.
+	HasSilentSource bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Damage names a chunk that one replica lacks, and its object.

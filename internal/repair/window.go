@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,16 +13,17 @@ import (
 const (
 	// minWindowFetchCount covers the stages of a fetch: the source's disk, the network, the hash and the own disk.
 	minWindowFetchCount = 4
-	// windowSlack is how much slower than the fastest recent one the fetches may become before the rate falls.
-	windowSlack = 2
+	// windowSlack is how much slower than their recent mean the fetches may become before the rate falls.
+	windowSlack = 1.25
 	// slowFetchTime is the age at which a fetch leaves the window, so that a slow source delays only its own fetches.
 	slowFetchTime = 100 * time.Millisecond
-	// durationPeriod is how long the duration of a fast fetch is remembered, at least.
+	// durationPeriod is the time over which the duration of fetches is averaged.
 	durationPeriod = time.Second
 )
 
 // fetchWindow bounds a node's fetches in flight to about as many as its pace needs. The pacer reacts in hundreds of
 // milliseconds. The window stops new fetches as soon as a disk or a link stalls, so that no burst follows the stall.
+// A lasting delay widens the window within a period, so it cannot hold the rate below the pace.
 type fetchWindow struct {
 	// turn admits one waiter at a time, in order. released wakes it.
 	turn, released chan struct{}
@@ -30,8 +32,9 @@ type fetchWindow struct {
 	// startTimes are those of the fetches in flight, oldest first.
 	startTimes  []time.Time
 	periodStart time.Time
-	// minDuration and previousMinDuration belong to the running and the previous period. Zero is unknown.
-	minDuration, previousMinDuration time.Duration
+	// durationSum and endedCount belong to the running period, and meanDuration to the previous one.
+	durationSum, meanDuration time.Duration
+	endedCount                int
 }
 
 func newFetchWindow() *fetchWindow {
@@ -66,15 +69,15 @@ func (w *fetchWindow) tryAdd(now time.Time, fetchesPerSecond float64) time.Durat
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.startTimes = slices.DeleteFunc(w.startTimes, func(start time.Time) bool { return now.Sub(start) >= slowFetchTime })
-	if len(w.startTimes) >= max(minWindowFetchCount, int(windowSlack*w.previousMinDuration.Seconds()*fetchesPerSecond)) {
+	if len(w.startTimes) >= max(minWindowFetchCount, int(math.Ceil(windowSlack*w.meanDuration.Seconds()*fetchesPerSecond))) {
 		return slowFetchTime - now.Sub(w.startTimes[0])
 	}
 	w.startTimes = append(w.startTimes, now)
 	return 0
 }
 
-// release ends the fetch that began at start. Only a complete fetch shows how long one takes.
-func (w *fetchWindow) release(start time.Time, isComplete bool) {
+// release ends the fetch that began at start.
+func (w *fetchWindow) release(start time.Time) {
 	now := time.Now()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -82,12 +85,9 @@ func (w *fetchWindow) release(start time.Time, isComplete bool) {
 		w.startTimes = slices.Delete(w.startTimes, index, index+1)
 	}
 	async.Signal(w.released)
-	if !isComplete {
-		return
-	}
-	if duration := now.Sub(start); now.Sub(w.periodStart) >= durationPeriod {
-		w.periodStart, w.previousMinDuration, w.minDuration = now, w.minDuration, duration
-	} else {
-		w.minDuration = min(w.minDuration, duration)
+	w.durationSum += min(now.Sub(start), slowFetchTime)
+	if w.endedCount++; now.Sub(w.periodStart) >= durationPeriod {
+		w.meanDuration = w.durationSum / time.Duration(w.endedCount)
+		w.periodStart, w.durationSum, w.endedCount = now, 0, 0
 	}
 }

@@ -27,7 +27,7 @@ func runFetches(window *fetchWindow, duration time.Duration, getFetchDuration fu
 		fetchDuration := getFetchDuration(startedCount)
 		fetches.Go(func() {
 			time.Sleep(fetchDuration)
-			window.release(start, true)
+			window.release(start)
 		})
 		time.Sleep(time.Second / testFetchesPerSecond)
 	}
@@ -41,6 +41,24 @@ func TestWindowAllowsThePaceAtAnyRoundTripTime(t *testing.T) {
 			runFetches(window, 3*time.Second, getDuration)
 			require.InEpsilon(t, testFetchesPerSecond, runFetches(window, time.Second, getDuration), 0.01, roundTripTime)
 		})
+	}
+}
+
+func TestWindowAllowsThePaceWhenFetchesDifferInDuration(t *testing.T) {
+	for _, slowDuration := range []time.Duration{20 * time.Millisecond, 60 * time.Millisecond, time.Second} {
+		for _, slowTenths := range []int{1, 5, 9} {
+			synctest.Test(t, func(t *testing.T) {
+				window := newFetchWindow()
+				getDuration := func(index int) time.Duration {
+					if index%10 < slowTenths {
+						return slowDuration
+					}
+					return 2 * time.Millisecond
+				}
+				runFetches(window, 3*time.Second, getDuration)
+				require.InEpsilon(t, testFetchesPerSecond, runFetches(window, time.Second, getDuration), 0.05, "%d tenths take %s", slowTenths, slowDuration)
+			})
+		}
 	}
 }
 

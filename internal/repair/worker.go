@@ -150,10 +150,8 @@ func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 				return err
 			}
 			fetches.Go(func() {
-				outcome := w.fetchBatch(ctx, batch)
-				w.recordOutcome(outcome)
-				release(outcome.storedCount == int64(len(batch)))
-				<-slots
+				defer func() { release(); <-slots }()
+				w.recordOutcome(w.fetchBatch(ctx, batch))
 			})
 		}
 		return nil
@@ -161,7 +159,7 @@ func (w *worker) fetchMissing(ctx context.Context, maxLogIndex uint64) error {
 }
 
 // reserve waits until the node may fetch chunks.
-func (s *Service) reserve(ctx context.Context, chunks []shard.ChunkRow) (release func(isComplete bool), err error) {
+func (s *Service) reserve(ctx context.Context, chunks []shard.ChunkRow) (release func(), err error) {
 	var weight int64
 	for _, row := range chunks {
 		// Even the smallest body occupies an aligned buffer.
@@ -175,8 +173,8 @@ func (s *Service) reserve(ctx context.Context, chunks []shard.ChunkRow) (release
 		s.memory.Release(weight)
 		return nil, err
 	}
-	return func(isComplete bool) {
-		endFetch(isComplete)
+	return func() {
+		endFetch()
 		s.memory.Release(weight)
 	}, nil
 }
@@ -208,6 +206,9 @@ func (w *worker) recordOutcome(outcome fetchOutcome) {
 	defer w.mutex.Unlock()
 	if outcome.err != nil {
 		w.newFailures.StallReason = outcome.err.Error()
+	}
+	if outcome.hasSilentSource && len(outcome.unavailable) > 0 {
+		w.newFailures.HasSilentSource = true
 	}
 	w.newFailures.UnavailableCount += int64(len(outcome.unavailable))
 	for _, row := range outcome.unavailable[:min(len(outcome.unavailable), maxSampleCount-len(w.newFailures.Unavailable))] {

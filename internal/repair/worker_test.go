@@ -18,6 +18,6 @@ func TestMemoryLimitCountsTheBuffersOfTinyBodies(t *testing.T) {
 	release, err := service.reserve(t.Context(), slices.Repeat([]shard.ChunkRow{{Reference: chunk.Reference{Size: 1}}}, bodyCount))
 	require.NoError(t, err)
 	require.False(t, service.memory.TryAcquire(1))
-	release(true)
+	release()
 	require.True(t, service.memory.TryAcquire(memoryBytes))
 }

@@ -102,7 +102,10 @@ func (g *Group) countUnavailableChunks() (count int64) {
 			if report.IsComplete {
 				return 0
 			}
-			count = max(count, report.Backlog.UnavailableCount)
+			// If every member answers now, the silent one has returned since the pass, and may have the chunks.
+			if !report.Backlog.HasSilentSource || g.hasAbsentMember() {
+				count = max(count, report.Backlog.UnavailableCount)
+			}
 		}
 	}
 	return count
@@ -188,14 +191,18 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 	return ""
 }
 
-func (g *Group) getHealth(defect string) adminapi.Health {
-	mayReturn := func(member cluster.ReplicaID) bool {
+// hasAbsentMember reports whether a member does not answer but may return.
+func (g *Group) hasAbsentMember() bool {
+	return slices.ContainsFunc(g.Membership.ListMembers(), func(member cluster.ReplicaID) bool {
 		return g.GetReport(member) == nil && !g.observation.IsGone(member.Node())
-	}
+	})
+}
+
+func (g *Group) getHealth(defect string) adminapi.Health {
 	switch unavailableCount := g.countUnavailableChunks(); {
 	case defect == "":
 		return adminapi.HealthHealed
-	case unavailableCount > 0 && !slices.ContainsFunc(g.Membership.ListMembers(), mayReturn):
+	case unavailableCount > 0 && !g.hasAbsentMember():
 		return adminapi.HealthLost
 	case unavailableCount > 0 || !g.GetNewestReport().IsCurrent:
 		return adminapi.HealthUnavailable

@@ -152,6 +152,10 @@ func TestHealth(t *testing.T) {
 			f.silence(transport.ErrUnreachable, 3)
 			f.modify(loseLastCopy, 1, 2)
 		}, adminapi.HealthUnavailable, []string{"chunks_unavailable", "node_down"}},
+		"a source has returned since the latest pass": {func(f fixture) {
+			f.modify(loseBodies, 3)
+			f.modify(func(r *replica.Report) { loseLastCopy(r); r.Backlog.HasSilentSource = true }, 1, 2)
+		}, adminapi.HealthAtRisk, []string{"shards_at_risk"}},
 		"no copy": {func(f fixture) { f.modify(loseLastCopy, 1, 2, 3) }, adminapi.HealthLost, []string{"chunks_lost"}},
 	} {
 		t.Run(name, func(t *testing.T) {
