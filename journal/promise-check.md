@@ -1,7 +1,8 @@
 # Independent promise check
 
 A model that wrote none of Kavrel listed the promises, recorded client histories on separate machines under faults, and
-checked the record against each promise. A [second](#second-check) and a [third check](#third-check) followed later fixes.
+checked the record against each promise. A [second](#second-check), a [third](#third-check) and a
+[fourth check](#fourth-check) followed later fixes.
 
 ## Method
 
@@ -297,12 +298,85 @@ The review found no fault in the eviction of XML bodies or in the processor coun
 The changed tests are as strict as before: the simulated process still ends in its panic, the ports are still probed, and the
 tests of XML bodies now also compare the bytes.
 
+## Fourth check
+
+A fourth model that wrote none of Kavrel checked `de118f6`, "Fix three faults that the third promise check found", on the same
+kinds of machine. No write was lost, no read was wrong, and none of the three faults recurred. P4's latency bound was missed.
+
+### The fault schedule
+
+The schedule and the workloads are those above, run once.
+
+| Promise | Verdict | Figures |
+|---|---|---|
+| P1 | held | 46,500 keys of `load` and every key of the histories were read back; none was lost. |
+| P2 | held | Both checkers pass all four histories, 533,509 operations. The second rejected all 175 injected stale reads. No wrong answer in 212,472 GETs. |
+| P3 | held | None of 3,720 requests to a node that was cut off alone succeeded. Clients that waited got a 503 within 11.8 s. With two nodes cut off, no key was served on both sides. |
+| One failed node only delays the others' clients | held | No request of the clients with a 20 s timeout failed. The slowest took 2.2 s. |
+| P5 | held | Healed 37 s after the last restart. The 148 rotted copies were repaired 12 s after `verify --node` began. The final `verify` found 556,267 good copies and no bad one. |
+| I8 | held | No request of the history failed around the clock jumps, and both skewed nodes' own histories pass. |
+
+`load` gave up on 238 operations.
+
+### The three fixes
+
+1. **Sources that differ in latency.** The rebuild of 1.2 GiB healed in 8 s, and in 65 s on `9dcba80`. Each ran once, on the same
+   4-core servers.
+2. **Reduced clusters.** The sole survivor of three nodes (two runs) or of two is not healed, nor is a cluster after the forced
+   removal of its third node. New clusters of one and two nodes are healed, as are one that grows from one node to two, and a sole
+   survivor with two new nodes.
+3. **False LOST.** None of 2,528 answers of `status`, from five nodes throughout the schedule, said LOST. With all copies of 40 chunks
+   corrupted, it said LOST, then UNAVAILABLE while a node was down, and LOST again after that node's restart or wipe.
+
+The review found one gap, which was not reproduced. `HasSilentSource` is set by any failed fetch, but only a member without a report
+counts as absent. If a source keeps failing fetches while every member reports, for example because its body disk hangs,
+`status` counts no chunk without a reachable copy and says AT RISK instead of UNAVAILABLE. It never says HEALED then.
+
+### Latency during a rebuild
+
+**The upload cap held in all 24 rebuilds. The latency bound was missed at p99 in 1 of 12 at the default cap and in 4 of 12 at a lower
+cap**, by ratios up to 3.72. One of those four also missed it at p50. The method and the columns are those of the second check.
+Each load ran three times on each of two sets of machines, a and b.
+
+| Run | Load | Cap | Peak | Heal, s | Rate | Baseline p99, PUT / GET, ms | PUT | GET | p99 over the later baseline, PUT / GET |
+|---|---|---|---|---|---|---|---|---|---|
+| 1a | B | 400 | 111.3 | 9.4 | 212 | 30 / 14 | 1.22 / 1.71 | 1.20 / 1.80 | **2.01** / 1.95 |
+| 1a | B | 20 | 19.5 | 41.5 | 85 | 25 / 13 | 1.14 / **2.50** | 1.17 / **2.57** | **3.33** / **3.33** |
+| 1a | C | 400 | 210.5 | 9.1 | 261 | 26 / 12 | 1.09 / 1.73 | 1.07 / 1.83 | 0.76 / 0.69 |
+| 1a | C | 50 | 48.8 | 40.6 | 89 | 60 / 32 | 1.97 / **2.50** | **2.42** / **2.93** | 1.15 / 1.18 |
+| 1b | B | 400 | 59.4 | 20.7 | 97 | 122 / 66 | 1.10 / 0.57 | 1.16 / 0.54 | 1.26 / 1.63 |
+| 1b | B | 20 | 19.5 | 41.9 | 85 | 56 / 22 | 1.17 / 1.28 | 1.20 / 1.68 | 1.46 / 1.60 |
+| 1b | C | 400 | 158.2 | 22.4 | 106 | 37 / 19 | 1.60 / **2.11** | 1.52 / **2.22** | **2.05** / **2.11** |
+| 1b | C | 50 | 48.5 | 39.0 | 93 | 38 / 20 | 0.98 / 1.09 | 0.93 / 1.12 | 1.75 / 1.93 |
+| 2a | B | 400 | 84.6 | 12.3 | 162 | 34 / 13 | 1.08 / 0.96 | 1.04 / 1.09 | 1.47 / 1.39 |
+| 2a | B | 20 | 19.5 | 41.6 | 85 | 22 / 10 | 1.14 / **2.73** | 1.17 / **2.87** | **2.93** / **2.81** |
+| 2a | C | 400 | 228.8 | 11.1 | 216 | 51 / 26 | 1.30 / 1.42 | 1.49 / 1.47 | 0.85 / 0.84 |
+| 2a | C | 50 | 48.9 | 41.4 | 90 | 85 / 46 | 1.23 / 1.10 | 1.31 / 1.30 | 1.15 / 1.47 |
+| 2b | B | 400 | 101.3 | 12.6 | 159 | 68 / 35 | 0.93 / 0.91 | 0.99 / 1.08 | 1.47 / 1.61 |
+| 2b | B | 20 | 19.5 | 41.9 | 84 | 42 / 24 | 1.37 / **3.72** | 1.27 / **2.84** | **3.79** / **2.99** |
+| 2b | C | 400 | 152.4 | 13.5 | 180 | 54 / 32 | 1.30 / 1.18 | 1.26 / 1.05 | 1.16 / 1.10 |
+| 2b | C | 50 | 48.6 | 39.0 | 93 | 55 / 30 | 0.80 / 0.78 | 0.80 / 0.72 | 0.74 / 0.69 |
+| 3a | B | 400 | 82.7 | 10.4 | 191 | 33 / 16 | 1.09 / 1.08 | 1.04 / 1.02 | 1.43 / 1.32 |
+| 3a | B | 20 | 19.5 | 39.9 | 88 | 25 / 13 | 1.03 / 1.49 | 1.03 / 1.46 | 1.95 / 1.85 |
+| 3a | C | 400 | 200.2 | 11.6 | 205 | 45 / 24 | 1.12 / 1.23 | 1.16 / 1.27 | 0.87 / 0.93 |
+| 3a | C | 50 | 48.5 | 38.3 | 94 | 64 / 33 | 1.00 / 0.95 | 1.12 / 0.99 | 1.47 / 1.45 |
+| 3b | B | 400 | 125.0 | 10.2 | 197 | 305 / 224 | 1.43 / 0.80 | 1.40 / 0.76 | 1.91 / **2.11** |
+| 3b | B | 20 | 19.5 | 46.3 | 76 | 128 / 80 | 1.37 / 1.22 | 1.32 / 1.06 | **2.17** / **2.01** |
+| 3b | C | 400 | 121.8 | 21.8 | 115 | 30 / 13 | 0.85 / 0.86 | 0.91 / 1.36 | 1.17 / 1.78 |
+| 3b | C | 50 | 48.5 | 38.6 | 94 | 22 / 10 | 1.00 / 1.06 | 1.00 / 1.17 | 0.95 / 1.02 |
+
+No request failed, and every read-back and `verify` passed. The hosts took up to 33% of a server's CPU time, and the latency of
+load C in run 1a stayed high after its second rebuild. The misses of load B at 20 MiB/s recur, as in the third check, and peak
+at the wipe. In those three, PUT p99 was 133, 142 and 383 ms in the first five seconds, and at most 63, 33 and 84 ms in any later five.
+The check does not separate the cost of the node's failure from that of repair.
+
 ## Not checked
 
-After all three checks:
+After all four checks:
 
 - A soak by a checker after "Slow the rebuild when it adds rare stalls", or of more than 30 minutes.
-- Any fix of the third check's faults.
+- `status` while a source reports but fails its fetches.
+- Load A of P4 after the change of the fetch window, and the cause of load B's misses at a low cap.
 - P4 on machines with a steady baseline, at saturation, or on the rebuilding shards alone with more than three nodes.
 - P5 with a backlog above 4 GiB.
 - Servers of more than four cores, the only ones whose processor count changes.
