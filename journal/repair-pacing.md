@@ -96,6 +96,53 @@ earlier repair. The missing experiment is the same minute after the same preload
 
 Fixed caps did not give a usable curve either: 45, 85 and 70 MiB/s had p99 ratios of 1.49, 2.90 and 1.42.
 
+## Processors, the fetch window and the noise
+
+**The test machines.** A probe beside the benchmark showed that the development machine lost up to ten cores to its host, and
+that PUT latency followed that loss and not the pace: p50 was 22 ms without repair, and 3.5 ms at 582 MiB/s in the run
+before. So the benchmark now prints the stolen CPU time and a control ratio between two halves of the baseline. The comparisons
+below use 45,000 objects on 10 to 15 eight-core machines, each running every variant in rotated order. Compare only within a round.
+
+| Round | Variant | Runs | MiB/s, median (range) | PUT p99 ratio, median (worst) | Runs over 2 |
+|---|---|---|---|---|---|
+| 1 | Before | 10 | 110 (73-337) | 1.85 (2.38) | 4 |
+| | Processors for disk calls; all later rows have this | 10 | 208 (66-362) | 1.33 (2.38) | 1 |
+| | No tail count | 10 | 271 (168-386) | 1.40 (2.93) | 1 |
+| | Fixed 350 MiB/s | 10 | 287 (271-294) | 1.65 (3.05) | 1 |
+| | Fixed, batches of 0.8 ms | 10 | 289 (248-293) | 1.63 (2.24) | 2 |
+| | Fixed, 16 processors | 10 | 288 (241-293) | 1.61 (2.81) | 2 |
+| | Fixed, four fetches in flight | 10 | 261 (193-291) | 1.53 (1.80) | 0 |
+| 2 | No window | 15 | 226 (72-316) | 1.73 (7.61) | 4 |
+| | Window by the fastest fetch | 15 | 260 (168-376) | 1.68 (2.40) | 2 |
+| | That, no tail count | 15 | 286 (139-388) | 1.46 (2.57) | 2 |
+| | That window, controller gain 0.4 | 15 | 198 (67-374) | 1.40 (2.73) | 2 |
+| | Both | 15 | 255 (89-316) | 1.31 (2.13) | 3 |
+| | Both, window of three | 15 | 213 (73-338) | 1.49 (4.58) | 2 |
+| | Both, no window | 15 | 233 (91-334) | 1.47 (26.67) | 4 |
+| 3 | Window by the fastest fetch | 26 | 270 (161-448) | 1.40 (1.91) | 0 |
+| | That, slowdown limit 1.3 | 27 | 215 (82-328) | 1.33 (2.55) | 1 |
+| | That limit, no tail count | 26 | 232 (111-378) | 1.32 (2.26) | 1 |
+| 4 | Before | 33 | 223 (36-465) | 1.89 (3.37) | 11 |
+| | Window by the fastest fetch | 33 | 322 (99-410) | 1.55 (3.14) | 3 |
+| | **Window by the mean fetch** (chosen) | 35 | 309 (99-452) | 1.56 (2.84) | 7 |
+
+- **Processors.** The processor count followed CPU use alone. An execution trace of a receiver showed five processors, 1.6
+  cores of work and 2.1 threads in disk calls, which keep a processor until the runtime takes it back. `GOMAXPROCS=12` was faster
+  on average on all ten machines. The count now adds the goroutines in system calls. Saturated on tmpfs, CPU-ms per PUT were
+  2.70, 3.32 and 3.12 before, and 2.88, 2.88 and 3.22 after.
+- **The window by the fastest fetch** (969ec5b) has the better tail, but the third promise check showed that it slows a rebuild
+  with distant sources from 10 s to 65. Sized by the mean, that rebuild took 12, 10 and 11 s.
+- **Wrong guess: the tail count is useless.** The short runs suggested it, and d5546ea removed it. At full size, PUT p99 was then
+  15.6, 19.0 and 12.6 ms against 11.9, 13.5 and 12.4 with it, in the same time, so it came back.
+- **Full size, before and after** (57e1cf6 and 9dcba80, one machine): 99, 103 and 115 s against 79, 116 and 87, with PUT p99 of 16.0,
+  19.9 and 17.5 ms against 13.4, 62.0 and 13.0. The ranges overlap. On another machine 9dcba80 took 44 to 46 s at 7.0 to 7.5 ms.
+- **Separate machines,** nine rebuilds each: a p99 ratio above 2 in four before, in four with the window, and in four with the window
+  but no tail count. Those machines showed no gain.
+- **The control without Kavrel** (85ccfa6) replays the preload and the syncs of 500 PUT/s. p99 was 1.35, 1.41 and 1.30 ms alone, 2.29,
+  1.72 and 1.84 beside a copy at 150 MiB/s, and 5.15, 2.10 and 2.25 at 312. It happened to run on the machine that meets the goals, so
+  it does not explain the others. An untested guess is that their hosts do not cache the sources' data, and that a cold read blocks
+  the virtual disk's one queue; longer runs from one source might then help.
+
 ## Half of the peak load
 
 `wiped-node` offers half the preload's rate. On this disk that is half a burst rate, and more than the throttled disk takes.

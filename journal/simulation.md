@@ -102,7 +102,7 @@ probes of down nodes is not reached.
 
 ## Repeating the whole suite
 
-After one failure in CI, `go test ./...` ran in a loop on eight machines of two and eight cores. Nine of the first 43 runs failed,
+After one failure in CI, `go test ./...` ran in a loop on eight machines of two and eight cores. Eight of the first 43 runs failed,
 for two reasons, both in the tests' own code.
 
 | Failure | Cause | After the fix |

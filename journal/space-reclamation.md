@@ -17,3 +17,10 @@ Recycling was not measured against this store, so its end-to-end gain is unknown
 **Pacing.** A round is at most 256 punches or 256 MiB, followed by a pause of four times its duration (0.1 to 1 s), or 10 ms when a disk is full.
 
 **Wrong guess.** A full disk was expected to hold its capacity less the reserve at once. A test found 9% of a 32 MiB volume in the preallocated tails of segments awaiting their footers. Sealing returns that space within one pause.
+
+## Growth under overwrites
+
+In soaks of 30 minutes, bodies grew by about 8 MiB a minute. That is about one 4 KiB header per write, and headers stay until their
+segment is empty, so the growth should end once the first segments die. In a soak of 65 minutes and 1,033,500 operations, none failed
+or wrong, a node's bodies took 1,554 MiB at minute 28 and 1,546 at minute 56. They rose to 1,742 in the last minutes, while rebuild
+benchmarks used the same disk; that rise was not investigated. Metadata still grew by 0.4 MiB a minute, and RSS from 415 to 436 MiB.
