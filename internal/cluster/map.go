@@ -141,6 +141,14 @@ type Placement struct {
 // IsSettled reports whether the group's membership is known to match Nodes.
 func (p *Placement) IsSettled() bool { return len(p.PreviousNodes) == 0 }
 
+// GetSettledNodes returns the nodes that had all of the group's data when it was last settled.
+func (p *Placement) GetSettledNodes() []NodeID {
+	if p.IsSettled() {
+		return p.Nodes
+	}
+	return p.SourceNodes
+}
+
 // ListHosts returns each node that may host a member once, Nodes first. The caller owns the result.
 func (p *Placement) ListHosts() []NodeID {
 	hosts := slices.Clone(p.Nodes)

@@ -28,11 +28,8 @@ func areStorageNodes(m *cluster.Map, nodes []cluster.NodeID, isAccepted func(*cl
 }
 
 func (u *update) replacePlacement(group cluster.GroupID, next *cluster.Placement) {
-	if current := u.m.GetPlacement(group); group != cluster.ControlGroup {
-		settledNodes := current.SourceNodes
-		if current.IsSettled() {
-			settledNodes = current.Nodes
-		}
+	if group != cluster.ControlGroup {
+		settledNodes := u.m.GetPlacement(group).GetSettledNodes()
 		u.Header.FormerVoterCount = max(u.Header.FormerVoterCount, min(len(settledNodes), placement.ShardVoterCount))
 	}
 	u.Placements[group] = next

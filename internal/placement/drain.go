@@ -92,7 +92,7 @@ func CheckRemoval(m *cluster.Map, node cluster.NodeID) error {
 		return fmt.Errorf("it is up and hosts %d replicas; drain it first", progress.WaitingCount+progress.MovingCount)
 	}
 	for group, placement := range m.IteratePlacements {
-		sources := getSources(placement)
+		sources := placement.GetSettledNodes()
 		survivors := filter(sources, func(id cluster.NodeID) bool { return id != node && !m.IsGone(id) && !m.Nodes[id].IsDown })
 		if slices.Contains(sources, node) && 2*len(survivors) <= len(sources) {
 			return fmt.Errorf("group %s would have %d of its %d voters up", group, len(survivors), len(sources))

@@ -6,14 +6,6 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// getSources returns the nodes that had all of a group's data when it was last settled.
-func getSources(placement *cluster.Placement) []cluster.NodeID {
-	if placement.IsSettled() {
-		return placement.Nodes
-	}
-	return placement.SourceNodes
-}
-
 // isFailed reports whether a voter of the group with the given sources must be replaced.
 func (p *planner) isFailed(id cluster.NodeID, sources []cluster.NodeID) bool {
 	return p.nodes[id].isLost() || p.options.StalledNodes[id] && !slices.Contains(sources, id)
@@ -39,7 +31,7 @@ func (p *planner) isMoveObsolete(placement *cluster.Placement) bool {
 // repairGroup replaces failed voters and reverts obsolete moves. It starts from every source that is not lost,
 // so it never drops a node that holds the data, even one that a planned move was about to retire.
 func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placement) {
-	sources := getSources(placement)
+	sources := placement.GetSettledNodes()
 	failed := filter(placement.Nodes, func(id cluster.NodeID) bool { return p.isFailed(id, sources) })
 	if len(failed) == 0 && !p.isMoveObsolete(placement) {
 		return

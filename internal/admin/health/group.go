@@ -32,10 +32,7 @@ func (o *Observation) newGroup(id cluster.GroupID, reports []*replica.Report) *G
 		}
 	}
 	if g.Membership.Generation == 0 {
-		g.Membership = cluster.NewMembership(g.Placement.Nodes)
-		if len(g.Placement.SourceNodes) > 0 {
-			g.Membership = cluster.NewMembership(g.Placement.SourceNodes)
-		}
+		g.Membership = cluster.NewMembership(g.Placement.GetSettledNodes())
 	}
 	return g
 }
