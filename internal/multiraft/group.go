@@ -101,6 +101,9 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 		snapshotTargets:  map[cluster.ReplicaID]bool{},
 	}
 	g.incomingSnapshot <- nil
+	if err := finishInstall(host.config.Metadata, id); err != nil {
+		return nil, fmt.Errorf("install snapshot of group %s: %w", id, err)
+	}
 	var check *checkRow
 	for _, row := range []namedRow{
 		{rowReplica, &g.replica}, {rowHardState, &g.storage.state}, {rowApplied, &g.storage.applied},

@@ -70,26 +70,6 @@ func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
 	})
 }
 
-func TestLaggingFollowerInstallsSnapshotOfSeveralPages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3, 3)
-		c.write("first")
-		follower := (c.waitForLeader() + 1) % 3
-		c.crashNode(follower)
-		values := makeValues(600, 3*snapshotPageSize/600)
-		c.write(values...)
-		c.startNode(follower)
-		expected := append([]string{"first"}, values...)
-		require.Equal(t, expected, c.readValues(follower))
-		snapshotIndex, err := GetSnapshotIndex(c.nodes[follower].store, testGroup)
-		require.NoError(t, err)
-		require.Greater(t, snapshotIndex, uint64(600))
-		c.crashNode(follower)
-		c.startNode(follower)
-		require.Equal(t, expected, c.readValues(follower))
-	})
-}
-
 func TestSwappedReplicaIsDestroyed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 4, 3)

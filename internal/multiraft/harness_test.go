@@ -19,10 +19,19 @@ import (
 const testGroup cluster.GroupID = 7
 
 // listMachine stores each entry under its index.
-type listMachine struct{ group cluster.GroupID }
+type listMachine struct {
+	group  cluster.GroupID
+	onLoad func(pebble.Reader)
+}
 
-func (listMachine) Load(pebble.Reader) error { return nil }
-func (listMachine) NotifyCommitted()         {}
+func (m listMachine) Load(reader pebble.Reader) error {
+	if m.onLoad != nil {
+		m.onLoad(reader)
+	}
+	return nil
+}
+
+func (listMachine) NotifyCommitted() {}
 
 func (m listMachine) Apply(batch *pebble.Batch, entry Entry) (any, error) {
 	return entry.Index, batch.Set(binary.BigEndian.AppendUint64(metastore.SpaceState.MakeGroupKey(m.group), entry.Index), entry.Data, nil)
@@ -32,6 +41,8 @@ type testNode struct {
 	disk, runtime *vfs.MemFS
 	store         *metastore.Store
 	host          *Host
+	// onLoad is passed to the state machines of the node's next start.
+	onLoad func(pebble.Reader)
 }
 
 type testCluster struct {
@@ -64,14 +75,19 @@ func newTestCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
 	return c
 }
 
+func openTestStore(t *testing.T, disk vfs.FS) *metastore.Store {
+	store, err := metastore.Open(metastore.Config{FileSystem: disk, Directory: "metadata", MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	return store
+}
+
 func (c *testCluster) openNode(index int) {
-	node, logger := c.nodes[index], slog.New(slog.DiscardHandler)
+	node := c.nodes[index]
+	node.store = openTestStore(c.t, node.disk)
 	var err error
-	node.store, err = metastore.Open(metastore.Config{FileSystem: node.disk, Directory: "metadata", MemoryBytes: 1 << 20, Logger: logger})
-	require.NoError(c.t, err)
 	node.host, err = Open(Config{
-		Endpoint: c.Endpoints[index], Metadata: node.store, Maps: c.Maps, Logger: logger,
-		NewStateMachine:   func(group cluster.GroupID) StateMachine { return listMachine{group} },
+		Endpoint: c.Endpoints[index], Metadata: node.store, Maps: c.Maps, Logger: slog.New(slog.DiscardHandler),
+		NewStateMachine:   func(group cluster.GroupID) StateMachine { return listMachine{group, node.onLoad} },
 		RuntimeFileSystem: node.runtime, RuntimeDirectory: "run", BootID: "boot", RetainedEntryCount: 16,
 	})
 	require.NoError(c.t, err)

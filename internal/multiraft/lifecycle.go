@@ -23,13 +23,9 @@ func (h *Host) Bootstrap(group cluster.GroupID, membership cluster.Membership, w
 		return fmt.Errorf("bootstrap group %s: node %s is not among %v", group, h.node, membership.Voters)
 	}
 	return h.createReplica(group, replica, func(batch *pebble.Batch) error {
-		for _, row := range listInitialRows(EntryID{Term: 1, Index: 1}, hardState{Term: 1}, membership) {
-			if err := setRow(batch, group, row.name, row.value); err != nil {
-				return err
-			}
-		}
-		if writeInitialState == nil {
-			return nil
+		err := setInitialRows(batch, group, EntryID{Term: 1, Index: 1}, hardState{Term: 1}, membership)
+		if err != nil || writeInitialState == nil {
+			return err
 		}
 		return writeInitialState(batch)
 	})

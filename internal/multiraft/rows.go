@@ -17,6 +17,7 @@ const (
 	rowApplied    = 'a' // EntryID
 	rowCheck      = 'c' // checkRow; present until the start-up check has ended
 	rowHardState  = 'h' // hardState
+	rowInstall    = 'i' // installRow; present between the two steps of a snapshot's installation
 	rowMembership = 'm' // cluster.Membership at the applied index
 	rowReplica    = 'r' // cluster.ReplicaID; present exactly while the replica exists
 	rowSnapshot   = 's' // index of the latest installed snapshot
@@ -67,13 +68,16 @@ type namedRow struct {
 	value any
 }
 
-// listInitialRows returns, in key order, the rows of a replica whose state is exactly that at entry.
-func listInitialRows(entry EntryID, state hardState, membership cluster.Membership) []namedRow {
+// setInitialRows writes the rows of a replica whose state is exactly that at entry.
+func setInitialRows(writer pebble.Writer, group cluster.GroupID, entry EntryID, state hardState, membership cluster.Membership) (err error) {
 	state.Commit, state.Last = entry.Index, entry
-	return []namedRow{
+	for _, row := range []namedRow{
 		{rowApplied, entry}, {rowHardState, state}, {rowMembership, membership},
 		{rowSnapshot, entry.Index}, {rowTruncated, entry},
+	} {
+		err = errors.Join(err, setRow(writer, group, row.name, row.value))
 	}
+	return err
 }
 
 // GetSnapshotIndex returns the index of the latest snapshot that the node's replica of group installed,

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -13,7 +12,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/peer"
 )
@@ -150,42 +148,4 @@ func (g *Group) discardSnapshot(incoming *incomingSnapshot) {
 		_ = incoming.writer.Close()
 	}
 	_ = g.host.config.Metadata.Options.FS.Remove(incoming.path)
-}
-
-// installSnapshot atomically replaces the state and the log. It returns false if the host closed first.
-func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
-	if !g.waitForWrites() {
-		return false
-	}
-	entry := EntryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
-	var membership cluster.Membership
-	g.host.requireNoError(codec.Unmarshal(snapshot.GetData(), &membership))
-	g.host.requireNoError(g.ingestSnapshot(listInitialRows(entry, g.storage.state, membership)))
-	g.storage.applied, g.storage.truncated, g.storage.state.Last = entry, entry, entry
-	g.storage.membership, g.storage.cache = membership, nil
-	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
-	g.appliedIndex.Store(entry.Index)
-	g.updateStatus(func(status *Status) { status.Membership = membership })
-	g.recordLeaderContact()
-	g.logger.Debug("installed a snapshot", "index", entry.Index)
-	return true
-}
-
-// ingestSnapshot leaves the obsolete log rows to the next truncation.
-func (g *Group) ingestSnapshot(rows []namedRow) error {
-	path, writer, err := g.host.createTable()
-	if err != nil {
-		return err
-	}
-	for _, row := range rows {
-		err = errors.Join(err, writer.Set(makeRowKey(g.id, row.name), codec.Marshal(row.value)))
-	}
-	if err = errors.Join(err, writer.Close()); err != nil {
-		return fmt.Errorf("write snapshot table: %w", err)
-	}
-	// An ingested table is durable immediately, so the unsynced writes before it must be too.
-	if err := g.host.syncMetadata(); err != nil {
-		return err
-	}
-	return g.host.config.Metadata.Ingest(context.Background(), []string{path, g.receivedSnapshotPath})
 }

@@ -1,0 +1,79 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+// installRow is ingested atomically with a snapshot's state, and stands for the group's other rows until
+// finishInstall has written them.
+//
+// Those rows cannot be ingested themselves, because they are usually in a memtable. Pebble stops the commits of all
+// groups for two log rotations or a flush if an ingested table overlaps one.
+type installRow struct {
+	Entry      EntryID            `cbor:"1,keyasint"`
+	State      hardState          `cbor:"2,keyasint"`
+	Membership cluster.Membership `cbor:"3,keyasint"`
+}
+
+// installSnapshot atomically replaces the state and the log. It returns false if the host closed first.
+func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
+	if !g.waitForWrites() {
+		return false
+	}
+	entry := EntryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+	var membership cluster.Membership
+	g.host.requireNoError(codec.Unmarshal(snapshot.GetData(), &membership))
+	g.host.requireNoError(g.ingestSnapshot(installRow{Entry: entry, State: g.storage.state, Membership: membership}))
+	g.storage.applied, g.storage.truncated, g.storage.state.Last = entry, entry, entry
+	g.storage.membership, g.storage.cache = membership, nil
+	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
+	g.appliedIndex.Store(entry.Index)
+	g.updateStatus(func(status *Status) { status.Membership = membership })
+	g.recordLeaderContact()
+	g.logger.Debug("installed a snapshot", "index", entry.Index)
+	return true
+}
+
+// ingestSnapshot leaves the obsolete log rows to the next truncation.
+func (g *Group) ingestSnapshot(row installRow) error {
+	path, writer, err := g.host.createTable()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writer.Set(makeRowKey(g.id, rowInstall), codec.Marshal(&row)), writer.Close()); err != nil {
+		return fmt.Errorf("write snapshot table: %w", err)
+	}
+	// An ingested table is durable immediately, so the unsynced writes before it must be too.
+	if err := g.host.syncMetadata(); err != nil {
+		return err
+	}
+	if err := g.host.config.Metadata.Ingest(context.Background(), []string{path, g.receivedSnapshotPath}); err != nil {
+		return err
+	}
+	return finishInstall(g.host.config.Metadata, g.id)
+}
+
+// finishInstall replaces the group's installRow, if it has one, with the rows that it stands for.
+// It needs no sync: a crash that loses the batch also loses every later write, and restores the installRow.
+func finishInstall(store *metastore.Store, group cluster.GroupID) error {
+	var row installRow
+	key := makeRowKey(group, rowInstall)
+	if isFound, err := metastore.GetRow(store, key, &row); err != nil || !isFound {
+		return err
+	}
+	batch := store.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(setInitialRows(batch, group, row.Entry, row.State, row.Membership), batch.Delete(key, nil)); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
