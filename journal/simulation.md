@@ -111,3 +111,20 @@ for two reasons, both in the tests' own code.
 | "Address already in use", six times | Random test ports went up to 32,767, and those machines start their ephemeral ports at 16,384. | Ports stay below 16,384. |
 
 The next 51 runs passed, 33 of them on two cores.
+
+## The race detector's crash
+
+CI then failed with a segmentation fault in `internal/control` under `-race`, a step that the loop above had left out. It recurred
+in 2 of 21 local runs. The same crash had been seen twice before and was put down to timers of zero duration, which were removed.
+That was a wrong guess about its extent.
+
+Go 1.26 gives all timers of a bubble one race context. A timer that is already due when it is armed, or when its channel is read,
+runs on the caller's thread, so two threads can use that context at once and corrupt its shadow stack. A program of 32 goroutines
+that only reads due timers crashed in 10 of 10 runs, as did one that calls `time.AfterFunc(0, ...)`. So no rule about durations
+avoids it. Go 1.27.3 uses the processor's context, and neither program crashed in 10 runs. The report upstream is golang/go#78156.
+
+| Option | Verdict |
+|---|---|
+| One processor for the race tests | It avoids the crash, but tries fewer interleavings. |
+| Move the module to Go 1.27 | Every figure was measured on 1.26, and the product is not affected. |
+| Run only the race step on Go 1.27.3 | Chosen. The tests and their parallelism are unchanged. |

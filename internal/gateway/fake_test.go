@@ -192,7 +192,6 @@ func serveMethod[Request, Response any](
 		delay := c.nodes[endpoint.Node()].delays[method.Name]
 		response, body, err := handler(request, bodies)
 		c.mu.Unlock()
-		// Timers that expire immediately crash the race detector when many goroutines of a bubble create them.
 		if delay > 0 && !async.Sleep(ctx, delay) {
 			err = errors.Join(err, ctx.Err())
 		}
