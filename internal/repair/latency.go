@@ -111,7 +111,8 @@ func (m *LatencyMonitor) GetSlowdown() float64 {
 	return max(m.slowdown, m.downloadSlowdown, m.tailBudget.getSlowdown())
 }
 
-func (m *LatencyMonitor) hasClientLoad() bool {
+// HasClientLoad reports whether the node did client work within loadTimeout.
+func (m *LatencyMonitor) HasClientLoad() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return time.Since(m.lastOperationTime) <= loadTimeout

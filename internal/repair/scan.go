@@ -59,7 +59,7 @@ func (w *worker) scanIfDue(ctx context.Context) error {
 		if after, isDone, err = s.scanPage(ctx, w.group.ID(), after); err != nil {
 			return err
 		}
-		if !isDone && (!isRequired || s.Foreground.hasClientLoad()) {
+		if !isDone && (!isRequired || s.Foreground.HasClientLoad()) {
 			yieldAfter(pageStart)
 		}
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,11 +19,15 @@ const (
 	leaderCheckInterval = 5 * time.Second
 	// maxLeaderBacklog is the number of missing bodies above which a leader transfers leadership to a complete voter.
 	maxLeaderBacklog = 256
+	// maxMoveDelay bounds the random wait before a move under client load. A lost node starts all its shards' moves
+	// at once, and their snapshots and scans together would delay clients.
+	maxMoveDelay = 3 * time.Second
 )
 
 // runReconciler moves the membership and the leadership of group to its placement while this replica leads it.
 func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 	interval, lastLeaderCheck := minStepInterval, time.Now()
+	var delayedVersion uint64
 	for {
 		status := waitForLeadership(ctx, group)
 		if status == nil {
@@ -31,6 +36,12 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 		clusterMap, mapChanged := s.config.Control.WatchMap()
 		delay := leaderCheckInterval
 		if clusterMap != nil && clusterMap.GetPlacement(group.ID()) != nil {
+			placement := clusterMap.GetPlacement(group.ID())
+			if placement.Version != delayedVersion && s.shouldDelayMove(group.ID(), status.Membership, placement) {
+				delayedVersion = placement.Version
+				async.Sleep(ctx, rand.N(maxMoveDelay))
+				continue
+			}
 			if !s.reconcileMembership(ctx, group, status, clusterMap) {
 				delay, interval = interval, min(interval*3/2, maxStepInterval)
 			} else {
@@ -38,7 +49,7 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 			}
 			if time.Since(lastLeaderCheck) >= leaderCheckInterval {
 				lastLeaderCheck = time.Now()
-				s.balanceLeadership(ctx, group, clusterMap.GetPlacement(group.ID()))
+				s.balanceLeadership(ctx, group, placement)
 			}
 		}
 		select {
@@ -49,6 +60,12 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// shouldDelayMove reports whether placement needs a new replica of a shard while this node serves clients.
+func (s *Service) shouldDelayMove(group cluster.GroupID, membership cluster.Membership, placement *cluster.Placement) bool {
+	needsReplica := slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool { return membership.FindMember(node) == 0 })
+	return needsReplica && group != cluster.ControlGroup && s.config.Repair.Foreground.HasClientLoad()
 }
 
 // reconcileMembership takes at most one step. It reports whether the placement is settled and needs none.
