@@ -9,6 +9,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [baseline](baseline.md) | the first working version and its figures |
 | | [design-review](design-review.md) | duplicates, dead code and import direction |
 | Healing | [repair-pacing](repair-pacing.md) | how fast a receiver fetches; the fetch window; inline, unlimited and fixed-rate alternatives |
+| | [rebuild-start](rebuild-start.md) | snapshot ingestion and staggered moves |
 | | [health-status](health-status.md) | when a cluster counts as healed |
 | | [placement](placement.md) | zones, balance and spread rebuilds |
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
