@@ -128,3 +128,12 @@ avoids it. Go 1.27.3 uses the processor's context, and neither program crashed i
 | One processor for the race tests | It avoids the crash, but tries fewer interleavings. |
 | Move the module to Go 1.27 | Every figure was measured on 1.26, and the product is not affected. |
 | Run only the race step on Go 1.27.3 | Chosen. The tests and their parallelism are unchanged. |
+
+Looping both steps beside 4,000 new schedules found two more faults of the tests.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Seed 201022 failed instead of being skipped | It is the known panic of a log rotation. When a full memtable starts the rotation, Pebble's deferred unlock is a fatal error, and the runtime prints the panic's address instead of its text. | The address of the injected error matches too. |
+| A test of the load generator had four unsent listings | It allowed two seconds of real time for overdue operations, which an overloaded machine exceeded. | The timeout is a parameter, which those tests disable. A new test covers unsent operations. |
+
+Of the other 3,999 schedules, three were skipped and the rest passed.

@@ -85,5 +85,8 @@ func isEndedByFailedDatabase(output string) bool {
 	isAfterExit := strings.Contains(log, "fatal commit error: "+injected) &&
 		(isRotation || strings.Contains(firstGoroutine, "pebble/v2.(*DB).commitWrite("))
 	panicValue, _, _ := strings.Cut(trace, "\n")
-	return !strings.Contains(log, "FAILURE") && (isAfterExit || isRotation && strings.Contains(panicValue, injected))
+	// If a deferred call of Pebble ends in a fatal error, the runtime prints only the address of the panic's value.
+	// The schedule's process runs this binary, so the address is the same.
+	isInjected := strings.Contains(panicValue, injected) || strings.HasSuffix(panicValue, fmt.Sprintf(" %p", disktest.ErrInjected))
+	return !strings.Contains(log, "FAILURE") && (isAfterExit || isRotation && isInjected)
 }

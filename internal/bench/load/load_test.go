@@ -14,6 +14,9 @@ import (
 	"github.com/kavrel/kavrel/internal/bench/s3mock"
 )
 
+// testDrainTimeout makes the counts of a run independent of the machine's speed.
+const testDrainTimeout = time.Hour
+
 func newTestGenerator(t *testing.T, roundTripper http.RoundTripper) *Generator {
 	client, err := s3client.New(s3client.Config{Endpoints: []string{"a:1", "b:1"}, Bucket: "bucket", RoundTripper: roundTripper})
 	require.NoError(t, err)
@@ -27,7 +30,7 @@ func runMixedLoad(t *testing.T, defect s3mock.Defect) *Report {
 	generator := newTestGenerator(t, s3mock.NewServer(defect))
 	generator.Preload(t.Context(), 30, 1)
 	report, err := generator.Run(t.Context(), Workload{
-		Duration: 400 * time.Millisecond, UpdateFraction: 0.8, ZipfExponent: DefaultZipfExponent,
+		Duration: 400 * time.Millisecond, DrainTimeout: testDrainTimeout, UpdateFraction: 0.8, ZipfExponent: DefaultZipfExponent,
 		Write: Stream{Rate: 1000, Workers: 16}, Get: Stream{Rate: 1000, Workers: 16}, List: Stream{Rate: 250, Workers: 4},
 	})
 	require.NoError(t, err)
@@ -81,14 +84,24 @@ func (d delayedRoundTripper) RoundTrip(request *http.Request) (*http.Response, e
 
 func TestOpenLoopLatencyIncludesQueueing(t *testing.T) {
 	generator := newTestGenerator(t, delayedRoundTripper{s3mock.NewServer(s3mock.DefectNone)})
-	report, err := generator.Run(t.Context(), Workload{Duration: 100 * time.Millisecond, Write: Stream{Rate: 200, Workers: 1}})
+	report, err := generator.Run(t.Context(), Workload{Duration: 100 * time.Millisecond, DrainTimeout: testDrainTimeout, Write: Stream{Rate: 200, Workers: 1}})
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, report.Totals[KindPut].MaxMs, 300.0, "20 writes of 20 ms each were due within 100 ms")
 }
 
+func TestOperationsOverdueAfterTheDrainTimeoutAreUnsent(t *testing.T) {
+	generator := newTestGenerator(t, delayedRoundTripper{s3mock.NewServer(s3mock.DefectNone)})
+	report, err := generator.Run(t.Context(), Workload{Duration: 100 * time.Millisecond, DrainTimeout: time.Millisecond, Write: Stream{Rate: 200, Workers: 1}})
+	require.NoError(t, err)
+	total := report.Totals[KindPut]
+	require.Positive(t, total.Unsent)
+	require.EqualValues(t, 20, total.Completed+total.Unsent)
+	require.ErrorContains(t, report.Check(), "unsent")
+}
+
 func TestBurstReplacesTheWriteRate(t *testing.T) {
 	report, err := newTestGenerator(t, s3mock.NewServer(s3mock.DefectNone)).Run(t.Context(), Workload{
-		Duration: 400 * time.Millisecond, Write: Stream{Rate: 500, Workers: 4},
+		Duration: 400 * time.Millisecond, DrainTimeout: testDrainTimeout, Write: Stream{Rate: 500, Workers: 4},
 		Burst: Burst{Rate: 2000, Start: 100 * time.Millisecond, Duration: 50 * time.Millisecond, Period: 200 * time.Millisecond},
 	})
 	require.NoError(t, err)

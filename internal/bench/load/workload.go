@@ -25,8 +25,7 @@ const (
 	DefaultMaxAttempts = 9
 
 	defaultOpenLoopWorkers = 1024
-	// drainTimeout is how long after the end of a run its overdue operations are still sent.
-	drainTimeout = 2 * time.Second
+	defaultDrainTimeout    = 2 * time.Second
 	// maxSleep bounds the time until a dispatcher notices the end of a run.
 	maxSleep = 50 * time.Millisecond
 )
@@ -63,6 +62,8 @@ type Workload struct {
 	Duration time.Duration
 	// Stop ends the run early when it is closed. Operations in flight complete.
 	Stop <-chan struct{}
+	// DrainTimeout is how long after the end overdue operations are still sent. Zero selects defaultDrainTimeout.
+	DrainTimeout time.Duration
 
 	// Write includes overwrites and deletions.
 	Write Stream
@@ -97,7 +98,8 @@ func (w *Workload) Validate() error {
 type run struct {
 	*collector
 	// end is the offset in nanoseconds from which no operation is scheduled.
-	end atomic.Int64
+	end          atomic.Int64
+	drainTimeout time.Duration
 }
 
 func (r *run) getEnd() time.Duration { return time.Duration(r.end.Load()) }
@@ -116,7 +118,7 @@ func (g *Generator) Run(ctx context.Context, workload Workload) (*Report, error)
 	if delay < -time.Second {
 		return nil, fmt.Errorf("start time %s passed %s ago", workload.Start.Format(time.RFC3339), -delay.Round(time.Millisecond))
 	}
-	current := &run{collector: newCollector(time.Now().Add(delay))}
+	current := &run{collector: newCollector(time.Now().Add(delay)), drainTimeout: cmp.Or(workload.DrainTimeout, defaultDrainTimeout)}
 	current.end.Store(int64(cmp.Or(workload.Duration, math.MaxInt64/2)))
 	if err := s3client.Sleep(ctx, delay); err != nil {
 		return nil, err
@@ -230,7 +232,7 @@ func (r *run) dispatch(ctx context.Context, submit func(time.Duration), kind Kin
 			continue
 		case scheduled >= end:
 			return nil
-		case now > end+drainTimeout:
+		case now > end+r.drainTimeout:
 			r.record(scheduled, outcome{kind: kind, counts: stats.Counts{Unsent: 1}})
 		default:
 			submit(scheduled)
