@@ -1,8 +1,8 @@
 # Independent promise check
 
 A model that wrote none of Kavrel listed the promises, recorded client histories on separate machines under faults, and
-checked the record against each promise. A [second](#second-check), a [third](#third-check) and a
-[fourth check](#fourth-check) followed later fixes.
+checked the record against each promise. A [second](#second-check), a [third](#third-check), a
+[fourth](#fourth-check) and a [fifth check](#fifth-check) followed later fixes.
 
 ## Method
 
@@ -370,12 +370,107 @@ load C in run 1a stayed high after its second rebuild. The misses of load B at 2
 at the wipe. In those three, PUT p99 was 133, 142 and 383 ms in the first five seconds, and at most 63, 33 and 84 ms in any later five.
 The check does not separate the cost of the node's failure from that of repair.
 
+## Fifth check
+
+A fifth model that wrote none of Kavrel checked `6ae13d3`, "Record why a rebuild's first second was slow", on the same kinds of
+machine, and reviewed the changes since `16ac2e9`. No write was lost and no read was wrong. P4's latency bound was missed.
+
+### The fault schedule
+
+The schedule and the workloads are those above, run once. Every restart after a power loss was a reboot.
+
+| Promise | Verdict | Figures |
+|---|---|---|
+| P1 | held | 46,500 keys of `load` and every key of the histories were read back; none was lost. |
+| P2 | held | Both checkers pass all four histories, 547,032 operations. The second rejected all 186 injected stale reads. No wrong answer in 212,493 GETs. |
+| P3 | held | None of 3,861 requests to a node that was cut off alone succeeded. Clients that waited got a 503 within 11.2 s. With two nodes cut off, no key was served on both sides. |
+| One failed node only delays the others' clients | held | No request of the clients with a 20 s timeout failed. The slowest took 2.1 s. |
+| P5 | held | Healed 47 s after the last restart. The 158 rotted copies were repaired 15 s after `verify --node` began. The final `verify` found 560,079 good copies and no bad one. |
+| I8 | held | No request failed around the clock jumps, except eight to node 1 while it was paused. Both skewed nodes' own histories pass. |
+
+`load` gave up on 189 operations. One answer of `status` said UNAVAILABLE during the final `verify`, with no fault in force; the cause
+is unknown. The first evaluation of P3 took the launch of `load` for the schedule's origin, 0.3 s late, and so counted successes
+from just after a fault had ended. The table uses the schedule's own origin.
+
+### Power losses during snapshots
+
+A new cluster ran `load` and the last three histories. Each time it had healed, another node was wiped and lost power within about
+four seconds, 13 times under load. Seven losses were timed. Before the other six, the process was stopped just after an ingestion had
+synced Pebble's manifest. In five of those, a copy of the metadata held an `installRow`, so the restart had to finish the installation.
+Restarts with and without a reboot alternated.
+
+All 35,500 keys of `load` were read back, and none of its requests failed. Both checkers pass the three histories, 410,004 operations,
+and the second rejected all 114 injected stale reads. With a 20 s timeout, only requests to the failed node failed.
+Two more power losses followed after the load: one during backfill, and one after a wipe, which again left an `installRow`.
+The last `verify` found 405,627 good copies and no bad one.
+
+### Review
+
+- **The separate row.** No crash, restore or concurrent reader was found that loses a vote or an entry, repeats an installation or
+  gives a wrong answer. The ingestion now relies on the manifest's checksum: without it, a damaged last record would drop the state
+  and keep the group's rows. A build from before the change ignores a pending `installRow`, and the format version is unchanged. So
+  a node that crashed during an installation must start once on the new build before a downgrade. This was not reproduced.
+- **The delay of moves.** A replica waits once per placement version, and then reads the map and its status again. A new leader or
+  a new version waits again. Meanwhile the shard takes no other membership step.
+- **The race detector on Go 1.27.3** builds the same files. Both versions reported each of five deliberate races in a synctest
+  bubble in 20 of 20 runs.
+
+### Latency during a rebuild
+
+**The upload cap held in all 24 rebuilds. The latency bound held at p50, and was missed at p99 in 1 of 12 at the default cap and in
+3 of 12 at a lower cap**, by ratios up to 2.90 and 2.26. The method, the loads and the columns are those of the fourth check,
+on other machines.
+
+| Run | Load | Cap | Peak | Heal, s | Rate | Baseline p99, PUT / GET, ms | PUT | GET | p99 over the later baseline, PUT / GET |
+|---|---|---|---|---|---|---|---|---|---|
+| 1a | B | 400 | 59.1 | 13.0 | 156 | 45 / 23 | 1.14 / 0.99 | 1.08 / 0.97 | 0.77 / 0.67 |
+| 1a | B | 20 | 19.5 | 38.8 | 91 | 58 / 33 | 1.31 / **2.26** | 1.31 / **2.22** | **2.93** / **2.87** |
+| 1a | C | 400 | 106.5 | 21.9 | 113 | 48 / 26 | 1.16 / 1.49 | 1.20 / 1.87 | 1.42 / 1.80 |
+| 1a | C | 50 | 48.5 | 42.5 | 86 | 51 / 27 | 1.18 / 1.21 | 1.23 / 1.12 | 1.28 / 1.14 |
+| 1b | B | 400 | 109.8 | 10.4 | 196 | 38 / 20 | 1.17 / 1.14 | 1.07 / 1.08 | 1.26 / 1.23 |
+| 1b | B | 20 | 19.5 | 39.3 | 91 | 34 / 18 | 1.26 / 1.93 | 1.30 / **2.26** | 1.99 / **2.24** |
+| 1b | C | 400 | 66.8 | 28.2 | 85 | 47 / 31 | 1.22 / 1.20 | 1.21 / 1.12 | 1.60 / 1.63 |
+| 1b | C | 50 | 48.6 | 44.1 | 83 | 35 / 21 | 1.06 / 1.15 | 0.94 / 1.20 | 1.15 / 1.18 |
+| 2a | B | 400 | 96.4 | 10.4 | 195 | 48 / 26 | 1.28 / 1.36 | 1.22 / 1.36 | 1.16 / 0.98 |
+| 2a | B | 20 | 19.6 | 50.9 | 70 | 57 / 36 | 1.03 / 1.75 | 1.02 / 1.71 | 1.21 / 1.13 |
+| 2a | C | 400 | 95.1 | 57.2 | 44 | 90 / 58 | 1.30 / **2.57** | 1.28 / **2.90** | 1.63 / 1.47 |
+| 2a | C | 50 | 48.7 | 62.5 | 58 | 142 / 115 | 0.89 / 1.07 | 0.94 / 1.02 | none |
+| 2b | B | 400 | 66.3 | 14.5 | 140 | 51 / 25 | 1.02 / 1.01 | 1.02 / 0.97 | 1.36 / 1.16 |
+| 2b | B | 20 | 19.5 | 40.4 | 88 | 38 / 21 | 1.22 / **2.07** | 1.21 / **2.15** | **2.93** / **2.93** |
+| 2b | C | 400 | 76.2 | 20.5 | 117 | 22 / 13 | 1.13 / 1.60 | 1.07 / 1.33 | 1.50 / 1.27 |
+| 2b | C | 50 | 48.6 | 38.2 | 96 | 23 / 14 | 0.95 / 0.95 | 0.94 / 1.02 | 1.08 / 1.18 |
+| 3a | B | 400 | 94.3 | 11.1 | 182 | 66 / 45 | 1.00 / 0.72 | 0.87 / 0.59 | 1.08 / 0.98 |
+| 3a | B | 20 | 19.6 | 99.1 | unknown | 44 / 27 | 1.26 / 1.55 | 1.32 / 1.68 | none |
+| 3a | C | 400 | 71.3 | 27.5 | 88 | 137 / 120 | 1.02 / 1.02 | 0.96 / 1.04 | **2.28** / **2.65** |
+| 3a | C | 50 | 48.7 | 53.6 | 68 | 61 / 47 | 1.22 / 1.27 | 1.30 / 1.27 | 1.42 / 1.55 |
+| 3b | B | 400 | 99.9 | 9.4 | 216 | 37 / 20 | 1.49 / 1.36 | 1.37 / 1.20 | 1.33 / 1.07 |
+| 3b | B | 20 | 19.5 | 37.8 | 94 | 38 / 22 | 1.17 / 1.78 | 1.22 / 1.99 | 1.68 / 1.75 |
+| 3b | C | 400 | 92.3 | 23.0 | 105 | 49 / 40 | 1.33 / 1.24 | 1.21 / 1.24 | 0.95 / 0.97 |
+| 3b | C | 50 | 48.6 | 49.5 | 75 | 64 / 51 | 1.30 / 0.91 | 1.28 / 0.82 | 1.13 / 1.09 |
+
+No request failed, and every read-back and `verify` passed. The hosts took up to 24% of a server's CPU time, and 12 to 18% on all three
+servers of the miss of load C. Two rebuilds left no later baseline. In the one of 99 s, one receiver stayed at the pace's floor of
+1.3 MiB/s until the load ended; its peak covers the first 75 s and its latency the first 65.
+
+Load B at 20 MiB/s still misses in three of six runs, but its worst ratio fell from 3.72 to 2.26. The misses no longer all peak at the
+wipe: PUT p99 was 199, 77 and 183 ms in the first five seconds, and at most 166, 78 and 85 ms in any later five.
+
+Load C healed more slowly at the default cap than in the fourth check, in 21 to 57 s against 9 to 22. So that rebuild was repeated
+on two further sets of machines, alternating with `16ac2e9`. The times overlap, so the changes do not explain the difference.
+Two more runs were discarded, because the wiped node's schedule began 20 s early.
+
+| Build | Heal, s, first set | Second set | Higher p99 ratio of PUT and GET, in the same order |
+|---|---|---|---|
+| `16ac2e9` | 12.6, 15.6 | 19.4, 14.5, 22.0 | **2.42**, 1.27, 1.09, 1.32, 1.75 |
+| `6ae13d3` | 12.4, 12.3 | 16.6, 17.8, 17.4 | 1.89, 1.13, 1.85, 1.68, 1.91 |
+
 ## Not checked
 
-After all four checks:
+After all five checks:
 
 - A soak by a checker after "Slow the rebuild when it adds rare stalls", or of more than 30 minutes.
 - `status` while a source reports but fails its fetches.
+- On separate machines, a power loss while a snapshot replaces a lagging voter's state, and a downgrade.
 - Load A of P4 after the change of the fetch window, and the cause of load B's misses at a low cap.
 - P4 on machines with a steady baseline, at saturation, or on the rebuilding shards alone with more than three nodes.
 - P5 with a backlog above 4 GiB.
