@@ -134,6 +134,6 @@ Looping both steps beside 4,000 new schedules found two more faults of the tests
 | Failure | Cause | Fix |
 |---|---|---|
 | Seed 201022 failed instead of being skipped | It is the known panic of a log rotation. When a full memtable starts the rotation, Pebble's deferred unlock is a fatal error, and the runtime prints the panic's address instead of its text. | The address of the injected error matches too. |
-| A test of the load generator had four unsent listings | It allowed two seconds of real time for overdue operations, which an overloaded machine exceeded. | The timeout is a parameter, which those tests disable. A new test covers unsent operations. |
+| A test of the load generator had four unsent listings | It allowed two seconds of real time for overdue operations, which an overloaded machine exceeded. | The timeout is a parameter, which those tests disable. A review showed that they then missed a default of zero and a dispatcher that oversleeps, so each has a test of its own. |
 
-Of the other 3,999 schedules, three were skipped and the rest passed.
+Of those and 6,000 more schedules, 12 ended in that known panic and the rest passed.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -89,14 +90,31 @@ func TestOpenLoopLatencyIncludesQueueing(t *testing.T) {
 	require.GreaterOrEqual(t, report.Totals[KindPut].MaxMs, 300.0, "20 writes of 20 ms each were due within 100 ms")
 }
 
-func TestOperationsOverdueAfterTheDrainTimeoutAreUnsent(t *testing.T) {
+func TestOperationsOverdueAfterTheDefaultDrainTimeoutAreUnsent(t *testing.T) {
 	generator := newTestGenerator(t, delayedRoundTripper{s3mock.NewServer(s3mock.DefectNone)})
-	report, err := generator.Run(t.Context(), Workload{Duration: 100 * time.Millisecond, DrainTimeout: time.Millisecond, Write: Stream{Rate: 200, Workers: 1}})
+	start := time.Now()
+	report, err := generator.Run(t.Context(), Workload{Duration: 100 * time.Millisecond, Write: Stream{Rate: 2000, Workers: 1}})
 	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(start), 2100*time.Millisecond)
 	total := report.Totals[KindPut]
 	require.Positive(t, total.Unsent)
-	require.EqualValues(t, 20, total.Completed+total.Unsent)
+	require.EqualValues(t, 200, total.Completed+total.Unsent)
 	require.ErrorContains(t, report.Check(), "unsent")
+}
+
+func TestDispatchSubmitsEachOperationWhenItIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &run{collector: newCollector(time.Now())}
+		r.end.Store(int64(2 * time.Second))
+		sleep := func(duration time.Duration) error { time.Sleep(duration); return nil }
+		var submitMillis []int64
+		submit := func(scheduled time.Duration) {
+			require.Equal(t, scheduled, r.getElapsed())
+			submitMillis = append(submitMillis, scheduled.Milliseconds())
+		}
+		require.NoError(t, r.dispatch(t.Context(), sleep, submit, KindPut, 0.25, func(time.Duration) float64 { return 2 }))
+		require.Equal(t, []int64{250, 750, 1250, 1750}, submitMillis)
+	})
 }
 
 func TestBurstReplacesTheWriteRate(t *testing.T) {

@@ -205,9 +205,14 @@ func (r *run) runStream(ctx context.Context, stream Stream, burst Burst, kind Ki
 		}
 		schedule <- scheduled
 	}
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return fmt.Errorf("create timer: %w", err)
+	}
+	defer timer.close()
 	// A random phase keeps streams and generators with equal rates from sending at the same instants.
 	phase := rand.New(rand.NewPCG(seed, math.MaxUint64)).Float64()
-	return r.dispatch(ctx, submit, kind, phase/stream.Rate, func(offset time.Duration) float64 {
+	return r.dispatch(ctx, timer.sleep, submit, kind, phase/stream.Rate, func(offset time.Duration) float64 {
 		if burst.isActive(offset) {
 			return burst.Rate
 		}
@@ -216,17 +221,14 @@ func (r *run) runStream(ctx context.Context, stream Stream, burst Burst, kind Ki
 }
 
 // dispatch submits each scheduled offset when it is due. The schedule never depends on the answers.
-func (r *run) dispatch(ctx context.Context, submit func(time.Duration), kind Kind, firstSeconds float64, getRate func(time.Duration) float64) error {
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return fmt.Errorf("create timer: %w", err)
-	}
-	defer timer.close()
+func (r *run) dispatch(
+	ctx context.Context, sleep func(time.Duration) error, submit func(time.Duration), kind Kind, firstSeconds float64, getRate func(time.Duration) float64,
+) error {
 	for seconds := firstSeconds; ctx.Err() == nil; {
 		scheduled, now, end := time.Duration(seconds*float64(time.Second)), r.getElapsed(), r.getEnd()
 		switch {
 		case now < min(scheduled, end):
-			if err := timer.sleep(min(scheduled-now, maxSleep)); err != nil {
+			if err := sleep(min(scheduled-now, maxSleep)); err != nil {
 				return fmt.Errorf("wait for timer: %w", err)
 			}
 			continue
