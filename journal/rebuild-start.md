@@ -46,3 +46,12 @@ The ratio is p99 during the whole rebuild over p99 before it, the higher of PUT'
 - **The gain over the whole rebuild is not shown.** In round 3 the ratios fell, but the baselines of the delayed runs were higher, and
   their absolute PUT p99 (54 to 129 ms, against 51 to 209) overlaps. The next four seconds became slower, since they now hold the work.
 - More processors than cores showed no consistent gain, and were not kept.
+
+## Checks of the result
+
+The [fifth promise check](promise-check.md#fifth-check) missed P4 in three of twelve rebuilds at a low cap, by up to 2.26. The
+fourth had missed it in four, by up to 3.72, on other machines.
+
+Three full-size runs of `single-replica` had only 75 GB free, and the load adds 94 MiB/s. One healed in 78.5 s at a PUT p99 ratio of 1.23,
+but its last 1,604 PUTs got 507. One ran at about 150 MiB/s while the host withheld up to three cores, and stopped with 12,667 bodies
+missing when the volume reached its reserve. The other was ended after 409 s without samples; the same cause is likely but was not observed.
