@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
-# Runs the same checked S3 workloads on a six-node Kavrel or Ceph cluster on this machine.
+# Runs the same checked S3 workloads on a six-node cluster of one store on this machine.
 #
-# Usage: bench/compare.sh kavrel|ceph DIRECTORY [WORKLOAD...]
+# Usage: bench/compare.sh kavrel|ceph|seaweedfs|garage|minio DIRECTORY [WORKLOAD...]
 #
 # DIRECTORY selects the disk. kavrel-bench and the store's programs must be on PATH; each file in bench/stores
 # names its packages. Prints one line per workload: store, workload, operations per second, MiB/s, p50 and p99 in
 # milliseconds, errors, and the servers' CPU milliseconds per operation.
 set -euo pipefail
 
-store=${1:?usage: compare.sh kavrel|ceph DIRECTORY [WORKLOAD...]}
+store=${1:?usage: compare.sh kavrel|ceph|seaweedfs|garage|minio DIRECTORY [WORKLOAD...]}
 directory=$(mktemp -d "$(realpath "${2:?name a directory on the disk to test}")/$store-XXXXXX")
 shift 2
 (($#)) || set -- put-latency put-4k get-zipf put put-4m
