@@ -124,3 +124,20 @@ before the kill. At `--share 0.4` no request failed.
 
 Not run: the systemd, Docker and Kubernetes steps, s3fs, the JavaScript SDK, and the four large timing tests. The Go SDK and
 minio-go ran only in `test/clients`.
+
+## Prometheus and arm64
+
+Prometheus 2.34 scraped three nodes under load. All 13 rules evaluated, none fired on the healthy cluster, and each of the
+dashboard's 15 queries returned data. A rotted block, one killed node, two and three fired `KavrelCorruptBodies`, `KavrelNodeDown`,
+`KavrelShardWithoutLeader` and `KavrelMetricsAbsent`. With two nodes down the count stayed at one, because the map cannot change without
+a control majority. The other nine alerts were not provoked.
+
+One of those nodes was the arm64 binary under QEMU's user mode. It served clients, rebuilt itself after a wipe and passed `verify`,
+and the amd64 binary then opened its directory without fetching a body. The tests of twelve storage, wire and S3 packages pass there too.
+Emulation on x86 does not exercise Arm's weaker memory ordering.
+
+## A linter cache shared by checkouts
+
+`.ci/run` failed on a line that has a `nolint` directive. golangci-lint keys its cache by content but stores absolute paths, and it
+reads directives from those paths afterwards. Linting one clone, deleting it and linting another reproduced the failure. The cache is
+now inside the checkout, and the same steps pass.
