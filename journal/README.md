@@ -23,6 +23,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | Speed | [transport](transport.md) | framing, TLS and connection classes |
 | | [cpu-per-operation](cpu-per-operation.md) | where a write's CPU time goes |
 | | [performance-trade-offs](performance-trade-offs.md) | designs that were built both ways |
+| | [peers](peers.md) | four other stores in the same run |
 | | [scale](scale.md) | what broke at 90 and 1,000 nodes |
 | | [load-generator](load-generator.md) | checked load and the history checker |
 | Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
