@@ -28,6 +28,7 @@ type Config struct {
 	Name     string
 	Endpoint *peer.Endpoint
 	Control  *control.Agent
+	Clock    cluster.Clock
 	// Host, Replicas, Repair and Bodies may be nil on a gateway-only node.
 	Host     *multiraft.Host
 	Replicas *replica.Service

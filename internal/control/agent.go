@@ -24,6 +24,7 @@ type Config struct {
 	Node          cluster.NodeID
 	Name, Zone    string
 	IsGatewayOnly bool
+	Clock         cluster.Clock
 	// JoinAddresses are the peer addresses of the seeds. They may include this node's own.
 	JoinAddresses []string
 	// RepairBytesPerSecond is this node's --repair-rate, which estimates how long a rebuild takes.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
@@ -22,7 +21,7 @@ var errUnchanged = errors.New("record is unchanged")
 func (a *Agent) CreateBucket(ctx context.Context, template cluster.Bucket) (*cluster.Bucket, error) {
 	// A random ID stays unique even if recovery from a lost majority rolls the control group back.
 	template.ID = cluster.BucketID(rand.Uint64N(math.MaxUint64) + 1)
-	template.Revision, template.CreatedUnixMilli = 1, time.Now().UnixMilli()
+	template.Revision, template.CreatedUnixMilli = 1, a.config.Clock.Now().UnixMilli()
 	if err := a.executeAndConfirm(ctx, &command{CreateBucket: &template}); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ type Control interface {
 type Config struct {
 	Endpoint *peer.Endpoint
 	Control  Control
+	Clock    cluster.Clock
 	// MemoryBytes is divided among uploads (3/8), downloads and listings (1/4), the chunk cache (1/4) and
 	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
 	MemoryBytes int64
@@ -49,6 +50,7 @@ type Gateway struct {
 
 	endpoint  *peer.Endpoint
 	control   Control
+	clock     cluster.Clock
 	logger    *slog.Logger
 	metrics   *metrics
 	tasks     *taskGroup
@@ -75,6 +77,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		endpoint:          config.Endpoint,
 		control:           config.Control,
+		clock:             config.Clock,
 		onUploadCommitted: config.OnUploadCommitted,
 		onLookupFinished:  config.OnLookupFinished,
 		logger:            config.Logger,

@@ -30,6 +30,8 @@ type Config struct {
 	RepairBytesPerSecond           int64
 	// RetainedEntryCount is the length of each Raft log after truncation. Zero selects the default.
 	RetainedEntryCount uint64
+	// Clock is the node's wall clock.
+	Clock cluster.Clock
 	// ClusterSecrets and RootKeys list the current value first and then the others that are accepted.
 	ClusterSecrets [][]byte
 	RootKeys       []cluster.AccessKey

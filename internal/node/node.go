@@ -116,7 +116,7 @@ func (n *Node) openTransport() error {
 		return err
 	}
 	n.Control, err = control.NewAgent(control.Config{
-		Metadata: n.Metadata, Node: id, Name: config.Name, Zone: config.Zone, IsGatewayOnly: config.IsGatewayOnly,
+		Metadata: n.Metadata, Clock: config.Clock, Node: id, Name: config.Name, Zone: config.Zone, IsGatewayOnly: config.IsGatewayOnly,
 		JoinAddresses: config.JoinAddresses, RepairBytesPerSecond: config.RepairBytesPerSecond, Logger: config.Logger,
 	})
 	if err != nil {
@@ -173,7 +173,7 @@ func (n *Node) openStorage() (err error) {
 	n.deferClose(n.Repair.Close)
 	n.Replicas = replica.Start(replica.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair,
-		Control: n.Control, Logger: config.Logger,
+		Control: n.Control, Clock: config.Clock, Logger: config.Logger,
 	})
 	n.deferClose(n.Replicas.Close)
 	return nil
@@ -188,7 +188,7 @@ func (n *Node) newStateMachine(group cluster.GroupID) multiraft.StateMachine {
 
 func (n *Node) startServices() error {
 	gatewayConfig := gateway.Config{
-		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent),
+		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent), Clock: n.config.Clock,
 		Logger: n.config.Logger, Registerer: n.Registry,
 	}
 	if n.Repair != nil {
@@ -207,7 +207,7 @@ func (n *Node) startServices() error {
 	n.deferClose(n.Control.Close)
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
-		Bodies: n.Bodies, RootKeys: n.config.RootKeys, Registry: n.Registry, Logger: n.config.Logger,
+		Bodies: n.Bodies, RootKeys: n.config.RootKeys, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

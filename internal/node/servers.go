@@ -26,7 +26,7 @@ func (n *Node) startServers() error {
 func (n *Node) startS3Server() (err error) {
 	config := n.config
 	n.s3, err = s3api.NewServer(s3api.Config{
-		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains,
+		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock,
 		TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
 		MaxConnections: int(min(config.MemoryBytes/memoryPerS3Connection, s3api.DefaultMaxConnections)),
 		Logger:         config.Logger, Registerer: n.Registry,

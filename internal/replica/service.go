@@ -30,6 +30,7 @@ type Config struct {
 	Bodies   *chunkstore.Store
 	Repair   *repair.Service
 	Control  Control
+	Clock    cluster.Clock
 	Logger   *slog.Logger
 }
 

@@ -52,7 +52,8 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 		panic(http.ErrAbortHandler)
 	}
 	defer s.activeRequests.Done()
-	r := &request{server: s, http: httpRequest, ctx: httpRequest.Context(), id: newRequestID(), startTime: time.Now()}
+	receivedTime := time.Now()
+	r := &request{server: s, http: httpRequest, ctx: httpRequest.Context(), id: newRequestID(), startTime: s.clock.Now()}
 	r.writer, r.responseHeader = writer, writer.Header()
 	defer r.logPanic()
 	r.body.initialize(writer, httpRequest)
@@ -70,7 +71,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 		}
 	}
 	s.metrics.requests.WithLabelValues(r.getOperationName(), code).Inc()
-	s.metrics.durations.WithLabelValues(r.getOperationName()).Observe(time.Since(r.startTime).Seconds())
+	s.metrics.durations.WithLabelValues(r.getOperationName()).Observe(time.Since(receivedTime).Seconds())
 	s.metrics.receivedBytes.Add(float64(r.body.byteCount))
 	s.metrics.sentBytes.Add(float64(r.sentByteCount))
 	if isTruncated {

@@ -43,6 +43,7 @@ const (
 // Config configures a Server.
 type Config struct {
 	Backend Backend
+	Clock   cluster.Clock
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
 	RootKeys []cluster.AccessKey
 	// Domains enable virtual-host addressing: a request to the host BUCKET.DOMAIN names that bucket.
@@ -62,6 +63,7 @@ type Config struct {
 // Server is an S3 endpoint.
 type Server struct {
 	backend  Backend
+	clock    cluster.Clock
 	rootKeys []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
 	domains           []string
@@ -95,6 +97,7 @@ func NewServer(config Config) (*Server, error) {
 	}
 	server := &Server{
 		backend:           config.Backend,
+		clock:             config.Clock,
 		rootKeys:          slices.Clone(config.RootKeys),
 		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		keepAliveInterval: defaultKeepAliveInterval,

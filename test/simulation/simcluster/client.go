@@ -75,10 +75,11 @@ type Response struct {
 
 // SendS3Request sends request once. Any status is a success; an error wraps s3client.ErrNotSent if nothing was sent.
 func (m *Machine) SendS3Request(ctx context.Context, request Request) (*Response, error) {
-	return m.cluster.send(ctx, m.GetS3Address(), request)
+	return m.sendRequest(ctx, m.GetS3Address(), request)
 }
 
-func (c *Cluster) send(ctx context.Context, address string, request Request) (*Response, error) {
+// sendRequest signs with the machine's clock, as an SDK does once it has corrected for clock skew.
+func (m *Machine) sendRequest(ctx context.Context, address string, request Request) (*Response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, "http://"+address+request.Target, bytes.NewReader(request.Body))
 	if err != nil {
 		return nil, err
@@ -91,10 +92,10 @@ func (c *Cluster) send(ctx context.Context, address string, request Request) (*R
 		httpRequest.Header.Set("Content-Length", fmt.Sprint(len(request.Body)))
 	}
 	signer := sigv4.Signer{AccessKeyID: AccessKey, Secret: SecretKey}
-	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), time.Now()); err != nil {
+	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), m.ReadClock()); err != nil {
 		return nil, err
 	}
-	response, err := c.requests.RoundTrip(httpRequest)
+	response, err := m.cluster.requests.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", request.Method, httpRequest.URL, err)
 	}
@@ -114,11 +115,11 @@ func CallAdmin[Input, Output any](ctx context.Context, machine *Machine, operati
 	}
 	// A new connection cannot be one that an earlier fault has broken.
 	request := Request{Method: http.MethodPost, Target: operation.Path, Header: http.Header{"Connection": {"close"}}, Body: body}
-	response, err := machine.cluster.send(ctx, machine.GetAdminAddress(), request)
+	response, err := machine.sendRequest(ctx, machine.GetAdminAddress(), request)
 	var refusal adminapi.Error
 	if err == nil && response.Status == http.StatusPreconditionRequired && json.Unmarshal(response.Body, &refusal) == nil {
 		request.Target += "?" + adminapi.NonceParameter + "=" + refusal.Nonce
-		response, err = machine.cluster.send(ctx, machine.GetAdminAddress(), request)
+		response, err = machine.sendRequest(ctx, machine.GetAdminAddress(), request)
 	}
 	if err != nil {
 		return nil, err

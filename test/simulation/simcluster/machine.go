@@ -35,8 +35,9 @@ type Machine struct {
 	// Name is the host name, the node name and the zone.
 	Name string
 
-	cluster  *Cluster
-	injector atomic.Pointer[Injector]
+	cluster     *Cluster
+	injector    atomic.Pointer[Injector]
+	clockOffset atomic.Int64
 
 	// mutex also keeps disk operations from starting, so copies of several volumes show one instant.
 	mutex     sync.Mutex

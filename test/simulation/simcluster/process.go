@@ -89,7 +89,7 @@ func (p *process) makeNodeConfig() node.Config {
 		PeerAddress: transporttest.GetAddress(m.Index), S3Address: m.GetS3Address(), AdminAddress: m.GetAdminAddress(),
 		MemoryBytes: nodeMemoryBytes, RepairBytesPerSecond: repairBytesPerSecond, RetainedEntryCount: m.cluster.config.RetainedEntryCount,
 		ClusterSecrets: [][]byte{[]byte("simulated cluster secret")}, RootKeys: []cluster.AccessKey{{ID: AccessKey, Secret: SecretKey}},
-		Logger: m.cluster.log.newLogger(m.Name, &p.isDetached),
+		Logger: m.cluster.log.newLogger(m.Name, &p.isDetached), Clock: m.ReadClock,
 	}
 	for index := range m.cluster.config.BodyDirectoryCount {
 		config.BodyDirectories = append(config.BodyDirectories, GetBodyDirectory(index))
