@@ -50,6 +50,7 @@ type Config struct {
 	FileSystem disk.FileSystem
 	// Directories holds one directory per disk. Absent directories are created.
 	Directories []string
+	Reserve     disk.Reserve
 	Node        cluster.NodeID
 	// NodeName lets a node whose metadata was wiped recognize the disks of its previous incarnation.
 	NodeName string

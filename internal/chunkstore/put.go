@@ -103,7 +103,7 @@ func (s *Store) enqueue(class Class, bodies []Body, sources []IndexEntry, exclud
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	getCost := func(v *volume) float64 {
-		return float64(v.queues[class].unfinishedBytes+blockSize) / float64(max(getAvailableBytes(v.usage, class), 1))
+		return float64(v.queues[class].unfinishedBytes+blockSize) / float64(max(v.getAvailableBytes(v.usage, class), 1))
 	}
 	var best *volume
 	for _, v := range s.volumes {

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	maxReserveBytes = 4 << 30
-	minSegmentSize  = 1 << 20
-	maxSegmentSize  = 1 << 30
+	minSegmentSize = 1 << 20
+	maxSegmentSize = 1 << 30
 )
 
 // DiskID identifies a body directory. It is drawn at random when an empty directory is first used.
@@ -53,6 +52,7 @@ type DiskStatus struct {
 type volume struct {
 	id        DiskID
 	directory string
+	reserve   disk.Reserve
 	// readSlots bounds the concurrent reads of each class.
 	readSlots [classCount]chan struct{}
 
@@ -65,7 +65,7 @@ type volume struct {
 }
 
 func (s *Store) newVolume(id DiskID, directory string) *volume {
-	v := &volume{id: id, directory: directory}
+	v := &volume{id: id, directory: directory, reserve: s.config.Reserve}
 	for class := range classCount {
 		policy := getPolicy(class)
 		v.readSlots[class] = make(chan struct{}, policy.readConcurrency)
@@ -80,8 +80,8 @@ func (v *volume) isWritable() bool { return v.failure == nil && !v.isDraining }
 
 // getAvailableBytes returns the free space above the reserve of class. Repair leaves one reserve
 // for metadata, and clients leave a second one for repair.
-func getAvailableBytes(usage disk.Usage, class Class) int64 {
-	reserve := min(usage.CapacityBytes/32, maxReserveBytes)
+func (v *volume) getAvailableBytes(usage disk.Usage, class Class) int64 {
+	reserve := v.reserve.GetBytes(usage.CapacityBytes)
 	if class == ClassClient {
 		reserve *= 2
 	}
@@ -94,7 +94,7 @@ func (v *volume) getState() DiskState {
 		return DiskFailed
 	case v.isDraining:
 		return DiskDraining
-	case getAvailableBytes(v.usage, ClassClient) < minAllocationSize:
+	case v.getAvailableBytes(v.usage, ClassClient) < minAllocationSize:
 		return DiskFull
 	}
 	return DiskActive

@@ -156,7 +156,7 @@ func (w *writer) prepareSegment(size int64) error {
 	if err != nil {
 		return err
 	}
-	required, available := w.end+size+blockSize-w.fileSize, getAvailableBytes(usage, w.class)
+	required, available := w.end+size+blockSize-w.fileSize, w.volume.getAvailableBytes(usage, w.class)
 	if required > available {
 		return fmt.Errorf("%s has %d bytes above its reserve, expected %d: %w",
 			w.volume.directory, max(available, 0), required, disk.ErrNoSpace)

@@ -17,6 +17,8 @@ type Config struct {
 	// DataDirectory holds the metadata. BodyDirectories defaults to its subdirectory "bodies".
 	DataDirectory   string
 	BodyDirectories []string
+	// Reserve applies to the volumes of DataDirectory and BodyDirectories.
+	Reserve disk.Reserve
 	// RuntimeDirectory holds the sync marker. It must not be restored together with DataDirectory.
 	RuntimeDirectory string
 	// AdvertiseAddress defaults to PeerAddress.

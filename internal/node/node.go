@@ -152,7 +152,7 @@ func (n *Node) openStorage() (err error) {
 	}
 	n.Bodies, err = chunkstore.Open(chunkstore.Config{
 		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name,
-		Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
+		Reserve: config.Reserve, Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
 		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies,
 	})
 	if err != nil {
