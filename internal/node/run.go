@@ -35,6 +35,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// The data directory holds users' objects and the secrets of their access keys.
 	syscall.Umask(0o077)
+	lock, err := lockDataDirectory(config.DataDirectory, fstabPath)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	mounts, err := checkMounts(config, fstabPath)
 	if err != nil {
 		return err
