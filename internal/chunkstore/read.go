@@ -193,6 +193,10 @@ func (s *Store) readVerified(ctx context.Context, class Class, key bodyKey) (*bu
 				t.notifyBodyLost(key)
 			}
 		})
+		if err == nil && isCurrent && isCorrupt {
+			// The damage must stay known after a crash, since the caller may report it.
+			err = s.config.Metadata.Sync()
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -66,7 +66,7 @@ func (s *Store) syncIndex() error {
 	if !isDirty {
 		return nil
 	}
-	return s.config.Metadata.LogData(nil, pebble.Sync)
+	return s.config.Metadata.Sync()
 }
 
 func (t *transaction) recordError(err error) {

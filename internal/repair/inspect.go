@@ -117,6 +117,10 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 			err = errors.Join(err, setMissing(s.config.Metadata, request.Shard, row.ID, 0))
 		}
 	}
+	if err == nil && len(result.Damaged) > 0 {
+		// Reported damage must stay known after a crash.
+		err = s.config.Metadata.Sync()
+	}
 	return result, err
 }
 
