@@ -25,8 +25,14 @@ type Bucket struct {
 	LifecycleRules     []LifecycleRule `cbor:"11,keyasint,omitempty"`
 	CORSRules          []CORSRule      `cbor:"12,keyasint,omitempty"`
 	Tags               []Tag           `cbor:"13,keyasint,omitempty"`
-	// IsPublicRead allows reads without a signature.
+	// IsPublicRead allows reads and listings without a signature.
 	IsPublicRead bool `cbor:"14,keyasint,omitempty"`
+	// Policy is the bucket policy as the client sent it. PublicPrefixes is its meaning: objects with one of these
+	// prefixes can be read, but not listed, without a signature.
+	Policy         string   `cbor:"20,keyasint,omitempty"`
+	PublicPrefixes []string `cbor:"21,keyasint,omitempty"`
+	// HasPublicObjects is set before the first object becomes public by its own ACL, and is never cleared.
+	HasPublicObjects bool `cbor:"22,keyasint,omitempty"`
 }
 
 // GetTargetVersioning returns the mode that shards must use at this Revision.
@@ -120,4 +126,10 @@ type AccessKey struct {
 	CreatedUnixMilli int64    `cbor:"7,keyasint,omitempty"`
 	// ExpiresUnixMilli is zero for a key that does not expire.
 	ExpiresUnixMilli int64 `cbor:"8,keyasint,omitempty"`
+	// IsDeleteDenied forbids deleting an object or version, and replacing one that versioning would not keep.
+	IsDeleteDenied bool `cbor:"9,keyasint,omitempty"`
+	// CanPublish allows the ACL public-read on an object that its bucket does not make public.
+	CanPublish bool `cbor:"10,keyasint,omitempty"`
+	// CanConfigure allows changing a bucket's settings and deleting the bucket. It implies CanPublish.
+	CanConfigure bool `cbor:"11,keyasint,omitempty"`
 }

@@ -10,6 +10,8 @@ type Conditions struct {
 	// IfMatchSize and IfMatchModifiedUnixSecond are nil for "no condition".
 	IfMatchSize               *int64 `cbor:"3,keyasint,omitempty"`
 	IfMatchModifiedUnixSecond *int64 `cbor:"4,keyasint,omitempty"`
+	// IsOverwriteDenied refuses a write that would remove a stored version, with ErrAccessDenied.
+	IsOverwriteDenied bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Match reports whether the conditions hold for an existing version.

@@ -86,6 +86,8 @@ type Attributes struct {
 	Lock     Lock     `cbor:"3,keyasint,omitempty"`
 	// IsPrivate excludes the version from the public access of its bucket.
 	IsPrivate bool `cbor:"4,keyasint,omitempty"`
+	// IsPublic lets everyone read the version while it is current, even in a private bucket. It excludes IsPrivate.
+	IsPublic bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Summary holds the properties of a version that a listing shows.
