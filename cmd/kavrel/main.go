@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/kavrel/kavrel/internal/admin"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
 )
 
@@ -98,7 +99,7 @@ func (*versionCommand) Run(t *terminal) error {
 		ClusterVersion int    `json:"cluster_version"`
 		Go             string `json:"go"`
 		Platform       string `json:"platform"`
-	}{admin.GetRelease(), control.SupportedVersion, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
+	}{admin.GetRelease(), cluster.SupportedVersion, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
 	return t.printMessage(version, "kavrel %s, cluster version %d, %s %s", version.Release, version.ClusterVersion, version.Go, version.Platform)
 }
 

@@ -84,7 +84,7 @@ func NewAgent(config Config) (*Agent, error) {
 		config: config,
 		self: cluster.Node{
 			ID: config.Node, Name: config.Name, Zone: config.Zone,
-			IsGatewayOnly: config.IsGatewayOnly, SupportedVersion: SupportedVersion,
+			IsGatewayOnly: config.IsGatewayOnly, SupportedVersion: cluster.SupportedVersion,
 		},
 		failure:        make(chan error, 1),
 		history:        newHistory(),
@@ -216,6 +216,9 @@ func (a *Agent) persist(change *delta) error {
 	batch := a.config.Metadata.NewBatch()
 	defer batch.Close()
 	err := writeDelta(batch, makeLocalMapPrefix(), change)
+	if err == nil {
+		err = metastore.RaiseFormat(a.config.Metadata, batch, change.Header.ClusterVersion)
+	}
 	if err == nil {
 		err = batch.Commit(pebble.Sync)
 	}

@@ -5,10 +5,6 @@ import (
 	"github.com/kavrel/kavrel/internal/placement"
 )
 
-// SupportedVersion is the highest cluster version that this release implements. A release that adds a command,
-// or changes what one does, raises it and gives that command the new value as its RequiredVersion.
-const SupportedVersion = 1
-
 // command is an entry of the control log. Exactly one of the pointer and slice fields is set.
 type command struct {
 	// RequestID is the same in every retry, which then gets the result of the first attempt.

@@ -59,7 +59,7 @@ func (s *machine) Load(reader pebble.Reader) error {
 // Apply implements multiraft.StateMachine. Its result is an *outcome.
 func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
 	m := s.history.getMap()
-	if m != nil && m.ClusterVersion > SupportedVersion {
+	if m != nil && m.ClusterVersion > cluster.SupportedVersion {
 		return nil, fmt.Errorf("apply control entry %d at cluster version %d: %w", entry.Index, m.ClusterVersion, ErrReleaseTooOld)
 	}
 	var request command

@@ -109,6 +109,7 @@ func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 	require.ErrorIs(t, apply(command{}), ErrUnsupported)
 	require.ErrorIs(t, apply(command{Register: &registration{Node: newTestNode(4)}}), ErrReleaseTooOld)
 
+	m.ClusterVersion = cluster.SupportedVersion + 1
 	store := newTestMachine(t).store
 	require.NoError(t, (&Agent{config: Config{Metadata: store}}).persist(newFullDelta(m)))
 	_, err := NewAgent(Config{Metadata: store, Node: 1, Name: "node1"})

@@ -70,6 +70,7 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 func (m *mutation) propose(ctx context.Context) (result *object.Result, err error) {
 	err = m.shard.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
 		m.command.UnixMilli = m.shard.gateway.clock.Now().UnixMilli()
+		m.command.Version = m.shard.gateway.GetMap().ClusterVersion
 		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, &replica.ProposeRequest{Shard: m.shard.id, Command: m.command})
 		if err != nil {
 			m.hasUnknownOutcome = m.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)

@@ -16,9 +16,6 @@ import (
 	"github.com/kavrel/kavrel/internal/codec"
 )
 
-// FormatVersion is the version of the key layout and of the rows in it.
-const FormatVersion = 1
-
 // corruptionFlagName names the file that keeps a database from opening again after a read found it corrupt.
 const corruptionFlagName = "CORRUPT"
 
@@ -112,20 +109,6 @@ func Open(config Config) (*Store, error) {
 func isDamage(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
 		err != nil && strings.Contains(err.Error(), "object size mismatch")
-}
-
-func (s *Store) checkFormat() error {
-	key := SpaceNode.MakeNamedKey("format")
-	var version int
-	switch isFound, err := GetRow(s, key, &version); {
-	case err != nil:
-		return err
-	case !isFound:
-		return s.Set(key, codec.Marshal(FormatVersion), pebble.Sync)
-	case version > FormatVersion:
-		return fmt.Errorf("%s has format %d, expected at most %d: %w", s.Directory, version, FormatVersion, ErrNewerFormat)
-	}
-	return nil
 }
 
 // GetRow decodes the value of key into row and reports whether the key exists. A nil row skips decoding.

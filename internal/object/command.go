@@ -38,6 +38,9 @@ type Command struct {
 	Bucket    BucketState `cbor:"5,keyasint"`
 	// Key is the object key of every operation that concerns one key.
 	Key string `cbor:"6,keyasint,omitempty"`
+	// Version is the cluster version that the proposer knows. The first entry of a version raises the shard to it.
+	// A command that was built for an earlier version may follow that entry.
+	Version uint32 `cbor:"26,keyasint,omitempty"`
 
 	Put             *Put             `cbor:"7,keyasint,omitempty"`
 	Delete          *Delete          `cbor:"8,keyasint,omitempty"`

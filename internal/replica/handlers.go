@@ -12,7 +12,6 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -105,7 +104,7 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 	case !status.IsLeader:
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	}
-	result, err := group.Propose(ctx, codec.Marshal(request.Command))
+	result, err := s.proposeCommand(ctx, group, request.Command)
 	if errors.Is(err, multiraft.ErrNotLeader) {
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {

@@ -6,7 +6,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -29,11 +29,15 @@ func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *
 }
 
 func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
-	var command object.Command
-	if err := codec.Unmarshal(entry.Data, &command); err != nil {
+	command, err := object.DecodeEntry(entry.Data)
+	if err == nil && command.Version > m.GetState().Version {
+		// The entry may arrive before the map that has its version.
+		err = metastore.RaiseFormat(batch, batch, command.Version)
+	}
+	if err != nil {
 		return nil, err
 	}
-	result, changes, err := m.Machine.Apply(batch, entry.Index, entry.Membership, &command)
+	result, changes, err := m.Machine.Apply(batch, entry.Index, entry.Membership, command)
 	if err != nil {
 		return nil, err
 	}

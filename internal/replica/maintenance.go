@@ -7,7 +7,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/shard"
 )
@@ -33,7 +32,7 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 		proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 		for index := 0; index < len(commands) && err == nil; index++ {
 			// A lost command is planned again.
-			_, err = group.Propose(proposalCtx, codec.Marshal(commands[index]))
+			_, err = s.proposeCommand(proposalCtx, group, commands[index])
 		}
 		cancel()
 		if delay = maintenanceInterval; hasMore && err == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/repair"
 )
@@ -66,6 +67,15 @@ func Start(config Config) *Service {
 func (s *Service) Close() {
 	s.cancel()
 	s.tasks.Wait()
+}
+
+// proposeCommand appends command to the log of group, at the highest version that this node knows to be active.
+func (s *Service) proposeCommand(ctx context.Context, group *multiraft.Group, command *object.Command) (any, error) {
+	version := getShardState(group).Version
+	if clusterMap := s.config.Control.GetMap(); clusterMap != nil {
+		version = max(version, clusterMap.ClusterVersion)
+	}
+	return group.Propose(ctx, object.EncodeEntry(command, version))
 }
 
 // waitForLeadership returns the status of group once this replica leads it, or nil when ctx ends.

@@ -37,6 +37,8 @@ type fixture struct {
 	now        time.Time
 	index      uint64
 	counter    uint64
+	// version is that of every entry. A test of an earlier version sets it before the first one.
+	version uint32
 	// onApply, if not nil, observes every entry.
 	onApply func(*object.Command, *object.Result, ChunkChanges)
 }
@@ -59,7 +61,7 @@ func newFixtureOn(t testingT, store *metastore.Store) *fixture {
 	machine := NewMachine(testShard)
 	require.NoError(t, machine.Load(store))
 	return &fixture{
-		t: t, store: store, machine: machine, planner: NewPlanner(testShard),
+		t: t, store: store, machine: machine, planner: NewPlanner(testShard), version: cluster.SupportedVersion,
 		membership: cluster.NewMembership([]cluster.NodeID{1, 2, 3}),
 		bucket:     bucket,
 		clusterMap: &cluster.Map{Version: 10, Buckets: map[string]*cluster.Bucket{bucket.Name: bucket}},
@@ -104,6 +106,7 @@ func (f *fixture) newPut(key string, sizes ...int) *object.Command {
 func (f *fixture) applyWithChanges(command *object.Command) (*object.Result, ChunkChanges) {
 	f.t.Helper()
 	f.index++
+	command.Version = f.version
 	batch := f.store.NewIndexedBatch()
 	result, changes, err := f.machine.Apply(batch, f.index, f.membership, command)
 	require.NoError(f.t, err)
@@ -266,7 +269,7 @@ func (f *fixture) requireConsistentRows() {
 	expected, err := ReadState(f.store, testShard)
 	require.NoError(f.t, err)
 	require.Equal(f.t, expected, f.machine.GetState())
-	actual := State{Epoch: expected.Epoch, OldestOpenEpoch: expected.OldestOpenEpoch}
+	actual := State{Version: expected.Version, Epoch: expected.Epoch, OldestOpenEpoch: expected.OldestOpenEpoch}
 	var owned []chunk.Reference
 	var attempts []object.AttemptID
 	addManifest := func(id uint64) {

@@ -56,6 +56,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	v := view{reader: reader, shard: m.shard}
 	clear(m.buckets)
 	m.setState(v.getState())
+	v.check(object.CheckVersion(m.state.Version))
 	m.filters = v.loadFilters(m.state.State)
 	return v.err
 }
@@ -91,6 +92,9 @@ func (m *Machine) Apply(
 		buckets:      m.buckets,
 		filters:      m.filters,
 		lastSequence: uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID),
+	}
+	if command.Version > max(t.state.Version, cluster.Version1) {
+		t.state.Version = command.Version
 	}
 	result := t.executeOnce()
 	if content := command.GetContent(); content != nil && isFinal(result) {

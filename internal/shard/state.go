@@ -31,6 +31,8 @@ type State struct {
 	// ChunkCount and ChunkBytes cover the chunk table, which includes pending uploads and uncollected garbage.
 	ChunkCount int64 `cbor:"5,keyasint,omitempty"`
 	ChunkBytes int64 `cbor:"6,keyasint,omitempty"`
+	// Version is the cluster version whose behavior Apply has. Zero means cluster.Version1.
+	Version uint32 `cbor:"11,keyasint,omitempty"`
 }
 
 // IsEpochOpen reports whether the shard accepts chunks and requests of epoch.

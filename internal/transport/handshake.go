@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// wireVersion never changes, because peers refuse any other value. Releases differ in hello.SupportedVersion.
 	wireVersion     = 1
 	helloPrefixSize = 4
 )
@@ -26,6 +27,8 @@ type hello struct {
 	Address   string         `cbor:"4,keyasint,omitempty"`
 	// Class is meaningful in the dialer's hello only.
 	Class Class `cbor:"5,keyasint,omitempty"`
+	// SupportedVersion is the highest cluster version of the sender's release. Zero means cluster.Version1.
+	SupportedVersion uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 func (h *hello) encode() []byte {
@@ -34,8 +37,8 @@ func (h *hello) encode() []byte {
 	return append(binary.LittleEndian.AppendUint16(output, uint16(len(encoded))), encoded...)
 }
 
-// readHello reads the peer's hello and checks it against this node's clusterID.
-func readHello(source io.Reader, clusterID cluster.ID) (*hello, error) {
+// readHello reads the peer's hello and checks it against this node's clusterMap.
+func readHello(source io.Reader, clusterMap *cluster.Map) (*hello, error) {
 	prefix, err := readGrowing(source, nil, helloPrefixSize)
 	if err != nil {
 		return nil, fmt.Errorf("read hello: %w", err)
@@ -54,16 +57,24 @@ func readHello(source io.Reader, clusterID cluster.ID) (*hello, error) {
 	if h.Node == 0 || h.Class >= classCount {
 		return nil, fmt.Errorf("invalid hello with node %s and class %d", h.Node, uint8(h.Class))
 	}
-	if h.ClusterID != 0 && clusterID != 0 && h.ClusterID != clusterID {
+	if clusterID := clusterMap.ClusterID; h.ClusterID != 0 && clusterID != 0 && h.ClusterID != clusterID {
 		return nil, fmt.Errorf("%w: node %q belongs to cluster %016x, expected cluster %016x",
 			ErrIncompatible, h.Name, uint64(h.ClusterID), uint64(clusterID))
+	}
+	// A node without a cluster may connect, so that the refusal of its offer tells it the reason.
+	if supported := max(h.SupportedVersion, cluster.Version1); h.ClusterID != 0 && supported < clusterMap.ClusterVersion {
+		return nil, fmt.Errorf("%w: the release of node %q supports cluster version %d, expected at least %d",
+			ErrIncompatible, h.Name, supported, clusterMap.ClusterVersion)
 	}
 	return h, nil
 }
 
 func (c *connection) writeHello(class Class) error {
 	config := &c.transport.config
-	h := hello{ClusterID: c.transport.getMap().ClusterID, Node: config.Node, Name: config.Name, Address: config.AdvertiseAddress, Class: class}
+	h := hello{
+		ClusterID: c.transport.getMap().ClusterID, Node: config.Node, Name: config.Name, Address: config.AdvertiseAddress,
+		Class: class, SupportedVersion: cluster.SupportedVersion,
+	}
 	_, err := c.stream.Write(h.encode())
 	return err
 }
@@ -97,7 +108,7 @@ func (c *connection) dial(address string) error {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	clusterMap := c.transport.getMap()
-	h, err := readHello(c.stream, clusterMap.ClusterID)
+	h, err := readHello(c.stream, clusterMap)
 	if err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
@@ -117,7 +128,7 @@ func (c *connection) accept() error {
 	if err := c.startTLS(tls.Server); err != nil {
 		return err
 	}
-	h, err := readHello(c.stream, c.transport.getMap().ClusterID)
+	h, err := readHello(c.stream, c.transport.getMap())
 	if err == nil {
 		c.class = h.Class
 		c.recordHello(h)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/cluster"
 )
 
 func encodeFrame(f *frame) []byte {
@@ -53,7 +54,7 @@ func FuzzReadHello(f *testing.F) {
 	f.Add((&hello{ClusterID: 2, Node: 2}).encode())
 	f.Add((&hello{}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := readHello(bytes.NewReader(data), 1); err == nil {
+		if h, err := readHello(bytes.NewReader(data), &cluster.Map{ClusterID: 1}); err == nil {
 			require.NotZero(t, h.Node)
 			require.Less(t, h.Class, Class(classCount))
 			require.LessOrEqual(t, uint64(h.ClusterID), uint64(1))
@@ -61,10 +62,18 @@ func FuzzReadHello(f *testing.F) {
 	})
 }
 
+func TestMemberOfAnEarlierReleaseIsIncompatibleOnceTheVersionRises(t *testing.T) {
+	encoded := (&hello{ClusterID: 1, Node: 1}).encode()
+	_, err := readHello(bytes.NewReader(encoded), &cluster.Map{ClusterID: 1, ClusterVersion: cluster.Version1})
+	require.NoError(t, err)
+	_, err = readHello(bytes.NewReader(encoded), &cluster.Map{ClusterID: 1, ClusterVersion: cluster.Version2})
+	require.ErrorIs(t, err, ErrIncompatible)
+}
+
 func TestOtherWireVersionIsIncompatible(t *testing.T) {
 	encoded := (&hello{Node: 1}).encode()
 	binary.LittleEndian.PutUint16(encoded, wireVersion+1)
-	_, err := readHello(bytes.NewReader(encoded), 0)
+	_, err := readHello(bytes.NewReader(encoded), &cluster.Map{})
 	require.ErrorIs(t, err, ErrIncompatible)
 }
 
