@@ -50,4 +50,7 @@ type Environment struct {
 	BootID string
 	// OnFatalError is called when the metadata disk fails. It must not return.
 	OnFatalError func(error)
+	// ExitProcess is OnFatalError for a goroutine of Pebble. In a simulation it returns, once the process can no
+	// longer affect a disk or a peer.
+	ExitProcess func(error)
 }

@@ -100,7 +100,8 @@ func (n *Node) openMetadata() (err error) {
 	fileSystem := n.environment.MetadataFileSystem
 	directory := fileSystem.PathJoin(n.config.DataDirectory, metadataDirectoryName)
 	n.Metadata, err = metastore.Open(metastore.Config{
-		FileSystem: fileSystem, Directory: directory, MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
+		FileSystem: metastore.GuardLogSyncs(fileSystem, n.environment.ExitProcess),
+		Directory:  directory, MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
 		Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
 	})
 	if err == nil {

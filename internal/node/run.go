@@ -44,14 +44,15 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	exitProcess := func(err error) {
+		config.Logger.Error("stopping, because the metadata disk failed", "error", err)
+		os.Exit(1)
+	}
 	return runIncarnations(ctx, config, Environment{
 		Network: &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
 		MetadataFileSystem: vfs.Default, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
-		BootID: strings.TrimSpace(bootID),
-		OnFatalError: func(err error) {
-			config.Logger.Error("stopping, because the metadata disk failed", "error", err)
-			os.Exit(1)
-		},
+		BootID:       strings.TrimSpace(bootID),
+		OnFatalError: exitProcess, ExitProcess: exitProcess,
 	})
 }
 

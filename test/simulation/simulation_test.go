@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/bench/history"
-	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -48,9 +47,6 @@ func TestSchedules(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			output, err := runInProcess(t.Context(), seed)
-			if isEndedByFailedDatabase(output) {
-				t.Skip("Pebble panicked after an injected sync error, which ends a real node but cannot be confined to a simulated one")
-			}
 			if err != nil {
 				lines := strings.Split(output, "\n")
 				t.Errorf("%v\n%s\nrepeat it with: go test ./test/simulation -simulation.count 1 -simulation.first-seed %d -count 20\n%s",
@@ -71,22 +67,4 @@ func runInProcess(ctx context.Context, seed uint64) (string, error) {
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount), "GOGC=600", "GODEBUG=gcshrinkstackoff=1")
 	output, err := command.CombinedOutput()
 	return string(output), err
-}
-
-// isEndedByFailedDatabase recognizes a limit of the simulation. A real process is gone after a failed sync of
-// its metadata. A simulated one still closes its components, and Pebble may panic at one of their writes.
-// If the sync belongs to a log rotation, the panic is how Pebble stops the node, and it stops the other nodes too.
-// A node that outlives a failed sync and panics at a later rotation does not match: failMetadataSync logs a FAILURE first.
-func isEndedByFailedDatabase(output string) bool {
-	log, trace, _ := strings.Cut(output, "\npanic: ")
-	firstGoroutine, _, _ := strings.Cut(trace, "\ncreated by ")
-	injected := disktest.ErrInjected.Error()
-	isRotation := strings.Contains(firstGoroutine, "pebble/v2.(*DB).rotateWAL(")
-	isAfterExit := strings.Contains(log, "fatal commit error: "+injected) &&
-		(isRotation || strings.Contains(firstGoroutine, "pebble/v2.(*DB).commitWrite("))
-	panicValue, _, _ := strings.Cut(trace, "\n")
-	// If a deferred call of Pebble ends in a fatal error, the runtime prints only the address of the panic's value.
-	// The schedule's process runs this binary, so the address is the same.
-	isInjected := strings.Contains(panicValue, injected) || strings.HasSuffix(panicValue, fmt.Sprintf(" %p", disktest.ErrInjected))
-	return !strings.Contains(log, "FAILURE") && (isAfterExit || isRotation && isInjected)
 }

@@ -44,6 +44,7 @@ func newProcessLocked(m *Machine) *process {
 		Network: m.host, ServerNetwork: m.host, BodyFileSystem: m.disks.Bodies, BootID: strconv.Itoa(m.bootCount),
 		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, m.disks.Metadata),
 		RuntimeFileSystem:  p.wrapFileSystem(VolumeRuntime, m.runtime),
+		ExitProcess:        func(err error) { m.recordExit(p, err) },
 		OnFatalError: func(err error) {
 			m.recordExit(p, err)
 			runtime.Goexit()
