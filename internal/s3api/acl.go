@@ -1,8 +1,8 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
-	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -31,6 +31,21 @@ type grantee struct {
 	*owner
 	URI string `xml:",omitempty"`
 }
+
+type aclRequest struct {
+	Owner             owner
+	AccessControlList struct {
+		Grants []struct {
+			Grantee struct {
+				Type                 string `xml:"type,attr"`
+				ID, DisplayName, URI string
+			}
+			Permission string
+		} `xml:"Grant"`
+	}
+}
+
+func (*aclRequest) listRootNames() []string { return []string{"AccessControlPolicy"} }
 
 // checkCannedACL refuses an x-amz-acl value that does not grant exactly what the store can. An object can be less
 // public than its bucket, but not more.
@@ -82,23 +97,26 @@ func (r *request) readACL() (isPublicRead bool, err error) {
 
 // parseGrants accepts only the two documents that writeACL produces, with their grants in any order.
 func parseGrants(data []byte) (isPublicRead bool, err error) {
-	type requestedGrant struct {
-		Grantee    struct{ ID, URI string }
-		Permission string
-	}
-	var document struct {
-		Grants []requestedGrant `xml:"AccessControlList>Grant"`
-	}
+	var document aclRequest
 	if err := decodeXML(data, &document); err != nil {
 		return false, err
 	}
-	isOwnerGrant := func(g requestedGrant) bool { return g.Grantee.ID == ownerID && g.Permission == "FULL_CONTROL" }
-	isSupported := slices.ContainsFunc(document.Grants, isOwnerGrant)
-	for _, g := range slices.DeleteFunc(document.Grants, isOwnerGrant) {
-		isPublicRead, isSupported = true, isSupported && g.Grantee.URI == allUsersURI && g.Permission == "READ"
+	hasOwnerGrant, isSupported := false, cmp.Or(document.Owner.ID, ownerID) == ownerID
+	for _, g := range document.AccessControlList.Grants {
+		matches := func(granteeType, id, uri, permission string) bool {
+			return cmp.Or(g.Grantee.Type, granteeType) == granteeType && g.Grantee.ID == id && g.Grantee.URI == uri && g.Permission == permission
+		}
+		switch {
+		case matches("CanonicalUser", ownerID, "", "FULL_CONTROL"):
+			hasOwnerGrant = true
+		case matches("Group", "", allUsersURI, "READ"):
+			isPublicRead = true
+		default:
+			isSupported = false
+		}
 	}
-	if !isSupported {
-		return false, errNotImplemented.WithMessage("Only the grants of the canned ACLs private and public-read are implemented.")
+	if !isSupported || !hasOwnerGrant {
+		return false, errNotImplemented.WithMessage("Only the owner %q and the grants of the canned ACLs private and public-read are implemented.", ownerID)
 	}
 	return isPublicRead, nil
 }

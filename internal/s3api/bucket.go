@@ -19,11 +19,20 @@ const (
 	prefixDepthHeader = "X-Kavrel-Prefix-Depth"
 )
 
+type createBucketConfiguration struct {
+	LocationConstraint string
+}
+
+func (*createBucketConfiguration) listRootNames() []string {
+	return []string{"CreateBucketConfiguration"}
+}
+
 type versioningConfiguration struct {
-	strictElement
 	Status    string `xml:",omitempty"`
 	MfaDelete string `xml:",omitempty"`
 }
+
+func (*versioningConfiguration) listRootNames() []string { return []string{"VersioningConfiguration"} }
 
 func listBuckets(r *request) error {
 	lastName, _, err := r.parseContinuationToken()
@@ -101,11 +110,7 @@ func (r *request) parseBucketTemplate() (*cluster.Bucket, error) {
 		return template, err
 	}
 	// A cluster has one location, which answers to every name.
-	var document struct {
-		strictElement
-		LocationConstraint string
-	}
-	return template, decodeXML(data, &document)
+	return template, decodeXML(data, &createBucketConfiguration{})
 }
 
 func headBucket(r *request) error {

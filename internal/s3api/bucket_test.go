@@ -180,10 +180,10 @@ func TestLifecycle(t *testing.T) {
 		"<Transition><Days>1</Days></Transition>":                                  "NotImplemented",
 		"<Filter><Future/></Filter><Expiration><Days>1</Days></Expiration>":        "NotImplemented",
 		"<Prefix>a</Prefix><Filter/><Expiration><Days>1</Days></Expiration>":       "MalformedXML",
-		"<Expiration><Days>0</Days></Expiration>":                                  "InvalidArgument",
-		"<Expiration><Date>2040-01-01T01:00:00Z</Date></Expiration>":               "InvalidArgument",
+		"<Filter/><Expiration><Days>0</Days></Expiration>":                         "InvalidArgument",
+		"<Filter/><Expiration><Date>2040-01-01T01:00:00Z</Date></Expiration>":      "InvalidArgument",
 		"<Filter><ObjectSizeLessThan>0</ObjectSizeLessThan></Filter><Expiration/>": "InvalidArgument",
-		"": "InvalidRequest",
+		"<Filter/>": "InvalidRequest",
 	} {
 		f.requireCode(expectedCode, "PUT", "/photos?lifecycle", "<LifecycleConfiguration><Rule><Status>Enabled</Status>"+actions+"</Rule></LifecycleConfiguration>")
 	}

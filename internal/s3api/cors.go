@@ -16,12 +16,12 @@ const (
 )
 
 type corsConfiguration struct {
-	strictElement
 	Rules []corsRule `xml:"CORSRule"`
 }
 
+func (*corsConfiguration) listRootNames() []string { return []string{"CORSConfiguration"} }
+
 type corsRule struct {
-	strictElement
 	ID             string   `xml:",omitempty"`
 	AllowedOrigins []string `xml:"AllowedOrigin"`
 	AllowedMethods []string `xml:"AllowedMethod"`
@@ -63,7 +63,7 @@ func getBucketCORS(r *request) error {
 	var document corsConfiguration
 	for _, rule := range r.bucket.CORSRules {
 		document.Rules = append(document.Rules, corsRule{
-			strictElement{}, rule.ID, rule.AllowedOrigins, rule.AllowedMethods, rule.AllowedHeaders, rule.ExposeHeaders, rule.MaxAgeSeconds,
+			rule.ID, rule.AllowedOrigins, rule.AllowedMethods, rule.AllowedHeaders, rule.ExposeHeaders, rule.MaxAgeSeconds,
 		})
 	}
 	return r.writeXML("CORSConfiguration", document)

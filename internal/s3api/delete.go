@@ -7,13 +7,13 @@ import (
 )
 
 type deleteRequest struct {
-	strictElement
 	Quiet   bool
 	Objects []objectIdentifier `xml:"Object"`
 }
 
+func (*deleteRequest) listRootNames() []string { return []string{"Delete"} }
+
 type objectIdentifier struct {
-	strictElement
 	Key              string
 	VersionID        string `xml:"VersionId"`
 	ETag             string

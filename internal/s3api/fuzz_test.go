@@ -98,22 +98,21 @@ func FuzzForm(f *testing.F) {
 }
 
 func FuzzXMLBodies(f *testing.F) {
-	f.Add("<a><Part><PartNumber>1</PartNumber><ETag>e</ETag><ChecksumCRC32>AAAAAA==</ChecksumCRC32></Part></a>")
-	f.Add("<a><TagSet><Tag><Key>k</Key></Tag></TagSet></a>")
-	f.Add("<a><Object><Key>k</Key></Object></a>")
-	f.Add("<a><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></a>")
-	f.Add("<a><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention><Days>1</Days></DefaultRetention></Rule></a>")
-	f.Add("<a><Rule><Status>Enabled</Status><Filter><And><Prefix>p</Prefix></And></Filter><Expiration><Days>1</Days></Expiration></Rule></a>")
+	for _, sample := range listSampleDocuments() {
+		f.Add(sample.text)
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		data := []byte(text)
 		_, err := parseCompletedParts(data)
 		requireClientError(t, err)
 		_, err = parseTaggingDocument(data, maxObjectTagCount)
 		requireClientError(t, err)
+		_, err = parseGrants(data)
+		requireClientError(t, err)
 		var cors corsConfiguration
 		var lock lockConfiguration
 		var lifecycle lifecycleConfiguration
-		for _, document := range []any{&cors, &lock, &lifecycle, &deleteRequest{}, &retentionDocument{}, &versioningConfiguration{}} {
+		for _, document := range []requestDocument{&cors, &lock, &lifecycle, &deleteRequest{}, &retentionDocument{}, &versioningConfiguration{}} {
 			requireClientError(t, decodeXML(data, document))
 		}
 		_, err = cors.parse()
@@ -123,10 +122,11 @@ func FuzzXMLBodies(f *testing.F) {
 		rules, err := lifecycle.parse()
 		requireClientError(t, err)
 		for _, rule := range rules {
-			encoded, err := xml.Marshal(lifecycleConfiguration{Rules: []lifecycleRule{describeLifecycleRule(rule)}})
-			require.NoError(t, err)
+			var encoded bytes.Buffer
+			described := lifecycleConfiguration{Rules: []lifecycleRule{describeLifecycleRule(rule)}}
+			require.NoError(t, xml.NewEncoder(&encoded).EncodeElement(described, newRootElement(s3Namespace, "LifecycleConfiguration")))
 			var decoded lifecycleConfiguration
-			require.NoError(t, decodeXML(encoded, &decoded))
+			require.NoError(t, decodeXML(encoded.Bytes(), &decoded))
 			reparsed, err := decoded.parse()
 			require.NoError(t, err)
 			require.Equal(t, []cluster.LifecycleRule{rule}, reparsed)

@@ -19,12 +19,14 @@ const (
 )
 
 type lifecycleConfiguration struct {
-	strictElement
 	Rules []lifecycleRule `xml:"Rule"`
 }
 
+func (*lifecycleConfiguration) listRootNames() []string {
+	return []string{"LifecycleConfiguration", "BucketLifecycleConfiguration"}
+}
+
 type lifecycleRule struct {
-	strictElement
 	ID string
 	// Prefix is the form of Filter in the first version of the API.
 	Prefix                         *string
@@ -37,7 +39,6 @@ type lifecycleRule struct {
 
 // lifecycleFilter has either And or at most one other predicate.
 type lifecycleFilter struct {
-	strictElement
 	Prefix                *string
 	Tags                  []tagElement `xml:"Tag"`
 	ObjectSizeGreaterThan *int64
@@ -46,20 +47,17 @@ type lifecycleFilter struct {
 }
 
 type expirationAction struct {
-	strictElement
 	Days                      *int
 	Date                      *string
 	ExpiredObjectDeleteMarker *bool
 }
 
 type noncurrentAction struct {
-	strictElement
 	NoncurrentDays          int
 	NewerNoncurrentVersions int `xml:",omitempty"`
 }
 
 type abortAction struct {
-	strictElement
 	DaysAfterInitiation int
 }
 
@@ -98,6 +96,9 @@ func (c *lifecycleConfiguration) parse() (rules []cluster.LifecycleRule, err err
 
 func (l *lifecycleRule) parseFilter(rule *cluster.LifecycleRule) (err error) {
 	filter := cmp.Or(l.Filter, &lifecycleFilter{Prefix: l.Prefix})
+	if (l.Filter == nil && l.Prefix == nil) || (filter.And != nil && filter.And.countPredicates() == 0) {
+		return errMalformedXML.WithMessage("Rule %q has neither Filter nor Prefix, or an empty And. An empty Filter selects the whole bucket.", rule.ID)
+	}
 	if (l.Filter != nil && l.Prefix != nil) || (filter.And != nil && (filter.countPredicates() > 1 || filter.And.And != nil)) {
 		return errMalformedXML.WithMessage("Rule %q mixes Prefix with Filter, or And with other predicates.", rule.ID)
 	}

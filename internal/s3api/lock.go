@@ -17,29 +17,34 @@ const (
 )
 
 type lockConfiguration struct {
-	strictElement
 	ObjectLockEnabled string
 	Rule              *lockRule
 }
 
+func (*lockConfiguration) listRootNames() []string { return []string{"ObjectLockConfiguration"} }
+
 type lockRule struct {
-	strictElement
 	DefaultRetention struct {
-		strictElement
 		Mode        cluster.RetentionMode
 		Days, Years *int
 	}
 }
 
 type retentionDocument struct {
-	strictElement
 	Mode            cluster.RetentionMode
 	RetainUntilDate string
 }
 
+func (*retentionDocument) listRootNames() []string {
+	return []string{"Retention", "ObjectLockRetention"}
+}
+
 type legalHoldDocument struct {
-	strictElement
 	Status object.LegalHold
+}
+
+func (*legalHoldDocument) listRootNames() []string {
+	return []string{"LegalHold", "ObjectLockLegalHold"}
 }
 
 func isRetentionMode(mode cluster.RetentionMode) bool {
@@ -167,7 +172,7 @@ func (r *request) getVersionLock() (object.Lock, error) {
 }
 
 // readLockDocument reads the body of a request that changes the lock of a version.
-func (r *request) readLockDocument(document any) error {
+func (r *request) readLockDocument(document requestDocument) error {
 	if err := r.checkLockEnabled(); err != nil {
 		return err
 	}

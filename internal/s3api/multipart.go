@@ -9,12 +9,17 @@ import (
 )
 
 type completeRequest struct {
-	strictElement
 	Parts []struct {
 		PartNumber int
 		ETag       string
-		Checksums  []checksumElement `xml:",any"`
+		// Some clients echo Size and LastModified from ListParts. ETag already identifies the part.
+		Size, LastModified string
+		Checksums          []checksumElement `xml:",any"`
 	} `xml:"Part"`
+}
+
+func (*completeRequest) listRootNames() []string {
+	return []string{"CompleteMultipartUpload", "CompletedMultipartUpload", "MultipartUpload"}
 }
 
 type partEntry struct {
@@ -182,9 +187,14 @@ func parseCompletedParts(data []byte) ([]object.Part, error) {
 		}
 		for _, element := range entry.Checksums {
 			name, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")
-			if !isChecksum || element.Value == "" {
-				// Some clients echo the size and time of a ListParts entry, or an empty element for each algorithm.
+			switch {
+			case !isChecksum:
+				return nil, newUnknownElementError("Part", name)
+			case element.Value == "":
+				// Some clients send an empty element for each algorithm.
 				continue
+			case part.Checksum.Algorithm != 0:
+				return nil, errMalformedXML.WithMessage("Part %d has more than one checksum.", part.Number)
 			}
 			algorithm, err := object.ParseChecksumAlgorithm(name)
 			if err != nil {

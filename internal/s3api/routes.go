@@ -62,7 +62,7 @@ func listRoutes() []route {
 		{"GetObjectLockConfiguration", bucketResource, get, "object-lock", nil, permitReadInBucket, getObjectLockConfiguration, prefersFreshMap},
 		{"GetBucketAcl", bucketResource, get, "acl", nil, permitReadBucket, getBucketACL, prefersFreshMap},
 		{"GetBucketCors", bucketResource, get, "cors", nil, permitReadBucket, getBucketCORS, prefersFreshMap},
-		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", nil, permitReadBucket, getBucketLifecycle, prefersFreshMap},
+		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", []string{"withUpdatedAt"}, permitReadBucket, getBucketLifecycle, prefersFreshMap},
 		{"GetBucketTagging", bucketResource, get, "tagging", nil, permitReadBucket, getBucketTagging, prefersFreshMap},
 		{"ListObjects", bucketResource, get, "", list("max-keys", "marker"), permitList, listObjects, isPublic},
 		{"HeadBucket", bucketResource, head, "", nil, permitReadInBucket, headBucket, isPublic | prefersFreshMap},

@@ -20,19 +20,18 @@ const (
 )
 
 type tagElement struct {
-	strictElement
 	Key, Value string
 }
 
 type tagSet struct {
-	strictElement
 	Tags []tagElement `xml:"Tag"`
 }
 
 type taggingDocument struct {
-	strictElement
 	TagSet *tagSet
 }
+
+func (*taggingDocument) listRootNames() []string { return []string{"Tagging"} }
 
 // parseTags validates elements and returns them as tags in key order.
 func parseTags(elements []tagElement, maxCount int) (tags []object.Tag, err error) {

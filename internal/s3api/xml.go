@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/xml"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -18,54 +17,8 @@ const (
 	// maxConfigurationBytes bounds a document that is stored, in the cluster map or with a version.
 	maxConfigurationBytes = 64 << 10
 	// maxBatchBytes bounds a list of 1,000 keys or 10,000 parts.
-	maxBatchBytes      = 4 << 20
-	maxXMLDepth        = 8
-	maxXMLElementCount = 5 * object.MaxPartCount
+	maxBatchBytes = 4 << 20
 )
-
-// strictElement is embedded in every element of a request, so that a child without a field is refused.
-type strictElement struct {
-	Unknown *unknownElement `xml:",any"`
-}
-
-type unknownElement struct{}
-
-// UnmarshalXML implements xml.Unmarshaler.
-func (*unknownElement) UnmarshalXML(_ *xml.Decoder, start xml.StartElement) error {
-	return errNotImplemented.WithMessage("XML element %q is not implemented.", start.Name.Local)
-}
-
-// boundedTokenReader refuses directives and documents that are too deep or have too many elements.
-type boundedTokenReader struct {
-	decoder             *xml.Decoder
-	depth, elementCount int
-}
-
-// Token implements xml.TokenReader.
-func (b *boundedTokenReader) Token() (xml.Token, error) {
-	token, err := b.decoder.RawToken()
-	switch token.(type) {
-	case xml.StartElement:
-		b.depth++
-		b.elementCount++
-	case xml.EndElement:
-		b.depth--
-	case xml.Directive:
-		return nil, errors.New("directives are not allowed")
-	}
-	if b.depth > maxXMLDepth || b.elementCount > maxXMLElementCount {
-		return nil, fmt.Errorf("more than %d levels or %d elements", maxXMLDepth, maxXMLElementCount)
-	}
-	return token, err
-}
-
-func decodeXML(data []byte, document any) error {
-	err := xml.NewTokenDecoder(&boundedTokenReader{decoder: xml.NewDecoder(bytes.NewReader(data))}).Decode(document)
-	if err == nil || errors.Is(err, errNotImplemented) {
-		return err
-	}
-	return errMalformedXML.WithMessage("The XML body is malformed: %.200s.", err)
-}
 
 // readBody returns the whole body once all its digests are verified. See openPayload for checksumHeader.
 func (r *request) readBody(maxSize int64, checksumHeader http.Header) ([]byte, error) {
@@ -85,7 +38,7 @@ func (r *request) readBody(maxSize int64, checksumHeader http.Header) ([]byte, e
 	return data, err
 }
 
-func (r *request) readXML(maxSize int64, document any) error {
+func (r *request) readXML(maxSize int64, document requestDocument) error {
 	data, err := r.readBody(maxSize, r.http.Header)
 	if err != nil {
 		return err
