@@ -95,7 +95,11 @@ func (s *Server) observe(ctx context.Context, timeout time.Duration) (*health.Ob
 		return nil, control.ErrNotInitialized
 	}
 	requestReport := func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
-		return reportMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
+		report, err := reportMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
+		if err == nil {
+			report.ReceivedUnixMilli = s.config.Clock.Now().UnixMilli()
+		}
+		return report, err
 	}
 	roundCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -201,7 +201,7 @@ func (s *Server) verifySignature(r *http.Request) (payloadHash, secretKey string
 			continue
 		}
 		var mismatch *sigv4.MismatchError
-		if err := s.verifier.Verify(r, query, &authorization, key.Secret, time.Now()); !errors.As(err, &mismatch) {
+		if err := s.verifier.Verify(r, query, &authorization, key.Secret, s.config.Clock.Now()); !errors.As(err, &mismatch) {
 			return authorization.PayloadHash, key.Secret, err
 		}
 	}

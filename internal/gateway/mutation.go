@@ -28,7 +28,7 @@ type mutation struct {
 }
 
 func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
-	command.Bucket = object.NewBucketState(bucket)
+	command.SetBucket(bucket)
 	if !command.IsRequestIDDerived {
 		rand.Read(command.RequestID[:])
 	}

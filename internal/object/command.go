@@ -33,7 +33,8 @@ type Command struct {
 	// IsRequestIDDerived means that the client chose RequestID, so that another gateway may have proposed the
 	// request with another Epoch. The shard then looks for its result in every open epoch.
 	IsRequestIDDerived bool `cbor:"3,keyasint,omitempty"`
-	// UnixMilli is the proposer's wall clock time.
+	// UnixMilli dates what the command creates. The leader sets it to a time that the clocks of a quorum have not
+	// passed, or in a maintenance command to one that they have reached.
 	UnixMilli int64       `cbor:"4,keyasint,omitempty"`
 	Bucket    BucketState `cbor:"5,keyasint"`
 	// Key is the object key of every operation that concerns one key.
@@ -41,6 +42,10 @@ type Command struct {
 	// Version is the cluster version that the proposer knows. The first entry of a version raises the shard to it.
 	// A command that was built for an earlier version may follow that entry.
 	Version uint32 `cbor:"26,keyasint,omitempty"`
+	// ClockUncertaintyMillis is how far UnixMilli is ahead of the time that the clocks of a quorum have reached.
+	ClockUncertaintyMillis int64 `cbor:"50,keyasint,omitempty"`
+	// ObjectLock, the configuration at Bucket.Revision, gives a new version its default retention.
+	ObjectLock cluster.ObjectLock `cbor:"51,keyasint,omitempty"`
 
 	Put             *Put             `cbor:"7,keyasint,omitempty"`
 	Delete          *Delete          `cbor:"8,keyasint,omitempty"`
@@ -65,6 +70,11 @@ type Command struct {
 	CollectGarbage *CollectGarbage `cbor:"22,keyasint,omitempty"`
 	ExpireAttempts *ExpireAttempts `cbor:"23,keyasint,omitempty"`
 	Expire         *Expire         `cbor:"24,keyasint,omitempty"`
+}
+
+// SetBucket makes the command carry the settings of bucket that a shard applies.
+func (c *Command) SetBucket(bucket *cluster.Bucket) {
+	c.Bucket, c.ObjectLock = NewBucketState(bucket), bucket.ObjectLock
 }
 
 // GetContent returns the content that the command carries, or nil.
@@ -99,7 +109,7 @@ type Put struct {
 	Content  Content  `cbor:"1,keyasint,omitempty"`
 	ETag     string   `cbor:"2,keyasint,omitempty"`
 	Checksum Checksum `cbor:"3,keyasint,omitempty"`
-	// Attributes.Lock must already include the bucket's default: see Lock.WithDefaultRetention.
+	// Below cluster.Version2, Attributes.Lock must already include the bucket's default: see Lock.WithDefaultRetention.
 	Attributes Attributes `cbor:"4,keyasint,omitempty"`
 	Conditions Conditions `cbor:"5,keyasint,omitempty"`
 	// ReservedID, unless zero, is the result of a ReserveVersion. The new version gets that ID, or the command is
@@ -182,7 +192,7 @@ type CompleteUpload struct {
 	// ExpectedChecksum and ExpectedSize are verified if they are set.
 	ExpectedChecksum Checksum `cbor:"4,keyasint,omitempty"`
 	ExpectedSize     *int64   `cbor:"5,keyasint,omitempty"`
-	// DefaultRetention is used if the upload was created without a retention.
+	// DefaultRetention replaces Command.ObjectLock below cluster.Version2.
 	DefaultRetention Retention `cbor:"6,keyasint,omitempty"`
 }
 

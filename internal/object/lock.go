@@ -27,9 +27,9 @@ type Lock struct {
 	LegalHold LegalHold `cbor:"2,keyasint,omitempty"`
 }
 
-// WithDefaultRetention returns l with the default retention of bucket, counted from now, if l has no retention.
-func (l Lock) WithDefaultRetention(bucket *cluster.Bucket, now time.Time) Lock {
-	if rule := bucket.ObjectLock; l.Retention.Mode == "" && rule.DefaultMode != "" {
+// WithDefaultRetention returns l with the default retention of rule, counted from now, if l has no retention.
+func (l Lock) WithDefaultRetention(rule cluster.ObjectLock, now time.Time) Lock {
+	if l.Retention.Mode == "" && rule.DefaultMode != "" {
 		until := now.UTC().AddDate(rule.DefaultYears, 0, rule.DefaultDays)
 		l.Retention = Retention{Mode: rule.DefaultMode, UntilUnixMilli: until.UnixMilli()}
 	}

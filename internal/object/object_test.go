@@ -52,9 +52,9 @@ func TestDefaultRetentionDoesNotReplaceExplicitRetention(t *testing.T) {
 	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
 	bucket := &cluster.Bucket{ObjectLock: cluster.ObjectLock{IsEnabled: true, DefaultMode: cluster.RetentionCompliance, DefaultDays: 2}}
 	expected := Retention{Mode: cluster.RetentionCompliance, UntilUnixMilli: now.Add(48 * time.Hour).UnixMilli()}
-	require.Equal(t, expected, Lock{}.WithDefaultRetention(bucket, now).Retention)
+	require.Equal(t, expected, Lock{}.WithDefaultRetention(bucket.ObjectLock, now).Retention)
 	explicit := Lock{Retention: Retention{Mode: cluster.RetentionGovernance, UntilUnixMilli: 1}}
-	require.Equal(t, explicit, explicit.WithDefaultRetention(bucket, now))
+	require.Equal(t, explicit, explicit.WithDefaultRetention(bucket.ObjectLock, now))
 }
 
 func TestFindExpirationReturnsEarliestEnabledRule(t *testing.T) {

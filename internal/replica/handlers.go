@@ -104,7 +104,7 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 	case !status.IsLeader:
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	}
-	result, err := s.proposeCommand(ctx, group, request.Command)
+	result, err := s.proposeAtShardTime(ctx, group, *request.Command)
 	if errors.Is(err, multiraft.ErrNotLeader) {
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {

@@ -25,7 +25,11 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 	}
 	planner := shard.NewPlanner(group.ID())
 	for delay := rand.N(maintenanceInterval); async.Sleep(ctx, delay) && waitForLeadership(ctx, group) != nil; {
-		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), s.config.Clock.Now())
+		now, err := s.waitForShardTime(ctx, group)
+		if err != nil {
+			continue
+		}
+		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.earliest)
 		if err != nil {
 			s.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
 		}

@@ -40,6 +40,7 @@ type Service struct {
 	config Config
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	clocks *peerClocks
 	// isStopping makes the node transfer its leaderships and decline new ones.
 	isStopping atomic.Bool
 }
@@ -47,7 +48,7 @@ type Service struct {
 // Start registers the peer methods and starts the leaders' duties.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, cancel: cancel}
+	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks()}
 	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	GetTerm.Handle(config.Endpoint, s.handleGetTerm)
 	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
@@ -58,6 +59,8 @@ func Start(config Config) *Service {
 	QueryMany.Handle(config.Endpoint, s.handleQueryMany)
 	GetReport.Handle(config.Endpoint, s.handleGetReport)
 	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
+	readClock.Handle(config.Endpoint, s.handleReadClock)
+	s.tasks.Go(func() { s.runClockSampler(ctx) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runReconciler) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runMaintenance) })
 	return s
@@ -69,13 +72,18 @@ func (s *Service) Close() {
 	s.tasks.Wait()
 }
 
-// proposeCommand appends command to the log of group, at the highest version that this node knows to be active.
-func (s *Service) proposeCommand(ctx context.Context, group *multiraft.Group, command *object.Command) (any, error) {
+// getActiveVersion returns the highest cluster version that this node knows to be active in group.
+func (s *Service) getActiveVersion(group *multiraft.Group) uint32 {
 	version := getShardState(group).Version
 	if clusterMap := s.config.Control.GetMap(); clusterMap != nil {
-		version = max(version, clusterMap.ClusterVersion)
+		return max(version, clusterMap.ClusterVersion)
 	}
-	return group.Propose(ctx, object.EncodeEntry(command, version))
+	return version
+}
+
+// proposeCommand appends command to the log of group, at the highest version that this node knows to be active.
+func (s *Service) proposeCommand(ctx context.Context, group *multiraft.Group, command *object.Command) (any, error) {
+	return group.Propose(ctx, object.EncodeEntry(command, s.getActiveVersion(group)))
 }
 
 // waitForLeadership returns the status of group once this replica leads it, or nil when ctx ends.

@@ -145,7 +145,7 @@ func completeMultipartUpload(r *request) error {
 }
 
 func (r *request) parseCompleteUpload() (complete *object.CompleteUpload, err error) {
-	complete = &object.CompleteUpload{DefaultRetention: object.Lock{}.WithDefaultRetention(r.bucket, r.startTime).Retention}
+	complete = &object.CompleteUpload{DefaultRetention: r.addDefaultRetention(object.Lock{}).Retention}
 	if complete.UploadID, err = r.getUploadID(); err != nil {
 		return nil, err
 	}

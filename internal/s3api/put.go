@@ -3,6 +3,7 @@ package s3api
 import (
 	"net/http"
 
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -25,9 +26,17 @@ func putObject(r *request) (err error) {
 	return r.writeStatus(http.StatusOK)
 }
 
-// storeObject adds the bucket's default retention to put, commits it and sets the headers of the new version.
+// addDefaultRetention completes lock only below cluster.Version2. From then on the shard does, by its own time.
+func (r *request) addDefaultRetention(lock object.Lock) object.Lock {
+	if m := r.server.backend.GetMap(); m != nil && m.ClusterVersion >= cluster.Version2 {
+		return lock
+	}
+	return lock.WithDefaultRetention(r.bucket.ObjectLock, r.startTime)
+}
+
+// storeObject commits put and sets the headers of the new version.
 func (r *request) storeObject(put *object.Put, body object.Body) (*object.Result, error) {
-	put.Attributes.Lock = put.Attributes.Lock.WithDefaultRetention(r.bucket, r.startTime)
+	put.Attributes.Lock = r.addDefaultRetention(put.Attributes.Lock)
 	result, err := r.runUpload(&object.Command{Put: put}, body)
 	if err == nil {
 		r.setHeader(versionIDHeader, result.VersionID.String())

@@ -36,7 +36,7 @@ func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance boo
 
 // deleteVersion removes row permanently, unless object lock protects it.
 func (t *transaction) deleteVersion(n name, row *versionRow, bypassesGovernance bool) *object.Error {
-	if !row.Attributes.Lock.AllowsDeletion(t.command.UnixMilli, bypassesGovernance) {
+	if !row.Attributes.Lock.AllowsDeletion(t.getReachedUnixMilli(), bypassesGovernance) {
 		return errLocked
 	}
 	t.removeVersion(n, row, t.getRetentionEnd(row))

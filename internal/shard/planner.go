@@ -52,8 +52,9 @@ func NewPlanner(shard cluster.GroupID) *Planner {
 	}}
 }
 
-// Plan does a bounded amount of reading and returns the commands that are due at now. If hasMore is true, the caller
-// should call again soon after the commands are applied; otherwise a call every few seconds is enough.
+// Plan does a bounded amount of reading and returns the commands that are due at now, a time that the clocks of a
+// quorum have reached. If hasMore is true, the caller should call again soon after the commands are applied;
+// otherwise a call every few seconds is enough.
 // While clusterMap is nil, only epochs and garbage are planned.
 func (p *Planner) Plan(
 	reader pebble.Reader, clusterMap *cluster.Map, now time.Time,

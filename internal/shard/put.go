@@ -90,7 +90,7 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	}
 	lock := &row.Attributes.Lock
 	if next := operation.Retention; next != nil {
-		if !lock.Retention.AllowsChange(*next, t.command.UnixMilli, operation.BypassesGovernance) {
+		if !lock.Retention.AllowsChange(*next, t.getReachedUnixMilli(), operation.BypassesGovernance) {
 			return newFailure(errLocked)
 		}
 		lock.Retention = *next

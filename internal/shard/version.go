@@ -2,6 +2,7 @@ package shard
 
 import (
 	"iter"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -190,13 +191,13 @@ func (t *transaction) prepareWrite(n name, current *versionRow) (versionWrite, *
 	if write.replaced = current; current.HasVersionID {
 		write.replaced = t.findByID(n, object.NullVersionID)
 	}
-	if write.replaced != nil && !write.replaced.Attributes.Lock.AllowsDeletion(t.command.UnixMilli, false) {
+	if write.replaced != nil && !write.replaced.Attributes.Lock.AllowsDeletion(t.getReachedUnixMilli(), false) {
 		return write, errLocked
 	}
 	return write, nil
 }
 
-// addVersion makes row the current version. It sets the row's version ID and modification time,
+// addVersion makes row the current version. It sets the row's version ID, modification time and default retention,
 // and its sequence if that is zero.
 func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Result {
 	if row.Sequence == 0 {
@@ -204,6 +205,9 @@ func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Re
 	}
 	row.HasVersionID = t.bucket.Versioning == cluster.VersioningEnabled
 	row.ModifiedUnixMilli = max(t.command.UnixMilli, t.state.DeletedUnixMilli)
+	if t.state.Version >= cluster.Version2 && !row.IsDeleteMarker {
+		row.Attributes.Lock = row.Attributes.Lock.WithDefaultRetention(t.command.ObjectLock, time.UnixMilli(t.command.UnixMilli))
+	}
 	if write.replaced != nil {
 		t.discardVersion(write.name, write.replaced, t.getRetentionEnd(write.replaced))
 	}

@@ -9,7 +9,8 @@ func namePackageTest(packageName, name string) testName {
 }
 
 func listGuards() []guard {
-	return slices.Concat(listWriteGuards(), listRepairGuards(), listElectionGuards(), listMembershipGuards(), listTimeGuards(), listBoundGuards(), listReadGuards())
+	return slices.Concat(listWriteGuards(), listRepairGuards(), listElectionGuards(), listMembershipGuards(), listTimeGuards(), listClockGuards(),
+		listBoundGuards(), listReadGuards())
 }
 
 func listWriteGuards() []guard {

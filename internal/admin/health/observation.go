@@ -15,6 +15,9 @@ import (
 // NodeReport is what one node says about itself.
 type NodeReport struct {
 	Release string `cbor:"1,keyasint,omitempty"`
+	// ClockUnixMilli is the node's wall clock as it sent the report, and ReceivedUnixMilli the observer's on receipt.
+	ClockUnixMilli    int64 `cbor:"30,keyasint,omitempty"`
+	ReceivedUnixMilli int64 `cbor:"31,keyasint,omitempty"`
 	// MapVersion is zero until the node has a map.
 	MapVersion uint64                `cbor:"2,keyasint,omitempty"`
 	Replicas   []replica.Report      `cbor:"3,keyasint,omitempty"`

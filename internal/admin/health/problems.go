@@ -78,6 +78,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	for _, node := range status.Nodes {
 		o.addNodeProblems(list, node)
 	}
+	o.addClockProblems(list)
 	o.addRepairProblems(list, status, groups)
 	o.addPlacementProblems(list, groups[1:])
 	return list.finish()

@@ -1,0 +1,11 @@
+package shard
+
+import "github.com/kavrel/kavrel/internal/cluster"
+
+// getReachedUnixMilli returns the time that decides whether a deadline has passed. No minority's clock advances it.
+func (t *transaction) getReachedUnixMilli() int64 {
+	if t.state.Version < cluster.Version2 {
+		return t.command.UnixMilli
+	}
+	return t.command.UnixMilli - t.command.ClockUncertaintyMillis
+}

@@ -1,0 +1,191 @@
+package scenarios
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+	// clockSampleDelay exceeds the interval at which the voters read each other's clocks.
+	clockSampleDelay = 5 * time.Second
+
+	enabledVersioningDocument = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+	// defaultRetentionDocument and expiryDocument have periods of 30 days.
+	defaultRetentionDocument = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>" +
+		"<Mode>COMPLIANCE</Mode><Days>30</Days></DefaultRetention></Rule></ObjectLockConfiguration>"
+	expiryDocument = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter></Filter><Expiration><Days>30</Days></Expiration>" +
+		"<NoncurrentVersionExpiration><NoncurrentDays>30</NoncurrentDays></NoncurrentVersionExpiration>" +
+		"<AbortIncompleteMultipartUpload><DaysAfterInitiation>30</DaysAfterInitiation></AbortIncompleteMultipartUpload>" +
+		"</Rule></LifecycleConfiguration>"
+)
+
+func (f *fixture) configureBucket(m *machine, subresource, document string) {
+	f.t.Helper()
+	f.requireStatus(http.StatusOK, m, http.MethodPut, "?"+subresource, []byte(document))
+}
+
+func (f *fixture) enableDefaultRetention(m *machine) {
+	f.t.Helper()
+	f.configureBucket(m, "versioning", enabledVersioningDocument)
+	f.configureBucket(m, "object-lock", defaultRetentionDocument)
+}
+
+// putVersion returns the key and the query that name the new version.
+func (f *fixture) putVersion(m *machine, key string) string {
+	f.t.Helper()
+	return key + "?versionId=" + f.requireStatus(http.StatusOK, m, http.MethodPut, key, makeBody(objectSize)).Header.Get("X-Amz-Version-Id")
+}
+
+// startLifecycleScan makes m lead the shard in a new process, whose first scan is due immediately.
+func (f *fixture) startLifecycleScan(m *machine) {
+	f.t.Helper()
+	m.Stop()
+	f.startMachines(m)
+	// The placement's preferred leader takes the shard back every few seconds.
+	for range 40 {
+		f.moveLeadership(m)
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+func (f *fixture) moveLeadership(m *machine) {
+	f.t.Helper()
+	f.waitUntil(m.Name+" leads the shard", time.Minute, func() bool {
+		leader := f.FindLeader(onlyShard)
+		if leader != nil && leader != m {
+			leader.GetNode().Host.GetGroup(onlyShard).TransferLeadership(m.GetNode().Host.GetGroup(onlyShard).GetStatus().ID)
+		}
+		return leader == m
+	})
+}
+
+func setClockOffsets(offset time.Duration, machines ...*machine) {
+	for _, m := range machines {
+		m.SetClockOffset(offset)
+	}
+	time.Sleep(clockSampleDelay)
+}
+
+func TestLifecycleExpiryNeedsTheClocksOfAMajority(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, first, second := f.getShardMachines()
+		f.configureBucket(first, "versioning", enabledVersioningDocument)
+		f.configureBucket(first, "lifecycle", expiryDocument)
+		noncurrent := f.putVersion(first, "key")
+		f.putVersion(first, "key")
+		f.requireStatus(http.StatusOK, first, http.MethodPost, "pending?uploads", nil)
+		requireKept := func() {
+			t.Helper()
+			f.requireStatus(http.StatusOK, first, http.MethodGet, "key", nil)
+			f.requireStatus(http.StatusOK, first, http.MethodGet, noncurrent, nil)
+			require.Contains(t, string(f.requireStatus(http.StatusOK, first, http.MethodGet, "?uploads", nil).Body), "pending")
+		}
+
+		leader.SetClockOffset(year)
+		f.startLifecycleScan(leader)
+		requireKept()
+		second.Kill()
+		f.startLifecycleScan(leader)
+		requireKept()
+
+		first.SetClockOffset(32 * day)
+		f.startLifecycleScan(leader)
+		f.requireStatus(http.StatusNotFound, first, http.MethodGet, "key", nil)
+		f.requireStatus(http.StatusNotFound, first, http.MethodGet, noncurrent, nil)
+		require.NotContains(t, string(f.requireStatus(http.StatusOK, first, http.MethodGet, "?uploads", nil).Body), "pending")
+	})
+}
+
+func TestRetentionEndsOnlyByTheClocksOfAMajority(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, first, second := f.getShardMachines()
+		f.enableDefaultRetention(leader)
+		version := f.putVersion(leader, "key")
+		requireLocked := func(fast *machine) {
+			t.Helper()
+			setClockOffsets(year, fast)
+			f.requireStatus(http.StatusForbidden, fast, http.MethodDelete, version, nil)
+			f.requireStatus(http.StatusForbidden, fast, http.MethodPut, version+"&retention", []byte("<Retention></Retention>"))
+			setClockOffsets(0, fast)
+		}
+		requireLocked(leader)
+		requireLocked(first)
+
+		// The sample of an absent voter expires, because its clock may have been corrected.
+		setClockOffsets(year, second)
+		second.Kill()
+		second.SetClockOffset(0)
+		time.Sleep(time.Minute)
+		requireLocked(leader)
+		requireLocked(first)
+
+		setClockOffsets(31*day, leader, first)
+		f.requireStatus(http.StatusNoContent, first, http.MethodDelete, version, nil)
+	})
+}
+
+// requireCurrentTimestamps writes a version through gateway, and checks its time and its default retention.
+func (f *fixture) requireCurrentTimestamps(gateway *machine, key string) {
+	f.t.Helper()
+	header := f.requireStatus(http.StatusOK, gateway, http.MethodHead, f.putVersion(gateway, key), nil).Header
+	modifiedTime, err := http.ParseTime(header.Get("Last-Modified"))
+	require.NoError(f.t, err)
+	require.WithinDuration(f.t, time.Now(), modifiedTime, 2*time.Second)
+	retentionEnd, err := time.Parse(time.RFC3339, header.Get("X-Amz-Object-Lock-Retain-Until-Date"))
+	require.NoError(f.t, err)
+	require.WithinDuration(f.t, time.Now().Add(30*day), retentionEnd, 2*time.Second)
+}
+
+func TestOneWrongClockDoesNotDateANewVersion(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, first, second := f.getShardMachines()
+		f.enableDefaultRetention(leader)
+		writeWithWrongClocks := func(prefix string) {
+			for _, m := range []*machine{leader, first} {
+				for _, offset := range []time.Duration{-year, year} {
+					setClockOffsets(offset, m)
+					f.requireCurrentTimestamps(m, prefix+m.Name+offset.String())
+				}
+				setClockOffsets(0, m)
+			}
+		}
+		writeWithWrongClocks("three-voters-")
+		second.Kill()
+		time.Sleep(time.Minute)
+		writeWithWrongClocks("two-voters-")
+
+		// A new process has no sample of the absent voter, and takes the later of two clocks.
+		leader.SetClockOffset(-year)
+		f.startLifecycleScan(leader)
+		f.requireCurrentTimestamps(leader, "two-samples")
+	})
+}
+
+func TestStatusNamesTheNodeWithASkewedClock(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		skewed := f.GetMachine(1)
+		for offset, expected := range map[time.Duration]string{year: "ahead of", -time.Minute: "1m0s behind", 0: ""} {
+			skewed.SetClockOffset(offset)
+			for _, asked := range f.ListMachines() {
+				status := requireAdminCall(t, asked, adminapi.GetStatus, adminapi.Empty{})
+				problems := slices.DeleteFunc(status.Problems, func(problem adminapi.Problem) bool { return problem.Code != "clock_skew" })
+				if offset == 0 {
+					require.Empty(t, problems)
+					continue
+				}
+				require.Len(t, problems, 1)
+				require.Contains(t, problems[0].Message, "The clock of "+skewed.Name)
+				require.Contains(t, problems[0].Message, expected)
+			}
+		}
+	})
+}
