@@ -19,7 +19,7 @@ func (s *Server) CreateBucket(ctx context.Context, request *adminapi.Bucket) (*a
 	if err := object.ValidateNewBucket(request.Name, request.PrefixDepth); err != nil {
 		return nil, err
 	}
-	bucket, err := s.config.Control.CreateBucket(ctx, cluster.Bucket{Name: request.Name, PrefixDepth: request.PrefixDepth})
+	bucket, err := s.config.Control.CreateBucket(ctx, nil, cluster.Bucket{Name: request.Name, PrefixDepth: request.PrefixDepth})
 	if err != nil {
 		return nil, err
 	}

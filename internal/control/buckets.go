@@ -8,6 +8,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/object"
 )
 
 // maxSwapAttempts bounds the retries of a compare-and-swap that loses against concurrent changes.
@@ -18,11 +19,12 @@ var errUnchanged = errors.New("record is unchanged")
 
 // CreateBucket records a bucket with the name and configuration of template, and assigns its ID, revision and
 // creation time. It returns once every live node knows the bucket, or with ErrBucketExists.
-func (a *Agent) CreateBucket(ctx context.Context, template cluster.Bucket) (*cluster.Bucket, error) {
+// Here and in UpdateBucket, call may be nil; otherwise the errors include those of RecordCall.
+func (a *Agent) CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error) {
 	// A random ID stays unique even if recovery from a lost majority rolls the control group back.
 	template.ID = cluster.BucketID(rand.Uint64N(math.MaxUint64) + 1)
 	template.Revision, template.CreatedUnixMilli = 1, a.config.Clock.Now().UnixMilli()
-	if err := a.executeAndConfirm(ctx, &command{CreateBucket: &template}); err != nil {
+	if err := a.executeAndConfirm(ctx, &command{Call: call, CreateBucket: &template}); err != nil {
 		return nil, err
 	}
 	return &template, nil
@@ -31,7 +33,7 @@ func (a *Agent) CreateBucket(ctx context.Context, template cluster.Bucket) (*clu
 // UpdateBucket lets modify change a private copy of the newest record, and stores it by compare-and-swap on
 // Revision. modify runs again after a lost race; its error is returned as it is. UpdateBucket returns the new
 // record once every live node has it, or ErrNoSuchBucket.
-func (a *Agent) UpdateBucket(ctx context.Context, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error) {
+func (a *Agent) UpdateBucket(ctx context.Context, call *object.Call, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error) {
 	var updated *cluster.Bucket
 	err := a.compareAndSwap(ctx, func(m *cluster.Map) (*command, error) {
 		current := m.Buckets[name]
@@ -47,7 +49,7 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, modify func(*clus
 		}
 		updated.ID, updated.Name, updated.PrefixDepth = current.ID, current.Name, current.PrefixDepth
 		updated.Revision = current.Revision + 1
-		return &command{UpdateBucket: updated}, nil
+		return &command{Call: call, UpdateBucket: updated}, nil
 	})
 	if err != nil {
 		return nil, err
@@ -81,7 +83,7 @@ func (a *Agent) compareAndSwap(ctx context.Context, build func(*cluster.Map) (*c
 // advanceBucket is UpdateBucket for one step of an operation on bucket, which another bucket of the same name
 // must not receive.
 func (a *Agent) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step func(*cluster.Bucket) error) (*cluster.Bucket, error) {
-	return a.UpdateBucket(ctx, bucket.Name, func(current *cluster.Bucket) error {
+	return a.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
 		if current.ID != bucket.ID {
 			return newRefusal(ErrNoSuchBucket, "name %q now belongs to another bucket", bucket.Name)
 		}

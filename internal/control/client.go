@@ -77,15 +77,19 @@ func (a *Agent) execute(ctx context.Context, change *command) error {
 	if change.Settle == nil {
 		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
 	}
+	if change.Call != nil {
+		change.RequiredVersion = cluster.Version2
+	}
 	return a.callLeader(ctx, leaderRequest{Command: change})
 }
 
 func (a *Agent) executeAndConfirm(ctx context.Context, change *command) error {
-	if err := a.execute(ctx, change); err != nil {
-		return err
+	err := a.execute(ctx, change)
+	// The attempt that made the change may not have waited for the other nodes yet.
+	if err == nil || errors.Is(err, ErrCallRepeated) {
+		a.confirmOnLiveNodes(ctx)
 	}
-	a.confirmOnLiveNodes(ctx)
-	return nil
+	return err
 }
 
 // callLeader sends request to the control leader and installs the map that comes with the answer.

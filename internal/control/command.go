@@ -2,17 +2,21 @@ package control
 
 import (
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/placement"
 )
 
-// command is an entry of the control log. Exactly one of the pointer and slice fields is set.
+// command is an entry of the control log. Exactly one of the pointer and slice fields after Call is set.
 type command struct {
 	// RequestID is the same in every retry, which then gets the result of the first attempt.
 	RequestID uint64 `cbor:"1,keyasint,omitempty"`
 	// RequiredVersion is the lowest cluster version at which every replica understands the command.
 	RequiredVersion uint32 `cbor:"2,keyasint,omitempty"`
-	// UnixMilli is the proposer's time. It only decides when the records of gone nodes are pruned.
+	// UnixMilli is the proposer's time. It decides when the records of gone nodes are pruned, and whether the fence of the
+	// call records lies in the future.
 	UnixMilli int64 `cbor:"3,keyasint,omitempty"`
+	// Call, unless nil, is the S3 client's call that a CreateBucket, UpdateBucket or RecordCall finishes.
+	Call *object.Call `cbor:"60,keyasint,omitzero"`
 
 	Initialize      *cluster.Map       `cbor:"4,keyasint,omitempty"`
 	Register        *registration      `cbor:"5,keyasint,omitempty"`
@@ -32,6 +36,7 @@ type command struct {
 	SetSettings     *settingsChange    `cbor:"19,keyasint,omitempty"`
 	RaiseVersion    *uint32            `cbor:"20,keyasint,omitempty"`
 	Import          *cluster.Map       `cbor:"21,keyasint,omitempty"`
+	RecordCall      *CallResult        `cbor:"61,keyasint,omitzero"`
 }
 
 // registration adds a node or updates what it says about itself.
@@ -121,6 +126,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).raiseVersion, *c.RaiseVersion)
 	case c.Import != nil:
 		return bindAction((*update).importMap, c.Import)
+	case c.RecordCall != nil:
+		return func(*update) *refusal { return nil }
 	default:
 		return nil
 	}

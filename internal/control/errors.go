@@ -35,6 +35,10 @@ const (
 	ErrNodeRemoved
 	// ErrReleaseTooOld means that this node's release does not implement the cluster version.
 	ErrReleaseTooOld
+	// ErrCallRepeated means that another attempt of the client's call has an outcome: see GetFirstResult.
+	ErrCallRepeated
+	// ErrCallExpired means that the outcome of another attempt of the client's call may have been dropped.
+	ErrCallExpired
 )
 
 func (c Code) Error() string {
@@ -53,6 +57,8 @@ func (c Code) Error() string {
 		ErrNodeReplaced:       "data directory belongs to a replaced incarnation",
 		ErrNodeRemoved:        "node was removed from the cluster",
 		ErrReleaseTooOld:      "release is too old for this cluster",
+		ErrCallRepeated:       "call already has an outcome",
+		ErrCallExpired:        "request was signed too long ago to be told from a duplicate",
 	}
 	if c == 0 || int(c) >= len(messages) {
 		return fmt.Sprintf("control refusal %d", uint8(c))
@@ -64,6 +70,8 @@ func (c Code) Error() string {
 type refusal struct {
 	Code   Code   `cbor:"1,keyasint,omitempty"`
 	Detail string `cbor:"2,keyasint,omitempty"`
+	// FirstResult is set with ErrCallRepeated.
+	FirstResult *CallResult `cbor:"3,keyasint,omitzero"`
 }
 
 func newRefusal(code Code, format string, values ...any) *refusal {

@@ -69,7 +69,10 @@ func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error)
 	if index, isRetry := s.requestIndexes[request.RequestID]; isRetry {
 		return s.outcomes[index], nil
 	}
-	change, refused := request.computeDelta(m)
+	change, refused, err := request.computeDeltaOnce(batch, m)
+	if err != nil {
+		return nil, err
+	}
 	if change != nil {
 		if err := writeDelta(batch, makeReplicatedMapPrefix(), change); err != nil {
 			return nil, err

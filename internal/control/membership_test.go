@@ -177,7 +177,7 @@ func TestRecoveredControlGroupSupersedesNewerMaps(t *testing.T) {
 		voters, others := c.splitByControlRole()
 		survivor, gateway, ctx := voters[0], others[0], t.Context()
 		survivor.stop()
-		bucket, err := gateway.CreateBucket(ctx, cluster.Bucket{Name: "photos"})
+		bucket, err := gateway.CreateBucket(ctx, nil, cluster.Bucket{Name: "photos"})
 		require.NoError(t, err)
 		exported, err := gateway.Export(ctx)
 		require.NoError(t, err)

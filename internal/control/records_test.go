@@ -13,7 +13,7 @@ import (
 )
 
 func createBucket(t *testing.T, node *testNode, name string) *cluster.Bucket {
-	bucket, err := node.CreateBucket(t.Context(), cluster.Bucket{Name: name})
+	bucket, err := node.CreateBucket(t.Context(), nil, cluster.Bucket{Name: name})
 	require.NoError(t, err)
 	return bucket
 }
@@ -21,12 +21,12 @@ func createBucket(t *testing.T, node *testNode, name string) *cluster.Bucket {
 func TestConcurrentBucketUpdatesAreAllKept(t *testing.T) {
 	runWithCluster(t, 5, func(t *testing.T, c *testCluster) {
 		createBucket(t, c.nodes[0], "photos")
-		_, err := c.nodes[1].CreateBucket(t.Context(), cluster.Bucket{Name: "photos"})
+		_, err := c.nodes[1].CreateBucket(t.Context(), nil, cluster.Bucket{Name: "photos"})
 		require.ErrorIs(t, err, ErrBucketExists)
 		var updates sync.WaitGroup
 		for _, node := range c.nodes {
 			updates.Go(func() {
-				_, err := node.UpdateBucket(t.Context(), "photos", func(bucket *cluster.Bucket) error {
+				_, err := node.UpdateBucket(t.Context(), nil, "photos", func(bucket *cluster.Bucket) error {
 					bucket.Tags = append(bucket.Tags, cluster.Tag{Key: node.config.Name})
 					return nil
 				})
@@ -70,7 +70,7 @@ func TestSupersededVersioningChangeCannotFinish(t *testing.T) {
 		bucket := createBucket(t, node, "photos")
 		var steps []*cluster.Bucket
 		for _, mode := range []cluster.Versioning{cluster.VersioningEnabled, cluster.VersioningSuspended, cluster.VersioningEnabled} {
-			step, err := node.UpdateBucket(ctx, bucket.Name, func(current *cluster.Bucket) error {
+			step, err := node.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
 				current.PendingVersioning = mode
 				return nil
 			})
@@ -117,7 +117,7 @@ func TestPersistedMapServesWhileControlIsDown(t *testing.T) {
 		for _, voter := range voters {
 			c.start(voter)
 		}
-		_, err = node.CreateBucket(t.Context(), cluster.Bucket{Name: "photos"})
+		_, err = node.CreateBucket(t.Context(), nil, cluster.Bucket{Name: "photos"})
 		require.ErrorIs(t, err, ErrBucketExists)
 	})
 }

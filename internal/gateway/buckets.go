@@ -17,43 +17,60 @@ import (
 const maxDeliveryCount = 8
 
 // CreateBucket creates a bucket like template. It implements s3api.Backend.
-func (g *Gateway) CreateBucket(ctx context.Context, template *cluster.Bucket) error {
-	_, err := g.control.CreateBucket(ctx, *template)
-	return convertControlError(err)
+func (g *Gateway) CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error {
+	call = g.getRecordableCall(call)
+	_, err := g.control.CreateBucket(ctx, call, *template)
+	return g.finishBucketCall(ctx, call, err)
 }
 
 // UpdateBucket changes a bucket's record and delivers any pending versioning mode. It implements s3api.Backend.
-func (g *Gateway) UpdateBucket(ctx context.Context, name string, update func(*cluster.Bucket) error) error {
-	bucket, err := g.control.UpdateBucket(ctx, name, update)
-	if err == nil {
+func (g *Gateway) UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error {
+	call = g.getRecordableCall(call)
+	_, err := g.control.UpdateBucket(ctx, call, name, update)
+	err = g.finishBucketCall(ctx, call, err)
+	// The map has the change, whichever attempt of the call made it.
+	if bucket := g.GetMap().Buckets[name]; err == nil && bucket != nil {
 		err = g.deliverVersioning(ctx, bucket)
 	}
 	return convertControlError(err)
 }
 
 // DeleteBucket deletes an empty bucket. It implements s3api.Backend.
-func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
-	clusterMap, err := g.SyncMap(ctx)
-	if err != nil {
-		return err
-	}
-	bucket := clusterMap.Buckets[name]
+func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name string) error {
+	bucket, err := g.findDeletionTarget(ctx, g.getRecordableCall(call), name)
 	if bucket == nil {
-		return object.ErrNoSuchBucket
-	}
-	// The seals decide. This check only keeps them from pausing the writes to a bucket that is in use.
-	page, err := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
-	if err != nil {
 		return err
-	}
-	if page.IsTruncated {
-		return object.ErrBucketNotEmpty
 	}
 	// Seals block writes, so the attempt is finished or undone even if the client disconnects.
 	if bucket, err = g.control.BeginBucketDeletion(g.tasks.ctx, bucket); err == nil {
 		err = g.finishDeletion(g.tasks.ctx, bucket)
 	}
 	return convertControlError(err)
+}
+
+// findDeletionTarget returns the empty bucket that call may delete, or nil. Without an error, nil means that the
+// bucket which an earlier attempt found is gone, even if a new one has its name.
+func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, name string) (*cluster.Bucket, error) {
+	clusterMap, err := g.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket := clusterMap.Buckets[name]
+	if bucket == nil {
+		return nil, g.finishBucketCall(ctx, call, object.ErrNoSuchBucket)
+	}
+	// The seals decide. This check only keeps them from pausing the writes to a bucket that is in use.
+	page, listError := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
+	if listError == nil && page.IsTruncated {
+		listError = object.ErrBucketNotEmpty
+	}
+	switch targetID, err := g.recordBucketCall(ctx, call, bucket.ID, listError); {
+	case err != nil || targetID != bucket.ID:
+		return nil, err
+	case listError != nil:
+		return nil, listError
+	}
+	return bucket, nil
 }
 
 // ResumeBucketOperation finishes or undoes the deletion or versioning change that bucket records.

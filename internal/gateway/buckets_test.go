@@ -25,15 +25,15 @@ func TestDeleteObjectsAndBucket(t *testing.T) {
 		for index, deleted := range result.Deleted {
 			require.Equal(t, index == 17, deleted.Error != nil)
 		}
-		require.ErrorIs(t, c.gateway.DeleteBucket(t.Context(), c.bucket.Name), object.ErrBucketNotEmpty)
+		require.ErrorIs(t, c.gateway.DeleteBucket(t.Context(), nil, c.bucket.Name), object.ErrBucketNotEmpty)
 
 		operation.Items[17].Conditions.IfMatch = ""
 		require.NoError(t, getResultError(c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Delete: operation})))
-		require.NoError(t, c.gateway.DeleteBucket(t.Context(), c.bucket.Name))
+		require.NoError(t, c.gateway.DeleteBucket(t.Context(), nil, c.bucket.Name))
 		require.ErrorIs(t, c.putObject("late", nil), object.ErrNoSuchBucket)
-		require.ErrorIs(t, c.gateway.DeleteBucket(t.Context(), c.bucket.Name), object.ErrNoSuchBucket)
+		require.ErrorIs(t, c.gateway.DeleteBucket(t.Context(), nil, c.bucket.Name), object.ErrNoSuchBucket)
 
-		require.NoError(t, c.gateway.CreateBucket(t.Context(), &cluster.Bucket{ID: 8, Name: c.bucket.Name}))
+		require.NoError(t, c.gateway.CreateBucket(t.Context(), nil, &cluster.Bucket{ID: 8, Name: c.bucket.Name}))
 		require.ErrorIs(t, c.putObject("late", nil), object.ErrServiceUnavailable)
 	})
 }
@@ -60,7 +60,7 @@ func TestQueriesWithTheRecordOfADeletedBucketFail(t *testing.T) {
 
 		require.NoError(t, c.gateway.ResumeBucketOperation(t.Context(), pending))
 		requireQueryErrors(object.ErrNoSuchBucket)
-		require.NoError(t, c.gateway.CreateBucket(t.Context(), &cluster.Bucket{ID: 8, Name: c.bucket.Name}))
+		require.NoError(t, c.gateway.CreateBucket(t.Context(), nil, &cluster.Bucket{ID: 8, Name: c.bucket.Name}))
 		requireQueryErrors(object.ErrServiceUnavailable)
 	})
 }
@@ -93,7 +93,7 @@ func TestResumedDeletionOfNonEmptyBucketIsUndone(t *testing.T) {
 func TestVersioningChangeReachesEveryShard(t *testing.T) {
 	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		c.modify(func() { c.shards[5].leader = 0 })
-		require.ErrorIs(t, c.gateway.UpdateBucket(t.Context(), c.bucket.Name, func(bucket *cluster.Bucket) error {
+		require.ErrorIs(t, c.gateway.UpdateBucket(t.Context(), nil, c.bucket.Name, func(bucket *cluster.Bucket) error {
 			bucket.PendingVersioning = cluster.VersioningEnabled
 			return nil
 		}), object.ErrServiceUnavailable)

@@ -20,6 +20,7 @@ import (
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
@@ -300,12 +301,16 @@ func (f *fakeControl) changeBucket(name string, change func(*cluster.Bucket)) *c
 	return &bucket
 }
 
-func (f *fakeControl) CreateBucket(_ context.Context, template cluster.Bucket) (*cluster.Bucket, error) {
+func (f *fakeControl) RecordCall(context.Context, *object.Call, control.CallResult) error {
+	return control.ErrUnsupported
+}
+
+func (f *fakeControl) CreateBucket(_ context.Context, _ *object.Call, template cluster.Bucket) (*cluster.Bucket, error) {
 	f.setBucket(template.Name, &template)
 	return &template, nil
 }
 
-func (f *fakeControl) UpdateBucket(_ context.Context, name string, modify func(*cluster.Bucket) error) (updated *cluster.Bucket, err error) {
+func (f *fakeControl) UpdateBucket(_ context.Context, _ *object.Call, name string, modify func(*cluster.Bucket) error) (updated *cluster.Bucket, err error) {
 	updated = f.changeBucket(name, func(b *cluster.Bucket) { err = modify(b) })
 	return updated, err
 }

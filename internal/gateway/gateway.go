@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
 )
@@ -19,8 +20,9 @@ import (
 type Control interface {
 	GetMap() *cluster.Map
 	SyncMap(ctx context.Context) (*cluster.Map, error)
-	CreateBucket(ctx context.Context, template cluster.Bucket) (*cluster.Bucket, error)
-	UpdateBucket(ctx context.Context, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error)
+	RecordCall(ctx context.Context, call *object.Call, result control.CallResult) error
+	CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error)
+	UpdateBucket(ctx context.Context, call *object.Call, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error)
 	BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error)
 	FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
 	CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error

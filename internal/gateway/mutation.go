@@ -29,6 +29,9 @@ type mutation struct {
 
 func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
 	command.SetBucket(bucket)
+	if command.Call != nil && g.getRecordableCall(command.Call) == nil {
+		deriveRequestID(command)
+	}
 	if !command.IsRequestIDDerived {
 		rand.Read(command.RequestID[:])
 	}
@@ -97,6 +100,9 @@ func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *o
 		return nil, err
 	}
 	defer g.writes.finishRequest()
+	if command.RenewCall != nil || command.FailCall != nil {
+		return g.commitCallCommand(ctx, bucket, command)
+	}
 	if command.Delete != nil {
 		return g.deleteItems(ctx, bucket, command)
 	}

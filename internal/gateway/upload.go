@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"hash"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -32,6 +33,8 @@ type upload struct {
 	digest  hash.Hash
 	// content holds the chunks that have a quorum but no committed reference.
 	content object.Content
+	// callExpiryGeneration is the result of the latest renewal of command.Call.
+	callExpiryGeneration atomic.Uint64
 }
 
 // Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
@@ -42,6 +45,7 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 	defer g.writes.finishRequest()
 	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key), digest: md5.New()}
 	source := &chunker{admission: g.writes, prefixMemory: g.prefixMemory, body: body, chunkSize: g.GetMap().ChunkSize}
+	defer u.startCallRenewal(ctx)()
 	result, err := u.run(ctx, source)
 	if u.content.Attempt != 0 && getResultError(result, err) != nil {
 		u.abortAttempt()
@@ -177,15 +181,10 @@ func (u *upload) setDigests(body object.Body) error {
 	etag, checksum := hex.EncodeToString(sum), body.Reader.GetChecksum()
 	if put := u.command.Put; put != nil {
 		put.ETag, put.Checksum = etag, checksum
-		// The remembered result of an earlier attempt would have another version ID than the client was told.
-		u.command.IsRequestIDDerived = u.command.IsRequestIDDerived && put.ReservedID == 0
 	} else {
 		u.command.PutPart.ETag, u.command.PutPart.Checksum = etag, checksum
 	}
-	if u.command.IsRequestIDDerived {
-		mixed := chunk.ComputeHash(append(sum, u.command.RequestID[:]...))
-		u.command.RequestID = object.RequestID(mixed[:len(u.command.RequestID)])
-	}
+	u.completeCall(sum, body.IsCopy)
 	return nil
 }
 

@@ -144,7 +144,7 @@ func TestDerivedRequestIDCoversContent(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		c.bucket = &cluster.Bucket{ID: 8, Versioning: cluster.VersioningEnabled}
 		for _, data := range []string{"one", "one", "two"} {
-			command := &object.Command{Key: "key", Put: &object.Put{}, RequestID: object.RequestID{1}, IsRequestIDDerived: true}
+			command := &object.Command{Key: "key", Put: &object.Put{}, Call: &object.Call{}}
 			body := object.Body{Reader: plainReader{bytes.NewReader([]byte(data))}, Size: 3}
 			require.NoError(t, getResultError(c.gateway.Upload(t.Context(), c.bucket, command, body)))
 		}
@@ -159,7 +159,7 @@ func TestRetryWithAnotherReservedIDGetsThatID(t *testing.T) {
 		for range 2 {
 			reservation, err := c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Key: "key", ReserveVersion: &object.ReserveVersion{}})
 			require.NoError(t, err)
-			command := &object.Command{Key: "key", Put: &object.Put{ReservedID: reservation.VersionID}, RequestID: object.RequestID{1}, IsRequestIDDerived: true}
+			command := &object.Command{Key: "key", Put: &object.Put{ReservedID: reservation.VersionID}, Call: &object.Call{}}
 			result, err := c.gateway.Upload(t.Context(), c.bucket, command, object.Body{Reader: plainReader{bytes.NewReader([]byte("one"))}, Size: 3})
 			require.NoError(t, getResultError(result, err))
 			require.Equal(t, reservation.VersionID, result.VersionID)

@@ -52,6 +52,8 @@ type Body struct {
 	Size int64
 	// ExpectedMD5, unless nil, must equal the MD5 of the data. A mismatch is ErrBadDigest.
 	ExpectedMD5 []byte
+	// IsCopy means that the data comes from another object, so it may differ between the attempts of one call.
+	IsCopy bool
 }
 
 // StartDownload receives the result of a GetQuery, even one with an Error, before any data of that version.

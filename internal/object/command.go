@@ -25,13 +25,13 @@ func NewBucketState(bucket *cluster.Bucket) BucketState {
 	return BucketState{ID: bucket.ID, Revision: bucket.Revision, Versioning: bucket.GetTargetVersioning()}
 }
 
-// Command is one entry of a shard's log. Exactly one of the operations, the pointer fields, is set.
+// Command is one entry of a shard's log. Exactly one of the operations, the pointer fields after Call, is set.
 type Command struct {
 	RequestID RequestID `cbor:"1,keyasint,omitzero"`
 	// Epoch is the shard's epoch at the first proposal of the request. Later proposals must repeat it.
 	Epoch chunk.Epoch `cbor:"2,keyasint,omitempty"`
-	// IsRequestIDDerived means that the client chose RequestID, so that another gateway may have proposed the
-	// request with another Epoch. The shard then looks for its result in every open epoch.
+	// IsRequestIDDerived stands for Call at cluster version 1: another gateway may have proposed RequestID with
+	// another Epoch. The shard then looks for its result in every open epoch.
 	IsRequestIDDerived bool `cbor:"3,keyasint,omitempty"`
 	// UnixMilli dates what the command creates. The leader sets it to a time that the clocks of a quorum have not
 	// passed, or in a maintenance command to one that they have reached.
@@ -46,6 +46,12 @@ type Command struct {
 	ClockUncertaintyMillis int64 `cbor:"50,keyasint,omitempty"`
 	// ObjectLock, the configuration at Bucket.Revision, gives a new version its default retention.
 	ObjectLock cluster.ObjectLock `cbor:"51,keyasint,omitempty"`
+	// Call is nil unless the client identified its call. It needs cluster.Version2, as do RenewCall and FailCall.
+	Call *Call `cbor:"60,keyasint,omitzero"`
+
+	RenewCall *RenewCall `cbor:"61,keyasint,omitzero"`
+	// FailCall is a final error that the gateway found. It becomes the result of Call, unless that has one.
+	FailCall *Error `cbor:"62,keyasint,omitzero"`
 
 	Put             *Put             `cbor:"7,keyasint,omitempty"`
 	Delete          *Delete          `cbor:"8,keyasint,omitempty"`
@@ -115,6 +121,10 @@ type Put struct {
 	// ReservedID, unless zero, is the result of a ReserveVersion. The new version gets that ID, or the command is
 	// refused with ErrVersionChanged. A gateway reads it only after the end of the body.
 	ReservedID VersionID `cbor:"6,keyasint,omitempty"`
+	// SourceSequence, unless zero, is that of the version which is copied onto its own key. The command is refused
+	// with ErrVersionChanged unless that version is current. KeepsTags then replaces Attributes.Tags with its tags.
+	SourceSequence Sequence `cbor:"20,keyasint,omitempty"`
+	KeepsTags      bool     `cbor:"21,keyasint,omitempty"`
 }
 
 // ReserveVersion allocates the ID of a version before its commit, and stores nothing.
@@ -147,6 +157,8 @@ type ReplaceMetadata struct {
 	Sequence   Sequence   `cbor:"1,keyasint,omitempty"`
 	Attributes Attributes `cbor:"2,keyasint,omitempty"`
 	Conditions Conditions `cbor:"3,keyasint,omitempty"`
+	// KeepsTags replaces Attributes.Tags with the tags that the version has when the command is applied.
+	KeepsTags bool `cbor:"20,keyasint,omitempty"`
 }
 
 // UpdateVersion changes the tags, the lock or the ACL of a version in place. The result has VersionID.

@@ -17,6 +17,7 @@ const emptyBodyCRC32 = "AAAAAA=="
 
 // authenticate verifies the request's signature, if it has one, and sets r.accessKey.
 func (r *request) authenticate() error {
+	r.signedTime = r.startTime
 	if strings.HasPrefix(r.getHeader("Authorization"), sigV2Prefix) || r.query.Has(sigV2KeyParameter) {
 		return r.authenticateSigV2()
 	}
@@ -25,7 +26,9 @@ func (r *request) authenticate() error {
 		err = r.verifyAccessKey(authorization.AccessKeyID, func(secret string) error {
 			return r.server.verifier.Verify(r.http, r.query, &authorization, secret, r.startTime)
 		})
-		r.authorization = authorization
+		if r.authorization = authorization; !authorization.IsPresigned {
+			r.signedTime = authorization.GetSignedTime()
+		}
 	}
 	if err != nil && !errors.Is(err, sigv4.ErrUnsigned) {
 		return err

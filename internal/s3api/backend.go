@@ -21,25 +21,24 @@ type Backend interface {
 
 	// CreateBucket creates a bucket with the Name, PrefixDepth, Versioning, ObjectLock and IsPublicRead of template,
 	// or returns object.ErrBucketAlreadyOwnedByYou. Like UpdateBucket and DeleteBucket, it returns once GetMap
-	// shows the change.
-	CreateBucket(ctx context.Context, template *cluster.Bucket) error
+	// shows the change, and a duplicate of call, which may be nil, gets the outcome of the first attempt.
+	CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error
 	// UpdateBucket calls update on a shallow copy of the bucket's newest record and commits the copy, starting over
 	// after a concurrent change. An error of update is returned as is. If update sets PendingVersioning,
 	// UpdateBucket returns once every shard has applied that mode.
-	UpdateBucket(ctx context.Context, name string, update func(*cluster.Bucket) error) error
+	UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error
 	// DeleteBucket deletes the bucket, or returns object.ErrBucketNotEmpty or object.ErrNoSuchBucket.
-	DeleteBucket(ctx context.Context, name string) error
+	DeleteBucket(ctx context.Context, call *object.Call, name string) error
 
-	// Mutate commits a Delete, ReplaceMetadata, UpdateVersion, CreateUpload, CompleteUpload or AbortUpload, and may
-	// modify command. The server sets the operation and Key. If the client identified its request, the server also
-	// sets RequestID and IsRequestIDDerived; otherwise the backend draws a RequestID. The backend sets the rest.
+	// Mutate commits a Delete, ReplaceMetadata, UpdateVersion, CreateUpload, CompleteUpload, AbortUpload, RenewCall or
+	// FailCall, and may modify command. The server sets the operation, Key and Call. The backend sets the rest.
 	//
 	// The items of a Delete may belong to any shards; the result has one element of Deleted for each, in order.
 	// object.ErrVersionChanged and object.ErrCopyRequired are passed on to the server.
 	Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error)
 	// Upload stores body and commits command, a Put or PutPart that is prepared as for Mutate. The backend sets
 	// Content, ETag (the hexadecimal MD5) and Checksum (from body.Reader) in command, where the server reads them.
-	// It mixes the MD5 into a derived RequestID, so that different data is never taken for a repetition.
+	// Unless body.IsCopy, it adds the MD5 to the key of Call, so that different data is never taken for a repetition.
 	// It wraps any error of body.Reader, and does not use the reader after it returns.
 	Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (*object.Result, error)
 

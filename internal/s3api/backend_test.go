@@ -68,14 +68,14 @@ func (b *fakeBackend) updateMap(update func(*cluster.Map) error) error {
 	return err
 }
 
-func (b *fakeBackend) CreateBucket(_ context.Context, template *cluster.Bucket) error {
+func (b *fakeBackend) CreateBucket(_ context.Context, _ *object.Call, template *cluster.Bucket) error {
 	return b.updateMap(func(m *cluster.Map) error {
 		template.ID, template.Revision, m.Buckets[template.Name] = cluster.BucketID(m.Version), m.Version, template
 		return nil
 	})
 }
 
-func (b *fakeBackend) UpdateBucket(_ context.Context, name string, update func(*cluster.Bucket) error) error {
+func (b *fakeBackend) UpdateBucket(_ context.Context, _ *object.Call, name string, update func(*cluster.Bucket) error) error {
 	return b.updateMap(func(m *cluster.Map) error {
 		bucket := *m.Buckets[name]
 		err := update(&bucket)
@@ -84,7 +84,7 @@ func (b *fakeBackend) UpdateBucket(_ context.Context, name string, update func(*
 	})
 }
 
-func (b *fakeBackend) DeleteBucket(_ context.Context, name string) error {
+func (b *fakeBackend) DeleteBucket(_ context.Context, _ *object.Call, name string) error {
 	return b.updateMap(func(m *cluster.Map) error { delete(m.Buckets, name); return nil })
 }
 
@@ -93,6 +93,7 @@ func (b *fakeBackend) Mutate(_ context.Context, bucket *cluster.Bucket, command 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.index++
+	command.Version = cluster.SupportedVersion
 	command.Bucket, command.UnixMilli = object.NewBucketState(bucket), time.Now().UnixMilli()
 	batch := b.database.NewIndexedBatch()
 	result, _, err := b.machine.Apply(batch, b.index, cluster.NewMembership([]cluster.NodeID{1}), command)

@@ -96,7 +96,7 @@ func BenchmarkListObjectsV2(b *testing.B) {
 
 // repeatRequest signs request and serves it in each iteration, after a call of prepare.
 func repeatRequest(b *testing.B, backend Backend, request *http.Request, payloadHash string, prepare func()) {
-	require.NoError(b, backend.CreateBucket(b.Context(), &cluster.Bucket{Name: bucketName}))
+	require.NoError(b, backend.CreateBucket(b.Context(), nil, &cluster.Bucket{Name: bucketName}))
 	server, err := NewServer(Config{Backend: backend, RootKeys: []cluster.AccessKey{{ID: rootKeyID, Secret: rootSecret}}})
 	require.NoError(b, err)
 	require.NoError(b, (&sigv4.Signer{AccessKeyID: rootKeyID, Secret: rootSecret}).Sign(request, payloadHash, time.Now()))

@@ -83,7 +83,12 @@ func createBucket(r *request) error {
 		if !permitWriteBucket.isGrantedTo(r.accessKey, r.bucketName, "") {
 			return object.ErrAccessDenied
 		}
-		existing, err = template, r.server.backend.CreateBucket(r.ctx, template)
+		existing, err = template, r.server.backend.CreateBucket(r.ctx, r.newCall(), template)
+	} else if err == nil && r.isPossibleRetry() && permitWriteBucket.isGrantedTo(r.accessKey, r.bucketName, "") {
+		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
+		if r.server.backend.CreateBucket(r.ctx, r.newCall(), template) == nil {
+			existing = template
+		}
 	}
 	if err != nil {
 		return err
@@ -120,7 +125,7 @@ func headBucket(r *request) error {
 }
 
 func deleteBucket(r *request) error {
-	if err := r.server.backend.DeleteBucket(r.ctx, r.bucketName); err != nil {
+	if err := r.server.backend.DeleteBucket(r.ctx, r.newCall(), r.bucketName); err != nil {
 		return err
 	}
 	return r.writeStatus(http.StatusNoContent)

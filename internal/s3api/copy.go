@@ -29,10 +29,10 @@ type copyResult struct {
 	objectChecksum
 }
 
-// parseCopySource parses the percent-encoded "[/]bucket/key[?versionId=ID]".
+// parseCopySource parses the percent-encoded "[/]bucket/key[?versionId=ID]". As on AWS, "+" is a space.
 func parseCopySource(text string) (source copySource, err error) {
 	encodedPath, versionText, hasVersion := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(encodedPath)
+	path, err := url.QueryUnescape(encodedPath)
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	switch {
 	case err != nil || source.bucketName == "" || source.key == "" || !utf8.ValidString(path):
@@ -172,42 +172,85 @@ func (c *objectCopy) mergeAttributes(version *object.Version) object.Attributes 
 	return attributes
 }
 
+// isOntoItself reports whether the source is the current version of the request's key.
+func (c *objectCopy) isOntoItself(r *request) bool {
+	return c.source.bucketName == r.bucketName && c.source.key == r.key && c.source.versionID == 0
+}
+
+// runCopy returns the result of commitCopy, or that of another attempt of the call, whose source may have differed.
+func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Result, error) {
+	if r.isPossibleRetry() {
+		// This saves copying the data again, and precedes the version ID that a slow copy announces.
+		if first, err := r.runCommand(&object.Command{RenewCall: &object.RenewCall{}}); err != nil || first.IsRepeated {
+			return first, err
+		}
+	}
+	result, err := commitCopy()
+	// A final failure without a result has not reached the shard, which knows whether another attempt succeeded.
+	if failure, isCoded := errors.AsType[*object.Error](err); isCoded && !failure.IsRetryable() && result == nil && r.newCall() != nil {
+		return r.runCommand(&object.Command{FailCall: failure})
+	}
+	return result, err
+}
+
+// addDigests returns result with the ETag and checksum of this attempt's data, unless the shard has remembered them.
+func addDigests(result *object.Result, etag string, checksum object.Checksum) *object.Result {
+	if result == nil || result.ETag != "" {
+		return result
+	}
+	completed := *result
+	completed.ETag, completed.Checksum = etag, checksum
+	return &completed
+}
+
 func copyObject(r *request) error {
-	c, err := r.parseObjectCopy()
+	put := &object.Put{}
+	result, err := r.runCopy(func() (*object.Result, error) { return r.commitObjectCopy(put) })
 	if err != nil {
 		return err
 	}
-	isOntoItself := c.source.bucketName == r.bucketName && c.source.key == r.key && c.source.versionID == 0
-	if isOntoItself {
+	if put.ReservedID != 0 && put.ReservedID != result.VersionID {
+		return object.ErrServiceUnavailable.WithMessage("Another attempt created version %s, not %s. Retry the request.", result.VersionID, put.ReservedID)
+	}
+	r.setHeader(versionIDHeader, result.VersionID.String())
+	return r.writeXML("CopyObjectResult",
+		copyResult{quoteETag(result.ETag), formatModifiedTime(result.ModifiedUnixMilli), newObjectChecksum(result.Checksum)})
+}
+
+// commitObjectCopy completes and commits put, unless only the metadata of the source changes.
+func (r *request) commitObjectCopy(put *object.Put) (result *object.Result, err error) {
+	c, err := r.parseObjectCopy()
+	if err != nil {
+		return nil, err
+	}
+	if c.isOntoItself(r) {
 		if !c.replacesMetadata && !c.replacesTags && c.algorithm == 0 {
-			return object.ErrInvalidRequest.WithMessage("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
+			return nil, object.ErrInvalidRequest.WithMessage("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
 		}
-		if err := r.replaceMetadata(c); !errors.Is(err, object.ErrCopyRequired) {
-			return err
+		if result, err := r.replaceMetadata(c); !errors.Is(err, object.ErrCopyRequired) {
+			return result, err
 		}
 	}
-	var document copyResult
-	put := &object.Put{Conditions: c.conditions}
-	err = r.streamCopy(c.source, nil, func() error { return r.reserveVersionID(put) }, func(version *object.Version, payload *payloadReader) error {
+	put.Conditions = c.conditions
+	err = r.streamCopy(c.source, nil, func() error { return r.reserveVersionID(put) }, func(version *object.Version, payload *payloadReader) (err error) {
 		payload.setAlgorithm(cmp.Or(c.algorithm, version.Checksum.Algorithm))
 		put.Attributes = c.mergeAttributes(version)
-		// A change of metadata must not bring back data that a concurrent upload has replaced.
-		pinsSource := isOntoItself && c.conditions == object.Conditions{}
+		// A change of metadata must not bring back data or tags that a concurrent request has replaced.
+		if c.isOntoItself(r) {
+			put.SourceSequence, put.KeepsTags = version.Sequence, !c.replacesTags
+		}
+		// Cluster version 1 ignores SourceSequence.
+		pinsSource := c.isOntoItself(r) && c.conditions == object.Conditions{}
 		if pinsSource {
 			put.Conditions.IfMatch = version.ETag
 		}
-		result, err := r.storeObject(put, object.Body{Reader: payload, Size: payload.size})
-		if err == nil {
-			document = copyResult{quoteETag(put.ETag), formatModifiedTime(result.ModifiedUnixMilli), newObjectChecksum(put.Checksum)}
-		} else if pinsSource && errors.Is(err, object.ErrPreconditionFailed) {
+		result, err = r.storeObject(put, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
+		if pinsSource && errors.Is(err, object.ErrPreconditionFailed) {
 			return object.ErrVersionChanged
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return r.writeXML("CopyObjectResult", document)
+	return addDigests(result, put.ETag, put.Checksum), err
 }
 
 // reserveVersionID sets the version ID header before put is committed.
@@ -215,7 +258,7 @@ func (r *request) reserveVersionID(put *object.Put) error {
 	if r.bucket.GetTargetVersioning() != cluster.VersioningEnabled {
 		return nil
 	}
-	// The request ID is not derived, because a retry after ErrVersionChanged needs a new reservation.
+	// The command has no Call, because a retry after ErrVersionChanged needs a new reservation.
 	result, err := unwrapResult(r.server.backend.Mutate(r.ctx, r.bucket, &object.Command{Key: r.key, ReserveVersion: &object.ReserveVersion{}}))
 	if err == nil {
 		put.ReservedID = result.VersionID
@@ -225,58 +268,57 @@ func (r *request) reserveVersionID(put *object.Put) error {
 }
 
 // replaceMetadata copies an object onto itself without moving its data, or returns object.ErrCopyRequired.
-func (r *request) replaceMetadata(c *objectCopy) error {
+func (r *request) replaceMetadata(c *objectCopy) (*object.Result, error) {
 	if r.bucket.GetTargetVersioning() == cluster.VersioningEnabled {
-		return object.ErrCopyRequired
+		return nil, object.ErrCopyRequired
 	}
 	current, err := r.server.backend.Query(r.ctx, r.bucket, c.source.newQuery(object.GetQuery{IsHead: true}))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.source.checkResult(current); err != nil {
-		return err
+		return nil, err
 	}
 	if c.algorithm != 0 && c.algorithm != current.Version.Checksum.Algorithm {
-		return object.ErrCopyRequired
+		return nil, object.ErrCopyRequired
 	}
-	result, err := r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
-		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions,
+	return r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
+		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions, KeepsTags: !c.replacesTags,
 	}})
-	if err != nil {
-		return err
-	}
-	return r.writeXML("CopyObjectResult",
-		copyResult{quoteETag(result.ETag), formatModifiedTime(result.ModifiedUnixMilli), newObjectChecksum(result.Checksum)})
 }
 
 func uploadPartCopy(r *request) error {
-	source, err := r.openCopySource()
-	if err != nil {
-		return err
-	}
-	part, err := r.parsePutPart()
-	if err != nil {
-		return err
-	}
-	rangeText := r.getHeader("X-Amz-Copy-Source-Range")
-	byteRange := parseRange(rangeText)
-	if rangeText != "" && (byteRange == nil || byteRange.IsSuffix || byteRange.Last < 0) {
-		return object.ErrInvalidArgument.WithMessage("Value %q of x-amz-copy-source-range is not bytes=FIRST-LAST.", rangeText)
-	}
-	pending, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: part.UploadID}})
-	if err != nil {
-		return err
-	}
-	var result *object.Result
-	err = r.streamCopy(source, byteRange, func() error { return nil }, func(_ *object.Version, payload *payloadReader) (err error) {
-		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)
-		result, err = r.runUpload(&object.Command{PutPart: part}, object.Body{Reader: payload, Size: payload.size})
-		return err
-	})
+	result, err := r.runCopy(r.commitPartCopy)
 	if err != nil {
 		return err
 	}
 	return r.writeXML("CopyPartResult", copyResult{
-		quoteETag(part.ETag), formatModifiedTime(result.ModifiedUnixMilli), objectChecksum{Element: newChecksumElement(part.Checksum)},
+		quoteETag(result.ETag), formatModifiedTime(result.ModifiedUnixMilli), objectChecksum{Element: newChecksumElement(result.Checksum)},
 	})
+}
+
+func (r *request) commitPartCopy() (result *object.Result, err error) {
+	source, err := r.openCopySource()
+	if err != nil {
+		return nil, err
+	}
+	part, err := r.parsePutPart()
+	if err != nil {
+		return nil, err
+	}
+	rangeText := r.getHeader("X-Amz-Copy-Source-Range")
+	byteRange := parseRange(rangeText)
+	if rangeText != "" && (byteRange == nil || byteRange.IsSuffix || byteRange.Last < 0) {
+		return nil, object.ErrInvalidArgument.WithMessage("Value %q of x-amz-copy-source-range is not bytes=FIRST-LAST.", rangeText)
+	}
+	pending, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: part.UploadID}})
+	if err != nil {
+		return nil, err
+	}
+	err = r.streamCopy(source, byteRange, func() error { return nil }, func(_ *object.Version, payload *payloadReader) (err error) {
+		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)
+		result, err = r.runUpload(&object.Command{PutPart: part}, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
+		return err
+	})
+	return addDigests(result, part.ETag, part.Checksum), err
 }

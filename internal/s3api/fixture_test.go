@@ -82,7 +82,7 @@ func newFixture(t *testing.T, options ...func(*Config)) *fixture {
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 	})
-	require.NoError(t, f.backend.CreateBucket(t.Context(), &cluster.Bucket{Name: bucketName}))
+	require.NoError(t, f.backend.CreateBucket(t.Context(), nil, &cluster.Bucket{Name: bucketName}))
 	return f
 }
 

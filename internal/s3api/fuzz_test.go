@@ -67,7 +67,7 @@ func FuzzCopySource(f *testing.F) {
 		_, err := parseCopySource(text)
 		requireClientError(t, err)
 		if utf8.ValidString(text) && text != "" && len(text) <= object.MaxKeyLength {
-			source, err := parseCopySource("bucket/" + url.PathEscape(text))
+			source, err := parseCopySource("bucket/" + url.QueryEscape(text))
 			require.NoError(t, err)
 			require.Equal(t, copySource{bucketName: "bucket", key: text}, source)
 		}
@@ -140,7 +140,7 @@ func FuzzUnsignedRequest(f *testing.F) {
 	f.Add("PUT", "/photos", "acl", "AWS root:a")
 	f.Add("POST", "//", "delete&%", "AWS4-HMAC-SHA256 Credential=root/20270108/r/s3/aws4_request")
 	backend := newFakeBackend(f)
-	require.NoError(f, backend.CreateBucket(f.Context(), &cluster.Bucket{Name: bucketName}))
+	require.NoError(f, backend.CreateBucket(f.Context(), nil, &cluster.Bucket{Name: bucketName}))
 	server, err := NewServer(Config{Backend: backend, RootKeys: []cluster.AccessKey{{ID: rootKeyID, Secret: rootSecret}}})
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, method, path, query, authorization string) {

@@ -51,7 +51,7 @@ func TestKeysAreNeverNormalized(t *testing.T) {
 	}
 	for _, key := range keys {
 		f.requireContents(key, key)
-		f.requireSuccess("PUT", "/photos/copy", "", copySourceHeader, "/photos/"+url.PathEscape(key))
+		f.requireSuccess("PUT", "/photos/copy", "", copySourceHeader, "/photos/"+url.QueryEscape(key))
 		f.requireContents("copy", key)
 	}
 	require.Equal(t, keys[2], f.requireSuccess("GET", "/photos/a%20b+c%252F%3f&%23;=", "").body)

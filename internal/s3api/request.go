@@ -29,6 +29,8 @@ type request struct {
 	id        string
 	startTime time.Time
 	body      connectionReader
+	// signedTime is the time in a header signature, and otherwise startTime.
+	signedTime time.Time
 	// documentMD5 is the digest of an XML body, once it has been read.
 	documentMD5 [md5.Size]byte
 

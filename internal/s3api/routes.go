@@ -76,7 +76,7 @@ func listRoutes() []route {
 		{"DeleteBucketCors", bucketResource, remove, "cors", nil, permitWriteBucket, deleteBucketCORS, 0},
 		{"DeleteBucketLifecycle", bucketResource, remove, "lifecycle", nil, permitWriteBucket, deleteBucketLifecycle, 0},
 		{"DeleteBucketTagging", bucketResource, remove, "tagging", nil, permitWriteBucket, deleteBucketTagging, 0},
-		{"DeleteBucket", bucketResource, remove, "", nil, permitWriteBucket, deleteBucket, 0},
+		{"DeleteBucket", bucketResource, remove, "", nil, permitWriteBucket, deleteBucket, skipsBucketLookup},
 		{"DeleteObjects", bucketResource, post, "delete", nil, permitWriteInBucket, deleteObjects, 0},
 		{"PostObject", bucketResource, post, "", nil, permitEveryone, postObject, 0},
 		{"Preflight", bucketResource, http.MethodOptions, "", nil, permitEveryone, answerPreflight, 0},

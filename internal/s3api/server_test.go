@@ -135,7 +135,7 @@ func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{} }
 func runOverPipe(t *testing.T, test func(*fixture, *rawConnection)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, backend: newFakeBackend(t), endpoint: "http://pipe", signer: &sigv4.Signer{AccessKeyID: rootKeyID, Secret: rootSecret}}
-		require.NoError(t, f.backend.CreateBucket(t.Context(), &cluster.Bucket{Name: bucketName}))
+		require.NoError(t, f.backend.CreateBucket(t.Context(), nil, &cluster.Bucket{Name: bucketName}))
 		var err error
 		f.server, err = NewServer(Config{Backend: f.backend, RootKeys: []cluster.AccessKey{{ID: rootKeyID, Secret: rootSecret}}})
 		require.NoError(t, err)

@@ -86,6 +86,7 @@ func (r *request) parseSigV2Header() (accessKeyID, signature, date string, err e
 	if r.startTime.Sub(signedTime).Abs() > sigv4.MaxClockSkew {
 		return "", "", "", sigv4.ErrTimeSkewed
 	}
+	r.signedTime = signedTime
 	return accessKeyID, signature, date, nil
 }
 

@@ -2,8 +2,6 @@ package s3api
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -65,28 +63,14 @@ func (r *request) findFreshBucket(name string) (*cluster.Bucket, error) {
 
 // updateBucket commits a change of the request's bucket and responds with status.
 func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) error {
-	if err := r.server.backend.UpdateBucket(r.ctx, r.bucketName, update); err != nil {
+	if err := r.server.backend.UpdateBucket(r.ctx, r.newCall(), r.bucketName, update); err != nil {
 		return err
 	}
 	return r.writeStatus(status)
 }
 
-// prepareCommand sets the key and, if the client gives each call an ID that its retries repeat, the request ID.
 func (r *request) prepareCommand(command *object.Command) {
-	command.Key = r.key
-	invocationID := r.getHeader("Amz-Sdk-Invocation-Id")
-	if invocationID == "" {
-		return
-	}
-	seed := binary.AppendUvarint(make([]byte, 0, 256), uint64(r.bucket.ID))
-	for _, field := range [...]string{
-		r.accessKey.ID, r.route.name, r.key, invocationID,
-		r.query.Get("versionId"), r.query.Get("uploadId"), r.query.Get("partNumber"),
-	} {
-		seed = append(binary.AppendUvarint(seed, uint64(len(field))), field...)
-	}
-	digest := sha256.Sum256(append(seed, r.documentMD5[:]...))
-	command.RequestID, command.IsRequestIDDerived = object.RequestID(digest[:]), true
+	command.Key, command.Call = r.key, r.newCall()
 }
 
 func (r *request) runCommand(command *object.Command) (*object.Result, error) {

@@ -48,8 +48,8 @@ func (f *fixture) applyInBatches(count int, getCommand func(index int) *object.C
 }
 
 func BenchmarkApplyPut(b *testing.B) {
-	for _, isDerived := range []bool{false, true} {
-		b.Run(fmt.Sprintf("derived=%t", isDerived), func(b *testing.B) {
+	for _, hasCall := range []bool{false, true} {
+		b.Run(fmt.Sprintf("call=%t", hasCall), func(b *testing.B) {
 			f := newBenchmarkFixture(b)
 			for epoch := range OpenEpochCount {
 				f.advanceEpochs(1)
@@ -58,7 +58,9 @@ func BenchmarkApplyPut(b *testing.B) {
 			commands := make([]*object.Command, b.N)
 			for index := range commands {
 				commands[index] = f.newBenchmarkPut(makeBenchmarkKey(index))
-				commands[index].IsRequestIDDerived = isDerived
+				if hasCall {
+					commands[index].Call = &object.Call{Key: object.CallKey{ID: commands[index].RequestID, Content: 1}, AttemptNumber: 1}
+				}
 			}
 			b.ResetTimer()
 			byteCount := f.applyInBatches(b.N, func(index int) *object.Command { return commands[index] })

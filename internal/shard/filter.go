@@ -16,9 +16,9 @@ const (
 	filterMaxLayerCount  = 10
 )
 
-// keyFilter is a Bloom filter over the keys of the request and chunk rows of one open epoch. Nearly every lookup
-// of those rows misses, and the filter answers without Pebble. It never changes an outcome.
-// A nil filter may contain every key.
+// keyFilter is a Bloom filter over the keys of the request and chunk rows of one open epoch, or of one generation
+// of call records. Nearly every lookup of those rows misses, and the filter answers without Pebble.
+// It never changes an outcome. A nil filter may contain every key.
 type keyFilter struct {
 	layers [][]uint64
 	// freeCount is the number of keys that the last layer can still take.

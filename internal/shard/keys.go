@@ -46,6 +46,8 @@ const (
 	tableState table = 's'
 	// tableUpload maps (name, upload ID) to an uploadRow.
 	tableUpload table = 'u'
+	// tableCall maps (generation, call ID, content digest) to a callRow.
+	tableCall table = 'v'
 )
 
 const (

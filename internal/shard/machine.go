@@ -38,8 +38,9 @@ type ChunkChanges struct {
 type Machine struct {
 	shard cluster.GroupID
 	// buckets caches up to maxCachedBuckets rows of tableBucket.
-	buckets map[cluster.BucketID]bucketRow
-	filters epochFilters
+	buckets     map[cluster.BucketID]bucketRow
+	filters     epochFilters
+	callFilters callFilters
 
 	// mutex orders the writes of state with GetState.
 	mutex sync.Mutex
@@ -48,7 +49,7 @@ type Machine struct {
 
 // NewMachine returns the machine of an empty shard.
 func NewMachine(shard cluster.GroupID) *Machine {
-	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}, filters: epochFilters{}}
+	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}, filters: epochFilters{}, callFilters: callFilters{}}
 }
 
 // Load replaces what the machine has cached with the state in reader, at start and after a snapshot.
@@ -57,7 +58,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	clear(m.buckets)
 	m.setState(v.getState())
 	v.check(object.CheckVersion(m.state.Version))
-	m.filters = v.loadFilters(m.state.State)
+	m.filters, m.callFilters = v.loadFilters(m.state.State), v.loadCallFilters(&m.state.Calls)
 	return v.err
 }
 
@@ -91,6 +92,7 @@ func (m *Machine) Apply(
 		state:        m.state,
 		buckets:      m.buckets,
 		filters:      m.filters,
+		callFilters:  m.callFilters,
 		lastSequence: uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID),
 	}
 	if command.Version > max(t.state.Version, cluster.Version1) {
@@ -126,6 +128,7 @@ type transaction struct {
 	bucket       bucketRow
 	buckets      map[cluster.BucketID]bucketRow
 	filters      epochFilters
+	callFilters  callFilters
 	lastSequence uint64
 	changes      ChunkChanges
 }
@@ -166,11 +169,11 @@ func (t *transaction) executeOnBucket() *object.Result {
 	case !isValidKey(command.Key):
 		return newFailure(newKeyError(command.Key))
 	case command.Put != nil:
-		return t.put(command.Put)
+		return t.addCopyDigests(t.put(command.Put), command.Put.ETag, command.Put.Checksum)
 	case command.ReserveVersion != nil:
 		return t.reserveVersion()
 	case command.PutPart != nil:
-		return t.putPart(command.PutPart)
+		return t.addCopyDigests(t.putPart(command.PutPart), command.PutPart.ETag, command.PutPart.Checksum)
 	case command.AppendChunks != nil:
 		return t.appendChunks(command.AppendChunks)
 	case command.ReplaceMetadata != nil:

@@ -30,6 +30,12 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 	if failure != nil {
 		return newFailure(failure)
 	}
+	isSelfCopy := operation.SourceSequence != 0 && t.state.Version >= cluster.Version2
+	if isSelfCopy {
+		if source := t.findObject(t.name); source == nil || source.Sequence != operation.SourceSequence {
+			return newFailure(object.ErrVersionChanged)
+		}
+	}
 	write, failure := t.prepareConditionalWrite(&operation.Conditions)
 	if failure != nil {
 		return newFailure(failure)
@@ -39,6 +45,9 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 		return newFailure(object.ErrVersionChanged)
 	}
 	row.Size, row.ETag, row.Checksum, row.Attributes = size, operation.ETag, operation.Checksum, operation.Attributes
+	if isSelfCopy && operation.KeepsTags {
+		row.Attributes.Tags = write.current.Attributes.Tags
+	}
 	if content.Attempt != 0 || len(content.Chunks) > maxInlineChunks {
 		row.Pin = t.storePin(object.Pin{ContentID: uint64(t.commitAttempt(content))})
 		return t.addVersion(write, row)
@@ -76,6 +85,9 @@ func (t *transaction) replaceMetadata(operation *object.ReplaceMetadata) *object
 	}
 	row := *write.current
 	row.Sequence, row.Attributes = 0, operation.Attributes
+	if operation.KeepsTags && t.state.Version >= cluster.Version2 {
+		row.Attributes.Tags = write.current.Attributes.Tags
+	}
 	// The new row now owns the content, so discarding the old row must not release it.
 	write.replaced.Chunks, write.replaced.Pin = nil, object.Pin{}
 	result := t.addVersion(write, &row)

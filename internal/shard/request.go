@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -13,7 +14,7 @@ import (
 func (t *transaction) executeOnce() *object.Result {
 	command := t.command
 	if command.RequestID == (object.RequestID{}) {
-		return t.execute()
+		return t.executeCall()
 	}
 	if !t.state.IsEpochOpen(command.Epoch) {
 		return newFailure(object.ErrRequestEpoch)
@@ -29,7 +30,7 @@ func (t *transaction) executeOnce() *object.Result {
 			return &remembered
 		}
 	}
-	result := t.execute()
+	result := t.executeCall()
 	if isFinal(result) {
 		t.setInEpoch(newestEpoch, t.makeRequestKey(newestEpoch), codec.Marshal(result))
 	}
@@ -42,10 +43,9 @@ func (t *transaction) makeRequestKey(epoch chunk.Epoch) []byte {
 	return append(tableRequest.makeKey(t.shard, uint64(epoch)), t.command.RequestID[:]...)
 }
 
-func (t *transaction) forgetRequests(epoch chunk.Epoch) {
-	start, end := tableRequest.makeKey(t.shard, uint64(epoch)), tableRequest.makeKey(t.shard, uint64(epoch)+1)
+func (t *transaction) deletePrefix(prefix []byte) {
 	// A range tombstone slows the reads of every shard on the node, so an idle shard writes none.
-	if t.getFirst(start, nil, nil) {
-		t.check(t.batch.DeleteRange(start, end, nil))
+	if t.getFirst(prefix, nil, nil) {
+		t.check(t.batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil))
 	}
 }

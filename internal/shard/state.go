@@ -49,6 +49,8 @@ type stateRow struct {
 	// No garbage row precedes (GarbageEpoch, GarbageSequence). Seeking there skips the tombstones of collected rows.
 	GarbageEpoch    uint64 `cbor:"9,keyasint,omitempty"`
 	GarbageSequence uint64 `cbor:"10,keyasint,omitempty"`
+	// Calls describes tableCall.
+	Calls object.CallWindow `cbor:"20,keyasint,omitzero"`
 }
 
 // ReadState returns the state of shard as of reader.
@@ -68,12 +70,13 @@ func (t *transaction) advanceEpoch(operation *object.AdvanceEpoch) {
 		return
 	}
 	t.state.Epoch++
+	t.rotateCalls()
 	t.filters[t.state.Epoch] = &keyFilter{}
 	t.state.EpochStartUnixMilli = t.command.UnixMilli
 	// One version written under a wrong clock must not postdate all later versions of the shard.
 	t.state.DeletedUnixMilli = min(t.state.DeletedUnixMilli, t.command.UnixMilli+maxClockSkew.Milliseconds())
 	if t.state.Epoch-t.state.OldestOpenEpoch >= OpenEpochCount {
-		t.forgetRequests(t.state.OldestOpenEpoch)
+		t.deletePrefix(tableRequest.makeKey(t.shard, uint64(t.state.OldestOpenEpoch)))
 		delete(t.filters, t.state.OldestOpenEpoch)
 		t.state.OldestOpenEpoch++
 	}

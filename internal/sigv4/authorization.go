@@ -79,6 +79,9 @@ type Authorization struct {
 	key signingKey
 }
 
+// GetSignedTime returns the time of the signature by the client's clock.
+func (a *Authorization) GetSignedTime() time.Time { return a.signedTime }
+
 // Parse extracts the signature from the Authorization header of request or from its query.
 // It returns ErrUnsigned if there is neither.
 func Parse(request *http.Request, query Query) (Authorization, error) {

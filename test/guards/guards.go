@@ -9,7 +9,7 @@ func namePackageTest(packageName, name string) testName {
 }
 
 func listGuards() []guard {
-	return slices.Concat(listWriteGuards(), listRepairGuards(), listElectionGuards(), listMembershipGuards(), listTimeGuards(), listClockGuards(),
+	return slices.Concat(listWriteGuards(), listCallGuards(), listRepairGuards(), listElectionGuards(), listMembershipGuards(), listTimeGuards(), listClockGuards(),
 		listBoundGuards(), listReadGuards())
 }
 

@@ -1,0 +1,102 @@
+package control
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// attemptsPerRotation is the number of recorded attempts between rotations of the call records.
+const attemptsPerRotation = 16384
+
+// CallResult is the outcome of an SDK's call on a bucket.
+type CallResult struct {
+	Error *object.Error `cbor:"1,keyasint,omitempty"`
+	// Bucket is the only bucket that a DeleteBucket call may delete.
+	Bucket cluster.BucketID `cbor:"2,keyasint,omitempty"`
+}
+
+type callRow = object.CallRecord[CallResult]
+
+type callWindowRow struct {
+	Window       object.CallWindow `cbor:"1,keyasint,omitempty"`
+	AttemptCount uint64            `cbor:"2,keyasint,omitempty"`
+}
+
+// RecordCall makes result the outcome of call, or returns ErrCallRepeated or ErrCallExpired.
+func (a *Agent) RecordCall(ctx context.Context, call *object.Call, result CallResult) error {
+	return a.execute(ctx, &command{Call: call, RecordCall: &result})
+}
+
+// GetFirstResult returns the outcome of the earlier attempt if err is ErrCallRepeated, and otherwise nil.
+func GetFirstResult(err error) *CallResult {
+	if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
+		return refused.FirstResult
+	}
+	return nil
+}
+
+func makeCallWindowKey() []byte { return metastore.SpaceState.MakeGroupKey(cluster.ControlGroup, 'w') }
+
+func makeCallPrefix(generation uint64) []byte {
+	return binary.BigEndian.AppendUint64(metastore.SpaceState.MakeGroupKey(cluster.ControlGroup, 'v'), generation)
+}
+
+func makeCallKey(generation uint64, call *object.Call) []byte {
+	return append(makeCallPrefix(generation), call.Key.ID[:]...)
+}
+
+// computeDeltaOnce is computeDelta that refuses a duplicate of the command's call, and records the call in batch.
+func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change *delta, refused *refusal, err error) {
+	if c.Call == nil || c.checkSupported(m) != nil {
+		change, refused = c.computeDelta(m)
+		return change, refused, nil
+	}
+	var state callWindowRow
+	var row callRow
+	var isFound bool
+	// The client's time keeps one wrong clock of a leader from moving the fence.
+	earliestUnixMilli, latestUnixMilli := min(c.UnixMilli, c.Call.SignedUnixMilli), max(c.UnixMilli, c.Call.SignedUnixMilli)
+	_, err = metastore.GetRow(batch, makeCallWindowKey(), &state)
+	for _, generation := range state.Window.ListGenerations() {
+		if err == nil && !isFound {
+			isFound, err = metastore.GetRow(batch, makeCallKey(generation, c.Call), &row)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case isFound && row.IsRetriedBy(c.Call):
+		refused = &refusal{Code: ErrCallRepeated, FirstResult: &row.Result}
+	case state.Window.IsExpired(c.Call, latestUnixMilli):
+		return nil, newRefusal(ErrCallExpired, "attempt %d", c.Call.AttemptNumber), nil
+	case c.RecordCall != nil:
+		row = callRow{Result: *c.RecordCall}
+	default:
+		// A refusal is not the call's outcome yet: the gateway repeats a compare-and-swap.
+		if change, refused = c.computeDelta(m); refused != nil {
+			return nil, refused, nil
+		}
+		row = callRow{}
+	}
+	row.AddAttempt(c.Call, &state.Window, latestUnixMilli)
+	return change, refused, state.storeCall(batch, c.Call, &row, earliestUnixMilli)
+}
+
+func (s *callWindowRow) storeCall(batch *pebble.Batch, call *object.Call, row *callRow, nowUnixMilli int64) error {
+	err := batch.Set(makeCallKey(s.Window.Generation, call), codec.Marshal(row), nil)
+	if s.AttemptCount++; s.AttemptCount%attemptsPerRotation == 0 {
+		if dropped, isRotated := s.Window.Rotate(nowUnixMilli); isRotated {
+			prefix := makeCallPrefix(dropped)
+			err = errors.Join(err, batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil))
+		}
+	}
+	return errors.Join(err, batch.Set(makeCallWindowKey(), codec.Marshal(s), nil))
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// callRenewalInterval gives an upload two chances to renew its call before the signing time can be too old.
+const callRenewalInterval = 2 * time.Minute
+
+// getRecordableCall returns call, or nil while the cluster version has no call records.
+func (g *Gateway) getRecordableCall(call *object.Call) *object.Call {
+	if clusterMap := g.GetMap(); clusterMap == nil || clusterMap.ClusterVersion < cluster.Version2 {
+		return nil
+	}
+	return call
+}
+
+// deriveRequestID replaces the call of command with the deduplication of cluster version 1.
+func deriveRequestID(command *object.Command) {
+	key := command.Call.Key
+	digest := chunk.ComputeHash(binary.BigEndian.AppendUint64(key.ID[:], key.Content))
+	command.Call, command.RequestID = nil, object.RequestID(digest[:])
+	// The remembered result of an earlier attempt would have another version ID than the client was told.
+	command.IsRequestIDDerived = command.Put == nil || command.Put.ReservedID == 0
+}
+
+// commitCallCommand commits a RenewCall or FailCall.
+func (g *Gateway) commitCallCommand(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
+	if g.getRecordableCall(command.Call) == nil {
+		return &object.Result{Error: command.FailCall}, nil
+	}
+	request := g.newMutation(g.locateKey(bucket, command.Key), bucket, command)
+	if command.RenewCall != nil {
+		// A renewal is idempotent, and its Result.IsRepeated must refer to the call, not to the proposal.
+		command.RequestID = object.RequestID{}
+	}
+	return request.commit(ctx)
+}
+
+// startCallRenewal keeps the call of a slow upload valid until stop is called. A paused gateway misses its renewals.
+func (u *upload) startCallRenewal(ctx context.Context) (stop func()) {
+	if u.command.Call == nil {
+		return func() {}
+	}
+	call, bucket := *u.command.Call, u.bucket
+	ctx, cancel := context.WithCancel(ctx)
+	renew := func() {
+		for isRunning := true; isRunning; isRunning = async.Sleep(ctx, callRenewalInterval) {
+			call.ExpiryGeneration = u.callExpiryGeneration.Load()
+			command := &object.Command{Key: u.command.Key, Call: new(call), RenewCall: &object.RenewCall{}}
+			// After a failure, the next renewal or the commit tells whether the call has expired.
+			if result, err := u.gateway.commitCallCommand(ctx, bucket, command); err == nil && result.CallExpiryGeneration != 0 {
+				u.callExpiryGeneration.Store(result.CallExpiryGeneration)
+			}
+		}
+	}
+	timer := time.AfterFunc(callRenewalInterval, func() { u.gateway.tasks.start(renew) })
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// completeCall adds the latest renewal and contentMD5 to the call of the upload. The data of a copy is no part of
+// its call, but cluster version 1 needs it there, because it does not remember the ETag.
+func (u *upload) completeCall(contentMD5 []byte, isCopy bool) {
+	if u.command.Call == nil {
+		return
+	}
+	call := *u.command.Call
+	call.ExpiryGeneration = u.callExpiryGeneration.Load()
+	if !isCopy || u.gateway.getRecordableCall(&call) == nil {
+		call.Key.Content = binary.BigEndian.Uint64(contentMD5)
+	}
+	u.command.Call = &call
+}
+
+// finishBucketCall returns the outcome of call, given err from this attempt: that of an earlier attempt if there is
+// one. It records a final failure, so that a late attempt cannot succeed after the client has seen that failure.
+func (g *Gateway) finishBucketCall(ctx context.Context, call *object.Call, err error) error {
+	if first := control.GetFirstResult(err); first != nil {
+		return first.Error.AsError()
+	}
+	if err == nil {
+		return nil
+	}
+	_, err = g.recordBucketCall(ctx, call, 0, convertControlError(err))
+	return err
+}
+
+// recordBucketCall offers bucket or attemptError as the outcome of call, and returns the outcome that was offered first.
+func (g *Gateway) recordBucketCall(ctx context.Context, call *object.Call, bucket cluster.BucketID, attemptError error) (cluster.BucketID, error) {
+	failure, _ := errors.AsType[*object.Error](attemptError)
+	if call == nil || attemptError != nil && (failure == nil || failure.IsRetryable()) {
+		return bucket, attemptError
+	}
+	err := g.control.RecordCall(ctx, call, control.CallResult{Error: failure, Bucket: bucket})
+	if first := control.GetFirstResult(err); first != nil {
+		return first.Bucket, first.Error.AsError()
+	}
+	if err != nil {
+		return 0, convertControlError(err)
+	}
+	return bucket, attemptError
+}

@@ -1,0 +1,101 @@
+package object
+
+import "time"
+
+const (
+	// maxCallAge is the age up to which a request must be accepted: the 15 minutes for which a header signature is
+	// valid, and 5 more to reach the log or to renew the call.
+	maxCallAge = 20 * time.Minute
+	// maxRetryDelay is how long after a recorded attempt another one may be signed and still be fenced with it.
+	maxRetryDelay = 10 * time.Minute
+	// maxPostponedRotations bounds the records whatever the clocks show.
+	maxPostponedRotations = 3
+)
+
+// ErrCallExpired means that the record of an earlier attempt may have been dropped, so the request had no effect.
+var ErrCallExpired = newRefusal("CallExpired", "The request was signed too long ago to be told from a duplicate.")
+
+// CallKey is equal in all attempts of one call of an SDK.
+type CallKey struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is a digest of the invocation ID, the caller, the target, the headers and any XML document.
+	ID [16]byte
+	// Content is a digest of uploaded data. It is zero until the data has ended, and for all other operations.
+	Content uint64
+}
+
+// Call identifies one attempt of one call of an SDK.
+type Call struct {
+	Key CallKey `cbor:"1,keyasint"`
+	// AttemptNumber counts from 1. It is zero if the client sent none.
+	AttemptNumber uint32 `cbor:"2,keyasint,omitempty"`
+	// SignedUnixMilli is the time of the attempt by the client's clock.
+	SignedUnixMilli int64 `cbor:"3,keyasint,omitempty"`
+	// ExpiryGeneration, unless zero, is the result of a RenewCall. The attempt is valid until that generation begins.
+	ExpiryGeneration uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// RenewCall keeps a slow attempt valid and the records of its call's ID in place. The result has
+// CallExpiryGeneration. If the attempt is a duplicate, it is the call's result, with IsRepeated.
+type RenewCall struct{}
+
+// CallRecord is what a replicated state machine remembers of a finished call.
+type CallRecord[Result any] struct {
+	// AttemptMask has the bit of each attempt number that got Result.
+	AttemptMask uint64 `cbor:"1,keyasint,omitempty"`
+	Result      Result `cbor:"2,keyasint"`
+}
+
+// getAttemptBit returns zero, which is never a repeated attempt, for a missing number and for one above 64.
+func (c *Call) getAttemptBit() uint64 { return 1 << (c.AttemptNumber - 1) }
+
+// IsRetriedBy reports whether call, which has the record's key, is another attempt of the recorded call.
+// A repeated attempt number starts a new call: forked processes of some SDKs draw the same invocation IDs.
+func (r *CallRecord[Result]) IsRetriedBy(call *Call) bool {
+	return r.AttemptMask&call.getAttemptBit() == 0
+}
+
+// AddAttempt adds call to the record, which the caller then stores in window.Generation.
+// nowUnixMilli, here and in IsExpired, must not be behind the true time.
+func (r *CallRecord[Result]) AddAttempt(call *Call, window *CallWindow, nowUnixMilli int64) {
+	r.AttemptMask |= call.getAttemptBit()
+	// A gateway with a fast clock accepts signing times that would put the fence out of reach.
+	window.LatestUnixMilli = min(max(window.LatestUnixMilli, call.SignedUnixMilli), nowUnixMilli+maxCallAge.Milliseconds())
+}
+
+// CallWindow describes the call records of a state machine, which keeps the current and the previous generation.
+//
+// Dropping a generation raises a fence past its signing times, and an attempt behind the fence is refused. That
+// compares only clients' clocks. The nodes' time decides when to drop, so that timely attempts are not refused.
+type CallWindow struct {
+	Generation uint64 `cbor:"1,keyasint,omitempty"`
+	// LatestUnixMilli is the latest recorded signing time, and PreviousUnixMilli its value when Generation began.
+	LatestUnixMilli   int64 `cbor:"2,keyasint,omitempty"`
+	PreviousUnixMilli int64 `cbor:"3,keyasint,omitempty"`
+	FenceUnixMilli    int64 `cbor:"4,keyasint,omitempty"`
+	PostponedCount    int   `cbor:"5,keyasint,omitempty"`
+}
+
+// ListGenerations returns the generations that may have records, newest first.
+func (w *CallWindow) ListGenerations() [2]uint64 { return [2]uint64{w.Generation, w.Generation - 1} }
+
+// IsExpired reports whether the record of another attempt of call may have been dropped.
+func (w *CallWindow) IsExpired(call *Call, nowUnixMilli int64) bool {
+	if call.ExpiryGeneration != 0 {
+		return call.ExpiryGeneration <= w.Generation
+	}
+	// A fence in the future means that the clocks were set back. It would refuse every client.
+	return call.SignedUnixMilli < w.FenceUnixMilli && w.FenceUnixMilli <= nowUnixMilli
+}
+
+// Rotate begins a new generation, unless the previous one is too recent to drop.
+// If it returns true, the caller deletes the records of that one.
+func (w *CallWindow) Rotate(nowUnixMilli int64) (droppedGeneration uint64, isRotated bool) {
+	fence := w.PreviousUnixMilli + maxRetryDelay.Milliseconds()
+	if fence > nowUnixMilli-maxCallAge.Milliseconds() && w.PostponedCount < maxPostponedRotations {
+		w.PostponedCount++
+		return 0, false
+	}
+	w.Generation, w.PreviousUnixMilli, w.FenceUnixMilli, w.PostponedCount = w.Generation+1, w.LatestUnixMilli, fence, 0
+	return w.Generation - 2, true
+}

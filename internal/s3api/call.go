@@ -1,0 +1,81 @@
+package s3api
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// newCall identifies the request by the ID that an SDK gives each call, or returns nil if it has none.
+// Any XML document must have been read.
+func (r *request) newCall() *object.Call {
+	invocationID := r.getHeader("Amz-Sdk-Invocation-Id")
+	if invocationID == "" {
+		return nil
+	}
+	seed := append(make([]byte, 0, 512), r.documentMD5[:]...)
+	seed = appendFields(seed, r.accessKey.ID, r.route.name, r.bucketName, r.key, invocationID,
+		r.query.Get("versionId"), r.query.Get("uploadId"), r.query.Get("partNumber"))
+	names := make([]string, 0, 8)
+	for name := range r.http.Header {
+		if isArgumentHeader(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		seed = appendFields(appendFields(seed, name), r.http.Header[name]...)
+	}
+	digest := sha256.Sum256(seed)
+	return &object.Call{
+		Key:             object.CallKey{ID: [16]byte(digest[:])},
+		AttemptNumber:   parseAttemptNumber(r.getHeader("Amz-Sdk-Request")),
+		SignedUnixMilli: r.signedTime.UnixMilli(),
+	}
+}
+
+// isPossibleRetry reports whether the request belongs to a call and is not known to be its first attempt.
+func (r *request) isPossibleRetry() bool {
+	call := r.newCall()
+	return call != nil && call.AttemptNumber != 1
+}
+
+func appendFields(seed []byte, fields ...string) []byte {
+	seed = binary.AppendUvarint(seed, uint64(len(fields)))
+	for _, field := range fields {
+		seed = append(binary.AppendUvarint(seed, uint64(len(field))), field...)
+	}
+	return seed
+}
+
+// isArgumentHeader reports whether the header with the canonical name changes the effect of a request.
+// An SDK or a proxy may change any other header between attempts.
+func isArgumentHeader(name string) bool {
+	for _, prefix := range [...]string{
+		"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires", "If-",
+		aclHeader, algorithmHeader, checksumTypeHeader, copySourceHeader, prefixDepthHeader,
+		"X-Amz-Bucket-", "X-Amz-Bypass-", "X-Amz-If-", "X-Amz-Meta", "X-Amz-Mp-", "X-Amz-Object-Lock-", "X-Amz-Tagging",
+	} {
+		if strings.HasPrefix(name, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// parseAttemptNumber returns the number in a header such as "ttl=20270108T120000Z; attempt=2; max=3", or zero.
+func parseAttemptNumber(header string) uint32 {
+	for field := range strings.SplitSeq(header, ";") {
+		name, value, _ := strings.Cut(field, "=")
+		if strings.EqualFold(strings.TrimSpace(name), "attempt") {
+			if number, err := strconv.ParseUint(strings.TrimSpace(value), 10, 32); err == nil {
+				return uint32(number)
+			}
+		}
+	}
+	return 0
+}

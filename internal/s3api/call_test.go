@@ -1,0 +1,37 @@
+package s3api
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyArgumentHeadersDistinguishCalls(t *testing.T) {
+	f := newFixture(t)
+	headers := []string{"If-None-Match", "*", "amz-sdk-invocation-id", "1"}
+	f.requireSuccess("PUT", "/photos/a", "data", append(headers, "amz-sdk-request", "attempt=1")...)
+	f.requireSuccess("PUT", "/photos/a", "data", append(headers, "amz-sdk-request", "attempt=2", "x-amz-user-agent", "other")...)
+	f.requireCode("PreconditionFailed", "PUT", "/photos/a", "data", append(headers, "amz-sdk-request", "attempt=3", "x-amz-meta-name", "other")...)
+}
+
+func TestPlusInCopySourceIsASpace(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a%20b", "space")
+	f.requireSuccess("PUT", "/photos/a%2Bb", "plus")
+	for source, expected := range map[string]string{"a+b": "space", "a%20b": "space", "a%2Bb": "plus"} {
+		f.requireSuccess("PUT", "/photos/copy", "", copySourceHeader, "photos/"+source)
+		f.requireContents("copy", expected)
+	}
+}
+
+func FuzzParseAttemptNumber(f *testing.F) {
+	f.Add(uint32(2), "max=3")
+	f.Add(uint32(0), "attempt=99999999999;=")
+	f.Fuzz(func(t *testing.T, number uint32, text string) {
+		require.Equal(t, number, parseAttemptNumber(fmt.Sprintf("ttl=20270108T120000Z; attempt=%d;%s", number, text)))
+		if parsed := parseAttemptNumber(text); parsed != 0 {
+			require.Contains(t, text, fmt.Sprint(parsed))
+		}
+	})
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	// callGenerationEpochs is the number of epochs between rotations of the call records. It is just enough for
+	// object.CallWindow.Rotate not to postpone while the clients' clocks are right.
+	callGenerationEpochs = 32
+	// maxRenewedRecordCount bounds the work of a RenewCall. Only colliding invocation IDs give an ID several records.
+	maxRenewedRecordCount = 16
+)
+
+type callRow = object.CallRecord[object.Result]
+
+// executeCall executes the command unless another attempt of the client's call has a result.
+func (t *transaction) executeCall() *object.Result {
+	command, call := t.command, t.command.Call
+	if call == nil || t.state.Version < cluster.Version2 {
+		return t.execute()
+	}
+	var row callRow
+	isRetry := t.getCall(call.Key, &row) && row.IsRetriedBy(call)
+	result := &object.Result{}
+	switch {
+	case isRetry:
+		*result = row.Result
+		result.IsRepeated = true
+	case t.state.Calls.IsExpired(call, command.UnixMilli):
+		return newFailure(object.ErrCallExpired)
+	case command.FailCall != nil:
+		result.Error = command.FailCall
+	case command.RenewCall == nil:
+		result = t.execute()
+	}
+	if command.RenewCall != nil {
+		result.CallExpiryGeneration = t.renewCall(call.Key)
+	} else if isFinal(result) {
+		if !isRetry {
+			row = callRow{Result: *result}
+		}
+		row.AddAttempt(call, &t.state.Calls, command.UnixMilli)
+		t.setCall(call.Key, &row)
+	}
+	return result
+}
+
+// renewCall moves the records with the ID of key into the current generation, whatever their content, and returns
+// the generation that drops them.
+func (t *transaction) renewCall(key object.CallKey) (expiryGeneration uint64) {
+	prefix, recordCount := t.makeCallPrefix(t.state.Calls.Generation-1, key), 0
+	for rowKey := range t.scan(prefix, nil) {
+		var row callRow
+		if key.Content = binary.BigEndian.Uint64(rowKey[len(prefix):]); t.getCall(key, &row) {
+			t.setCall(key, &row)
+		}
+		if recordCount++; recordCount == maxRenewedRecordCount {
+			break
+		}
+	}
+	return t.state.Calls.Generation + 2
+}
+
+// addCopyDigests adds to result what the retry of a copy cannot compute again, because its source may have changed.
+func (t *transaction) addCopyDigests(result *object.Result, etag string, checksum object.Checksum) *object.Result {
+	if call := t.command.Call; call != nil && call.Key.Content == 0 && t.state.Version >= cluster.Version2 {
+		result.ETag, result.Checksum = etag, checksum
+	}
+	return result
+}
+
+func (v *view) makeCallPrefix(generation uint64, key object.CallKey) []byte {
+	return append(tableCall.makeKey(v.shard, generation), key.ID[:]...)
+}
+
+func (t *transaction) getCall(key object.CallKey, row *callRow) bool {
+	for _, generation := range t.state.Calls.ListGenerations() {
+		rowKey := appendNumbers(t.makeCallPrefix(generation, key), key.Content)
+		if t.callFilters[generation].mayContain(rowKey) && t.get(rowKey, row) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *transaction) setCall(key object.CallKey, row *callRow) {
+	rowKey := appendNumbers(t.makeCallPrefix(t.state.Calls.Generation, key), key.Content)
+	t.callFilters[t.state.Calls.Generation].add(rowKey)
+	t.set(rowKey, row)
+}
+
+// rotateCalls runs at the start of each epoch.
+func (t *transaction) rotateCalls() {
+	if t.state.Version < cluster.Version2 || t.state.Epoch%callGenerationEpochs != 0 {
+		return
+	}
+	if dropped, isRotated := t.state.Calls.Rotate(t.command.UnixMilli); isRotated {
+		t.deletePrefix(tableCall.makeKey(t.shard, dropped))
+		delete(t.callFilters, dropped)
+		t.callFilters[t.state.Calls.Generation] = &keyFilter{}
+	}
+}
+
+// callFilters has a filter for each generation of call records of which the machine has seen every row.
+type callFilters map[uint64]*keyFilter
+
+// loadCallFilters returns filters for the generations that have no rows yet.
+func (v *view) loadCallFilters(window *object.CallWindow) callFilters {
+	filters := callFilters{}
+	for _, generation := range window.ListGenerations() {
+		if !v.getFirst(tableCall.makeKey(v.shard, generation), nil, nil) {
+			filters[generation] = &keyFilter{}
+		}
+	}
+	return filters
+}

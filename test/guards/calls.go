@@ -1,0 +1,35 @@
+package main
+
+func listCallGuards() []guard {
+	property := namePackageTest("shard", "TestCallTakesEffectOnceWhateverTheDelaysAndClocks")
+	return []guard{
+		{"I10", "a repeated attempt number starts a new call",
+			"internal/object/call.go", "r.AttemptMask&call.getAttemptBit() == 0", "true",
+			nameScenario("TestRepeatedAttemptNumberStartsANewCall")},
+		{"I10", "an attempt behind the fence is refused",
+			"internal/object/call.go", "call.SignedUnixMilli < w.FenceUnixMilli", "false", property},
+		{"I10", "records outlive the signatures of a fast client",
+			"internal/object/call.go", "w.PostponedCount < maxPostponedRotations", "false", property},
+		{"I10", "a missed renewal expires an attempt",
+			"internal/object/call.go", "call.ExpiryGeneration <= w.Generation", "false",
+			namePackageTest("gateway", "TestAttemptInAPausedGatewayIsFenced")},
+		{"I10", "a renewal keeps the records of its call",
+			"internal/shard/call.go", "t.setCall(key, &row)", "",
+			namePackageTest("gateway", "TestSlowUploadOutlastsTheFenceAndIsStillRecognized")},
+		{"I10", "a copy that fails at its source asks for an earlier result",
+			"internal/s3api/copy.go", "result == nil && r.newCall() != nil", "false",
+			nameScenario("TestRetriedCopyGetsItsFirstResultWhateverTheSourceBecomes")},
+		{"I10", "the control group refuses a duplicate",
+			"internal/control/calls.go", "isFound && row.IsRetriedBy(c.Call)", "false",
+			nameScenario("TestLateAttemptOfABucketSettingChangesNothing")},
+		{"I10", "a DeleteBucket call deletes only the bucket that it first found",
+			"internal/gateway/buckets.go", "targetID != bucket.ID", "targetID == 0",
+			nameScenario("TestLateAttemptNeitherCreatesNorDeletesAnotherBucket")},
+		{"P1", "a metadata self-copy keeps the current tags",
+			"internal/shard/put.go", "operation.KeepsTags && t.state.Version >= cluster.Version2", "false",
+			nameScenario("TestSelfCopyKeepsConcurrentlyAcknowledgedTags")},
+		{"P1", "a self-copy into a new version keeps the current tags",
+			"internal/shard/put.go", "isSelfCopy && operation.KeepsTags", "false",
+			nameScenario("TestSelfCopyKeepsConcurrentlyAcknowledgedTags")},
+	}
+}

@@ -1,0 +1,240 @@
+package scenarios
+
+import (
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+// sdkCall is one call of an SDK, whose attempts share an invocation ID.
+type sdkCall struct {
+	*fixture
+	request simcluster.Request
+}
+
+// newCall returns a call with a new invocation ID. headers alternates names and values.
+func (f *fixture) newCall(method, target, body string, headers ...string) *sdkCall {
+	header := http.Header{"Amz-Sdk-Invocation-Id": {fmt.Sprintf("%x", makeBody(16))}}
+	for index := 0; index < len(headers); index += 2 {
+		header.Set(headers[index], headers[index+1])
+	}
+	return &sdkCall{f, simcluster.Request{Method: method, Target: target, Header: header, Body: []byte(body)}}
+}
+
+// sendAttempt sends each attempt number to another machine. It returns status 0 if there is no complete response.
+func (c *sdkCall) sendAttempt(number int) *simcluster.Response {
+	request := c.request
+	request.Header = request.Header.Clone()
+	request.Header.Set("Amz-Sdk-Request", fmt.Sprintf("attempt=%d; max=5", number))
+	response, err := c.GetMachine(number%3).SendS3Request(c.t.Context(), request)
+	if err != nil {
+		return &simcluster.Response{Body: []byte(err.Error())}
+	}
+	return response
+}
+
+func (c *sdkCall) requireAttempt(number, expectedStatus int) *simcluster.Response {
+	c.t.Helper()
+	response := c.sendAttempt(number)
+	require.Equal(c.t, expectedStatus, response.Status, "attempt %d of %s %s: %s", number, c.request.Method, c.request.Target, response.Body)
+	return response
+}
+
+func (f *fixture) setVersioningStatus(status string) {
+	document := "<VersioningConfiguration><Status>" + status + "</Status></VersioningConfiguration>"
+	f.newCall(http.MethodPut, "/bucket?versioning", document).requireAttempt(1, http.StatusOK)
+}
+
+func (f *fixture) fetchText(target string) string {
+	f.t.Helper()
+	return string(f.newCall(http.MethodGet, target, "").requireAttempt(1, http.StatusOK).Body)
+}
+
+func TestRepeatedAttemptNumberStartsANewCall(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		put, deletion := f.newCall(http.MethodPut, "/bucket/key", ""), f.newCall(http.MethodDelete, "/bucket/key", "")
+		for _, body := range []string{"A", "B", "A"} {
+			put.request.Body = []byte(body)
+			put.requireAttempt(1, http.StatusOK)
+			require.Equal(t, body, f.fetchText("/bucket/key"))
+		}
+		creation, removal := f.newCall(http.MethodPut, "/other", ""), f.newCall(http.MethodDelete, "/other", "")
+		for range 2 {
+			put.requireAttempt(1, http.StatusOK)
+			deletion.requireAttempt(1, http.StatusNoContent)
+			f.requireStatus(http.StatusNotFound, f.GetMachine(0), http.MethodGet, "key", nil)
+			creation.requireAttempt(1, http.StatusOK)
+			require.Contains(t, f.fetchText("/"), "other")
+			removal.requireAttempt(1, http.StatusNoContent)
+			require.NotContains(t, f.fetchText("/"), "other")
+		}
+	})
+}
+
+// The machine of the late attempts has a clock that stopped with them, so it accepts their signatures at any time.
+func TestLateAttemptChangesNothingAfterAnyDelay(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		signedTime := time.Now()
+		put, deletion := f.newCall(http.MethodPut, "/bucket/key", "old"), f.newCall(http.MethodDelete, "/bucket/key", "")
+		put.requireAttempt(2, http.StatusOK)
+		deletion.requireAttempt(2, http.StatusNoContent)
+		f.putObject(f.GetMachine(0), "key", objectSize)
+
+		time.Sleep(400 * time.Second)
+		put.requireAttempt(1, http.StatusOK)
+		deletion.requireAttempt(1, http.StatusNoContent)
+		f.requireObject(f.GetMachine(0), "key")
+
+		time.Sleep(65 * time.Minute)
+		f.GetMachine(1).SetClockOffset(-time.Since(signedTime))
+		require.Contains(t, string(put.requireAttempt(4, http.StatusServiceUnavailable).Body), "signed too long ago")
+		deletion.requireAttempt(4, http.StatusServiceUnavailable)
+		f.requireObject(f.GetMachine(0), "key")
+		f.GetMachine(1).SetClockOffset(-15 * time.Minute)
+		f.newCall(http.MethodDelete, "/bucket/key", "").requireAttempt(1, http.StatusNoContent)
+	})
+}
+
+func TestRetriedCopyGetsItsFirstResultWhateverTheSourceBecomes(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 3}, func(t *testing.T, f *fixture) {
+		f.setVersioningStatus("Enabled")
+		var upload struct {
+			ID string `xml:"UploadId"`
+		}
+		require.NoError(t, xml.Unmarshal(f.requireStatus(http.StatusOK, f.GetMachine(0), http.MethodPost, "copy?uploads", nil).Body, &upload))
+		for _, target := range []string{"/bucket/copy", "/bucket/source", "/bucket/copy?partNumber=1&uploadId=" + upload.ID} {
+			etag := f.requireStatus(http.StatusOK, f.GetMachine(0), http.MethodPut, "source", []byte("first")).Header.Get("ETag")
+			headers := []string{"X-Amz-Copy-Source", "bucket/source", "X-Amz-Metadata-Directive", "REPLACE"}
+			calls := []*sdkCall{
+				f.newCall(http.MethodPut, target, "", headers...),
+				f.newCall(http.MethodPut, target, "", append(headers, "X-Amz-Copy-Source-If-Match", etag)...),
+			}
+			expected := []*simcluster.Response{calls[0].requireAttempt(2, http.StatusOK), calls[1].requireAttempt(2, http.StatusOK)}
+			// Attempt 1 reads the source before it learns of attempt 2, and attempt 3 asks first.
+			for _, number := range []int{1, 3} {
+				if f.putObject(f.GetMachine(0), "source", objectSize); number == 3 {
+					f.deleteObject(f.GetMachine(0), "source")
+				}
+				versions := f.fetchText("/bucket?versions")
+				for index, call := range calls {
+					actual := call.requireAttempt(number, http.StatusOK)
+					require.Equal(t, string(expected[index].Body), string(actual.Body))
+					require.Equal(t, expected[index].Header.Get("X-Amz-Version-Id"), actual.Header.Get("X-Amz-Version-Id"))
+				}
+				require.Equal(t, versions, f.fetchText("/bucket?versions"))
+			}
+		}
+		failed := f.newCall(http.MethodPut, "/bucket/failed", "", "X-Amz-Copy-Source", "bucket/source")
+		failed.requireAttempt(2, http.StatusNotFound)
+		f.putObject(f.GetMachine(0), "source", objectSize)
+		failed.requireAttempt(1, http.StatusNotFound)
+		f.requireObject(f.GetMachine(0), "failed")
+	})
+}
+
+func TestOverlappingAttemptsOfASlowCopyCreateOneVersion(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.setVersioningStatus("Enabled")
+		f.putObject(f.GetMachine(0), "source", 1<<20)
+		for _, m := range f.ListMachines() {
+			m.SetInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
+				if volume == simcluster.VolumeBodies && operation == disktest.OpSync {
+					time.Sleep(time.Second)
+				}
+				return nil
+			})
+		}
+		call := f.newCall(http.MethodPut, "/bucket/copy", "", "X-Amz-Copy-Source", "bucket/source")
+		responses := async.Map([]int{1, 2}, func(number int) *simcluster.Response {
+			time.Sleep(time.Duration(number) * 10 * time.Second)
+			return call.sendAttempt(number)
+		})
+		require.Contains(t, string(responses[0].Body), "  <CopyObjectResult")
+		require.Contains(t, string(responses[1].Body), "Another attempt created version")
+		require.Equal(t, responses[0].Header.Get("X-Amz-Version-Id"), call.requireAttempt(3, http.StatusOK).Header.Get("X-Amz-Version-Id"))
+		require.Equal(t, 1, strings.Count(f.fetchText("/bucket?versions&prefix=copy"), "<Version>"))
+	})
+}
+
+func TestLateAttemptOfABucketSettingChangesNothing(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		for _, setting := range []struct{ name, format, oldValue, newValue string }{
+			{"acl", "", "public-read", "private"},
+			{"tagging", "<Tagging><TagSet><Tag><Key>k</Key><Value>%s</Value></Tag></TagSet></Tagging>", "old", "new"},
+			{"cors", "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>%s</AllowedMethod></CORSRule></CORSConfiguration>", "PUT", "GET"},
+			{"lifecycle", "<LifecycleConfiguration><Rule><ID>r</ID><Filter/><Status>Enabled</Status><Expiration><Days>%s</Days></Expiration></Rule></LifecycleConfiguration>", "1", "90"},
+			{"versioning", "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>", "Suspended", "Enabled"},
+		} {
+			target := "/bucket?" + setting.name
+			newSettingCall := func(value string) *sdkCall {
+				if setting.format == "" {
+					return f.newCall(http.MethodPut, target, "", "X-Amz-Acl", value)
+				}
+				return f.newCall(http.MethodPut, target, fmt.Sprintf(setting.format, value))
+			}
+			late := newSettingCall(setting.oldValue)
+			status := late.sendAttempt(2).Status
+			require.Contains(t, []int{http.StatusOK, http.StatusNoContent}, status)
+			oldDocument := f.fetchText(target)
+			newSettingCall(setting.newValue).requireAttempt(1, status)
+			late.requireAttempt(1, status)
+			require.NotEqual(t, oldDocument, f.fetchText(target))
+		}
+	})
+}
+
+func TestLateAttemptNeitherCreatesNorDeletesAnotherBucket(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		creation, deletion := f.newCall(http.MethodPut, "/other", ""), f.newCall(http.MethodDelete, "/other", "")
+		publication := f.newCall(http.MethodPut, "/other?acl", "", "X-Amz-Acl", "public-read")
+		redundantCreation, failedDeletion := f.newCall(http.MethodPut, "/other", ""), f.newCall(http.MethodDelete, "/other", "")
+		creation.requireAttempt(2, http.StatusOK)
+		redundantCreation.requireAttempt(2, http.StatusOK)
+		publication.requireAttempt(2, http.StatusOK)
+		creation.requireAttempt(3, http.StatusOK)
+		deletion.requireAttempt(2, http.StatusNoContent)
+		deletion.requireAttempt(3, http.StatusNoContent)
+		failedDeletion.requireAttempt(2, http.StatusNotFound)
+
+		creation.requireAttempt(1, http.StatusOK)
+		redundantCreation.requireAttempt(1, http.StatusConflict)
+		require.NotContains(t, f.fetchText("/"), "other")
+		f.newCall(http.MethodPut, "/other", "").requireAttempt(1, http.StatusOK)
+		deletion.requireAttempt(1, http.StatusNoContent)
+		failedDeletion.requireAttempt(1, http.StatusNotFound)
+		publication.requireAttempt(1, http.StatusOK)
+		require.NotContains(t, f.fetchText("/other?acl"), "AllUsers")
+	})
+}
+
+// Each round starts the tagging a little later.
+func TestSelfCopyKeepsConcurrentlyAcknowledgedTags(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.putObject(f.GetMachine(0), "key", objectSize)
+		for _, status := range []string{"Suspended", "Enabled"} {
+			f.setVersioningStatus(status)
+			for round := range 20 {
+				selfCopy := f.newCall(http.MethodPut, "/bucket/key", "", "X-Amz-Copy-Source", "bucket/key", "X-Amz-Metadata-Directive", "REPLACE")
+				var copyStatus int
+				var requests sync.WaitGroup
+				requests.Go(func() { copyStatus = selfCopy.sendAttempt(1).Status })
+				time.Sleep(time.Duration(round) * 100 * time.Microsecond)
+				tag := fmt.Sprintf("<Tag><Key>%s</Key><Value>%d</Value></Tag>", status, round)
+				f.newCall(http.MethodPut, "/bucket/key?tagging", "<Tagging><TagSet>"+tag+"</TagSet></Tagging>").requireAttempt(1, http.StatusOK)
+				requests.Wait()
+				require.Equal(t, http.StatusOK, copyStatus)
+				require.Contains(t, f.fetchText("/bucket/key?tagging"), tag)
+			}
+		}
+	})
+}
