@@ -29,7 +29,7 @@ const (
 	// ErrDuplicateName means that a node at another address has this node's name.
 	ErrDuplicateName
 	// ErrNodeReplaced means that this node's data directory belongs to an incarnation that may not return.
-	// The node must set the directory aside and restart empty.
+	// The node must quarantine the directory and restart empty.
 	ErrNodeReplaced
 	// ErrNodeRemoved means that the operator removed this node. It must stop.
 	ErrNodeRemoved

@@ -84,9 +84,9 @@ func (f *manifestFile) Sync() error {
 	return f.fileSystem.Remove(previousPath)
 }
 
-// verifyManifests returns ErrCorrupt if a manifest in directory differs from one of its checksums. Otherwise it
-// removes the checksums, because Pebble starts a new manifest and may reuse the name of an unfinished one.
-func verifyManifests(fileSystem vfs.FS, directory string) error {
+// verifyManifests returns ErrCorrupt if a manifest in directory differs from one of its checksums. Otherwise, unless
+// isReadOnly, it removes them, because Pebble starts a new manifest and may reuse the name of an unfinished one.
+func verifyManifests(fileSystem vfs.FS, directory string, isReadOnly bool) error {
 	names, err := fileSystem.List(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -101,7 +101,7 @@ func verifyManifests(fileSystem vfs.FS, directory string) error {
 			err = errors.Join(err, verifyManifest(fileSystem, fileSystem.PathJoin(directory, manifestName), size, checksum))
 		}
 	}
-	if err != nil || len(checksumPaths) == 0 {
+	if err != nil || isReadOnly || len(checksumPaths) == 0 {
 		return err
 	}
 	for _, path := range checksumPaths {

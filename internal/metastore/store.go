@@ -4,9 +4,7 @@ package metastore
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -15,9 +13,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/codec"
 )
-
-// corruptionFlagName names the file that keeps a database from opening again after a read found it corrupt.
-const corruptionFlagName = "CORRUPT"
 
 var (
 	// ErrNewerFormat means that the database was written by a later release.
@@ -45,13 +40,35 @@ type Store struct {
 	// Options are those that the database was opened with.
 	Options   *pebble.Options
 	Directory string
+
+	corruption corruptionReport
 }
 
 // Open opens or creates the database.
 func Open(config Config) (*Store, error) {
+	if _, err := config.FileSystem.Stat(config.FileSystem.PathJoin(config.Directory, corruptionFlagName)); err == nil {
+		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, ErrCorrupt)
+	}
+	store, err := openDatabase(config, false)
+	if err != nil {
+		return nil, err
+	}
+	if err = store.checkFormat(); err != nil && store.IsCorrupt() {
+		err = errors.Join(ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
+// openDatabase with isSalvage opens for reading only, and accepts absent and truncated tables.
+func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	logger := pebbleLogger{config.Logger, config.OnFatalError}
 	options := &pebble.Options{
 		Logger:                      logger,
+		ReadOnly:                    isSalvage,
+		DisableConsistencyCheck:     isSalvage,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.MemoryBytes,
 		MemTableSize:                uint64(min(max(config.MemoryBytes/8, 256<<10), 8<<20)),
@@ -62,11 +79,7 @@ func Open(config Config) (*Store, error) {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
-	flagPath := config.FileSystem.PathJoin(config.Directory, corruptionFlagName)
-	if _, err := config.FileSystem.Stat(flagPath); err == nil {
-		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, ErrCorrupt)
-	}
-	if err := verifyManifests(config.FileSystem, config.Directory); err != nil {
+	if err := verifyManifests(config.FileSystem, config.Directory, isSalvage); err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	logs, err := loadLogRecords(config.FileSystem, config.Directory)
@@ -74,12 +87,11 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	options.FS = guardedFileSystem{logs}
+	store := &Store{Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)}}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-		flag, err := config.FileSystem.Create(flagPath, vfs.WriteCategoryUnspecified)
-		if err == nil {
-			err = flag.Close()
+		if !isSalvage {
+			store.ReportCorruption(fmt.Errorf("%s: %w", info.Path, info.Details))
 		}
-		logger.Fatalf("%s is corrupt; a restart sets the metadata aside: %v", info.Path, errors.Join(info.Details, err))
 	}}
 	options.EventListener.WALCreated = func(info pebble.WALCreateInfo) {
 		if info.Err != nil {
@@ -90,25 +102,14 @@ func Open(config Config) (*Store, error) {
 		}
 	}
 	options.EnsureDefaults()
-	database, err := pebble.Open(config.Directory, options)
+	store.DB, err = pebble.Open(config.Directory, options)
 	if isDamage(err) {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
-	store := &Store{DB: database, Options: options, Directory: config.Directory}
-	if err := store.checkFormat(); err != nil {
-		return nil, errors.Join(err, database.Close())
-	}
 	return store, nil
-}
-
-// isDamage reports whether an error of pebble.Open is caused by the content of the directory.
-// Pebble does not mark a missing file or a truncated table as corruption, and has no error value for the latter.
-func isDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
-		err != nil && strings.Contains(err.Error(), "object size mismatch")
 }
 
 // GetRow decodes the value of key into row and reports whether the key exists. A nil row skips decoding.

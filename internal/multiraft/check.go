@@ -69,7 +69,7 @@ func (h *Host) handleProbe(ctx context.Context, _ cluster.NodeID, request *probe
 	group := h.GetGroup(request.Group)
 	if group == nil {
 		// A replica that is created later runs the check itself.
-		return &probeAnswer{IsFenced: request.FenceTerm != 0}, nil
+		return &probeAnswer{IsFenced: request.FenceTerm != 0, IsRolledBack: h.hasLostReplicas}, nil
 	}
 	return callInGroup(ctx, group, func() *probeAnswer {
 		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)

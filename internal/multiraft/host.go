@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -80,6 +81,8 @@ type Host struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	// hasLostReplicas means that the node may have had a replica of a group of which it has no row.
+	hasLostReplicas bool
 
 	// creations holds leaders' messages for replicas that do not exist yet. On overflow they are dropped.
 	creations chan envelope
@@ -132,6 +135,9 @@ func (h *Host) load() error {
 	if err != nil {
 		return err
 	}
+	if h.hasLostReplicas, err = metastore.GetRow(h.config.Metadata, makeLostReplicasKey(), nil); err != nil {
+		return err
+	}
 	if err := h.resetSnapshotDirectory(); err != nil {
 		return err
 	}
@@ -182,16 +188,16 @@ func (h *Host) ListGroups() []*Group {
 func (h *Host) RunForEachGroup(ctx context.Context, run func(context.Context, *Group)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	started := map[cluster.GroupID]cluster.ReplicaID{}
+	started := map[cluster.GroupID]context.Context{}
 	for {
 		h.mutex.RLock()
 		groupAdded := h.groupAdded
 		h.mutex.RUnlock()
 		for _, group := range h.ListGroups() {
-			if started[group.id] == group.replica {
+			if started[group.id] == group.ctx {
 				continue
 			}
-			started[group.id] = group.replica
+			started[group.id] = group.ctx
 			calls.Go(func() {
 				groupCtx, cancel := context.WithCancel(group.ctx)
 				defer cancel()
@@ -245,6 +251,11 @@ func (h *Host) syncMetadata() error { return h.config.Metadata.LogData(nil, pebb
 func (h *Host) requireNoError(err error) {
 	if err == nil {
 		return
+	}
+	if pebble.IsCorruptionError(err) {
+		// Only this goroutine ends. The node closes its components and salvages the database.
+		h.config.Metadata.ReportCorruption(err)
+		runtime.Goexit()
 	}
 	err = fmt.Errorf("raft storage: %w", err)
 	if h.config.OnFatalError != nil {

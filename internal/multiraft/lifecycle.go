@@ -87,10 +87,12 @@ func (h *Host) createReplica(id cluster.GroupID, replica cluster.ReplicaID, writ
 		if err != nil || replica.Generation() <= destroyedGeneration {
 			return err
 		}
+		// Only a replica that an operator's recovery creates is known not to be one whose rows were lost.
+		isRolledBack := h.hasLostReplicas && (writeState == nil || replica.Generation() == 1)
 		batch := h.config.Metadata.NewBatch()
 		defer batch.Close()
-		err = errors.Join(setRow(batch, id, rowReplica, replica), setRow(batch, id, rowCheck, checkRow{}))
-		if err == nil && writeState != nil {
+		err = errors.Join(setRow(batch, id, rowReplica, replica), setRow(batch, id, rowCheck, checkRow{IsRolledBack: isRolledBack}))
+		if err == nil && writeState != nil && !isRolledBack {
 			err = writeState(batch)
 		}
 		if err == nil {
@@ -100,18 +102,23 @@ func (h *Host) createReplica(id cluster.GroupID, replica cluster.ReplicaID, writ
 		if err != nil {
 			return fmt.Errorf("create replica %s of group %s: %w", replica, id, err)
 		}
-		group, err := loadGroup(h, id)
-		if err != nil {
-			return err
-		}
-		h.mutex.Lock()
-		h.groups[id] = group
-		close(h.groupAdded)
-		h.groupAdded = make(chan struct{})
-		h.mutex.Unlock()
-		group.start()
-		return nil
+		return h.startReplica(id)
 	})
+}
+
+// startReplica runs the stored replica of id in place of a stopped one, if any. The caller holds h.lifecycle.
+func (h *Host) startReplica(id cluster.GroupID) error {
+	group, err := loadGroup(h, id)
+	if err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	h.groups[id] = group
+	close(h.groupAdded)
+	h.groupAdded = make(chan struct{})
+	h.mutex.Unlock()
+	group.start()
+	return nil
 }
 
 // destroyReplica deletes the log and the state of a removed replica. The caller holds h.lifecycle.
@@ -122,13 +129,7 @@ func (h *Host) destroyReplica(group *Group) error {
 	h.mutex.Unlock()
 	batch := h.config.Metadata.NewBatch()
 	defer batch.Close()
-	for _, space := range []metastore.Space{metastore.SpaceGroup, metastore.SpaceLog, metastore.SpaceState} {
-		prefix := space.MakeGroupKey(group.id)
-		if err := batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil); err != nil {
-			return err
-		}
-	}
-	if err := setRow(batch, group.id, rowTombstone, group.replica.Generation()); err != nil {
+	if err := errors.Join(deleteReplicaRows(batch, group.id), setRow(batch, group.id, rowTombstone, group.replica.Generation())); err != nil {
 		return err
 	}
 	group.logger.Info("destroying a removed replica")

@@ -40,14 +40,19 @@ func (h *Host) resetSnapshotDirectory() error {
 func (h *Host) createTable() (path string, writer *sstable.Writer, err error) {
 	store := h.config.Metadata
 	path = store.Options.FS.PathJoin(h.getSnapshotDirectory(), fmt.Sprintf("%016x.sst", rand.Uint64()))
+	writer, err = createTableFile(store, path)
+	return path, writer, err
+}
+
+func createTableFile(store *metastore.Store, path string) (*sstable.Writer, error) {
 	file, err := store.Options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return "", nil, fmt.Errorf("create snapshot table: %w", err)
+		return nil, fmt.Errorf("create table: %w", err)
 	}
 	// Writing back in small steps keeps the final sync from delaying the log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: snapshotPageSize})
 	options := store.Options.MakeWriterOptions(0, store.TableFormat())
-	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
 }
 
 func (h *Host) handleSnapshotPage(ctx context.Context, from cluster.NodeID, page *snapshotPage, bodies []*buffer.Buffer) (*peer.Empty, []*buffer.Buffer, error) {

@@ -1,18 +1,20 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
 
-const metadataDirectoryName = "metadata"
+// identityFileFormat names an empty file in the metadata directory after the node ID, which so outlasts a bad block.
+const identityFileFormat = "identity.%x"
 
 // identity ties a data directory to one incarnation of one node.
 type identity struct {
@@ -20,9 +22,11 @@ type identity struct {
 	Name string         `cbor:"2,keyasint"`
 }
 
+func makeIdentityKey() []byte { return metastore.SpaceNode.MakeNamedKey("identity") }
+
 // loadIdentity returns the node's ID. New metadata gets a new one, so a wiped node never reuses a replica ID.
 func loadIdentity(store *metastore.Store, config Config) (cluster.NodeID, error) {
-	key := metastore.SpaceNode.MakeNamedKey("identity")
+	key := makeIdentityKey()
 	var stored identity
 	switch isFound, err := metastore.GetRow(store, key, &stored); {
 	case err != nil:
@@ -37,15 +41,36 @@ func loadIdentity(store *metastore.Store, config Config) (cluster.NodeID, error)
 	return stored.ID, nil
 }
 
-// setMetadataAside renames the metadata directory, so that the node starts as a new incarnation.
-// The bodies stay, and the chunk store indexes them again.
-func setMetadataAside(config Config, environment Environment, cause error) error {
-	fileSystem := environment.MetadataFileSystem
-	directory := fileSystem.PathJoin(config.DataDirectory, metadataDirectoryName)
-	destination := fmt.Sprintf("%s.suspect-%s-%04x", directory, time.Now().UTC().Format("20060102T150405Z"), rand.N(1<<16))
-	config.Logger.Warn("setting the metadata aside and rejoining as a new incarnation", "directory", destination, "cause", cause)
-	if err := fileSystem.Rename(directory, destination); err != nil {
-		return fmt.Errorf("set metadata aside: %w", err)
+// writeIdentityFile only logs a failure, because the node can run without the file.
+func (n *Node) writeIdentityFile(id cluster.NodeID) {
+	fileSystem := n.environment.MetadataFileSystem
+	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(n.Metadata.Directory, fmt.Sprintf(identityFileFormat, uint64(id))), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Close(), metastore.SyncDirectory(fileSystem, n.Metadata.Directory))
 	}
-	return metastore.SyncDirectory(fileSystem, config.DataDirectory)
+	if err != nil {
+		n.config.Logger.Warn("could not record the node ID beside the metadata", "error", err)
+	}
+}
+
+// salvageIdentity returns the node's ID, and restores its row in destination if that was unreadable.
+func (n *Node) salvageIdentity(destination *metastore.Store) (cluster.NodeID, error) {
+	stored := identity{Name: n.config.Name}
+	if isFound, err := metastore.GetRow(destination, makeIdentityKey(), &stored); isFound || err != nil {
+		return stored.ID, err
+	}
+	names, err := n.environment.MetadataFileSystem.List(n.getDataPath(metadataDirectoryName))
+	if err != nil {
+		return 0, err
+	}
+	fileCount := 0
+	for _, name := range names {
+		if _, err := fmt.Sscanf(name, identityFileFormat, &stored.ID); err == nil {
+			fileCount++
+		}
+	}
+	if fileCount != 1 {
+		return 0, fmt.Errorf("%w: the node ID is unreadable, and %d files name one, expected 1", metastore.ErrCorrupt, fileCount)
+	}
+	return stored.ID, destination.Set(makeIdentityKey(), codec.Marshal(stored), pebble.NoSync)
 }

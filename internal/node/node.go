@@ -49,31 +49,50 @@ type Node struct {
 	closers []func() error
 }
 
-// Start opens the node's disks and starts to serve. Metadata that is corrupt, or that belongs to a replaced
-// incarnation, is set aside first.
+// Start opens the node's disks and starts to serve. It first salvages metadata that is corrupt, and quarantines
+// metadata that belongs to a replaced incarnation.
 func Start(config Config, environment Environment) (*Node, error) {
-	n, err := startOnce(config, environment)
-	if errors.Is(err, metastore.ErrCorrupt) || errors.Is(err, control.ErrNodeReplaced) {
-		if err := setMetadataAside(config, environment, err); err != nil {
+	// Salvaged metadata may turn out to be that of a replaced incarnation.
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		n := newNode(config, environment)
+		err := n.start()
+		if err == nil {
+			return n, nil
+		}
+		if !IsRestartRequired(err) || attemptCount == maxAttemptCount {
 			return nil, err
 		}
-		return startOnce(config, environment)
+		if err := n.replaceMetadata(err); err != nil {
+			return nil, err
+		}
 	}
-	return n, err
 }
 
-func startOnce(config Config, environment Environment) (*Node, error) {
+// IsRestartRequired reports whether Start resolves err, a result of Serve.
+func IsRestartRequired(err error) bool {
+	return errors.Is(err, metastore.ErrCorrupt) || errors.Is(err, control.ErrNodeReplaced)
+}
+
+func newNode(config Config, environment Environment) *Node {
 	n := &Node{
 		Registry: prometheus.NewRegistry(), config: config, environment: environment,
 		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 2),
 	}
 	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	for _, step := range []func() error{n.openMetadata, n.openTransport, n.openStorage, n.startServices, n.startServers} {
+	return n
+}
+
+func (n *Node) start() error {
+	for _, step := range []func() error{n.installSalvagedMetadata, n.openMetadata, n.openTransport, n.openStorage, n.startServices, n.startServers} {
 		if err := step(); err != nil {
-			return nil, errors.Join(err, n.Close())
+			if n.Metadata != nil && n.Metadata.IsCorrupt() {
+				err = errors.Join(metastore.ErrCorrupt, err)
+			}
+			return errors.Join(err, n.Close())
 		}
 	}
-	return n, nil
+	return nil
 }
 
 // Close stops the node immediately, without transferring its leaderships.
@@ -96,14 +115,16 @@ func (n *Node) deferClose(closeComponent func()) {
 	})
 }
 
-func (n *Node) openMetadata() (err error) {
-	fileSystem := n.environment.MetadataFileSystem
-	directory := fileSystem.PathJoin(n.config.DataDirectory, metadataDirectoryName)
-	n.Metadata, err = metastore.Open(metastore.Config{
-		FileSystem: metastore.GuardLogSyncs(fileSystem, n.environment.ExitProcess),
-		Directory:  directory, MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
+func (n *Node) makeMetadataConfig(directoryName string) metastore.Config {
+	return metastore.Config{
+		FileSystem: metastore.GuardLogSyncs(n.environment.MetadataFileSystem, n.environment.ExitProcess),
+		Directory:  n.getDataPath(directoryName), MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
 		Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
-	})
+	}
+}
+
+func (n *Node) openMetadata() (err error) {
+	n.Metadata, err = metastore.Open(n.makeMetadataConfig(metadataDirectoryName))
 	if err == nil {
 		n.closers = append(n.closers, n.Metadata.Close)
 	}
@@ -116,6 +137,7 @@ func (n *Node) openTransport() error {
 	if err != nil {
 		return err
 	}
+	n.writeIdentityFile(id)
 	n.Control, err = control.NewAgent(control.Config{
 		Metadata: n.Metadata, Clock: config.Clock, Node: id, Name: config.Name, Zone: config.Zone, IsGatewayOnly: config.IsGatewayOnly,
 		JoinAddresses: config.JoinAddresses, RepairBytesPerSecond: config.RepairBytesPerSecond, Logger: config.Logger,

@@ -63,7 +63,7 @@ func getAbsolutePath(path string) string {
 	return path
 }
 
-// runIncarnations restarts the node as a new incarnation whenever the cluster has replaced it.
+// runIncarnations restarts the node whenever the cluster has replaced it or its metadata is corrupt.
 func runIncarnations(ctx context.Context, config Config, environment Environment) error {
 	for {
 		n, err := Start(config, environment)
@@ -71,14 +71,14 @@ func runIncarnations(ctx context.Context, config Config, environment Environment
 			return err
 		}
 		config.Logger.Info("node started", "name", config.Name, "id", n.Endpoint.Node().String(), "peer", n.Endpoint.Address(), "s3", config.S3Address)
-		if err = n.Serve(ctx); !errors.Is(err, control.ErrNodeReplaced) {
+		if err = n.Serve(ctx); !IsRestartRequired(err) {
 			return err
 		}
 	}
 }
 
-// Serve waits until ctx ends or the node fails, and closes the node. After control.ErrNodeReplaced,
-// the metadata has been set aside and the caller starts the node again.
+// Serve waits until ctx ends or the node fails, and closes the node. If IsRestartRequired holds for the result,
+// the caller starts the node again.
 func (n *Node) Serve(ctx context.Context) error {
 	var err error
 	select {
@@ -86,10 +86,12 @@ func (n *Node) Serve(ctx context.Context) error {
 		n.drainAndTransferLeaderships()
 	case err = <-n.Control.Failure():
 	case err = <-n.serveErrors:
+	case err = <-n.Metadata.WatchCorruption():
+		n.config.Logger.Warn("restarting to salvage the metadata", "cause", err)
 	}
 	closeErr := n.Close()
 	if errors.Is(err, control.ErrNodeReplaced) {
-		if err := setMetadataAside(n.config, n.environment, err); err != nil {
+		if err := n.quarantineMetadata(err); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
-func TestRottedMetadataIsSetAsideAndTheNodeRejoins(t *testing.T) {
+func TestNodeSalvagesCorruptTablesWithoutExiting(t *testing.T) {
 	runCluster(t, 3, func(ctx context.Context, bed *testbed.Testbed) error {
 		generator, err := newGenerator(ctx, bed, bed.ListEndpoints(), load.DefaultMaxAttempts)
 		require.NoError(t, err)
@@ -24,18 +23,10 @@ func TestRottedMetadataIsSetAsideAndTheNodeRejoins(t *testing.T) {
 		// The restart turns the write-ahead log into a table.
 		require.NoError(t, errors.Join(node.Stop(), node.Start(ctx), node.Stop(), rotTables(node)))
 		return runUnderLoad(ctx, generator, func() error {
-			// The node exits when it reads a bad block. A second handle restarts it, since the testbed fails on any exit.
-			supervised, err := localcluster.New(bed.GetConfig())
-			require.NoError(t, err)
-			restarted := supervised.GetNode(node.Index)
-			err = waitUntil("the metadata is set aside", func() (bool, error) {
-				_ = restarted.Start(ctx)
-				time.Sleep(loadInterval)
+			return errors.Join(node.Start(ctx), waitUntil("the metadata is quarantined", func() (bool, error) {
 				paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "metadata.suspect-*"))
 				return len(paths) > 0, err
-			})
-			restarted.Kill()
-			return errors.Join(err, node.Start(ctx), bed.VerifyHealed(ctx))
+			}), bed.VerifyHealed(ctx))
 		})
 	})
 }

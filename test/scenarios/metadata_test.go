@@ -57,10 +57,6 @@ func TestNodeWithDamagedMetadataRejoinsByItself(t *testing.T) {
 	}
 	for _, pattern := range []string{".log", ".sst", "MANIFEST-", "marker.", "OPTIONS-"} {
 		for name, damage := range damages {
-			if pattern == ".sst" && name == "rotted" {
-				// Pebble detects this damage on its own goroutine, which only a real exit can end. Package process covers it.
-				continue
-			}
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 					leader, target, lagging := f.getShardMachines()

@@ -3,7 +3,6 @@ package simcluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"runtime"
 	"strconv"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
@@ -121,7 +119,7 @@ func (p *process) run(started chan<- error) {
 		reportOnce.Do(func() { started <- cmp.Or(err, errProcessEnded) })
 		close(p.done)
 	}()
-	for isReplaced := true; isReplaced && !p.isDetached.Load(); isReplaced = errors.Is(err, control.ErrNodeReplaced) {
+	for shouldStart := true; shouldStart && !p.isDetached.Load(); shouldStart = node.IsRestartRequired(err) {
 		var n *node.Node
 		if n, err = node.Start(p.makeNodeConfig(), p.environment); err != nil {
 			return

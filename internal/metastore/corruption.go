@@ -1,0 +1,47 @@
+package metastore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// corruptionFlagName names the file that keeps a database from opening again after a read found it corrupt.
+const corruptionFlagName = "CORRUPT"
+
+// corruptionReport delivers the first corruption of a database.
+type corruptionReport struct {
+	isReported atomic.Bool
+	errors     chan error
+}
+
+// ReportCorruption durably marks the database, so that Open refuses it with ErrCorrupt and only Salvage reads it.
+// Pebble calls it for every checksum failure. The failed read still returns its error.
+func (s *Store) ReportCorruption(cause error) {
+	fileSystem := s.Options.FS
+	flag, err := fileSystem.Create(fileSystem.PathJoin(s.Directory, corruptionFlagName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(flag.Close(), SyncDirectory(fileSystem, s.Directory))
+	}
+	if !s.corruption.isReported.Swap(true) {
+		s.corruption.errors <- fmt.Errorf("%w: %w", ErrCorrupt, errors.Join(cause, err))
+	}
+}
+
+// WatchCorruption returns a channel that delivers one ErrCorrupt after ReportCorruption.
+func (s *Store) WatchCorruption() <-chan error { return s.corruption.errors }
+
+// IsCorrupt reports whether ReportCorruption was called.
+func (s *Store) IsCorrupt() bool { return s.corruption.isReported.Load() }
+
+// isDamage reports whether an error of Pebble is caused by the content of the directory.
+// Pebble does not mark a missing file or a truncated table as corruption, and has no error value for the latter.
+func isDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		errors.Is(err, pebble.ErrDBDoesNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch")
+}

@@ -1,0 +1,173 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+// A quarantine file is a Pebble table with a QuarantinedReplica under recordKey, followed by log and state rows.
+const (
+	quarantineDirectoryName = "quarantine"
+	quarantineFileSuffix    = ".sst"
+	recordKey               = "\x00"
+)
+
+// QuarantinedReplica describes the saved rows of a replica.
+type QuarantinedReplica struct {
+	FileName string          `cbor:"1,keyasint,omitempty"`
+	Node     cluster.NodeID  `cbor:"2,keyasint,omitempty"`
+	Group    cluster.GroupID `cbor:"3,keyasint,omitempty"`
+	Cause    string          `cbor:"4,keyasint,omitempty"`
+	// Unreadable are the keys of the replica whose rows the file lacks.
+	Unreadable metastore.KeyRanges `cbor:"5,keyasint,omitempty"`
+	// Membership is that at AppliedIndex. If the group's Raft rows were unreadable, it is zero,
+	// and the state is assumed to include the whole log.
+	Membership   cluster.Membership `cbor:"6,keyasint"`
+	AppliedIndex uint64             `cbor:"7,keyasint,omitempty"`
+	// The file has every entry from FirstIndex, which is at most AppliedIndex+1, through Last.
+	FirstIndex uint64  `cbor:"8,keyasint,omitempty"`
+	Last       EntryID `cbor:"9,keyasint"`
+	Term       uint64  `cbor:"10,keyasint,omitempty"`
+}
+
+// getQuarantinePath returns a path beside the database, so that its files outlast a salvage.
+func getQuarantinePath(store *metastore.Store, fileName string) string {
+	fileSystem := store.Options.FS
+	return fileSystem.PathJoin(fileSystem.PathDir(store.Directory), quarantineDirectoryName, fileName)
+}
+
+// readPositions sets the fields that describe the log. It keeps the run of consecutive entries that continues the state.
+func (r *QuarantinedReplica) readPositions(store *metastore.Store) error {
+	var state hardState
+	var truncated EntryID
+	isKnown, err := readRows(store, r.Group, namedRow{rowApplied, &r.Last}, namedRow{rowHardState, &state},
+		namedRow{rowMembership, &r.Membership}, namedRow{rowTruncated, &truncated})
+	if err != nil {
+		return err
+	}
+	r.AppliedIndex, r.FirstIndex = r.Last.Index, r.Last.Index+1
+	var runStart uint64
+	var previous EntryID
+	err = metastore.ScanPrefix(store, metastore.SpaceLog.MakeGroupKey(r.Group), func(_, value []byte) error {
+		entry := &raftpb.Entry{}
+		if err := proto.Unmarshal(value, entry); err != nil {
+			return fmt.Errorf("decode the log entry after index %d: %w", previous.Index, err)
+		}
+		id := getEntryID(entry)
+		// A row is obsolete if a snapshot or a shorter append has replaced it.
+		if id.Index <= truncated.Index || isKnown && id.Index > state.Last.Index || id.Term < previous.Term {
+			return nil
+		}
+		if id.Index != previous.Index+1 {
+			runStart = id.Index
+		}
+		if previous = id; id.Index >= r.AppliedIndex && (!isKnown || runStart <= r.AppliedIndex+1) {
+			r.FirstIndex, r.Last = runStart, id
+		}
+		return nil
+	})
+	if r.Term = max(state.Term, previous.Term, r.Last.Term); !isKnown {
+		r.AppliedIndex, r.Membership = r.Last.Index, cluster.Membership{}
+	}
+	return err
+}
+
+// saveReplica durably writes a quarantine file. The name of an unfinished one lacks quarantineFileSuffix.
+func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
+	fileSystem, directory := store.Options.FS, getQuarantinePath(store, "")
+	if err := errors.Join(finishInstall(store, record.Group), record.readPositions(store), fileSystem.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	record.FileName = fmt.Sprintf("group-%s-%s%s", record.Group, GenerateQuarantineLabel(), quarantineFileSuffix)
+	temporaryPath := getQuarantinePath(store, "unfinished")
+	writer, err := createTableFile(store, temporaryPath)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(writer.Set([]byte(recordKey), codec.Marshal(&record)),
+		metastore.ScanPrefix(store, metastore.SpaceLog.MakeGroupKey(record.Group), writer.Set),
+		metastore.ScanPrefix(store, metastore.SpaceState.MakeGroupKey(record.Group), writer.Set), writer.Close())
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Rename(temporaryPath, getQuarantinePath(store, record.FileName)),
+		metastore.SyncDirectory(fileSystem, directory), metastore.SyncDirectory(fileSystem, fileSystem.PathDir(directory)))
+}
+
+// GenerateQuarantineLabel returns a unique part of a file name that shows the present time.
+func GenerateQuarantineLabel() string {
+	return fmt.Sprintf("%s-%08x", time.Now().UTC().Format("20060102T150405Z"), rand.Uint32())
+}
+
+// errEndOfPage ends scanQuarantineFile early without an error.
+var errEndOfPage = errors.New("end of page")
+
+// scanQuarantineFile passes the rows in [start, end) to visit. A nil end is unbounded.
+func (h *Host) scanQuarantineFile(fileName string, start, end []byte, visit func(key, value []byte) error) error {
+	store := h.config.Metadata
+	file, err := store.Options.FS.Open(getQuarantinePath(store, store.Options.FS.PathBase(fileName)))
+	if err != nil {
+		return err
+	}
+	var reader *sstable.Reader
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		reader, err = sstable.NewReader(context.Background(), readable, store.Options.MakeReaderOptions())
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("open quarantine file %s: %w", fileName, err), file.Close())
+	}
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, end, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	for row := iterator.SeekGE(start, 0); row != nil && err == nil; row = iterator.Next() {
+		var value []byte
+		if value, _, err = row.Value(nil); err == nil {
+			err = visit(row.K.UserKey, value)
+		}
+	}
+	if errors.Is(err, errEndOfPage) {
+		err = nil
+	}
+	return errors.Join(err, iterator.Error(), iterator.Close())
+}
+
+// ListQuarantineFiles returns the sorted names of the node's quarantine files.
+func (h *Host) ListQuarantineFiles() ([]string, error) {
+	names, err := h.config.Metadata.Options.FS.List(getQuarantinePath(h.config.Metadata, ""))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, quarantineFileSuffix) }), err
+}
+
+// ListQuarantinedReplicas describes the quarantine files of this incarnation of the node.
+func (h *Host) ListQuarantinedReplicas() (replicas []QuarantinedReplica, err error) {
+	names, err := h.ListQuarantineFiles()
+	for _, name := range names {
+		var record QuarantinedReplica
+		err = errors.Join(err, h.scanQuarantineFile(name, []byte(recordKey), metastore.GetPrefixEnd([]byte(recordKey)),
+			func(_, value []byte) error { return codec.Unmarshal(value, &record) }))
+		if record.FileName = name; record.Node == h.node {
+			replicas = append(replicas, record)
+		}
+	}
+	return replicas, err
+}

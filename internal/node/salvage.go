@@ -1,0 +1,117 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+)
+
+// Subdirectories of the data directory. A salvage builds its database under the second name, and gives it the third
+// once it is complete.
+const (
+	metadataDirectoryName          = "metadata"
+	unfinishedSalvageDirectoryName = "metadata.salvaging"
+	finishedSalvageDirectoryName   = "metadata.salvaged"
+	quarantinedDirectoryPrefix     = "metadata.suspect-"
+)
+
+func (n *Node) getDataPath(name string) string {
+	return n.environment.MetadataFileSystem.PathJoin(n.config.DataDirectory, name)
+}
+
+func (n *Node) renameDirectory(oldName, newName string) error {
+	if err := n.environment.MetadataFileSystem.Rename(n.getDataPath(oldName), n.getDataPath(newName)); err != nil {
+		return err
+	}
+	return metastore.SyncDirectory(n.environment.MetadataFileSystem, n.config.DataDirectory)
+}
+
+// quarantineMetadata renames the metadata directory. Unless a salvaged one replaces it, the node starts as a new
+// incarnation. The bodies stay, and the chunk store indexes them again.
+func (n *Node) quarantineMetadata(cause error) error {
+	name := quarantinedDirectoryPrefix + multiraft.GenerateQuarantineLabel()
+	n.config.Logger.Warn("quarantining the metadata directory", "directory", n.getDataPath(name), "cause", cause)
+	if err := n.renameDirectory(metadataDirectoryName, name); err != nil {
+		return fmt.Errorf("quarantine the metadata: %w", err)
+	}
+	return nil
+}
+
+// replaceMetadata quarantines the metadata with which the node could not start, after a salvage if it is corrupt.
+func (n *Node) replaceMetadata(cause error) error {
+	if errors.Is(cause, metastore.ErrCorrupt) {
+		if err := n.salvageMetadata(); errors.Is(err, metastore.ErrCorrupt) {
+			cause = err
+		} else if err != nil {
+			return fmt.Errorf("salvage the corrupt metadata, which needs free space for a copy of it: %w", err)
+		}
+	}
+	return n.quarantineMetadata(cause)
+}
+
+// salvageMetadata prepares a database with the readable rows of the corrupt one, which installSalvagedMetadata
+// puts in its place. It returns metastore.ErrCorrupt if no row can be trusted.
+func (n *Node) salvageMetadata() error {
+	destination, err := metastore.Open(n.makeMetadataConfig(unfinishedSalvageDirectoryName))
+	if err == nil {
+		err = errors.Join(n.copyIntactState(destination), destination.Close())
+	}
+	if err != nil {
+		return errors.Join(err, n.environment.MetadataFileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)))
+	}
+	return n.renameDirectory(unfinishedSalvageDirectoryName, finishedSalvageDirectoryName)
+}
+
+func (n *Node) copyIntactState(destination *metastore.Store) error {
+	n.config.Logger.Warn("the metadata is corrupt; copying its readable rows", "directory", destination.Directory)
+	result, err := metastore.Salvage(n.makeMetadataConfig(metadataDirectoryName), destination)
+	if err != nil {
+		return err
+	}
+	id, err := n.salvageIdentity(destination)
+	if err != nil {
+		return err
+	}
+	groups, err := multiraft.QuarantineDamagedReplicas(destination, id, result)
+	spaces := listInvalidSpaces(result.Unreadable)
+	for _, space := range spaces {
+		err = errors.Join(err, metastore.DeletePrefix(destination, []byte{byte(space)}))
+	}
+	if err != nil {
+		return err
+	}
+	n.config.Logger.Warn("salvaged the metadata", "quarantined_groups", fmt.Sprint(groups),
+		"rebuilt_key_spaces", fmt.Sprintf("%c", spaces), "unreadable_keys", fmt.Sprintf("%x", result.Unreadable))
+	return destination.Flush()
+}
+
+// listInvalidSpaces returns the derived key spaces that must be emptied, so that their owners build them again.
+func listInvalidSpaces(unreadable metastore.KeyRanges) []metastore.Space {
+	// Without its progress rows, repair scans every replica, which restores the missing set.
+	spaces := []metastore.Space{metastore.SpaceRepair}
+	if unreadable.OverlapsSpace(metastore.SpaceBodyIndex, metastore.SpaceDisk) {
+		spaces = append(spaces, metastore.SpaceBodyIndex, metastore.SpaceDisk)
+	}
+	if unreadable.OverlapsSpace(metastore.SpaceControl) {
+		spaces = append(spaces, metastore.SpaceControl)
+	}
+	return spaces
+}
+
+// installSalvagedMetadata runs before each start. It completes a salvage whose source is already quarantined,
+// and discards any other that a crash interrupted.
+func (n *Node) installSalvagedMetadata() error {
+	fileSystem := n.environment.MetadataFileSystem
+	_, err := fileSystem.Stat(n.getDataPath(metadataDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = n.renameDirectory(finishedSalvageDirectoryName, metadataDirectoryName)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(fileSystem.RemoveAll(n.getDataPath(finishedSalvageDirectoryName)),
+		fileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)))
+}
