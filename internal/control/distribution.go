@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -129,13 +130,28 @@ func (a *Agent) pollUpstreams() bool {
 	return false
 }
 
-// fetchFromAnyNode serves a node whose map is so old that the control group has moved since.
+// fetchFromAnyNode asks a random member and a random seed for a newer map, in which the control group may have moved,
+// and for the new addresses that no map has yet, because the control group may need those nodes for its quorum.
+// The handshakes also tell both nodes the address of this one.
 func (a *Agent) fetchFromAnyNode() {
 	m := a.GetMap()
-	address := m.Nodes[chooseRandom(listNodes(m, func(*cluster.Node) bool { return true }))].PeerAddress
-	address = chooseRandom(append([]string{address}, a.config.JoinAddresses...))
-	if response, err := callAddress(a.ctx, a, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
-		a.installOrLog(response.Delta)
+	addresses := []string{m.Nodes[chooseRandom(listNodes(m, func(*cluster.Node) bool { return true }))].PeerAddress}
+	if len(a.config.JoinAddresses) > 0 {
+		addresses = append(addresses, chooseRandom(a.config.JoinAddresses))
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, address := range addresses {
+		calls.Go(func() {
+			response, err := callAddress(a.ctx, a, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version, NeedsAddresses: true})
+			if err != nil {
+				return
+			}
+			a.installOrLog(response.Delta)
+			for _, suggestion := range response.Addresses {
+				a.services.Endpoint.SuggestAddress(suggestion)
+			}
+		})
 	}
 }
 
@@ -166,7 +182,11 @@ func (a *Agent) handleFetch(ctx context.Context, _ cluster.NodeID, request *fetc
 		m, changed := a.WatchMap()
 		isConnected, disconnected := a.watchConnected()
 		if ctx.Err() != nil || !isConnected || getVersion(m) > request.MapVersion {
-			return &fetchResponse{Delta: a.history.getDeltaSince(request.MapVersion), IsConnected: isConnected}, nil
+			response := &fetchResponse{Delta: a.history.getDeltaSince(request.MapVersion), IsConnected: isConnected}
+			if request.NeedsAddresses {
+				response.Addresses = a.services.Endpoint.ListUnrecordedAddresses()
+			}
+			return response, nil
 		}
 		select {
 		case <-ctx.Done():

@@ -54,13 +54,16 @@ type leaderResponse struct {
 type fetchRequest struct {
 	MapVersion uint64 `cbor:"1,keyasint,omitempty"`
 	// Timeout is how long a connected node waits for a newer map.
-	Timeout time.Duration `cbor:"2,keyasint,omitempty"`
+	Timeout        time.Duration `cbor:"2,keyasint,omitempty"`
+	NeedsAddresses bool          `cbor:"3,keyasint,omitempty"`
 }
 
 type fetchResponse struct {
 	Delta *delta `cbor:"1,keyasint,omitempty"`
 	// IsConnected says that updates from the control leader reach the answering node.
 	IsConnected bool `cbor:"2,keyasint,omitempty"`
+	// Addresses answers NeedsAddresses.
+	Addresses []transport.NodeAddress `cbor:"3,keyasint,omitempty"`
 }
 
 // confirmRequest asks a node to persist MapVersion and to have Subtree do the same.

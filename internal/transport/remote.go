@@ -35,9 +35,10 @@ type remoteNode struct {
 	unusedTicks   atomic.Int32
 	roundTripTime atomic.Int64
 
-	mutex             sync.Mutex
-	connections       [classCount][]*connection
-	advertisedAddress string
+	mutex       sync.Mutex
+	connections [classCount][]*connection
+	// advertisedAddress is from the latest handshake, and suggestedAddress from a third node after that.
+	advertisedAddress, suggestedAddress string
 	// suspicion wraps ErrUnreachable. Calls return it until retryTime or, if it wraps errSilent, until it is cleared.
 	suspicion    error
 	retryTime    time.Time
@@ -97,11 +98,7 @@ func (r *remoteNode) dialLocked(class Class) (*connection, error) {
 	if r.suspicion != nil && time.Now().Before(r.retryTime) {
 		return nil, r.suspicion
 	}
-	// The node may have moved since it advertised its address, so failed dials alternate with the map's.
-	address := r.advertisedAddress
-	if record := r.transport.getMap().Nodes[r.id]; record != nil && (address == "" || r.failureCount%2 == 1) {
-		address = record.PeerAddress
-	}
+	address := r.selectAddressLocked()
 	if address == "" {
 		return nil, errNoAddress
 	}
@@ -157,7 +154,7 @@ func (r *remoteNode) closeRepairConnections() {
 func (r *remoteNode) recordHandshake(address string, source *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.advertisedAddress = address
+	r.advertisedAddress, r.suggestedAddress = address, ""
 	if errors.Is(r.suspicion, errSilent) {
 		// A probe that began during the outage may hang until its timeout, and new calls would wait behind it.
 		for _, c := range r.connections[ClassMetadata] {

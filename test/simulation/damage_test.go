@@ -36,7 +36,8 @@ func (f *fault) beginDamage() bool {
 	if f.damage.host != nil {
 		f.target = f.damage.host
 	}
-	if f.target.isRetired.Load() {
+	// An empty node at another address is no successor, but a replacement that needs the operator.
+	if f.target.isRetired.Load() || f.target.hasChangedAddress.Load() {
 		return false
 	}
 	f.damage = damageRecord{host: f.target, time: time.Now()}

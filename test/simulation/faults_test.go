@@ -46,6 +46,7 @@ func listFaultKinds() []*faultKind {
 		{"body read errors", (*fault).failBodyReads},
 		{"metadata rot", (*fault).damageMetadata},
 		{"replace a machine", (*fault).replaceMachine},
+		{"change addresses", (*fault).changeAddresses},
 		{"add a node", (*fault).addNode},
 		{"drain a node", (*fault).drainNode},
 		{"drain a disk", (*fault).drainDisk},

@@ -37,7 +37,8 @@ type host struct {
 	// isRetired means that the machine never starts again.
 	isRetired atomic.Bool
 	// hasOldIndex means that a fault may have restored the index rows of deleted bodies.
-	hasOldIndex atomic.Bool
+	hasOldIndex       atomic.Bool
+	hasChangedAddress atomic.Bool
 
 	mutex         sync.Mutex
 	injectors     []*simcluster.Injector

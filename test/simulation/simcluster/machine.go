@@ -35,9 +35,12 @@ type Machine struct {
 	// Name is the host name, the node name and the zone.
 	Name string
 
-	cluster     *Cluster
-	injector    atomic.Pointer[Injector]
-	clockOffset atomic.Int64
+	cluster            *Cluster
+	injector           atomic.Pointer[Injector]
+	clockOffset        atomic.Int64
+	addressChangeCount atomic.Int32
+	// foreignBytes of the metadata volume belong to another program.
+	foreignBytes atomic.Int64
 
 	// mutex also keeps disk operations from starting, so copies of several volumes show one instant.
 	mutex     sync.Mutex

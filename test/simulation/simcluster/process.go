@@ -85,7 +85,7 @@ func (p *process) makeNodeConfig() node.Config {
 	m := p.machine
 	config := node.Config{
 		Name: m.Name, Zone: m.Name, DataDirectory: DataDirectory, RuntimeDirectory: runtimeDirectory,
-		PeerAddress: transporttest.GetAddress(m.Index), S3Address: m.GetS3Address(), AdminAddress: m.GetAdminAddress(),
+		PeerAddress: m.GetPeerAddress(), S3Address: m.GetS3Address(), AdminAddress: m.GetAdminAddress(),
 		MemoryBytes: nodeMemoryBytes, RepairBytesPerSecond: repairBytesPerSecond, RetainedEntryCount: m.cluster.config.RetainedEntryCount,
 		ClusterSecrets: [][]byte{[]byte("simulated cluster secret")}, RootKeys: []cluster.AccessKey{{ID: AccessKey, Secret: SecretKey}},
 		Logger: m.cluster.log.newLogger(m.Name, &p.isDetached), Clock: m.ReadClock,

@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// NodeAddress is the peer address that a node has advertised.
+type NodeAddress struct {
+	Node    cluster.NodeID `cbor:"1,keyasint,omitempty"`
+	Address string         `cbor:"2,keyasint,omitempty"`
+}
+
+// ListUnrecordedAddresses returns the addresses that this node knows from handshakes and that its map lacks.
+func (t *Transport) ListUnrecordedAddresses() (addresses []NodeAddress) {
+	records := t.getMap().Nodes
+	for _, value := range t.remoteNodes.Range {
+		remote := value.(*remoteNode)
+		remote.mutex.Lock()
+		address := remote.advertisedAddress
+		remote.mutex.Unlock()
+		if record := records[remote.id]; address != "" && (len(records) == 0 || record != nil && record.PeerAddress != address) {
+			addresses = append(addresses, NodeAddress{remote.id, address})
+		}
+	}
+	return addresses
+}
+
+// SuggestAddress sets a further address to try while the node is unreachable. A wrong one is harmless, because the
+// handshake checks the node's ID.
+func (t *Transport) SuggestAddress(suggestion NodeAddress) {
+	remote := t.getRemoteNode(suggestion.Node)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	remote.suggestedAddress = suggestion.Address
+}
+
+// selectAddressLocked returns the address for the next dial, or "". Any of those known may be out of date, so
+// failed dials take them in turn.
+func (r *remoteNode) selectAddressLocked() string {
+	addresses := []string{r.advertisedAddress, r.suggestedAddress}
+	if record := r.transport.getMap().Nodes[r.id]; record != nil {
+		addresses = slices.Insert(addresses, 1, record.PeerAddress)
+	}
+	if addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" }); len(addresses) == 0 {
+		return ""
+	}
+	return addresses[r.failureCount%len(addresses)]
+}
