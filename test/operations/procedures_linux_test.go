@@ -62,15 +62,23 @@ func (i *installation) getPath(machine int, name string) string {
 	return filepath.Join(i.directory, fmt.Sprint("machine", machine), name)
 }
 
-func (i *installation) startServer(machine int, name string) {
+func (i *installation) listAddressVariables(machine int) []string {
 	host := fmt.Sprint(i.subnet, machine)
-	started := &server{Cmd: exec.Command(binaryPath, "server"), exited: make(chan struct{})}
-	started.Env = slices.Concat(i.environment, []string{
+	return []string{"KAVREL_PEER_ADDR=" + host + ":11000", "KAVREL_S3_ADDR=" + host + ":9000", "KAVREL_ADMIN_ADDR=" + host + ":13000"}
+}
+
+func (i *installation) startServer(machine int, name string) {
+	command := exec.Command(binaryPath, "server")
+	command.Env = slices.Concat(i.environment, i.listAddressVariables(machine), []string{
 		"KAVREL_NAME=" + name, "KAVREL_ZONE=" + name,
-		"KAVREL_PEER_ADDR=" + host + ":11000", "KAVREL_S3_ADDR=" + host + ":9000", "KAVREL_ADMIN_ADDR=" + host + ":13000",
 		"KAVREL_DATA_DIR=" + i.getPath(machine, "data"), "KAVREL_RUNTIME_DIR=" + i.getPath(machine, "run"),
 		"KAVREL_BODY_DIR=" + i.getPath(machine, "disk1") + "," + i.getPath(machine, "disk2"),
 	})
+	i.startCommand(machine, command)
+}
+
+func (i *installation) startCommand(machine int, command *exec.Cmd) {
+	started := &server{Cmd: command, exited: make(chan struct{})}
 	started.Stderr = &started.log
 	require.NoError(i.t, started.Start())
 	go func() {
