@@ -29,3 +29,4 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | independent checks |
 | | [operations](operations.md) | faults found by following the manual |
+| | [upgrades](upgrades.md) | how a cluster version starts |

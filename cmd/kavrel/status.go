@@ -57,7 +57,7 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 		if s.MovingShardCount > 0 {
 			shardCounts = append(shardCounts, fmt.Sprintf("%s of them moving", formatCount(s.MovingShardCount)))
 		}
-		t.printLine("Cluster  %s, map version %d, seen from %s", s.ClusterID, s.MapVersion, s.AskedNode)
+		t.printLine("Cluster  %s, cluster version %d, map version %d, seen from %s", s.ClusterID, s.ClusterVersion, s.MapVersion, s.AskedNode)
 		t.printLine("Nodes    %s of %s answer", formatCount(s.AnsweringNodeCount), formatCount(s.NodeCount))
 		t.printLine("Shards   %s", strings.Join(shardCounts, ", "))
 		t.printLine("Data     %s objects, %s in %s chunks; %s without a reachable copy",

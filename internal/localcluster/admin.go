@@ -15,7 +15,7 @@ import (
 // RunAdminCommand runs a kavrel admin command against this node and returns its standard output.
 // A non-zero exit status is an error that wraps *exec.ExitError and includes the output.
 func (n *Node) RunAdminCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, n.cluster.config.Binary, slices.Concat(arguments, []string{"--admin-addr", n.AdminAddress})...)
+	command := exec.CommandContext(ctx, n.Binary, slices.Concat(arguments, []string{"--admin-addr", n.AdminAddress})...)
 	command.Env = n.cluster.buildEnvironment()
 	var stdout, stderr bytes.Buffer
 	command.Stdout, command.Stderr = &stdout, &stderr

@@ -137,6 +137,7 @@ func (c *Cluster) newNode(index int) *Node {
 	name := "node" + strconv.Itoa(index)
 	return &Node{
 		Index:            index,
+		Binary:           c.config.Binary,
 		Name:             name,
 		Zone:             "zone" + strconv.Itoa(index),
 		S3Address:        c.formatAddress(index),

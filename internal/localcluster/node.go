@@ -22,10 +22,11 @@ const (
 	logTailBytes = 4096
 )
 
-// Node is one `kavrel server` process and its directories. Zone, ExtraFlags and ExtraEnvironment may be changed
+// Node is one `kavrel server` process and its directories. Binary, Zone, ExtraFlags and ExtraEnvironment may be changed
 // before Start. Life cycle methods of one node must not run concurrently; queries may run at any time.
 type Node struct {
 	Index            int
+	Binary           string
 	Name             string
 	Zone             string
 	S3Address        string
@@ -60,7 +61,7 @@ func (n *Node) Start(ctx context.Context) error {
 		return fmt.Errorf("open log of %s: %w", n.Name, err)
 	}
 	defer logFile.Close()
-	command := exec.Command(n.cluster.config.Binary, slices.Concat([]string{
+	command := exec.Command(n.Binary, slices.Concat([]string{
 		"server", "--name", n.Name, "--zone", n.Zone,
 		"--data-dir", n.DataDirectory, "--runtime-dir", n.RuntimeDirectory,
 		"--s3-addr", n.S3Address, "--peer-addr", n.PeerAddress, "--admin-addr", n.AdminAddress,

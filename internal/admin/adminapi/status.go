@@ -51,6 +51,8 @@ type Summary struct {
 	AskedNode  string `json:"asked_node"`
 	ClusterID  string `json:"cluster_id,omitempty"`
 	MapVersion uint64 `json:"map_version"`
+	// ClusterVersion selects the log commands and disk formats in use.
+	ClusterVersion uint32 `json:"cluster_version"`
 	// IsMapCurrent is false if the control group did not confirm the asked node's map.
 	IsMapCurrent bool `json:"map_current"`
 	// NodeCount excludes wiped and removed incarnations.

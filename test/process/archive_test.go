@@ -1,0 +1,250 @@
+package process
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/bench/testbed"
+	"github.com/kavrel/kavrel/internal/localcluster"
+)
+
+// archive stores every kind of data, and remembers the response to each read of it. After the first error,
+// its requests do nothing.
+type archive struct {
+	ctx  context.Context
+	bed  *testbed.Testbed
+	node *localcluster.Node
+	root aws.Credentials
+	err  error
+
+	reads []recordedRead
+	// laterUses change what was stored, or check that a change is refused.
+	laterUses []func()
+}
+
+type response struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+type recordedRead struct {
+	credentials aws.Credentials
+	target      string
+	expected    response
+}
+
+func newArchive(ctx context.Context, bed *testbed.Testbed) *archive {
+	credentials := bed.GetConfig().Credentials
+	return &archive{ctx: ctx, bed: bed, root: aws.Credentials{AccessKeyID: credentials.AccessKey, SecretAccessKey: credentials.SecretKey}}
+}
+
+// sendAs sends a request, anonymously if credentials are empty. Each header has the form "Name: value".
+func (a *archive) sendAs(credentials aws.Credentials, expectedStatus int, method, target string, body []byte, headers ...string) (result response) {
+	if a.err != nil {
+		return result
+	}
+	result, err := a.roundTrip(credentials, method, target, body, headers)
+	if err != nil || result.status != expectedStatus {
+		a.err = errors.Join(err, fmt.Errorf("%s %s on %s: status %d, expected %d: %.300s", method, target, a.node.Name, result.status, expectedStatus, result.body))
+	}
+	return result
+}
+
+func (a *archive) roundTrip(credentials aws.Credentials, method, target string, body []byte, headers []string) (response, error) {
+	request, err := http.NewRequestWithContext(a.ctx, method, a.node.GetEndpoint()+"/"+target, bytes.NewReader(body))
+	if err != nil {
+		return response{}, err
+	}
+	request.Close = true
+	digest, hash := md5.Sum(body), sha256.Sum256(body)
+	payloadHash := hex.EncodeToString(hash[:])
+	for _, header := range append(headers, "Content-MD5: "+base64.StdEncoding.EncodeToString(digest[:]), "X-Amz-Content-Sha256: "+payloadHash) {
+		name, value, _ := strings.Cut(header, ": ")
+		request.Header.Set(name, value)
+	}
+	if credentials.HasKeys() {
+		if err := v4.NewSigner().SignHTTP(a.ctx, credentials, request, payloadHash, "s3", "us-east-1", time.Now()); err != nil {
+			return response{}, err
+		}
+	}
+	received, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return response{}, err
+	}
+	defer received.Body.Close()
+	content, err := io.ReadAll(received.Body)
+	return response{received.StatusCode, received.Header, content}, err
+}
+
+func (a *archive) put(target, body string, headers ...string) response {
+	return a.sendAs(a.root, http.StatusOK, http.MethodPut, target, []byte(body), headers...)
+}
+
+func (a *archive) getAs(credentials aws.Credentials, expectedStatus int, target string) response {
+	return a.sendAs(credentials, expectedStatus, http.MethodGet, target, nil, "X-Amz-Checksum-Mode: ENABLED")
+}
+
+// recordAs reads target, requires that the body contains expected, and remembers the response.
+func (a *archive) recordAs(credentials aws.Credentials, expectedStatus int, target, expected string) {
+	actual := a.getAs(credentials, expectedStatus, target)
+	if a.err == nil && !bytes.Contains(actual.body, []byte(expected)) {
+		a.err = fmt.Errorf("GET %s: body %.300q, expected it to contain %.300q", target, actual.body, expected)
+	}
+	a.reads = append(a.reads, recordedRead{credentials, target, actual})
+}
+
+func (a *archive) record(target, expected string) {
+	a.recordAs(a.root, http.StatusOK, target, expected)
+}
+
+func generateBody(size int) string {
+	body := make([]byte, size)
+	rand.Read(body)
+	return string(body)
+}
+
+// putObject stores and records a random body, and returns the target of its version.
+func (a *archive) putObject(target string, size int, headers ...string) string {
+	body := generateBody(size)
+	if version := a.put(target, body, headers...).header.Get("X-Amz-Version-Id"); version != "" {
+		target += "?versionId=" + version
+	}
+	a.record(target, body)
+	return target
+}
+
+// uploadParts starts a multipart upload. The returned function completes it and records the object.
+func (a *archive) uploadParts(target string, sizes ...int) (uploadTarget string, complete func()) {
+	var upload struct {
+		ID string `xml:"UploadId"`
+	}
+	if created := a.sendAs(a.root, http.StatusOK, http.MethodPost, target+"?uploads", nil); a.err == nil {
+		a.err = xml.Unmarshal(created.body, &upload)
+	}
+	uploadTarget = target + "?uploadId=" + upload.ID
+	var content, parts string
+	for index, size := range sizes {
+		body := generateBody(size)
+		etag := a.put(fmt.Sprint(uploadTarget, "&partNumber=", index+1), body).header.Get("ETag")
+		content, parts = content+body, parts+fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, etag)
+	}
+	return uploadTarget, func() {
+		a.sendAs(a.root, http.StatusOK, http.MethodPost, uploadTarget, []byte("<CompleteMultipartUpload>"+parts+"</CompleteMultipartUpload>"))
+		a.record(target, content)
+	}
+}
+
+// extend stores new buckets, whose names start with name, through node.
+func (a *archive) extend(name string, node *localcluster.Node) error {
+	a.node = node
+	a.storePublicBucket(name + "-public")
+	a.storeLockedBucket(name + "-locked")
+	return a.err
+}
+
+func (a *archive) putConfiguration(target, root, content, expected string) {
+	a.put(target, "<"+root+">"+content+"</"+root+">")
+	a.record(target, expected)
+}
+
+func (a *archive) storePublicBucket(bucket string) {
+	_, err := a.node.RunAdminCommand(a.ctx, "bucket", "create", bucket, "--prefix-depth", "1")
+	a.err = errors.Join(a.err, err)
+	a.put(bucket+"?acl", "", "X-Amz-Acl: public-read")
+	a.record(bucket+"?acl", "AllUsers")
+	a.putConfiguration(bucket+"?cors", "CORSConfiguration", "<CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>https://photos.test</AllowedOrigin></CORSRule>", "photos.test")
+	a.putConfiguration(bucket+"?lifecycle", "LifecycleConfiguration", "<Rule><ID>temporary</ID><Status>Enabled</Status><Filter><Prefix>tmp/</Prefix></Filter><Expiration><Days>30</Days></Expiration></Rule>", "tmp/")
+	a.putObject(bucket+"/empty", 0)
+	a.putObject(bucket+"/tmp/expiring", 10)
+	a.putObject(bucket+"/user/chunks", 4<<20+1)
+	photo := a.putObject(bucket+"/user/photo", 160<<10, "Content-Type: image/jpeg", "X-Amz-Meta-Camera: compact", "X-Amz-Tagging: album=summer")
+	a.record(photo+"?tagging", "summer")
+	a.put(bucket+"/other/copy", "", "X-Amz-Copy-Source: "+photo)
+	a.record(bucket+"/other/copy", string(a.getAs(a.root, http.StatusOK, photo).body))
+	a.recordAs(aws.Credentials{}, http.StatusOK, photo, "")
+	a.recordAs(aws.Credentials{}, http.StatusForbidden, a.putObject(bucket+"/user/private", 100, "X-Amz-Acl: private"), "AccessDenied")
+	a.put(bucket+"/deleted", "body")
+	a.sendAs(a.root, http.StatusNoContent, http.MethodDelete, bucket+"/deleted", nil)
+	a.recordAs(a.root, http.StatusNotFound, bucket+"/deleted", "NoSuchKey")
+	_, complete := a.uploadParts(bucket+"/user/video", 5<<20, 1000)
+	complete()
+	pending, complete := a.uploadParts(bucket+"/user/pending", 70<<10)
+	a.record(pending, "<PartNumber>1</PartNumber>")
+	a.record(bucket+"?uploads", "user/pending")
+	a.record(bucket+"?list-type=2", "<KeyCount>7</KeyCount>")
+	a.laterUses = append(a.laterUses, complete)
+}
+
+func (a *archive) storeLockedBucket(bucket string) {
+	a.put(bucket, "", "X-Amz-Bucket-Object-Lock-Enabled: true")
+	unlocked := a.putObject(bucket+"/user/edited", 1000)
+	held := a.putObject(bucket+"/user/edited", 2000, "X-Amz-Object-Lock-Legal-Hold: ON")
+	a.record(held+"&legal-hold", "ON")
+	a.sendAs(a.root, http.StatusNoContent, http.MethodDelete, bucket+"/user/edited", nil)
+	a.putConfiguration(bucket+"?object-lock", "ObjectLockConfiguration", "<ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention><Mode>COMPLIANCE</Mode><Days>30</Days></DefaultRetention></Rule>", "COMPLIANCE")
+	retained := a.putObject(bucket+"/retained", 3000)
+	a.record(retained+"&retention", "COMPLIANCE")
+	a.record(bucket+"?versions", "<DeleteMarker>")
+
+	var key adminapi.Key
+	output, err := a.node.RunAdminCommand(a.ctx, "key", "create", "--json", "--bucket", bucket, "--prefix", "user/", "--read-only")
+	a.err = errors.Join(a.err, err, json.Unmarshal(output, &key))
+	reader := aws.Credentials{AccessKeyID: key.AccessKey, SecretAccessKey: key.SecretKey}
+	a.recordAs(reader, http.StatusOK, held, "")
+	a.recordAs(reader, http.StatusForbidden, retained, "AccessDenied")
+	a.laterUses = append(a.laterUses, func() {
+		a.sendAs(reader, http.StatusForbidden, http.MethodDelete, unlocked, nil)
+		a.sendAs(a.root, http.StatusForbidden, http.MethodDelete, held, nil)
+		a.sendAs(a.root, http.StatusForbidden, http.MethodDelete, retained, nil)
+		a.sendAs(a.root, http.StatusNoContent, http.MethodDelete, unlocked, nil)
+		a.getAs(a.root, http.StatusNotFound, unlocked)
+	})
+}
+
+// check repeats every recorded read through node.
+func (a *archive) check(node *localcluster.Node) error {
+	a.node = node
+	for _, read := range a.reads {
+		actual := a.getAs(read.credentials, read.expected.status, read.target)
+		if a.err != nil || actual.status != http.StatusOK {
+			continue
+		}
+		if !bytes.Equal(actual.body, read.expected.body) {
+			return fmt.Errorf("GET %s on %s: body %.2000q, expected %.2000q", read.target, node.Name, actual.body, read.expected.body)
+		}
+		for name, expected := range read.expected.header {
+			if !slices.Contains([]string{"Date", "X-Amz-Request-Id"}, name) && !slices.Equal(actual.header[name], expected) {
+				return fmt.Errorf("GET %s on %s: header %s is %q, expected %q", read.target, node.Name, name, actual.header[name], expected)
+			}
+		}
+	}
+	return a.err
+}
+
+// checkContinuedUse completes the pending uploads, and checks that locks and key limits still apply.
+func (a *archive) checkContinuedUse(node *localcluster.Node) error {
+	a.node = node
+	for _, use := range a.laterUses {
+		use()
+	}
+	return a.err
+}
