@@ -12,7 +12,7 @@ type taskGroup struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	workers async.Pool
+	workers async.Group
 }
 
 func newTaskGroup() *taskGroup {

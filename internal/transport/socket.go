@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -114,14 +117,20 @@ func (s *socket) read(output []byte) (int, error) {
 // fillReadBuffer makes one non-blocking read. It returns false, holding no buffer, if the caller has to wait.
 func (s *socket) fillReadBuffer(descriptor uintptr) bool {
 	memory := socketBuffers.Get().(*socketBuffer)
-	count, isDone, err := tryTransfer(readDescriptor, "read", descriptor, memory[:])
+	count, err := syscall.Read(int(descriptor), memory[:])
+	for errors.Is(err, syscall.EINTR) {
+		count, err = syscall.Read(int(descriptor), memory[:])
+	}
 	if count > 0 {
 		s.readBuffer, s.unread = memory, memory[:count]
-	} else {
-		socketBuffers.Put(memory)
+		return true
 	}
-	s.readError = err
-	return isDone
+	socketBuffers.Put(memory)
+	if errors.Is(err, syscall.EAGAIN) {
+		return false
+	}
+	s.readError = cmp.Or(os.NewSyscallError("read", err), io.EOF)
+	return true
 }
 
 // Write buffers data until flush. After the handshake it never blocks, so TLS holds no lock across I/O.

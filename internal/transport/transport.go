@@ -40,7 +40,7 @@ type Transport struct {
 	listener  net.Listener
 	metrics   *metrics
 	budgets   [classCount]budget
-	workers   async.Pool
+	workers   async.Group
 
 	handlers  registry[Handler]
 	receivers registry[Receiver]
