@@ -9,8 +9,18 @@ func namePackageTest(packageName, name string) testName {
 }
 
 func listGuards() []guard {
-	return slices.Concat(listWriteGuards(), listCallGuards(), listRepairGuards(), listElectionGuards(), listMembershipGuards(), listTimeGuards(), listClockGuards(),
-		listBoundGuards(), listReadGuards())
+	return slices.Concat(
+		listBoundGuards(),
+		listCallGuards(),
+		listClockGuards(),
+		listElectionGuards(),
+		listMembershipGuards(),
+		listReadGuards(),
+		listRepairGuards(),
+		listTimeGuards(),
+		listUpgradeGuards(),
+		listWriteGuards(),
+	)
 }
 
 func listWriteGuards() []guard {
