@@ -81,6 +81,13 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "not a member of a cluster yet", http.StatusServiceUnavailable)
 		return
 	}
+	for _, group := range s.listLocalGroups() {
+		// Every new learner runs the check too, which must not take its node out of a load balancer.
+		if status := group.GetStatus(); status.IsChecking && status.Membership.IsVoter(status.ID) {
+			http.Error(w, fmt.Sprintf("the replica of group %s waits in the start-up check; see `kavrel status`", group.ID()), http.StatusServiceUnavailable)
+			return
+		}
+	}
 	fmt.Fprintln(w, "ok")
 }
 

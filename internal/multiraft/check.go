@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -20,6 +21,9 @@ type probeRequest struct {
 	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	// FenceTerm, unless zero, is a term that the replica must reach before it answers.
 	FenceTerm uint64 `cbor:"2,keyasint,omitempty"`
+	// Lineage, unless zero, is the sender's. It replaces the receiver's record of the sender if that is ExpectedRecord.
+	Lineage        uint64 `cbor:"3,keyasint,omitempty"`
+	ExpectedRecord uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // probeAnswer is a node's state in one group. It is zero if the node has no replica.
@@ -31,16 +35,27 @@ type probeAnswer struct {
 	IsRolledBack bool `cbor:"4,keyasint,omitempty"`
 	// IsFenced means that the replica accepts no further entry from a leader of a term below the request's FenceTerm.
 	IsFenced bool `cbor:"5,keyasint,omitempty"`
+	// Record is the replica's durable record of the sender's lineage. It is zero if the node keeps no records.
+	Record uint64 `cbor:"6,keyasint,omitempty"`
+	// IsUnchecked means that the replica still awaits the answers of its own check.
+	IsUnchecked bool `cbor:"7,keyasint,omitempty"`
+	// Lineage is the replica's own, or zero while that is unconfirmed.
+	Lineage uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // startupCheck keeps a replica that may have forgotten entries or votes from electing a leader that lacks them.
 //
-// The replica first takes part in nothing and asks enough voters to intersect every majority that it belonged to.
+// A replica with a matching marker or a token takes part in nothing until a majority has confirmed its lineage.
+// Any other runs the full check, and so does one that has enough answers for it but no confirmation.
+//
+// In the full check, the replica first asks enough voters to intersect every majority that it belonged to.
 // It then moves past every term in which it may have voted. Until its log has caught up, it supports
 // no candidate behind the best answer, and no other candidate at all if it is known to have been rolled back.
 type startupCheck struct {
-	isRolledBack bool
-	isAnswered   bool
+	// isUnconfirmed means that the replica awaits a confirmation and has not begun the full check.
+	isUnconfirmed bool
+	isRolledBack  bool
+	isAnswered    bool
 	// answers and term are valid once isAnswered is true.
 	answers surveyResult
 	term    uint64
@@ -65,26 +80,42 @@ func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequ
 	return probeMethod.Call(ctx, h.config.Endpoint, node, &request)
 }
 
-func (h *Host) handleProbe(ctx context.Context, _ cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
+func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
 	group := h.GetGroup(request.Group)
 	if group == nil {
 		// A replica that is created later runs the check itself.
 		return &probeAnswer{IsFenced: request.FenceTerm != 0, IsRolledBack: h.hasLostReplicas}, nil
 	}
-	return callInGroup(ctx, group, func() *probeAnswer {
+	var lineage *lineageState
+	answer, err := callInGroup(ctx, group, func() *probeAnswer {
+		if request.Lineage != 0 {
+			group.recordLineage(from, request.ExpectedRecord, request.Lineage)
+			lineage = group.lineage.Load()
+		}
 		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
 		return &probeAnswer{
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
-			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced,
+			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsUnchecked: group.isUnchecked(),
 		}
 	})
+	if err != nil || lineage == nil {
+		return answer, err
+	}
+	if answer.Record = lineage.getRecord(from); !lineage.isUnconfirmed {
+		answer.Lineage = lineage.ID
+	}
+	_, err = awaitResult(ctx, group, lineage.saved)
+	return answer, err
 }
 
+func (g *Group) isUnchecked() bool   { return g.check != nil && !g.check.isAnswered }
+func (g *Group) isUnconfirmed() bool { return g.check != nil && g.check.isUnconfirmed }
+
 // advanceTerm reports whether the replica has durably left the terms below term. One that awaits the answers of
-// its own check accepts no entry, and will move past the terms that those answers name.
+// its own full check accepts no entry, and will move past the terms that those answers name.
 func (g *Group) advanceTerm(term uint64) bool {
-	if g.check != nil && !g.check.isAnswered {
-		return true
+	if g.isUnchecked() {
+		return !g.check.isUnconfirmed
 	}
 	if g.storage.state.Term < term {
 		// A response from a later term only makes its receiver a follower in that term. Raft refuses it in a non-member.
@@ -95,16 +126,38 @@ func (g *Group) advanceTerm(term uint64) bool {
 	return g.storage.state.Term >= term && g.waitForWrites()
 }
 
-// startCheck replaces any running check. The replica will move past minimumTerm.
-func (g *Group) startCheck(isRolledBack bool, minimumTerm uint64) {
-	g.withdrawTerm()
-	g.cancelCheck()
-	ctx, cancel := context.WithCancel(g.ctx)
-	check := &startupCheck{isRolledBack: isRolledBack, cancel: cancel}
-	g.check = check
-	survey := &survey{
-		group: g, membership: g.storage.membership, answers: map[cluster.NodeID]*probeAnswer{}, hasFailed: map[cluster.NodeID]bool{},
+// loadCheck restores the check from the replica's rows, each of which may be nil.
+func (g *Group) loadCheck(check *checkRow, lineage *lineageRow) {
+	state := &lineageState{}
+	if g.isLineageStored = lineage != nil; g.isLineageStored {
+		state.lineageRow = *lineage
 	}
+	if state.isUnconfirmed = check == nil && lineage != nil; state.isUnconfirmed {
+		g.setCheck(&startupCheck{isUnconfirmed: true})
+	} else {
+		state.lineageRow = state.makeSuccessor()
+	}
+	if check != nil {
+		g.setCheck(&startupCheck{isRolledBack: check.IsRolledBack})
+	}
+	g.lineage.Store(state)
+}
+
+// resumeCheck starts the work for the state that loadCheck restored.
+func (g *Group) resumeCheck() {
+	g.setLineage(g.lineage.Load().lineageRow)
+	// Applying the committed entries gives the survey the newest membership that the log holds.
+	g.processReady()
+	if g.check != nil {
+		g.startSurvey(0)
+	}
+	g.registerWithMembers()
+}
+
+func (g *Group) startSurvey(minimumTerm uint64) {
+	ctx, cancel := context.WithCancel(g.ctx)
+	check, survey := g.check, g.newSurvey(g.storage.membership)
+	check.cancel = cancel
 	g.tasks.Go(func() {
 		survey.run(ctx, func(result surveyResult) {
 			result.term = max(result.term, minimumTerm)
@@ -113,12 +166,16 @@ func (g *Group) startCheck(isRolledBack bool, minimumTerm uint64) {
 	})
 }
 
-func (g *Group) cancelCheck() {
+func (g *Group) cancelCheck() { g.setCheck(nil) }
+
+func (g *Group) setCheck(check *startupCheck) {
 	if g.check != nil && g.check.cancel != nil {
 		g.check.cancel()
 	}
-	g.check = nil
-	g.setAwaitedNodes(nil)
+	g.check = check
+	g.updateStatus(func(status *Status) {
+		status.AwaitedNodes, status.IsChecking, status.IsRolledBack = nil, check != nil, check != nil && check.isRolledBack
+	})
 }
 
 func (g *Group) setAwaitedNodes(nodes []cluster.NodeID) {
@@ -132,9 +189,32 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 		return
 	}
 	g.setAwaitedNodes(result.awaitedNodes)
-	if !result.isComplete {
-		return
+	switch {
+	case check.isUnconfirmed && result.isConfirmed:
+		g.confirmLineage()
+	case check.isUnconfirmed && result.hasEnoughAnswers():
+		g.startFullCheck(false, 0)
+	case result.isComplete:
+		g.acceptAnswers(check, result)
 	}
+	if message := check.leaderMessage; message != nil && !g.isUnchecked() {
+		check.leaderMessage = nil
+		g.stepPeerMessage(message)
+	}
+}
+
+// confirmLineage ends the check of a replica that has forgotten nothing.
+func (g *Group) confirmLineage() {
+	g.cancelCheck()
+	row := g.lineage.Load().lineageRow
+	row.Token = token{}
+	g.setLineage(row)
+	g.registerWithMembers()
+	g.election.campaignCount = 0
+	g.resetElectionTimer(&raft.SoftState{RaftState: raft.StateFollower})
+}
+
+func (g *Group) acceptAnswers(check *startupCheck, result surveyResult) {
 	check.answers = result
 	state := &g.storage.state
 	if !check.isAnswered {
@@ -155,10 +235,6 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 		return
 	}
 	g.host.writer.submit(logWrite{group: g, state: new(*state), isCheckEnded: g.endCheckIfCaughtUp()})
-	if message := check.leaderMessage; message != nil {
-		check.leaderMessage = nil
-		g.stepPeerMessage(message)
-	}
 }
 
 func (g *Group) isCaughtUp() bool {
@@ -192,7 +268,7 @@ func (g *Group) mayCampaign() bool {
 }
 
 func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
-	if g.check != nil && !g.check.isAnswered {
+	if g.isUnchecked() {
 		if isLeaderMessage(message) && message.GetType() != raftpb.MsgSnap {
 			g.check.leaderMessage = message
 			g.lastLeaderNode.Store(uint64(cluster.ReplicaID(message.GetFrom()).Node()))
@@ -209,17 +285,22 @@ func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
 		if message.GetCommit() > g.storage.state.Last.Index && message.GetTerm() >= g.storage.state.Term {
 			g.logger.Warn("the log is behind what this replica acknowledged; it will not vote until it has caught up",
 				"last_index", g.storage.state.Last.Index, "acknowledged_index", message.GetCommit())
-			g.startRolledBackCheck(message.GetTerm())
+			g.startFullCheck(true, message.GetTerm())
 			return false
 		}
 	}
 	return true
 }
 
-func (g *Group) startRolledBackCheck(leaderTerm uint64) {
+// startFullCheck replaces any running check. The replica will move past minimumTerm.
+func (g *Group) startFullCheck(isRolledBack bool, minimumTerm uint64) {
 	// An earlier write may delete the row of the previous check.
 	g.waitForWrites()
-	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, checkRow{IsRolledBack: true}))
+	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, checkRow{IsRolledBack: isRolledBack}))
 	g.host.requireNoError(g.host.syncMetadata())
-	g.startCheck(true, leaderTerm)
+	g.withdrawTerm()
+	g.setCheck(&startupCheck{isRolledBack: isRolledBack})
+	g.setLineage(g.lineage.Load().makeSuccessor())
+	g.startSurvey(minimumTerm)
+	g.registerWithMembers()
 }

@@ -32,6 +32,8 @@ type Status struct {
 	AppliedIndex uint64
 	// AwaitedNodes are the voters without whose answer or log the start-up check cannot finish.
 	AwaitedNodes []cluster.NodeID
+	// IsChecking means that the start-up check has not ended. IsRolledBack means that it has found forgotten writes.
+	IsChecking, IsRolledBack bool
 	// Changed is closed when a field other than AppliedIndex changes.
 	Changed chan struct{}
 }
@@ -62,6 +64,8 @@ type Group struct {
 	termView          atomic.Pointer[TermView]
 	appliedIndex      atomic.Uint64
 	pendingWriteCount atomic.Int32
+	lineage           atomic.Pointer[lineageState]
+	plannedToken      atomic.Pointer[token]
 	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.
 	lastLeaderNode atomic.Uint64
 	writesDone     chan struct{}
@@ -81,6 +85,10 @@ type Group struct {
 	proposals proposalTable
 	reads     readQueue
 	notices   commitNotices
+	// cancelRegistration ends the goroutines of registerWithMembers.
+	cancelRegistration context.CancelFunc
+	// isLineageStored means that the replica has a rowLineage, or has queued its first write.
+	isLineageStored bool
 	// snapshotTargets are the replicas to which a snapshot is being sent.
 	snapshotTargets map[cluster.ReplicaID]bool
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
@@ -90,24 +98,26 @@ type Group struct {
 
 func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 	g := &Group{
-		host:             host,
-		id:               id,
-		machine:          host.config.NewStateMachine(id),
-		exited:           make(chan struct{}),
-		writesDone:       make(chan struct{}, 1),
-		wakeup:           make(chan struct{}, 1),
-		incomingSnapshot: make(chan *incomingSnapshot, 1),
-		storage:          storage{host: host, group: id},
-		snapshotTargets:  map[cluster.ReplicaID]bool{},
+		host:               host,
+		id:                 id,
+		machine:            host.config.NewStateMachine(id),
+		exited:             make(chan struct{}),
+		writesDone:         make(chan struct{}, 1),
+		wakeup:             make(chan struct{}, 1),
+		incomingSnapshot:   make(chan *incomingSnapshot, 1),
+		storage:            storage{host: host, group: id},
+		snapshotTargets:    map[cluster.ReplicaID]bool{},
+		cancelRegistration: func() {},
 	}
 	g.incomingSnapshot <- nil
 	if err := finishInstall(host.config.Metadata, id); err != nil {
 		return nil, fmt.Errorf("install snapshot of group %s: %w", id, err)
 	}
 	var check *checkRow
+	var lineage *lineageRow
 	for _, row := range []namedRow{
 		{rowReplica, &g.replica}, {rowHardState, &g.storage.state}, {rowApplied, &g.storage.applied},
-		{rowTruncated, &g.storage.truncated}, {rowMembership, &g.storage.membership}, {rowCheck, &check},
+		{rowTruncated, &g.storage.truncated}, {rowMembership, &g.storage.membership}, {rowCheck, &check}, {rowLineage, &lineage},
 	} {
 		if _, err := metastore.GetRow(host.config.Metadata, makeRowKey(id, row.name), row.value); err != nil {
 			return nil, fmt.Errorf("load group %s: %w", id, err)
@@ -122,9 +132,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 	g.ctx, g.cancel = context.WithCancel(host.ctx)
 	g.appliedIndex.Store(g.storage.applied.Index)
 	g.status.Store(&Status{ID: g.replica, Membership: g.storage.membership, Changed: make(chan struct{})})
-	if check != nil {
-		g.check = &startupCheck{isRolledBack: check.IsRolledBack}
-	}
+	g.loadCheck(check, lineage)
 	return g, nil
 }
 
@@ -226,9 +234,7 @@ func (g *Group) run() {
 	g.notices.timer = time.NewTimer(maxNoticeDelay)
 	defer g.notices.timer.Stop()
 	g.restartRaft()
-	if g.check != nil {
-		g.startCheck(g.check.isRolledBack, 0)
-	}
+	g.resumeCheck()
 	var in inbox
 	for {
 		g.processReady()

@@ -53,7 +53,18 @@ type testCluster struct {
 
 // newTestCluster starts nodeCount nodes, of which the first voterCount form testGroup.
 func newTestCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
+	return newClusterOfVersion(t, nodeCount, voterCount, cluster.Version2)
+}
+
+func (c *testCluster) setClusterVersion(version uint32) {
+	clusterMap := *c.Maps.GetMap()
+	clusterMap.ClusterVersion = version
+	c.Maps.SetMap(&clusterMap)
+}
+
+func newClusterOfVersion(t *testing.T, nodeCount, voterCount int, version uint32) *testCluster {
 	c := &testCluster{Cluster: transporttest.NewCluster(t, nodeCount), t: t}
+	c.setClusterVersion(version)
 	c.Network.SetConditions(transporttest.Conditions{Delay: time.Millisecond})
 	var voters []cluster.NodeID
 	for index := range nodeCount {

@@ -127,6 +127,7 @@ func Open(config Config) (*Host, error) {
 	for _, group := range h.ListGroups() {
 		group.start()
 	}
+	h.tasks.Go(h.storeLineagesAfterUpgrade)
 	return h, nil
 }
 
@@ -154,7 +155,7 @@ func (h *Host) load() error {
 	return nil
 }
 
-// Close stops every group. It does not transfer leadership.
+// Close stops every group and writes the tokens that PrepareStop planned. It does not transfer leadership.
 func (h *Host) Close() error {
 	h.cancel()
 	h.lifecycle <- struct{}{}
@@ -162,7 +163,7 @@ func (h *Host) Close() error {
 		group.stop()
 	}
 	h.tasks.Wait()
-	return h.writer.marker.close()
+	return errors.Join(h.writeTokens(), h.writer.marker.close())
 }
 
 // GetGroup returns the node's replica of group, or nil.

@@ -25,7 +25,9 @@ type logWrite struct {
 	entries []*raftpb.Entry
 	// isCheckEnded deletes the group's rowCheck.
 	isCheckEnded bool
-	responses    []*raftpb.Message
+	// lineage, unless nil, replaces the group's rowLineage.
+	lineage   *lineageState
+	responses []*raftpb.Message
 }
 
 // logWriter makes the appends of all groups durable with one sync per batch.
@@ -108,6 +110,9 @@ func (write logWrite) addTo(batch *pebble.Batch) (err error) {
 	if write.state != nil {
 		err = errors.Join(err, setRow(batch, id, rowHardState, write.state))
 	}
+	if write.lineage != nil {
+		err = errors.Join(err, setRow(batch, id, rowLineage, &write.lineage.lineageRow))
+	}
 	if write.isCheckEnded {
 		err = errors.Join(err, batch.Delete(makeRowKey(id, rowCheck), nil))
 	}
@@ -117,6 +122,9 @@ func (write logWrite) addTo(batch *pebble.Batch) (err error) {
 // complete sends the responses for other replicas directly, which saves a hop through the group's goroutine.
 func (w *logWriter) complete(write logWrite) {
 	group := write.group
+	if write.lineage != nil {
+		close(write.lineage.saved)
+	}
 	local := write.responses[:0]
 	for _, response := range write.responses {
 		if response.GetTo() == uint64(group.replica) {

@@ -14,11 +14,11 @@ import (
 	"github.com/kavrel/kavrel/internal/metastore"
 )
 
-// syncPosition counts the log syncs of a disk. Lineage changes whenever the disk was not known to be current,
+// syncPosition counts the log syncs of a disk. Series changes whenever the disk did not match the marker,
 // so two images of one disk that have diverged never compare as older and newer.
 type syncPosition struct {
-	Lineage uint64 `cbor:"1,keyasint"`
-	Count   uint64 `cbor:"2,keyasint"`
+	Series uint64 `cbor:"1,keyasint"`
+	Count  uint64 `cbor:"2,keyasint"`
 }
 
 // marker mirrors the disk's syncPosition in the runtime directory, where restoring the disk does not reach it.
@@ -32,10 +32,13 @@ type marker struct {
 // markerFormat has fixed-width numbers, so each write replaces the previous one completely.
 const markerFormat = "kavrel-marker-1 %016x %016x %q\n"
 
+// unmarkedSyncCount is how far a running node's disk can be ahead of its marker.
+const unmarkedSyncCount = 1
+
 func makeSyncPositionKey() []byte { return metastore.SpaceNode.MakeNamedKey("sync-position") }
 
-// openMarker compares the disk with the marker. Unless the disk is current, it durably schedules the
-// start-up check for each of groups before it writes the marker.
+// openMarker compares the disk with the marker. It durably records how each of groups starts, before it makes
+// the marker match the disk.
 func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_ *marker, err error) {
 	fileSystem := config.RuntimeFileSystem
 	if err := fileSystem.MkdirAll(config.RuntimeDirectory, 0o700); err != nil {
@@ -55,31 +58,56 @@ func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_
 		return nil, err
 	}
 	marked, isMarked := m.read()
-	if isMarked && marked.Lineage == m.position.Lineage && marked.Count <= m.position.Count {
-		return m, nil
-	}
-	if isMarked {
+	isMatched := isMarked && marked.Series == m.position.Series && marked.Count <= m.position.Count
+	isRolledBack := isMarked && marked.Count > m.position.Count
+	if isRolledBack {
 		config.Logger.Warn("the data directory is older than this node's last sync; its replicas will not vote until they have caught up",
 			"disk_sync_count", m.position.Count, "marker_sync_count", marked.Count)
+		m.position.Count = marked.Count
 	}
+	if !isMatched {
+		m.position.Series = rand.Uint64()
+	} else if err := m.write(); err != nil {
+		return nil, err
+	}
+	// Another copy of the disk may hold one more sync, which a crash kept from the marker. It must not match again.
+	m.position.Count += unmarkedSyncCount
 	batch := config.Metadata.NewBatch()
 	defer batch.Close()
 	for _, group := range groups {
-		var row checkRow
-		if _, err := metastore.GetRow(config.Metadata, makeRowKey(group, rowCheck), &row); err != nil {
-			return nil, err
-		}
-		if err := setRow(batch, group, rowCheck, checkRow{IsRolledBack: row.IsRolledBack || isMarked}); err != nil {
+		if err := planStart(config, batch, group, isMatched, isRolledBack); err != nil {
 			return nil, err
 		}
 	}
-	m.position.Lineage = rand.Uint64()
 	return m, m.commit(batch)
+}
+
+// planStart schedules the full check of group, unless its marker or its token needs only a confirmation.
+func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatched, isRolledBack bool) error {
+	var check *checkRow
+	var lineage *lineageRow
+	for _, row := range []namedRow{{rowCheck, &check}, {rowLineage, &lineage}} {
+		if _, err := metastore.GetRow(config.Metadata, makeRowKey(group, row.name), row.value); err != nil {
+			return err
+		}
+	}
+	switch {
+	case check != nil || isRolledBack:
+	case lineage == nil && isMatched && !hasLineages(config.Maps.GetMap()):
+		// No peer has a durable record yet, so the marker alone decides.
+		return nil
+	case lineage != nil && (isMatched || lineage.Token.IsSealed):
+		if lineage.ID == 0 || !isMatched {
+			lineage.ID, lineage.Token.IsUnmarked = drawLineageID(), !isMatched
+		}
+		return setRow(batch, group, rowLineage, lineage)
+	}
+	return setRow(batch, group, rowCheck, checkRow{IsRolledBack: isRolledBack || check != nil && check.IsRolledBack})
 }
 
 func (m *marker) read() (position syncPosition, isValid bool) {
 	var bootID string
-	_, err := fmt.Fscanf(io.NewSectionReader(m.file, 0, 1024), markerFormat, &position.Lineage, &position.Count, &bootID)
+	_, err := fmt.Fscanf(io.NewSectionReader(m.file, 0, 1024), markerFormat, &position.Series, &position.Count, &bootID)
 	return position, err == nil && bootID == m.bootID
 }
 
@@ -92,7 +120,11 @@ func (m *marker) commit(batch *pebble.Batch) error {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	if _, err := m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.position.Lineage, m.position.Count, m.bootID), 0); err != nil {
+	return m.write()
+}
+
+func (m *marker) write() error {
+	if _, err := m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.position.Series, m.position.Count, m.bootID), 0); err != nil {
 		return fmt.Errorf("write sync marker: %w", err)
 	}
 	return nil

@@ -108,6 +108,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 	if g.storage.membership.Generation != previousGeneration {
 		g.updateStatus(func(status *Status) { status.Membership = g.storage.membership })
 		g.sendNotices()
+		g.registerWithMembers()
 	}
 	g.proposals.notifyApplied()
 	g.storage.evictAppliedEntries()

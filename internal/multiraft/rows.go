@@ -18,6 +18,7 @@ const (
 	rowCheck      = 'c' // checkRow; present until the start-up check has ended
 	rowHardState  = 'h' // hardState
 	rowInstall    = 'i' // installRow; present between the two steps of a snapshot's installation
+	rowLineage    = 'l' // lineageRow; absent before cluster.Version2
 	rowMembership = 'm' // cluster.Membership at the applied index
 	rowReplica    = 'r' // cluster.ReplicaID; present exactly while the replica exists
 	rowSnapshot   = 's' // index of the latest installed snapshot

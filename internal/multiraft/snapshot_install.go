@@ -38,6 +38,7 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
 	g.appliedIndex.Store(entry.Index)
 	g.updateStatus(func(status *Status) { status.Membership = membership })
+	g.registerWithMembers()
 	g.recordLeaderContact()
 	g.logger.Debug("installed a snapshot", "index", entry.Index)
 	return true

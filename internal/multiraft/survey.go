@@ -19,6 +19,8 @@ const (
 
 // surveyResult summarizes the answers so far.
 type surveyResult struct {
+	// isConfirmed means that the replica has had no later lineage.
+	isConfirmed  bool
 	isComplete   bool
 	awaitedNodes []cluster.NodeID
 	// isFenceRequired means that enough voters have answered, but too few of them with IsFenced.
@@ -34,17 +36,28 @@ type surveyResult struct {
 	hasIntactQuorum bool
 }
 
+// hasEnoughAnswers reports whether a full check needs no further voter.
+func (r surveyResult) hasEnoughAnswers() bool { return r.isComplete || r.isFenceRequired }
+
 // survey collects the answers of one start-up check on its own goroutine.
 type survey struct {
-	group *Group
-	// membership is the newest one known.
-	membership    cluster.Membership
-	answers       map[cluster.NodeID]*probeAnswer
-	replacedNodes []cluster.NodeID
+	group   *Group
+	lineage lineageRow
+	// localMembership is the replica's own, and membership is the newest one known.
+	localMembership, membership cluster.Membership
+	answers                     map[cluster.NodeID]*probeAnswer
+	replacedNodes               []cluster.NodeID
 	// hasFailed is whether the latest probe of a node failed.
 	hasFailed map[cluster.NodeID]bool
 	// fenceTerm is zero until a round of probes ends with isFenceRequired.
 	fenceTerm uint64
+}
+
+func (g *Group) newSurvey(membership cluster.Membership) *survey {
+	return &survey{
+		group: g, lineage: g.lineage.Load().lineageRow, localMembership: membership, membership: membership,
+		answers: map[cluster.NodeID]*probeAnswer{}, hasFailed: map[cluster.NodeID]bool{},
+	}
 }
 
 // run reports a result after each answer until ctx ends. It continues after the result is complete,
@@ -63,11 +76,11 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 			s.fenceTerm = result.term + 1
 		}
 		report(result)
-		nodes, request := s.listNodesToProbe(), probeRequest{Group: s.group.id, FenceTerm: s.fenceTerm}
+		nodes, fenceTerm := s.listNodesToProbe(), s.fenceTerm
 		replies := make(chan reply, len(nodes))
 		for _, node := range nodes {
 			probes.Go(func() {
-				answer, err := s.group.host.probe(ctx, node, request)
+				answer, err := s.group.probeWithLineage(ctx, node, fenceTerm)
 				replies <- reply{node, answer, err}
 			})
 		}
@@ -146,7 +159,7 @@ func (s *survey) summarize() surveyResult {
 	result.awaitedNodes = slices.DeleteFunc(failedVoterNodes, func(node cluster.NodeID) bool {
 		return s.answers[node].Last.Compare(reachableBest) <= 0
 	})
-	result.hasIntactQuorum = s.membership.HasQuorum(intactVoters)
+	result.hasIntactQuorum, result.isConfirmed = s.membership.HasQuorum(intactVoters), s.isConfirmed()
 	for _, voters := range [][]cluster.ReplicaID{s.membership.Voters, s.membership.OutgoingVoters} {
 		s.checkVoterSet(voters, &result)
 	}
@@ -186,6 +199,27 @@ func (s *survey) checkVoterSet(voters []cluster.ReplicaID, result *surveyResult)
 		result.isComplete, result.isFenceRequired = false, true
 		result.awaitedNodes = append(result.awaitedNodes, absentNodes...)
 	}
+}
+
+// isConfirmed reports whether the voters that have recorded the replica's lineage are a majority with it, and include
+// every holder of its token. A later lineage would have replaced the record of one of them before it took part.
+func (s *survey) isConfirmed() bool {
+	for _, membership := range []cluster.Membership{s.localMembership, s.membership} {
+		if !slices.Contains(membership.OutgoingVoters, s.group.replica) {
+			membership.OutgoingVoters = nil
+		}
+		if !membership.HasQuorum(slices.DeleteFunc(membership.ListMembers(), func(member cluster.ReplicaID) bool {
+			return member != s.group.replica && !s.isConfirmedBy(member.Node())
+		})) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.lineage.Token.Holders, func(holder cluster.NodeID) bool { return !s.isConfirmedBy(holder) })
+}
+
+func (s *survey) isConfirmedBy(node cluster.NodeID) bool {
+	answer := s.answers[node]
+	return answer != nil && answer.Record == s.lineage.ID && (!s.lineage.Token.IsUnmarked || !answer.IsUnchecked)
 }
 
 func getLaterEntry(first, second EntryID) EntryID {

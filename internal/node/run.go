@@ -109,5 +109,6 @@ func (n *Node) drainAndTransferLeaderships() {
 		ctx, cancel := context.WithTimeout(context.Background(), leadershipTransferTimeout)
 		defer cancel()
 		n.Replicas.TransferLeaderships(ctx)
+		n.Host.PrepareStop()
 	}
 }

@@ -45,6 +45,8 @@ type Report struct {
 	ByteCount    int64            `cbor:"13,keyasint,omitempty"`
 	// CanLead is false while the node is stopping or its metadata disk is stalled.
 	CanLead bool `cbor:"14,keyasint,omitempty"`
+	// IsRolledBack means that the replica has forgotten writes, and grants no vote until a leader has caught it up.
+	IsRolledBack bool `cbor:"20,keyasint,omitempty"`
 }
 
 // GetReplicaReports reports on every replica of this node. It takes at most reportTimeout.
@@ -78,7 +80,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 	}
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership
-	report.AppliedIndex, report.AwaitedNodes = status.AppliedIndex, status.AwaitedNodes
+	report.AppliedIndex, report.AwaitedNodes, report.IsRolledBack = status.AppliedIndex, status.AwaitedNodes, status.IsRolledBack
 	report.ObjectCount, report.ChunkCount, report.ByteCount = state.ObjectCount, state.ChunkCount, state.ChunkBytes
 	return report
 }

@@ -58,8 +58,9 @@ func (g *Group) listMembers(predicate func(*replica.Report) bool) []cluster.Repl
 func isComplete(report *replica.Report) bool    { return report.IsComplete }
 func isInitialized(report *replica.Report) bool { return report.Membership.Generation > 0 }
 
+// hasAnsweringMajority does not count a rolled-back voter, which grants no vote.
 func (g *Group) hasAnsweringMajority() bool {
-	return g.Membership.HasQuorum(g.listMembers(isInitialized))
+	return g.Membership.HasQuorum(g.listMembers(func(report *replica.Report) bool { return isInitialized(report) && !report.IsRolledBack }))
 }
 
 // GetLeader returns the leader that a replica with a quorum reports, or zero.

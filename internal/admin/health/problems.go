@@ -135,6 +135,7 @@ func (o *Observation) addStartupProblems(list *problemList, groups []*Group) {
 			fmt.Sprintf("The start-up check of %s waits for %s.", english.Plural(waitingCounts[name], "replica", ""), name),
 			fmt.Sprintf("Start %[1]s. If it cannot return, run `kavrel node skip %[1]s`.", name))
 	}
+	o.addRollbackProblem(list, groups)
 }
 
 func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatus) {

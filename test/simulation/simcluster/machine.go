@@ -43,17 +43,18 @@ type Machine struct {
 	foreignBytes atomic.Int64
 
 	// mutex also keeps disk operations from starting, so copies of several volumes show one instant.
-	mutex     sync.Mutex
-	disks     Disks
-	runtime   *vfs.MemFS
-	bootCount int
-	host      *transporttest.Host
-	process   *process
-	exitError error
+	mutex         sync.Mutex
+	disks         Disks
+	runtime       *vfs.MemFS
+	unusedRuntime *vfs.MemFS
+	bootCount     int
+	host          *transporttest.Host
+	process       *process
+	exitError     error
 }
 
 func newMachine(c *Cluster, index int) *Machine {
-	return &Machine{Index: index, Name: transporttest.GetHostName(index), cluster: c, disks: NewDisks(), runtime: vfs.NewMem()}
+	return &Machine{Index: index, Name: transporttest.GetHostName(index), cluster: c, disks: NewDisks(), runtime: vfs.NewMem(), unusedRuntime: vfs.NewMem()}
 }
 
 func (m *Machine) String() string { return m.Name }
@@ -179,6 +180,16 @@ func (m *Machine) RestoreImage(image Disks) {
 	if image.Bodies != nil {
 		m.disks.Bodies = image.Bodies.Clone()
 	}
+}
+
+// SwapRuntimeDirectory kills the process and exchanges its runtime directory with the machine's second one, which
+// is empty at first. Two calls have the effect of volumes that move to another host and back.
+func (m *Machine) SwapRuntimeDirectory() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.killLocked()
+	m.cluster.Logf("%s changes its runtime directory", m)
+	m.runtime, m.unusedRuntime = m.unusedRuntime, m.runtime
 }
 
 // Wipe kills the process and empties all disks.

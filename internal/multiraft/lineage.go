@@ -1,0 +1,144 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+var errNotRegistered = errors.New("the peer has recorded another lineage of this replica")
+
+// lineageRow identifies the part of a replica's history that one marker file has observed. A marker proves only
+// that the disk holds the end of its own lineage, so the other members record which lineage is the latest.
+type lineageRow struct {
+	// ID is zero between a stop that left a token and the next start.
+	ID uint64 `cbor:"1,keyasint,omitempty"`
+	// Records has the latest lineage ID of the replica on each other node.
+	Records map[cluster.NodeID]uint64 `cbor:"2,keyasint,omitempty"`
+	Token   token                     `cbor:"3,keyasint"`
+}
+
+// getRecord returns the row's own ID for a node without a record, since that is neither zero nor a lineage of node.
+func (r *lineageRow) getRecord(node cluster.NodeID) uint64 { return cmp.Or(r.Records[node], r.ID) }
+
+// makeSuccessor returns the row with which a full check begins.
+func (r *lineageRow) makeSuccessor() lineageRow {
+	return lineageRow{ID: drawLineageID(), Records: r.Records}
+}
+
+func drawLineageID() uint64 { return rand.Uint64() | 1 }
+
+// lineageState is an immutable version of a replica's lineageRow.
+type lineageState struct {
+	lineageRow
+	// isUnconfirmed means that a later lineage may exist, so the replica must not overwrite the records of it.
+	isUnconfirmed bool
+	// saved is closed when this version is durable.
+	saved chan struct{}
+}
+
+func hasLineages(clusterMap *cluster.Map) bool {
+	return clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version2
+}
+
+// setLineage publishes row and queues its write. Before cluster.Version2 the row exists only in memory.
+func (g *Group) setLineage(row lineageRow) {
+	state := &lineageState{lineageRow: row, isUnconfirmed: g.isUnconfirmed(), saved: make(chan struct{})}
+	g.lineage.Store(state)
+	if g.isLineageStored = g.isLineageStored || hasLineages(g.host.config.Maps.GetMap()); g.isLineageStored {
+		g.host.writer.submit(logWrite{group: g, lineage: state})
+	} else {
+		close(state.saved)
+	}
+}
+
+// storeLineagesAfterUpgrade writes every replica's row once the cluster has reached cluster.Version2.
+func (h *Host) storeLineagesAfterUpgrade() {
+	for clusterMap, changed := h.config.Maps.WatchMap(); !hasLineages(clusterMap); clusterMap, changed = h.config.Maps.WatchMap() {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+	for _, group := range h.ListGroups() {
+		group.post(func() {
+			if !group.isLineageStored {
+				group.setLineage(group.lineage.Load().lineageRow)
+			}
+		})
+	}
+}
+
+// recordLineage is a compare-and-swap of the record of node, so a delayed message cannot restore an earlier lineage.
+func (g *Group) recordLineage(node cluster.NodeID, expected, lineage uint64) {
+	row := g.lineage.Load().lineageRow
+	if record := row.getRecord(node); record == expected && record != lineage {
+		records := map[cluster.NodeID]uint64{}
+		maps.Copy(records, row.Records)
+		records[node], row.Records = lineage, records
+		g.setLineage(row)
+	}
+}
+
+// probeWithLineage probes node, after which each of the two replicas has recorded the lineage of the other.
+// The lineage of an unconfirmed replica replaces no record other than its token.
+func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fenceTerm uint64) (*probeAnswer, error) {
+	var observedRecord uint64
+	// The first probe reads the record, and the second replaces it.
+	for range 2 {
+		state := g.lineage.Load()
+		request := probeRequest{Group: g.id, FenceTerm: fenceTerm, Lineage: state.ID, ExpectedRecord: observedRecord}
+		if slices.Contains(state.Token.Holders, node) {
+			request.ExpectedRecord = state.Token.Lineage
+		}
+		answer, err := g.host.probe(ctx, node, request)
+		if err != nil {
+			return nil, err
+		}
+		if record := state.getRecord(node); answer.Lineage != 0 && answer.Lineage != record {
+			g.post(func() { g.recordLineage(node, record, answer.Lineage) })
+		}
+		if state.isUnconfirmed || answer.Record == 0 || answer.Record == state.ID {
+			return answer, nil
+		}
+		observedRecord = answer.Record
+	}
+	return nil, errNotRegistered
+}
+
+// registerWithMembers exchanges lineages with every other member in the background, so that any of them can confirm
+// this replica after a crash. It also drops the records of former members.
+func (g *Group) registerWithMembers() {
+	if g.isUnconfirmed() {
+		return
+	}
+	membership, state := g.storage.membership, g.lineage.Load()
+	row := lineageRow{ID: state.ID, Records: maps.Clone(state.Records)}
+	maps.DeleteFunc(row.Records, func(node cluster.NodeID, _ uint64) bool { return membership.FindMember(node) == 0 })
+	if len(row.Records) < len(state.Records) {
+		g.setLineage(row)
+	}
+	g.cancelRegistration()
+	ctx, cancel := context.WithCancel(g.ctx)
+	g.cancelRegistration = cancel
+	for _, member := range membership.ListMembers() {
+		if node := member.Node(); node != g.host.node {
+			g.tasks.Go(func() { g.registerWithNode(ctx, node) })
+		}
+	}
+}
+
+func (g *Group) registerWithNode(ctx context.Context, node cluster.NodeID) {
+	for interval := minProbeRetryInterval; ; interval = min(2*interval, maxProbeRetryInterval) {
+		if _, err := g.probeWithLineage(ctx, node, 0); err == nil || !async.Sleep(ctx, interval) {
+			return
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package multiraft
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// stopProbeTimeout is how long a stopping node waits before it counts a voter as absent.
+const stopProbeTimeout = time.Second
+
+// token lets a replica that stopped cleanly start once without its marker and without a full check.
+//
+// It states that Lineage has ended with this disk. The next start replaces Lineage in the records of all Holders,
+// which only one copy of the disk can do. No other voter can confirm that start, not even with the marker,
+// because that would leave the token usable.
+type token struct {
+	Lineage uint64           `cbor:"1,keyasint,omitempty"`
+	Holders []cluster.NodeID `cbor:"2,keyasint,omitempty"`
+	// IsSealed means that the marker was written after the token, so no earlier copy of the disk can continue Lineage.
+	IsSealed bool `cbor:"3,keyasint,omitempty"`
+	// IsUnmarked means that the replica has started without its marker. A holder must then be past its own check,
+	// because both disks may have been restored.
+	IsUnmarked bool `cbor:"4,keyasint,omitempty"`
+}
+
+// PrepareStop selects the replicas for which Close leaves a token: those whose full check would now wait for an
+// absent voter. The others keep their marker, which any voter can confirm.
+func (h *Host) PrepareStop() {
+	ctx, cancel := context.WithTimeout(h.ctx, stopProbeTimeout)
+	defer cancel()
+	async.Map(h.ListGroups(), func(group *Group) struct{} {
+		group.plannedToken.Store(group.planToken(ctx))
+		return struct{}{}
+	})
+}
+
+// planToken returns nil if the replica needs no token or cannot leave one.
+func (g *Group) planToken(ctx context.Context) *token {
+	survey := g.newSurvey(g.status.Load().Membership)
+	nodes := survey.listNodesToProbe()
+	for index, answer := range async.Map(nodes, func(node cluster.NodeID) *probeAnswer {
+		answer, _ := g.probeWithLineage(ctx, node, 0) // An error makes the node absent.
+		return answer
+	}) {
+		if answer != nil {
+			survey.record(nodes[index], answer, nil)
+		}
+	}
+	if result := survey.summarize(); !result.isVoter || result.hasEnoughAnswers() || !survey.isConfirmed() {
+		return nil
+	}
+	return &token{Lineage: survey.lineage.ID, Holders: slices.DeleteFunc(slices.Sorted(maps.Keys(survey.answers)), func(node cluster.NodeID) bool {
+		return !survey.isConfirmedBy(node) || !survey.membership.IsVoter(survey.membership.FindMember(node))
+	})}
+}
+
+// writeTokens runs after the groups and the log writer have stopped.
+func (h *Host) writeTokens() error {
+	for _, isSealed := range []bool{false, true} {
+		var writes []logWrite
+		for _, group := range h.ListGroups() {
+			if planned, state := group.plannedToken.Load(), group.lineage.Load(); planned != nil && group.check == nil && planned.Lineage == state.ID {
+				row := lineageRow{Records: state.Records, Token: *planned}
+				row.Token.IsSealed = isSealed
+				writes = append(writes, logWrite{group: group, lineage: &lineageState{lineageRow: row}})
+			}
+		}
+		if err := h.writer.persist(writes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
