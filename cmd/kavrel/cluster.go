@@ -149,7 +149,7 @@ func (c *importCommand) Run(ctx context.Context, t *terminal) error {
 func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
 	var rows [][]any
 	for _, bucket := range plan.Buckets {
-		rows = append(rows, []any{"bucket", bucket.Name, "restore"})
+		rows = append(rows, []any{"bucket", bucket.Name, "restore, without a public ACL or policy"})
 	}
 	for _, key := range plan.RestoredKeys {
 		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "restore, even if it was revoked"})

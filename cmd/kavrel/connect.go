@@ -37,25 +37,36 @@ func (f *adminFlags) connect() error {
 	if f.client != nil {
 		return nil
 	}
+	rootKey, keyErr := f.readRootKey()
+	tlsConfig, tlsErr := readTLSConfig("--admin-ca", f.AdminCA)
+	err := errors.Join(keyErr, tlsErr)
+	if err == nil {
+		f.rootKey = rootKey
+		f.client, err = adminapi.NewClient(f.AdminAddr, rootKey.AccessKey, rootKey.SecretKey, tlsConfig)
+	}
+	return err
+}
+
+func (f *rootKeyFlags) readRootKey() (console.Credential, error) {
 	accessKey, accessKeyErr := f.getAccessKey().readRequired()
 	secretKey, secretKeyErr := f.getSecretKey().readRequired()
-	if err := errors.Join(accessKeyErr, secretKeyErr); err != nil {
-		return err
-	}
+	return console.Credential{AccessKey: accessKey, SecretKey: secretKey}, errors.Join(accessKeyErr, secretKeyErr)
+}
+
+// readTLSConfig trusts the certificates in path, the value of flagName, or those of the system if path is empty.
+func readTLSConfig(flagName, path string) (*tls.Config, error) {
 	tlsConfig := &tls.Config{}
-	if f.AdminCA != "" {
-		content, err := os.ReadFile(f.AdminCA)
-		if err != nil {
-			return fmt.Errorf("read --admin-ca: %w", err)
-		}
-		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(content) {
-			return fmt.Errorf("--admin-ca %s has no PEM certificate", f.AdminCA)
-		}
+	if path == "" {
+		return tlsConfig, nil
 	}
-	var err error
-	f.rootKey = console.Credential{AccessKey: accessKey, SecretKey: secretKey}
-	f.client, err = adminapi.NewClient(f.AdminAddr, accessKey, secretKey, tlsConfig)
-	return err
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", flagName, err)
+	}
+	if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s %s has no PEM certificate", flagName, path)
+	}
+	return tlsConfig, nil
 }
 
 // callWithTimeout runs one operation.

@@ -36,7 +36,7 @@ type commandLine struct {
 	Cluster    clusterCommands   `cmd:"" help:"Create, export, import or recover the cluster."`
 	Node       nodeCommands      `cmd:"" help:"List, stop, drain and remove nodes."`
 	Disk       diskCommands      `cmd:"" help:"List and drain body disks."`
-	Bucket     bucketCommands    `cmd:"" help:"Create and list buckets."`
+	Bucket     bucketCommands    `cmd:"" help:"Create and list buckets; save and restore their attributes."`
 	Key        keyCommands       `cmd:"" help:"Create, list and revoke access keys."`
 	Object     objectCommands    `cmd:"" help:"Locate objects, and list or write off damaged ones."`
 	Config     configCommands    `cmd:"" help:"Show and change the settings of the running cluster."`

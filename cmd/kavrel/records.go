@@ -12,8 +12,10 @@ import (
 )
 
 type bucketCommands struct {
-	Create bucketCreateCommand `cmd:"" help:"Create a bucket."`
-	List   bucketListCommand   `cmd:"" help:"List the buckets."`
+	Create            bucketCreateCommand      `cmd:"" help:"Create a bucket."`
+	List              bucketListCommand        `cmd:"" help:"List the buckets and their public access."`
+	SaveAttributes    saveAttributesCommand    `cmd:"" help:"Write a bucket's ACLs, policy, object tags and locks to a file."`
+	RestoreAttributes restoreAttributesCommand `cmd:"" help:"Apply such a file to a restored bucket."`
 }
 
 type bucketCreateCommand struct {
@@ -47,8 +49,8 @@ func (c *bucketListCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printResult(buckets, func() {
-		printTable(t.stdout, "NAME\tPREFIX DEPTH\tCREATED", *buckets, func(bucket adminapi.Bucket) []any {
-			return []any{bucket.Name, bucket.PrefixDepth, formatUnixMilli(bucket.CreatedUnixMilli)}
+		printTable(t.stdout, "NAME\tPREFIX DEPTH\tCREATED\tPUBLIC ACCESS", *buckets, func(bucket adminapi.Bucket) []any {
+			return []any{bucket.Name, bucket.PrefixDepth, formatUnixMilli(bucket.CreatedUnixMilli), cmp.Or(strings.Join(bucket.PublicAccess, ", "), "none")}
 		})
 	})
 }
@@ -65,16 +67,22 @@ type keyCreateCommand struct {
 	Bucket    []string  `help:"Limit the key to these buckets."`
 	Prefix    []string  `sep:"none" help:"Limit the key to object keys with this prefix. Repeat it for more."`
 	ReadOnly  bool      `help:"Allow only reads and listings."`
+	NoDelete  bool      `help:"Forbid deletes, and overwrites that versioning would not keep."`
+	Publish   bool      `help:"Allow public-read objects in a private bucket."`
+	Configure bool      `help:"Allow deleting a bucket and changing its settings, including public access and expiry. Implies --publish."`
 	ExpiresIn *duration `help:"Lifetime, such as 12h or 90d. Default: unlimited."`
 }
 
 func (*keyCreateCommand) Help() string {
 	return formatHelp("The secret is shown only once. The key works on every node immediately, and never for admin commands.",
-		"kavrel key create backup --bucket photos --read-only --expires-in 90d")
+		"kavrel key create backup --bucket photos --read-only --expires-in 90d", "kavrel key create camera --bucket photos --prefix camera1/ --no-delete")
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context, t *terminal) error {
-	request := adminapi.Key{Name: c.Name, Buckets: c.Bucket, Prefixes: c.Prefix, IsReadOnly: c.ReadOnly}
+	request := adminapi.Key{
+		Name: c.Name, Buckets: c.Bucket, Prefixes: c.Prefix,
+		IsReadOnly: c.ReadOnly, IsDeleteDenied: c.NoDelete, CanPublish: c.Publish, CanConfigure: c.Configure,
+	}
 	// An unset shell variable must not turn a scoped key into one for all buckets.
 	if c.Bucket != nil && len(c.Bucket) == 0 {
 		return errors.New("--bucket is empty; leave it out for a key that covers every bucket")
@@ -89,7 +97,30 @@ func (c *keyCreateCommand) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return err
 	}
+	if expected, actual := describeAccess(request), describeAccess(*key); actual != expected {
+		return fmt.Errorf("the node's release created key %s as %s, expected %s; revoke it and finish the upgrade", key.AccessKey, actual, expected)
+	}
+	for _, notice := range key.Notices {
+		t.printNotice("%s", notice)
+	}
 	return t.printMessage(key, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", key.AccessKey, key.SecretKey)
+}
+
+func describeAccess(key adminapi.Key) string {
+	access := "read-write"
+	switch {
+	case key.IsReadOnly:
+		access = "read-only"
+	case key.IsDeleteDenied:
+		access = "no-delete"
+	}
+	if key.CanPublish {
+		access += ",publish"
+	}
+	if key.CanConfigure {
+		access += ",configure"
+	}
+	return access
 }
 
 type keyListCommand struct{ adminFlags }
@@ -105,12 +136,8 @@ func (c *keyListCommand) Run(ctx context.Context, t *terminal) error {
 	}
 	return t.printResult(keys, func() {
 		printTable(t.stdout, "ACCESS KEY\tNAME\tACCESS\tBUCKETS\tPREFIXES\tEXPIRES", *keys, func(key adminapi.Key) []any {
-			access := "read-write"
-			if key.IsReadOnly {
-				access = "read-only"
-			}
 			return []any{
-				key.AccessKey, key.Name, access, cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
+				key.AccessKey, key.Name, describeAccess(key), cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
 				cmp.Or(strings.Join(key.Prefixes, ","), "(all)"), formatUnixMilli(key.ExpiresUnixMilli),
 			}
 		})

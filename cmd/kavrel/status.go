@@ -69,6 +69,12 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 			t.printLine("Scrub    one pass takes about %s", formatSeconds(max(s.Scrub.EstimatedPassSeconds, 1)))
 		}
 	}
+	if names := strings.Join(s.PublicBuckets, ", "); names != "" {
+		if omittedCount := s.PublicBucketCount - len(s.PublicBuckets); omittedCount > 0 {
+			names += " and " + formatCount(omittedCount) + " more"
+		}
+		t.printLine("Public   %s; `kavrel bucket list` shows what anyone can read", names)
+	}
 	for _, problem := range s.Problems {
 		t.printLine("\n%-8s %s", strings.ToUpper(string(problem.Severity)), escapeText(problem.Message))
 		if problem.Action != "" {

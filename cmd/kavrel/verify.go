@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -121,8 +122,12 @@ func readJSONFile(path string, document any) error {
 	return nil
 }
 
-// writeJSONFile atomically replaces path with a synced file that only its owner can read.
 func writeJSONFile(path string, document any) error {
+	return writeFileAtomically(path, func(file io.Writer) error { return json.NewEncoder(file).Encode(document) })
+}
+
+// writeFileAtomically atomically replaces path with a synced file that only its owner can read.
+func writeFileAtomically(path string, writeContent func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("write %s: it exists and is not a regular file", path)
 	}
@@ -130,7 +135,7 @@ func writeJSONFile(path string, document any) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err = errors.Join(json.NewEncoder(file).Encode(document), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(writeContent(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

@@ -35,43 +35,6 @@ func (s *Server) ListBuckets(ctx context.Context, _ *adminapi.Empty) (*[]adminap
 	return new(describeRecords(m.Buckets, describeBucket)), nil
 }
 
-// CreateKey creates an access key with the request's name, scope and expiry, and returns it with its secret.
-func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminapi.Key, error) {
-	for _, name := range request.Buckets {
-		if err := object.ValidateNewBucket(name, 0); err != nil {
-			return nil, err
-		}
-	}
-	if slices.Contains(request.Prefixes, "") {
-		return nil, newBadRequest("an empty prefix matches every object key; omit --prefix if that is intended")
-	}
-	key, err := s.config.Control.CreateAccessKey(ctx, cluster.AccessKey{
-		Name: request.Name, Buckets: request.Buckets, Prefixes: request.Prefixes,
-		IsReadOnly: request.IsReadOnly, ExpiresUnixMilli: request.ExpiresUnixMilli,
-	})
-	if err != nil {
-		return nil, err
-	}
-	described := describeKey(key)
-	described.SecretKey = key.Secret
-	return &described, nil
-}
-
-// ListKeys returns the access keys in ID order, without their secrets.
-func (s *Server) ListKeys(ctx context.Context, _ *adminapi.Empty) (*[]adminapi.Key, error) {
-	m, err := s.config.Control.SyncMap(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return new(describeRecords(m.AccessKeys, describeKey)), nil
-}
-
-// RevokeKey deletes an access key and names the nodes that did not confirm it.
-func (s *Server) RevokeKey(ctx context.Context, request *adminapi.RevokeRequest) (*adminapi.RevokeResult, error) {
-	names, err := s.config.Control.RevokeAccessKey(ctx, request.AccessKey)
-	return &adminapi.RevokeResult{UnconfirmedNodes: append([]string{}, names...)}, err
-}
-
 func describeRecords[Record, Description any](records map[string]*Record, describe func(*Record) Description) []Description {
 	descriptions := make([]Description, 0, len(records))
 	for _, name := range slices.Sorted(maps.Keys(records)) {
@@ -81,14 +44,7 @@ func describeRecords[Record, Description any](records map[string]*Record, descri
 }
 
 func describeBucket(bucket *cluster.Bucket) adminapi.Bucket {
-	return adminapi.Bucket{Name: bucket.Name, PrefixDepth: bucket.PrefixDepth, CreatedUnixMilli: bucket.CreatedUnixMilli}
-}
-
-func describeKey(key *cluster.AccessKey) adminapi.Key {
-	return adminapi.Key{
-		AccessKey: key.ID, Name: key.Name, Buckets: key.Buckets, Prefixes: key.Prefixes, IsReadOnly: key.IsReadOnly,
-		CreatedUnixMilli: key.CreatedUnixMilli, ExpiresUnixMilli: key.ExpiresUnixMilli,
-	}
+	return adminapi.Bucket{Name: bucket.Name, PrefixDepth: bucket.PrefixDepth, CreatedUnixMilli: bucket.CreatedUnixMilli, PublicAccess: bucket.ListPublicAccess()}
 }
 
 // GetSettings returns the cluster-wide settings.
@@ -166,6 +122,12 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	current, err := s.config.Control.SyncMap(ctx)
 	if err != nil {
 		return nil, err
+	}
+	// A bucket may have become private since the export, and objects that are copied back lack the ACL private.
+	for _, bucket := range exported.Buckets {
+		if bucket != nil {
+			bucket.IsPublicRead, bucket.Policy, bucket.PublicPrefixes = false, "", nil
+		}
 	}
 	missingKeys := selectMissing(exported.AccessKeys, current.AccessKeys)
 	exported.AccessKeys = maps.Clone(missingKeys)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/console"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/sigv4"
@@ -124,7 +125,7 @@ func (k routeKind) isChange() bool { return k == kindChange || k == kindLongChan
 func addRoute[Request, Response any](r router, operation adminapi.Operation[Request, Response],
 	method func(context.Context, *Request) (*Response, error), kind routeKind) {
 	run := func(w http.ResponseWriter, httpRequest *http.Request) ([]byte, error) {
-		body, secretKey, err := r.server.readSignedBody(w, httpRequest)
+		body, rootKey, err := r.server.readSignedBody(w, httpRequest)
 		if err == nil && kind.isChange() {
 			err = r.server.nonces.consumeNonce(httpRequest)
 		}
@@ -132,7 +133,7 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 			return nil, err
 		}
 		request := new(Request)
-		if body, err = operation.Decrypt(secretKey, body); err == nil {
+		if body, err = operation.Decrypt(rootKey.Secret, body); err == nil {
 			err = json.Unmarshal(body, request)
 		}
 		if err != nil {
@@ -146,7 +147,7 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 		}
 		response, err := method(ctx, request)
 		if kind.isChange() {
-			r.server.logChange(operation.Path, httpRequest.RemoteAddr, err)
+			r.server.logChange(httpRequest, rootKey.ID, request, response, err)
 		}
 		if err == nil {
 			body, err = json.Marshal(response)
@@ -154,7 +155,7 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 		if err != nil {
 			return nil, err
 		}
-		return operation.Encrypt(secretKey, body)
+		return operation.Encrypt(rootKey.Secret, body)
 	}
 	r.mux.HandleFunc("POST "+operation.Path, func(w http.ResponseWriter, httpRequest *http.Request) {
 		body, err := run(w, httpRequest)
@@ -170,38 +171,30 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 	})
 }
 
-func (s *Server) logChange(path, client string, err error) {
-	if err != nil {
-		s.config.Logger.Info("admin request failed", "path", path, "client", client, "error", err)
-	} else {
-		s.config.Logger.Info("admin request", "path", path, "client", client)
-	}
-}
-
-// readSignedBody returns the body of a request whose headers and body a root key has signed, and that key's secret.
+// readSignedBody returns the body of a request whose headers and body a root key has signed, and that key.
 // It checks the signature first, so that an unauthenticated client cannot make the node buffer a body.
-func (s *Server) readSignedBody(w http.ResponseWriter, r *http.Request) (body []byte, secretKey string, err error) {
-	payloadHash, secretKey, err := s.verifySignature(r)
+func (s *Server) readSignedBody(w http.ResponseWriter, r *http.Request) (body []byte, rootKey *cluster.AccessKey, err error) {
+	payloadHash, rootKey, err := s.verifySignature(r)
 	if err != nil {
-		return nil, "", newError(http.StatusForbidden, "access denied: %v", err)
+		return nil, nil, newError(http.StatusForbidden, "access denied: %v", err)
 	}
 	if body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes)); err != nil {
-		return nil, "", newError(http.StatusBadRequest, "read request body: %v", err)
+		return nil, nil, newError(http.StatusBadRequest, "read request body: %v", err)
 	}
 	if sigv4.HashPayload(body) != payloadHash {
-		return nil, "", newError(http.StatusForbidden, "access denied: the signature does not cover the request body")
+		return nil, nil, newError(http.StatusForbidden, "access denied: the signature does not cover the request body")
 	}
-	return body, secretKey, nil
+	return body, rootKey, nil
 }
 
-func (s *Server) verifySignature(r *http.Request) (payloadHash, secretKey string, err error) {
+func (s *Server) verifySignature(r *http.Request) (payloadHash string, rootKey *cluster.AccessKey, err error) {
 	query, err := sigv4.ParseQuery(nil, r.URL.RawQuery)
 	if err != nil {
-		return "", "", err
+		return "", nil, err
 	}
 	authorization, err := sigv4.Parse(r, query)
 	if err != nil {
-		return "", "", err
+		return "", nil, err
 	}
 	for _, key := range s.config.RootKeys {
 		if key.ID != authorization.AccessKeyID {
@@ -209,10 +202,10 @@ func (s *Server) verifySignature(r *http.Request) (payloadHash, secretKey string
 		}
 		var mismatch *sigv4.MismatchError
 		if err := s.verifier.Verify(r, query, &authorization, key.Secret, s.config.Clock.Now()); !errors.As(err, &mismatch) {
-			return authorization.PayloadHash, key.Secret, err
+			return authorization.PayloadHash, &key, err
 		}
 	}
-	return "", "", errors.New("KAVREL_ACCESS_KEY and KAVREL_SECRET_KEY are not this node's root key")
+	return "", nil, errors.New("KAVREL_ACCESS_KEY and KAVREL_SECRET_KEY are not this node's root key")
 }
 
 func newError(statusCode int, format string, values ...any) error {
@@ -239,6 +232,7 @@ func writeError(w http.ResponseWriter, err error) {
 		statusCode, advice = http.StatusConflict, map[control.Code]string{
 			control.ErrNoSuchNode:   "; `kavrel node list` shows the names",
 			control.ErrNoSuchKey:    "; `kavrel key list` shows the keys",
+			control.ErrUnsupported:  "; upgrade every node, and run `kavrel config set hold-upgrade false`",
 			control.ErrNoSuchBucket: "; `kavrel bucket list` shows the names",
 		}[code]
 	}

@@ -1,5 +1,10 @@
 package cluster
 
+import (
+	"slices"
+	"strings"
+)
+
 // BucketID identifies one bucket. It is never reused, so a recreated bucket starts empty.
 type BucketID uint64
 
@@ -41,6 +46,29 @@ func (b *Bucket) GetTargetVersioning() Versioning {
 		return b.PendingVersioning
 	}
 	return b.Versioning
+}
+
+// IsKeyPublic reports whether the bucket's ACL or policy lets everyone read the object with this key.
+func (b *Bucket) IsKeyPublic(key string) bool {
+	return b.IsPublicRead || hasAnyPrefix(key, b.PublicPrefixes)
+}
+
+// ListPublicAccess describes each kind of access that needs no key. It is empty for a private bucket.
+func (b *Bucket) ListPublicAccess() (descriptions []string) {
+	if b.IsPublicRead {
+		descriptions = append(descriptions, "read and list *")
+	}
+	for _, prefix := range b.PublicPrefixes {
+		descriptions = append(descriptions, "read "+prefix+"*")
+	}
+	if b.HasPublicObjects {
+		descriptions = append(descriptions, "read public-read objects")
+	}
+	return descriptions
+}
+
+func hasAnyPrefix(key string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // Versioning is a bucket's versioning mode. A bucket never returns to VersioningOff.
@@ -132,4 +160,9 @@ type AccessKey struct {
 	CanPublish bool `cbor:"10,keyasint,omitempty"`
 	// CanConfigure allows changing a bucket's settings and deleting the bucket. It implies CanPublish.
 	CanConfigure bool `cbor:"11,keyasint,omitempty"`
+}
+
+// CoversObjectKey reports whether Prefixes admits an object key or a listing's prefix.
+func (k *AccessKey) CoversObjectKey(key string) bool {
+	return len(k.Prefixes) == 0 || hasAnyPrefix(key, k.Prefixes)
 }

@@ -15,13 +15,17 @@ const (
 	secretLength      = 40
 )
 
-// CreateAccessKey records a key with the name, scope and expiry of template. An empty ID or Secret is generated.
+// CreateAccessKey records a key with the name, scope, rights and expiry of template. An empty ID or Secret is generated.
 // It returns once every live node knows the key, or with ErrConflict if the ID exists.
 func (a *Agent) CreateAccessKey(ctx context.Context, template cluster.AccessKey) (*cluster.AccessKey, error) {
 	template.ID = cmp.Or(template.ID, ("KV" + rand.Text())[:accessKeyIDLength])
 	template.Secret = cmp.Or(template.Secret, (rand.Text() + rand.Text())[:secretLength])
 	template.CreatedUnixMilli = time.Now().UnixMilli()
-	if err := a.executeAndConfirm(ctx, &command{CreateAccessKey: &template}); err != nil {
+	change := &command{CreateAccessKey: &template}
+	if template.IsDeleteDenied || template.CanPublish || template.CanConfigure {
+		change.RequiredVersion = cluster.Version2
+	}
+	if err := a.executeAndConfirm(ctx, change); err != nil {
 		return nil, err
 	}
 	return &template, nil

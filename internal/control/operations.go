@@ -87,5 +87,6 @@ func (a *Agent) Export(ctx context.Context) (*cluster.Map, error) { return a.Syn
 // Buckets keep their IDs, and so their objects. Where recovery rolled the placement of a shard back behind an
 // export of the same cluster, the exported voters become its targets again if all of them are active.
 func (a *Agent) Import(ctx context.Context, exported *cluster.Map) error {
-	return a.executeAndConfirm(ctx, &command{Import: exported})
+	// A replica of an earlier release would drop the newer fields, such as a key's limits.
+	return a.executeAndConfirm(ctx, &command{Import: exported, RequiredVersion: exported.ClusterVersion})
 }

@@ -138,7 +138,7 @@ type Delete struct {
 }
 
 // DeleteItem names a key or one of its versions. Deleting an absent one succeeds, whatever the conditions,
-// but with conditions it creates no delete marker.
+// but with conditions it creates no delete marker. IfMatch fails on a key whose current version is a delete marker.
 type DeleteItem struct {
 	Key        string     `cbor:"1,keyasint,omitempty"`
 	VersionID  VersionID  `cbor:"2,keyasint,omitempty"`
@@ -172,8 +172,9 @@ type UpdateVersion struct {
 	Retention          *Retention `cbor:"4,keyasint,omitzero"`
 	LegalHold          LegalHold  `cbor:"5,keyasint,omitempty"`
 	BypassesGovernance bool       `cbor:"6,keyasint,omitempty"`
-	// IsPrivate is nil for "unchanged".
+	// IsPrivate is nil for an unchanged ACL. Otherwise it and IsPublic replace those of Attributes.
 	IsPrivate *bool `cbor:"7,keyasint,omitzero"`
+	IsPublic  bool  `cbor:"8,keyasint,omitempty"`
 }
 
 // CreateUpload starts a multipart upload. The result has Upload.

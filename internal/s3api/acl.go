@@ -10,10 +10,11 @@ import (
 
 const (
 	// ownerID names the one account that owns every bucket and object.
-	ownerID       = "kavrel"
-	privateACL    = "private"
-	publicReadACL = "public-read"
-	allUsersURI   = "http://acs.amazonaws.com/groups/global/AllUsers"
+	ownerID         = "kavrel"
+	privateACL      = "private"
+	publicReadACL   = "public-read"
+	storedACLHeader = "X-Kavrel-Acl"
+	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
 )
 
 type owner struct{ ID, DisplayName string }
@@ -47,17 +48,11 @@ type aclRequest struct {
 
 func (*aclRequest) listRootNames() []string { return []string{"AccessControlPolicy"} }
 
-// checkCannedACL refuses an x-amz-acl value that does not grant exactly what the store can. An object can be less
-// public than its bucket, but not more.
-func (r *request) checkCannedACL(value string) error {
+// checkCannedACL refuses an x-amz-acl value that does not grant exactly what the store can.
+func checkCannedACL(value string) error {
 	switch value {
-	case privateACL, "bucket-owner-read", "bucket-owner-full-control":
+	case privateACL, publicReadACL, "bucket-owner-read", "bucket-owner-full-control":
 		return nil
-	case publicReadACL:
-		if r.key == "" || r.bucket.IsPublicRead {
-			return nil
-		}
-		return errNotImplemented.WithMessage("A public-read object in a private bucket is not implemented.")
 	case "public-read-write", "authenticated-read", "aws-exec-read", "log-delivery-write":
 		return errNotImplemented.WithMessage("Canned ACL %q is not implemented.", value)
 	}
@@ -84,10 +79,7 @@ func (r *request) readACL() (isPublicRead bool, err error) {
 	case err != nil:
 		return false, err
 	case cannedACL == "":
-		if isPublicRead, err = parseGrants(data); isPublicRead {
-			err = r.checkCannedACL(publicReadACL)
-		}
-		return isPublicRead, err
+		return parseGrants(data)
 	case len(data) > 0:
 		return false, object.ErrInvalidRequest.WithMessage("The request has both x-amz-acl and a body.")
 	default:
@@ -139,7 +131,7 @@ func getObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.writeACL(r.bucket.IsPublicRead && !version.Attributes.IsPrivate)
+	return r.writeACL((r.bucket.IsPublicRead || version.Attributes.IsPublic) && !version.Attributes.IsPrivate)
 }
 
 func putObjectACL(r *request) error {
@@ -147,5 +139,20 @@ func putObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.updateVersion(http.StatusOK, &object.UpdateVersion{IsPrivate: new(!isPublicRead)})
+	update := &object.UpdateVersion{IsPrivate: new(!isPublicRead)}
+	if isPublicRead {
+		if update.IsPublic, err = r.preparePublicRead(); err != nil {
+			return err
+		}
+	}
+	return r.updateVersion(http.StatusOK, update)
+}
+
+// setStoredACLHeader names a version's own ACL. GetObjectAcl cannot tell it from an ACL that follows the bucket.
+func (r *response) setStoredACLHeader(attributes *object.Attributes) {
+	if attributes.IsPrivate {
+		r.setHeader(storedACLHeader, privateACL)
+	} else if attributes.IsPublic {
+		r.setHeader(storedACLHeader, publicReadACL)
+	}
 }

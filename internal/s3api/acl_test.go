@@ -45,8 +45,7 @@ func TestOnlyGrantsOfCannedACLsAreAccepted(t *testing.T) {
 			require.Equal(t, document, f.requireSuccess("GET", target, "").body)
 		}
 	}
-	f.requireCode("NotImplemented", "PUT", "/photos/a?acl", publicDocument)
-	for _, replacement := range [][2]string{{"READ", "WRITE"}, {"AllUsers", "AuthenticatedUsers"}, {ownerID, "other"}} {
+	for _, replacement := range [][2]string{{"READ", "WRITE"}, {"AllUsers", "AuthenticatedUsers"}, {ownerID, "other"}, {"<Owner><ID>", "<Owner><ID>other"}, {"Group", "CanonicalUser"}} {
 		f.requireCode("NotImplemented", "PUT", "/photos?acl", strings.ReplaceAll(publicDocument, replacement[0], replacement[1]))
 	}
 	f.requireCode("InvalidArgument", "PUT", "/photos?acl", "", aclHeader, "public-ready")

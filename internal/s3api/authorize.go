@@ -17,17 +17,21 @@ const (
 	permitEveryone permission = iota + 1
 	// permitAnyKey needs any valid key. The handler filters its result by the key's scope.
 	permitAnyKey
-	// permitReadInBucket and permitWriteInBucket need the bucket in scope, with any prefix.
+	// permitReadInBucket, permitWriteInBucket and permitDeleteInBucket need the bucket in scope, with any prefix.
 	permitReadInBucket
 	permitWriteInBucket
+	permitDeleteInBucket
 	// permitReadBucket and permitWriteBucket need the whole bucket in scope.
 	permitReadBucket
 	permitWriteBucket
+	// permitConfigureBucket also needs AccessKey.CanConfigure.
+	permitConfigureBucket
 	// permitList needs the prefix parameter in scope.
 	permitList
-	// permitReadObject and permitWriteObject need the object key in scope.
+	// permitReadObject, permitWriteObject and permitDeleteObject need the object key in scope.
 	permitReadObject
 	permitWriteObject
+	permitDeleteObject
 	// permitEverything needs a key without any limit.
 	permitEverything
 )
@@ -40,8 +44,9 @@ func (p permission) isGrantedTo(accessKey *cluster.AccessKey, bucketName, key st
 	}
 	canRead := len(accessKey.Buckets) == 0 || slices.Contains(accessKey.Buckets, bucketName)
 	canWrite := canRead && !accessKey.IsReadOnly
+	canDelete := canWrite && !accessKey.IsDeleteDenied
 	hasAllKeys := len(accessKey.Prefixes) == 0
-	hasKey := hasAllKeys || slices.ContainsFunc(accessKey.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	hasKey := accessKey.CoversObjectKey(key)
 	switch p {
 	case permitAnyKey:
 		return true
@@ -49,18 +54,32 @@ func (p permission) isGrantedTo(accessKey *cluster.AccessKey, bucketName, key st
 		return canRead
 	case permitWriteInBucket:
 		return canWrite
+	case permitDeleteInBucket:
+		return canDelete
 	case permitReadBucket:
 		return canRead && hasAllKeys
 	case permitWriteBucket:
 		return canWrite && hasAllKeys
+	case permitConfigureBucket:
+		return canDelete && hasAllKeys && accessKey.CanConfigure
 	case permitList, permitReadObject:
 		return canRead && hasKey
 	case permitWriteObject:
 		return canWrite && hasKey
+	case permitDeleteObject:
+		return canDelete && hasKey
 	case permitEverything:
-		return canWrite && hasAllKeys && len(accessKey.Buckets) == 0
+		return canDelete && hasAllKeys && len(accessKey.Buckets) == 0
 	}
 	return false
+}
+
+// newDenial returns the error for a caller who lacks p.
+func (p permission) newDenial() error {
+	if p == permitConfigureBucket {
+		return object.ErrAccessDenied.WithMessage("Configuring or deleting a bucket needs the root key, or a key for that bucket created with --configure.")
+	}
+	return object.ErrAccessDenied
 }
 
 // authorize checks the permission of the route and sets r.bucket.
@@ -72,13 +91,13 @@ func (r *request) authorize() (err error) {
 	switch {
 	case !r.route.permission.isGrantedTo(r.accessKey, r.bucketName, key):
 		if flags&isPublic != 0 && !r.query.Has("versionId") {
-			r.bucket, err = r.findPublicBucket(r.bucketName)
+			r.bucket, err = r.findPublicBucket(r.bucketName, key, r.route.permission)
 			return err
 		}
 		if r.accessKey == nil && flags&skipsBucketLookup == 0 {
 			_, err = r.findBucket(r.bucketName)
 		}
-		return cmp.Or(err, error(object.ErrAccessDenied))
+		return cmp.Or(err, r.route.permission.newDenial())
 	case flags&skipsBucketLookup != 0:
 	case flags&prefersFreshMap != 0:
 		r.bucket, err = r.findFreshBucket(r.bucketName)
@@ -86,15 +105,6 @@ func (r *request) authorize() (err error) {
 		r.bucket, err = r.findBucket(r.bucketName)
 	}
 	return err
-}
-
-// findPublicBucket returns the named bucket if everyone may read it.
-func (r *request) findPublicBucket(name string) (*cluster.Bucket, error) {
-	bucket, err := r.findBucket(name)
-	if err == nil && !bucket.IsPublicRead {
-		return nil, object.ErrAccessDenied
-	}
-	return bucket, err
 }
 
 // bypassesGovernance reports whether the request asks to bypass governance retention and may do so.

@@ -31,19 +31,26 @@ func TestEveryOperationRefusesCallersOutsideTheirScope(t *testing.T) {
 	reads := slices.Concat(listings, bucketFacts, []string{
 		"ListObjectVersions", "ListMultipartUploads", "ListParts", "GetObject", "HeadObject", "GetObjectAcl",
 		"GetObjectAttributes", "GetObjectTagging", "GetObjectRetention", "GetObjectLegalHold",
-		"GetBucketAcl", "GetBucketCors", "GetBucketLifecycleConfiguration", "GetBucketTagging",
+		"GetBucketAcl", "GetBucketCors", "GetBucketLifecycleConfiguration", "GetBucketTagging", "GetBucketPolicy",
+	})
+	writes := slices.Concat(reads, []string{
+		"CreateBucket", "PutObject", "CopyObject", "CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload",
+		"AbortMultipartUpload", "PutObjectAcl", "PutObjectTagging", "DeleteObjectTagging", "PutObjectRetention", "PutObjectLegalHold",
 	})
 	for name, testCase := range map[string]struct {
 		key          *cluster.AccessKey
 		isPublicRead bool
 		allowed      []string
 	}{
-		"anonymous":        {},
-		"anonymous public": {nil, true, append([]string{"GetObject", "HeadObject", "HeadBucket", "GetBucketLocation"}, listings...)},
-		"expired":          {key: &cluster.AccessKey{ExpiresUnixMilli: time.Now().UnixMilli()}},
-		"other bucket":     {key: &cluster.AccessKey{Buckets: []string{"photo", "photos2"}}, allowed: []string{"ListBuckets"}},
-		"other prefix":     {key: &cluster.AccessKey{Prefixes: []string{"bob/", "alice/key/"}}, allowed: append([]string{"CreateBucket", "DeleteObjects"}, bucketFacts...)},
-		"read-only":        {key: &cluster.AccessKey{IsReadOnly: true}, allowed: reads},
+		"anonymous":               {},
+		"anonymous public":        {nil, true, append([]string{"GetObject", "HeadObject", "HeadBucket", "GetBucketLocation"}, listings...)},
+		"expired":                 {key: &cluster.AccessKey{ExpiresUnixMilli: time.Now().UnixMilli()}},
+		"other bucket":            {key: &cluster.AccessKey{Buckets: []string{"photo", "photos2"}}, allowed: []string{"ListBuckets"}},
+		"other prefix":            {key: &cluster.AccessKey{Prefixes: []string{"bob/", "alice/key/"}}, allowed: append([]string{"CreateBucket", "DeleteObjects"}, bucketFacts...)},
+		"read-only":               {key: &cluster.AccessKey{IsReadOnly: true}, allowed: reads},
+		"no-delete":               {key: &cluster.AccessKey{IsDeleteDenied: true}, allowed: writes},
+		"whole bucket":            {key: &cluster.AccessKey{Buckets: []string{bucketName}, CanPublish: true}, allowed: append([]string{"DeleteObject", "DeleteObjects"}, writes...)},
+		"configures other bucket": {key: &cluster.AccessKey{Buckets: []string{"other"}, CanConfigure: true}, allowed: []string{"ListBuckets"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			root := newFixture(t)
@@ -105,7 +112,6 @@ func TestPrefixKeyIsConfinedToItsPrefix(t *testing.T) {
 func TestPublicReadExcludesVersionsAndOverrides(t *testing.T) {
 	root := newFixture(t)
 	anonymous := root.withKey(nil)
-	root.requireCode("NotImplemented", "PUT", "/photos/a", "data", aclHeader, "public-read")
 	root.requireSuccess("PUT", "/photos?acl", "", aclHeader, "public-read")
 	root.requireSuccess("PUT", "/photos/a", "data", aclHeader, "public-read")
 	require.Equal(t, "data", anonymous.requireSuccess("GET", "/photos/a?v=2", "").body)
@@ -120,7 +126,7 @@ func TestUnknownSubresourceOrHeaderHasNoEffect(t *testing.T) {
 	callCount := f.backend.callCount.Load()
 	for _, entry := range listRoutes() {
 		if entry.name != "Preflight" {
-			for _, query := range []string{"&policy", "&torrent=1", "&future"} {
+			for _, query := range []string{"&website", "&torrent=1", "&future"} {
 				require.Equal(t, http.StatusNotImplemented, f.sendRoute(entry, query).status, "%s%s", entry.name, query)
 			}
 		}

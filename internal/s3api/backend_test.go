@@ -44,7 +44,7 @@ func newFakeBackend(t testing.TB) *fakeBackend {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	backend := &fakeBackend{database: database.DB, machine: shard.NewMachine(0)}
-	backend.clusterMap.Store(&cluster.Map{Buckets: map[string]*cluster.Bucket{}, AccessKeys: map[string]*cluster.AccessKey{}})
+	backend.clusterMap.Store(&cluster.Map{ClusterVersion: cluster.SupportedVersion, Buckets: map[string]*cluster.Bucket{}, AccessKeys: map[string]*cluster.AccessKey{}})
 	return backend
 }
 
@@ -94,7 +94,8 @@ func (b *fakeBackend) Mutate(_ context.Context, bucket *cluster.Bucket, command 
 	defer b.mutex.Unlock()
 	b.index++
 	command.Version = cluster.SupportedVersion
-	command.Bucket, command.UnixMilli = object.NewBucketState(bucket), time.Now().UnixMilli()
+	command.SetBucket(bucket)
+	command.UnixMilli = time.Now().UnixMilli()
 	batch := b.database.NewIndexedBatch()
 	result, _, err := b.machine.Apply(batch, b.index, cluster.NewMembership([]cluster.NodeID{1}), command)
 	return result, errors.Join(err, batch.Commit(pebble.NoSync))

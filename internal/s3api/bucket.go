@@ -78,15 +78,20 @@ func createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
+	required := permitWriteBucket
+	if template.IsPublicRead || template.ObjectLock.IsEnabled {
+		required = permitConfigureBucket
+	}
+	commitBucket := withChangeLog(func(r *request) error { return r.server.backend.CreateBucket(r.ctx, r.newCall(), template) })
 	existing, err := r.findFreshBucket(r.bucketName)
 	if errors.Is(err, object.ErrNoSuchBucket) {
-		if !permitWriteBucket.isGrantedTo(r.accessKey, r.bucketName, "") {
-			return object.ErrAccessDenied
+		if !required.isGrantedTo(r.accessKey, r.bucketName, "") {
+			return required.newDenial()
 		}
-		existing, err = template, r.server.backend.CreateBucket(r.ctx, r.newCall(), template)
-	} else if err == nil && r.isPossibleRetry() && permitWriteBucket.isGrantedTo(r.accessKey, r.bucketName, "") {
+		existing, err = template, commitBucket(r)
+	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
-		if r.server.backend.CreateBucket(r.ctx, r.newCall(), template) == nil {
+		if commitBucket(r) == nil {
 			existing = template
 		}
 	}

@@ -53,7 +53,7 @@ func (r *request) openCopySource() (*copySource, error) {
 	case permitReadObject.isGrantedTo(r.accessKey, source.bucketName, source.key):
 		source.bucket, err = r.findBucket(source.bucketName)
 	case source.versionID == 0:
-		source.bucket, err = r.findPublicBucket(source.bucketName)
+		source.bucket, err = r.findPublicBucket(source.bucketName, source.key, permitReadObject)
 		source.isPublicAccess = true
 	default:
 		err = object.ErrAccessDenied
@@ -70,7 +70,7 @@ func (s *copySource) newQuery(get object.GetQuery) *object.Query {
 // checkResult returns the reason why the version in result cannot be copied, or nil.
 func (s *copySource) checkResult(result *object.QueryResult) error {
 	switch {
-	case s.isPublicAccess && result.Version != nil && result.Version.Attributes.IsPrivate:
+	case s.isPublicAccess && checkPublicVersion(s.bucket, s.key, result.Version) != nil:
 		return object.ErrAccessDenied
 	case errors.Is(result.Error.AsError(), object.ErrMethodNotAllowed):
 		return object.ErrInvalidRequest.WithMessage("The copy source is a delete marker.")

@@ -116,7 +116,7 @@ func deleteObjects(r *request) error {
 // parseDeleteItem validates and authorizes one object of a DeleteObjects request.
 func (r *request) parseDeleteItem(identifier objectIdentifier) (item object.DeleteItem, err error) {
 	switch item.Key = identifier.Key; {
-	case !permitWriteObject.isGrantedTo(r.accessKey, r.bucketName, item.Key):
+	case !permitDeleteObject.isGrantedTo(r.accessKey, r.bucketName, item.Key):
 		return item, object.ErrAccessDenied
 	case item.Key == "":
 		return item, object.ErrInvalidArgument.WithMessage("The key is empty.")

@@ -84,11 +84,13 @@ func (d *download) run() error {
 // start is an object.StartDownload. It decides the conditions on the version whose bytes will follow.
 func (d *download) start(result *object.QueryResult) (io.Writer, error) {
 	r, version := d.request, result.Version
+	if !permitReadObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
+		if err := checkPublicVersion(r.bucket, r.key, version); err != nil {
+			return nil, err
+		}
+	}
 	if version == nil || version.IsDeleteMarker {
 		return nil, cmp.Or(r.reportQueryError(result), error(object.ErrNoSuchKey))
-	}
-	if version.Attributes.IsPrivate && !permitReadObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
-		return nil, object.ErrAccessDenied
 	}
 	d.result = result
 	conditions := parseReadConditions(r.http.Header, "")
@@ -174,6 +176,7 @@ func (d *download) setContentHeaders() error {
 		r.setNumberHeader("X-Amz-Tagging-Count", int64(tagCount))
 	}
 	r.setLockHeaders(version.Attributes.Lock)
+	r.setStoredACLHeader(&version.Attributes)
 	r.setExpirationHeader(version)
 	return nil
 }

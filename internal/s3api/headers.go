@@ -70,7 +70,7 @@ func (r *request) checkHeadersSupported(header http.Header) error {
 		case storageClassHeader:
 			isSupported = value == storageClass
 		case aclHeader:
-			if err := r.checkCannedACL(value); err != nil {
+			if err := checkCannedACL(value); err != nil {
 				return err
 			}
 			isSupported = true
@@ -163,6 +163,9 @@ func (r *request) parseAttributes(header http.Header) (attributes object.Attribu
 	// The bucket-owner-* ACLs are what AWS accepts in a bucket whose policy alone decides, so they restrict nothing.
 	attributes.IsPrivate = getFirstValue(header, aclHeader) == privateACL
 	attributes.Lock, err = r.parseLockHeaders(header)
+	if err == nil && getFirstValue(header, aclHeader) == publicReadACL {
+		attributes.IsPublic, err = r.preparePublicRead()
+	}
 	return attributes, err
 }
 
@@ -178,6 +181,7 @@ func (r *request) parseConditions() (conditions object.Conditions, err error) {
 	if err != nil {
 		return conditions, err
 	}
+	conditions.IsOverwriteDenied = r.accessKey.IsDeleteDenied
 	conditions.IfNoneMatch = strings.Join(r.http.Header["If-None-Match"], ",")
 	return conditions, checkHeaderText("If-None-Match", conditions.IfNoneMatch)
 }

@@ -221,5 +221,8 @@ func putObjectLegalHold(r *request) error {
 	if !isLegalHold(document.Status) {
 		return errMalformedXML.WithMessage("Legal hold status %q is not ON or OFF.", document.Status)
 	}
+	if document.Status == object.LegalHoldOff && !permitDeleteObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
+		return object.ErrAccessDenied.WithMessage("A key that cannot delete cannot end a legal hold.")
+	}
 	return r.updateVersion(http.StatusOK, &object.UpdateVersion{LegalHold: document.Status})
 }

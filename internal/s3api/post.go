@@ -92,7 +92,7 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	put := &object.Put{}
+	put := &object.Put{Conditions: object.Conditions{IsOverwriteDenied: r.accessKey.IsDeleteDenied}}
 	if put.Attributes, err = r.parseFormAttributes(fields); err != nil {
 		return err
 	}
@@ -145,9 +145,12 @@ func (r *request) authorizeForm(fields http.Header) (*postPolicy, error) {
 
 // parseFormAttributes treats the fields as the headers of a PutObject. It removes the signature fields.
 func (r *request) parseFormAttributes(fields http.Header) (object.Attributes, error) {
-	for name := range fields {
+	for name, values := range fields {
 		if isSigV4Field(name) {
 			delete(fields, name)
+		} else if strings.HasPrefix(name, userMetadataPrefix) && checkHeaderText(name, values[0]) == nil {
+			// A form is UTF-8, but clients read a header as Latin-1. RFC 2047 leaves ASCII text unchanged.
+			values[0] = mime.BEncoding.Encode("UTF-8", values[0])
 		}
 	}
 	if acl := fields.Get("Acl"); acl != "" {

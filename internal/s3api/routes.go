@@ -36,7 +36,7 @@ type routeFlags uint8
 const (
 	// isCopy requires x-amz-copy-source. No other route matches a request with that header.
 	isCopy routeFlags = 1 << iota
-	// isPublic opens the operation to everyone on a public-read bucket, unless the request names a version.
+	// isPublic opens the operation to everyone on a public bucket or object, unless the request names a version.
 	isPublic
 	// skipsBucketLookup leaves request.bucket nil.
 	skipsBucketLookup
@@ -63,21 +63,24 @@ func listRoutes() []route {
 		{"GetBucketAcl", bucketResource, get, "acl", nil, permitReadBucket, getBucketACL, prefersFreshMap},
 		{"GetBucketCors", bucketResource, get, "cors", nil, permitReadBucket, getBucketCORS, prefersFreshMap},
 		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", []string{"withUpdatedAt"}, permitReadBucket, getBucketLifecycle, prefersFreshMap},
+		{"GetBucketPolicy", bucketResource, get, "policy", nil, permitReadBucket, getBucketPolicy, prefersFreshMap},
 		{"GetBucketTagging", bucketResource, get, "tagging", nil, permitReadBucket, getBucketTagging, prefersFreshMap},
 		{"ListObjects", bucketResource, get, "", list("max-keys", "marker"), permitList, listObjects, isPublic},
 		{"HeadBucket", bucketResource, head, "", nil, permitReadInBucket, headBucket, isPublic | prefersFreshMap},
-		{"PutBucketVersioning", bucketResource, put, "versioning", nil, permitWriteBucket, putBucketVersioning, 0},
-		{"PutObjectLockConfiguration", bucketResource, put, "object-lock", nil, permitWriteBucket, putObjectLockConfiguration, 0},
-		{"PutBucketAcl", bucketResource, put, "acl", nil, permitWriteBucket, putBucketACL, 0},
-		{"PutBucketCors", bucketResource, put, "cors", nil, permitWriteBucket, putBucketCORS, 0},
-		{"PutBucketLifecycleConfiguration", bucketResource, put, "lifecycle", nil, permitWriteBucket, putBucketLifecycle, 0},
-		{"PutBucketTagging", bucketResource, put, "tagging", nil, permitWriteBucket, putBucketTagging, 0},
+		{"PutBucketVersioning", bucketResource, put, "versioning", nil, permitConfigureBucket, putBucketVersioning, 0},
+		{"PutObjectLockConfiguration", bucketResource, put, "object-lock", nil, permitConfigureBucket, putObjectLockConfiguration, 0},
+		{"PutBucketAcl", bucketResource, put, "acl", nil, permitConfigureBucket, putBucketACL, 0},
+		{"PutBucketCors", bucketResource, put, "cors", nil, permitConfigureBucket, putBucketCORS, 0},
+		{"PutBucketLifecycleConfiguration", bucketResource, put, "lifecycle", nil, permitConfigureBucket, putBucketLifecycle, 0},
+		{"PutBucketPolicy", bucketResource, put, "policy", nil, permitConfigureBucket, putBucketPolicy, 0},
+		{"PutBucketTagging", bucketResource, put, "tagging", nil, permitConfigureBucket, putBucketTagging, 0},
 		{"CreateBucket", bucketResource, put, "", nil, permitWriteInBucket, createBucket, skipsBucketLookup},
-		{"DeleteBucketCors", bucketResource, remove, "cors", nil, permitWriteBucket, deleteBucketCORS, 0},
-		{"DeleteBucketLifecycle", bucketResource, remove, "lifecycle", nil, permitWriteBucket, deleteBucketLifecycle, 0},
-		{"DeleteBucketTagging", bucketResource, remove, "tagging", nil, permitWriteBucket, deleteBucketTagging, 0},
-		{"DeleteBucket", bucketResource, remove, "", nil, permitWriteBucket, deleteBucket, skipsBucketLookup},
-		{"DeleteObjects", bucketResource, post, "delete", nil, permitWriteInBucket, deleteObjects, 0},
+		{"DeleteBucketCors", bucketResource, remove, "cors", nil, permitConfigureBucket, deleteBucketCORS, 0},
+		{"DeleteBucketLifecycle", bucketResource, remove, "lifecycle", nil, permitConfigureBucket, deleteBucketLifecycle, 0},
+		{"DeleteBucketPolicy", bucketResource, remove, "policy", nil, permitConfigureBucket, deleteBucketPolicy, 0},
+		{"DeleteBucketTagging", bucketResource, remove, "tagging", nil, permitConfigureBucket, deleteBucketTagging, 0},
+		{"DeleteBucket", bucketResource, remove, "", nil, permitConfigureBucket, deleteBucket, skipsBucketLookup},
+		{"DeleteObjects", bucketResource, post, "delete", nil, permitDeleteInBucket, deleteObjects, 0},
 		{"PostObject", bucketResource, post, "", nil, permitEveryone, postObject, 0},
 		{"Preflight", bucketResource, http.MethodOptions, "", nil, permitEveryone, answerPreflight, 0},
 
@@ -101,7 +104,7 @@ func listRoutes() []route {
 		{"CompleteMultipartUpload", objectResource, post, "uploadId", nil, permitWriteObject, completeMultipartUpload, 0},
 		{"AbortMultipartUpload", objectResource, remove, "uploadId", nil, permitWriteObject, abortMultipartUpload, 0},
 		{"DeleteObjectTagging", objectResource, remove, "tagging", version, permitWriteObject, deleteObjectTagging, 0},
-		{"DeleteObject", objectResource, remove, "", version, permitWriteObject, deleteObject, 0},
+		{"DeleteObject", objectResource, remove, "", version, permitDeleteObject, deleteObject, 0},
 		{"Preflight", objectResource, http.MethodOptions, "", nil, permitEveryone, answerPreflight, 0},
 	}
 }
@@ -112,6 +115,9 @@ type router [objectResource + 1]map[string][]*route
 func newRouter() router {
 	result := router{{}, {}, {}}
 	for _, entry := range listRoutes() {
+		if entry.permission == permitConfigureBucket {
+			entry.handle = withChangeLog(entry.handle)
+		}
 		result[entry.resource][entry.method] = append(result[entry.resource][entry.method], &entry)
 	}
 	return result

@@ -106,6 +106,9 @@ func NewServer(config Config) (*Server, error) {
 		router:            newRouter(),
 		usesTLS:           config.TLSCertificateFile != "" || config.TLSKeyFile != "",
 	}
+	for index := range server.rootKeys {
+		server.rootKeys[index].CanConfigure = true
+	}
 	for _, domain := range config.Domains {
 		server.domains = append(server.domains, strings.ToLower(strings.Trim(domain, ".")))
 	}

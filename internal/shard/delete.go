@@ -25,6 +25,8 @@ func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance boo
 	switch {
 	case row != nil && !item.Conditions.Match(&row.Summary):
 		return object.DeleteResult{Error: object.ErrPreconditionFailed, VersionID: item.VersionID}
+	case row != nil && row.IsDeleteMarker && item.VersionID == 0 && item.Conditions.IfMatch != "" && t.state.Version >= cluster.Version2:
+		return object.DeleteResult{Error: object.ErrPreconditionFailed}
 	case item.VersionID == 0 && (row != nil || item.Conditions == object.Conditions{}):
 		return t.deleteCurrent(n, row, bypassesGovernance)
 	case row == nil:

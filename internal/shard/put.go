@@ -9,7 +9,10 @@ import (
 // maxInlineChunks is the largest number of references in a version's own row. Listings read past them.
 const maxInlineChunks = 8
 
-var errLocked = object.ErrAccessDenied.WithMessage("The version is protected by object lock.")
+var (
+	errLocked          = object.ErrAccessDenied.WithMessage("The version is protected by object lock.")
+	errOverwriteDenied = object.ErrAccessDenied.WithMessage("A key that cannot delete can overwrite an object only while versioning is enabled.")
+)
 
 // prepareConditionalWrite is prepareWrite for the command's key, after a check of conditions.
 func (t *transaction) prepareConditionalWrite(conditions *object.Conditions) (versionWrite, *object.Error) {
@@ -21,7 +24,11 @@ func (t *transaction) prepareConditionalWrite(conditions *object.Conditions) (ve
 	} else if !conditions.Match(&current.Summary) {
 		return versionWrite{}, object.ErrPreconditionFailed
 	}
-	return t.prepareWrite(t.name, current)
+	write, failure := t.prepareWrite(t.name, current)
+	if conditions.IsOverwriteDenied && write.replaced != nil && !write.replaced.IsDeleteMarker {
+		return versionWrite{}, errOverwriteDenied
+	}
+	return write, failure
 }
 
 func (t *transaction) put(operation *object.Put) *object.Result {
@@ -114,7 +121,7 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 		row.Attributes.Tags = operation.Tags
 	}
 	if operation.IsPrivate != nil {
-		row.Attributes.IsPrivate = *operation.IsPrivate
+		row.Attributes.IsPrivate, row.Attributes.IsPublic = *operation.IsPrivate, operation.IsPublic
 	}
 	row.Revision++
 	t.storeVersion(t.name, row)

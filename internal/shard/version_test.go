@@ -62,6 +62,20 @@ func TestConditionalDelete(t *testing.T) {
 	require.Empty(t, f.listAll(object.ListQuery{Kind: object.ListVersions, Limit: 1}))
 }
 
+func TestDeleteIfMatchFailsOnADeleteMarkerFromVersion2(t *testing.T) {
+	for version, expected := range map[uint32]*object.Error{1: nil, cluster.Version2: object.ErrPreconditionFailed} {
+		f := newFixture(t)
+		f.version = version
+		f.setVersioning(cluster.VersioningEnabled)
+		f.put("key", 1)
+		item := object.DeleteItem{Key: "key", Conditions: object.Conditions{IfMatch: "*"}}
+		results := f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{item, item}}}).Deleted
+		require.True(t, results[0].IsDeleteMarker)
+		require.Equal(t, expected, results[1].Error)
+		require.Equal(t, expected != nil, f.get("key", 0).Version.GetVersionID() == results[0].VersionID)
+	}
+}
+
 func TestReplaceMetadataKeepsChunksOfTheVersionThatWasRead(t *testing.T) {
 	f := newFixture(t)
 	f.put("key", 1, 2)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,4 +59,55 @@ func TestVirtualHostAddressing(test *testing.T) {
 		})
 	require.NoError(t, err)
 	t.requireObject(pathStyleClient, "a/b", contents)
+}
+
+// createKey returns the site's bucket as a new key with the given flags sees it.
+func (s site) createKey(flags string) target {
+	require.NoError(s, json.Unmarshal([]byte(s.runCommands("kavrel key create --json --bucket photos "+flags)), &s.Credentials))
+	return s.target
+}
+
+func TestOnlyAskedForKeysChangeSettingsAndEveryChangeIsVisible(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, t.TempDir())
+	s.runCommands("kavrel bucket create photos")
+	application, camera, administrator := s.createKey(""), s.createKey("--no-delete --publish"), s.createKey("--configure")
+	application.requireStatus(403, "PUT", "?acl&x-amz-acl=public-read", "")
+	application.requireStatus(403, "PUT", "/a?x-amz-acl=public-read", "data")
+	require.NotContains(t, s.runCommands("kavrel status"), "Public")
+
+	camera.requireStatus(200, "PUT", "/a?x-amz-acl=public-read", "data")
+	camera.requireStatus(403, "DELETE", "/a", "")
+	require.Contains(t, s.runCommands("kavrel status"), "Public   photos")
+	administrator.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read", "")
+	require.Contains(t, s.runCommands("kavrel bucket list"), "read and list *, read public-read objects")
+	require.Contains(t, s.runCommands("kavrel key list"), "no-delete,publish")
+	s.requireStatus(200, "PUT", "2", "")
+	s.runCommands("kavrel cluster export map", "kavrel config set pause-rebalance true",
+		"kavrel key revoke "+camera.AccessKey, "kavrel cluster import map --restore-keys all")
+
+	log, err := os.ReadFile(s.node.LogPath)
+	require.NoError(t, err)
+	for _, fields := range [][]string{
+		{"bucket changed", "PutBucketAcl", "photos", administrator.AccessKey, "read and list"},
+		{"bucket changed", "PutObject", "photos", camera.AccessKey, "public-read objects"},
+		{"bucket changed", "CreateBucket", "photos2", s.AccessKey},
+		{"admin request", "create", s.AccessKey, camera.AccessKey, "no_delete..:true"},
+		{"admin request", "revoke", s.AccessKey, camera.AccessKey},
+		{"admin request", "import", s.AccessKey, camera.AccessKey},
+		{"admin request", s.AccessKey, "pause_rebalance..:true"},
+	} {
+		require.Regexp(t, strings.Join(fields, ".*"), string(log))
+	}
+	require.NotRegexp(t, "bucket changed.*"+application.AccessKey+"|"+camera.SecretKey+`|map\\":`, string(log))
+}
+
+func TestKeyCreationNamesLikelyMistakes(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, t.TempDir())
+	output := s.runCommands("kavrel key create --bucket phtos --prefix user1 --prefix user2/ --prefix 'user3/*' 2>&1 >credentials")
+	require.Regexp(t, `^Bucket "phtos" does not exist.*\nPrefix "user1" also matches "user10/".*\nPrefix "user3/\*" is matched literally.*\n$`, output)
+	s.requireFailure("kavrel key create --configure --no-delete", "excludes")
+	s.requireFailure("kavrel key create --configure --prefix a/", "excludes")
+	s.requireFailure("kavrel key create --publish --read-only", "excludes")
 }

@@ -10,6 +10,7 @@ func namePackageTest(packageName, name string) testName {
 
 func listGuards() []guard {
 	return slices.Concat(
+		listAccessGuards(),
 		listBoundGuards(),
 		listCallGuards(),
 		listClockGuards(),

@@ -5,9 +5,11 @@ type Bucket struct {
 	Name             string `json:"name"`
 	PrefixDepth      int    `json:"prefix_depth"`
 	CreatedUnixMilli int64  `json:"created_unix_milli"`
+	// PublicAccess describes each kind of access that needs no key.
+	PublicAccess []string `json:"public_access,omitempty"`
 }
 
-// Key describes an access key. Only the response of CreateKey has SecretKey.
+// Key describes an access key. Only the response of CreateKey has SecretKey and Notices.
 type Key struct {
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key,omitempty"`
@@ -16,8 +18,13 @@ type Key struct {
 	Buckets          []string `json:"buckets,omitempty"`
 	Prefixes         []string `json:"prefixes,omitempty"`
 	IsReadOnly       bool     `json:"read_only"`
+	IsDeleteDenied   bool     `json:"no_delete"`
+	CanPublish       bool     `json:"publish"`
+	CanConfigure     bool     `json:"configure"`
 	CreatedUnixMilli int64    `json:"created_unix_milli"`
 	ExpiresUnixMilli int64    `json:"expires_unix_milli,omitempty"`
+	// Notices name the parts of the scope that may be mistakes.
+	Notices []string `json:"notices,omitempty"`
 }
 
 // RevokeRequest is the argument of RevokeKey.

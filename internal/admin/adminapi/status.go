@@ -69,6 +69,9 @@ type Summary struct {
 	LogicalBytes int64         `json:"logical_bytes"`
 	Repair       RepairSummary `json:"repair"`
 	Scrub        ScrubSummary  `json:"scrub"`
+	// PublicBuckets names the first few of the PublicBucketCount buckets that allow some access without a key.
+	PublicBucketCount int      `json:"public_bucket_count"`
+	PublicBuckets     []string `json:"public_buckets,omitempty"`
 	// Problems is ordered by severity. Long lists of similar problems are truncated.
 	Problems []Problem `json:"problems"`
 }

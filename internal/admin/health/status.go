@@ -41,9 +41,22 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 	}
 	status.IsHealed = status.Health == adminapi.HealthHealed
 	o.addNodes(status, groups)
+	o.addPublicBuckets(status)
 	status.Repair.EstimatedSeconds = o.estimateRepairSeconds(status, groups)
 	status.Problems = o.listProblems(status, groups)
 	return status
+}
+
+func (o *Observation) addPublicBuckets(status *adminapi.Status) {
+	const maxNameCount = 10
+	var names []string
+	for name, bucket := range o.Map.Buckets {
+		if len(bucket.ListPublicAccess()) > 0 {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	status.PublicBucketCount, status.PublicBuckets = len(names), names[:min(len(names), maxNameCount)]
 }
 
 func addGroup(status *adminapi.Status, group *Group) {

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// CreateKey creates an access key with the request's name, scope, rights and expiry, and returns it with its secret.
+func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminapi.Key, error) {
+	if err := validateKey(request); err != nil {
+		return nil, err
+	}
+	key, err := s.config.Control.CreateAccessKey(ctx, cluster.AccessKey{
+		Name: request.Name, Buckets: request.Buckets, Prefixes: request.Prefixes, ExpiresUnixMilli: request.ExpiresUnixMilli,
+		IsReadOnly: request.IsReadOnly, IsDeleteDenied: request.IsDeleteDenied, CanPublish: request.CanPublish, CanConfigure: request.CanConfigure,
+	})
+	if err != nil {
+		return nil, err
+	}
+	described := describeKey(key)
+	described.SecretKey, described.Notices = key.Secret, listScopeNotices(s.config.Control.GetMap(), key)
+	return &described, nil
+}
+
+func validateKey(key *adminapi.Key) error {
+	for _, name := range key.Buckets {
+		if err := object.ValidateNewBucket(name, 0); err != nil {
+			return err
+		}
+	}
+	switch {
+	case slices.Contains(key.Prefixes, ""):
+		return newBadRequest("an empty prefix matches every object key; omit --prefix if that is intended")
+	case key.IsReadOnly && (key.CanPublish || key.CanConfigure):
+		return newBadRequest("--read-only excludes --publish and --configure")
+	case key.CanConfigure && (key.IsDeleteDenied || len(key.Prefixes) > 0):
+		return newBadRequest("--configure excludes --no-delete and --prefix, because a bucket's settings can publish or expire all its objects")
+	}
+	return nil
+}
+
+func listScopeNotices(m *cluster.Map, key *cluster.AccessKey) (notices []string) {
+	for _, name := range key.Buckets {
+		if m.Buckets[name] == nil {
+			notices = append(notices, fmt.Sprintf("Bucket %q does not exist. The key will apply to any later bucket with that name.", name))
+		}
+	}
+	for _, prefix := range key.Prefixes {
+		switch {
+		case strings.Contains(prefix, "*") || strings.HasPrefix(prefix, "/"):
+			notices = append(notices, fmt.Sprintf("Prefix %q is matched literally, including any * or leading /.", prefix))
+		case !strings.HasSuffix(prefix, "/"):
+			notices = append(notices, fmt.Sprintf("Prefix %q also matches %q. For one directory, use %q.", prefix, prefix+"0/", prefix+"/"))
+		}
+	}
+	return notices
+}
+
+// ListKeys returns the access keys in ID order, without their secrets.
+func (s *Server) ListKeys(ctx context.Context, _ *adminapi.Empty) (*[]adminapi.Key, error) {
+	m, err := s.config.Control.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return new(describeRecords(m.AccessKeys, describeKey)), nil
+}
+
+// RevokeKey deletes an access key and names the nodes that did not confirm it.
+func (s *Server) RevokeKey(ctx context.Context, request *adminapi.RevokeRequest) (*adminapi.RevokeResult, error) {
+	names, err := s.config.Control.RevokeAccessKey(ctx, request.AccessKey)
+	return &adminapi.RevokeResult{UnconfirmedNodes: append([]string{}, names...)}, err
+}
+
+func describeKey(key *cluster.AccessKey) adminapi.Key {
+	return adminapi.Key{
+		AccessKey: key.ID, Name: key.Name, Buckets: key.Buckets, Prefixes: key.Prefixes,
+		IsReadOnly: key.IsReadOnly, IsDeleteDenied: key.IsDeleteDenied, CanPublish: key.CanPublish, CanConfigure: key.CanConfigure,
+		CreatedUnixMilli: key.CreatedUnixMilli, ExpiresUnixMilli: key.ExpiresUnixMilli,
+	}
+}

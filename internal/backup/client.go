@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/sigv4"
+)
+
+const (
+	// RequestConcurrency is the largest number of requests that Save and Restore have in flight.
+	RequestConcurrency = 32
+	maxAttemptCount    = 10
+	retryDelay         = time.Second
+)
+
+// Bucket is a bucket at an S3 endpoint.
+type Bucket struct {
+	// Endpoint is a URL without a path.
+	Endpoint, Name string
+	Client         *http.Client
+	Signer         *sigv4.Signer
+	// ReportProgress receives the number of objects done, after each page of the listing.
+	ReportProgress func(objectCount int)
+}
+
+// sendRequest sends an idempotent request for key, or for the bucket if key is empty, and repeats it after a 503.
+// It wraps an S3 error as an *object.Error.
+func (b *Bucket) sendRequest(ctx context.Context, method, key, query, body string) (header http.Header, responseBody string, err error) {
+	target := strings.TrimSuffix(b.Endpoint, "/") + sigv4.EscapePath("/"+b.Name+"/"+key) + "?" + query
+	for attempt := 1; ; attempt++ {
+		if header, responseBody, err = b.sendAttempt(ctx, method, target, body); err == nil {
+			return header, responseBody, nil
+		}
+		if !hasStatus(err, http.StatusServiceUnavailable) || attempt == maxAttemptCount || !async.Sleep(ctx, retryDelay) {
+			return nil, "", fmt.Errorf("%s %s: %w", method, target, err)
+		}
+	}
+}
+
+func (b *Bucket) sendAttempt(ctx context.Context, method, target, body string) (http.Header, string, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
+	if err == nil {
+		err = b.Signer.Sign(request, sigv4.HashPayload([]byte(body)), time.Now())
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	response, err := b.Client.Do(request)
+	if err != nil {
+		return nil, "", cmp.Or(errors.Unwrap(err), err)
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
+		failure := &object.Error{Code: response.Status, HTTPStatus: response.StatusCode}
+		_ = xml.Unmarshal(data, failure) // The response to HEAD has no body.
+		err = failure
+	}
+	return response.Header, string(data), err
+}
+
+func hasStatus(err error, status int) bool {
+	failure, isCoded := errors.AsType[*object.Error](err)
+	return isCoded && failure.HTTPStatus == status
+}
+
+// getDocument returns a subresource of key, or "" if either is absent.
+func (b *Bucket) getDocument(ctx context.Context, key, subresource string) (string, error) {
+	_, document, err := b.sendRequest(ctx, http.MethodGet, key, subresource, "")
+	if hasStatus(err, http.StatusNotFound) && !errors.Is(err, object.ErrNoSuchBucket) {
+		return "", nil
+	}
+	return document, err
+}
+
+// putDocument sets a subresource of key, unless document is empty.
+func (b *Bucket) putDocument(ctx context.Context, key, subresource, document string) (err error) {
+	if document != "" {
+		_, _, err = b.sendRequest(ctx, http.MethodPut, key, subresource, document)
+	}
+	return err
+}
+
+func (b *Bucket) putACL(ctx context.Context, key, cannedACL string) error {
+	_, _, err := b.sendRequest(ctx, http.MethodPut, key, "acl&x-amz-acl="+cannedACL, "")
+	return err
+}
+
+func (b *Bucket) getAccess(ctx context.Context) (bucketAccess, error) {
+	acl, err := b.getDocument(ctx, "", "acl")
+	if err != nil {
+		return bucketAccess{}, err
+	}
+	policy, err := b.getDocument(ctx, "", "policy")
+	return bucketAccess{strings.Contains(acl, "/groups/global/AllUsers"), policy}, err
+}
+
+// walkPages calls visit for each page of the bucket's listing, in key order. The records have no attributes yet.
+func (b *Bucket) walkPages(ctx context.Context, visit func([]record) error) (objectCount int, err error) {
+	for parameters := (url.Values{"list-type": {"2"}, "encoding-type": {"url"}}); ; {
+		var page struct {
+			XMLName               xml.Name `xml:"ListBucketResult"`
+			Contents              []record
+			NextContinuationToken string
+		}
+		_, document, err := b.sendRequest(ctx, http.MethodGet, "", parameters.Encode(), "")
+		if err == nil {
+			err = xml.Unmarshal([]byte(document), &page)
+		}
+		for index := 0; index < len(page.Contents) && err == nil; index++ {
+			page.Contents[index].Key, err = url.PathUnescape(page.Contents[index].Key)
+		}
+		if err == nil {
+			err = visit(page.Contents)
+		}
+		if objectCount += len(page.Contents); err != nil || page.NextContinuationToken == "" {
+			return objectCount, err
+		}
+		b.ReportProgress(objectCount)
+		parameters.Set("continuation-token", page.NextContinuationToken)
+	}
+}
+
+// runConcurrently calls work for each index below count, and returns the first error.
+func runConcurrently(ctx context.Context, count int, work func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(RequestConcurrency)
+	for index := range count {
+		group.Go(func() error { return work(ctx, index) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,101 @@
+// Package backup saves and restores what a copy of a bucket's objects lacks: public access, and each object's ACL,
+// tags, retention and legal hold. It is a client of the S3 API.
+package backup
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+)
+
+const (
+	fileFormat    = 1
+	privateACL    = "private"
+	publicReadACL = "public-read"
+)
+
+// fileHeader is the first JSON line of a file. A record for each object follows, in key order, and one with IsEnd.
+type fileHeader struct {
+	Format int    `json:"attributes_format"`
+	Bucket string `json:"bucket"`
+	bucketAccess
+}
+
+// bucketAccess is zero for a private bucket.
+type bucketAccess struct {
+	IsPublicRead bool   `json:"public_read"`
+	Policy       string `json:"policy,omitempty"`
+}
+
+type record struct {
+	Key  string `json:"key,omitempty"`
+	Size int64  `json:"size,omitempty"`
+	ETag string `json:"etag,omitempty"`
+	// ACL is empty for an object that follows its bucket.
+	ACL string `json:"acl,omitempty"`
+	// Tagging is the XML document.
+	Tagging       string    `json:"tagging,omitempty"`
+	RetentionMode string    `json:"retention_mode,omitempty"`
+	RetainUntil   time.Time `json:"retain_until,omitzero"`
+	HasLegalHold  bool      `json:"legal_hold,omitempty"`
+	IsEnd         bool      `json:"end,omitempty"`
+}
+
+// hasSameData compares only the sizes if either ETag is that of a multipart upload, which depends on the part size.
+func (r *record) hasSameData(other *record) bool {
+	return r.Size == other.Size && (r.ETag == other.ETag || strings.Contains(r.ETag+other.ETag, "-"))
+}
+
+// fileReader joins the records of a file with keys that arrive in ascending order.
+type fileReader struct {
+	decoder *json.Decoder
+	header  fileHeader
+	next    record
+	// skippedCount is the number of records that findRecord has passed without a match.
+	skippedCount int
+}
+
+func newFileReader(input io.Reader, bucketName string) (*fileReader, error) {
+	f := &fileReader{decoder: json.NewDecoder(input)}
+	f.decoder.DisallowUnknownFields()
+	if err := f.decoder.Decode(&f.header); err != nil {
+		return nil, fmt.Errorf("the file was not written by `kavrel bucket save-attributes`: %w", err)
+	}
+	if f.header.Format != fileFormat || f.header.Bucket != bucketName {
+		return nil, fmt.Errorf("the file has bucket %q in format %d, expected %q in format %d", f.header.Bucket, f.header.Format, bucketName, fileFormat)
+	}
+	return f, f.readNext()
+}
+
+func (f *fileReader) readNext() error {
+	previousKey := f.next.Key
+	f.next = record{}
+	if err := f.decoder.Decode(&f.next); err != nil {
+		return fmt.Errorf("the file is truncated or damaged after key %q: %w", previousKey, err)
+	}
+	if acl := f.next.ACL; !f.next.IsEnd && f.next.Key <= previousKey || acl != "" && acl != privateACL && acl != publicReadACL {
+		return fmt.Errorf("the record of key %q is out of order, or its ACL %q is unknown", f.next.Key, acl)
+	}
+	return nil
+}
+
+// findRecord returns the record of key, or nil.
+func (f *fileReader) findRecord(key string) (*record, error) {
+	for !f.next.IsEnd && f.next.Key <= key {
+		candidate := f.next
+		if err := f.readNext(); err != nil || candidate.Key == key {
+			return &candidate, err
+		}
+		f.skippedCount++
+	}
+	return nil, nil
+}
+
+// skipRemainder reads to the end record.
+func (f *fileReader) skipRemainder() error {
+	// No UTF-8 text sorts after this byte.
+	_, err := f.findRecord("\xff")
+	return err
+}

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Save writes the bucket's public access and the attributes of its current versions to output.
+func (b *Bucket) Save(ctx context.Context, output io.Writer) (objectCount int, err error) {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	access, err := b.getAccess(ctx)
+	if err == nil {
+		err = encoder.Encode(fileHeader{fileFormat, b.Name, access})
+	}
+	if err != nil {
+		return 0, err
+	}
+	objectCount, err = b.walkPages(ctx, func(page []record) error {
+		records := make([]*record, len(page))
+		err := runConcurrently(ctx, len(page), func(ctx context.Context, index int) (err error) {
+			records[index], err = b.readRecord(ctx, page[index].Key)
+			return err
+		})
+		for _, saved := range records {
+			if err == nil && saved != nil {
+				err = encoder.Encode(saved)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	// Otherwise the file could combine a public bucket with objects that were stored after it became private.
+	switch finalAccess, err := b.getAccess(ctx); {
+	case err != nil:
+		return 0, err
+	case finalAccess != access:
+		return 0, fmt.Errorf("the ACL or policy of bucket %q changed meanwhile; repeat the command", b.Name)
+	}
+	return objectCount, encoder.Encode(record{IsEnd: true})
+}
+
+// readRecord returns nil if the object is absent.
+func (b *Bucket) readRecord(ctx context.Context, key string) (*record, error) {
+	header, _, err := b.sendRequest(ctx, http.MethodHead, key, "", "")
+	if hasStatus(err, http.StatusNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := &record{
+		Key: key, ETag: header.Get("ETag"), ACL: header.Get("X-Kavrel-Acl"),
+		RetentionMode: header.Get("X-Amz-Object-Lock-Mode"), HasLegalHold: header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON",
+	}
+	result.Size, err = strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+	if err == nil && result.RetentionMode != "" {
+		result.RetainUntil, err = time.Parse(time.RFC3339, header.Get("X-Amz-Object-Lock-Retain-Until-Date"))
+	}
+	if err == nil && header.Get("X-Amz-Tagging-Count") != "" {
+		result.Tagging, err = b.getDocument(ctx, key, "tagging")
+	}
+	return result, err
+}

@@ -1,0 +1,111 @@
+package clients
+
+import (
+	"bytes"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func readBackupCommands(t *testing.T) (backupLines, restoreLines []string) {
+	manual, err := os.ReadFile("../../docs/operations.md")
+	require.NoError(t, err)
+	blocks := regexp.MustCompile("(?s)### Back up\n.*?```sh\n(.*?)\n```.*?```sh\n(.*?)\n```").FindStringSubmatch(string(manual))
+	require.Len(t, blocks, 3)
+	return strings.Split(blocks[1], "\n"), strings.Split(blocks[2], "\n")
+}
+
+func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
+	requireProgram(t, "rclone", "version")
+	t.Parallel()
+	const privateKey = "shared/a b+c%20&é"
+	keys := []string{"marked", "plain", "shared/plain", "shared/deleted", "shared/replaced", privateKey}
+	for name, testCase := range map[string]struct {
+		publish    func(site)
+		publicKeys []string
+	}{
+		"private": {func(site) {}, keys[:1]},
+		"ACL":     {func(s site) { s.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read", "") }, keys[:3]},
+		"policy": {func(s site) {
+			s.requireStatus(204, "PUT", "?policy", `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::photos/shared/*"}}`)
+		}, []string{"marked", "shared/plain"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			backupLines, restoreLines := readBackupCommands(t)
+			source := startSite(t, t.TempDir())
+			source.requireStatus(200, "PUT", "?x-amz-bucket-object-lock-enabled=true", "")
+			for _, path := range []string{
+				"marked?x-amz-acl=public-read", "shared/plain", "shared/replaced", "shared/deleted?x-amz-acl=private", url.PathEscape(privateKey) + "?x-amz-acl=private",
+				"plain?x-amz-meta-camera=x&x-amz-tagging=album%3D%3C1%3E&x-amz-object-lock-legal-hold=ON" +
+					"&x-amz-object-lock-mode=COMPLIANCE&x-amz-object-lock-retain-until-date=2100-01-01T00:00:00.5Z",
+			} {
+				source.requireStatus(200, "PUT", "/"+path, "data")
+			}
+			testCase.publish(source)
+			source.runCommands(backupLines...)
+			defer source.runCommands("rclone purge offsite:photos")
+			// The copy keeps a deleted object, and one is replaced while the second backup runs.
+			source.requireStatus(204, "DELETE", "/shared/deleted", "")
+			source.runCommands(backupLines[:len(backupLines)-1]...)
+			source.requireStatus(200, "PUT", "/shared/replaced?x-amz-acl=private", "secret")
+			source.runCommands(backupLines[len(backupLines)-1])
+			require.Equal(t, testCase.publicKeys, source.selectPublicKeys(keys[:3]))
+
+			restored := startSite(t, source.directory)
+			for _, line := range restoreLines[:len(restoreLines)-1] {
+				restored.runCommands(line)
+				require.Empty(t, restored.selectPublicKeys(keys))
+			}
+			restored.runCommands(restoreLines[len(restoreLines)-1])
+			require.Equal(t, testCase.publicKeys, restored.selectPublicKeys(keys))
+			for _, path := range []string{"?acl", "/plain", "/plain?tagging", "/plain?legal-hold", "/plain?retention", "/" + url.PathEscape(privateKey)} {
+				expectedHeader, expected := source.requireStatus(200, "GET", path, "")
+				actualHeader, actual := restored.requireStatus(200, "GET", path, "")
+				require.Equal(t, expected, actual)
+				for _, name := range []string{"X-Amz-Meta-Camera", "X-Kavrel-Acl"} {
+					require.Equal(t, expectedHeader[name], actualHeader[name], path)
+				}
+			}
+
+			source.runCommands("rclone copy --metadata offsite:photos kavrel:photos --s3-acl private --s3-no-check-bucket")
+			source.requireStatus(200, "GET", "/shared/deleted", "")
+			require.Equal(t, testCase.publicKeys, source.selectPublicKeys(keys))
+		})
+	}
+}
+
+func TestIncompleteRestoreLeavesTheBucketPrivate(t *testing.T) {
+	t.Parallel()
+	const restoreLine = "kavrel bucket restore-attributes photos "
+	s, keys := startSite(t, t.TempDir()), []string{"0", "private"}
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	// The private object is on the second page of the listing.
+	for index := range 1000 {
+		s.requireStatus(200, "PUT", fmt.Sprint("/", index), "")
+	}
+	s.requireStatus(200, "PUT", "/private?x-amz-acl=private", "data")
+	s.runCommands("kavrel bucket save-attributes photos complete")
+	s.requireFailure(restoreLine+"complete", "already public")
+	s.requireFailure("kavrel bucket save-attributes absent complete", "NoSuchBucket")
+	s.requireFailure("kavrel bucket restore-attributes other complete", `expected "other"`)
+
+	s.requireStatus(200, "PUT", "?acl&x-amz-acl=private", "")
+	s.requireStatus(204, "DELETE", "/private", "")
+	s.requireFailure(restoreLine+"complete", "--allow-missing")
+	s.requireStatus(200, "PUT", "/private", "data")
+	contents, err := os.ReadFile(filepath.Join(s.directory, "complete"))
+	require.NoError(t, err)
+	truncated, _, _ := bytes.Cut(contents, []byte(`{"key":"private"`))
+	require.NoError(t, os.WriteFile(filepath.Join(s.directory, "truncated"), truncated, 0o600))
+	s.requireFailure(restoreLine+"truncated", "is truncated")
+	require.Empty(t, s.selectPublicKeys(keys))
+
+	require.Contains(t, s.runCommands(restoreLine+"complete"), "1,001 objects")
+	require.Equal(t, keys[:1], s.selectPublicKeys(keys))
+}
