@@ -22,6 +22,8 @@ type Bucket struct {
 	// PendingVersioning, unless zero, is the mode that the reconciler is delivering to the shards.
 	// A pending change is completed or superseded, but never withdrawn.
 	PendingVersioning Versioning `cbor:"7,keyasint,omitempty"`
+	// HasPendingSettings means that some shard may still accept requests with the settings of an earlier Revision.
+	HasPendingSettings bool `cbor:"30,keyasint,omitempty"`
 	// DeletionAttempt, unless zero, is the Revision at which the deletion in progress began.
 	DeletionAttempt uint64 `cbor:"8,keyasint,omitempty"`
 	// IsDeletionCanceled means that the reconciler is unsealing the shards to undo DeletionAttempt.
@@ -38,6 +40,11 @@ type Bucket struct {
 	PublicPrefixes []string `cbor:"21,keyasint,omitempty"`
 	// HasPublicObjects is set before the first object becomes public by its own ACL, and is never cleared.
 	HasPublicObjects bool `cbor:"22,keyasint,omitempty"`
+}
+
+// NeedsDelivery reports whether a change of the bucket has yet to reach every shard.
+func (b *Bucket) NeedsDelivery() bool {
+	return b.HasPendingSettings || b.PendingVersioning != VersioningOff
 }
 
 // GetTargetVersioning returns the mode that shards must use at this Revision.

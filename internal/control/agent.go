@@ -41,7 +41,7 @@ type Services struct {
 	HasUsableDisk func() bool
 	// GetShardBytes returns the total size of a shard's chunks.
 	GetShardBytes func(ctx context.Context, shard cluster.GroupID) (int64, error)
-	// ResumeBucketOperation finishes or undoes the deletion attempt or versioning change that bucket records.
+	// ResumeBucketOperation finishes or undoes the deletion attempt or change of settings that bucket records.
 	// The control leader calls it for those left pending, until they are gone.
 	ResumeBucketOperation func(ctx context.Context, bucket *cluster.Bucket) error
 }

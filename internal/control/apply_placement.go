@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -85,6 +86,15 @@ func (u *update) supersedeDiscardedUpdates(knownMapVersion uint64) {
 		next := current.Retarget(current.Nodes, max(current.Reason, cluster.MoveRebuild))
 		next.Version = current.Version + recoveryVersionGap
 		full.Placements[group] = next
+	}
+	if full.Header.ClusterVersion >= cluster.Version2 {
+		// A shard refuses the requests of a bucket whose revision is below one that was delivered to it.
+		full.Buckets = maps.Clone(full.Buckets)
+		for name, current := range full.Buckets {
+			next := *current
+			next.Revision = max(current.Revision+recoveryVersionGap, full.Header.Version)
+			full.Buckets[name] = &next
+		}
 	}
 	u.delta = full
 }

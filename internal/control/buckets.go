@@ -135,18 +135,18 @@ func (a *Agent) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) 
 	return err
 }
 
-// FinishVersioningChange makes the PendingVersioning that UpdateBucket recorded current, after every shard has
-// applied bucket.Revision. It returns ErrConflict if a change is pending at a later revision, which must be
-// delivered instead.
-func (a *Agent) FinishVersioningChange(ctx context.Context, bucket *cluster.Bucket) error {
+// FinishBucketDelivery records that every shard has applied bucket.Revision, and makes any PendingVersioning current.
+// It returns ErrConflict if a change is pending at a later revision, which must be delivered instead.
+func (a *Agent) FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucket) error {
 	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
-		if current.PendingVersioning == cluster.VersioningOff {
+		if !current.NeedsDelivery() {
 			return errUnchanged
 		}
 		if current.Revision != bucket.Revision {
 			return newRefusal(ErrConflict, "bucket %q has revision %d, expected %d", bucket.Name, current.Revision, bucket.Revision)
 		}
-		current.Versioning, current.PendingVersioning = current.PendingVersioning, cluster.VersioningOff
+		current.Versioning, current.PendingVersioning = current.GetTargetVersioning(), cluster.VersioningOff
+		current.HasPendingSettings = false
 		return nil
 	})
 	return err
@@ -157,5 +157,5 @@ func isDeletionActive(bucket *cluster.Bucket, attempt uint64) bool {
 }
 
 func hasPendingOperation(bucket *cluster.Bucket) bool {
-	return bucket.DeletionAttempt != 0 || bucket.PendingVersioning != cluster.VersioningOff
+	return bucket.DeletionAttempt != 0 || bucket.NeedsDelivery()
 }

@@ -77,8 +77,8 @@ func TestSupersededVersioningChangeCannotFinish(t *testing.T) {
 			require.NoError(t, err)
 			steps = append(steps, step)
 		}
-		require.ErrorIs(t, node.FinishVersioningChange(ctx, steps[0]), ErrConflict)
-		require.NoError(t, node.FinishVersioningChange(ctx, steps[2]))
+		require.ErrorIs(t, node.FinishBucketDelivery(ctx, steps[0]), ErrConflict)
+		require.NoError(t, node.FinishBucketDelivery(ctx, steps[2]))
 		require.Equal(t, cluster.VersioningEnabled, node.GetMap().Buckets["photos"].Versioning)
 		require.False(t, hasPendingOperation(node.GetMap().Buckets["photos"]))
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 )
 
-// maxDeliveryCount bounds how often concurrent changes of a bucket restart the delivery of its versioning mode.
+// maxDeliveryCount bounds how often concurrent changes of a bucket restart the delivery of its settings.
 const maxDeliveryCount = 8
 
 // CreateBucket creates a bucket like template. It implements s3api.Backend.
@@ -23,14 +24,17 @@ func (g *Gateway) CreateBucket(ctx context.Context, call *object.Call, template 
 	return g.finishBucketCall(ctx, call, err)
 }
 
-// UpdateBucket changes a bucket's record and delivers any pending versioning mode. It implements s3api.Backend.
+// UpdateBucket changes a bucket's record and delivers it to every shard. It implements s3api.Backend.
 func (g *Gateway) UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error {
 	call = g.getRecordableCall(call)
-	_, err := g.control.UpdateBucket(ctx, call, name, update)
+	_, err := g.control.UpdateBucket(ctx, call, name, func(bucket *cluster.Bucket) error {
+		bucket.HasPendingSettings = g.GetMap().ClusterVersion >= cluster.Version2
+		return update(bucket)
+	})
 	err = g.finishBucketCall(ctx, call, err)
 	// The map has the change, whichever attempt of the call made it.
 	if bucket := g.GetMap().Buckets[name]; err == nil && bucket != nil {
-		err = g.deliverVersioning(ctx, bucket)
+		err = g.deliverSettings(ctx, bucket)
 	}
 	return convertControlError(err)
 }
@@ -73,12 +77,12 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 	return bucket, nil
 }
 
-// ResumeBucketOperation finishes or undoes the deletion or versioning change that bucket records.
+// ResumeBucketOperation finishes or undoes the deletion or change of settings that bucket records.
 // Any number of nodes may call it concurrently.
 func (g *Gateway) ResumeBucketOperation(ctx context.Context, bucket *cluster.Bucket) error {
 	switch {
 	case bucket.DeletionAttempt == 0:
-		return g.deliverVersioning(ctx, bucket)
+		return g.deliverSettings(ctx, bucket)
 	case bucket.IsDeletionCanceled:
 		return g.undoDeletion(ctx, bucket)
 	}
@@ -119,13 +123,18 @@ func (g *Gateway) undoDeletion(ctx context.Context, bucket *cluster.Bucket) erro
 	return g.control.FinishBucketUnseal(ctx, bucket)
 }
 
-func (g *Gateway) deliverVersioning(ctx context.Context, bucket *cluster.Bucket) error {
-	for deliveryCount := 1; bucket.PendingVersioning != cluster.VersioningOff; deliveryCount++ {
+// deliverSettings returns once every shard has applied bucket.Revision.
+func (g *Gateway) deliverSettings(ctx context.Context, bucket *cluster.Bucket) error {
+	for deliveryCount := 1; bucket.NeedsDelivery(); deliveryCount++ {
 		if err := g.broadcastCommand(ctx, bucket, object.Command{SyncBucket: &object.SyncBucket{}}); err != nil {
 			return err
 		}
-		if err := g.control.FinishVersioningChange(ctx, bucket); !errors.Is(err, control.ErrConflict) || deliveryCount == maxDeliveryCount {
+		if err := g.control.FinishBucketDelivery(ctx, bucket); !errors.Is(err, control.ErrConflict) || deliveryCount == maxDeliveryCount {
 			return err
+		}
+		if bucket.PendingVersioning == cluster.VersioningOff {
+			// The later revision has its own delivery. Only a versioning mode is hidden from clients until that ends.
+			return nil
 		}
 		clusterMap, err := g.control.SyncMap(ctx)
 		if err != nil {
@@ -173,6 +182,17 @@ func (g *Gateway) checkBucketExists(ctx context.Context, bucket *cluster.Bucket)
 		return object.ErrServiceUnavailable.WithMessage("Bucket %q was deleted and created again. Retry the request.", bucket.Name)
 	}
 	return nil
+}
+
+// refreshBucket returns a newer record of bucket, whose revision a shard has refused. The node's map then has it too.
+func (g *Gateway) refreshBucket(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error) {
+	if current := findBucket(g.GetMap(), bucket); current != nil && current.Revision > bucket.Revision {
+		return current, nil
+	}
+	if err := g.checkBucketExists(ctx, bucket); err != nil {
+		return nil, err
+	}
+	return cmp.Or(findBucket(g.GetMap(), bucket), bucket), nil
 }
 
 // findBucket returns the record of bucket in clusterMap, or nil if the name is free or has been reused.

@@ -42,12 +42,13 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	defer g.reads.finishRequest()
 	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key), memory: g.reads.memory.newReservation()}
 	defer d.close()
+	query.BucketRevision = bucket.Revision
 	startTime := time.Now()
 	result, err := g.lookUpVersion(ctx, d.shard, query, d.memory)
 	if err == nil && g.onLookupFinished != nil {
 		g.onLookupFinished(startTime)
 	}
-	if result, err = g.checkSeal(ctx, bucket, result, err); err != nil {
+	if result, err = g.checkBucketState(ctx, bucket, result, err); err != nil {
 		return err
 	}
 	if d.writer, err = start(result); err != nil || d.writer == nil {

@@ -334,7 +334,9 @@ func (f *fakeControl) FinishBucketUnseal(_ context.Context, bucket *cluster.Buck
 	return nil
 }
 
-func (f *fakeControl) FinishVersioningChange(_ context.Context, bucket *cluster.Bucket) error {
-	f.changeBucket(bucket.Name, func(b *cluster.Bucket) { b.Versioning, b.PendingVersioning = b.PendingVersioning, 0 })
+func (f *fakeControl) FinishBucketDelivery(_ context.Context, bucket *cluster.Bucket) error {
+	f.changeBucket(bucket.Name, func(b *cluster.Bucket) {
+		b.Versioning, b.PendingVersioning, b.HasPendingSettings = b.GetTargetVersioning(), 0, false
+	})
 	return nil
 }

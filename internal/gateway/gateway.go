@@ -27,7 +27,7 @@ type Control interface {
 	FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
 	CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
 	FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error
-	FinishVersioningChange(ctx context.Context, bucket *cluster.Bucket) error
+	FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucket) error
 }
 
 // Config configures New.

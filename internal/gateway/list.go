@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"math"
@@ -114,7 +115,8 @@ func (l *listing) refillCursors(ctx context.Context) error {
 		cursor.pageSize = 4 * page.Limit
 		bufferedCount += page.Limit
 		cursors = append(cursors, cursor)
-		queries = append(queries, shardQuery{shard: cursor.shard, query: &object.Query{Bucket: l.bucket.ID, List: &page}})
+		query := &object.Query{Bucket: l.bucket.ID, BucketRevision: l.bucket.Revision, List: &page}
+		queries = append(queries, shardQuery{shard: cursor.shard, query: query})
 	}
 	if err := l.memory.grow(ctx, bufferedCount*listEntryBytes); err != nil {
 		return err
@@ -130,7 +132,8 @@ func (l *listing) refillCursors(ctx context.Context) error {
 	for index, cursor := range cursors {
 		page := queries[index].result
 		if page.Error != nil {
-			return page.Error
+			_, err := l.gateway.checkBucketState(ctx, l.bucket, page, nil)
+			return cmp.Or(err, page.Error.AsError())
 		}
 		cursor.entries, cursor.hasMore = append(cursor.entries, page.Entries...), page.IsTruncated
 		if page.IsTruncated {

@@ -23,6 +23,7 @@ const (
 // lookupKey is equal for Get queries that have the same answer.
 type lookupKey struct {
 	bucket     cluster.BucketID
+	revision   uint64
 	key        string
 	versionID  object.VersionID
 	byteRange  object.Range
@@ -33,7 +34,10 @@ type lookupKey struct {
 
 func newLookupKey(query *object.Query) lookupKey {
 	get := query.Get
-	key := lookupKey{bucket: query.Bucket, key: query.Key, versionID: get.VersionID, partNumber: get.PartNumber, isHead: get.IsHead}
+	key := lookupKey{
+		bucket: query.Bucket, revision: query.BucketRevision, key: query.Key,
+		versionID: get.VersionID, partNumber: get.PartNumber, isHead: get.IsHead,
+	}
 	if get.Range != nil {
 		key.hasRange, key.byteRange = true, *get.Range
 	}

@@ -38,7 +38,8 @@ func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, comman
 	return &mutation{shard: shard, bucket: bucket, command: command}
 }
 
-// commit proposes the command until the shard gives a result other than a closed request epoch or a seal.
+// commit proposes the command until the shard gives a result other than a closed request epoch, a seal or
+// a stale bucket revision.
 func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 	retry := m.shard.newRetry()
 	for {
@@ -61,6 +62,14 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 			if err := m.shard.gateway.checkBucketExists(ctx, m.bucket); err != nil {
 				return nil, err
 			}
+		case errors.Is(result.Error, object.ErrStaleBucket) && m.bucket != nil:
+			current, err := m.shard.gateway.refreshBucket(ctx, m.bucket)
+			if err != nil {
+				return nil, err
+			}
+			// The right to write depends on the access key alone, so the command needs no new authorization.
+			m.bucket = current
+			m.command.SetBucket(current)
 		default:
 			return result, nil
 		}

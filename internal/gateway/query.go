@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,19 +34,25 @@ func (g *Gateway) Query(ctx context.Context, bucket *cluster.Bucket, query *obje
 	if query.List != nil {
 		return g.listEntries(ctx, bucket, *query.List)
 	}
+	query.BucketRevision = bucket.Revision
 	shard := g.locateKey(bucket, query.Key)
 	if query.Get != nil {
 		result, err := g.lookUpVersion(ctx, shard, query, nil)
-		return g.checkSeal(ctx, bucket, result, err)
+		return g.checkBucketState(ctx, bucket, result, err)
 	}
 	result, err := g.QueryShard(ctx, shard.id, query)
-	return g.checkSeal(ctx, bucket, result, err)
+	return g.checkBucketState(ctx, bucket, result, err)
 }
 
-// checkSeal passes on the outcome of a query on bucket, unless that bucket has been deleted.
-func (g *Gateway) checkSeal(ctx context.Context, bucket *cluster.Bucket, result *object.QueryResult, err error) (*object.QueryResult, error) {
+// checkBucketState passes on the outcome of a query on bucket, unless that bucket has been deleted or changed.
+// After object.ErrStaleBucket the node's map has the newer record.
+func (g *Gateway) checkBucketState(ctx context.Context, bucket *cluster.Bucket, result *object.QueryResult, err error) (*object.QueryResult, error) {
 	if err == nil && result.IsBucketSealed {
 		err = g.checkBucketExists(ctx, bucket)
+	}
+	if err == nil && errors.Is(result.Error, object.ErrStaleBucket) {
+		_, err = g.refreshBucket(ctx, bucket)
+		err = cmp.Or(err, result.Error.AsError())
 	}
 	if err != nil {
 		return nil, err

@@ -198,6 +198,7 @@ func (u *upload) commitContent(ctx context.Context, command *object.Command, las
 		if err != nil {
 			return nil, err
 		}
+		u.bucket = request.bucket
 		needsNewIDs := errors.Is(result.Error, object.ErrChunkEpoch) || errors.Is(result.Error, object.ErrChunkReferenced)
 		if restoreCount == maxRestoreCount || !needsNewIDs && !errors.Is(result.Error, object.ErrNoReceiptQuorum) {
 			return result, nil

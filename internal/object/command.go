@@ -214,7 +214,7 @@ type AbortUpload struct {
 	UploadID UploadID `cbor:"1,keyasint,omitzero"`
 }
 
-// SyncBucket only delivers Command.Bucket, such as a new versioning mode.
+// SyncBucket delivers Command.Bucket. The shard then refuses requests of earlier revisions with ErrStaleBucket.
 type SyncBucket struct{}
 
 // SealBucket makes the shard refuse writes to the bucket. It fails with ErrBucketNotEmpty if the shard holds a

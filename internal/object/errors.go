@@ -50,6 +50,8 @@ var (
 	ErrRequestEpoch = newRefusal("RequestEpochNotOpen", "The request is not from an open epoch.")
 	// ErrBucketSealed means that the bucket is deleted or a deletion is in progress. A fresh map tells which.
 	ErrBucketSealed = newRefusal("BucketSealed", "The bucket is being deleted.")
+	// ErrStaleBucket means that a SyncBucket has delivered a later revision of the bucket than the request carries.
+	ErrStaleBucket = newRefusal("StaleBucketRevision", "The settings of the bucket changed during the request.")
 	// ErrNoSuchAttempt means that the pending attempt was aborted, expired or committed.
 	ErrNoSuchAttempt = newRefusal("NoSuchAttempt", "The upload attempt no longer exists.")
 	// ErrVersionChanged means that the version named by ReplaceMetadata is no longer current,

@@ -11,6 +11,8 @@ const MaxExtentsPerResult = 256
 // Query reads a shard's state. Exactly one of the operations, the pointer fields, is set.
 type Query struct {
 	Bucket cluster.BucketID `cbor:"1,keyasint,omitempty"`
+	// BucketRevision, unless zero, is that of the record which authorized the read. See ErrStaleBucket.
+	BucketRevision uint64 `cbor:"20,keyasint,omitempty"`
 	// Key is the object key of Get and Parts.
 	Key string `cbor:"2,keyasint,omitempty"`
 

@@ -24,8 +24,9 @@ type Backend interface {
 	// shows the change, and a duplicate of call, which may be nil, gets the outcome of the first attempt.
 	CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error
 	// UpdateBucket calls update on a shallow copy of the bucket's newest record and commits the copy, starting over
-	// after a concurrent change. An error of update is returned as is. If update sets PendingVersioning,
-	// UpdateBucket returns once every shard has applied that mode.
+	// after a concurrent change. An error of update is returned as is. UpdateBucket returns once every
+	// shard has applied the new revision. Commands with an earlier record then run under the new one, and queries
+	// fail with object.ErrStaleBucket, after which GetMap has the new one.
 	UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error
 	// DeleteBucket deletes the bucket, or returns object.ErrBucketNotEmpty or object.ErrNoSuchBucket.
 	DeleteBucket(ctx context.Context, call *object.Call, name string) error

@@ -111,6 +111,16 @@ func (r *request) dispatch() error {
 	if r.route, err = r.server.router.findRoute(r); err != nil {
 		return err
 	}
+	for attemptCount := 1; ; attemptCount++ {
+		clusterMap := r.server.backend.GetMap()
+		if err = r.runRoute(); err == nil || attemptCount == maxRouteAttemptCount || !r.hasUsedStaleBucket(err, clusterMap) {
+			return err
+		}
+	}
+}
+
+// runRoute authorizes the request by the node's present map and runs its handler.
+func (r *request) runRoute() error {
 	if err := r.authorize(); err != nil {
 		return err
 	}

@@ -84,6 +84,11 @@ func BenchmarkQuery(b *testing.B) {
 			f.get(makeBenchmarkKey(index%keyCount), 0)
 		}
 	})
+	b.Run("GetWithBucketRevision", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			f.query(makeBenchmarkKey(index%keyCount), object.Query{BucketRevision: f.bucket.Revision, Get: &object.GetQuery{}})
+		}
+	})
 	for _, test := range []struct {
 		name  string
 		query object.ListQuery

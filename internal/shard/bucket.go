@@ -16,6 +16,8 @@ type bucketRow struct {
 	SealedAttempt  uint64 `cbor:"3,keyasint,omitempty"`
 	UndoneAttempt  uint64 `cbor:"4,keyasint,omitempty"`
 	SealMapVersion uint64 `cbor:"5,keyasint,omitempty"`
+	// DeliveredRevision is the highest revision of a SyncBucket. It is not above Revision.
+	DeliveredRevision uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 func (r bucketRow) isSealed() bool { return r.SealedAttempt > r.UndoneAttempt }
@@ -49,6 +51,14 @@ func (t *transaction) loadBucket() {
 func (t *transaction) storeBucket() {
 	t.buckets[t.name.bucket] = t.bucket
 	t.set(tableBucket.makeKey(t.shard, uint64(t.name.bucket)), t.bucket)
+}
+
+func (t *transaction) syncBucket() *object.Result {
+	if t.state.Version >= cluster.Version2 && t.command.Bucket.Revision > t.bucket.DeliveredRevision {
+		t.bucket.DeliveredRevision = t.command.Bucket.Revision
+		t.storeBucket()
+	}
+	return &object.Result{}
 }
 
 func (t *transaction) sealBucket(operation *object.SealBucket) *object.Result {

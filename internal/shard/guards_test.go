@@ -200,9 +200,21 @@ func TestNewestBucketRevisionDecidesVersioning(t *testing.T) {
 	f.setVersioning(cluster.VersioningSuspended)
 	suspendedPut := f.newPut("key", 1)
 	f.bucket.PendingVersioning, f.bucket.Revision = cluster.VersioningEnabled, f.bucket.Revision+1
-	f.run("", object.Command{SyncBucket: &object.SyncBucket{}})
+	f.put("other", 1)
 	require.NotZero(t, f.requireSuccess(oldPut).VersionID)
 	require.NotZero(t, f.requireSuccess(suspendedPut).VersionID)
+}
+
+func TestDeliveredRevisionRefusesOlderCommandsButKeepsTheirResults(t *testing.T) {
+	f := newFixture(t)
+	applied, stale := f.newPut("applied", 1), f.newPut("stale", 1)
+	f.requireSuccess(applied)
+	f.setVersioning(cluster.VersioningEnabled)
+	f.run("", object.Command{SyncBucket: &object.SyncBucket{}})
+	require.True(t, f.requireSuccess(applied).IsRepeated)
+	require.ErrorIs(t, f.apply(stale).Error, object.ErrStaleBucket)
+	stale.SetBucket(f.bucket)
+	require.NotZero(t, f.requireSuccess(stale).VersionID)
 }
 
 func TestModificationTimeNeverDecreases(t *testing.T) {

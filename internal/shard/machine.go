@@ -155,7 +155,7 @@ func (t *transaction) execute() *object.Result {
 func (t *transaction) executeOnBucket() *object.Result {
 	switch command := t.command; {
 	case command.SyncBucket != nil:
-		return &object.Result{}
+		return t.syncBucket()
 	case command.SealBucket != nil:
 		return t.sealBucket(command.SealBucket)
 	case command.UnsealBucket != nil:
@@ -164,6 +164,8 @@ func (t *transaction) executeOnBucket() *object.Result {
 		return t.expire(command.Expire)
 	case t.bucket.isSealed():
 		return newFailure(object.ErrBucketSealed)
+	case command.Bucket.Revision < t.bucket.DeliveredRevision:
+		return newFailure(object.ErrStaleBucket)
 	case command.Delete != nil:
 		return t.deleteItems(command.Delete)
 	case !isValidKey(command.Key):

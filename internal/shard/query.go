@@ -12,6 +12,21 @@ import (
 // Query answers query from one state of shard, even if reader is written concurrently.
 // A refusal is reported in the result. An error means that storage failed.
 func Query(reader pebble.Reader, shard cluster.GroupID, query *object.Query) (*object.QueryResult, error) {
+	result, err := answerQuery(reader, shard, query)
+	if err != nil || query.BucketRevision == 0 {
+		return result, err
+	}
+	// DeliveredRevision only grows, so a later read of it covers the state that result is from.
+	v := view{reader: reader, shard: shard}
+	if bucket, _ := v.getBucket(query.Bucket); v.err != nil {
+		return nil, v.err
+	} else if query.BucketRevision < bucket.DeliveredRevision {
+		return &object.QueryResult{Error: object.ErrStaleBucket}, nil
+	}
+	return result, nil
+}
+
+func answerQuery(reader pebble.Reader, shard cluster.GroupID, query *object.Query) (*object.QueryResult, error) {
 	n := name{query.Bucket, query.Key}
 	if get := query.Get; get != nil && get.VersionID == 0 {
 		// A current version that lists its own chunks needs one point lookup, and so no consistent view.

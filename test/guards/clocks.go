@@ -15,3 +15,17 @@ func listClockGuards() []guard {
 			nameScenario("TestOneWrongClockDoesNotDateANewVersion")},
 	}
 }
+
+func listSettingGuards() []guard {
+	return []guard{
+		{"P1", "a shard refuses a command with stale bucket settings",
+			"internal/shard/machine.go", "command.Bucket.Revision < t.bucket.DeliveredRevision", "false",
+			nameScenario("TestGatewayWithAStaleMapAppliesTheNewDefaultRetention")},
+		{"P1", "a change of settings is delivered to every shard",
+			"internal/gateway/buckets.go", "g.GetMap().ClusterVersion >= cluster.Version2", "false",
+			nameScenario("TestExpiryThatWasPlannedUnderADeletedRuleIsRefused")},
+		{"P2", "a shard refuses a query with stale bucket settings",
+			"internal/shard/query.go", "query.BucketRevision < bucket.DeliveredRevision", "bucket.DeliveredRevision < 0",
+			nameScenario("TestGatewayWithAStaleMapAppliesTheNewAccessSetting")},
+	}
+}

@@ -18,6 +18,7 @@ func listGuards() []guard {
 		listMembershipGuards(),
 		listReadGuards(),
 		listRepairGuards(),
+		listSettingGuards(),
 		listTimeGuards(),
 		listUpgradeGuards(),
 		listWriteGuards(),

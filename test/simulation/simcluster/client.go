@@ -64,6 +64,8 @@ type Request struct {
 	Target string
 	Header http.Header
 	Body   []byte
+	// IsAnonymous omits the signature.
+	IsAnonymous bool
 }
 
 // Response is a complete HTTP response.
@@ -94,6 +96,9 @@ func (m *Machine) sendRequest(ctx context.Context, address string, request Reque
 	signer := sigv4.Signer{AccessKeyID: AccessKey, Secret: SecretKey}
 	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), m.ReadClock()); err != nil {
 		return nil, err
+	}
+	if request.IsAnonymous {
+		httpRequest.Header.Del("Authorization")
 	}
 	response, err := m.cluster.requests.RoundTrip(httpRequest)
 	if err != nil {
