@@ -29,7 +29,7 @@ const (
 
 type serverCommand struct {
 	DataDir       string   `required:"" placeholder:"DIR" help:"Directory for the metadata. Put it on an SSD."`
-	BodyDir       []string `placeholder:"DIR" help:"Directory for bodies, once per disk. An unmounted disk is refused. Default: DIR/bodies under --data-dir."`
+	BodyDir       []string `placeholder:"DIR" help:"Directory for bodies, once per disk. An unmounted disk stays out of service. Default: DIR/bodies under --data-dir."`
 	RuntimeDir    string   `placeholder:"DIR" help:"Directory for the marker that reveals a restored disk. It must be outside --data-dir. Default: under /dev/shm."`
 	Name          string   `help:"Unique name of the node, which it keeps after a wipe. Default: the host name."`
 	Zone          string   `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`

@@ -19,6 +19,8 @@ var (
 	ErrMissing = errors.New("body is missing")
 	// ErrCorrupt means that a body does not match its reference.
 	ErrCorrupt = errors.New("body is corrupt")
+	// ErrUnreadable means that a node cannot read its copy of a body now. The copy may be intact.
+	ErrUnreadable = errors.New("body is unreadable")
 )
 
 // Epoch numbers a shard's upload periods. A shard accepts new references only from its open epochs.

@@ -33,10 +33,12 @@ type Class uint8
 const (
 	ClassClient Class = iota
 	ClassRepair
+	// classMaintenance is recovery, checks, sealing and the freeing of space.
+	classMaintenance
 	classCount
 )
 
-func (c Class) String() string { return [classCount]string{"client", "repair"}[c] }
+func (c Class) String() string { return [classCount]string{"client", "repair", "maintenance"}[c] }
 
 // Body is a verified body to be stored.
 type Body struct {
@@ -61,6 +63,7 @@ type Config struct {
 	// OnBodyLost is called in the batch that drops the index row of one bad body.
 	// Both hooks may be nil, may run inside Open, and must not call the Store.
 	OnBodyLost func(batch *pebble.Batch, shard cluster.GroupID, id chunk.ID)
-	// OnBodiesLost is called in every batch that drops index rows of a lost disk or a damaged segment.
+	// OnBodiesLost is called in every batch that drops index rows of a lost disk or a damaged segment,
+	// and after a disk has left service.
 	OnBodiesLost func(batch *pebble.Batch)
 }

@@ -26,10 +26,10 @@ func isSameDirectory(first, second string) bool {
 // durably names no body there, and the disk takes no writes until CancelDrain or until its directory is emptied.
 // After an error the disk takes writes again. After a crash it does not, and a second call continues the move.
 func (s *Store) DrainDisk(ctx context.Context, directory string) error {
-	if err := s.beginOperation(); err != nil {
+	if err := s.beginTask(); err != nil {
 		return err
 	}
-	defer s.operations.Done()
+	defer s.tasks.Done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
@@ -37,22 +37,22 @@ func (s *Store) DrainDisk(ctx context.Context, directory string) error {
 	if err != nil {
 		return fmt.Errorf("drain %s: %w", directory, err)
 	}
-	key := tableDraining.makeNumericKey(uint64(v.id))
+	key := tableDraining.makeNumericKey(uint64(v.getDiskID()))
 	if err = s.config.Metadata.Set(key, nil, pebble.Sync); err == nil {
 		err = s.moveAllBodies(ctx, v)
 	}
 	if err == nil {
-		return s.config.Metadata.LogData(nil, pebble.Sync)
+		return s.config.Metadata.Sync()
 	}
 	return fmt.Errorf("drain %s: %w", directory, errors.Join(err, s.endDrain(v)))
 }
 
 // CancelDrain makes a draining or drained directory take writes again. A running DrainDisk then fails.
 func (s *Store) CancelDrain(directory string) error {
-	if err := s.beginOperation(); err != nil {
+	if err := s.beginTask(); err != nil {
 		return err
 	}
-	defer s.operations.Done()
+	defer s.tasks.Done()
 	v, err := s.findVolume(directory)
 	if err != nil {
 		return fmt.Errorf("cancel the drain of %s: %w", directory, err)
@@ -61,15 +61,13 @@ func (s *Store) CancelDrain(directory string) error {
 }
 
 func (s *Store) endDrain(v *volume) error {
-	s.mutex.Lock()
-	v.isDraining = false
-	s.mutex.Unlock()
-	return s.config.Metadata.Delete(tableDraining.makeNumericKey(uint64(v.id)), pebble.Sync)
+	v.isDraining.Store(false)
+	return s.config.Metadata.Delete(tableDraining.makeNumericKey(uint64(v.getDiskID())), pebble.Sync)
 }
 
 func (s *Store) findVolume(directory string) (*volume, error) {
-	for _, v := range s.listVolumes() {
-		if isSameDirectory(v.directory, directory) {
+	for _, v := range s.volumes {
+		if isSameDirectory(v.device.directory, directory) {
 			return v, nil
 		}
 	}
@@ -81,15 +79,15 @@ func (s *Store) beginDrain(directory string) (*volume, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if drained.failure != nil {
-		return nil, fmt.Errorf("disk is out of service: %w", drained.failure)
+	if status := drained.getStatus(); status.State == DiskFailed {
+		return nil, fmt.Errorf("disk is out of service, so repair already moves its bodies: %s", status.Error)
 	}
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
 	if !slices.ContainsFunc(s.volumes, func(v *volume) bool { return v != drained && v.isWritable() }) {
 		return nil, fmt.Errorf("no other disk can take its bodies: %w", ErrNoDisk)
 	}
-	drained.isDraining = true
+	drained.isDraining.Store(true)
 	return drained, nil
 }
 
@@ -97,14 +95,14 @@ func (s *Store) beginDrain(directory string) (*volume, error) {
 func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
 	const maxPassCount = 8
 	// Writers index nothing on a draining disk, so this waits for the last transaction that could.
-	if err := s.updateIndex(func(*transaction) {}); err != nil {
+	if err := s.catalog.update(func(*transaction) {}); err != nil {
 		return err
 	}
 	for range maxPassCount {
 		err := tableIndex.forEachPage(s.config.Metadata,
-			func(entry IndexEntry) bool { return entry.DiskID == v.id },
+			func(entry IndexEntry) bool { return entry.DiskID == v.getDiskID() },
 			func(rows []indexRow) error { return s.moveBodies(ctx, v, rows) })
-		bodyCount, failure := s.checkDrain(v)
+		bodyCount, failure := v.checkDrain()
 		if err = cmp.Or(failure, err); err != nil || bodyCount == 0 {
 			return err
 		}
@@ -113,19 +111,21 @@ func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
 }
 
 // checkDrain returns the number of bodies left on v, and the reason why its drain cannot continue.
-func (s *Store) checkDrain(v *volume) (bodyCount int64, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !v.isDraining {
-		return v.bodyCount, errDrainCanceled
+func (v *volume) checkDrain() (bodyCount int64, err error) {
+	bodyCount = v.catalog.getTotals(v.getDiskID()).bodyCount
+	if !v.isDraining.Load() {
+		return bodyCount, errDrainCanceled
 	}
-	return v.bodyCount, v.failure
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return bodyCount, v.failure
 }
 
-// moveBodies verifies rows of v and stores them again. A bad copy is handled as by Verify.
+// moveBodies verifies rows of v and stores them again. A corrupt copy is handled as by Verify.
+// An unreadable one is an error, because the disk must not be discarded while it may have the only copy.
 func (s *Store) moveBodies(ctx context.Context, v *volume, rows []indexRow) (err error) {
 	for len(rows) > 0 && err == nil {
-		if _, err := s.checkDrain(v); err != nil {
+		if _, err := v.checkDrain(); err != nil {
 			return err
 		}
 		var bodies []Body

@@ -2,100 +2,71 @@ package chunkstore
 
 import (
 	"container/list"
+	"context"
 	"sync"
-
-	"github.com/kavrel/kavrel/internal/disk"
 )
 
-// maxCachedFileCount bounds the read descriptors that stay open. An evicted file closes after its last read.
+// maxCachedFileCount bounds the read descriptors that a node keeps open. An evicted file closes after its last read.
 const maxCachedFileCount = 256
 
-// fileCache keeps the most recently read segments open.
+// fileCache keeps the most recently read segments of one disk open.
 type fileCache struct {
-	fileSystem disk.FileSystem
-	mutex      sync.Mutex
-	files      map[*segment]*cachedFile
+	device   *device
+	capacity int
+	mutex    sync.Mutex
+	files    map[*segment]cachedFile
 	// recency lists the keys of files, most recently used first.
 	recency list.List
 }
 
 type cachedFile struct {
-	disk.File
+	*deviceFile
 	element *list.Element
-	// referenceCount includes the cache's own reference. Guarded by fileCache.mutex.
-	referenceCount int
 }
 
-// read fills buffers from segment at offset.
-func (c *fileCache) read(segment *segment, offset int64, buffers ...[]byte) error {
-	file, err := c.acquire(segment)
-	if err != nil {
-		return err
-	}
-	defer c.release(file)
-	return file.ReadAt(offset, buffers...)
-}
-
-func (c *fileCache) acquire(key *segment) (*cachedFile, error) {
+// acquire returns the file of key, which the caller releases.
+func (c *fileCache) acquire(ctx context.Context, class Class, key *segment) (*deviceFile, error) {
 	c.mutex.Lock()
-	if file := c.files[key]; file != nil {
-		file.referenceCount++
-		c.recency.MoveToFront(file.element)
-		c.mutex.Unlock()
-		return file, nil
+	if cached, isCached := c.files[key]; isCached {
+		defer c.mutex.Unlock()
+		c.recency.MoveToFront(cached.element)
+		return cached.retain(), nil
 	}
 	c.mutex.Unlock()
-	opened, err := c.fileSystem.Open(key.getPath())
+	file, err := c.device.openReadOnly(ctx, class, key.getName())
 	if err != nil {
 		return nil, err
 	}
-	file := &cachedFile{File: opened, referenceCount: 1}
-	var oldest *segment
 	c.mutex.Lock()
-	if c.files[key] == nil {
-		file.referenceCount++
-		file.element, c.files[key] = c.recency.PushFront(key), file
+	defer c.mutex.Unlock()
+	// A removal marks the row before it evicts the file, so no descriptor pins the space of a removed segment.
+	if _, isCached := c.files[key]; !isCached && !key.getRow().IsLost {
+		c.files[key] = cachedFile{file.retain(), c.recency.PushFront(key)}
 	}
-	if len(c.files) > maxCachedFileCount {
-		oldest = c.recency.Back().Value.(*segment)
-	}
-	c.mutex.Unlock()
-	if oldest != nil {
-		c.evict(oldest)
-	}
-	// A removal between Open and the insertion found nothing to evict, and this descriptor would pin the space.
-	if _, err := opened.GetSize(); err != nil {
-		c.evict(key)
+	if len(c.files) > c.capacity {
+		c.evictLocked(c.recency.Back().Value.(*segment))
 	}
 	return file, nil
 }
 
-func (c *fileCache) release(file *cachedFile) {
-	c.mutex.Lock()
-	file.referenceCount--
-	isUnused := file.referenceCount == 0
-	c.mutex.Unlock()
-	if isUnused {
-		file.Close()
+func (c *fileCache) evictLocked(key *segment) {
+	if cached, isCached := c.files[key]; isCached {
+		delete(c.files, key)
+		c.recency.Remove(cached.element)
+		cached.release()
 	}
 }
 
 func (c *fileCache) evict(key *segment) {
 	c.mutex.Lock()
-	file := c.files[key]
-	if file != nil {
-		delete(c.files, key)
-		c.recency.Remove(file.element)
-	}
-	c.mutex.Unlock()
-	if file != nil {
-		c.release(file)
-	}
+	defer c.mutex.Unlock()
+	c.evictLocked(key)
 }
 
-// evictAll closes every file. No other call may be running.
 func (c *fileCache) evictAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for key := range c.files {
-		c.evict(key)
+		c.evictLocked(key)
 	}
 }

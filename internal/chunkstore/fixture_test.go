@@ -73,6 +73,7 @@ func (f *fixture) close() {
 		require.NoError(f.t, f.Close())
 	}
 	require.NoError(f.t, f.config.Metadata.Close())
+	synctest.Wait()
 	require.Zero(f.t, f.bodyFiles.GetOpenFileCount())
 }
 
@@ -126,12 +127,20 @@ func listIDs(bodies []Body) (ids []chunk.ID) {
 }
 
 func (f *fixture) hasBody(body Body) bool {
-	isFound, err := HasBody(f.config.Metadata, body.Shard, body.Reference.ID)
+	isFound, err := f.HasCountedBody(body.Shard, body.Reference.ID)
 	require.NoError(f.t, err)
 	return isFound
 }
 
 func (f *fixture) requireStored(bodies ...Body) {
+	f.t.Helper()
+	for _, body := range bodies {
+		require.True(f.t, f.hasBody(body))
+	}
+	f.requireReadable(bodies...)
+}
+
+func (f *fixture) requireReadable(bodies ...Body) {
 	f.t.Helper()
 	for _, body := range bodies {
 		data, err := f.Get(context.Background(), ClassClient, body.Shard, body.Reference.ID)
@@ -149,9 +158,9 @@ func (f *fixture) requireAbsent(bodies ...Body) {
 }
 
 func (f *fixture) locate(body Body) (path string, entry IndexEntry) {
-	row, err := f.lookUp(bodyKey{body.Shard, body.Reference.ID})
+	located, err := f.locateAnyCopy(bodyKey{body.Shard, body.Reference.ID})
 	require.NoError(f.t, err)
-	return f.getSegment(row.entry.segment).getPath(), row.entry
+	return located.volume.device.getPath(formatSegmentName(located.entry.segment)), located.entry
 }
 
 func (f *fixture) corrupt(body Body) {

@@ -29,6 +29,8 @@ const (
 	tableGarbage = table(metastore.SpaceDisk) + "g"
 	// tableDraining is the set of disk IDs that take no writes.
 	tableDraining = table(metastore.SpaceDisk) + "d"
+	// tableAdopting is one row without a value. See catalog.beginAdoption.
+	tableAdopting = table(metastore.SpaceDisk) + "a"
 )
 
 // bodyKey identifies a body.

@@ -2,15 +2,14 @@ package chunkstore
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
-	"path/filepath"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -59,49 +58,61 @@ func (l label) encode() ([]byte, error) {
 	return append(data, bytes.Repeat([]byte{' '}, blockSize-len(data))...), err
 }
 
-// readLabel returns the label of directory, and reports whether there is an intact one.
-func (s *Store) readLabel(directory string) (label, bool, error) {
-	block := buffer.Get(blockSize)
-	defer block.Release()
-	file, err := s.config.FileSystem.Open(filepath.Join(directory, labelName))
+// readLabel returns the label of the directory, or nil if there is no intact one.
+func (v *volume) readLabel() (*label, error) {
+	var block *buffer.Buffer
+	file, err := v.device.openReadOnly(context.Background(), classMaintenance, labelName)
 	if err == nil {
-		err = errors.Join(file.ReadAt(0, block.Bytes()), file.Close())
+		defer file.release()
+		block, err = readWithRetry(context.Background(), classMaintenance, file, 0, blockSize)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return label{}, false, nil
+	if isFileDamage(err) {
+		return nil, nil
 	}
 	if err != nil {
-		return label{}, false, err
+		return nil, err
 	}
-	parsed, isValid := parseLabel(block.Bytes())
-	return parsed, isValid, nil
+	defer block.Release()
+	if parsed, isValid := parseLabel(block.Bytes()); isValid {
+		return &parsed, nil
+	}
+	return nil, nil
 }
 
-// writeLabel atomically and durably labels v as a disk of this node.
-func (s *Store) writeLabel(v *volume) error {
-	data, err := label{formatVersion, v.id, s.config.Node, s.config.NodeName}.encode()
+// checkWritable fails on a read-only mount. It modifies nothing.
+func (v *volume) checkWritable() error {
+	file, err := v.device.openWritable(classMaintenance, labelName)
+	if err == nil {
+		file.release()
+	}
+	return err
+}
+
+// writeLabel atomically and durably labels the directory as disk id of this node.
+func (v *volume) writeLabel(id DiskID) error {
+	const temporaryName = labelName + ".new"
+	data, err := label{formatVersion, id, v.config.Node, v.config.NodeName}.encode()
 	if err != nil {
 		return err
 	}
 	block := buffer.Copy(data)
 	defer block.Release()
-	fileSystem, path := s.config.FileSystem, filepath.Join(v.directory, labelName)
-	temporaryPath := path + ".new"
-	if err := fileSystem.MakeDirectory(v.directory); err != nil {
+	if err := v.device.makeDirectory(classMaintenance); err != nil {
 		return err
 	}
-	if err := fileSystem.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := v.device.removeFile(classMaintenance, temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	file, err := fileSystem.Create(temporaryPath)
+	file, err := v.device.createFile(classMaintenance, temporaryName)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.WriteAt(0, block.Bytes()), file.Sync(), file.Close()); err != nil {
+	defer file.release()
+	if err := file.writeDurably(0, block); err != nil {
 		return err
 	}
-	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+	if err := v.device.renameFile(classMaintenance, temporaryName, labelName); err != nil {
 		return err
 	}
-	return fileSystem.SyncDirectory(v.directory)
+	return v.device.syncDirectory(classMaintenance)
 }

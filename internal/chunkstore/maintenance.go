@@ -3,11 +3,6 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
-	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -24,57 +19,66 @@ const (
 	minPause, maxPause = 100 * time.Millisecond, time.Second
 )
 
-// maintenance is the state of the one goroutine that seals, punches, removes and checks segments.
+// runRounds calls runRound after each wakeup, and every checkInterval with isCheckDue set, until Close.
+func (e *environment) runRounds(wakeup <-chan struct{}, runRound func(isCheckDue bool) (pause time.Duration, err error)) {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		isCheckDue := false
+		select {
+		case <-e.lifetime.Done():
+			return
+		case <-wakeup:
+		case <-ticker.C:
+			isCheckDue = true
+		}
+		pause, err := runRound(isCheckDue)
+		if err != nil && e.lifetime.Err() == nil {
+			e.config.Logger.Warn("body store maintenance failed", "error", err)
+			pause = maxPause
+		}
+		if pause > 0 && !async.Sleep(e.lifetime, pause) {
+			return
+		}
+	}
+}
+
+// maintenance is the state of the goroutine that attaches one disk and seals, punches, removes and checks its segments.
 type maintenance struct {
-	*Store
+	*volume
 	garbageCursor, quarantineCursor []byte
 	uncheckedSegments               []*segment
 	nextQuarantineRetry             time.Time
 }
 
-func (s *Store) runMaintenance() {
-	m := maintenance{Store: s}
-	ticker := time.NewTicker(checkInterval)
-	defer ticker.Stop()
-	s.wakeMaintenance()
-	for {
-		var err error
-		select {
-		case <-s.lifetime.Done():
-			return
-		case <-s.wakeup:
-		case <-ticker.C:
-			err = m.runChecks()
-		}
-		err = errors.Join(err, s.resolveDamage(), s.applyPendingDeletes(), s.sealRetiredSegments())
-		pause, reclaimErr := m.reclaimRound()
-		if err = errors.Join(err, reclaimErr); err != nil && s.lifetime.Err() == nil {
-			s.config.Logger.Warn("body store maintenance failed", "error", err)
-			pause = maxPause
-		}
-		if pause > 0 && !async.Sleep(s.lifetime, pause) {
-			return
-		}
+func (v *volume) runMaintenance() { v.runRounds(v.wakeup, (&maintenance{volume: v}).runRound) }
+
+func (m *maintenance) runRound(isCheckDue bool) (pause time.Duration, err error) {
+	switch {
+	case isCheckDue && m.isInService.Load():
+		err = m.runChecks()
+	case isCheckDue:
+		m.uncheckedSegments = nil
+		m.reattachDisk()
 	}
+	if !m.isInService.Load() {
+		return 0, err
+	}
+	err = errors.Join(err, m.resolveDamage(), m.sealRetiredSegments())
+	pause, reclaimErr := m.reclaimRound()
+	return pause, errors.Join(err, reclaimErr)
 }
 
 // reclaimRound frees some garbage, if there is any, and returns the pause that keeps it from delaying writes.
 func (m *maintenance) reclaimRound() (pause time.Duration, err error) {
-	m.mutex.Lock()
-	hasWork := m.hasGarbage || m.garbageCursor != nil
-	if m.garbageCursor == nil {
-		m.hasGarbage = false
-	}
-	isFull := slices.ContainsFunc(m.volumes, func(v *volume) bool { return v.getState() == DiskFull })
-	m.mutex.Unlock()
-	if !hasWork {
+	if m.garbageCursor == nil && !m.hasGarbage.Swap(false) {
 		return 0, nil
 	}
-	startTime := time.Now()
-	m.garbageCursor, err = m.reclaimSpace(m.garbageCursor)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.hasGarbage = m.hasGarbage || err != nil; m.hasGarbage || m.garbageCursor != nil {
+	isFull, startTime := m.getStatus().State == DiskFull, time.Now()
+	if m.garbageCursor, err = m.reclaimSpace(m.garbageCursor); err != nil {
+		m.hasGarbage.Store(true)
+	}
+	if m.hasGarbage.Load() || m.garbageCursor != nil {
 		m.wakeMaintenance()
 	}
 	if isFull {
@@ -84,92 +88,52 @@ func (m *maintenance) reclaimRound() (pause time.Duration, err error) {
 }
 
 func (m *maintenance) runChecks() (err error) {
-	for index, v := range m.listVolumes() {
-		m.checkVolume(index, v)
-		m.retireIdleWriters(v, func(segment *segment) bool { return segment.row.isEmpty() })
+	if err := m.checkDisk(); isResourceError(err) {
+		m.recordReadError(err)
+	} else if err != nil {
+		m.leaveService(err)
+		return nil
 	}
+	m.retireIdleWriters(func(segment *segment) bool { return segment.getRow().isEmpty() })
 	m.checkSegments()
-	m.mutex.Lock()
-	hasQuarantinedBodies := m.quarantinedCount > 0
-	m.mutex.Unlock()
-	if hasQuarantinedBodies && !time.Now().Before(m.nextQuarantineRetry) {
+	if m.catalog.getTotals(m.getDiskID()).quarantinedCount > 0 && !time.Now().Before(m.nextQuarantineRetry) {
 		m.nextQuarantineRetry = time.Now().Add(quarantineRetryInterval)
 		m.quarantineCursor, err = m.retryQuarantine(m.quarantineCursor)
 	}
-	return errors.Join(err, m.syncIndex())
+	return err
 }
 
-// checkVolume notices a directory that was emptied or replaced, and returns an emptied one to service.
-func (m *maintenance) checkVolume(index int, v *volume) {
-	if m.isVolumeFailed(v) {
-		m.replaceEmptiedVolume(index, v)
-		return
+// checkDisk notices a disk that was emptied, replaced or unmounted, is read-only, fails every read or hangs.
+func (m *maintenance) checkDisk() error {
+	if _, err := m.refreshUsage(classMaintenance); err != nil {
+		return err
 	}
-	_, err := m.config.FileSystem.GetSize(filepath.Join(v.directory, labelName))
-	if errors.Is(err, fs.ErrNotExist) && m.hasSegmentFiles(v) {
-		err = m.writeLabel(v)
+	found, err := m.readLabel()
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = m.refreshUsage(v)
+	if found == nil || found.Disk != m.getDiskID() {
+		return fmt.Errorf("%s is absent or does not name disk %s", m.device.getPath(labelName), m.getDiskID())
 	}
-	if err != nil && !isResourceError(err) {
-		m.failVolume(v, fmt.Errorf("check disk: %w", err))
-	}
-}
-
-// hasSegmentFiles reports whether the directory of v still holds one of its segments.
-func (m *maintenance) hasSegmentFiles(v *volume) bool {
-	names, _ := m.config.FileSystem.List(v.directory)
-	return slices.ContainsFunc(names, func(name string) bool {
-		id, isSegment := parseSegmentName(name)
-		segment := m.getSegment(id)
-		return isSegment && segment != nil && segment.volume == v
-	})
-}
-
-func (m *maintenance) replaceEmptiedVolume(index int, failed *volume) {
-	names, err := m.config.FileSystem.List(failed.directory)
-	isInUse := slices.ContainsFunc(names, func(name string) bool {
-		return name == labelName || strings.HasSuffix(name, segmentSuffix)
-	})
-	if isInUse || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
-		return
-	}
-	v := m.newVolume(DiskID(generateID()), failed.directory)
-	if m.writeLabel(v) != nil {
-		return
-	}
-	m.mutex.Lock()
-	m.volumes[index] = v
-	m.mutex.Unlock()
-	m.checkVolume(index, v)
-	m.config.Logger.Info("empty body disk is in service", "directory", v.directory, "disk", v.id)
+	return m.checkWritable()
 }
 
 // checkSegments checks the sizes of the next few files, and of all files if one of those is wrong.
 func (m *maintenance) checkSegments() {
-	listSegments := func() []*segment {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		return slices.Collect(maps.Values(m.segments))
-	}
 	countDamaged := func(segments []*segment) (count int) {
 		for _, segment := range segments {
-			m.mutex.Lock()
-			isIntact := m.isIntact(segment)
-			m.mutex.Unlock()
-			if isIntact && m.checkSize(segment) != nil {
+			if m.isModifiable(segment) && m.checkSize(segment) != nil {
 				count++
 			}
 		}
 		return count
 	}
 	if len(m.uncheckedSegments) == 0 {
-		m.uncheckedSegments = listSegments()
+		m.uncheckedSegments = m.catalog.listSegments(m.getDiskID())
 	}
 	count := min(len(m.uncheckedSegments), segmentsPerCheck)
 	if countDamaged(m.uncheckedSegments[:count]) > 0 {
-		countDamaged(listSegments())
+		countDamaged(m.catalog.listSegments(m.getDiskID()))
 	}
 	m.uncheckedSegments = m.uncheckedSegments[count:]
 }

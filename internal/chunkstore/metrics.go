@@ -25,7 +25,7 @@ func newMetrics() *metrics {
 		return counter
 	}
 	writtenBytes := addCounter("written_bytes_total", "Bytes appended to segments, with headers and padding.", "class")
-	readBytes := addCounter("read_bytes_total", "Bytes read from segments.", "class")
+	readBytes := addCounter("read_bytes_total", "Bytes read from body disks.", "class")
 	m.punchedBytes = addCounter("punched_bytes_total", "Bytes freed by hole punching.").WithLabelValues()
 	m.lostBodies = addCounter("lost_bodies_total", "Bodies dropped from the index as bad or lost.").WithLabelValues()
 	m.droppedDeletes = addCounter("dropped_deletes_total", "Delete hints dropped by a full queue.").WithLabelValues()

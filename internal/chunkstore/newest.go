@@ -37,11 +37,11 @@ func (n newestIDs) add(id chunk.ID) newestIDs {
 
 // getNewestIDs starts from the last row of shard at its first use. After an error the transaction is aborted.
 func (t *transaction) getNewestIDs(shard cluster.GroupID) newestIDs {
-	if known := t.store.newestIDs[shard]; known != nil {
+	if known := t.catalog.newestIDs[shard]; known != nil {
 		return known
 	}
 	loaded := newestIDs{{}}
-	iterator, err := metastore.NewPrefixIterator(t.store.config.Metadata, metastore.SpaceBodyIndex.MakeGroupKey(shard))
+	iterator, err := metastore.NewPrefixIterator(t.catalog.config.Metadata, metastore.SpaceBodyIndex.MakeGroupKey(shard))
 	if err == nil {
 		if iterator.Last() {
 			loaded[0] = metastore.ParseChunkID(iterator.Key())
@@ -49,7 +49,7 @@ func (t *transaction) getNewestIDs(shard cluster.GroupID) newestIDs {
 		err = errors.Join(iterator.Error(), iterator.Close())
 	}
 	if t.recordError(err); err == nil {
-		t.store.newestIDs[shard] = loaded
+		t.catalog.newestIDs[shard] = loaded
 	}
 	return loaded
 }
@@ -57,6 +57,6 @@ func (t *transaction) getNewestIDs(shard cluster.GroupID) newestIDs {
 // recordID must precede the insertion of the index row of key.
 func (t *transaction) recordID(key bodyKey) {
 	if known := t.getNewestIDs(key.shard); t.err == nil {
-		t.store.newestIDs[key.shard] = known.add(key.id)
+		t.catalog.newestIDs[key.shard] = known.add(key.id)
 	}
 }

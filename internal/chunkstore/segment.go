@@ -1,15 +1,15 @@
 package chunkstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kavrel/kavrel/internal/buffer"
-	"github.com/kavrel/kavrel/internal/disk"
 )
 
 const (
@@ -46,15 +46,17 @@ func (r segmentRow) isSizeExpected(size int64) bool {
 
 // segment is one append-only file of bodies.
 type segment struct {
-	id     segmentID
-	volume *volume
-	// row is written under both Store.indexLock and Store.mutex, and read under either.
-	row segmentRow
-	// isActive means that a writer owns the segment. Guarded by Store.mutex.
-	isActive bool
+	id   segmentID
+	disk DiskID
+	// row is replaced under catalog.transactionLock.
+	row atomic.Pointer[segmentRow]
+	// isActive means that a writer owns the segment.
+	isActive atomic.Bool
 }
 
-func (s *segment) getPath() string { return filepath.Join(s.volume.directory, formatSegmentName(s.id)) }
+func (s *segment) getRow() segmentRow { return *s.row.Load() }
+
+func (s *segment) getName() string { return formatSegmentName(s.id) }
 
 func formatSegmentName(id segmentID) string { return fmt.Sprintf("%016x%s", uint64(id), segmentSuffix) }
 
@@ -72,15 +74,15 @@ func parseSegmentName(name string) (segmentID, bool) {
 
 func (s *segment) makeIndexRow(entry blockEntry) indexRow {
 	return indexRow{bodyKey{entry.shard, entry.reference.ID}, IndexEntry{
-		DiskID: s.volume.id, Size: entry.reference.Size, Hash: entry.reference.Hash, segment: s.id, offset: entry.offset,
+		DiskID: s.disk, Size: entry.reference.Size, Hash: entry.reference.Hash, segment: s.id, offset: entry.offset,
 	}}
 }
 
 // readIndexBlock reads the block at offset and reports whether it is a valid block of the given kind.
-func (s *segment) readIndexBlock(file disk.File, kind blockKind, offset int64) (indexBlock, bool, error) {
+func (s *segment) readIndexBlock(file *deviceFile, kind blockKind, offset int64) (indexBlock, bool, error) {
 	data := buffer.Get(blockSize)
 	defer data.Release()
-	if err := file.ReadAt(offset, data.Bytes()); errors.Is(err, io.ErrUnexpectedEOF) {
+	if err := file.readAt(context.Background(), classMaintenance, offset, data); errors.Is(err, io.ErrUnexpectedEOF) {
 		return indexBlock{}, false, nil
 	} else if err != nil {
 		return indexBlock{}, false, err
@@ -90,7 +92,7 @@ func (s *segment) readIndexBlock(file disk.File, kind blockKind, offset int64) (
 }
 
 // scanRecords calls visit for each valid header between offset and end. It reads past holes and bad headers.
-func (s *segment) scanRecords(file disk.File, offset, end int64, visit func(indexBlock) error) error {
+func (s *segment) scanRecords(file *deviceFile, offset, end int64, visit func(indexBlock) error) error {
 	for end -= end % blockSize; offset < end; {
 		header, isValid, err := s.readIndexBlock(file, kindHeader, offset)
 		switch {
@@ -108,20 +110,20 @@ func (s *segment) scanRecords(file disk.File, offset, end int64, visit func(inde
 }
 
 // findHeader returns the offset of the first valid header at or after offset, or end.
-func (s *segment) findHeader(file disk.File, offset, end int64) (int64, error) {
+func (s *segment) findHeader(file *deviceFile, offset, end int64) (int64, error) {
 	window := buffer.Get(searchWindowSize)
 	defer window.Release()
 	for {
-		dataOffset, err := file.FindData(offset)
+		dataOffset, err := file.findData(offset)
 		if err != nil || dataOffset >= end {
 			return end, err
 		}
 		offset = dataOffset - dataOffset%blockSize
-		data := window.Bytes()[:min(searchWindowSize, end-offset)]
-		if err := file.ReadAt(offset, data); err != nil {
+		window.Truncate(int(min(searchWindowSize, end-offset)))
+		if err := file.readAt(context.Background(), classMaintenance, offset, window); err != nil {
 			return end, err
 		}
-		for ; len(data) > 0; data, offset = data[blockSize:], offset+blockSize {
+		for data := window.Bytes(); len(data) > 0; data, offset = data[blockSize:], offset+blockSize {
 			if _, isValid := parseIndexBlock(data, kindHeader, s.id, offset); isValid {
 				return offset, nil
 			}
@@ -130,7 +132,7 @@ func (s *segment) findHeader(file disk.File, offset, end int64) (int64, error) {
 }
 
 // readFooter returns the entries of the footer that ends at size, and reports whether there is a valid one.
-func (s *segment) readFooter(file disk.File, size int64) ([]blockEntry, bool, error) {
+func (s *segment) readFooter(file *deviceFile, size int64) ([]blockEntry, bool, error) {
 	if size == 0 || size%blockSize != 0 {
 		return nil, false, nil
 	}
@@ -140,7 +142,7 @@ func (s *segment) readFooter(file disk.File, size int64) ([]blockEntry, bool, er
 	}
 	footer := buffer.Get(int(size - last.link))
 	defer footer.Release()
-	if err := file.ReadAt(last.link, footer.Bytes()); err != nil {
+	if err := file.readAt(context.Background(), classMaintenance, last.link, footer); err != nil {
 		return nil, false, err
 	}
 	entries, isValid := parseFooter(footer.Bytes(), s.id, last.link)
@@ -149,7 +151,7 @@ func (s *segment) readFooter(file disk.File, size int64) ([]blockEntry, bool, er
 
 // writeFooter durably ends the file with a footer at offset, and returns the file size.
 // Nil entries are read from the record headers.
-func (s *segment) writeFooter(file disk.File, offset int64, entries []blockEntry) (int64, error) {
+func (s *segment) writeFooter(file *deviceFile, offset int64, entries []blockEntry) (int64, error) {
 	if entries == nil {
 		err := s.scanRecords(file, 0, offset, func(header indexBlock) error {
 			entries = append(entries, header.entries...)
@@ -163,11 +165,8 @@ func (s *segment) writeFooter(file disk.File, offset int64, entries []blockEntry
 	defer footer.Release()
 	size := offset + int64(footer.Len())
 	// Truncating first returns the preallocated space, which a full volume needs for the footer.
-	if err := file.Truncate(size); err != nil {
+	if err := file.truncate(size); err != nil {
 		return 0, err
 	}
-	if err := file.WriteAt(offset, footer.Bytes()); err != nil {
-		return 0, err
-	}
-	return size, file.Sync()
+	return size, file.writeDurably(offset, footer)
 }

@@ -3,59 +3,46 @@ package chunkstore
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// Store holds the bodies of one node. Its methods are safe for concurrent use.
-// Lock order: indexLock, then mutex.
-type Store struct {
+// environment is what the parts of one Store share.
+type environment struct {
 	config  Config
 	metrics *metrics
-	files   fileCache
 	// lifetime is cancelled by Close.
 	lifetime context.Context
-	stop     context.CancelFunc
-	// operations counts the running method calls and goroutines.
-	operations sync.WaitGroup
-	// indexLock serializes transactions. It is a channel because it is held across Pebble calls.
-	indexLock chan struct{}
-	// newestIDs is guarded by indexLock.
-	newestIDs map[cluster.GroupID]newestIDs
-	wakeup    chan struct{}
+	// tasks counts the running method calls and goroutines, except the calls of the file system.
+	tasks sync.WaitGroup
+}
 
-	mutex    sync.Mutex
-	isClosed bool
-	volumes  []*volume
-	segments map[segmentID]*segment
-	// damagedSegments may have lost bodies and await resolveDamage.
-	damagedSegments map[*segment]struct{}
-	// retiredSegments take no more writes and await their footer or their removal.
-	retiredSegments []retiredSegment
-	pendingDeletes  []bodyKey
-	// quarantinedCount is written under both locks and read under either.
-	quarantinedCount int64
-	isIndexDirty     bool
-	hasGarbage       bool
+// Store holds the bodies of one node. It routes each call to the catalog or to the volume of a disk.
+// Its methods are safe for concurrent use. Lock order: catalog.transactionLock, volume.mutex, catalog.mutex.
+type Store struct {
+	*environment
+	catalog *catalog
+	// volumes is in the order of Config.Directories.
+	volumes []*volume
+	stop    context.CancelFunc
+	// closeMutex orders beginTask and the cancellation of lifetime.
+	closeMutex sync.RWMutex
+	// drainMutex keeps concurrent drains from leaving no writable disk.
+	drainMutex sync.Mutex
 }
 
 // Open checks the disks against the metadata, recovers the index and starts background maintenance.
 // A disk that cannot be used is reported by ListDisks and is no error.
 func Open(config Config) (*Store, error) {
-	s := &Store{
-		config:          config,
-		metrics:         newMetrics(),
-		files:           fileCache{fileSystem: config.FileSystem, files: map[*segment]*cachedFile{}},
-		indexLock:       make(chan struct{}, 1),
-		newestIDs:       map[cluster.GroupID]newestIDs{},
-		wakeup:          make(chan struct{}, 1),
-		segments:        map[segmentID]*segment{},
-		damagedSegments: map[*segment]struct{}{},
-		hasGarbage:      true,
-	}
+	s := &Store{environment: &environment{config: config, metrics: newMetrics()}}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.catalog = newCatalog(s.environment)
+	for _, directory := range config.Directories {
+		s.volumes = append(s.volumes, newVolume(s.catalog, directory))
+	}
 	err := s.recover()
 	if err == nil && config.Registerer != nil {
 		err = config.Registerer.Register(collector{s})
@@ -63,74 +50,67 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.operations.Go(s.runMaintenance)
+	s.tasks.Go(s.catalog.runMaintenance)
+	for _, v := range s.volumes {
+		s.tasks.Go(v.runMaintenance)
+	}
 	return s, nil
 }
 
-// Close waits for running operations and syncs the index. Later operations return ErrClosed.
+// Close waits for running calls, but not for a stalled disk, and syncs the index. Later calls return ErrClosed.
 func (s *Store) Close() error {
-	s.mutex.Lock()
-	wasClosed := s.isClosed
-	s.isClosed = true
-	s.mutex.Unlock()
+	s.closeMutex.Lock()
+	wasClosed := s.lifetime.Err() != nil
+	s.stop()
+	s.closeMutex.Unlock()
 	if wasClosed {
 		return nil
 	}
-	s.stop()
-	s.operations.Wait()
 	for _, v := range s.volumes {
-		s.retireIdleWriters(v, func(*segment) bool { return true })
+		v.device.beginClose()
 	}
-	s.files.evictAll()
-	return s.syncIndex()
+	s.tasks.Wait()
+	for _, v := range s.volumes {
+		v.closeFiles()
+	}
+	return s.catalog.sync()
 }
 
-// beginOperation delays Close until the caller calls s.operations.Done.
-func (s *Store) beginOperation() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed {
+// beginTask delays Close until the caller calls s.tasks.Done.
+func (s *Store) beginTask() error {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.lifetime.Err() != nil {
 		return ErrClosed
 	}
-	s.operations.Add(1)
+	s.tasks.Add(1)
 	return nil
 }
 
-func (s *Store) wakeMaintenance() { async.Signal(s.wakeup) }
-
-// getSegment returns nil for an unknown id.
-func (s *Store) getSegment(id segmentID) *segment {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.segments[id]
+// ListDisks returns the status of each directory, in the order of Config.Directories.
+func (s *Store) ListDisks() []DiskStatus {
+	statuses := make([]DiskStatus, len(s.volumes))
+	for index, v := range s.volumes {
+		statuses[index] = v.getStatus()
+	}
+	return statuses
 }
 
-func (s *Store) getSegmentRow(segment *segment) segmentRow {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return segment.row
+// IsUsable reports whether some disk is neither failed nor draining. A full disk is usable.
+func (s *Store) IsUsable() bool { return slices.ContainsFunc(s.volumes, (*volume).isWritable) }
+
+// IsDiskInService reports whether the indexed bodies of a disk count as copies. The index keeps the bodies of
+// a disk that is out of service, because they may be readable now or later. OnBodiesLost follows each change to false.
+func (s *Store) IsDiskInService(id DiskID) bool { return s.catalog.isDiskInService(id) }
+
+// HasCountedBody reports whether the index names a body on a disk that is in service.
+func (s *Store) HasCountedBody(shard cluster.GroupID, id chunk.ID) (bool, error) {
+	entry, isFound, err := tableIndex.getEntry(s.config.Metadata, bodyKey{shard, id})
+	return isFound && s.IsDiskInService(entry.DiskID), err
 }
 
-// addSegment registers a segment that has no row yet.
-func (s *Store) addSegment(id segmentID, v *volume, isActive bool) *segment {
-	added := &segment{id: id, volume: v, row: segmentRow{Disk: v.id}, isActive: isActive}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.segments[id] = added
-	return added
-}
-
-// setSegmentRow replaces the row of segment and updates the totals. The caller holds both locks.
-func (s *Store) setSegmentRow(segment *segment, row segmentRow) {
-	segment.volume.bodyCount += row.BodyCount - segment.row.BodyCount
-	segment.volume.liveBytes += row.LiveBytes - segment.row.LiveBytes
-	segment.volume.quarantinedCount += row.QuarantinedCount - segment.row.QuarantinedCount
-	s.quarantinedCount += row.QuarantinedCount - segment.row.QuarantinedCount
-	segment.row = row
-}
-
-// isIntact reports whether no damage to segment or its disk is known. The caller holds s.mutex.
-func (s *Store) isIntact(segment *segment) bool {
-	_, isDamaged := s.damagedSegments[segment]
-	return !isDamaged && !segment.row.IsLost && segment.volume.failure == nil
+// HasUnresolvedDamage reports whether bodies of a damaged file may still count as copies.
+// Once it is false, OnBodiesLost has been called for every such body.
+func (s *Store) HasUnresolvedDamage() bool {
+	return slices.ContainsFunc(s.volumes, (*volume).hasUnresolvedDamage)
 }

@@ -41,7 +41,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				case choice < 14:
 					index := f.random.IntN(len(live))
 					f.deleteBodies(live[index])
-					require.NoError(f.t, f.syncIndex())
+					require.NoError(f.t, f.catalog.sync())
 					deleted, live = append(deleted, live[index]), slices.Delete(live, index, index+1)
 				case choice < 16:
 					body := live[f.random.IntN(len(live))]
@@ -55,11 +55,13 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				}
 			}
 			f.requireStored(live...)
-			for index, data := range f.GetMany(f.t.Context(), ClassRepair, testShard, listIDs(slices.Concat(live, deleted))) {
+			results, errs := f.GetMany(f.t.Context(), ClassRepair, testShard, listIDs(slices.Concat(live, deleted)))
+			for index, data := range results {
 				if index < len(live) {
 					require.NoError(f.t, live[index].Reference.Verify(data.Bytes()))
 				} else {
 					require.Nil(f.t, data)
+					require.True(f.t, IsAbsentOrCorrupt(errs[index]), errs[index])
 				}
 			}
 			require.EqualValues(f.t, len(live), f.ListDisks()[0].BodyCount+f.ListDisks()[1].BodyCount)
@@ -153,7 +155,7 @@ func TestConcurrentPutsShareHeadersAndSyncs(t *testing.T) {
 
 func TestPutReturnsWhenCancelledOnStalledDisk(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
-		f.bodyFiles.SetLatency(time.Minute)
+		f.bodyFiles.SetLatency(hangTimeout / 2)
 		for range 5 {
 			ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
 			body := f.makeBody(100)
@@ -162,6 +164,7 @@ func TestPutReturnsWhenCancelledOnStalledDisk(t *testing.T) {
 			cancel()
 		}
 		f.bodyFiles.SetLatency(0)
+		time.Sleep(time.Minute)
 		f.restart()
 		require.EqualValues(f.t, getPolicy(ClassClient).writerCount, f.ListDisks()[0].BodyCount)
 	})
@@ -262,7 +265,7 @@ func TestOpenFilesAreBounded(t *testing.T) {
 		for range maxCachedFileCount + 20 {
 			bodies = append(bodies, f.putBodies(1, 10)...)
 			synctest.Wait()
-			f.retireIdleWriters(f.volumes[0], func(*segment) bool { return true })
+			f.volumes[0].retireIdleWriters(func(*segment) bool { return true })
 		}
 		f.requireStored(bodies...)
 		waitForMaintenance()

@@ -1,16 +1,15 @@
 package chunkstore
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/codec"
-	"github.com/kavrel/kavrel/internal/metastore"
 )
 
-// rowsPerTransaction bounds how long background work keeps a Put waiting for the index lock.
+// rowsPerTransaction bounds how long background work keeps a Put waiting for transactionLock.
 const rowsPerTransaction = 64
 
 // transaction changes index rows together with the counters of their segments.
@@ -18,21 +17,22 @@ const rowsPerTransaction = 64
 // Invariant: each body in a segment is named by one row of tableIndex, tableQuarantine or tableGarbage,
 // or is punched. A segment's row counts the first two kinds.
 type transaction struct {
-	store *Store
-	batch *pebble.Batch
+	catalog *catalog
+	batch   *pebble.Batch
 	// rows holds the new rows of the changed segments.
-	rows       map[*segment]*segmentRow
-	hasGarbage bool
+	rows map[*segment]*segmentRow
+	// garbageDisks are the disks that get garbage rows.
+	garbageDisks []DiskID
 	// err is the first failure. It aborts the transaction.
 	err error
 }
 
-// updateIndex runs change under the index lock and commits it without a sync. Pebble has one log,
+// update runs change under transactionLock and commits it without a sync. Pebble has one log,
 // so a crash keeps a prefix of the transactions.
-func (s *Store) updateIndex(change func(*transaction)) error {
-	s.indexLock <- struct{}{}
-	defer func() { <-s.indexLock }()
-	t := transaction{store: s, batch: s.config.Metadata.NewIndexedBatch(), rows: map[*segment]*segmentRow{}}
+func (c *catalog) update(change func(*transaction)) error {
+	c.transactionLock <- struct{}{}
+	defer func() { <-c.transactionLock }()
+	t := transaction{catalog: c, batch: c.config.Metadata.NewIndexedBatch(), rows: map[*segment]*segmentRow{}}
 	defer t.batch.Close()
 	change(&t)
 	for segment, row := range t.rows {
@@ -44,29 +44,24 @@ func (s *Store) updateIndex(change func(*transaction)) error {
 	if err := t.batch.Commit(pebble.NoSync); err != nil {
 		return fmt.Errorf("commit body index: %w", err)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for segment, row := range t.rows {
-		s.setSegmentRow(segment, *row)
+		c.setSegmentRow(segment, row)
 	}
-	s.isIndexDirty = true
-	if t.hasGarbage {
-		s.hasGarbage = true
-		s.wakeMaintenance()
+	c.isDirty.Store(true)
+	for _, disk := range t.garbageDisks {
+		if owner := c.getOwner(disk); owner != nil {
+			owner.reportGarbage()
+		}
 	}
 	return nil
 }
 
-// syncIndex makes every committed transaction durable.
-func (s *Store) syncIndex() error {
-	s.mutex.Lock()
-	isDirty := s.isIndexDirty
-	s.isIndexDirty = false
-	s.mutex.Unlock()
-	if !isDirty {
+// sync makes every committed transaction durable.
+func (c *catalog) sync() error {
+	if !c.isDirty.Swap(false) {
 		return nil
 	}
-	return s.config.Metadata.Sync()
+	return c.config.Metadata.Sync()
 }
 
 func (t *transaction) recordError(err error) {
@@ -78,15 +73,14 @@ func (t *transaction) recordError(err error) {
 // editRow returns the row that the transaction will store for segment.
 func (t *transaction) editRow(segment *segment) *segmentRow {
 	if t.rows[segment] == nil {
-		row := segment.row
-		t.rows[segment] = &row
+		t.rows[segment] = new(segment.getRow())
 	}
 	return t.rows[segment]
 }
 
 // count adds delta bodies like entry to the counters of its segment.
 func (t *transaction) count(table table, entry IndexEntry, delta int64) {
-	segment := t.store.getSegment(entry.segment)
+	segment := t.catalog.getSegment(entry.segment)
 	if segment == nil {
 		t.recordError(fmt.Errorf("body index names unknown segment %016x", entry.segment))
 		return
@@ -132,7 +126,9 @@ func (t *transaction) removeRow(table table, row indexRow) {
 // addGarbage schedules the space of entry, which no row names, for punching.
 func (t *transaction) addGarbage(entry IndexEntry) {
 	t.recordError(t.batch.Set(extent{entry.segment, entry.offset, entry.getEnd()}.makeKey(), nil, nil))
-	t.hasGarbage = true
+	if !slices.Contains(t.garbageDisks, entry.DiskID) {
+		t.garbageDisks = append(t.garbageDisks, entry.DiskID)
+	}
 }
 
 // freeRow deletes the row of key, if there is one, and frees its space.
@@ -146,7 +142,7 @@ func (t *transaction) freeRow(table table, key bodyKey) {
 // freeBody deletes and frees the indexed and the quarantined copy of a body.
 func (t *transaction) freeBody(key bodyKey) {
 	t.freeRow(tableIndex, key)
-	if t.store.quarantinedCount > 0 {
+	if t.catalog.quarantinedCount > 0 {
 		t.freeRow(tableQuarantine, key)
 	}
 }
@@ -163,29 +159,22 @@ func (t *transaction) quarantine(row indexRow) {
 	t.insertRow(tableQuarantine, row)
 }
 
+// restoreBody returns a quarantined copy to the index, unless the rows of its segment are being dropped.
+func (t *transaction) restoreBody(row indexRow) {
+	if segment := t.catalog.getSegment(row.entry.segment); segment != nil && !segment.getRow().IsLost {
+		t.removeRow(tableQuarantine, row)
+		t.putBody(row)
+	}
+}
+
 func (t *transaction) notifyBodyLost(key bodyKey) {
-	if hook := t.store.config.OnBodyLost; hook != nil {
+	if hook := t.catalog.config.OnBodyLost; hook != nil {
 		hook(t.batch, key.shard, key.id)
 	}
 }
 
 func (t *transaction) notifyBodiesLost() {
-	if hook := t.store.config.OnBodiesLost; hook != nil {
+	if hook := t.catalog.config.OnBodiesLost; hook != nil {
 		hook(t.batch)
 	}
-}
-
-// forgetSegment deletes the row and the garbage rows of a segment that holds no bodies.
-func (s *Store) forgetSegment(segment *segment) error {
-	return s.updateIndex(func(t *transaction) {
-		prefix := tableGarbage.makeNumericKey(uint64(segment.id))
-		t.recordError(errors.Join(
-			t.batch.Delete(tableSegment.makeNumericKey(uint64(segment.id)), nil),
-			t.batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil)))
-		s.files.evict(segment)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.setSegmentRow(segment, segmentRow{IsLost: true})
-		delete(s.segments, segment.id)
-	})
 }

@@ -1,170 +1,154 @@
 package chunkstore
 
 import (
-	"fmt"
-	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/disk"
 )
 
-const (
-	minSegmentSize = 1 << 20
-	maxSegmentSize = 1 << 30
-)
-
-// DiskID identifies a body directory. It is drawn at random when an empty directory is first used.
-type DiskID uint64
-
-func (id DiskID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
-
-// DiskState says what a disk is used for.
-type DiskState string
-
-// Disk states.
-const (
-	DiskActive DiskState = "active"
-	// DiskFull refuses client writes. Reads, deletes and, down to a smaller reserve, repair continue.
-	DiskFull DiskState = "full"
-	// DiskDraining serves reads and takes no writes.
-	DiskDraining DiskState = "draining"
-	// DiskFailed is out of service until the node restarts or the directory is emptied.
-	DiskFailed DiskState = "failed"
-)
-
-// DiskStatus describes one body directory.
-type DiskStatus struct {
-	ID        DiskID
-	Directory string
-	State     DiskState
-	// Error is the cause of DiskFailed.
-	Error string
-	// CapacityBytes, FreeBytes and UsedBytes describe the whole volume, which other programs may share.
-	CapacityBytes, FreeBytes, UsedBytes int64
-	// InodeCount and FreeInodeCount are those of disk.Usage.
-	InodeCount, FreeInodeCount int64
-	// LiveBytes is the total size of the BodyCount indexed bodies.
-	LiveBytes, BodyCount int64
-	// QuarantinedCount is the number of copies that failed verification and are not yet replaced.
-	QuarantinedCount int64
-}
-
-// volume is one body directory under one DiskID.
+// volume owns one body directory: its device, write queues, open files and maintenance.
+// No volume waits for the disk of another.
 type volume struct {
-	id        DiskID
-	directory string
-	reserve   disk.Reserve
-	// readSlots bounds the concurrent reads of each class.
-	readSlots [classCount]chan struct{}
+	*environment
+	catalog *catalog
+	device  *device
+	files   fileCache
+	wakeup  chan struct{}
+	// diskID is set by catalog.claimDisk, and only while the volume is out of service.
+	diskID atomic.Uint64
+	// isInService is written under mutex.
+	isInService, isDraining atomic.Bool
+	// isIndexed means that the index has been compared with the disk, so a body without a row is not on it.
+	isIndexed atomic.Bool
+	// hasGarbage means that garbage rows were added since the current pass over them began.
+	hasGarbage atomic.Bool
 
-	// The remaining fields are guarded by Store.mutex.
-	queues                                 [classCount]writeQueue
-	usage                                  disk.Usage
-	failure                                error
-	isDraining                             bool
-	liveBytes, bodyCount, quarantinedCount int64
+	mutex  sync.Mutex
+	queues [classCount]writeQueue
+	usage  disk.Usage
+	// failure says why the volume is out of service.
+	failure error
+	// pendingLossCount is the number of departures from service for which OnBodiesLost is not yet committed.
+	pendingLossCount int
+	readError        error
+	readErrorTime    time.Time
+	// damagedSegments may have lost bodies and await resolveDamage.
+	damagedSegments map[*segment]struct{}
+	// retiredSegments take no more writes and await their footer or their removal.
+	retiredSegments []retiredSegment
 }
 
-func (s *Store) newVolume(id DiskID, directory string) *volume {
-	v := &volume{id: id, directory: directory, reserve: s.config.Reserve}
+func newVolume(catalog *catalog, directory string) *volume {
+	device := newDevice(catalog.config.FileSystem, directory, catalog.metrics)
+	v := &volume{
+		environment: catalog.environment, catalog: catalog, device: device,
+		files: fileCache{
+			device: device, capacity: maxCachedFileCount / len(catalog.config.Directories), files: map[*segment]cachedFile{},
+		},
+		wakeup: make(chan struct{}, 1), damagedSegments: map[*segment]struct{}{},
+	}
 	for class := range classCount {
-		policy := getPolicy(class)
-		v.readSlots[class] = make(chan struct{}, policy.readConcurrency)
-		for range policy.writerCount {
-			v.queues[class].idleWriters = append(v.queues[class].idleWriters, &writer{store: s, volume: v, class: class})
+		for range getPolicy(class).writerCount {
+			v.queues[class].idleWriters = append(v.queues[class].idleWriters, &writer{volume: v, class: class})
 		}
 	}
 	return v
 }
 
-func (v *volume) isWritable() bool { return v.failure == nil && !v.isDraining }
+func (v *volume) getDiskID() DiskID { return DiskID(v.diskID.Load()) }
+
+func (v *volume) isWritable() bool { return v.isInService.Load() && !v.isDraining.Load() }
+
+func (v *volume) wakeMaintenance() { async.Signal(v.wakeup) }
+
+func (v *volume) reportGarbage() {
+	v.hasGarbage.Store(true)
+	v.wakeMaintenance()
+}
 
 // getAvailableBytes returns the free space above the reserve of class. Repair leaves one reserve
 // for metadata, and clients leave a second one for repair.
 func (v *volume) getAvailableBytes(usage disk.Usage, class Class) int64 {
-	reserve := v.reserve.GetBytes(usage.CapacityBytes)
+	reserve := v.config.Reserve.GetBytes(usage.CapacityBytes)
 	if class == ClassClient {
 		reserve *= 2
 	}
 	return usage.FreeBytes - reserve
 }
 
-func (v *volume) getState() DiskState {
-	switch {
-	case v.failure != nil:
-		return DiskFailed
-	case v.isDraining:
-		return DiskDraining
-	case v.getAvailableBytes(v.usage, ClassClient) < minAllocationSize:
-		return DiskFull
-	}
-	return DiskActive
-}
-
 // refreshUsage measures the volume's free space.
-func (s *Store) refreshUsage(v *volume) (disk.Usage, error) {
-	usage, err := s.config.FileSystem.GetUsage(v.directory)
+func (v *volume) refreshUsage(class Class) (disk.Usage, error) {
+	usage, err := v.device.getUsage(class)
 	if err == nil {
-		s.mutex.Lock()
+		v.mutex.Lock()
 		v.usage = usage
-		s.mutex.Unlock()
+		v.mutex.Unlock()
 	}
 	return usage, err
 }
 
-// failVolume takes v out of service. Maintenance then drops the index rows of its bodies.
-func (s *Store) failVolume(v *volume, cause error) {
-	s.mutex.Lock()
-	wasInService := v.failure == nil
-	if wasInService {
-		v.failure = cause
-		for _, segment := range s.segments {
-			if segment.volume == v {
-				s.damagedSegments[segment] = struct{}{}
-			}
-		}
-		s.wakeMaintenance()
+func (v *volume) enterService() {
+	v.mutex.Lock()
+	hadFailed := v.failure != nil
+	v.failure, v.readError = nil, nil
+	v.isInService.Store(true)
+	v.mutex.Unlock()
+	if hadFailed {
+		v.config.Logger.Info("body disk is in service", "directory", v.device.directory, "disk", v.getDiskID())
 	}
-	s.mutex.Unlock()
-	if wasInService {
-		s.config.Logger.Error("body disk is out of service", "directory", v.directory, "disk", v.id, "error", cause)
+	v.reportGarbage()
+}
+
+// leaveService stops all changes to the disk and has its bodies repaired. Maintenance then tries to attach it again.
+func (v *volume) leaveService(cause error) {
+	v.mutex.Lock()
+	// Close abandons the operations of a disk that is merely slow.
+	if v.lifetime.Err() != nil || !v.isInService.Swap(false) {
+		v.mutex.Unlock()
+		return
 	}
-}
-
-func (s *Store) isVolumeFailed(v *volume) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return v.failure != nil
-}
-
-func (s *Store) listVolumes() []*volume {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Clone(s.volumes)
-}
-
-// ListDisks returns the status of each directory, in the order of Config.Directories.
-func (s *Store) ListDisks() []DiskStatus {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	statuses := make([]DiskStatus, len(s.volumes))
-	for index, v := range s.volumes {
-		statuses[index] = DiskStatus{
-			ID: v.id, Directory: v.directory, State: v.getState(),
-			CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes,
-			UsedBytes:  v.usage.CapacityBytes - v.usage.FreeBytes,
-			InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
-			LiveBytes: v.liveBytes, BodyCount: v.bodyCount, QuarantinedCount: v.quarantinedCount,
-		}
-		if v.failure != nil {
-			statuses[index].Error = v.failure.Error()
-		}
+	v.failure = cause
+	v.pendingLossCount++
+	v.mutex.Unlock()
+	v.logFailure(cause)
+	if err := v.catalog.update((*transaction).notifyBodiesLost); err != nil {
+		// The damage stays unresolved until the next start, which records it.
+		v.config.Logger.Error("could not record the loss of a body disk", "directory", v.device.directory, "error", err)
+		return
 	}
-	return statuses
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.pendingLossCount--
 }
 
-// IsUsable reports whether some disk is neither failed nor draining. A full disk is usable.
-func (s *Store) IsUsable() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.volumes, (*volume).isWritable)
+func (v *volume) logFailure(cause error) {
+	v.config.Logger.Error("body disk is out of service", "directory", v.device.directory, "disk", v.getDiskID(), "error", cause)
+}
+
+func (v *volume) hasUnresolvedDamage() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.pendingLossCount > 0 || (v.isInService.Load() && len(v.damagedSegments) > 0)
+}
+
+// isIntact reports whether no damage to segment is known. The caller holds v.mutex.
+func (v *volume) isIntact(segment *segment) bool {
+	_, isDamaged := v.damagedSegments[segment]
+	return !isDamaged && !segment.getRow().IsLost
+}
+
+// isModifiable reports whether maintenance may change the file of segment.
+func (v *volume) isModifiable(segment *segment) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.isInService.Load() && v.isIntact(segment) && v.lifetime.Err() == nil
+}
+
+// closeFiles closes the files that are not in use, so that the disk can be unmounted.
+func (v *volume) closeFiles() {
+	v.retireIdleWriters(func(*segment) bool { return true })
+	v.files.evictAll()
 }

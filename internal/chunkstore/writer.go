@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -17,6 +16,8 @@ const (
 	// minAllocationSize is the granularity of preallocation. It is an even number of blocks (see encodeFooter).
 	minAllocationSize = 256 << 10
 	maxAllocationSize = 64 << 20
+	minSegmentSize    = 1 << 20
+	maxSegmentSize    = 1 << 30
 )
 
 // errSegmentDamaged means that a batch must be repeated in a new segment.
@@ -24,13 +25,12 @@ var errSegmentDamaged = errors.New("segment was removed or truncated during a wr
 
 // writer appends batches to its own segment, one at a time. It has a goroutine only while its queue has work.
 type writer struct {
-	store  *Store
 	volume *volume
 	class  Class
 
 	// segment is nil before the first batch and after retireSegment.
 	segment       *segment
-	file          disk.File
+	file          *deviceFile
 	end, fileSize int64
 	// entries becomes the footer.
 	entries []blockEntry
@@ -39,12 +39,12 @@ type writer struct {
 
 // run writes batches until the queue is empty.
 func (w *writer) run() {
-	s, queue := w.store, &w.volume.queues[w.class]
+	v, queue := w.volume, &w.volume.queues[w.class]
 	var err error
 	// Handlers that are ready to run may add their bodies to the first batch.
 	runtime.Gosched()
 	for {
-		s.mutex.Lock()
+		v.mutex.Lock()
 		for _, body := range w.batch {
 			queue.finish(body, err)
 		}
@@ -52,10 +52,10 @@ func (w *writer) run() {
 		w.batch = queue.takeBatch(w.batch[:0], getPolicy(w.class).maxBatchBytes)
 		if len(w.batch) == 0 {
 			queue.idleWriters = append(queue.idleWriters, w)
-			s.mutex.Unlock()
+			v.mutex.Unlock()
 			return
 		}
-		s.mutex.Unlock()
+		v.mutex.Unlock()
 		if err = w.storeBatch(); errors.Is(err, errSegmentDamaged) {
 			err = w.storeBatch()
 		}
@@ -74,10 +74,10 @@ func (w *writer) storeBatch() error {
 	startTime := time.Now()
 	entries, newestRecord, err := w.writeRecords()
 	if err == nil {
-		err = w.file.Sync()
+		err = w.file.sync()
 	}
 	if err == nil {
-		w.store.metrics.syncDuration[w.class].Observe(time.Since(startTime).Seconds())
+		w.volume.metrics.syncDuration[w.class].Observe(time.Since(startTime).Seconds())
 		err = w.checkFile()
 	}
 	if err != nil {
@@ -90,7 +90,7 @@ func (w *writer) storeBatch() error {
 		return err
 	}
 	w.entries, w.end = entries, w.end+size
-	w.store.metrics.writtenBytes[w.class].Add(float64(size))
+	w.volume.metrics.writtenBytes[w.class].Add(float64(size))
 	return nil
 }
 
@@ -100,20 +100,14 @@ func (w *writer) handleError(err error) error {
 	case errors.Is(err, disk.ErrNoSpace):
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	case errors.Is(err, errSegmentDamaged):
-		w.store.reportDamage(w.segment)
+		w.volume.reportDamage(w.segment)
 		w.retireSegment()
 		return err
 	case errors.Is(err, ErrNoDisk), isResourceError(err):
 		return err
 	}
-	w.store.failVolume(w.volume, err)
+	w.volume.leaveService(err)
 	return fmt.Errorf("%w: %w", ErrNoDisk, err)
-}
-
-// isResourceError reports whether err is a limit of the process or the volume, and so no evidence of a bad disk.
-func isResourceError(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) ||
-		errors.Is(err, disk.ErrNoSpace)
 }
 
 func getHeaderCount(bodyCount int) int {
@@ -122,27 +116,27 @@ func getHeaderCount(bodyCount int) int {
 
 // checkFile returns errSegmentDamaged if the file was removed, replaced or truncated.
 func (w *writer) checkFile() error {
-	size, err := w.file.GetSize()
+	size, err := w.file.getSize()
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && size != w.fileSize) {
-		return fmt.Errorf("%s: %w", w.segment.getPath(), errSegmentDamaged)
+		return fmt.Errorf("%s: %w", w.volume.device.getPath(w.segment.getName()), errSegmentDamaged)
 	}
 	return err
 }
 
-// isAppendable reports whether the segment may take another record. The caller holds Store.mutex.
+// isAppendable reports whether the segment may take another record. The caller holds volume.mutex.
 func (w *writer) isAppendable() bool {
-	return w.store.isIntact(w.segment) && !w.segment.row.IsSealed && w.volume.isWritable()
+	return w.volume.isIntact(w.segment) && !w.segment.getRow().IsSealed && w.volume.isWritable()
 }
 
 // prepareSegment leaves w with a segment that has more than size bytes allocated after w.end.
 // The excess makes any truncation visible in the file size, even after a write.
 func (w *writer) prepareSegment(size int64) error {
-	w.store.mutex.Lock()
+	w.volume.mutex.Lock()
 	isWritable := w.volume.isWritable()
 	sizeLimit := min(max(w.volume.usage.CapacityBytes/128, minSegmentSize), maxSegmentSize)
 	shouldRetire := w.segment != nil &&
 		(!w.isAppendable() || w.end+size >= sizeLimit || len(w.entries)+len(w.batch) > maxSegmentBodyCount)
-	w.store.mutex.Unlock()
+	w.volume.mutex.Unlock()
 	if !isWritable {
 		return ErrNoDisk
 	}
@@ -152,14 +146,14 @@ func (w *writer) prepareSegment(size int64) error {
 	if w.end+size < w.fileSize {
 		return nil
 	}
-	usage, err := w.store.refreshUsage(w.volume)
+	usage, err := w.volume.refreshUsage(w.class)
 	if err != nil {
 		return err
 	}
 	required, available := w.end+size+blockSize-w.fileSize, w.volume.getAvailableBytes(usage, w.class)
 	if required > available {
 		return fmt.Errorf("%s has %d bytes above its reserve, expected %d: %w",
-			w.volume.directory, max(available, 0), required, disk.ErrNoSpace)
+			w.volume.device.directory, max(available, 0), required, disk.ErrNoSpace)
 	}
 	if w.segment == nil {
 		err = w.createSegment()
@@ -171,7 +165,7 @@ func (w *writer) prepareSegment(size int64) error {
 	}
 	growth := max(required, min(w.fileSize, maxAllocationSize, sizeLimit-w.fileSize, available/8))
 	growth = (growth + minAllocationSize - 1) / minAllocationSize * minAllocationSize
-	if err := w.file.Allocate(w.fileSize, growth); err != nil {
+	if err := w.file.allocate(w.fileSize, growth); err != nil {
 		// A failed allocation may have extended the file.
 		w.retireSegment()
 		return err
@@ -181,13 +175,14 @@ func (w *writer) prepareSegment(size int64) error {
 }
 
 func (w *writer) createSegment() error {
-	fileSystem, id := w.store.config.FileSystem, segmentID(generateID())
-	file, err := fileSystem.Create((&segment{id: id, volume: w.volume}).getPath())
+	v, id := w.volume, segmentID(generateID())
+	file, err := v.device.createFile(w.class, formatSegmentName(id))
 	if err != nil {
 		return err
 	}
-	w.segment, w.file = w.store.addSegment(id, w.volume, true), file
-	if err := fileSystem.SyncDirectory(w.volume.directory); err != nil {
+	w.segment, w.file = v.catalog.addSegment(id, v.getDiskID()), file
+	w.segment.isActive.Store(true)
+	if err := v.device.syncDirectory(w.class); err != nil {
 		w.retireSegment()
 		return err
 	}
@@ -199,8 +194,8 @@ func (w *writer) retireSegment() {
 	if w.segment == nil {
 		return
 	}
-	w.file.Close()
-	w.store.retireSegment(w.segment, w.entries)
+	w.file.release()
+	w.volume.retireSegment(w.segment, w.entries)
 	w.segment, w.file, w.end, w.fileSize, w.entries = nil, nil, 0, 0, nil
 }
 
@@ -210,6 +205,7 @@ func (w *writer) writeRecords() (entries []blockEntry, newestRecord int64, err e
 	headers := buffer.Get(getHeaderCount(len(w.batch)) * blockSize)
 	defer headers.Release()
 	vectors := make([][]byte, 0, len(w.batch)+headers.Len()/blockSize)
+	owners := append(make([]*buffer.Buffer, 0, len(w.batch)+1), headers)
 	entries, offset, unusedHeaders := w.entries, w.end, headers.Bytes()
 	for bodies := range slices.Chunk(w.batch, maxEntriesPerBlock) {
 		newestRecord = offset
@@ -217,17 +213,17 @@ func (w *writer) writeRecords() (entries []blockEntry, newestRecord int64, err e
 		vectors = append(vectors, unusedHeaders[:blockSize])
 		for _, body := range bodies {
 			entries = append(entries, blockEntry{body.Shard, body.Reference, offset})
-			vectors = append(vectors, body.Data.AlignedBytes())
+			vectors, owners = append(vectors, body.Data.AlignedBytes()), append(owners, body.Data)
 			offset += getStoredSize(body.Reference.Size)
 		}
 		indexBlock{kindHeader, w.segment.id, newestRecord, offset, entries[len(entries)-len(bodies):]}.encode(unusedHeaders)
 		unusedHeaders = unusedHeaders[blockSize:]
 	}
-	return entries, newestRecord, writeInPieces(w.file, w.end, vectors, getPolicy(w.class).maxWriteBytes)
+	return entries, newestRecord, writeInPieces(w.file, w.end, vectors, owners, getPolicy(w.class).maxWriteBytes)
 }
 
 // writeInPieces writes vectors, which it modifies, with at most maxBytes per call.
-func writeInPieces(file disk.File, offset int64, vectors [][]byte, maxBytes int) error {
+func writeInPieces(file *deviceFile, offset int64, vectors [][]byte, owners []*buffer.Buffer, maxBytes int) error {
 	for len(vectors) > 0 {
 		count, size := 0, 0
 		for ; count < len(vectors) && size < maxBytes; count++ {
@@ -235,7 +231,7 @@ func writeInPieces(file disk.File, offset int64, vectors [][]byte, maxBytes int)
 		}
 		last, excess := vectors[count-1], max(size-maxBytes, 0)
 		vectors[count-1] = last[:len(last)-excess]
-		if err := file.WriteAt(offset, vectors[:count]...); err != nil {
+		if err := file.writeAt(offset, vectors[:count], owners...); err != nil {
 			return err
 		}
 		if excess > 0 {
@@ -249,19 +245,19 @@ func writeInPieces(file disk.File, offset int64, vectors [][]byte, maxBytes int)
 
 // indexBatch commits the rows of w.batch together with the segment's new end, from which recovery scans.
 func (w *writer) indexBatch(entries []blockEntry, newestRecord, end int64) error {
-	return w.store.updateIndex(func(t *transaction) {
-		w.store.mutex.Lock()
+	return w.volume.catalog.update(func(t *transaction) {
+		w.volume.mutex.Lock()
 		isAppendable := w.isAppendable()
-		w.store.mutex.Unlock()
+		w.volume.mutex.Unlock()
 		if !isAppendable {
-			t.recordError(fmt.Errorf("%s: %w", w.segment.getPath(), errSegmentDamaged))
+			t.recordError(fmt.Errorf("%s: %w", w.volume.device.getPath(w.segment.getName()), errSegmentDamaged))
 			return
 		}
 		segmentRow := t.editRow(w.segment)
 		segmentRow.NewestRecord, segmentRow.End = newestRecord, end
 		for index, entry := range entries {
-			row, source := w.segment.makeIndexRow(entry), w.batch[index].source
-			if source == nil || t.hasRow(tableIndex, indexRow{row.key, *source}) {
+			row, body := w.segment.makeIndexRow(entry), w.batch[index]
+			if !body.call.isSuperseded.Load() && (body.source == nil || t.hasRow(tableIndex, indexRow{row.key, *body.source})) {
 				t.putBody(row)
 			} else {
 				t.addGarbage(row.entry)
@@ -270,20 +266,31 @@ func (w *writer) indexBatch(entries []blockEntry, newestRecord, end int64) error
 	})
 }
 
-// retireIdleWriters retires the segment of each idle writer of v that matches. isMatch runs under s.mutex.
-func (s *Store) retireIdleWriters(v *volume, isMatch func(*segment) bool) {
+// retireIdleWriters retires the segment of each idle writer of v that matches. isMatch runs under v.mutex.
+func (v *volume) retireIdleWriters(isMatch func(*segment) bool) {
 	var retired []writer
-	s.mutex.Lock()
+	v.mutex.Lock()
 	for class := range v.queues {
 		for _, w := range v.queues[class].idleWriters {
 			if w.segment != nil && (!w.isAppendable() || isMatch(w.segment)) {
 				retired = append(retired, *w)
-				*w = writer{store: s, volume: v, class: w.class}
+				*w = writer{volume: v, class: w.class}
 			}
 		}
 	}
-	s.mutex.Unlock()
+	v.mutex.Unlock()
 	for _, w := range retired {
 		w.retireSegment()
 	}
+}
+
+func (v *volume) areWritersIdle() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for class := range classCount {
+		if len(v.queues[class].idleWriters) < getPolicy(class).writerCount {
+			return false
+		}
+	}
+	return true
 }

@@ -6,6 +6,9 @@ import "errors"
 // ErrNoSpace means that the volume or the quota is exhausted.
 var ErrNoSpace = errors.New("no space left on the volume")
 
+// ErrNotMounted means that a directory belongs on a volume that is not mounted.
+var ErrNotMounted = errors.New("not mounted")
+
 // FileSystem is safe for concurrent use. Errors for absent paths wrap fs.ErrNotExist.
 // A creation, rename or removal is durable after SyncDirectory of its directory.
 type FileSystem interface {
@@ -20,6 +23,8 @@ type FileSystem interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenReadOnly opens an existing file for reading, which also works on a read-only volume.
+	OpenReadOnly(path string) (File, error)
 	GetSize(path string) (int64, error)
 	// Rename atomically replaces newPath, which is in the same directory as oldPath.
 	Rename(oldPath, newPath string) error

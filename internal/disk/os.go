@@ -64,10 +64,15 @@ func (OS) GetUsage(directory string) (Usage, error) {
 }
 
 // Create implements FileSystem.
-func (OS) Create(path string) (File, error) { return openFile(path, unix.O_CREAT|unix.O_EXCL) }
+func (OS) Create(path string) (File, error) {
+	return openFile(path, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL)
+}
 
 // Open implements FileSystem.
-func (OS) Open(path string) (File, error) { return openFile(path, 0) }
+func (OS) Open(path string) (File, error) { return openFile(path, unix.O_RDWR) }
+
+// OpenReadOnly implements FileSystem.
+func (OS) OpenReadOnly(path string) (File, error) { return openFile(path, unix.O_RDONLY) }
 
 // GetSize implements FileSystem.
 func (OS) GetSize(path string) (int64, error) {
@@ -112,7 +117,7 @@ type osFile struct {
 func openFile(path string, flags int) (File, error) {
 	file := &osFile{path: path}
 	err := runSystemCall("open", path, func() (err error) {
-		file.descriptor, err = unix.Open(path, flags|unix.O_RDWR|unix.O_CLOEXEC, 0o640)
+		file.descriptor, err = unix.Open(path, flags|unix.O_CLOEXEC, 0o640)
 		return err
 	})
 	if err != nil {

@@ -30,8 +30,8 @@ type expectedMounts struct {
 	recordPath string
 }
 
-// checkMounts refuses the directories of config that would be on the wrong file system, and records the
-// mount points of the body directories.
+// checkMounts refuses a data directory that would be on the wrong file system, and records the mount points of
+// the body directories. A body directory whose disk is not mounted is left to mountGuard.
 func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	mounts := &expectedMounts{
 		fstab: readFstab(fstabPath), recorded: map[string]string{}, recordPath: filepath.Join(config.DataDirectory, mountRecordName),
@@ -48,8 +48,9 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	}
 	current := map[string]string{}
 	for _, directory := range config.BodyDirectories {
-		if err := mounts.checkDirectory(directory); err != nil {
-			return nil, fmt.Errorf("%w; to run without that disk, drop its --body-dir", err)
+		if mounts.checkDirectory(directory) != nil {
+			current[directory] = mounts.recorded[directory]
+			continue
 		}
 		current[directory] = findMountPoint(directory)
 		_, err := os.Stat(directory)
@@ -85,11 +86,12 @@ func checkDefaultBodyDirectory(config Config) error {
 func (m *expectedMounts) checkDirectory(directory string) error {
 	for _, mountPoint := range m.fstab {
 		if strings.HasPrefix(directory+"/", mountPoint+"/") && isUnmounted(mountPoint) {
-			return fmt.Errorf("%s is on %s, which %s lists but which is not mounted; mount it", directory, mountPoint, fstabPath)
+			return fmt.Errorf("%s is on %s, which %s lists but which is %w; mount it", directory, mountPoint, fstabPath, disk.ErrNotMounted)
 		}
 	}
 	if mountPoint := m.recorded[directory]; mountPoint != "" && isUnmounted(mountPoint) {
-		return fmt.Errorf("%s was on %s, which is not mounted; mount a disk there, or delete %s if the change is intended", directory, mountPoint, m.recordPath)
+		return fmt.Errorf("%s was on %s, which is %w; mount a disk there, or delete %s and restart if the change is intended",
+			directory, mountPoint, disk.ErrNotMounted, m.recordPath)
 	}
 	return nil
 }
@@ -137,7 +139,7 @@ func getTopDirectory(path string) string {
 	return top
 }
 
-// mountGuard keeps a disk that is unmounted while the node runs out of service, until one is mounted again.
+// mountGuard keeps a directory whose disk is not mounted out of service, and creates nothing in its mount point.
 type mountGuard struct {
 	disk.FileSystem
 	mounts *expectedMounts
@@ -149,4 +151,20 @@ func (g mountGuard) MakeDirectory(directory string) error {
 		return err
 	}
 	return g.FileSystem.MakeDirectory(directory)
+}
+
+// GetUsage implements disk.FileSystem. The chunk store calls it first whenever it attaches or checks a disk.
+func (g mountGuard) GetUsage(directory string) (disk.Usage, error) {
+	if err := g.mounts.checkDirectory(directory); err != nil {
+		return disk.Usage{}, err
+	}
+	return g.FileSystem.GetUsage(directory)
+}
+
+// Create implements disk.FileSystem. The disk may have been unmounted since the last check.
+func (g mountGuard) Create(path string) (disk.File, error) {
+	if err := g.mounts.checkDirectory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	return g.FileSystem.Create(path)
 }

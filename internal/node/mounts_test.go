@@ -1,30 +1,48 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/metastore"
 )
 
-func TestUnmountedDiskIsRefusedAndEmptiedDiskIsNot(t *testing.T) {
+func TestUnmountedDiskIsOutOfServiceAndEmptiedDiskIsNot(t *testing.T) {
 	root := t.TempDir()
 	mountPoint, fstab := filepath.Join(root, "disk 1"), filepath.Join(root, "fstab")
 	directory := filepath.Join(mountPoint, "kavrel")
 	config := Config{DataDirectory: filepath.Join(root, "data"), BodyDirectories: []string{directory}}
 	requireRefusal := func(expectedMessage string) {
-		_, err := checkMounts(config, fstab)
-		require.ErrorContains(t, err, expectedMessage)
+		mounts, err := checkMounts(config, fstab)
+		require.NoError(t, err)
+		guard, logger := mountGuard{disk.OS{}, mounts}, slog.New(slog.DiscardHandler)
+		metadata, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), Logger: logger})
+		require.NoError(t, err)
+		store, err := chunkstore.Open(chunkstore.Config{FileSystem: guard, Directories: []string{directory, t.TempDir()}, Metadata: metadata, Logger: logger})
+		require.NoError(t, err)
+		require.Equal(t, chunkstore.DiskFailed, store.ListDisks()[0].State)
+		require.Contains(t, store.ListDisks()[0].Error, expectedMessage)
+		require.True(t, store.IsUsable())
+		require.NoError(t, errors.Join(store.Close(), metadata.Close()))
+		_, err = guard.Create(filepath.Join(directory, "file"))
+		require.ErrorIs(t, err, disk.ErrNotMounted)
 		require.NoDirExists(t, directory)
 	}
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 
 	require.NoError(t, os.WriteFile(fstab, fmt.Appendf(nil, "/dev/sda / ext4 defaults\n/dev/sdb %s/disk\\0401/ xfs nofail 0 0\n", root), 0o600))
 	requireRefusal("which is not mounted")
+	_, err := checkMounts(Config{DataDirectory: directory}, fstab)
+	require.ErrorIs(t, err, disk.ErrNotMounted)
 	require.NoError(t, os.WriteFile(fstab, fmt.Appendf(nil, "#/dev/sdb %[1]s xfs defaults\n/a %[1]s none bind\n/dev/sdc %[1]s/disk xfs defaults\n", root), 0o600))
 	for range 2 {
 		mounts, err := checkMounts(config, fstab)
@@ -36,9 +54,13 @@ func TestUnmountedDiskIsRefusedAndEmptiedDiskIsNot(t *testing.T) {
 	}
 
 	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, mountRecordName), fmt.Appendf(nil, "{%q:%q}", directory, mountPoint), 0o600))
-	requireRefusal("was on " + mountPoint)
+	// The second start needs the record that the first one wrote.
+	for range 2 {
+		requireRefusal("was on " + mountPoint)
+	}
 	config.BodyDirectories = []string{"/kavrel-absent-mount-point/bodies"}
-	requireRefusal("would be on the root file system")
+	_, err = checkMounts(config, fstab)
+	require.ErrorContains(t, err, "would be on the root file system")
 }
 
 func TestDefaultBodyDirectoryWithBodiesMustStayListed(t *testing.T) {

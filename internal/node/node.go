@@ -182,6 +182,7 @@ func (n *Node) openStorage() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.Bodies.Close)
+	n.Repair.SetBodies(n.Bodies)
 	n.Host, err = multiraft.Open(multiraft.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control, NewStateMachine: n.newStateMachine,
 		RuntimeFileSystem: n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
@@ -192,7 +193,7 @@ func (n *Node) openStorage() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.Host.Close)
-	n.Repair.Start(n.Host, n.Bodies)
+	n.Repair.Start(n.Host)
 	n.deferClose(n.Repair.Close)
 	n.Replicas = replica.Start(replica.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair,

@@ -43,12 +43,15 @@ type fetchRequest struct {
 	CommitLatency time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
-// fetchResponse comes with one body per requested ID, which is empty if the source lacks it.
+// fetchResponse comes with one body per requested ID, which is empty if the source lacks it or cannot read it.
 type fetchResponse struct {
 	// Slowdown is the source's LatencyMonitor.GetSlowdown.
 	Slowdown float64 `cbor:"1,keyasint,omitempty"`
 	// CommitLatency is the source's latency of a commit without repair, or zero if it commits nothing.
 	CommitLatency time.Duration `cbor:"2,keyasint,omitempty"`
+	// UnreadableIDs are the bodies that the source may have but could not read. ReadError is one of the errors.
+	UnreadableIDs []chunk.ID `cbor:"3,keyasint,omitempty"`
+	ReadError     string     `cbor:"4,keyasint,omitempty"`
 }
 
 // handleFetch serves any body that the node has, with or without a replica. The transport paces the response.
@@ -56,40 +59,38 @@ func (s *Service) handleFetch(ctx context.Context, _ cluster.NodeID, request *fe
 	if len(request.IDs) > maxBatchBodyCount {
 		return nil, nil, fmt.Errorf("fetch of %d bodies exceeds the limit of %d", len(request.IDs), maxBatchBodyCount)
 	}
-	bodies, err := s.readForFetch(ctx, request)
+	response, bodies, err := s.readForFetch(ctx, request)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: the body disks did not answer within %s: %w", transport.ErrOverloaded, sourceReadTimeout, err)
 	}
 	if slices.ContainsFunc(bodies, func(body *buffer.Buffer) bool { return body != nil }) {
 		s.Foreground.recordRepairActivity(request.CommitLatency)
 	}
-	commitLatency, _ := s.Foreground.getCommitLatencies()
-	return &fetchResponse{Slowdown: s.Foreground.GetSlowdown(), CommitLatency: commitLatency}, bodies, nil
+	response.Slowdown = s.Foreground.GetSlowdown()
+	response.CommitLatency, _ = s.Foreground.getCommitLatencies()
+	return response, bodies, nil
 }
 
 // readForFetch returns within sourceReadTimeout even if a disk hangs, so that the receiver turns to another source.
-func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) ([]*buffer.Buffer, error) {
+func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fetchResponse, []*buffer.Buffer, error) {
 	ctx, cancel := context.WithTimeout(ctx, sourceReadTimeout)
 	defer cancel()
 	if err := s.reads.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	result := make(chan []*buffer.Buffer)
-	s.tasks.Go(func() {
-		defer s.reads.Release(1)
-		bodies := s.bodies.GetMany(ctx, chunkstore.ClassRepair, request.Shard, request.IDs)
-		select {
-		case result <- bodies:
-		case <-ctx.Done():
-			buffer.ReleaseAll(bodies)
+	defer s.reads.Release(1)
+	bodies, errs := s.bodies.GetMany(ctx, chunkstore.ClassRepair, request.Shard, request.IDs)
+	if err := ctx.Err(); err != nil {
+		buffer.ReleaseAll(bodies)
+		return nil, nil, err
+	}
+	response := &fetchResponse{}
+	for index, err := range errs {
+		if err != nil && !chunkstore.IsAbsentOrCorrupt(err) {
+			response.UnreadableIDs, response.ReadError = append(response.UnreadableIDs, request.IDs[index]), err.Error()
 		}
-	})
-	select {
-	case bodies := <-result:
-		return bodies, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
+	return response, bodies, nil
 }
 
 // handleRecheck trusts only its own verification, against its committed reference if it has one.
@@ -100,7 +101,7 @@ func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *
 	} else if err == nil {
 		err = s.bodies.Verify(ctx, request.Shard, request.ID)
 	}
-	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) {
+	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrUnreadable) {
 		s.Prioritize(request.Shard, request.ID)
 		err = nil
 	}
@@ -111,6 +112,8 @@ type fetchOutcome struct {
 	storedCount, storedBytes int64
 	// unavailable are the chunks that no source supplied.
 	unavailable []shard.ChunkRow
+	// readFailures has the chunks that a source may have but could not read.
+	readFailures map[chunk.ID]*ReadFailure
 	// hasSilentSource means that a source did not say whether it has them.
 	hasSilentSource bool
 	// isFutile means that further fetches would fail too.
@@ -119,20 +122,22 @@ type fetchOutcome struct {
 }
 
 // fetchBatch asks the sources in turn, each for the bodies that the earlier ones did not supply.
+// The last source is this node, which may have a copy in quarantine or on a disk that is out of service.
 func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outcome fetchOutcome) {
 	s := w.service
+	self := s.config.Endpoint.Node()
 	candidates, goneNodes := s.listSources(w.group.ID(), w.group.GetStatus().Membership)
+	fallbacks := append(s.listLaterIncarnations(goneNodes), self)
 	hasAnswer := false
-	for len(chunks) > 0 && ctx.Err() == nil {
+	outcome.readFailures = map[chunk.ID]*ReadFailure{}
+	for len(chunks) > 0 && len(candidates)+len(fallbacks) > 0 && ctx.Err() == nil {
 		if len(candidates) == 0 {
-			if candidates, goneNodes = s.listLaterIncarnations(goneNodes), nil; len(candidates) == 0 {
-				break
-			}
+			candidates, fallbacks = fallbacks[:1], fallbacks[1:]
 		}
 		source := w.sources.acquire(candidates)
 		candidates = slices.DeleteFunc(candidates, func(node cluster.NodeID) bool { return node == source })
 		start := time.Now()
-		verified, remaining, err := s.fetchFrom(ctx, source, w.group.ID(), chunks)
+		verified, remaining, err := s.fetchFrom(ctx, source, w.group.ID(), chunks, outcome.readFailures)
 		w.sources.release(source, time.Since(start), len(verified) > 0)
 		if err != nil {
 			outcome.hasSilentSource, outcome.err = true, fmt.Errorf("fetch from node %s: %w", source, err)
@@ -144,7 +149,7 @@ func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outco
 			return outcome
 		}
 		outcome.storedCount, outcome.storedBytes = outcome.storedCount+int64(len(verified)), outcome.storedBytes+storedBytes
-		chunks, hasAnswer = remaining, true
+		chunks, hasAnswer = remaining, hasAnswer || source != self || len(verified) > 0
 	}
 	// A source that has applied more of the log may have collected a chunk that this replica has dropped since.
 	for _, row := range chunks {
@@ -154,7 +159,7 @@ func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outco
 	}
 	outcome.isFutile = !hasAnswer && !errors.Is(outcome.err, transport.ErrOverloaded)
 	if outcome.err == nil && len(outcome.unavailable) > 0 {
-		outcome.err = errors.New("no other node has a good copy")
+		outcome.err = errors.New("no node can supply a good copy")
 	}
 	return outcome
 }
@@ -187,9 +192,10 @@ func (s *Service) listLaterIncarnations(goneNodes []cluster.NodeID) (nodes []clu
 }
 
 // fetchFrom returns the bodies that match this replica's own references, and the chunks that remain missing.
-func (s *Service) fetchFrom(ctx context.Context, source cluster.NodeID, shardID cluster.GroupID, chunks []shard.ChunkRow) (
-	verified []chunkstore.Body, remaining []shard.ChunkRow, err error,
-) {
+// It adds those that source could not read to readFailures.
+func (s *Service) fetchFrom(
+	ctx context.Context, source cluster.NodeID, shardID cluster.GroupID, chunks []shard.ChunkRow, readFailures map[chunk.ID]*ReadFailure,
+) (verified []chunkstore.Body, remaining []shard.ChunkRow, err error) {
 	_, commitLatency := s.Foreground.getCommitLatencies()
 	request := &fetchRequest{Shard: shardID, IDs: make([]chunk.ID, len(chunks)), CommitLatency: commitLatency}
 	for index, row := range chunks {
@@ -206,6 +212,9 @@ func (s *Service) fetchFrom(ctx context.Context, source cluster.NodeID, shardID 
 		return nil, nil, fmt.Errorf("response has %d bodies, expected %d", len(bodies), len(chunks))
 	}
 	s.pacer.observeSlowdown(source, response.Slowdown)
+	for _, id := range response.UnreadableIDs {
+		readFailures[id] = &ReadFailure{Node: source, Error: response.ReadError}
+	}
 	for index, row := range chunks {
 		if body := bodies[index]; body == nil || body.Len() == 0 {
 			remaining = append(remaining, row)
@@ -258,6 +267,6 @@ func (s *Service) findMissingChunk(shardID cluster.GroupID, id chunk.ID) (shard.
 	if err != nil || !isReferenced {
 		return row, false, err
 	}
-	hasBody, err := chunkstore.HasBody(s.config.Metadata, shardID, id)
+	hasBody, err := s.bodies.HasCountedBody(shardID, id)
 	return row, !hasBody && err == nil, err
 }

@@ -112,10 +112,13 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 		}
 	}
 	for _, row := range absent {
-		result.Damaged = append(result.Damaged, describeDamage(row, false))
+		cause := chunk.ErrMissing
 		if request.IsRehash {
 			err = errors.Join(err, setMissing(s.config.Metadata, request.Shard, row.ID, 0))
+		} else if s.bodies.MayHaveIntactCopy(ctx, request.Shard, row.ID) {
+			cause = chunk.ErrUnreadable
 		}
+		result.Damaged = append(result.Damaged, describeDamage(row, cause))
 	}
 	if err == nil && len(result.Damaged) > 0 {
 		// Reported damage must stay known after a crash.
@@ -162,7 +165,7 @@ func (s *Service) readReferencePage(request *InspectRequest) (page missingPage, 
 }
 
 // rehashBodies reads each body from the device and compares it with its reference.
-func (s *Service) rehashBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow) (absent []shard.ChunkRow, corrupt []Damage, err error) {
+func (s *Service) rehashBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow) (absent []shard.ChunkRow, damaged []Damage, err error) {
 	outcomes := make([]error, len(chunks))
 	var reads errgroup.Group
 	reads.SetLimit(rehashReadCount)
@@ -175,8 +178,6 @@ func (s *Service) rehashBodies(ctx context.Context, shardID cluster.GroupID, chu
 	_ = reads.Wait()
 	for index, outcome := range outcomes {
 		switch {
-		case errors.Is(outcome, chunk.ErrCorrupt):
-			corrupt = append(corrupt, describeDamage(chunks[index], true))
 		case errors.Is(outcome, chunk.ErrMissing):
 			// The chunk may have been collected since its reference was read.
 			_, isReferenced, err := shard.GetChunk(s.config.Metadata, shardID, chunks[index].ID)
@@ -186,11 +187,13 @@ func (s *Service) rehashBodies(ctx context.Context, shardID cluster.GroupID, chu
 			if isReferenced {
 				absent = append(absent, chunks[index])
 			}
+		case errors.Is(outcome, chunk.ErrCorrupt), errors.Is(outcome, chunk.ErrUnreadable):
+			damaged = append(damaged, describeDamage(chunks[index], outcome))
 		case outcome != nil:
 			return nil, nil, outcome
 		}
 	}
-	return absent, corrupt, nil
+	return absent, damaged, nil
 }
 
 // rehashBody relies on the chunk store's verification, which also notices a deleted file,

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -28,7 +27,7 @@ func setMissing(writer pebble.Writer, shardID cluster.GroupID, id chunk.ID, logI
 // RecordReferences adds the references that lack a body to the missing set, in the batch that applies them.
 func (s *Service) RecordReferences(batch *pebble.Batch, shardID cluster.GroupID, logIndex uint64, references []chunk.Reference) error {
 	for _, reference := range references {
-		hasBody, err := chunkstore.HasBody(s.config.Metadata, shardID, reference.ID)
+		hasBody, err := s.bodies.HasCountedBody(shardID, reference.ID)
 		if err == nil && !hasBody {
 			err = setMissing(batch, shardID, reference.ID, logIndex)
 		}
@@ -57,7 +56,7 @@ func (s *Service) clearMissing(shardID cluster.GroupID, ids []chunk.ID) error {
 		return err
 	}
 	for _, id := range ids {
-		hasBody, err := chunkstore.HasBody(s.config.Metadata, shardID, id)
+		hasBody, err := s.bodies.HasCountedBody(shardID, id)
 		if err == nil && !hasBody {
 			err = setMissing(s.config.Metadata, shardID, id, 0)
 		}
@@ -105,7 +104,7 @@ func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, maxLo
 		logIndex, _ := binary.Uvarint(rows.getValue())
 		switch {
 		case logIndex > maxLogIndex:
-		case view.getBodies().seek(id):
+		case view.getBodies().seek(id) && s.isCounted(view.getBodies()):
 			storedIDs = append(storedIDs, id)
 		case view.getReferences().seek(id):
 			row, err := shard.ParseChunkRow(id, view.getReferences().getValue())

@@ -70,7 +70,7 @@ func (w *worker) scanIfDue(ctx context.Context) error {
 	return s.config.Metadata.Set(metastore.SpaceRepair.MakeGroupKey(w.group.ID()), codec.Marshal(basis), pebble.NoSync)
 }
 
-// scanPage merge-joins a page of the chunk table with the body index. A reference without a body enters the
+// scanPage merge-joins a page of the chunk table with the body index. A reference without a counted body enters the
 // missing set. A body without a reference is deleted if its epoch is closed in the same snapshot.
 func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after chunk.ID) (last chunk.ID, isDone bool, err error) {
 	if err := ctx.Err(); err != nil {
@@ -92,7 +92,9 @@ func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after c
 			err = errors.Join(err, setMissing(batch, shardID, last, 0))
 			references.next()
 		case references.isValid() && references.getID() == bodies.getID():
-			last = references.getID()
+			if last = references.getID(); !s.isCounted(bodies) {
+				err = errors.Join(err, setMissing(batch, shardID, last, 0))
+			}
 			references.next()
 			bodies.next()
 		default:

@@ -187,8 +187,8 @@ func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bod
 		if limiter.WaitN(ctx, min(max(int(body.entry.Size), minScrubCost), chunk.MaxSize)) != nil {
 			return
 		}
-		// The chunk store drops a bad copy and records it as missing.
-		if err := s.bodies.Verify(ctx, body.Shard, body.ID); !errors.Is(err, chunk.ErrCorrupt) && !errors.Is(err, chunk.ErrMissing) {
+		// The chunk store drops a bad copy and records it as missing. It reports an unreadable disk in its status.
+		if err := s.bodies.Verify(ctx, body.Shard, body.ID); !chunkstore.IsAbsentOrCorrupt(err) && !errors.Is(err, chunk.ErrUnreadable) {
 			s.logError("scrub a body", err)
 		}
 		s.metrics.scrubbedBytes.Add(float64(body.entry.Size))

@@ -89,10 +89,14 @@ func New(config Config) *Service {
 	return s
 }
 
+// SetBodies must precede the first call of RecordReferences.
+func (s *Service) SetBodies(bodies *chunkstore.Store) {
+	s.bodies, s.reads = bodies, semaphore.NewWeighted(int64(readsPerDisk*len(bodies.ListDisks())))
+}
+
 // Start registers the peer methods and starts the background work.
-func (s *Service) Start(host *multiraft.Host, bodies *chunkstore.Store) {
-	s.host, s.bodies = host, bodies
-	s.reads = semaphore.NewWeighted(int64(readsPerDisk * len(bodies.ListDisks())))
+func (s *Service) Start(host *multiraft.Host) {
+	s.host = host
 	fetchMethod.HandleWithBodies(s.config.Endpoint, s.handleFetch)
 	RecheckBody.Handle(s.config.Endpoint, s.handleRecheck)
 	s.tasks.Go(func() { host.RunForEachGroup(s.ctx, s.runWorker) })

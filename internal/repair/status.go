@@ -22,6 +22,15 @@ type Backlog struct {
 	StallReason string `cbor:"6,keyasint,omitempty"`
 	// HasSilentSource means that a peer which may have one of those chunks did not answer in that pass.
 	HasSilentSource bool `cbor:"7,keyasint,omitempty"`
+	// UnreadableCount is the number of those chunks that a node may have but could not read. ReadFailure is one cause.
+	UnreadableCount int64        `cbor:"8,keyasint,omitempty"`
+	ReadFailure     *ReadFailure `cbor:"9,keyasint,omitempty"`
+}
+
+// ReadFailure says why a node could not read a body.
+type ReadFailure struct {
+	Node  cluster.NodeID `cbor:"1,keyasint,omitempty"`
+	Error string         `cbor:"2,keyasint,omitempty"`
 }
 
 // Damage names a chunk that one replica lacks, and its object.
@@ -31,6 +40,8 @@ type Damage struct {
 	Key    string           `cbor:"3,keyasint,omitempty"`
 	// IsCorrupt distinguishes a copy that failed verification from an absent one.
 	IsCorrupt bool `cbor:"4,keyasint,omitempty"`
+	// IsUnreadable means that a copy may be intact, but cannot be read or is on a disk that is out of service.
+	IsUnreadable bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Status is the repair activity of one node.
@@ -55,7 +66,7 @@ type InspectRequest struct {
 	After chunk.ID `cbor:"2,keyasint"`
 	// Bucket limits the page to one bucket. Zero selects all.
 	Bucket cluster.BucketID `cbor:"3,keyasint,omitempty"`
-	// IsRehash rereads and rehashes each body. Otherwise only the missing set is listed, which reads no bodies.
+	// IsRehash rereads and rehashes each body. Otherwise only the missing set is listed, which reads only quarantined bodies.
 	IsRehash bool `cbor:"4,keyasint,omitempty"`
 }
 

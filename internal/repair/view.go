@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/shard"
@@ -46,6 +47,13 @@ func (v *shardView) getBodies() *cursor {
 		v.bodies = v.openCursor(metastore.SpaceBodyIndex.MakeGroupKey(v.shard))
 	}
 	return v.bodies
+}
+
+// isCounted reports whether the current row of bodies, a cursor over the body index, names a disk that is in service.
+func (s *Service) isCounted(bodies *cursor) bool {
+	entry, err := chunkstore.ParseIndexValue(bodies.getValue())
+	bodies.err = errors.Join(bodies.err, err)
+	return err == nil && s.bodies.IsDiskInService(entry.DiskID)
 }
 
 func (v *shardView) openCursor(prefix []byte) *cursor {

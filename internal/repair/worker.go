@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -211,8 +212,15 @@ func (w *worker) recordOutcome(outcome fetchOutcome) {
 		w.newFailures.HasSilentSource = true
 	}
 	w.newFailures.UnavailableCount += int64(len(outcome.unavailable))
-	for _, row := range outcome.unavailable[:min(len(outcome.unavailable), maxSampleCount-len(w.newFailures.Unavailable))] {
-		w.newFailures.Unavailable = append(w.newFailures.Unavailable, describeDamage(row, false))
+	for _, row := range outcome.unavailable {
+		damage := describeDamage(row, chunk.ErrMissing)
+		if failure := outcome.readFailures[row.ID]; failure != nil {
+			damage.IsUnreadable, w.newFailures.ReadFailure = true, failure
+			w.newFailures.UnreadableCount++
+		}
+		if len(w.newFailures.Unavailable) < maxSampleCount {
+			w.newFailures.Unavailable = append(w.newFailures.Unavailable, damage)
+		}
 	}
 }
 
@@ -230,6 +238,10 @@ func (w *worker) fetchOne(ctx context.Context, id chunk.ID) error {
 	return nil
 }
 
-func describeDamage(row shard.ChunkRow, isCorrupt bool) Damage {
-	return Damage{ID: row.ID, Bucket: row.Bucket, Key: row.Key, IsCorrupt: isCorrupt}
+// describeDamage takes the error of a read of the chunk.
+func describeDamage(row shard.ChunkRow, cause error) Damage {
+	return Damage{
+		ID: row.ID, Bucket: row.Bucket, Key: row.Key,
+		IsCorrupt: errors.Is(cause, chunk.ErrCorrupt), IsUnreadable: errors.Is(cause, chunk.ErrUnreadable),
+	}
 }

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,26 @@ func truncateSegments(m *machine) {
 	for _, path := range disk.ListFiles(segmentSuffix) {
 		disk.TruncateFile(path, 5*objectSize)
 	}
+}
+
+// setBodyInjector replaces the injector of m with one for its body disks.
+func setBodyInjector(m *machine, injector disktest.Injector) {
+	m.SetInjector(func(volume simcluster.Volume, kind disktest.Operation, path string) error {
+		if volume != simcluster.VolumeBodies {
+			return nil
+		}
+		return injector(kind, path)
+	})
+}
+
+// failBodyOperations fails the operations on the body disks of m, or only those of kinds, with err.
+func failBodyOperations(m *machine, err error, kinds ...disktest.Operation) {
+	setBodyInjector(m, func(kind disktest.Operation, _ string) error {
+		if len(kinds) > 0 && !slices.Contains(kinds, kind) {
+			return nil
+		}
+		return err
+	})
 }
 
 // stall blocks selected I/O.

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"net/http"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -139,14 +140,15 @@ func TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, holder, _ := f.getShardMachines()
 		f.keepOnlyCopyOn(holder)
-		reads := f.stallSegments(disktest.OpRead, holder)
+		// A hung disk would make the holder a lost voter, which is replaced without waiting for a complete learner.
+		failBodyOperations(holder, syscall.EMFILE, disktest.OpRead)
 		request := adminapi.NodeRequest{Node: holder.Name}
 		requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: holder.Name, IsSet: true})
 		time.Sleep(10 * time.Minute)
 		require.Contains(t, f.listVoters(onlyShard), holder)
 		require.Len(t, f.listBodies(holder), 3)
 		require.False(t, requireAdminCall(t, leader, adminapi.GetDrainProgress, request).IsSafeToRemove)
-		reads.release()
+		holder.SetInjector(nil)
 		f.waitUntil("the drained node has no body", healTimeout, func() bool { return len(f.listBodies(holder)) == 0 })
 		require.True(t, requireAdminCall(t, leader, adminapi.GetDrainProgress, request).IsSafeToRemove)
 		holder.Kill()

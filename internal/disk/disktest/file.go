@@ -58,6 +58,7 @@ func (n *inode) sync() { n.syncedBlocks, n.syncedSize = map[int64]block{}, n.siz
 type file struct {
 	fileSystem *FileSystem
 	path       string
+	isWritable bool
 	// node is nil after Close. Guarded by fileSystem.mutex.
 	node *inode
 }
@@ -66,6 +67,9 @@ func (f *file) run(operation Operation, action func() error) error {
 	return f.fileSystem.run(operation, f.path, func() error {
 		if f.node == nil {
 			panic(f.path + " used after Close")
+		}
+		if operation == OpWrite && !f.isWritable {
+			panic(f.path + " modified through a read-only descriptor")
 		}
 		return action()
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/disk"
@@ -29,6 +30,8 @@ const (
 	OpWrite
 	OpSync
 	OpInspect
+	// OpOpenWritable opens an existing file for writing. Opening one for reading is OpInspect.
+	OpOpenWritable
 )
 
 // Injector runs before each operation, with no lock held, so it may sleep or clone the file system.
@@ -40,6 +43,17 @@ func FailOperations(prefix string, operations ...Operation) Injector {
 	return func(operation Operation, path string) error {
 		if strings.HasPrefix(path, prefix) && slices.Contains(operations, operation) {
 			return ErrInjected
+		}
+		return nil
+	}
+}
+
+// RefuseWrites returns an Injector under which the paths that start with prefix are on a read-only mount.
+func RefuseWrites(prefix string) Injector {
+	fail := FailOperations(prefix, OpWrite, OpSync, OpOpenWritable)
+	return func(operation Operation, path string) error {
+		if fail(operation, path) != nil {
+			return syscall.EROFS
 		}
 		return nil
 	}
@@ -185,7 +199,7 @@ func (f *FileSystem) Create(path string) (created disk.File, err error) {
 			return fs.ErrExist
 		}
 		f.files[path] = &inode{blocks: map[int64]block{}, syncedBlocks: map[int64]block{}}
-		created = f.openInode(path)
+		created = f.openInode(path, true)
 		return nil
 	})
 	return created, err
@@ -193,13 +207,19 @@ func (f *FileSystem) Create(path string) (created disk.File, err error) {
 
 // Open implements disk.FileSystem.
 func (f *FileSystem) Open(path string) (opened disk.File, err error) {
-	err = f.runOnFile(OpInspect, path, func(*inode) { opened = f.openInode(path) })
+	err = f.runOnFile(OpOpenWritable, path, func(*inode) { opened = f.openInode(path, true) })
 	return opened, err
 }
 
-func (f *FileSystem) openInode(path string) disk.File {
+// OpenReadOnly implements disk.FileSystem.
+func (f *FileSystem) OpenReadOnly(path string) (opened disk.File, err error) {
+	err = f.runOnFile(OpInspect, path, func(*inode) { opened = f.openInode(path, false) })
+	return opened, err
+}
+
+func (f *FileSystem) openInode(path string, isWritable bool) disk.File {
 	f.openFileCount++
-	return &file{fileSystem: f, path: path, node: f.files[path]}
+	return &file{fileSystem: f, path: path, isWritable: isWritable, node: f.files[path]}
 }
 
 // GetSize implements disk.FileSystem.

@@ -1,0 +1,276 @@
+package chunkstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/disk"
+)
+
+const (
+	// stallTimeout is the age at which a running operation is stalled, so that writes prefer other disks.
+	stallTimeout = 500 * time.Millisecond
+	// hangTimeout is how long a device may have stalled operations without finishing one of them.
+	// An overloaded device keeps finishing them, however long each takes.
+	hangTimeout = 30 * time.Second
+)
+
+var errHung = fmt.Errorf("the disk finished no stalled operation in %s", hangTimeout)
+
+// deviceError distinguishes an error of a body disk from one of the metadata.
+type deviceError struct{ error }
+
+func (e deviceError) Unwrap() error { return e.error }
+
+func isDeviceError(err error) bool { return err != nil && errors.As(err, new(deviceError)) }
+
+// isResourceError reports whether err is a limit of the process or the volume, and so no evidence of a bad disk.
+func isResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) ||
+		errors.Is(err, disk.ErrNoSpace)
+}
+
+// isFileDamage reports whether err means that a file is absent or short.
+func isFileDamage(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// isMediaError reports whether err is an I/O error that the disk returned for one operation.
+func isMediaError(err error) bool {
+	return isDeviceError(err) && !isResourceError(err) && !isFileDamage(err) && !errors.Is(err, errHung) &&
+		!errors.Is(err, disk.ErrNotMounted)
+}
+
+// isWriteRefusal reports whether err means that the file system did not attempt a write.
+func isWriteRefusal(err error) bool {
+	return errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)
+}
+
+type operationKind uint8
+
+const (
+	operationRead operationKind = iota
+	// operationInspect opens a file or queries the file system. All later kinds modify the disk.
+	operationInspect
+	operationWrite
+	operationSync
+	operationPunch
+	// operationAlter creates, resizes, renames or removes a file.
+	operationAlter
+)
+
+// operation describes one call of the file system.
+type operation struct {
+	class Class
+	kind  operationKind
+	// size is the number of bytes that are read, written or punched.
+	size int64
+	// file, which may be nil, and buffers stay referenced until the call returns, even if its caller has left.
+	file    *deviceFile
+	buffers []*buffer.Buffer
+}
+
+// device is the only user of the file system of one body directory. Every call passes through runOperation.
+type device struct {
+	fileSystem disk.FileSystem
+	directory  string
+	metrics    *metrics
+	// readSlots bounds the concurrent reads of each class.
+	readSlots [classCount]chan struct{}
+
+	mutex        sync.Mutex
+	runningCount int
+	// stalledCount is written under mutex.
+	stalledCount atomic.Int32
+	// hangTimer is set while stalledCount is positive.
+	hangTimer *time.Timer
+	// hung is closed while isHung is true, which lasts until every running call has returned.
+	hung              chan struct{}
+	isHung, isClosing bool
+	// writeError is the first I/O error of an operation that modifies the disk.
+	writeError error
+}
+
+func newDevice(fileSystem disk.FileSystem, directory string, metrics *metrics) *device {
+	d := &device{fileSystem: fileSystem, directory: directory, metrics: metrics, hung: make(chan struct{})}
+	for class := range classCount {
+		d.readSlots[class] = make(chan struct{}, getPolicy(class).readConcurrency)
+	}
+	return d
+}
+
+// runningOperation is an admitted operation. Its flags are guarded by device.mutex.
+type runningOperation struct {
+	operation
+	hung                  <-chan struct{}
+	stallTimer            *time.Timer
+	isStalled, isFinished bool
+}
+
+// runOperation admits o and runs call on another goroutine, because a system call cannot be interrupted.
+// It returns without the result if ctx ends or the device hangs. The call may then still take effect.
+func runOperation[Value any](ctx context.Context, d *device, o operation, call func() (Value, error)) (value Value, err error) {
+	if err := d.admit(ctx, o); err != nil {
+		return value, err
+	}
+	running := d.beginCall(o)
+	if running == nil {
+		d.releaseAdmission(o)
+		return value, deviceError{errHung}
+	}
+	var result struct {
+		value Value
+		err   error
+	}
+	done := make(chan struct{})
+	go func() {
+		if result.value, result.err = call(); result.err != nil {
+			result.err = deviceError{result.err}
+		}
+		d.finishCall(running, result.err)
+		d.releaseAdmission(running.operation)
+		close(done)
+	}()
+	select {
+	case <-done:
+		return result.value, result.err
+	case <-running.hung:
+		return value, deviceError{errHung}
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// runAction is runOperation for a call that returns no value.
+func (d *device) runAction(ctx context.Context, o operation, call func() error) error {
+	_, err := runOperation(ctx, d, o, func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
+// admit waits until o may start. Together with releaseAdmission it decides the order of all I/O of the disk.
+func (d *device) admit(ctx context.Context, o operation) error {
+	if err := ctx.Err(); err != nil || o.kind != operationRead {
+		return err
+	}
+	d.mutex.Lock()
+	hung := d.hung
+	d.mutex.Unlock()
+	select {
+	case d.readSlots[o.class] <- struct{}{}:
+		d.metrics.readBytes[o.class].Add(float64(o.size))
+		return nil
+	case <-hung:
+		return deviceError{errHung}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d *device) releaseAdmission(o operation) {
+	if o.kind == operationRead {
+		<-d.readSlots[o.class]
+	}
+}
+
+// beginCall returns nil if the device hangs.
+func (d *device) beginCall(o operation) *runningOperation {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isHung {
+		return nil
+	}
+	d.runningCount++
+	if o.file != nil {
+		o.file.retain()
+	}
+	for _, data := range o.buffers {
+		data.Retain()
+	}
+	running := &runningOperation{operation: o, hung: d.hung}
+	running.stallTimer = time.AfterFunc(stallTimeout, func() { d.markStalled(running) })
+	return running
+}
+
+func (d *device) finishCall(running *runningOperation, err error) {
+	running.stallTimer.Stop()
+	buffer.ReleaseAll(running.buffers)
+	if running.file != nil {
+		running.file.release()
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if running.kind > operationInspect && d.writeError == nil && isMediaError(err) && !isWriteRefusal(err) {
+		d.writeError = err
+	}
+	if running.isFinished = true; running.isStalled {
+		d.stalledCount.Add(-1)
+		d.restartHangTimer()
+	}
+	if d.runningCount--; d.isHung && d.runningCount == 0 {
+		d.isHung, d.hung = false, make(chan struct{})
+	}
+}
+
+func (d *device) markStalled(running *runningOperation) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if running.isStalled = !running.isFinished; running.isStalled && d.stalledCount.Add(1) == 1 {
+		d.restartHangTimer()
+	}
+}
+
+// restartHangTimer requires d.mutex.
+func (d *device) restartHangTimer() {
+	if d.hangTimer != nil {
+		d.hangTimer.Stop()
+		d.hangTimer = nil
+	}
+	if !d.isStalled() {
+		return
+	}
+	timeout := hangTimeout
+	if d.isClosing {
+		timeout = 0
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(timeout, func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if d.hangTimer == timer && !d.isHung {
+			d.isHung = true
+			close(d.hung)
+		}
+	})
+	d.hangTimer = timer
+}
+
+func (d *device) isStalled() bool { return d.stalledCount.Load() > 0 }
+
+// beginClose makes a stall count as a hang, so that no caller waits for the disk longer than stallTimeout.
+func (d *device) beginClose() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isClosing = true
+	d.restartHangTimer()
+}
+
+func (d *device) getWriteError() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.writeError
+}
+
+// clearWriteError is called when another disk is in the directory.
+func (d *device) clearWriteError() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.writeError = nil
+}
