@@ -30,6 +30,7 @@ func listFaultKinds() []*faultKind {
 		{"partition", (*fault).partitionNetwork},
 		{"block single links", (*fault).blockLinks},
 		{"pause", (*fault).pauseHost},
+		{"wrong clock", (*fault).setWrongClock},
 		{"stop", (*fault).stopProcess},
 		{"crash", (*fault).crashHost},
 		{"crash at a disk operation", (*fault).crashAtDiskOperation},

@@ -101,6 +101,7 @@ func (r *run) execute() (operations history.History) {
 	})
 	versions := newVersionWorkload(r)
 	lifecycle := newLifecycleWorkload(r)
+	deadlines := newDeadlineWorkload(r)
 	buckets := &bucketWorkload{run: r}
 	for _, machine := range r.cluster.ListMachines() {
 		r.addHost(machine)
@@ -108,7 +109,7 @@ func (r *run) execute() (operations history.History) {
 	invariants := newInvariantChecker(r)
 	r.services.Go(func() { invariants.watch(r.ctx) })
 
-	r.runFaults(registers.Run, versions.runClient, lifecycle.runClient, buckets.runClient, r.watchDamage)
+	r.runFaults(registers.Run, versions.runClient, lifecycle.runClient, deadlines.runClient, buckets.runClient, r.watchDamage)
 	r.cluster.Logf("all faults have ended")
 	faultEndTime := time.Now()
 	r.requireSuccess("faults", nil)
@@ -128,6 +129,7 @@ func (r *run) execute() (operations history.History) {
 	}
 	r.requireSuccess("read versions back", versions.checkAllKeys())
 	r.requireSuccess("check buckets", buckets.checkBuckets())
+	r.requireSuccess("check deadlines", deadlines.checkVersions())
 	r.requireSuccess("check expiry", lifecycle.checkExpiry())
 	return operations
 }

@@ -80,7 +80,6 @@ func (m *Machine) SendS3Request(ctx context.Context, request Request) (*Response
 	return m.sendRequest(ctx, m.GetS3Address(), request)
 }
 
-// sendRequest signs with the machine's clock, as an SDK does once it has corrected for clock skew.
 func (m *Machine) sendRequest(ctx context.Context, address string, request Request) (*Response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, "http://"+address+request.Target, bytes.NewReader(request.Body))
 	if err != nil {
@@ -94,7 +93,7 @@ func (m *Machine) sendRequest(ctx context.Context, address string, request Reque
 		httpRequest.Header.Set("Content-Length", fmt.Sprint(len(request.Body)))
 	}
 	signer := sigv4.Signer{AccessKeyID: AccessKey, Secret: SecretKey}
-	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), m.ReadClock()); err != nil {
+	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), time.Now()); err != nil {
 		return nil, err
 	}
 	if request.IsAnonymous {

@@ -1,15 +1,55 @@
 package simcluster
 
-import "time"
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/bench/s3client"
+	"github.com/kavrel/kavrel/internal/sigv4"
+)
+
+// errClockStepped replaces a refusal that may be RequestTimeTooSkewed, which an SDK retries.
+var errClockStepped = errors.New("the server's clock was set during the request")
 
 // SetClockOffset steps the machine's wall clock to offset from the true time. The offset outlasts restarts.
 func (m *Machine) SetClockOffset(offset time.Duration) {
 	m.cluster.Logf("set the clock offset of %s to %v", m, offset)
-	m.clockOffset.Store(int64(offset))
+	m.clockOffset.Store(&offset)
 }
 
-// GetClockOffset returns the error of the machine's wall clock.
-func (m *Machine) GetClockOffset() time.Duration { return time.Duration(m.clockOffset.Load()) }
-
 // ReadClock returns the time of the machine's wall clock.
-func (m *Machine) ReadClock() time.Time { return time.Now().Add(m.GetClockOffset()) }
+func (m *Machine) ReadClock() time.Time {
+	if offset := m.clockOffset.Load(); offset != nil {
+		return time.Now().Add(*offset)
+	}
+	return time.Now()
+}
+
+// skewCorrector signs each signed request again with its server's clock, as an SDK does once it has measured the skew.
+type skewCorrector struct {
+	*s3client.Transport
+	cluster *Cluster
+}
+
+func (s skewCorrector) RoundTrip(request *http.Request) (*http.Response, error) {
+	address := request.URL.Host
+	if target, isRedirected := s.cluster.redirects.Load(address); isRedirected {
+		address = target.(string)
+	}
+	machines := s.cluster.ListMachines()
+	server := machines[slices.IndexFunc(machines, func(m *Machine) bool { return address == m.GetS3Address() || address == m.GetAdminAddress() })]
+	offset := server.clockOffset.Load()
+	if offset != nil && request.Header.Get("Authorization") != "" {
+		signer := sigv4.Signer{AccessKeyID: AccessKey, Secret: SecretKey}
+		if err := signer.Sign(request, request.Header.Get(sigv4.PayloadHashHeader), server.ReadClock()); err != nil {
+			return nil, err
+		}
+	}
+	response, err := s.Transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusForbidden && server.clockOffset.Load() != offset {
+		return nil, errors.Join(errClockStepped, response.Body.Close())
+	}
+	return response, err
+}

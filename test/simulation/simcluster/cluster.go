@@ -50,7 +50,7 @@ type Cluster struct {
 	config     Config
 	log        *logTail
 	clientHost *transporttest.Host
-	requests   *s3client.Transport
+	requests   skewCorrector
 	redirects  sync.Map
 	processes  sync.WaitGroup
 
@@ -82,7 +82,7 @@ func Run(t *testing.T, config Config, test func(t *testing.T, c *Cluster)) {
 		}
 		c.Network.SetConditions(NormalConditions())
 		c.clientHost = c.Network.StartHost(ClientHostName)
-		c.requests = s3client.NewTransport(c.dial)
+		c.requests = skewCorrector{s3client.NewTransport(c.dial), c}
 		defer c.close()
 		for range config.NodeCount {
 			require.NoError(t, c.AddMachine().Start())

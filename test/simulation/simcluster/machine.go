@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,7 +38,7 @@ type Machine struct {
 
 	cluster            *Cluster
 	injector           atomic.Pointer[Injector]
-	clockOffset        atomic.Int64
+	clockOffset        atomic.Pointer[time.Duration]
 	addressChangeCount atomic.Int32
 	// foreignBytes of the metadata volume belong to another program.
 	foreignBytes atomic.Int64
