@@ -30,4 +30,5 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | independent checks |
 | | [operations](operations.md) | faults found by following the manual |
+| | [clocks](clocks.md), [bucket-settings](bucket-settings.md) | the time of a shard, and when a setting is in force |
 | | [upgrades](upgrades.md) | how a cluster version starts |
