@@ -15,6 +15,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
 | Requests | [write-path](write-path.md), [read-path](read-path.md) | quorums, admission, hedging and caching |
 | | [upload-epochs](upload-epochs.md) | orphans and retries without clocks |
+| | [request-identity](request-identity.md) | an SDK's call takes effect once |
 | | [object-rows](object-rows.md) | the layout of versions and parts |
 | | [s3-front-end](s3-front-end.md), [s3-compatibility](s3-compatibility.md) | wire forms, and what real clients found |
 | | [access-control](access-control.md) | strict XML, key rights, public objects and restores |

@@ -38,12 +38,7 @@ func (g *Gateway) commitCallCommand(ctx context.Context, bucket *cluster.Bucket,
 	if g.getRecordableCall(command.Call) == nil {
 		return &object.Result{Error: command.FailCall}, nil
 	}
-	request := g.newMutation(g.locateKey(bucket, command.Key), bucket, command)
-	if command.RenewCall != nil {
-		// A renewal is idempotent, and its Result.IsRepeated must refer to the call, not to the proposal.
-		command.RequestID = object.RequestID{}
-	}
-	return request.commit(ctx)
+	return g.newMutation(g.locateKey(bucket, command.Key), bucket, command).commit(ctx)
 }
 
 // startCallRenewal keeps the call of a slow upload valid until stop is called. A paused gateway misses its renewals.

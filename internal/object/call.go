@@ -36,7 +36,7 @@ type Call struct {
 }
 
 // RenewCall keeps a slow attempt valid and the records of its call's ID in place. The result has
-// CallExpiryGeneration. If the attempt is a duplicate, it is the call's result, with IsRepeated.
+// CallExpiryGeneration. If the attempt is a duplicate, it is the call's result, with IsFromOtherAttempt.
 type RenewCall struct{}
 
 // CallRecord is what a replicated state machine remembers of a finished call.

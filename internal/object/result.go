@@ -15,6 +15,8 @@ type Result struct {
 	Deleted           []DeleteResult `cbor:"9,keyasint,omitempty"`
 	// IsRepeated means that an earlier command had this result, and that the chunks of this one were not referenced.
 	IsRepeated bool `cbor:"10,keyasint,omitempty"`
+	// IsFromOtherAttempt adds to IsRepeated that the earlier command was no proposal of the same request.
+	IsFromOtherAttempt bool `cbor:"21,keyasint,omitempty"`
 	// CallExpiryGeneration is the Call.ExpiryGeneration that a RenewCall grants.
 	CallExpiryGeneration uint64 `cbor:"20,keyasint,omitempty"`
 }

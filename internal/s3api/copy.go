@@ -13,6 +13,8 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 )
 
+const sourceVersionIDHeader = "X-Amz-Copy-Source-Version-Id"
+
 // copySource is a parsed x-amz-copy-source.
 type copySource struct {
 	bucketName, key string
@@ -101,7 +103,7 @@ func (r *request) streamCopy(
 		case result.Length > maxUploadBytes:
 			return nil, object.ErrInvalidRequest.WithMessage("The copy source is larger than 5 GiB; copy it in parts.")
 		}
-		r.setHeader("X-Amz-Copy-Source-Version-Id", formatVersionID(source.bucket, result.Version))
+		r.setHeader(sourceVersionIDHeader, formatVersionID(source.bucket, result.Version))
 		stopKeepAlive = r.startKeepAlive(func() bool {
 			err := prepareHeader()
 			if err != nil {
@@ -181,14 +183,19 @@ func (c *objectCopy) isOntoItself(r *request) bool {
 func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Result, error) {
 	if r.isPossibleRetry() {
 		// This saves copying the data again, and precedes the version ID that a slow copy announces.
-		if first, err := r.runCommand(&object.Command{RenewCall: &object.RenewCall{}}); err != nil || first.IsRepeated {
+		if first, err := r.runCommand(&object.Command{RenewCall: &object.RenewCall{}}); err != nil || first.IsFromOtherAttempt {
 			return first, err
 		}
 	}
 	result, err := commitCopy()
 	// A final failure without a result has not reached the shard, which knows whether another attempt succeeded.
 	if failure, isCoded := errors.AsType[*object.Error](err); isCoded && !failure.IsRetryable() && result == nil && r.newCall() != nil {
-		return r.runCommand(&object.Command{FailCall: failure})
+		result, err = r.runCommand(&object.Command{FailCall: failure})
+	}
+	if err == nil && result.IsFromOtherAttempt {
+		// These describe the source that this attempt has read.
+		r.responseHeader.Del(sourceVersionIDHeader)
+		r.responseHeader.Del("X-Amz-Expiration")
 	}
 	return result, err
 }

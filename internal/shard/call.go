@@ -29,7 +29,7 @@ func (t *transaction) executeCall() *object.Result {
 	switch {
 	case isRetry:
 		*result = row.Result
-		result.IsRepeated = true
+		result.IsRepeated, result.IsFromOtherAttempt = true, true
 	case t.state.Calls.IsExpired(call, command.UnixMilli):
 		return newFailure(object.ErrCallExpired)
 	case command.FailCall != nil:

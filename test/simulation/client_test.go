@@ -59,8 +59,9 @@ func (c *bucketClient) send(method, target string, header http.Header, body []by
 	for name, values := range header {
 		request.Header[name] = values
 	}
-	request.Header.Set("Amz-Sdk-Invocation-Id", fmt.Sprintf("%016x", c.random.Uint64()))
-	for range maxAttemptCount {
+	request.Header.Set(invocationIDHeader, fmt.Sprintf("%016x", c.random.Uint64()))
+	for index := range maxAttemptCount {
+		request.Header.Set(attemptHeader, fmt.Sprintf(attemptFormat, index+1))
 		var machine *simcluster.Machine
 		if machine, err = c.cluster.SelectRunningMachine(); err != nil {
 			break

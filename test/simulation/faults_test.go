@@ -31,6 +31,8 @@ func listFaultKinds() []*faultKind {
 		{"block single links", (*fault).blockLinks},
 		{"pause", (*fault).pauseHost},
 		{"wrong clock", (*fault).setWrongClock},
+		{"duplicated and delayed requests", (*fault).duplicateRequests},
+		{"colliding invocation IDs", (*fault).collideInvocationIDs},
 		{"stop", (*fault).stopProcess},
 		{"crash", (*fault).crashHost},
 		{"crash at a disk operation", (*fault).crashAtDiskOperation},

@@ -69,10 +69,8 @@ func (w *versionWorkload) runUpload(key *versionedKey) error {
 
 // uploadLastPart may upload the part again, after which its first ETag must be refused.
 func (w *versionWorkload) uploadLastPart(target string) (part, error) {
-	previousLostCount := w.lostAttemptCount
 	replaced, err := w.uploadPart(target, 2, w.generateBody())
-	// A lost attempt could overwrite the replacement.
-	if err != nil || w.lostAttemptCount > previousLostCount || w.random.IntN(2) == 0 {
+	if err != nil || w.random.IntN(2) == 0 {
 		return replaced, err
 	}
 	last, err := w.uploadPart(target, 2, w.generateBody())

@@ -44,6 +44,7 @@ type run struct {
 	cancel     context.CancelFunc
 	services   sync.WaitGroup
 	isDraining atomic.Bool
+	attempts   attemptFaults
 
 	registerClient *s3client.Client
 	recorders      []*history.Recorder
@@ -56,6 +57,7 @@ type run struct {
 func newRun(t *testing.T, c *simcluster.Cluster, s *schedule) *run {
 	r := &run{t: t, cluster: c, schedule: s}
 	r.ctx, r.cancel = context.WithCancel(t.Context())
+	c.SetInterceptor(r.interceptRequest)
 	return r
 }
 

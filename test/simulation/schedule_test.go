@@ -14,6 +14,12 @@ import (
 // One in longScheduleRatio schedules outlasts the open epochs, and then waits for garbage collection and the scrub.
 const longScheduleRatio = 24
 
+// Half of the long schedules pause a node for longer than the open epochs last, and some for longer than a signature.
+const (
+	minLongPause = 6 * time.Minute
+	maxLongPause = 20 * time.Minute
+)
+
 // schedule is a pure function of its seed.
 type schedule struct {
 	cluster      simcluster.Config
@@ -74,6 +80,13 @@ func generateSchedule(seed uint64) *schedule {
 			kind: choose(random, kinds...), start: start, duration: drawDuration(random, 50*time.Millisecond, maxFaultDuration),
 			isDeferred: random.IntN(3) == 0, seed: random.Uint64(),
 		})
+	}
+	if s.isLong && random.IntN(2) == 0 {
+		pause := step{
+			kind: &faultKind{"long pause", (*fault).pauseHostWithAttempts}, start: drawDuration(random, time.Second, time.Minute),
+			duration: drawDuration(random, minLongPause, maxLongPause), seed: random.Uint64(),
+		}
+		s.steps, s.duration = append(s.steps, pause), max(s.duration, pause.start+pause.duration+time.Minute)
 	}
 	slices.SortFunc(s.steps, func(first, second step) int { return int(first.start - second.start) })
 	return s

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/bench/s3client"
 	"github.com/kavrel/kavrel/internal/sigv4"
 )
 
@@ -29,7 +28,7 @@ func (m *Machine) ReadClock() time.Time {
 
 // skewCorrector signs each signed request again with its server's clock, as an SDK does once it has measured the skew.
 type skewCorrector struct {
-	*s3client.Transport
+	*clientTransport
 	cluster *Cluster
 }
 
@@ -47,7 +46,7 @@ func (s skewCorrector) RoundTrip(request *http.Request) (*http.Response, error) 
 			return nil, err
 		}
 	}
-	response, err := s.Transport.RoundTrip(request)
+	response, err := s.clientTransport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusForbidden && server.clockOffset.Load() != offset {
 		return nil, errors.Join(errClockStepped, response.Body.Close())
 	}

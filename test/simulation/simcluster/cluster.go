@@ -82,7 +82,7 @@ func Run(t *testing.T, config Config, test func(t *testing.T, c *Cluster)) {
 		}
 		c.Network.SetConditions(NormalConditions())
 		c.clientHost = c.Network.StartHost(ClientHostName)
-		c.requests = skewCorrector{s3client.NewTransport(c.dial), c}
+		c.requests = skewCorrector{&clientTransport{Transport: s3client.NewTransport(c.dial)}, c}
 		defer c.close()
 		for range config.NodeCount {
 			require.NoError(t, c.AddMachine().Start())
