@@ -81,6 +81,8 @@ spec:
             - {name: KAVREL_ADVERTISE_ADDR, value: "$(KAVREL_NAME).kavrel-peers:11000"}
             - {name: KAVREL_JOIN, value: "kavrel-0.kavrel-peers:11000,kavrel-1.kavrel-peers:11000,kavrel-2.kavrel-peers:11000"}
             - {name: KAVREL_MEMORY, value: 3GiB}
+            # The Service still routes to a pod for a moment after its SIGTERM.
+            - {name: KAVREL_STOP_DELAY, value: 5s}
             - {name: KAVREL_RUNTIME_DIR, value: /run/kavrel}
             - {name: KAVREL_CLUSTER_SECRET_FILE, value: /secrets/cluster-secret}
             - {name: KAVREL_ACCESS_KEY_FILE, value: /secrets/access-key}

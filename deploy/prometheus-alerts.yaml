@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "{{ $labels.directory }} on {{ $labels.instance }} has {{ $value | humanizePercentage }} free."
           action: Add disks or nodes, or delete objects.
+      - alert: KavrelMetadataNearlyFull
+        expr: kavrel_metadata_free_bytes / kavrel_metadata_capacity_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The metadata volume of {{ $labels.instance }} has {{ $value | humanizePercentage }} free."
+          action: Free or add space on that volume, or delete objects.
       - alert: KavrelDiskInodesLow
         expr: kavrel_chunkstore_disk_free_inodes / (kavrel_chunkstore_disk_inodes > 0) < 0.1
         for: 10m

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/kavrel/kavrel/internal/disk"
 )
 
 // byteSize is a flag value such as 400MB, "400 MiB" or 400mib/s.
@@ -32,6 +34,25 @@ func checkRate(name string, rate byteSize) error {
 		return fmt.Errorf("%s is %d bytes per second, expected at least %d; add a unit, as in 400MiB", name, rate, minRate)
 	}
 	return nil
+}
+
+// reserveFlag is a flag value such as 10GiB or 2.5%.
+type reserveFlag disk.Reserve
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *reserveFlag) UnmarshalText(text []byte) error {
+	const minBytes, minPercent, maxPercent = 1 << 20, 0.001, 40
+	var size byteSize
+	if number, isPercent := strings.CutSuffix(strings.TrimSpace(string(text)), "%"); isPercent {
+		if percent, err := strconv.ParseFloat(strings.TrimSpace(number), 64); err == nil && percent >= minPercent && percent <= maxPercent {
+			*r = reserveFlag{Percent: percent}
+			return nil
+		}
+	} else if size.UnmarshalText(text) == nil && size >= minBytes {
+		*r = reserveFlag{Bytes: int64(size)}
+		return nil
+	}
+	return fmt.Errorf("invalid reserve %q: expected a size of at least %s, or %g%% to %d%%", text, formatBytes(minBytes), minPercent, maxPercent)
 }
 
 // duration is a non-negative flag value such as 90s, 1h30m or 30d.

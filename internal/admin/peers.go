@@ -69,6 +69,10 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 	if m := s.config.Control.GetMap(); m != nil {
 		report.MapVersion = m.Version
 	}
+	space := s.config.Space.GetStatus()
+	report.MetadataVolume = &adminapi.MetadataVolume{
+		Level: space.Level.String(), CapacityBytes: space.CapacityBytes, FreeBytes: space.FreeBytes, BallastBytes: space.BallastBytes,
+	}
 	if s.config.Bodies == nil {
 		return report, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -29,6 +30,7 @@ type Config struct {
 	Endpoint *peer.Endpoint
 	Control  *control.Agent
 	Clock    cluster.Clock
+	Space    *freespace.Guard
 	// Host, Replicas, Repair and Bodies may be nil on a gateway-only node.
 	Host     *multiraft.Host
 	Replicas *replica.Service

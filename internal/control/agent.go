@@ -39,6 +39,8 @@ type Services struct {
 	Host *multiraft.Host
 	// HasUsableDisk reports whether the node can store bodies. If not, it counts as down. Nil means yes.
 	HasUsableDisk func() bool
+	// HasSpace reports whether the metadata may grow. Nil means yes.
+	HasSpace func() bool
 	// GetShardBytes returns the total size of a shard's chunks.
 	GetShardBytes func(ctx context.Context, shard cluster.GroupID) (int64, error)
 	// ResumeBucketOperation finishes or undoes the deletion attempt or change of settings that bucket records.

@@ -39,6 +39,8 @@ const (
 	ErrCallRepeated
 	// ErrCallExpired means that the outcome of another attempt of the client's call may have been dropped.
 	ErrCallExpired
+	// ErrNoSpace means that the leader, and so every voter that could replace it, has a full metadata volume.
+	ErrNoSpace
 )
 
 func (c Code) Error() string {
@@ -59,6 +61,7 @@ func (c Code) Error() string {
 		ErrReleaseTooOld:      "release is too old for this cluster",
 		ErrCallRepeated:       "call already has an outcome",
 		ErrCallExpired:        "request was signed too long ago to be told from a duplicate",
+		ErrNoSpace:            "metadata volume is full",
 	}
 	if c == 0 || int(c) >= len(messages) {
 		return fmt.Sprintf("control refusal %d", uint8(c))

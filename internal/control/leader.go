@@ -30,6 +30,9 @@ func (a *Agent) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, reque
 		return response, nil
 	case request.Command == nil:
 		_, err = group.ReadIndex(ctx)
+	case request.Command.CreateBucket != nil && history.getMap().Buckets[request.Command.CreateBucket.Name] == nil &&
+		a.services.HasSpace != nil && !a.services.HasSpace():
+		err = newRefusal(ErrNoSpace, "node %q has no space for another bucket", a.self.Name)
 	case request.Command.Register != nil:
 		err = a.admitNode(ctx, group, *request.Command)
 	case request.Command.RemoveNode != nil:

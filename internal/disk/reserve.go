@@ -14,5 +14,5 @@ func (r Reserve) GetBytes(capacityBytes int64) int64 {
 	if r == (Reserve{}) {
 		return min(capacityBytes/32, maxDefaultReserveBytes)
 	}
-	return r.Bytes + int64(r.Percent*float64(capacityBytes)/100)
+	return min(r.Bytes, capacityBytes) + int64(r.Percent*float64(capacityBytes)/100)
 }

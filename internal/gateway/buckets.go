@@ -212,6 +212,8 @@ func convertControlError(err error) error {
 		return object.ErrBucketAlreadyOwnedByYou
 	case errors.Is(err, control.ErrNoSuchBucket):
 		return object.ErrNoSuchBucket
+	case errors.Is(err, control.ErrNoSpace):
+		return object.ErrInsufficientStorage.WithMessage("The control group refused the change: %v.", err)
 	case errors.Is(err, control.ErrInvalidArgument):
 		return object.ErrInvalidArgument.WithMessage("The control group refused the change: %v.", err)
 	}

@@ -54,6 +54,8 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 		switch {
 		case err != nil:
 			return nil, err
+		case errors.Is(result.Error, object.ErrInsufficientStorage) && m.hasUnknownOutcome:
+			return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: shard %s has become full.", m.shard.id)
 		case errors.Is(result.Error, object.ErrRequestEpoch):
 			if m.hasUnknownOutcome {
 				return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: shard %s has closed its epoch %d.", m.shard.id, m.command.Epoch)
@@ -83,7 +85,8 @@ func (m *mutation) propose(ctx context.Context) (result *object.Result, err erro
 	err = m.shard.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
 		m.command.UnixMilli = m.shard.gateway.clock.Now().UnixMilli()
 		m.command.Version = m.shard.gateway.GetMap().ClusterVersion
-		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, &replica.ProposeRequest{Shard: m.shard.id, Command: m.command})
+		request := &replica.ProposeRequest{Shard: m.shard.id, Command: m.command, HasUnknownOutcome: m.hasUnknownOutcome}
+		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, request)
 		if err != nil {
 			m.hasUnknownOutcome = m.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)
 			return 0, nil, err

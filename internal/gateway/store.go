@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,14 +24,7 @@ const (
 	maxBackpressure = time.Second
 )
 
-var (
-	// errDiskFull has a status that SDKs do not retry.
-	errDiskFull = &object.Error{
-		Code: "InsufficientStorage", HTTPStatus: http.StatusInsufficientStorage,
-		Message: "The disks of the object's replicas are full. Delete objects or add capacity.",
-	}
-	errNoQuorum = errors.New("too few replicas have stored the chunk")
-)
+var errNoQuorum = errors.New("too few replicas have stored the chunk")
 
 // bodyStore sends one chunk to the replicas of its shard. Exactly one of waitForQuorum and abandon must be called.
 type bodyStore struct {
@@ -196,7 +188,7 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 	}
 	membership := s.shard.getRoute().Membership
 	if !membership.HasQuorum(slices.DeleteFunc(membership.ListBodyTargets(), func(target cluster.ReplicaID) bool { return !s.hasSpace(target.Node()) })) {
-		return errDiskFull
+		return object.ErrInsufficientStorage
 	}
 	if err := s.retry.recordFailure(s.err); err != nil {
 		return err

@@ -210,7 +210,7 @@ func TestFullDisks(t *testing.T) {
 		c.modify(func() { c.nodes[1].isFull = true })
 		require.NoError(t, c.putObject("key", []byte("data")))
 		c.modify(func() { c.nodes[2].isFull = true })
-		require.Equal(t, minBackoff, measureTime(func() { require.ErrorIs(t, c.putObject("key", []byte("more")), errDiskFull) }))
+		require.Equal(t, minBackoff, measureTime(func() { require.ErrorIs(t, c.putObject("key", []byte("more")), object.ErrInsufficientStorage) }))
 	})
 }
 

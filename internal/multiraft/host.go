@@ -62,6 +62,8 @@ type Config struct {
 	Metadata        *metastore.Store
 	Maps            cluster.MapSource
 	NewStateMachine func(cluster.GroupID) StateMachine
+	// AcceptsEntry, unless nil, reports whether a follower may append a proposal now. It must not block.
+	AcceptsEntry func(group cluster.GroupID, data []byte) bool
 	// RuntimeFileSystem and RuntimeDirectory hold the sync marker, which is valid only for BootID.
 	RuntimeFileSystem vfs.FS
 	RuntimeDirectory  string

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -94,7 +95,7 @@ func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
 	}
 	record.FileName = fmt.Sprintf("group-%s-%s%s", record.Group, GenerateQuarantineLabel(), quarantineFileSuffix)
 	temporaryPath := getQuarantinePath(store, "unfinished")
-	writer, err := createTableFile(store, temporaryPath)
+	writer, err := createTableFile(store, temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -46,7 +47,7 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 
 // ingestSnapshot leaves the obsolete log rows to the next truncation.
 func (g *Group) ingestSnapshot(row installRow) error {
-	path, writer, err := g.host.createTable()
+	path, writer, err := g.host.createTable(vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/peer"
 )
@@ -37,15 +38,15 @@ func (h *Host) resetSnapshotDirectory() error {
 	return fileSystem.MkdirAll(h.getSnapshotDirectory(), 0o700)
 }
 
-func (h *Host) createTable() (path string, writer *sstable.Writer, err error) {
+func (h *Host) createTable(category vfs.DiskWriteCategory) (path string, writer *sstable.Writer, err error) {
 	store := h.config.Metadata
 	path = store.Options.FS.PathJoin(h.getSnapshotDirectory(), fmt.Sprintf("%016x.sst", rand.Uint64()))
-	writer, err = createTableFile(store, path)
+	writer, err = createTableFile(store, path, category)
 	return path, writer, err
 }
 
-func createTableFile(store *metastore.Store, path string) (*sstable.Writer, error) {
-	file, err := store.Options.FS.Create(path, vfs.WriteCategoryUnspecified)
+func createTableFile(store *metastore.Store, path string, category vfs.DiskWriteCategory) (*sstable.Writer, error) {
+	file, err := store.Options.FS.Create(path, category)
 	if err != nil {
 		return nil, fmt.Errorf("create table: %w", err)
 	}
@@ -88,7 +89,7 @@ func (h *Host) handleSnapshotPage(ctx context.Context, from cluster.NodeID, page
 }
 
 func (g *Group) beginSnapshot(transferID uint64) (*incomingSnapshot, error) {
-	path, writer, err := g.host.createTable()
+	path, writer, err := g.host.createTable(freespace.CategorySnapshot)
 	if err != nil {
 		return nil, err
 	}

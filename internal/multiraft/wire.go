@@ -79,7 +79,7 @@ func (h *Host) receiveMessage(from cluster.NodeID, payload []byte) {
 		return
 	}
 	target := cluster.ReplicaID(received.message.GetTo())
-	if target.Node() != h.node || cluster.ReplicaID(received.message.GetFrom()).Node() != from {
+	if target.Node() != h.node || cluster.ReplicaID(received.message.GetFrom()).Node() != from || h.hasRefusedEntry(received) {
 		return
 	}
 	if group := h.GetGroup(received.group); group != nil && group.replica == target {

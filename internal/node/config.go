@@ -3,6 +3,7 @@ package node
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,6 +31,8 @@ type Config struct {
 	IsGatewayOnly                  bool
 	MemoryBytes                    int64
 	RepairBytesPerSecond           int64
+	// StopDelay is how long a stopping node still accepts S3 requests while /readyz fails.
+	StopDelay time.Duration
 	// RetainedEntryCount is the length of each Raft log after truncation. Zero selects the default.
 	RetainedEntryCount uint64
 	// Clock is the node's wall clock.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,9 +44,8 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 		return nil, err
 	}
 	// The record only adds a check, so a damaged one is written again.
-	if content, err := os.ReadFile(mounts.recordPath); err == nil {
-		_ = json.Unmarshal(content, &mounts.recorded)
-	}
+	storedContent, _ := os.ReadFile(mounts.recordPath)
+	_ = json.Unmarshal(storedContent, &mounts.recorded)
 	current := map[string]string{}
 	for _, directory := range config.BodyDirectories {
 		if mounts.checkDirectory(directory) != nil {
@@ -60,7 +60,8 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	}
 	mounts.recorded = current
 	content, err := json.Marshal(current)
-	if err == nil {
+	// An unchanged record is not written, because the volume may be full.
+	if err == nil && !bytes.Equal(content, storedContent) {
 		err = errors.Join(disk.OS{}.MakeDirectory(config.DataDirectory), os.WriteFile(mounts.recordPath, content, 0o600))
 	}
 	if err != nil {

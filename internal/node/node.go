@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/gateway"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -29,6 +31,7 @@ import (
 // Node is one running server. The storage components are nil on a gateway-only node.
 type Node struct {
 	Registry *prometheus.Registry
+	Space    *freespace.Guard
 	Metadata *metastore.Store
 	Endpoint *peer.Endpoint
 	Control  *control.Agent
@@ -43,6 +46,7 @@ type Node struct {
 	environment   Environment
 	repairLimiter *rate.Limiter
 	s3            *s3api.Server
+	isStopping    atomic.Bool
 	// serveErrors receives the result of each HTTP server.
 	serveErrors chan error
 	// closers run in reverse order.
@@ -80,6 +84,12 @@ func newNode(config Config, environment Environment) *Node {
 		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 2),
 	}
 	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Space = freespace.NewGuard(freespace.Config{
+		FileSystem: environment.MetadataFileSystem, DataDirectory: config.DataDirectory, Reserve: config.Reserve,
+		Logger: config.Logger, ExitProcess: environment.ExitProcess,
+	})
+	n.Space.RegisterMetrics(n.Registry)
+	n.environment.MetadataFileSystem = n.Space
 	return n
 }
 
@@ -127,6 +137,7 @@ func (n *Node) openMetadata() (err error) {
 	n.Metadata, err = metastore.Open(n.makeMetadataConfig(metadataDirectoryName))
 	if err == nil {
 		n.closers = append(n.closers, n.Metadata.Close)
+		n.deferClose(n.Space.Start(n.Metadata))
 	}
 	return err
 }
@@ -185,6 +196,7 @@ func (n *Node) openStorage() (err error) {
 	n.Repair.SetBodies(n.Bodies)
 	n.Host, err = multiraft.Open(multiraft.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control, NewStateMachine: n.newStateMachine,
+		AcceptsEntry:      replica.NewEntryFilter(n.Space),
 		RuntimeFileSystem: n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
 		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount,
 		Logger: config.Logger, OnFatalError: n.environment.OnFatalError,
@@ -196,7 +208,7 @@ func (n *Node) openStorage() (err error) {
 	n.Repair.Start(n.Host)
 	n.deferClose(n.Repair.Close)
 	n.Replicas = replica.Start(replica.Config{
-		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair,
+		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair, Space: n.Space,
 		Control: n.Control, Clock: config.Clock, Logger: config.Logger,
 	})
 	n.deferClose(n.Replicas.Close)
@@ -225,13 +237,13 @@ func (n *Node) startServices() error {
 		Endpoint: n.Endpoint, Host: n.Host, GetShardBytes: n.fetchShardBytes, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
 	}
 	if n.Bodies != nil {
-		services.HasUsableDisk = n.Bodies.IsUsable
+		services.HasUsableDisk, services.HasSpace = n.Bodies.IsUsable, n.Space.HasSpace
 	}
 	n.Control.Start(services)
 	n.deferClose(n.Control.Close)
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
-		Bodies: n.Bodies, RootKeys: n.config.RootKeys, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
+		Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

@@ -40,6 +40,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	defer enforceStopTimeout(ctx, config.StopDelay+stopTimeout, config.Logger, os.Exit)()
 	mounts, err := checkMounts(config, fstabPath)
 	if err != nil {
 		return err
@@ -83,6 +84,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	var err error
 	select {
 	case <-ctx.Done():
+		n.leaveLoadBalancers()
 		n.drainAndTransferLeaderships()
 	case err = <-n.Control.Failure():
 	case err = <-n.serveErrors:

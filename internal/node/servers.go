@@ -54,7 +54,7 @@ func (n *Node) startAdminServer() error {
 		return fmt.Errorf("listen on --admin-addr: %w", err)
 	}
 	server := &http.Server{
-		Handler: n.Admin, ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
+		Handler: http.HandlerFunc(n.serveAdminRequest), ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() {

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -57,6 +58,8 @@ func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request
 		return &StoreResponse{Refusal: RefusalNoReplica}, nil, nil
 	case !status.Membership.IsVoter(status.ID) && !slices.Contains(status.Membership.Learners, status.ID):
 		return &StoreResponse{Refusal: RefusalNotTarget, Route: buildRoute(group)}, nil, nil
+	case s.config.Space.GetStatus().Level == freespace.LevelCritical:
+		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
 	case len(bodies) != 1 || bodies[0] == nil:
 		return nil, nil, fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
@@ -103,6 +106,8 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 		return nil, errors.New("propose request has no command")
 	case !status.IsLeader:
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+	case s.lacksSpace(status.Membership, request):
+		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: object.ErrInsufficientStorage}}, nil
 	}
 	result, err := s.proposeAtShardTime(ctx, group, *request.Command)
 	if errors.Is(err, multiraft.ErrNotLeader) {

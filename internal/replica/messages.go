@@ -103,6 +103,8 @@ type BodyResponse struct {
 type ProposeRequest struct {
 	Shard   cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Command *object.Command `cbor:"2,keyasint,omitempty"`
+	// HasUnknownOutcome means that an earlier proposal of Command may have been applied.
+	HasUnknownOutcome bool `cbor:"3,keyasint,omitempty"`
 }
 
 // ProposeResponse is the result of Propose. A refusal means that nothing was proposed.

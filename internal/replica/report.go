@@ -43,7 +43,7 @@ type Report struct {
 	ObjectCount  int64            `cbor:"11,keyasint,omitempty"`
 	ChunkCount   int64            `cbor:"12,keyasint,omitempty"`
 	ByteCount    int64            `cbor:"13,keyasint,omitempty"`
-	// CanLead is false while the node is stopping or its metadata disk is stalled.
+	// CanLead is false while the node is stopping or its metadata disk is stalled or full.
 	CanLead bool `cbor:"14,keyasint,omitempty"`
 	// IsRolledBack means that the replica has forgotten writes, and grants no vote until a leader has caught it up.
 	IsRolledBack bool `cbor:"20,keyasint,omitempty"`
@@ -72,7 +72,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 	readIndex, err := group.ReadIndex(ctx)
 	report := Report{
 		Group: group.ID(), LastEntry: lastEntry, IsCurrent: err == nil, IsComplete: err == nil,
-		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled(),
+		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace(),
 	}
 	if group.ID() != cluster.ControlGroup {
 		report.IsComplete = report.IsCurrent && s.config.Repair.HasAllBodies(ctx, group, readIndex) && group.Context().Err() == nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/object"
@@ -27,6 +28,7 @@ type Control interface {
 type Config struct {
 	Endpoint *peer.Endpoint
 	Metadata *metastore.Store
+	Space    *freespace.Guard
 	Host     *multiraft.Host
 	Bodies   *chunkstore.Store
 	Repair   *repair.Service
@@ -41,6 +43,8 @@ type Service struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	clocks *peerClocks
+
+	spaceReports spaceReports
 	// isStopping makes the node transfer its leaderships and decline new ones.
 	isStopping atomic.Bool
 }
@@ -60,6 +64,8 @@ func Start(config Config) *Service {
 	GetReport.Handle(config.Endpoint, s.handleGetReport)
 	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
 	readClock.Handle(config.Endpoint, s.handleReadClock)
+	config.Endpoint.Receive(spaceMethod, s.spaceReports.receiveReport)
+	s.tasks.Go(func() { s.runSpaceReports(ctx) })
 	s.tasks.Go(func() { s.runClockSampler(ctx) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runReconciler) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runMaintenance) })

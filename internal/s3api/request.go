@@ -60,6 +60,9 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	defer r.logPanic()
 	r.body.initialize(writer, httpRequest)
 	r.setHeader("X-Amz-Request-Id", r.id)
+	if s.isKeepAliveDisabled.Load() {
+		r.setHeader("Connection", "close")
+	}
 
 	code := "OK"
 	err := r.dispatch()

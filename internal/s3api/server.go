@@ -82,6 +82,8 @@ type Server struct {
 	cancelRequests  context.CancelFunc
 	connectionCount atomic.Int64
 
+	isKeepAliveDisabled atomic.Bool
+
 	// mutex orders additions to activeRequests before the wait in Shutdown.
 	mutex          sync.Mutex
 	isClosed       bool
@@ -169,6 +171,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.activeRequests.Wait()
 	return err
 }
+
+// DisableKeepAlives makes each later response close its connection. Idle connections stay open, because closing one
+// races with the client's next request.
+func (s *Server) DisableKeepAlives() { s.isKeepAliveDisabled.Store(true) }
 
 // addActiveRequest reports whether the server is open, in which case the caller must call activeRequests.Done.
 func (s *Server) addActiveRequest() bool {

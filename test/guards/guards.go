@@ -22,6 +22,7 @@ func listGuards() []guard {
 		listTimeGuards(),
 		listUpgradeGuards(),
 		listWriteGuards(),
+		listSpaceGuards(),
 	)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
+	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
 // nginxMainConfig runs one process, which keeps all its files in its prefix directory.
@@ -61,6 +62,15 @@ func startNginx(t *testing.T, bed *testbed.Testbed) (string, error) {
 	return "http://" + address, waitUntil("nginx listens", func() (bool, error) {
 		connection, err := net.Dial("tcp", address)
 		return err == nil && connection.Close() == nil, nil
+	})
+}
+
+// newSDKClient returns a client with the root key that makes one attempt per request.
+func newSDKClient(cluster *localcluster.Cluster, endpoint string) *s3.Client {
+	root := cluster.GetConfig().Credentials
+	return s3.New(s3.Options{
+		BaseEndpoint: &endpoint, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider(root.AccessKey, root.SecretKey, ""),
 	})
 }
 
@@ -113,11 +123,7 @@ func TestRollingRestartBehindNginxFailsNoRequest(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		root, bucket := bed.GetConfig().Credentials, new("multipart")
-		client := s3.New(s3.Options{
-			BaseEndpoint: &endpoint, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
-			Credentials: credentials.NewStaticCredentialsProvider(root.AccessKey, root.SecretKey, ""),
-		})
+		client, bucket := newSDKClient(bed.Cluster, endpoint), new("multipart")
 		if _, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket}); err != nil {
 			return err
 		}

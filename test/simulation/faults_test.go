@@ -42,6 +42,7 @@ func listFaultKinds() []*faultKind {
 		{"body disk errors", (*fault).failBodyDisk},
 		{"failed metadata sync", (*fault).failMetadataSync},
 		{"full disk", (*fault).fillDisk},
+		{"full metadata volumes", (*fault).fillMetadataVolumes},
 		{"wipe", (*fault).wipeDisks},
 		{"rollback", (*fault).rollBackDisks},
 		{"rollback while a node lags", (*fault).rollBackWhileHostLags},

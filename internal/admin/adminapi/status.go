@@ -138,6 +138,17 @@ type NodeStatus struct {
 	// LastScrubUnixMilli is when the latest scrub pass over the node's disks ended, or zero.
 	LastScrubUnixMilli int64        `json:"last_scrub_unix_milli"`
 	Disks              []DiskStatus `json:"disks,omitempty"`
+	// MetadataVolume is nil for a node of cluster version 1.
+	MetadataVolume *MetadataVolume `json:"metadata_volume,omitempty"`
+}
+
+// MetadataVolume describes the volume of a data directory.
+type MetadataVolume struct {
+	// Level is normal, low or critical.
+	Level         string `json:"level"`
+	CapacityBytes int64  `json:"capacity_bytes"`
+	FreeBytes     int64  `json:"free_bytes"`
+	BallastBytes  int64  `json:"ballast_bytes"`
 }
 
 // DiskStatus describes one body directory.

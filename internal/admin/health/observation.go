@@ -23,6 +23,8 @@ type NodeReport struct {
 	Replicas   []replica.Report      `cbor:"3,keyasint,omitempty"`
 	Repair     repair.Status         `cbor:"4,keyasint"`
 	Disks      []adminapi.DiskStatus `cbor:"5,keyasint,omitempty"`
+
+	MetadataVolume *adminapi.MetadataVolume `cbor:"20,keyasint,omitempty"`
 }
 
 // Observation is one round of reports.

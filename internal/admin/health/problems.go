@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/placement"
 )
@@ -151,11 +152,12 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 		}
 		list.add(adminapi.SeverityWarning, "node_down", fmt.Sprintf("%s does not answer: %s.", node.Name, strings.ReplaceAll(node.Error, "\n", ": ")), action)
 	}
+	addMetadataSpaceProblem(list, node)
 	for _, disk := range node.Disks {
 		if !disk.IsInService {
 			list.add(adminapi.SeverityWarning, "disk_out_of_service", fmt.Sprintf("Disk %s of %s is out of service: %s.", disk.Directory, node.Name, disk.Error),
 				"Mount an empty disk there, which needs no restart, or restart the node without that --body-dir.")
-		} else if disk.FreeBytes < disk.CapacityBytes/100*minFreeDiskPercent {
+		} else if disk.State == string(chunkstore.DiskFull) || disk.FreeBytes < disk.CapacityBytes/100*minFreeDiskPercent {
 			list.add(adminapi.SeverityWarning, "disk_nearly_full",
 				fmt.Sprintf("Disk %s of %s has only %s free.", disk.Directory, node.Name, humanize.IBytes(uint64(max(disk.FreeBytes, 0)))),
 				"Add disks or nodes, or delete objects. A full node refuses uploads.")

@@ -132,6 +132,7 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 		return row
 	}
 	row.IsAnswering, row.Version, row.Disks = true, report.Release, report.Disks
+	row.MetadataVolume = report.MetadataVolume
 	row.RepairBytesPerSecond, row.LastScrubUnixMilli = report.Repair.BytesPerSecond, report.Repair.LastScrubUnixMilli
 	for _, shard := range report.Replicas {
 		if shard.Group == cluster.ControlGroup {

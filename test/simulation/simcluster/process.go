@@ -40,7 +40,7 @@ func newProcessLocked(m *Machine) *process {
 	m.disks.Bodies.SetInjector(func(operation disktest.Operation, path string) error { return p.inject(VolumeBodies, operation, path) })
 	p.environment = node.Environment{
 		Network: m.host, ServerNetwork: m.host, BodyFileSystem: m.disks.Bodies, BootID: strconv.Itoa(m.bootCount),
-		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, m.disks.Metadata),
+		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, metadataVolume{m.disks.Metadata, p}),
 		RuntimeFileSystem:  p.wrapFileSystem(VolumeRuntime, m.runtime),
 		ExitProcess:        func(err error) { m.recordExit(p, err) },
 		OnFatalError: func(err error) {

@@ -1,0 +1,136 @@
+// Package freespace keeps the metadata writable on a full volume, and tells when requests must stop adding to it.
+package freespace
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/metastore"
+)
+
+const (
+	checkInterval = time.Second
+	// ballastMemtableCount covers the logs and the flushes of one start.
+	ballastMemtableCount   = 8
+	maxBallastReserveCount = 4
+	maxBallastBytes        = 1 << 30
+	// minFreeBytes is what a growing ballast leaves to the other files of the volume.
+	minFreeBytes = 4 << 20
+)
+
+// Level classifies the free space of a metadata volume. Peers exchange its values.
+type Level uint8
+
+// Levels.
+const (
+	LevelNormal Level = iota
+	// LevelLow means that less than half of the reserve is free. Bodies alone never cause it.
+	LevelLow
+	// LevelCritical means that the metadata has also used half of the ballast. The rest is for deletes and restarts.
+	LevelCritical
+)
+
+func (l Level) String() string { return [...]string{"normal", "low", "critical"}[l] }
+
+// Status is one measurement of the volume. FreeBytes excludes BallastBytes.
+type Status struct {
+	Level                                  Level
+	CapacityBytes, FreeBytes, BallastBytes int64
+}
+
+// Config configures NewGuard.
+type Config struct {
+	FileSystem vfs.FS
+	// DataDirectory holds the metadata and the ballast.
+	DataDirectory string
+	Reserve       disk.Reserve
+	Logger        *slog.Logger
+	// ExitProcess receives ErrExhausted. If it returns, the failed operation is repeated.
+	ExitProcess func(error)
+}
+
+// Guard is the file system of the metadata. It repeats an operation that lacks space after releasing some ballast.
+type Guard struct {
+	vfs.FS
+	config          Config
+	ballast         *ballast
+	status          atomic.Pointer[Status]
+	wakeup, changed chan struct{}
+}
+
+// NewGuard adopts the ballast of an earlier run. It needs no free space.
+func NewGuard(config Config) *Guard {
+	g := &Guard{
+		FS: config.FileSystem, config: config, wakeup: make(chan struct{}, 1), changed: make(chan struct{}, 1),
+		ballast: loadBallast(config.FileSystem, config.FileSystem.PathJoin(config.DataDirectory, BallastDirectoryName)),
+	}
+	g.status.Store(&Status{})
+	return g
+}
+
+// GetStatus returns the latest measurement.
+func (g *Guard) GetStatus() Status { return *g.status.Load() }
+
+// HasSpace reports whether the level is LevelNormal.
+func (g *Guard) HasSpace() bool { return g.GetStatus().Level == LevelNormal }
+
+// LevelChanged signals one receiver after each change of the level.
+func (g *Guard) LevelChanged() <-chan struct{} { return g.changed }
+
+// Start sizes the ballast for store and measures the volume, and repeats that until stop is called.
+func (g *Guard) Start(store *metastore.Store) (stop func()) {
+	if err := g.checkVolume(store); err != nil {
+		g.config.Logger.Warn("the metadata has no complete ballast, so a full volume may stop the node", "error", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-g.wakeup:
+			case <-time.After(checkInterval):
+			}
+			if err := g.checkVolume(store); err != nil {
+				g.config.Logger.Debug("check the metadata volume", "error", err)
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
+
+func (g *Guard) checkVolume(store *metastore.Store) error {
+	usage, err := g.GetDiskUsage(g.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	status := Status{CapacityBytes: int64(usage.TotalBytes), FreeBytes: int64(usage.AvailBytes), BallastBytes: g.ballast.getBytes()}
+	usableBytes := status.FreeBytes + status.BallastBytes
+	// A compaction needs at most the size of the tables that it replaces.
+	requiredBytes := int64(ballastMemtableCount*store.Options.MemTableSize + store.Metrics().Table.Local.LiveSize)
+	reserveBytes := g.config.Reserve.GetBytes(status.CapacityBytes)
+	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
+	switch {
+	case usableBytes < targetBytes/2:
+		status.Level = LevelCritical
+	case status.FreeBytes < reserveBytes/2:
+		status.Level = LevelLow
+	}
+	if previous := g.status.Swap(&status); previous.Level != status.Level {
+		g.config.Logger.Warn("the free space of the metadata volume is "+status.Level.String(),
+			"directory", g.config.DataDirectory, "free_bytes", status.FreeBytes, "ballast_bytes", status.BallastBytes)
+		async.Signal(g.changed)
+	}
+	return g.ballast.resize(targetBytes, status.FreeBytes-minFreeBytes)
+}

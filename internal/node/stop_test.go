@@ -1,0 +1,27 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStopThatHangsEndsTheProcess(t *testing.T) {
+	for stopDuration, expectedExitCount := range map[time.Duration]int{stopTimeout / 2: 0, 2 * stopTimeout: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, sendSignal := context.WithCancel(t.Context())
+			exits := make(chan int, 1)
+			cancel := enforceStopTimeout(ctx, stopTimeout, slog.New(slog.DiscardHandler), func(status int) { exits <- status })
+			time.Sleep(time.Hour)
+			sendSignal()
+			time.Sleep(stopDuration)
+			cancel()
+			time.Sleep(time.Hour)
+			require.Len(t, exits, expectedExitCount)
+		})
+	}
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+const (
+	// spaceMethod is a one-way message whose payload is one byte, the sender's freespace.Level.
+	spaceMethod         = "shard.space"
+	spaceReportInterval = 500 * time.Millisecond
+	// spaceReportLifetime is how long a node that has stopped still counts as full.
+	spaceReportLifetime = 10 * time.Second
+)
+
+type spaceReport struct {
+	level      freespace.Level
+	expiryTime time.Time
+}
+
+// spaceReports holds the latest report of each peer that is short of space.
+type spaceReports struct {
+	mutex  sync.RWMutex
+	byNode map[cluster.NodeID]spaceReport
+}
+
+func (r *spaceReports) receiveReport(from cluster.NodeID, payload []byte) {
+	if len(payload) != 1 {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.byNode == nil {
+		r.byNode = map[cluster.NodeID]spaceReport{}
+	}
+	r.byNode[from] = spaceReport{freespace.Level(payload[0]), time.Now().Add(spaceReportLifetime)}
+}
+
+func (r *spaceReports) removeExpired() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.byNode, func(_ cluster.NodeID, report spaceReport) bool { return time.Now().After(report.expiryTime) })
+}
+
+func (s *Service) getSpaceLevel(node cluster.NodeID) freespace.Level {
+	if node == s.config.Endpoint.Node() {
+		return s.config.Space.GetStatus().Level
+	}
+	s.spaceReports.mutex.RLock()
+	defer s.spaceReports.mutex.RUnlock()
+	return s.spaceReports.byNode[node].level
+}
+
+// runSpaceReports reports and avoids leadership while this node is short of space.
+func (s *Service) runSpaceReports(ctx context.Context) {
+	for previous := freespace.LevelNormal; ctx.Err() == nil; {
+		level := s.config.Space.GetStatus().Level
+		if level != freespace.LevelNormal || level != previous {
+			s.sendSpaceReports(level)
+		}
+		if level != freespace.LevelNormal {
+			for _, group := range s.config.Host.ListGroups() {
+				s.transferToVoterWithSpace(ctx, group)
+			}
+		}
+		previous = level
+		s.spaceReports.removeExpired()
+		select {
+		case <-ctx.Done():
+		case <-s.config.Space.LevelChanged():
+		case <-time.After(spaceReportInterval):
+		}
+	}
+}
+
+// sendSpaceReports tells every node that may lead one of this node's groups.
+func (s *Service) sendSpaceReports(level freespace.Level) {
+	isInformed := map[cluster.NodeID]bool{s.config.Endpoint.Node(): true}
+	for _, group := range s.config.Host.ListGroups() {
+		for _, member := range group.GetStatus().Membership.ListBodyTargets() {
+			if node := member.Node(); !isInformed[node] {
+				isInformed[node] = true
+				s.config.Endpoint.Send(node, spaceMethod, []byte{byte(level)})
+			}
+		}
+	}
+}
+
+func (s *Service) transferToVoterWithSpace(ctx context.Context, group *multiraft.Group) {
+	status := group.GetStatus()
+	if !status.IsLeader {
+		return
+	}
+	// An error means that the replica has stopped.
+	members, _ := group.ListCaughtUpMembers(ctx)
+	for _, member := range members {
+		if status.Membership.IsVoter(member) && s.getSpaceLevel(member.Node()) == freespace.LevelNormal {
+			group.TransferLeadership(member)
+			return
+		}
+	}
+}
+
+// lacksSpace reports whether the leader must refuse request. The refusal of new data begins at LevelLow, and so
+// before the members of any quorum would refuse its log entry.
+func (s *Service) lacksSpace(membership cluster.Membership, request *ProposeRequest) bool {
+	limit, addsData := freespace.LevelCritical, request.Command.AddsData()
+	if !addsData && !request.Command.AddsDeleteMarker() {
+		return false
+	}
+	// Only the log can tell the outcome of an interrupted proposal, and those are few.
+	if addsData && !request.HasUnknownOutcome {
+		limit = freespace.LevelLow
+	}
+	isFull := func(voter cluster.ReplicaID) bool { return s.getSpaceLevel(voter.Node()) >= limit }
+	if !slices.ContainsFunc(membership.Voters, isFull) && !slices.ContainsFunc(membership.OutgoingVoters, isFull) {
+		return false
+	}
+	available := removeMatching(membership.ListMembers(), func(member cluster.ReplicaID) bool {
+		return isFull(member) || s.config.Endpoint.IsSuspected(member.Node())
+	})
+	return !membership.HasQuorum(available) || s.config.Space.GetStatus().Level == freespace.LevelCritical
+}
+
+// NewEntryFilter returns a multiraft.Config.AcceptsEntry that keeps the last space of a node for deletes and restarts.
+func NewEntryFilter(space *freespace.Guard) func(cluster.GroupID, []byte) bool {
+	return func(group cluster.GroupID, data []byte) bool {
+		if space.GetStatus().Level != freespace.LevelCritical || group == cluster.ControlGroup {
+			return true
+		}
+		command, err := object.DecodeEntry(data)
+		return err == nil && !command.AddsData()
+	}
+}

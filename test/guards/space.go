@@ -1,0 +1,18 @@
+package main
+
+func listSpaceGuards() []guard {
+	return []guard{
+		{"I9", "a leader refuses new data while no quorum has space",
+			"internal/replica/handlers.go", "s.lacksSpace(status.Membership, request)", "false",
+			nameScenario("TestEveryRequestThatAddsMetadataIsRefusedBeforeTheVolumeIsFull")},
+		{"I9", "a follower keeps its last space for deletes and restarts",
+			"internal/multiraft/wire.go", "h.hasRefusedEntry(received)", "false",
+			nameScenario("TestOneFullMetadataVolumeFailsNoWriteAndStopsNoNode")},
+		{"I9", "a write that lacks space releases ballast",
+			"internal/freespace/filesystem.go", "g.ballast.releaseFile(isDeferrable)", "false",
+			nameScenario("TestNodesStartAndServeReadsAndDeletesOnVolumesThatAnotherProgramFilled")},
+		{"P1", "a second server changes no file of the first",
+			"internal/node/lock.go", "syscall.LOCK_EX", "syscall.LOCK_SH",
+			testName{"test/operations", "TestRepeatedServerCommandChangesNoFile"}},
+	}
+}

@@ -1,0 +1,159 @@
+package scenarios
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func (f *fixture) sendWithHeader(m *machine, method, target string, header http.Header) int {
+	response, err := m.SendS3Request(f.t.Context(), simcluster.Request{Method: method, Target: target, Header: header})
+	require.NoError(f.t, err)
+	return response.Status
+}
+
+// putEmptyObject adds 2 KB of metadata and no body, and returns the status.
+func (f *fixture) putEmptyObject(m *machine, index int) int {
+	return f.sendWithHeader(m, http.MethodPut, fmt.Sprint("/", bucketName, "/empty", index), http.Header{"X-Amz-Meta-Text": {hex.EncodeToString(makeBody(1000))}})
+}
+
+func getSpaceLevel(m *machine) freespace.Level { return m.GetNode().Space.GetStatus().Level }
+
+func TestEveryRequestThatAddsMetadataIsRefusedBeforeTheVolumeIsFull(t *testing.T) {
+	const tagging = "<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>"
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		m := f.GetMachine(0)
+		f.putObjects(m, 3)
+		for _, full := range f.ListMachines() {
+			full.FillMetadataVolume(3 << 20)
+		}
+		for index := 0; f.putEmptyObject(m, index) != http.StatusInsufficientStorage; index++ {
+			require.Less(t, index, 1000)
+		}
+		for _, full := range f.ListMachines() {
+			require.Positive(t, full.GetNode().Space.GetStatus().FreeBytes)
+			full.FillMetadataVolume(0)
+		}
+		require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("metadata_volume_full")))
+		time.Sleep(2 * time.Second)
+
+		f.requireStatus(http.StatusInsufficientStorage, m, http.MethodPut, "new", makeBody(objectSize))
+		f.requireStatus(http.StatusInsufficientStorage, m, http.MethodPut, "key0?tagging", []byte(tagging))
+		f.requireStatus(http.StatusInsufficientStorage, m, http.MethodPost, "new?uploads", nil)
+		require.Equal(t, http.StatusInsufficientStorage, f.sendWithHeader(m, http.MethodPut, "/"+bucketName+"/key0",
+			http.Header{"X-Amz-Copy-Source": {bucketName + "/key0"}, "X-Amz-Metadata-Directive": {"REPLACE"}}))
+		require.Equal(t, http.StatusInsufficientStorage, f.sendWithHeader(m, http.MethodPut, "/other", nil))
+		f.requireStatus(http.StatusNoContent, m, http.MethodDelete, "key0?tagging", nil)
+		f.deleteObject(m, "key1")
+		f.requireObjects(f.ListMachines()...)
+
+		for _, full := range f.ListMachines() {
+			full.ClearMetadataVolume()
+		}
+		f.waitUntil("writes resume", 5*time.Second, func() bool { return f.putEmptyObject(m, 0) == http.StatusOK })
+	})
+}
+
+func TestNodesStartAndServeReadsAndDeletesOnVolumesThatAnotherProgramFilled(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+		machines := f.ListMachines()
+		f.putObjects(machines[0], 30)
+		f.requireHealed()
+		for round, endProcess := range []func(*machine){(*machine).Stop, (*machine).Kill} {
+			for _, m := range machines {
+				endProcess(m)
+				m.FillMetadataVolume(0)
+				m.GetDisks().Bodies.SetCapacity(f.getUsedBytes(m))
+			}
+			f.startMachines(machines...)
+			for index, m := range machines {
+				f.deleteObject(m, formatKey(round*len(machines)+index))
+			}
+			f.requireHealed()
+		}
+	})
+}
+
+func TestOneFullMetadataVolumeFailsNoWriteAndStopsNoNode(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		full, _, other := f.getShardMachines()
+		full.FillMetadataVolume(0)
+		// These objects are larger than the ballast.
+		for index := range 3000 {
+			require.Equal(t, http.StatusOK, f.putEmptyObject(full, index))
+		}
+		full.Stop()
+		f.startMachines(full)
+		f.putObjects(full, 5)
+		f.requireObjects(full)
+		require.NotEqual(t, freespace.LevelNormal, getSpaceLevel(full))
+
+		other.Kill()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, http.StatusInsufficientStorage, f.putEmptyObject(full, 0))
+		f.startMachines(other)
+		full.ClearMetadataVolume()
+		f.requireHealed()
+	})
+}
+
+func TestNodeWithoutSpaceOrBallastExitsAndReturnsWithSpace(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, full, _ := f.getShardMachines()
+		id := full.GetNode().Endpoint.Node()
+		full.FillMetadataVolume(-simcluster.MetadataCapacityBytes)
+		f.putObjects(leader, 3)
+		require.ErrorIs(t, full.GetExitError(), freespace.ErrExhausted)
+		full.ClearMetadataVolume()
+		f.startMachines(full)
+		f.requireHealed()
+		require.Equal(t, id, full.GetNode().Endpoint.Node())
+	})
+}
+
+func TestUploadsLeaveTwiceTheConfiguredReserve(t *testing.T) {
+	const capacityBytes, size = 16 << 20, 256 << 10
+	for _, reserve := range []disk.Reserve{{Bytes: capacityBytes / 4}, {Percent: 25}} {
+		config := simcluster.Config{ChunkSize: size, ConfigureNode: func(_ *machine, config *node.Config) { config.Reserve = reserve }}
+		runScenario(t, config, func(t *testing.T, f *fixture) {
+			for _, m := range f.ListMachines() {
+				m.GetDisks().Bodies.SetCapacity(capacityBytes)
+			}
+			require.InDelta(t, 0.4, float64(f.fillDisks(f.GetMachine(0), size)*size)/capacityBytes, 0.1)
+		})
+	}
+}
+
+func TestStoppingNodeFailsItsReadinessProbeAndServesDuringTheStopDelay(t *testing.T) {
+	const delay = 5 * time.Second
+	config := simcluster.Config{ConfigureNode: func(_ *machine, config *node.Config) { config.StopDelay = delay }}
+	runScenario(t, config, func(t *testing.T, f *fixture) {
+		m, balancer := f.GetMachine(0), f.Network.StartHost("balancer")
+		client := http.Client{Transport: &http.Transport{
+			DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return balancer.Dial(ctx, address) },
+		}}
+		fetchReadiness := func() int {
+			response, err := client.Get("http://" + m.GetAdminAddress() + "/readyz")
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			return response.StatusCode
+		}
+		require.Equal(t, http.StatusOK, fetchReadiness())
+		go m.Stop()
+		time.Sleep(delay - time.Second)
+		require.Equal(t, http.StatusServiceUnavailable, fetchReadiness())
+		f.putObjects(m, 3)
+		f.waitUntil("the node has stopped", time.Minute, func() bool { return m.GetNode() == nil })
+	})
+}
