@@ -32,3 +32,10 @@ A sample's upper bound includes its round trip. Used as it is, it would put `Las
 cluster with a slow link. The leader's own clock replaces it whenever the sample does not contradict that clock.
 
 Default retention moved from the gateway into apply, since only the leader's stamp can start it.
+
+## What the simulation found
+
+In 3 of 200 schedules, a fast gateway refused a valid retention date as past, with a 400 that no SDK retries. The shard now
+confirms that refusal. It does not check every date, because a short retention may end during a slow upload.
+
+With the leader's own clock in place of the majority's, 3 of 100 schedules fail.

@@ -46,6 +46,9 @@ type Command struct {
 	ClockUncertaintyMillis int64 `cbor:"50,keyasint,omitempty"`
 	// ObjectLock, the configuration at Bucket.Revision, gives a new version its default retention.
 	ObjectLock cluster.ObjectLock `cbor:"51,keyasint,omitempty"`
+	// PastRetentionUnixMilli, unless nil, is a requested retention date that the gateway's clock has reached.
+	// The command is refused if the clocks of a quorum have too.
+	PastRetentionUnixMilli *int64 `cbor:"52,keyasint,omitzero"`
 	// Call is nil unless the client identified its call. It needs cluster.Version2, as do RenewCall and FailCall.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 

@@ -12,6 +12,11 @@ type Retention struct {
 	UntilUnixMilli int64                 `cbor:"2,keyasint,omitempty"`
 }
 
+// NewPastRetentionError returns the error for a requested retention that has already ended at until.
+func NewPastRetentionError(until time.Time) *Error {
+	return ErrInvalidArgument.WithMessage("Retention date %s is not in the future.", until.UTC().Format(time.RFC3339))
+}
+
 // LegalHold is the legal hold status of a version, spelled as in S3. Empty means that it was never set.
 type LegalHold string
 

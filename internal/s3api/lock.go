@@ -82,7 +82,10 @@ func (r *request) parseRetention(mode cluster.RetentionMode, untilText string, e
 		return object.Retention{}, errMalformed.WithMessage("A retention needs the mode GOVERNANCE or COMPLIANCE and an ISO 8601 date.")
 	}
 	if !until.After(r.startTime) {
-		return object.Retention{}, object.ErrInvalidArgument.WithMessage("Retention date %s is not in the future.", untilText)
+		if !r.hasShardTime() {
+			return object.Retention{}, object.NewPastRetentionError(until)
+		}
+		r.pastRetentionUnixMilli = new(until.UnixMilli())
 	}
 	return object.Retention{Mode: mode, UntilUnixMilli: until.UnixMilli()}, nil
 }

@@ -26,9 +26,15 @@ func putObject(r *request) (err error) {
 	return r.writeStatus(http.StatusOK)
 }
 
-// addDefaultRetention completes lock only below cluster.Version2. From then on the shard does, by its own time.
+// hasShardTime reports whether shards decide retention by the clocks of their voters.
+func (r *request) hasShardTime() bool {
+	m := r.server.backend.GetMap()
+	return m != nil && m.ClusterVersion >= cluster.Version2
+}
+
+// addDefaultRetention completes lock unless the shard does.
 func (r *request) addDefaultRetention(lock object.Lock) object.Lock {
-	if m := r.server.backend.GetMap(); m != nil && m.ClusterVersion >= cluster.Version2 {
+	if r.hasShardTime() {
 		return lock
 	}
 	return lock.WithDefaultRetention(r.bucket.ObjectLock, r.startTime)

@@ -47,6 +47,8 @@ type request struct {
 	authorization sigv4.Authorization
 	// bucket is set before the handler of a route runs, unless the route has skipsBucketLookup.
 	bucket *cluster.Bucket
+	// pastRetentionUnixMilli is passed on as object.Command.PastRetentionUnixMilli.
+	pastRetentionUnixMilli *int64
 }
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {

@@ -71,6 +71,7 @@ func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) e
 
 func (r *request) prepareCommand(command *object.Command) {
 	command.Key, command.Call = r.key, r.newCall()
+	command.PastRetentionUnixMilli = r.pastRetentionUnixMilli
 }
 
 func (r *request) runCommand(command *object.Command) (*object.Result, error) {

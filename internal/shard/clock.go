@@ -9,3 +9,9 @@ func (t *transaction) getReachedUnixMilli() int64 {
 	}
 	return t.command.UnixMilli - t.command.ClockUncertaintyMillis
 }
+
+// hasPastRetention reports whether the gateway and a quorum agree that the command's retention date has passed.
+func (t *transaction) hasPastRetention() bool {
+	until := t.command.PastRetentionUnixMilli
+	return t.state.Version >= cluster.Version2 && until != nil && *until <= t.getReachedUnixMilli()
+}

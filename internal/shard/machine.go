@@ -10,6 +10,7 @@ package shard
 
 import (
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -166,6 +167,8 @@ func (t *transaction) executeOnBucket() *object.Result {
 		return newFailure(object.ErrBucketSealed)
 	case command.Bucket.Revision < t.bucket.DeliveredRevision:
 		return newFailure(object.ErrStaleBucket)
+	case t.hasPastRetention():
+		return newFailure(object.NewPastRetentionError(time.UnixMilli(*command.PastRetentionUnixMilli)))
 	case command.Delete != nil:
 		return t.deleteItems(command.Delete)
 	case !isValidKey(command.Key):

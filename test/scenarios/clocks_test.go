@@ -189,3 +189,18 @@ func TestStatusNamesTheNodeWithASkewedClock(t *testing.T) {
 		}
 	})
 }
+
+func TestShardDecidesWhetherARetentionDateIsInThePast(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		gateway := f.waitForLeader(onlyShard)
+		f.enableDefaultRetention(gateway)
+		setClockOffsets(year, gateway)
+		for period, expected := range map[time.Duration]int{day: http.StatusOK, -time.Minute: http.StatusBadRequest, -40 * year: http.StatusBadRequest} {
+			header := http.Header{"X-Amz-Object-Lock-Mode": {"COMPLIANCE"}}
+			header.Set("X-Amz-Object-Lock-Retain-Until-Date", time.Now().Add(period).UTC().Format(time.RFC3339))
+			response, err := gateway.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/" + bucketName + "/key", Header: header})
+			require.NoError(t, err)
+			require.Equal(t, expected, response.Status, "period %v: %s", period, response.Body)
+		}
+	})
+}
