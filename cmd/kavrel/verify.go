@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
 )
 
 const (
@@ -22,13 +24,14 @@ const (
 type verifyCommand struct {
 	adminFlags
 	Node      string `help:"Verify only the copies on this node."`
-	Bucket    string `help:"Verify only the copies of this bucket."`
+	Bucket    string `help:"Verify only the copies of this bucket, and no metadata."`
 	StateFile string `placeholder:"FILE" help:"Save the progress here every few seconds, and resume from it if it exists. It is deleted once every replica has been read."`
 }
 
 func (*verifyCommand) Help() string {
 	return formatHelp("Reads every copy from its disk, on all nodes concurrently, and compares it with the committed hash. "+
-		"Exits with status 0 only if none is missing, bad or unreachable. Bad copies are queued for repair.",
+		"Also reads every metadata file, and compares the state of each group between its voters. "+
+		"Exits with status 0 only if nothing is missing, bad or unreachable. Damage is queued for repair.",
 		"kavrel verify", "kavrel verify --node node3 --state-file verify.json")
 }
 
@@ -53,8 +56,8 @@ func (c *verifyCommand) Run(ctx context.Context, t *terminal) error {
 	if err := t.printResult(v, func() { printVerification(t, v) }); err != nil || v.IsClean() {
 		return err
 	}
-	return fmt.Errorf("%d copies are missing, %d are corrupt, and %d replicas could not be read; run `kavrel wait-healed` and then verify again",
-		v.MissingCount, v.CorruptCount, len(v.Failed))
+	return fmt.Errorf("%d copies are missing, %d are corrupt, %d metadata files or states are bad, and %d replicas could not be read; run `kavrel wait-healed` and then verify again",
+		v.MissingCount, v.CorruptCount, len(v.BadMetadata), len(v.Failed))
 }
 
 // loadState returns nil if there is nothing to resume. The replicas that failed get another attempt.
@@ -94,6 +97,17 @@ func (c *verifyCommand) saveState(v *adminapi.Verification) error {
 func printVerification(t *terminal, v *adminapi.Verification) {
 	t.printLine("Verified %s copies (%s): %s missing, %s corrupt.", formatCount(v.CopyCount), formatBytes(v.ByteCount),
 		formatCount(v.MissingCount), formatCount(v.CorruptCount))
+	if v.HasMetadata {
+		t.printLine("Read %s of metadata and compared its replicas: %d bad.", formatBytes(v.MetadataByteCount), len(v.BadMetadata))
+	} else if v.Bucket == "" {
+		t.printLine("Metadata was not verified, because the cluster's upgrade is not finished.")
+	}
+	if len(v.BadMetadata) > 0 {
+		t.printLine("")
+		printTable(t.stdout, "NODE\tGROUP\tMETADATA DAMAGE", v.BadMetadata[:min(len(v.BadMetadata), maxListedRowCount)], func(bad adminapi.BadMetadata) []any {
+			return []any{bad.Node, cmp.Or(bad.Group, "-"), bad.Damage}
+		})
+	}
 	if len(v.BadCopies) > 0 {
 		t.printLine("")
 		printTable(t.stdout, "STATE\tNODE\tSHARD\tBUCKET\tKEY", v.BadCopies[:min(len(v.BadCopies), maxListedRowCount)], func(bad adminapi.BadCopy) []any {
@@ -103,10 +117,13 @@ func printVerification(t *terminal, v *adminapi.Verification) {
 	if len(v.Failed) > 0 {
 		t.printLine("")
 		printTable(t.stdout, "UNREAD NODE\tSHARD\tERROR", v.Failed[:min(len(v.Failed), maxListedRowCount)], func(cursor adminapi.VerifyCursor) []any {
-			return []any{cursor.Node, cursor.Shard, cursor.Error}
+			if cursor.Kind == adminapi.VerifyFiles {
+				return []any{cursor.Node, "-", cursor.Error}
+			}
+			return []any{cursor.Node, cluster.GroupID(cursor.Shard).String(), cursor.Error}
 		})
 	}
-	if max(len(v.BadCopies), len(v.Failed)) > maxListedRowCount {
+	if max(len(v.BadCopies), len(v.BadMetadata), len(v.Failed)) > maxListedRowCount {
 		t.printLine("... and more, which --json lists")
 	}
 }

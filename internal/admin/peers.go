@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -76,6 +77,8 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 	if s.config.Bodies == nil {
 		return report, nil
 	}
+	// A failed read starts a salvage, after which the value differs in any case.
+	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
 	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx), s.config.Repair.GetStatus()
 	for _, disk := range s.config.Bodies.ListDisks() {
 		report.Disks = append(report.Disks, adminapi.DiskStatus{

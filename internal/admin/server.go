@@ -16,6 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -28,6 +29,7 @@ type Config struct {
 	// Name is the node's name.
 	Name     string
 	Endpoint *peer.Endpoint
+	Metadata *metastore.Store
 	Control  *control.Agent
 	Clock    cluster.Clock
 	Space    *freespace.Guard

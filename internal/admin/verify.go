@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/scrub"
 )
 
 const (
@@ -55,6 +56,10 @@ func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyReques
 		VerifyRequest: *request, ClusterID: health.FormatClusterID(o.Map.ClusterID),
 		BadCopies: []adminapi.BadCopy{}, Pending: []adminapi.VerifyCursor{}, Failed: []adminapi.VerifyCursor{},
 	}
+	v.BadMetadata, v.HasMetadata = []adminapi.BadMetadata{}, request.Bucket == "" && scrub.CanCompare(o.Map)
+	if v.HasMetadata {
+		v.Pending = append(v.Pending, listMetadataCursors(o, request.Node)...)
+	}
 	for _, shard := range o.ListGroups()[1:] {
 		for _, cursor := range listCursors(o.Map, shard) {
 			if request.Node == "" || request.Node == cursor.Node {
@@ -93,6 +98,9 @@ func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
 		cursorsByShard[uint32(shard.ID)] = listCursors(o.Map, shard)
 	}
 	v.Failed = slices.DeleteFunc(v.Failed, func(failed adminapi.VerifyCursor) (hasMoved bool) {
+		if failed.Kind != adminapi.VerifyBodies {
+			return failed.Kind == adminapi.VerifyFiles && o.Map.IsGone(cluster.NodeID(failed.NodeID))
+		}
 		current := cursorsByShard[failed.Shard]
 		if slices.ContainsFunc(current, failed.IsSameReplica) {
 			return false
@@ -119,7 +127,7 @@ func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (
 		return nil, newBadRequest("the verification belongs to cluster %q, and this is cluster %s", v.ClusterID, clusterID)
 	}
 	step := &verifyStep{
-		server: s, namer: newChunkNamer(m), deadline: time.Now().Add(verifyStepDuration),
+		server: s, clusterMap: m, namer: newChunkNamer(m), deadline: time.Now().Add(verifyStepDuration),
 		verification: v, queues: map[uint64][]adminapi.VerifyCursor{},
 	}
 	if step.bucket, err = findBucketFilter(m, v.Bucket); err != nil {
@@ -140,10 +148,11 @@ func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (
 }
 
 type verifyStep struct {
-	server   *Server
-	namer    chunkNamer
-	bucket   cluster.BucketID
-	deadline time.Time
+	server     *Server
+	clusterMap *cluster.Map
+	namer      chunkNamer
+	bucket     cluster.BucketID
+	deadline   time.Time
 
 	mutex        sync.Mutex
 	verification *adminapi.Verification
@@ -158,10 +167,8 @@ func (step *verifyStep) run(ctx context.Context) {
 		for range verifyWorkersPerNode {
 			workers.Go(func() {
 				for cursor, isFound := step.takeCursor(node); isFound; cursor, isFound = step.takeCursor(node) {
-					request := &repair.InspectRequest{Shard: cluster.GroupID(cursor.Shard), Bucket: step.bucket, IsRehash: true}
-					copy(request.After[:], cursor.After)
-					page, err := step.server.inspectPage(ctx, cluster.NodeID(node), request)
-					step.recordPage(cursor, page, err)
+					isDone, err := step.advanceCursor(ctx, &cursor)
+					step.returnCursor(cursor, isDone, err)
 				}
 			})
 		}
@@ -185,15 +192,41 @@ func (step *verifyStep) takeCursor(node uint64) (cursor adminapi.VerifyCursor, i
 	return queue[len(queue)-1], true
 }
 
-func (step *verifyStep) recordPage(cursor adminapi.VerifyCursor, page *repair.InspectResult, err error) {
+// returnCursor queues an unfinished cursor again, or records its failure.
+func (step *verifyStep) returnCursor(cursor adminapi.VerifyCursor, isDone bool, err error) {
+	step.mutex.Lock()
+	defer step.mutex.Unlock()
+	if cursor.Error = ""; err != nil {
+		cursor.Error = err.Error()
+		step.verification.Failed = append(step.verification.Failed, cursor)
+	} else if !isDone {
+		step.queues[cursor.NodeID] = append(step.queues[cursor.NodeID], cursor)
+	}
+}
+
+// advanceCursor verifies one page and moves cursor behind it.
+func (step *verifyStep) advanceCursor(ctx context.Context, cursor *adminapi.VerifyCursor) (isDone bool, err error) {
+	switch cursor.Kind {
+	case adminapi.VerifyBodies:
+		return step.verifyBodies(ctx, cursor)
+	case adminapi.VerifyFiles:
+		return step.verifyFile(ctx, cursor)
+	case adminapi.VerifyState:
+		return step.compareState(ctx, cursor)
+	}
+	return false, fmt.Errorf("the cursor has the unknown kind %q", cursor.Kind)
+}
+
+func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.VerifyCursor) (isDone bool, err error) {
+	request := &repair.InspectRequest{Shard: cluster.GroupID(cursor.Shard), Bucket: step.bucket, IsRehash: true}
+	copy(request.After[:], cursor.After)
+	page, err := step.server.inspectPage(ctx, cluster.NodeID(cursor.NodeID), request)
+	if err != nil {
+		return false, err
+	}
 	step.mutex.Lock()
 	defer step.mutex.Unlock()
 	v := step.verification
-	if err != nil {
-		cursor.Error = err.Error()
-		v.Failed = append(v.Failed, cursor)
-		return
-	}
 	v.CopyCount += page.ChunkCount
 	v.ByteCount += page.ByteCount
 	for _, damage := range page.Damaged {
@@ -208,17 +241,21 @@ func (step *verifyStep) recordPage(cursor adminapi.VerifyCursor, page *repair.In
 			v.BadCopies = append(v.BadCopies, bad)
 		}
 	}
-	if !page.IsDone {
-		cursor.After, cursor.Error = page.Last[:], ""
-		step.queues[cursor.NodeID] = append(step.queues[cursor.NodeID], cursor)
-	}
+	cursor.After = page.Last[:]
+	return page.IsDone, nil
 }
 
 func (s *Server) inspectPage(ctx context.Context, node cluster.NodeID, request *repair.InspectRequest) (*repair.InspectResult, error) {
+	return retryPage(ctx, func(ctx context.Context) (*repair.InspectResult, error) {
+		return replica.VerifyChunks.Call(ctx, s.config.Endpoint, node, request)
+	})
+}
+
+func retryPage[Page any](ctx context.Context, fetchPage func(context.Context) (Page, error)) (Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	for attempt := 1; ; attempt++ {
-		page, err := replica.VerifyChunks.Call(ctx, s.config.Endpoint, node, request)
+		page, err := fetchPage(ctx)
 		if err == nil || attempt == pageAttemptCount || !async.Sleep(ctx, pageRetryDelay) {
 			return page, err
 		}

@@ -28,6 +28,8 @@ const (
 	SpaceNode Space = 'n'
 	// SpaceRepair holds (group) scan and scrub progress. Owner: repair.
 	SpaceRepair Space = 'p'
+	// SpaceMismatch records that the state of (group) differs from another voter's. Owner: scrub.
+	SpaceMismatch Space = 'r'
 	// SpaceState holds (group) state machine rows, which a snapshot replaces. Owner: shard or control.
 	SpaceState Space = 's'
 )

@@ -89,6 +89,8 @@ type Group struct {
 	cancelRegistration context.CancelFunc
 	// isLineageStored means that the replica has a rowLineage, or has queued its first write.
 	isLineageStored bool
+	// checkpoints are the newest views, some of which may have ended.
+	checkpoints []checkpointView
 	// snapshotTargets are the replicas to which a snapshot is being sent.
 	snapshotTargets map[cluster.ReplicaID]bool
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.

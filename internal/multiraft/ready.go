@@ -23,7 +23,7 @@ func (g *Group) processReady() {
 			case raft.LocalAppendThread:
 				g.handleAppend(message)
 			case raft.LocalApplyThread:
-				g.applyEntries(message.GetEntries())
+				g.applyCommitted(message.GetEntries())
 				g.deliverResponses(message.GetResponses())
 			default:
 				g.sendMessage(message)
@@ -120,6 +120,10 @@ func (g *Group) applyEntry(batch *pebble.Batch, entry *raftpb.Entry) error {
 		return g.applyMembershipEntry(batch, data)
 	}
 	if len(data) == 0 {
+		return nil
+	}
+	if isCheckpoint(entry) {
+		g.proposals.recordOutcome(binary.BigEndian.Uint64(data), outcome{result: Checkpoint{entry.GetIndex(), g.storage.membership}})
 		return nil
 	}
 	if len(data) < proposalIDSize {

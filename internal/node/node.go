@@ -25,6 +25,7 @@ import (
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/s3api"
+	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -212,6 +213,7 @@ func (n *Node) openStorage() (err error) {
 		Control: n.Control, Clock: config.Clock, Logger: config.Logger,
 	})
 	n.deferClose(n.Replicas.Close)
+	n.deferClose(scrub.Start(scrub.Config{Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Maps: n.Control, Logger: config.Logger}).Close)
 	return nil
 }
 
@@ -243,7 +245,8 @@ func (n *Node) startServices() error {
 	n.deferClose(n.Control.Close)
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
-		Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
+		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys,
+		Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

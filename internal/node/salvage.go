@@ -7,6 +7,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/scrub"
 )
 
 // Subdirectories of the data directory. A salvage builds its database under the second name, and gives it the third
@@ -76,6 +77,7 @@ func (n *Node) copyIntactState(destination *metastore.Store) error {
 		return err
 	}
 	groups, err := multiraft.QuarantineDamagedReplicas(destination, id, result)
+	err = errors.Join(err, scrub.RecordSalvage(destination, groups))
 	spaces := listInvalidSpaces(result.Unreadable)
 	for _, space := range spaces {
 		err = errors.Join(err, metastore.DeletePrefix(destination, []byte{byte(space)}))

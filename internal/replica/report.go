@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -47,6 +48,8 @@ type Report struct {
 	CanLead bool `cbor:"14,keyasint,omitempty"`
 	// IsRolledBack means that the replica has forgotten writes, and grants no vote until a leader has caught it up.
 	IsRolledBack bool `cbor:"20,keyasint,omitempty"`
+	// HasMismatch means that the replica's state differs from another voter's. The replica is then not complete.
+	HasMismatch bool `cbor:"21,keyasint,omitempty"`
 }
 
 // GetReplicaReports reports on every replica of this node. It takes at most reportTimeout.
@@ -75,9 +78,12 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace(),
 	}
 	if group.ID() != cluster.ControlGroup {
-		report.IsComplete = report.IsCurrent && s.config.Repair.HasAllBodies(ctx, group, readIndex) && group.Context().Err() == nil
+		report.IsComplete = report.IsCurrent && s.config.Repair.HasAllBodies(ctx, group, readIndex)
 		report.Backlog = s.config.Repair.GetBacklog(group)
 	}
+	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)
+	// A refuted replica stops before its mismatch is cleared.
+	report.IsComplete = report.IsComplete && !report.HasMismatch && err == nil && !s.config.Metadata.IsCorrupt() && group.Context().Err() == nil
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership
 	report.AppliedIndex, report.AwaitedNodes, report.IsRolledBack = status.AppliedIndex, status.AwaitedNodes, status.IsRolledBack

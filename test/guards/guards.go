@@ -19,6 +19,7 @@ func listGuards() []guard {
 		listReadGuards(),
 		listRepairGuards(),
 		listSettingGuards(),
+		listScrubGuards(),
 		listTimeGuards(),
 		listUpgradeGuards(),
 		listWriteGuards(),

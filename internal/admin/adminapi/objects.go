@@ -18,6 +18,11 @@ type Verification struct {
 	CorruptCount      int64 `json:"corrupt_count"`
 	// BadCopies lists the first of the missing and corrupt copies.
 	BadCopies []BadCopy `json:"bad_copies"`
+	// HasMetadata is false if a bucket is selected or the cluster version is 1. Only bodies are verified then.
+	HasMetadata bool `json:"includes_metadata"`
+	// MetadataByteCount is the size of the metadata files that were read.
+	MetadataByteCount int64         `json:"metadata_byte_count"`
+	BadMetadata       []BadMetadata `json:"bad_metadata"`
 	// Pending are the replicas that are not finished, and Failed those that could not be read to their end.
 	Pending []VerifyCursor `json:"pending"`
 	Failed  []VerifyCursor `json:"failed"`
@@ -25,24 +30,48 @@ type Verification struct {
 
 // IsClean reports whether every selected copy was read and found good.
 func (v *Verification) IsClean() bool {
-	return len(v.Pending) == 0 && len(v.Failed) == 0 && v.MissingCount == 0 && v.CorruptCount == 0
+	return len(v.Pending) == 0 && len(v.Failed) == 0 && len(v.BadMetadata) == 0 && v.MissingCount == 0 && v.CorruptCount == 0
 }
 
-// VerifyCursor is the position of a verification in one replica.
+// BadMetadata is a damaged metadata file of a node, or a replica whose state differs from another's.
+type BadMetadata struct {
+	Node string `json:"node"`
+	// Group is empty for a file.
+	Group  string `json:"group,omitempty"`
+	Damage string `json:"damage"`
+}
+
+// VerifyKind says what a cursor reads.
+type VerifyKind string
+
+// A cursor reads the bodies of one replica, the metadata files of one node, or the state of all voters of one group.
+const (
+	VerifyBodies VerifyKind = ""
+	VerifyFiles  VerifyKind = "files"
+	VerifyState  VerifyKind = "state"
+)
+
+// VerifyCursor is the position of a verification in one replica, node or group.
 type VerifyCursor struct {
-	Node   string `json:"node"`
-	NodeID uint64 `json:"node_id"`
-	Shard  uint32 `json:"shard"`
+	Kind   VerifyKind `json:"kind,omitempty"`
+	Node   string     `json:"node"`
+	NodeID uint64     `json:"node_id"`
+	Shard  uint32     `json:"shard"`
 	// ShardNodeIDs are the nodes that had the shard's replicas when the cursor was created.
 	ShardNodeIDs []uint64 `json:"shard_node_ids,omitempty"`
 	// After is the ID of the last verified chunk.
 	After []byte `json:"after,omitempty"`
-	Error string `json:"error,omitempty"`
+	// LatestSalvage is what the node reported at the start, if it answered. Any other value later means damage.
+	LatestSalvage *string `json:"latest_salvage,omitempty"`
+	// FileCursor and Start are the positions of the kinds VerifyFiles and VerifyState.
+	FileCursor uint64 `json:"file_cursor,omitempty,string"`
+	Start      []byte `json:"start,omitempty"`
+	Error      string `json:"error,omitempty"`
 }
 
-// IsSameReplica reports whether both cursors name the same node and shard.
+// IsSameReplica reports whether both cursors have the same kind, node and shard.
 func (c VerifyCursor) IsSameReplica(other VerifyCursor) bool {
-	return c.NodeID == other.NodeID && c.Shard == other.Shard
+	return c.Kind == other.Kind && c.NodeID == other.NodeID && c.Shard == other.Shard
 }
 
 // ChunkName identifies a chunk and the object that it belongs to.

@@ -175,6 +175,8 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 		return "has no replica yet"
 	case len(report.AwaitedNodes) > 0:
 		return "waits in the start-up check"
+	case report.HasMismatch:
+		return "has a state that differs from another voter's"
 	case !report.IsCurrent:
 		return "has not caught up with a leader"
 	case !report.IsComplete && report.Backlog.IsScanRequired:

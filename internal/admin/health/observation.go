@@ -25,6 +25,8 @@ type NodeReport struct {
 	Disks      []adminapi.DiskStatus `cbor:"5,keyasint,omitempty"`
 
 	MetadataVolume *adminapi.MetadataVolume `cbor:"20,keyasint,omitempty"`
+	// LatestSalvage changes whenever the node has replaced damaged metadata.
+	LatestSalvage string `cbor:"15,keyasint,omitempty"`
 }
 
 // Observation is one round of reports.

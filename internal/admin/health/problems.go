@@ -66,6 +66,7 @@ func describeShards(numbers []string) string {
 func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []adminapi.Problem {
 	list := &problemList{problems: []adminapi.Problem{}, counts: map[string]int{}}
 	o.addStartupProblems(list, groups)
+	o.addMismatchProblems(list, groups)
 	addShardProblems(list, status, groups[1:])
 	if status.Control.Health == adminapi.HealthUnavailable {
 		action := noMajorityAction

@@ -1,0 +1,22 @@
+package health
+
+import (
+	"fmt"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+func (o *Observation) addMismatchProblems(list *problemList, groups []*Group) {
+	for _, group := range groups {
+		var names []string
+		for _, member := range group.listMembers(func(report *replica.Report) bool { return report.HasMismatch }) {
+			names = append(names, o.getName(member.Node()))
+		}
+		if len(names) > 0 {
+			list.add(adminapi.SeverityCritical, "state_mismatch",
+				fmt.Sprintf("The state of group %s on %s differs from that of another voter.", group.ID, summarizeNames(names)),
+				"Start any absent voter. A replica that differs from a majority is rebuilt by itself. Without such a majority nothing is discarded; see Replicas that differ in docs/operations.md.")
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package scrub
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	// digestTimeout leaves time within compareTimeout to act on the other digests if a voter does not answer.
+	digestTimeout  = 10 * time.Second
+	compareTimeout = 2 * digestTimeout
+)
+
+// compareMethod returns an empty Comparison on a node that does not lead the group.
+var compareMethod = peer.Method[compareRequest, Comparison]{Name: "scrub.compare", Class: transport.ClassMetadata}
+
+type compareRequest struct {
+	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	Start []byte          `cbor:"2,keyasint,omitempty"`
+}
+
+// Comparison has each voter's digest of one page, all at the same log index.
+type Comparison []Digest
+
+// CanCompare reports whether every node of the cluster can apply a checkpoint.
+func CanCompare(m *cluster.Map) bool { return m != nil && m.ClusterVersion >= cluster.Version2 }
+
+// ComparePage has the leader among hosts compare the page of group that begins at the key start.
+// Every replica in ListSuspects of the result has recorded its mismatch durably.
+func ComparePage(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.NodeID, group cluster.GroupID, start []byte) (Comparison, error) {
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	results := make(chan Comparison, len(hosts))
+	failures := async.Map(hosts, func(host cluster.NodeID) error {
+		comparison, err := compareMethod.Call(ctx, endpoint, host, &compareRequest{Group: group, Start: start})
+		if err == nil && len(*comparison) > 0 {
+			results <- *comparison
+			cancel()
+		}
+		return err
+	})
+	if len(results) == 0 {
+		return nil, errors.Join(fmt.Errorf("no leader of group %s compared its replicas", group), errors.Join(failures...))
+	}
+	return <-results, nil
+}
+
+func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *compareRequest) (*Comparison, error) {
+	group := s.config.Host.GetGroup(request.Group)
+	if group == nil || !group.GetStatus().IsLeader {
+		return &Comparison{}, nil
+	}
+	if !CanCompare(s.config.Maps.GetMap()) {
+		return nil, fmt.Errorf("comparing replicas requires cluster version %d", cluster.Version2)
+	}
+	checkpoint, err := group.ProposeCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	makeRequest := func(voter cluster.ReplicaID) *checkpointRequest {
+		return &checkpointRequest{Group: request.Group, Replica: voter, Index: checkpoint.Index, Start: request.Start}
+	}
+	digestCtx, cancel := context.WithTimeout(ctx, digestTimeout)
+	defer cancel()
+	comparison := Comparison(async.Map(checkpoint.Membership.Voters, func(voter cluster.ReplicaID) Digest {
+		digest, err := digestMethod.Call(digestCtx, s.config.Endpoint, voter.Node(), makeRequest(voter))
+		if err != nil {
+			return Digest{Replica: voter, Error: err.Error()}
+		}
+		return *digest
+	}))
+	return &comparison, errors.Join(async.Map(comparison.ListSuspects(), func(voter cluster.ReplicaID) error {
+		_, err := mismatchMethod.Call(ctx, s.config.Endpoint, voter.Node(), makeRequest(voter))
+		return err
+	})...)
+}
+
+func (c Comparison) filter(predicate func(Digest) bool) Comparison {
+	return slices.DeleteFunc(slices.Clone(c), func(digest Digest) bool { return !predicate(digest) })
+}
+
+func (c Comparison) listAnswers() Comparison {
+	return c.filter(func(digest Digest) bool { return digest.Error == "" })
+}
+
+func (c Comparison) countEqual(digest Digest) int {
+	return len(c.listAnswers().filter(func(other Digest) bool { return other.Hash == digest.Hash }))
+}
+
+// ListSuspects returns the voters that differ from another voter and belong to no majority of equal voters.
+func (c Comparison) ListSuspects() (suspects []cluster.ReplicaID) {
+	answers := c.listAnswers()
+	for _, digest := range answers {
+		if equalCount := c.countEqual(digest); equalCount < len(answers) && equalCount <= len(c)/2 {
+			suspects = append(suspects, digest.Replica)
+		}
+	}
+	return suspects
+}
+
+// GetNext returns the start of the next page, which skips no row of any voter. It is empty after the last page.
+func (c Comparison) GetNext() (next []byte) {
+	for _, digest := range c {
+		if len(digest.Next) > 0 && (next == nil || bytes.Compare(digest.Next, next) < 0) {
+			next = digest.Next
+		}
+	}
+	return next
+}
+
+// SumBytes returns the number of bytes that all voters hashed.
+func (c Comparison) SumBytes() (byteCount int64) {
+	for _, digest := range c {
+		byteCount += digest.ByteCount
+	}
+	return byteCount
+}

@@ -1,0 +1,136 @@
+package scrub
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+)
+
+// The resolver's pause doubles from minBackoff to maxBackoff while a mismatch remains. It is also at least
+// pauseFactor times the duration of the round, up to minPassInterval, which bounds the cost of a large state.
+const (
+	minBackoff, maxBackoff = time.Second, time.Minute
+	pauseFactor            = 50
+)
+
+// verdict is the result of comparing a replica's whole state with those of the other voters.
+type verdict uint8
+
+const (
+	verdictUndecided verdict = iota
+	verdictConfirmed
+	verdictRefuted
+)
+
+// runResolver decides the mismatches of this node's replicas. No node discards the replica of another.
+func (s *Service) runResolver(ctx context.Context) {
+	for backoff := minBackoff; ; {
+		startTime, nextBackoff := time.Now(), minBackoff
+		for _, group := range s.config.Host.ListGroups() {
+			if err := s.resolveMismatch(ctx, group); err != nil {
+				s.config.Logger.Debug("a mismatch remains unresolved", "group", group.ID().String(), "error", err)
+				async.Signal(s.mismatchAdded)
+				nextBackoff = min(2*backoff, maxBackoff)
+			}
+		}
+		backoff = nextBackoff
+		async.Sleep(ctx, max(backoff, min(pauseFactor*time.Since(startTime), minPassInterval)))
+		select {
+		case <-ctx.Done():
+		case <-s.mismatchAdded:
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+func (s *Service) resolveMismatch(ctx context.Context, group *multiraft.Group) error {
+	mismatch, err := readMismatch(s.config.Metadata, group)
+	if err != nil || mismatch.Replica == 0 {
+		return err
+	}
+	outcome, err := s.compareWholeState(ctx, group)
+	if outcome == verdictUndecided {
+		return errors.Join(errors.New("no majority of the voters has equal states"), err)
+	}
+	if outcome == verdictRefuted {
+		cause := fmt.Errorf("its state has differed from that of the majority since index %d or earlier", mismatch.FirstIndex)
+		if err := s.config.Host.QuarantineReplica(group.ID(), cause); err != nil {
+			return err
+		}
+	}
+	return s.updateMismatch(group, func(row mismatchRow) mismatchRow {
+		if outcome == verdictConfirmed && row != mismatch {
+			// Another comparison has found a new difference meanwhile.
+			return row
+		}
+		return mismatchRow{}
+	})
+}
+
+// compareWholeState requires the same majority on every page. A majority on one page is not enough: the leader
+// may be wrong on another page, and the rebuilt replica would copy that and then outvote the only correct one.
+func (s *Service) compareWholeState(ctx context.Context, group *multiraft.Group) (verdict, error) {
+	var total Comparison
+	for {
+		status := group.GetStatus()
+		if status.Leader == 0 {
+			return verdictUndecided, multiraft.ErrNotLeader
+		}
+		page, err := ComparePage(ctx, s.config.Endpoint, []cluster.NodeID{status.Leader.Node()}, group.ID(), total.GetNext())
+		if err != nil {
+			return verdictUndecided, err
+		}
+		total = total.appendPage(page)
+		if outcome := total.decideVerdict(status.ID); outcome == verdictUndecided || len(total.GetNext()) == 0 {
+			return outcome, nil
+		}
+	}
+}
+
+// appendPage returns page with hashes that also cover the pages of c, which is nil before the first.
+func (c Comparison) appendPage(page Comparison) Comparison {
+	if c == nil {
+		return page
+	}
+	total := slices.Clone(page)
+	answers := c.listAnswers()
+	for index, digest := range page {
+		if found := slices.IndexFunc(answers, func(earlier Digest) bool { return earlier.Replica == digest.Replica }); found >= 0 {
+			total[index].Hash = sha256.Sum256(slices.Concat(answers[found].Hash[:], digest.Hash[:]))
+		} else {
+			total[index] = Digest{Replica: digest.Replica, Error: "the voter gave no digest of an earlier page"}
+		}
+	}
+	return total
+}
+
+// decideVerdict compares replica with the majority. A voter that has installed a snapshot since the first mismatch
+// only repeats the state of its leader, so it does not count towards that majority unless all voters are equal.
+func (c Comparison) decideVerdict(replica cluster.ReplicaID) verdict {
+	own := c.listAnswers().filter(func(digest Digest) bool { return digest.Replica == replica })
+	if len(own) == 0 {
+		return verdictUndecided
+	}
+	witnesses := c.listAnswers().filter(func(digest Digest) bool {
+		return !slices.ContainsFunc(c, func(other Digest) bool {
+			return other.MismatchIndex != 0 && other.MismatchIndex <= digest.SnapshotIndex
+		})
+	})
+	hasMajority := func(digest Digest) bool { return witnesses.countEqual(digest) > len(c)/2 }
+	switch {
+	case c.countEqual(own[0]) == len(c) || hasMajority(own[0]):
+		return verdictConfirmed
+	case slices.ContainsFunc(witnesses, hasMajority):
+		return verdictRefuted
+	}
+	return verdictUndecided
+}

@@ -1,0 +1,53 @@
+// Package scrub finds damaged metadata. It rereads the node's metadata files, and compares the state of each group
+// between its voters.
+package scrub
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/peer"
+)
+
+// Config configures Start.
+type Config struct {
+	Endpoint *peer.Endpoint
+	Metadata *metastore.Store
+	Host     *multiraft.Host
+	Maps     cluster.MapSource
+	Logger   *slog.Logger
+}
+
+// Service is the metadata scrub of one node.
+type Service struct {
+	config Config
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	// mismatchMutex serializes the updates of mismatch rows, and mismatchAdded wakes runResolver.
+	mismatchMutex sync.Mutex
+	mismatchAdded chan struct{}
+}
+
+// Start registers the peer methods and starts the periodic passes.
+func Start(config Config) *Service {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{config: config, cancel: cancel, mismatchAdded: make(chan struct{}, 1)}
+	VerifyFile.Handle(config.Endpoint, s.handleVerifyFile)
+	compareMethod.Handle(config.Endpoint, s.handleCompare)
+	digestMethod.Handle(config.Endpoint, s.handleDigest)
+	mismatchMethod.Handle(config.Endpoint, s.handleMismatch)
+	s.tasks.Go(func() { s.runPasses(ctx, s.scrubFiles) })
+	s.tasks.Go(func() { s.runPasses(ctx, s.scrubStates) })
+	s.tasks.Go(func() { s.runResolver(ctx) })
+	return s
+}
+
+// Close stops the passes.
+func (s *Service) Close() {
+	s.cancel()
+	s.tasks.Wait()
+}

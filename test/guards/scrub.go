@@ -1,0 +1,26 @@
+package main
+
+func listScrubGuards() []guard {
+	reportedDamage := nameScenario("TestReportedBodyDamageIsRepairedAfterAPowerLoss")
+	differentPages := nameScenario("TestNothingIsDiscardedIfTwoReplicasDifferOnDifferentPages")
+	return []guard{
+		{"P5", "a bad body is recorded durably",
+			"internal/chunkstore/verify.go", "v.config.Metadata.Sync()", "error(nil)", reportedDamage},
+		{"P5", "verify records damage durably",
+			"internal/repair/inspect.go", "s.config.Metadata.Sync()", "error(nil)", reportedDamage},
+		{"P1", "a failed log sync ends the process",
+			"internal/metastore/sync.go", "f.exitOnError(f.File.SyncData())", "_ = f.File.SyncData()",
+			nameScenario("TestFailedLogSyncEndsTheProcessWithoutAPanic")},
+		{"P5", "the scrub reads every block of the metadata",
+			"internal/metastore/verify.go", "reader.ValidateBlockChecksums()", "nil", nameScenario("TestRotInAMetadataFileIsFound")},
+		{"P5", "a checkpoint's view includes no later entry",
+			"internal/multiraft/checkpoint.go", "g.applyEntries(entries[:count])", "count = len(entries); g.applyEntries(entries)",
+			nameScenario("TestComparisonUnderWritesFindsNoDifference")},
+		{"P5", "a replica with a mismatch is not complete",
+			"internal/replica/report.go", "&& !report.HasMismatch", "", differentPages},
+		{"P1", "a replica is discarded only for a majority that is equal on all pages",
+			"internal/scrub/resolve.go", "outcome == verdictUndecided || len", "outcome != verdictConfirmed || len", differentPages},
+		{"P1", "a copy of the leader does not decide a mismatch",
+			"internal/scrub/resolve.go", "other.MismatchIndex != 0 &&", "false &&", nameScenario("TestCopyOfTheLeaderDoesNotDecideAMismatch")},
+	}
+}

@@ -1,0 +1,228 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/scrub"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+// scrubInterval covers the start delay of the scrub and one pass.
+const scrubInterval = 7 * time.Minute
+
+// makeForeignKey returns a key in the state of group that no state machine reads.
+func makeForeignKey(group cluster.GroupID, name string) []byte {
+	return metastore.SpaceState.MakeGroupKey(group, []byte("~"+name)...)
+}
+
+func (f *fixture) writeForeignRow(m *machine, group cluster.GroupID, name string, size int) {
+	require.NoError(f.t, m.GetNode().Metadata.Set(makeForeignKey(group, name), make([]byte, size), pebble.Sync))
+}
+
+func (f *fixture) hasForeignRow(m *machine, group cluster.GroupID, name string) bool {
+	isFound, err := metastore.GetRow(m.GetNode().Metadata, makeForeignKey(group, name), nil)
+	require.NoError(f.t, err)
+	return isFound
+}
+
+// padState puts more than one page of equal rows between the foreign rows "a" and "z" of the shard.
+func (f *fixture) padState() {
+	for _, m := range f.listVoters(onlyShard) {
+		for index := range 80 {
+			f.writeForeignRow(m, onlyShard, fmt.Sprint("padding", index), 64<<10)
+		}
+	}
+}
+
+// requireBadMetadata runs a verification, which must report exactly the metadata of machines.
+func (f *fixture) requireBadMetadata(machines ...*machine) {
+	f.t.Helper()
+	verification, err := f.RunVerification(f.t.Context())
+	require.NoError(f.t, err)
+	require.False(f.t, verification.IsClean())
+	var expected, actual []string
+	for _, m := range machines {
+		expected = append(expected, m.Name)
+	}
+	for _, bad := range verification.BadMetadata {
+		actual = append(actual, bad.Node)
+	}
+	require.ElementsMatch(f.t, expected, actual, "%+v", verification)
+}
+
+func TestReplicaThatDiffersFromTheMajorityIsRebuilt(t *testing.T) {
+	for _, group := range []cluster.GroupID{onlyShard, cluster.ControlGroup} {
+		for _, isLeader := range []bool{false, true} {
+			for _, isVerified := range []bool{false, true} {
+				t.Run(fmt.Sprintf("group=%s leader=%t verify=%t", group, isLeader, isVerified), func(t *testing.T) {
+					runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+						target := f.waitForLeader(group)
+						if !isLeader {
+							target = excludeMachines(f.listVoters(group), target)[0]
+						}
+						f.putObjects(target, 3)
+						f.padState()
+						f.writeForeignRow(target, group, "z", 1)
+						if isVerified {
+							f.requireBadMetadata(target)
+						} else {
+							time.Sleep(scrubInterval)
+						}
+						require.NoError(t, f.WaitHealed(healTimeout))
+						for _, m := range f.ListMachines() {
+							require.False(t, f.hasForeignRow(m, group, "z"))
+						}
+						f.requireHealed()
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestMismatchWithoutAMajorityOutlastsAPowerLoss(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, target, absent := f.getShardMachines()
+		f.putObjects(leader, 3)
+		absent.Kill()
+		f.writeForeignRow(target, onlyShard, "a", 1)
+		f.requireBadMetadata(leader, target)
+		target.CutPower(0)
+		f.startMachines(target)
+		require.NoError(t, f.WaitForStatus(10*time.Second, hasProblem("state_mismatch")))
+		require.True(t, f.hasForeignRow(target, onlyShard, "a"))
+		f.startMachines(absent)
+		f.requireHealed()
+		require.False(t, f.hasForeignRow(target, onlyShard, "a"))
+	})
+}
+
+// Each page has a majority, but no two replicas are equal.
+func TestNothingIsDiscardedIfTwoReplicasDifferOnDifferentPages(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, first, second := f.getShardMachines()
+		f.putObjects(leader, 3)
+		f.padState()
+		f.writeForeignRow(first, onlyShard, "a", 1)
+		f.writeForeignRow(leader, onlyShard, "z", 1)
+		f.requireBadMetadata(leader, first)
+		f.requireNotHealed(second, scrubInterval)
+		require.False(t, requireAdminCall(t, second, adminapi.CheckStop, adminapi.StopRequest{Nodes: []string{second.Name}}).IsSafe)
+		for _, m := range f.ListMachines() {
+			require.Equal(t, m == first, f.hasForeignRow(m, onlyShard, "a"))
+			require.Equal(t, m == leader, f.hasForeignRow(m, onlyShard, "z"))
+		}
+		f.requireObjects(second)
+	})
+}
+
+func TestCopyOfTheLeaderDoesNotDecideAMismatch(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		first, second, wiped := f.getShardMachines()
+		f.putObjects(first, 3)
+		wiped.Wipe()
+		f.writeForeignRow(first, onlyShard, first.Name, 1)
+		f.writeForeignRow(second, onlyShard, second.Name, 1)
+		f.requireBadMetadata(first, second)
+		f.startMachines(wiped)
+		f.requireNotHealed(first, scrubInterval)
+		require.True(t, f.hasForeignRow(first, onlyShard, first.Name))
+		require.True(t, f.hasForeignRow(second, onlyShard, second.Name))
+
+		// The operator decides by wiping the replica that was not copied.
+		rejected := first
+		if f.hasForeignRow(wiped, onlyShard, first.Name) {
+			rejected = second
+		}
+		rejected.Wipe()
+		f.startMachines(rejected)
+		f.requireHealed()
+	})
+}
+
+func TestComparisonUnderWritesFindsNoDifference(t *testing.T) {
+	runScenario(t, simcluster.Config{RetainedEntryCount: 4096}, func(t *testing.T, f *fixture) {
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for writer := range 16 {
+			writers.Go(func() {
+				for range 40 {
+					send(f.GetMachine(0), "PUT", formatKey(writer), makeBody(1))
+				}
+			})
+		}
+		for range 30 {
+			page, err := scrub.ComparePage(t.Context(), f.GetMachine(0).GetNode().Endpoint, f.GetMap().GetPlacement(onlyShard).ListHosts(), onlyShard, nil)
+			require.NoError(t, err)
+			require.False(t, slices.ContainsFunc(page, func(digest scrub.Digest) bool { return digest.Error != "" || digest.Hash != page[0].Hash }), page)
+		}
+	})
+}
+
+func TestRotInAMetadataFileIsFound(t *testing.T) {
+	for _, isVerified := range []bool{false, true} {
+		t.Run(fmt.Sprint("verify=", isVerified), func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				asked, target := f.GetMachine(0), f.GetMachine(1)
+				f.putObjects(asked, 3)
+				previous := target.GetNode()
+				f.addRottenTable(target)
+				if isVerified {
+					verification, err := asked.GetNode().Admin.Verify(t.Context(), &adminapi.VerifyRequest{})
+					require.NoError(t, err)
+					require.Len(t, verification.BadMetadata, 1, "%+v", verification)
+					require.Equal(t, target.Name, verification.BadMetadata[0].Node)
+				}
+				f.waitUntil("the node has restarted", scrubInterval, func() bool { return target.GetNode() != nil && target.GetNode() != previous })
+				f.startMachines(target)
+				f.requireHealed()
+			})
+		})
+	}
+}
+
+// addRottenTable damages a table that overlaps no other, so neither a query nor a compaction reads it.
+func (f *fixture) addRottenTable(m *machine) {
+	const path = "/ingested.sst"
+	store, disk, key := m.GetNode().Metadata, m.GetDisks().Metadata, []byte{0}
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(f.t, err)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), store.Options.MakeWriterOptions(0, store.TableFormat()))
+	require.NoError(f.t, errors.Join(writer.Set(key, nil), writer.Close()))
+	// The ingestion links the file, so content stays its buffer.
+	content, err := disk.UnsafeGetFileDataBuffer(path)
+	require.NoError(f.t, err)
+	require.NoError(f.t, store.Ingest(f.t.Context(), []string{path}))
+	synctest.Wait()
+	content[0] ^= 0xff
+}
+
+func TestVerifyReportsDamageThatAnotherReadMeetsFirst(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		asked, target, _ := f.getShardMachines()
+		f.putObjects(asked, blockFillingCount)
+		verification := requireAdminCall(t, asked, adminapi.StartVerify, adminapi.VerifyRequest{})
+		f.corruptAndSalvage(target, makeObjectTablePrefix(onlyShard))
+		f.requireHealed()
+		for len(verification.Pending) > 0 {
+			verification = requireAdminCall(t, asked, adminapi.ContinueVerify, *verification)
+		}
+		require.Len(t, verification.BadMetadata, 1, "%+v", verification)
+		require.Contains(t, verification.BadMetadata[0].Damage, "groups [0]")
+	})
+}
