@@ -2,6 +2,7 @@ package shard
 
 import (
 	"compress/gzip"
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -51,7 +52,7 @@ func TestEntriesOfVersion1GiveTheRowsOfTheirRelease(t *testing.T) {
 	for decoder := cbor.NewDecoder(logs); ; {
 		var entries []recordedEntry
 		err := decoder.Decode(&entries)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			break
 		}
 		require.NoError(t, err)
