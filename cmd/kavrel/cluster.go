@@ -21,6 +21,8 @@ type clusterCommands struct {
 	Export  exportCommand  `cmd:"" help:"Save the settings, placement, buckets and keys to a file."`
 	Import  importCommand  `cmd:"" help:"Restore the settings, missing buckets and selected keys from an export."`
 	Recover recoverCommand `cmd:"" help:"Make the groups that lost their majority serve again."`
+
+	ResumeOrphanDeletion resumeOrphanDeletionCommand `cmd:"" help:"Delete the unreferenced bodies that a recovery has kept."`
 }
 
 type initCommand struct {
@@ -170,16 +172,19 @@ type recoverCommand struct {
 	LostNodes []string `arg:"" optional:"" name:"lost-node" help:"The absent voters, as --dry-run lists them."`
 	DryRun    bool     `help:"Show the plan and change nothing."`
 	Recreate  bool     `help:"Create the groups without a survivor again: a shard empty, and the control group from the newest copy of the map."`
+
+	IgnoreQuarantined bool `help:"Use no quarantined replica, even if it has newer writes than every survivor."`
 }
 
 func (*recoverCommand) Help() string {
 	return formatHelp("A last resort for nodes that can never return. In each shard or control group without a majority, "+
-		"the survivor with the most advanced log becomes the only voter, and the others are rebuilt from it. Acknowledged writes may be lost.",
+		"the survivor with the most advanced log becomes the only voter, and the others are rebuilt from it. "+
+		"A quarantined replica is used if it is ahead of every survivor. Acknowledged writes may be lost.",
 		"kavrel cluster recover --dry-run", "kavrel cluster recover node1 node2")
 }
 
 func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
-	plan, err := callAdmin(ctx, &c.adminFlags, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+	plan, err := callAdmin(ctx, &c.adminFlags, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true, ShouldIgnoreQuarantined: c.IgnoreQuarantined})
 	if err != nil {
 		return err
 	}
@@ -193,7 +198,7 @@ func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
 		})
 	}
 	printRecoveryPlan(t.stderr, plan)
-	request := adminapi.RecoverRequest{LostNodes: c.LostNodes, ShouldRecreate: c.Recreate}
+	request := adminapi.RecoverRequest{LostNodes: c.LostNodes, ShouldRecreate: c.Recreate, ShouldIgnoreQuarantined: c.IgnoreQuarantined}
 	if err := plan.CheckRequest(&request); err != nil {
 		return err
 	}
@@ -211,7 +216,7 @@ func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
 
 func countShardsWithoutSurvivor(plan *adminapi.RecoveryPlan) (count int) {
 	for _, group := range plan.Groups {
-		if group.Survivor == "" && group.Group != "control" {
+		if group.Survivor == "" && group.Quarantined == nil && group.Group != "control" {
 			count++
 		}
 	}
@@ -225,8 +230,11 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 		}
 		return []any{group.Group, group.Survivor, group.LastIndex, formatCount(group.ObjectCount), formatCount(group.MissingBodies)}
 	})
+	for _, group := range plan.Groups {
+		printQuarantinedSource(output, group)
+	}
 	fmt.Fprintln(output, "\nWhat may be lost:")
-	fmt.Fprintln(output, "  - Writes and deletes after a survivor's last log index, even acknowledged ones.")
+	fmt.Fprintln(output, "  - Writes and deletes after a group's last log index, even acknowledged ones.")
 	fmt.Fprintln(output, "  - Objects with a body that no survivor has.")
 	if plan.Groups[0].Group == "control" {
 		fmt.Fprintln(output, "  - The newest changes of buckets, keys and settings. Run `kavrel cluster export` first, and import it afterwards.")
@@ -236,5 +244,27 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	}
 	if len(plan.LostNodes) > 0 {
 		fmt.Fprintf(output, "These nodes are removed permanently, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))
+	}
+}
+
+func printQuarantinedSource(output io.Writer, group adminapi.GroupRecovery) {
+	source := group.Quarantined
+	if source == nil {
+		return
+	}
+	fmt.Fprintf(output, "\nGroup %s: the quarantined replica %s on %s has the log through index %d.\n", group.Group, source.FileName, source.Node, source.LastIndex)
+	if !source.IsStateUsed {
+		fmt.Fprintf(output, "  %s takes the newer entries from it, and no other row.\n", group.Survivor)
+		return
+	}
+	fmt.Fprintf(output, "  The group starts again from its rows, which were quarantined for this cause: %s.\n", source.Cause)
+	for _, description := range source.UnreadableRanges {
+		fmt.Fprintf(output, "  UNREADABLE: %s\n", description)
+	}
+	if group.Group != "control" {
+		fmt.Fprintf(output, "  Bodies without a reference are kept until `kavrel cluster resume-orphan-deletion %s`.\n", group.Group)
+	}
+	if group.Survivor != "" {
+		fmt.Fprintf(output, "  To keep the intact but older replica on %s instead, pass --ignore-quarantined.\n", group.Survivor)
 	}
 }

@@ -39,6 +39,8 @@ type forceRequest struct {
 	Voter cluster.ReplicaID `cbor:"2,keyasint,omitempty"`
 	// Survivors are the members that Voter was chosen from.
 	Survivors []cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
+	// Source, if not nil, supplies the log of a forced voter, or the log and the state of a recreated one.
+	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
 }
 
 type checkRequest struct {
@@ -53,6 +55,8 @@ func (s *Server) registerPeerMethods() {
 	skipMethod.Handle(endpoint, s.handleSkip)
 	forceMethod.Handle(endpoint, s.handleForce)
 	recreateMethod.Handle(endpoint, s.handleRecreate)
+	listQuarantinedMethod.Handle(endpoint, s.handleListQuarantined)
+	quarantineMethod.Handle(endpoint, s.handleQuarantine)
 	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)
 	checkCopiesMethod.Handle(endpoint, s.handleCheckCopies)
 }
@@ -80,6 +84,9 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
 	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx), s.config.Repair.GetStatus()
+	if names, err := s.config.Host.ListQuarantineFiles(); err == nil {
+		report.QuarantineFileCount = len(names)
+	}
 	for _, disk := range s.config.Bodies.ListDisks() {
 		report.Disks = append(report.Disks, adminapi.DiskStatus{
 			Directory: disk.Directory, State: string(disk.State), IsInService: disk.State != chunkstore.DiskFailed, Error: disk.Error,
@@ -109,6 +116,11 @@ func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *for
 	group := s.config.Host.GetGroup(request.Group)
 	if group == nil {
 		return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, request.Group)
+	}
+	if request.Source != nil {
+		if err := group.AdoptQuarantinedLog(ctx, request.Source); err != nil {
+			return nil, err
+		}
 	}
 	if err := group.ForceMembership(ctx, request.Survivors); err != nil {
 		return nil, err

@@ -4,15 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
 )
 
@@ -20,21 +25,31 @@ const (
 	// recoveryReportTimeout is long, because a slow node must not be mistaken for a lost one.
 	recoveryReportTimeout = 10 * time.Second
 	maxConcurrentGroups   = 16
+	// restoreTimeout allows for copying the rows of several large shards on one node.
+	restoreTimeout = 20 * time.Minute
 )
 
 // Recover makes the most advanced survivor the only voter of each group that has lost its majority, and removes
 // the lost nodes. The request must name exactly those nodes, so that a script cannot split a partitioned cluster.
 // A group without a survivor is created again, if the request permits it.
+// A quarantined replica is used if its log is ahead of every survivor's.
 // The control group comes first, because it records the removals. After an error, Recover can be repeated.
 func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
 	o, err := s.observe(ctx, recoveryReportTimeout)
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := o.PlanRecovery()
+	var quarantined []multiraft.QuarantinedReplica
+	if !request.ShouldIgnoreQuarantined {
+		if quarantined, err = s.fetchQuarantinedReplicas(ctx, o); err != nil {
+			return nil, err
+		}
+	}
+	recovery, err := o.PlanRecovery(quarantined...)
 	if err != nil {
 		return nil, err
 	}
+	recovery.IgnoresQuarantined = request.ShouldIgnoreQuarantined
 	if request.IsDryRun || len(recovery.Groups) == 0 {
 		return &recovery.RecoveryPlan, nil
 	}
@@ -61,14 +76,20 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 
 // recoverGroup does nothing for a group that recovery does not name.
 func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, group cluster.GroupID) error {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	request := &forceRequest{Group: group, Survivors: recovery.AnsweringMembers[group], Source: recovery.Sources[group]}
+	timeout := operationTimeout
+	if request.Source != nil {
+		timeout = restoreTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if voter, isNew := recovery.NewVoters[group]; isNew {
-		if _, err := recreateMethod.Call(ctx, s.config.Endpoint, voter.Node(), &forceRequest{Group: group, Voter: voter}); err != nil {
+		request.Voter = voter
+		if _, err := recreateMethod.Call(ctx, s.config.Endpoint, voter.Node(), request); err != nil {
 			return fmt.Errorf("recreate group %s: %w", group, err)
 		}
 	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
-		request := &forceRequest{Group: group, Voter: survivor, Survivors: recovery.AnsweringMembers[group]}
+		request.Voter = survivor
 		if _, err := forceMethod.Call(ctx, s.config.Endpoint, survivor.Node(), request); err != nil {
 			return fmt.Errorf("force the membership of group %s: %w", group, err)
 		}
@@ -77,23 +98,34 @@ func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, gr
 	return nil
 }
 
-// handleRecreate starts a group without state, with this node as its only voter. A control leader without state
-// commits its node's map. The placement is reset from here, because no other node can find that leader.
+// handleRecreate starts a group, empty or from request.Source, with this node as its only voter. A control leader
+// without state commits its node's map.
+// The placement is reset from here, because no other node can find that leader.
 func (s *Server) handleRecreate(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
 	if s.config.Host == nil {
 		return nil, errStoresNothing
 	}
-	if existing := s.config.Host.GetGroup(request.Group); existing != nil && existing.GetStatus().Membership.Generation > 0 {
+	if existing := s.config.Host.GetGroup(request.Group); existing != nil && existing.GetStatus().Membership.Generation > 0 &&
+		!slices.Contains(request.Survivors, existing.GetStatus().ID) {
 		return nil, fmt.Errorf("%s has a replica with data; repeat the command with --dry-run", s.config.Name)
 	}
 	membership := cluster.Membership{Generation: request.Voter.Generation(), Voters: []cluster.ReplicaID{request.Voter}}
-	if err := s.config.Host.Bootstrap(request.Group, membership, nil); err != nil {
+	var err error
+	if request.Source != nil {
+		err = s.restoreQuarantinedReplica(ctx, request, membership)
+	} else {
+		// An interrupted restoration may have left rows.
+		err = s.config.Host.Bootstrap(request.Group, membership, func(batch *pebble.Batch) error {
+			return metastore.DeletePrefix(batch, metastore.SpaceState.MakeGroupKey(request.Group))
+		})
+	}
+	if err != nil {
 		return nil, err
 	}
 	if created := s.config.Host.GetGroup(request.Group); created == nil || created.GetStatus().ID != request.Voter {
 		return nil, fmt.Errorf("%s has had a later replica than %s", s.config.Name, request.Voter)
 	}
-	s.config.Logger.Warn("recreated a group that had no survivor", "group", request.Group.String())
+	s.config.Logger.Warn("recreated a group", "group", request.Group.String(), "is_from_quarantine", request.Source != nil)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	return &peer.Empty{}, s.resetPlacement(ctx, request.Group, request.Voter.Node())

@@ -52,6 +52,7 @@ func (s *Server) buildRoutes() http.Handler {
 	addRoute(r, adminapi.InitCluster, s.InitCluster, kindLongChange)
 	addRoute(r, adminapi.Export, s.Export, kindRead)
 	addRoute(r, adminapi.Import, s.Import, kindChange)
+	addRoute(r, adminapi.ResumeOrphanDeletion, s.ResumeOrphanDeletion, kindChange)
 	addRoute(r, adminapi.Recover, s.Recover, kindLongChange)
 	addRoute(r, adminapi.StartVerify, s.StartVerify, kindRead)
 	addRoute(r, adminapi.ContinueVerify, s.ContinueVerify, kindLongRead)

@@ -136,6 +136,9 @@ type Placement struct {
 	// SourceNodes were the voters when the placement was last settled. It is empty once it is settled again.
 	SourceNodes []NodeID   `cbor:"5,keyasint,omitempty"`
 	Reason      MoveReason `cbor:"6,keyasint,omitempty"`
+	// IsOrphanDeletionSuspended makes every node keep the shard's unreferenced bodies, because a recovery may have lost
+	// their rows. A change of it increases Version.
+	IsOrphanDeletionSuspended bool `cbor:"7,keyasint,omitempty"`
 }
 
 // IsSettled reports whether the group's membership is known to match Nodes.
@@ -176,7 +179,7 @@ func (p *Placement) Retarget(nodes []NodeID, reason MoveReason) *Placement {
 
 // Settle returns p without the record of its move.
 func (p *Placement) Settle() *Placement {
-	return &Placement{Version: p.Version, Nodes: p.Nodes, StartPosition: p.StartPosition}
+	return &Placement{Version: p.Version, Nodes: p.Nodes, StartPosition: p.StartPosition, IsOrphanDeletionSuspended: p.IsOrphanDeletionSuspended}
 }
 
 // IteratePlacements yields the placement of the control group and then that of each shard.

@@ -101,11 +101,6 @@ func NewAgent(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the cluster map: %w", err)
 	}
-	if m == nil {
-		if m, err = a.restoreMap(); err != nil {
-			return nil, fmt.Errorf("restore the cluster map: %w", err)
-		}
-	}
 	if m != nil {
 		if refused := checkAdmission(m, &a.self, true); refused != nil {
 			return nil, refused
@@ -114,16 +109,6 @@ func NewAgent(config Config) (*Agent, error) {
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	return a, nil
-}
-
-// restoreMap persists and returns the map of the node's control replica, if it has one. After a salvage that lost the
-// node's own copy, no seed may be able to supply it.
-func (a *Agent) restoreMap() (*cluster.Map, error) {
-	m, err := readMap(a.config.Metadata, makeReplicatedMapPrefix())
-	if err != nil || m == nil {
-		return nil, err
-	}
-	return m, a.persist(newFullDelta(m))
 }
 
 // NewStateMachine returns a state machine for this node's replica of cluster.ControlGroup.

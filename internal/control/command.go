@@ -36,7 +36,9 @@ type command struct {
 	SetSettings     *settingsChange    `cbor:"19,keyasint,omitempty"`
 	RaiseVersion    *uint32            `cbor:"20,keyasint,omitempty"`
 	Import          *cluster.Map       `cbor:"21,keyasint,omitempty"`
-	RecordCall      *CallResult        `cbor:"61,keyasint,omitzero"`
+
+	SetOrphanDeletion *orphanDeletionChange `cbor:"40,keyasint,omitempty"`
+	RecordCall        *CallResult           `cbor:"61,keyasint,omitzero"`
 }
 
 // registration adds a node or updates what it says about itself.
@@ -124,6 +126,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).setSettings, c.SetSettings)
 	case c.RaiseVersion != nil:
 		return bindAction((*update).raiseVersion, *c.RaiseVersion)
+	case c.SetOrphanDeletion != nil:
+		return bindAction((*update).setOrphanDeletion, c.SetOrphanDeletion)
 	case c.Import != nil:
 		return bindAction((*update).importMap, c.Import)
 	case c.RecordCall != nil:

@@ -94,3 +94,18 @@ func readRecords[Key comparable, Record any](reader pebble.Reader, prefix []byte
 	}
 	return errors.Join(err, iterator.Close())
 }
+
+// RestoreLocalMap replaces the node's copy of the map with that of its control replica, if it has one.
+// It is for a salvage that has lost the copy, because no seed may be able to supply another.
+func RestoreLocalMap(store *metastore.Store) error {
+	m, err := readMap(store, makeReplicatedMapPrefix())
+	if err != nil || m == nil {
+		return err
+	}
+	batch := store.NewBatch()
+	defer batch.Close()
+	if err := writeDelta(batch, makeLocalMapPrefix(), newFullDelta(m)); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}

@@ -121,6 +121,7 @@ func Open(config Config) (*Host, error) {
 	config.Endpoint.Receive(raftMethod, h.receiveMessage)
 	config.Endpoint.OnDisconnect(h.handleDisconnect)
 	probeMethod.Handle(config.Endpoint, h.handleProbe)
+	quarantinedLogMethod.Handle(config.Endpoint, h.handleQuarantinedLog)
 	snapshotMethod.HandleWithBodies(config.Endpoint, h.handleSnapshotPage)
 	h.tasks.Go(func() { h.writer.run(h.ctx) })
 	h.tasks.Go(h.runTicker)

@@ -14,6 +14,9 @@ import (
 	"github.com/kavrel/kavrel/internal/codec"
 )
 
+// skippedTermCount takes a recovery past the terms in which the lost replicas may have led.
+const skippedTermCount = 1 << 16
+
 // membershipChange is the context of a configuration entry. Apply derives Raft's changes from Next alone.
 type membershipChange struct {
 	ProposalID uint64             `cbor:"1,keyasint,omitempty"`
@@ -65,8 +68,6 @@ func (g *Group) forceMembership(survivors []cluster.ReplicaID) error {
 	if !g.waitForWrites() {
 		return ErrStopped
 	}
-	// The term skips those in which the lost replicas may have led.
-	const skippedTermCount = 1 << 16
 	state := &g.storage.state
 	entry.Term, entry.Index = new(state.Term+skippedTermCount), new(state.Last.Index+1)
 	g.storage.append([]*raftpb.Entry{entry})
@@ -135,7 +136,10 @@ func (g *Group) applyMembershipEntry(batch *pebble.Batch, data []byte) error {
 	}
 	// Raft may build a snapshot message while it switches, but the sender replaces that message's metadata.
 	for _, step := range listRaftSteps(g.storage.membership, change.Next) {
-		g.raft.ApplyConfChange(step)
+		// replayEntries has no Raft node.
+		if g.raft != nil {
+			g.raft.ApplyConfChange(step)
+		}
 	}
 	g.storage.membership = change.Next
 	return setRow(batch, g.id, rowMembership, change.Next)

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/scrub"
@@ -76,12 +79,18 @@ func (n *Node) copyIntactState(destination *metastore.Store) error {
 	if err != nil {
 		return err
 	}
-	groups, err := multiraft.QuarantineDamagedReplicas(destination, id, result)
-	err = errors.Join(err, scrub.RecordSalvage(destination, groups))
 	spaces := listInvalidSpaces(result.Unreadable)
 	for _, space := range spaces {
 		err = errors.Join(err, metastore.DeletePrefix(destination, []byte{byte(space)}))
 	}
+	if slices.Contains(spaces, metastore.SpaceControl) && len(result.Unreadable.Intersect(metastore.SpaceState.MakeGroupKey(cluster.ControlGroup))) == 0 {
+		err = errors.Join(err, control.RestoreLocalMap(destination))
+	}
+	if err != nil {
+		return err
+	}
+	groups, err := multiraft.QuarantineDamagedReplicas(destination, id, result)
+	err = errors.Join(err, scrub.RecordSalvage(destination, groups))
 	if err != nil {
 		return err
 	}

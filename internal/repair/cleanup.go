@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -60,14 +61,14 @@ func (s *Service) listShardsWithRows() (shards []cluster.GroupID, err error) {
 }
 
 // isHeldElsewhere reports whether the control log has recorded the shard as settled, and so complete,
-// on other nodes that are all in service.
+// on other nodes that are all in service. A move copies no orphans, so that is never so while they are kept.
 func (s *Service) isHeldElsewhere(shardID cluster.GroupID) bool {
 	self, clusterMap := s.config.Endpoint.Node(), s.config.Maps.GetMap()
 	if clusterMap == nil || clusterMap.Nodes[self] == nil {
 		return false
 	}
 	placement := clusterMap.GetPlacement(shardID)
-	return placement != nil && placement.IsSettled() && !slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool {
+	return placement != nil && placement.IsSettled() && !placement.IsOrphanDeletionSuspended && !slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool {
 		record := clusterMap.Nodes[node]
 		return node == self || record == nil || record.IsDown || record.State == cluster.NodeLost || record.State == cluster.NodeGone
 	})
@@ -105,4 +106,15 @@ func (s *Service) listBodies(shardID cluster.GroupID, after chunk.ID) (ids []chu
 		ids = append(ids, bodies.getID())
 	}
 	return ids, errors.Join(view.getError(), view.close())
+}
+
+// mayDeleteOrphans is called by the replica's worker, whose context is ctx, after it has found orphans.
+// The node's map must not be older than the replica's membership, or it could predate a suspension.
+func (s *Service) mayDeleteOrphans(ctx context.Context, shardID cluster.GroupID) bool {
+	group, clusterMap := s.host.GetGroup(shardID), s.config.Maps.GetMap()
+	if group == nil || clusterMap == nil || ctx.Err() != nil {
+		return false
+	}
+	placement := clusterMap.GetPlacement(shardID)
+	return placement != nil && !placement.IsOrphanDeletionSuspended && placement.Version >= group.GetStatus().Membership.PlacementVersion
 }

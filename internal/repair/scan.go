@@ -107,7 +107,7 @@ func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after c
 	if err = errors.Join(err, view.getError()); err != nil {
 		return last, false, err
 	}
-	if len(orphans) > 0 {
+	if len(orphans) > 0 && s.mayDeleteOrphans(ctx, shardID) {
 		s.metrics.orphans.Add(float64(len(orphans)))
 		err = s.bodies.DeleteNow(ctx, shardID, orphans...)
 	}

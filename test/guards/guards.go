@@ -16,6 +16,7 @@ func listGuards() []guard {
 		listClockGuards(),
 		listElectionGuards(),
 		listMembershipGuards(),
+		listQuarantineGuards(),
 		listReadGuards(),
 		listRepairGuards(),
 		listSettingGuards(),

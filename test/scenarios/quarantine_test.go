@@ -17,6 +17,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -101,6 +102,34 @@ func TestBadBlockCostsOnlyTheReplicaWhoseRowsItHolds(t *testing.T) {
 	})
 }
 
+func TestBadBlockThatApplyReadsDoesNotEndTheProcess(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, target, _ := f.getShardMachines()
+		f.putObjects(leader, blockFillingCount)
+		f.corruptBlock(target, makeObjectTablePrefix(onlyShard))
+		f.startMachines(target)
+		f.putObjects(leader, blockFillingCount)
+		time.Sleep(time.Second)
+		require.NoError(t, target.GetExitError())
+		require.Equal(t, []cluster.GroupID{onlyShard}, f.listQuarantinedGroups(target))
+		f.requireHealed()
+	})
+}
+
+func TestQuarantinedLeaderIsRebuilt(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		for _, group := range []cluster.GroupID{onlyShard, cluster.ControlGroup} {
+			leader := f.waitForLeader(group)
+			f.putObjects(leader, 5)
+			require.NoError(t, leader.GetNode().Host.QuarantineReplica(group, disktest.ErrInjected))
+			require.Zero(t, leader.GetNode().Host.GetGroup(group).GetStatus().AppliedIndex)
+			require.Contains(t, f.listQuarantinedGroups(leader), group)
+			f.putNewObjects(leader, 5)
+			f.requireHealed()
+		}
+	})
+}
+
 func TestBadBlockInAnyKeySpaceKeepsTheNodeAndItsBodies(t *testing.T) {
 	for _, space := range []metastore.Space{
 		metastore.SpaceBodyIndex, metastore.SpaceControl, metastore.SpaceDisk, metastore.SpaceGroup, metastore.SpaceLog, metastore.SpaceNode,
@@ -141,6 +170,9 @@ func TestQuarantinedReplicaElectsNoLeaderThatLacksItsEntries(t *testing.T) {
 				f.startMachines(lagging, leader)
 				time.Sleep(time.Minute)
 				f.requireUnavailable("new0", lagging, target)
+
+				f.recoverLostMajority(lagging)
+				f.requireHealed()
 			})
 		})
 	}
@@ -152,11 +184,10 @@ func TestBadBlockAndAWipedNodeCostOnlyOneGroupItsMajority(t *testing.T) {
 		others := excludeMachines(f.ListMachines(), target)
 		f.putObjects(target, 3*blockFillingCount)
 		f.requireHealed()
-		f.corruptBlock(target, makeObjectTablePrefix(1))
 		others[0].Wipe()
-		f.startMachines(target, others[0])
+		f.corruptAndSalvage(target, makeObjectTablePrefix(1))
+		f.startMachines(others[0])
 		time.Sleep(2 * time.Minute)
-		f.client.Close()
 		status := requireAdminCall(t, target, adminapi.GetStatus, adminapi.Empty{})
 		require.Equal(t, adminapi.HealthHealed, status.Control.Health)
 		require.Equal(t, map[adminapi.Health]int{adminapi.HealthHealed: 2, adminapi.HealthUnavailable: 1}, status.ShardCounts)
@@ -210,4 +241,107 @@ func TestSalvageResumesAfterAPowerLoss(t *testing.T) {
 		f.startMachines(leader, other)
 		f.requireHealed()
 	})
+}
+
+// quarantineOnlyCurrentReplica leaves new objects in a quarantined replica whose log does not reach back to that of lagging.
+func (f *fixture) quarantineOnlyCurrentReplica(prefix []byte) (target, lagging *machine) {
+	leader, target, lagging := f.getShardMachines()
+	f.putObjects(leader, 2*blockFillingCount)
+	lagging.Kill()
+	f.putNewObjects(leader, 60)
+	f.putObject(leader, "large", 40*objectSize)
+	f.corruptBlock(target, prefix)
+	f.flagCorruption(target)
+	leader.Wipe()
+	f.startMachines(target, lagging, leader)
+	time.Sleep(time.Minute)
+	return target, lagging
+}
+
+func TestRecoveryFromQuarantinedStateReportsLostRowsAndKeepsTheirBodies(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		target, lagging := f.quarantineOnlyCurrentReplica(makeObjectTablePrefix(onlyShard))
+		plan := requireAdminCall(t, lagging, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true, ShouldIgnoreQuarantined: true})
+		require.Nil(t, plan.Groups[0].Quarantined)
+		source := requireAdminCall(t, lagging, adminapi.Recover, adminapi.RecoverRequest{}).Groups[0].Quarantined
+		require.Equal(t, target.Name, source.Node)
+		require.Len(t, source.UnreadableRanges, 1)
+		var after, before string
+		_, err := fmt.Sscanf(source.UnreadableRanges[0], "from objects at %q to objects at %q", &after, &before)
+		require.NoError(t, err, source.UnreadableRanges[0])
+		var objectCount int64
+		for key := range f.objects {
+			if name := bucketName + "/" + key; after < name && name < before {
+				f.objects[key] = nil
+			} else {
+				objectCount++
+			}
+		}
+		require.Greater(t, objectCount, int64(2*blockFillingCount))
+		f.requireHealed()
+		require.Equal(t, objectCount, requireAdminCall(t, target, adminapi.GetStatus, adminapi.Empty{}).ObjectCount)
+		require.Equal(t, []cluster.GroupID{onlyShard}, f.listQuarantinedGroups(lagging))
+	})
+}
+
+func TestRecoveryFromQuarantinedStateRebuildsChunkRows(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		target, _ := f.quarantineOnlyCurrentReplica(shard.MakeChunkTablePrefix(onlyShard))
+		f.recoverLostMajority(target)
+		f.requireHealed()
+		target.Wipe()
+		f.startMachines(target)
+		f.requireHealed()
+	})
+}
+
+func TestOrphanDeletionStaysSuspendedOnLaterReplicasUntilItIsResumed(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		target, lagging := f.quarantineOnlyCurrentReplica(shard.MakeChunkTablePrefix(onlyShard))
+		f.recoverLostMajority(target)
+		f.requireHealed()
+		holders := f.ListMachines()
+		f.storeBody("orphan", makeBody(objectSize), holders...)
+		bodyCount := len(f.listChunks(target)) + 1
+		f.closeOpenEpochs()
+		f.startMachines(f.AddMachine())
+		time.Sleep(time.Minute)
+		requireAdminCall(t, lagging, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: target.Name, IsSet: true})
+		time.Sleep(10 * time.Minute)
+		require.Nil(t, target.GetNode().Host.GetGroup(onlyShard))
+		for _, m := range holders {
+			require.Len(t, f.listBodies(m), bodyCount, "bodies on %s", m)
+		}
+		isSuspended := hasProblem("orphan_deletion_suspended")
+		status := requireAdminCall(t, lagging, adminapi.GetStatus, adminapi.Empty{})
+		require.True(t, isSuspended(status) && hasProblem("metadata_quarantined")(status))
+
+		_, err := simcluster.CallAdmin(t.Context(), lagging, adminapi.ResumeOrphanDeletion, &adminapi.ShardsRequest{Shards: []uint32{0, 1}})
+		require.ErrorContains(t, err, "from 0 to 0")
+		requireAdminCall(t, lagging, adminapi.ResumeOrphanDeletion, adminapi.ShardsRequest{Shards: []uint32{0}})
+		time.Sleep(3 * time.Minute)
+		require.False(t, isSuspended(requireAdminCall(t, lagging, adminapi.GetStatus, adminapi.Empty{})))
+		require.Len(t, f.listBodies(lagging), bodyCount-1)
+		require.Empty(t, f.listBodies(target))
+		f.requireHealed()
+	})
+}
+
+func TestSingleNodeRecoversFromItsQuarantinedReplicas(t *testing.T) {
+	for name, prefix := range map[string][]byte{
+		"log": metastore.SpaceLog.MakeGroupKey(onlyShard), "raft rows": metastore.SpaceGroup.MakeGroupKey(onlyShard),
+		"counters": metastore.SpaceState.MakeGroupKey(onlyShard, 's'), "identity": {byte(metastore.SpaceNode)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{NodeCount: 1, RetainedEntryCount: 200}, func(t *testing.T, f *fixture) {
+				m := f.GetMachine(0)
+				f.closeOpenEpochs()
+				f.putObjects(m, 2*blockFillingCount)
+				f.corruptAndSalvage(m, prefix)
+				f.recoverLostMajority(m)
+				f.putNewObjects(m, 3)
+				f.requireHealed()
+			})
+		})
+	}
 }

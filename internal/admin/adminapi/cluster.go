@@ -60,6 +60,13 @@ type RecoverRequest struct {
 	IsDryRun  bool     `json:"dry_run"`
 	// ShouldRecreate permits a plan that has groups without a survivor.
 	ShouldRecreate bool `json:"recreate"`
+	// ShouldIgnoreQuarantined makes the plan use running replicas only.
+	ShouldIgnoreQuarantined bool `json:"ignore_quarantined,omitempty"`
+}
+
+// ShardsRequest names shards by their numbers.
+type ShardsRequest struct {
+	Shards []uint32 `json:"shards"`
 }
 
 // RecoveryPlan says how the groups without an answering majority are made to serve again.
@@ -67,6 +74,8 @@ type RecoveryPlan struct {
 	// LostNodes are the absent voters of those groups that are not known to be wiped. Recovery removes them permanently.
 	LostNodes []string        `json:"lost_nodes"`
 	Groups    []GroupRecovery `json:"groups"`
+	// IgnoresQuarantined repeats RecoverRequest.ShouldIgnoreQuarantined.
+	IgnoresQuarantined bool `json:"ignore_quarantined,omitempty"`
 }
 
 // FormatCommand returns the command that executes the plan.
@@ -74,6 +83,9 @@ func (p *RecoveryPlan) FormatCommand() string {
 	words := append([]string{"kavrel cluster recover"}, p.LostNodes...)
 	if p.hasGroupWithoutSurvivor() {
 		words = append(words, "--recreate")
+	}
+	if p.IgnoresQuarantined {
+		words = append(words, "--ignore-quarantined")
 	}
 	return strings.Join(words, " ")
 }
@@ -112,6 +124,20 @@ type GroupRecovery struct {
 	ObjectCount int64  `json:"object_count"`
 	// MissingBodies are lost too, unless another answering member has them.
 	MissingBodies int64 `json:"missing_bodies"`
+	// Quarantined is a quarantined replica that is ahead of Survivor.
+	Quarantined *QuarantinedSource `json:"quarantined,omitempty"`
+}
+
+// QuarantinedSource is a quarantined replica from which a recovery takes the log through LastIndex.
+type QuarantinedSource struct {
+	Node      string `json:"node"`
+	FileName  string `json:"file_name"`
+	LastIndex uint64 `json:"last_index"`
+	// IsStateUsed means that the log continues no survivor's, so the group is recreated on Node with the quarantined
+	// state. Only then are Cause and UnreadableRanges set.
+	IsStateUsed      bool     `json:"state_used"`
+	Cause            string   `json:"cause,omitempty"`
+	UnreadableRanges []string `json:"unreadable_ranges,omitempty"`
 }
 
 // NodeRequest names a node.

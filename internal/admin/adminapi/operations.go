@@ -19,6 +19,8 @@ var (
 	Import      = Operation[ImportRequest, ImportResult]{PathPrefix + "cluster/import"}
 	Recover     = Operation[RecoverRequest, RecoveryPlan]{PathPrefix + "cluster/recover"}
 
+	ResumeOrphanDeletion = Operation[ShardsRequest, Empty]{PathPrefix + "cluster/resume-orphan-deletion"}
+
 	StartVerify    = Operation[VerifyRequest, Verification]{PathPrefix + "verify/start"}
 	ContinueVerify = Operation[Verification, Verification]{PathPrefix + "verify/continue"}
 

@@ -7,6 +7,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/replica"
 )
 
 // CheckStop says whether every group with a member on nodes keeps a majority of complete voters without them.
@@ -28,21 +30,24 @@ type Recovery struct {
 	adminapi.RecoveryPlan
 	// LostNodeIDs are the IDs of LostNodes.
 	LostNodeIDs []cluster.NodeID
-	// Survivors has the new only voter of each group that has an answering member.
+	// Survivors has the new only voter of each group that continues from the state of an answering member.
 	Survivors map[cluster.GroupID]cluster.ReplicaID
-	// AnsweringMembers has the members that each of Survivors was chosen from.
+	// AnsweringMembers has the members of each group that have state.
 	AnsweringMembers map[cluster.GroupID][]cluster.ReplicaID
 	// NewVoters has the only voter of each other group, which does not exist yet.
 	NewVoters map[cluster.GroupID]cluster.ReplicaID
+	// Sources has the quarantined replicas that supply the log of one of Survivors, or all rows of one of NewVoters.
+	Sources map[cluster.GroupID]*multiraft.QuarantinedReplica
 }
 
 // PlanRecovery omits a group whose answering voters form a majority, even if it has no leader right now.
-func (o *Observation) PlanRecovery() (*Recovery, error) {
+func (o *Observation) PlanRecovery(quarantined ...multiraft.QuarantinedReplica) (*Recovery, error) {
 	recovery := &Recovery{
 		RecoveryPlan:     adminapi.RecoveryPlan{LostNodes: []string{}, Groups: []adminapi.GroupRecovery{}},
 		Survivors:        map[cluster.GroupID]cluster.ReplicaID{},
 		AnsweringMembers: map[cluster.GroupID][]cluster.ReplicaID{},
 		NewVoters:        map[cluster.GroupID]cluster.ReplicaID{},
+		Sources:          map[cluster.GroupID]*multiraft.QuarantinedReplica{},
 	}
 	newHosts := o.listNewHosts()
 	for _, group := range o.ListGroups() {
@@ -56,26 +61,17 @@ func (o *Observation) PlanRecovery() (*Recovery, error) {
 					o.getName(survivor.Node()), group.ID)
 			}
 		}
-		row := adminapi.GroupRecovery{Group: group.ID.String()}
+		if err := recovery.addGroup(group, survivors, newHosts, quarantined); err != nil {
+			return nil, err
+		}
 		var voterNodes []cluster.NodeID
 		for _, voter := range slices.Concat(group.Membership.Voters, group.Membership.OutgoingVoters) {
 			voterNodes = append(voterNodes, voter.Node())
 		}
 		if len(survivors) == 0 {
-			voter, err := group.chooseNewVoter(newHosts)
-			if err != nil {
-				return nil, err
-			}
-			row.RecreatedOn, recovery.NewVoters[group.ID] = o.getName(voter.Node()), voter
 			// Without a report, any host of the placement may have become a voter.
 			voterNodes = append(voterNodes, group.Placement.ListHosts()...)
-		} else {
-			best := group.GetReport(slices.MaxFunc(survivors, group.compareSurvivors))
-			row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
-			row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
-			recovery.Survivors[group.ID], recovery.AnsweringMembers[group.ID] = best.ID, survivors
 		}
-		recovery.Groups = append(recovery.Groups, row)
 		for _, node := range voterNodes {
 			if o.Reports[node] == nil && !o.IsGone(node) && !slices.Contains(recovery.LostNodeIDs, node) {
 				recovery.LostNodeIDs = append(recovery.LostNodeIDs, node)
@@ -85,6 +81,38 @@ func (o *Observation) PlanRecovery() (*Recovery, error) {
 	}
 	slices.Sort(recovery.LostNodes)
 	return recovery, nil
+}
+
+// addGroup chooses the only voter of group. The most advanced log wins, and a survivor's state is preferred to a
+// quarantined one if that log continues it.
+func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHosts []cluster.NodeID, quarantined []multiraft.QuarantinedReplica) error {
+	o, row := group.observation, adminapi.GroupRecovery{Group: group.ID.String()}
+	var best *replica.Report
+	if len(survivors) > 0 {
+		best = group.GetReport(slices.MaxFunc(survivors, group.compareSurvivors))
+		row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
+		row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
+		r.AnsweringMembers[group.ID] = survivors
+	}
+	if source := group.chooseQuarantinedReplica(quarantined, best); source != nil {
+		r.Sources[group.ID] = source
+		row.Quarantined = &adminapi.QuarantinedSource{Node: o.getName(source.Node), FileName: source.FileName, LastIndex: source.Last.Index}
+		if !continuesLog(source, best) {
+			row.Quarantined.IsStateUsed, row.Quarantined.UnreadableRanges = true, o.describeUnreadableRanges(source)
+			row.Quarantined.Cause, best, newHosts = source.Cause, nil, []cluster.NodeID{source.Node}
+		}
+	}
+	if best != nil {
+		r.Survivors[group.ID] = best.ID
+	} else {
+		voter, err := group.chooseNewVoter(newHosts, r.Sources[group.ID])
+		if err != nil {
+			return err
+		}
+		row.RecreatedOn, r.NewVoters[group.ID] = o.getName(voter.Node()), voter
+	}
+	r.Groups = append(r.Groups, row)
+	return nil
 }
 
 // compareSurvivors ranks by the log as an election does, and then by the number of bodies present.
@@ -108,14 +136,18 @@ func (o *Observation) listNewHosts() (nodes []cluster.NodeID) {
 
 // chooseNewVoter returns the replica with which a group without a survivor starts again. Its generation exceeds
 // all that the group has had, so gateways adopt its membership and any former member that returns is destroyed.
-func (g *Group) chooseNewVoter(hosts []cluster.NodeID) (cluster.ReplicaID, error) {
+func (g *Group) chooseNewVoter(hosts []cluster.NodeID, source *multiraft.QuarantinedReplica) (cluster.ReplicaID, error) {
 	// One placement version causes far fewer membership changes than this, forced ones included.
 	const generationsPerPlacement = 256
 	if len(hosts) == 0 {
 		return 0, fmt.Errorf("no storage node answers, so group %s cannot be recreated; create a new cluster and import an export", g.ID)
 	}
+	knownGeneration := g.Membership.Generation
+	if source != nil {
+		knownGeneration = max(knownGeneration, source.Membership.Generation)
+	}
 	// Recovery of the control group adds to the upper half of a placement version only.
-	generation := max(uint64(uint32(g.Placement.Version)), uint64(g.Membership.Generation/generationsPerPlacement)) + 1
+	generation := max(uint64(uint32(g.Placement.Version)), uint64(knownGeneration/generationsPerPlacement)) + 1
 	if generation *= generationsPerPlacement; generation > cluster.MaxGeneration/2 {
 		return 0, fmt.Errorf("group %s would need generation %d, expected at most %d", g.ID, generation, cluster.MaxGeneration/2)
 	}

@@ -27,6 +27,8 @@ type NodeReport struct {
 	MetadataVolume *adminapi.MetadataVolume `cbor:"20,keyasint,omitempty"`
 	// LatestSalvage changes whenever the node has replaced damaged metadata.
 	LatestSalvage string `cbor:"15,keyasint,omitempty"`
+	// QuarantineFileCount is the number of quarantined replicas whose rows the node keeps.
+	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
 }
 
 // Observation is one round of reports.

@@ -83,6 +83,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addClockProblems(list)
 	o.addRepairProblems(list, status, groups)
 	o.addPlacementProblems(list, groups[1:])
+	o.addQuarantineProblems(list)
 	return list.finish()
 }
 

@@ -1,0 +1,21 @@
+package main
+
+func listQuarantineGuards() []guard {
+	const cleanupPath = "internal/repair/cleanup.go"
+	suspension := nameScenario("TestOrphanDeletionStaysSuspendedOnLaterReplicasUntilItIsResumed")
+	return []guard{
+		{"I6", "a quarantined replica counts as rolled back",
+			"internal/multiraft/quarantine.go", "checkRow{IsRolledBack: true}", "checkRow{}",
+			nameScenario("TestQuarantinedReplicaElectsNoLeaderThatLacksItsEntries/state")},
+		{"I6", "a replica whose Raft rows were unreadable counts as rolled back",
+			"internal/multiraft/lifecycle.go", "h.hasLostReplicas && ", "false && ",
+			nameScenario("TestQuarantinedReplicaElectsNoLeaderThatLacksItsEntries/raft_rows")},
+		{"I3", "a body index with unreadable rows is rebuilt",
+			"internal/node/salvage.go", "unreadable.OverlapsSpace(metastore.SpaceBodyIndex, metastore.SpaceDisk)", "false",
+			nameScenario("TestBadBlockInAnyKeySpaceKeepsTheNodeAndItsBodies/b")},
+		{"I5", "a shard that was restored from quarantine keeps its orphans",
+			cleanupPath, "placement != nil && !placement.IsOrphanDeletionSuspended", "placement != nil", suspension},
+		{"I5", "such a shard also keeps the orphans on its former nodes",
+			cleanupPath, "placement.IsSettled() && !placement.IsOrphanDeletionSuspended", "placement.IsSettled()", suspension},
+	}
+}
