@@ -20,6 +20,9 @@ const (
 	pauseFactor            = 50
 )
 
+// ErrDiverged is the cause with which a replica is quarantined.
+var ErrDiverged = errors.New("the state differed from that of the majority")
+
 // verdict is the result of comparing a replica's whole state with those of the other voters.
 type verdict uint8
 
@@ -62,7 +65,7 @@ func (s *Service) resolveMismatch(ctx context.Context, group *multiraft.Group) e
 		return errors.Join(errors.New("no majority of the voters has equal states"), err)
 	}
 	if outcome == verdictRefuted {
-		cause := fmt.Errorf("its state has differed from that of the majority since index %d or earlier", mismatch.FirstIndex)
+		cause := fmt.Errorf("%w, first at index %d", ErrDiverged, mismatch.FirstIndex)
 		if err := s.config.Host.QuarantineReplica(group.ID(), cause); err != nil {
 			return err
 		}

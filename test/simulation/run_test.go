@@ -125,6 +125,7 @@ func (r *run) execute() (operations history.History) {
 		r.requireSuccess("collect garbage", invariants.waitForCollection())
 	}
 	r.requireSuccess("verify", r.verifyCopies())
+	r.requireSuccess("compare replicas", r.checkNoReplicaDiverged())
 	for _, recorder := range r.recorders {
 		r.requireSuccess("read back", recorder.ReadBack(r.ctx))
 		operations = append(operations, recorder.GetHistory()...)
