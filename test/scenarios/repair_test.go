@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/replica"
@@ -302,8 +303,14 @@ func TestVerifyFollowsAMovedReplicaButNotAnAbsentOne(t *testing.T) {
 			verification = requireAdminCall(t, leader, adminapi.ContinueVerify, *verification)
 		}
 		require.EqualValues(t, 2*keyCount, verification.CopyCount)
-		require.Len(t, verification.Failed, 1)
-		require.Equal(t, stopped.Name, verification.Failed[0].Node)
+		var shardKinds []adminapi.VerifyKind
+		for _, failed := range verification.Failed {
+			require.Equal(t, stopped.Name, failed.Node)
+			if cluster.GroupID(failed.Shard) == onlyShard {
+				shardKinds = append(shardKinds, failed.Kind)
+			}
+		}
+		require.ElementsMatch(t, []adminapi.VerifyKind{adminapi.VerifyBodies, adminapi.VerifyFiles, adminapi.VerifyState}, shardKinds)
 		f.startMachines(stopped)
 	})
 }
