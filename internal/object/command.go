@@ -79,6 +79,7 @@ type Command struct {
 	CollectGarbage *CollectGarbage `cbor:"22,keyasint,omitempty"`
 	ExpireAttempts *ExpireAttempts `cbor:"23,keyasint,omitempty"`
 	Expire         *Expire         `cbor:"24,keyasint,omitempty"`
+	CountUsage     *CountUsage     `cbor:"70,keyasint,omitzero"`
 }
 
 // SetBucket makes the command carry the settings of bucket that a shard applies.

@@ -10,6 +10,9 @@ type AdvanceEpoch struct {
 // CollectGarbage removes a bounded number of the chunk references whose retention has ended.
 type CollectGarbage struct{}
 
+// CountUsage adds a bounded number of uncounted versions to the usage of their buckets. It needs cluster.Version2.
+type CountUsage struct{}
+
 // ExpireAttempts releases those of Attempts that are still idle.
 type ExpireAttempts struct {
 	Attempts []AttemptID `cbor:"1,keyasint,omitempty"`

@@ -270,6 +270,7 @@ func (f *fixture) requireConsistentRows() {
 	require.NoError(f.t, err)
 	require.Equal(f.t, expected, f.machine.GetState())
 	actual := State{Version: expected.Version, Epoch: expected.Epoch, OldestOpenEpoch: expected.OldestOpenEpoch}
+	actual.CountedObjectCount = f.requireConsistentUsage()
 	var owned []chunk.Reference
 	var attempts []object.AttemptID
 	addManifest := func(id uint64) {

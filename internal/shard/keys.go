@@ -48,6 +48,8 @@ const (
 	tableUpload table = 'u'
 	// tableCall maps (generation, call ID, content digest) to a callRow.
 	tableCall table = 'v'
+	// tableUsage maps (bucket ID) to the Usage of a bucket that has a counted version.
+	tableUsage table = 'w'
 )
 
 const (

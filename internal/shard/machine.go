@@ -38,8 +38,9 @@ type ChunkChanges struct {
 // Machine applies the log of one shard. Calls of Load and Apply must not overlap.
 type Machine struct {
 	shard cluster.GroupID
-	// buckets caches up to maxCachedBuckets rows of tableBucket.
+	// buckets and usage each cache up to maxCachedBuckets rows, of tableBucket and tableUsage.
 	buckets     map[cluster.BucketID]bucketRow
+	usage       map[cluster.BucketID]Usage
 	filters     epochFilters
 	callFilters callFilters
 
@@ -50,13 +51,14 @@ type Machine struct {
 
 // NewMachine returns the machine of an empty shard.
 func NewMachine(shard cluster.GroupID) *Machine {
-	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}, filters: epochFilters{}, callFilters: callFilters{}}
+	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}, usage: map[cluster.BucketID]Usage{}, filters: epochFilters{}, callFilters: callFilters{}}
 }
 
 // Load replaces what the machine has cached with the state in reader, at start and after a snapshot.
 func (m *Machine) Load(reader pebble.Reader) error {
 	v := view{reader: reader, shard: m.shard}
 	clear(m.buckets)
+	clear(m.usage)
 	m.setState(v.getState())
 	v.check(object.CheckVersion(m.state.Version))
 	m.filters, m.callFilters = v.loadFilters(m.state.State), v.loadCallFilters(&m.state.Calls)
@@ -92,6 +94,7 @@ func (m *Machine) Apply(
 		name:         name{command.Bucket.ID, command.Key},
 		state:        m.state,
 		buckets:      m.buckets,
+		usage:        m.usage,
 		filters:      m.filters,
 		callFilters:  m.callFilters,
 		lastSequence: uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID),
@@ -128,6 +131,7 @@ type transaction struct {
 	// bucket is the row of the command's bucket, once loadBucket has run.
 	bucket       bucketRow
 	buckets      map[cluster.BucketID]bucketRow
+	usage        map[cluster.BucketID]Usage
 	filters      epochFilters
 	callFilters  callFilters
 	lastSequence uint64
@@ -140,6 +144,8 @@ func (t *transaction) execute() *object.Result {
 		t.advanceEpoch(command.AdvanceEpoch)
 	case command.CollectGarbage != nil:
 		t.collectGarbage()
+	case command.CountUsage != nil && t.state.Version >= cluster.Version2:
+		t.countUsage()
 	case command.ExpireAttempts != nil:
 		return t.expireAttempts(command.ExpireAttempts)
 	case command.WriteOff != nil:

@@ -65,6 +65,7 @@ func (p *Planner) Plan(
 		current.planEpoch()
 		current.planGarbage()
 		if clusterMap != nil {
+			current.planUsage()
 			current.continueScans()
 		}
 	})

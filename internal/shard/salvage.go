@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -22,6 +24,9 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 	}
 	state := v.getState()
 	state.ObjectCount, state.ObjectBytes, state.ChunkCount, state.ChunkBytes = 0, 0, 0, 0
+	// The leader counts the usage again.
+	state.CountedObjectCount, state.UsageCursor = 0, ""
+	v.check(store.DeleteRange(tableUsage.makeKey(shard), metastore.GetPrefixEnd(tableUsage.makeKey(shard)), pebble.NoSync))
 	for _, versions := range []table{tableHistory, tableObject} {
 		for key, value := range v.scan(versions.makeKey(shard), nil) {
 			row, n := v.decodeVersion(value), parseName(key)
@@ -78,7 +83,7 @@ func DescribeKey(m *cluster.Map, shard cluster.GroupID, key []byte) string {
 		tableAttempt: "pending writes", tableBucket: "bucket settings", tableChunk: "chunks", tableCompletion: "completed uploads",
 		tableExtent: "extents", tableGarbage: "garbage", tableHistory: "noncurrent versions", tablePin: "pins",
 		tableManifest: "manifests", tableNull: "null versions", tableObject: "objects", tablePart: "parts",
-		tableRequest: "request results", tableState: "counters", tableUpload: "uploads",
+		tableRequest: "request results", tableState: "counters", tableUpload: "uploads", tableUsage: "bucket usage",
 	}[t], fmt.Sprintf("table %q", t))
 	if t != tableObject && t != tableHistory && t != tableUpload || len(key) < tablePrefixSize+numberSize {
 		return tableName

@@ -33,6 +33,8 @@ type State struct {
 	ChunkBytes int64 `cbor:"6,keyasint,omitempty"`
 	// Version is the cluster version whose behavior Apply has. Zero means cluster.Version1.
 	Version uint32 `cbor:"11,keyasint,omitempty"`
+	// CountedObjectCount is the part of ObjectCount that the usage rows include.
+	CountedObjectCount int64 `cbor:"22,keyasint,omitempty"`
 }
 
 // IsEpochOpen reports whether the shard accepts chunks and requests of epoch.
@@ -51,6 +53,8 @@ type stateRow struct {
 	GarbageSequence uint64 `cbor:"10,keyasint,omitempty"`
 	// Calls describes tableCall.
 	Calls object.CallWindow `cbor:"20,keyasint,omitzero"`
+	// Until IsUsageExact, the usage rows include exactly the versions whose position is at most UsageCursor.
+	UsageCursor string `cbor:"23,keyasint,omitempty"`
 }
 
 // ReadState returns the state of shard as of reader.

@@ -140,17 +140,10 @@ func (t *transaction) setNoncurrent(n name, row *versionRow, isNoncurrent bool, 
 	t.storeVersion(n, row)
 }
 
-func (t *transaction) countVersion(row *versionRow, delta int64) {
-	if !row.IsDeleteMarker {
-		t.state.ObjectCount += delta
-		t.state.ObjectBytes += delta * row.Size
-	}
-}
-
 // discardVersion removes row and has its chunks collected in dueEpoch.
 func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
 	t.unlinkVersion(n, row)
-	t.countVersion(row, -1)
+	t.countVersion(n, row, -1)
 	t.releaseContent(row, dueEpoch)
 }
 
@@ -218,7 +211,7 @@ func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Re
 		}
 	}
 	t.storeVersion(write.name, row)
-	t.countVersion(row, 1)
+	t.countVersion(write.name, row, 1)
 	result := &object.Result{ModifiedUnixMilli: row.ModifiedUnixMilli}
 	if row.HasVersionID {
 		result.VersionID = row.GetVersionID()
