@@ -61,7 +61,7 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 		t.printLine("Nodes    %s of %s answer", formatCount(s.AnsweringNodeCount), formatCount(s.NodeCount))
 		t.printLine("Shards   %s", strings.Join(shardCounts, ", "))
 		t.printLine("Data     %s objects, %s in %s chunks; %s without a reachable copy",
-			formatCount(s.ObjectCount), formatBytes(s.LogicalBytes), formatCount(s.ChunkCount), formatCount(s.Repair.LostChunks))
+			formatCount(s.ObjectCount), formatBytes(s.LogicalBytes), formatCount(s.ChunkCount), formatCount(s.Repair.LostChunks+s.Repair.UnreadableChunks))
 		t.printLine("Repair   %s", describeRepair(s))
 		if s.Scrub.IsPaused {
 			t.printLine("Scrub    paused, because scrub-rate is 0")

@@ -44,8 +44,8 @@ func (c *verifyCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	for len(v.Pending) > 0 {
-		t.printProgress("Verified %s of about %s copies (%s); %s missing, %s corrupt", formatCount(v.CopyCount),
-			formatCount(v.ExpectedCopyCount), formatBytes(v.ByteCount), formatCount(v.MissingCount), formatCount(v.CorruptCount))
+		t.printProgress("Verified %s of about %s copies (%s); %s", formatCount(v.CopyCount),
+			formatCount(v.ExpectedCopyCount), formatBytes(v.ByteCount), describeBadCopies(v))
 		if v, err = callWithTimeout(ctx, &c.adminFlags, verifyStepTimeout, adminapi.ContinueVerify, *v); err != nil {
 			return fmt.Errorf("%w; with --state-file, the same command resumes where it stopped", err)
 		}
@@ -56,8 +56,8 @@ func (c *verifyCommand) Run(ctx context.Context, t *terminal) error {
 	if err := t.printResult(v, func() { printVerification(t, v) }); err != nil || v.IsClean() {
 		return err
 	}
-	return fmt.Errorf("%d copies are missing, %d are corrupt, %d metadata files or states are bad, and %d replicas could not be read; run `kavrel wait-healed` and then verify again",
-		v.MissingCount, v.CorruptCount, len(v.BadMetadata), len(v.Failed))
+	return fmt.Errorf("%d copies are missing, %d are corrupt, %d are unreadable, %d metadata files or states are bad, and %d replicas could not be read; run `kavrel wait-healed` and then verify again",
+		v.MissingCount, v.CorruptCount, v.UnreadableCount, len(v.BadMetadata), len(v.Failed))
 }
 
 // loadState returns nil if there is nothing to resume. The replicas that failed get another attempt.
@@ -94,9 +94,12 @@ func (c *verifyCommand) saveState(v *adminapi.Verification) error {
 	return nil
 }
 
+func describeBadCopies(v *adminapi.Verification) string {
+	return fmt.Sprintf("%s missing, %s corrupt, %s unreadable", formatCount(v.MissingCount), formatCount(v.CorruptCount), formatCount(v.UnreadableCount))
+}
+
 func printVerification(t *terminal, v *adminapi.Verification) {
-	t.printLine("Verified %s copies (%s): %s missing, %s corrupt.", formatCount(v.CopyCount), formatBytes(v.ByteCount),
-		formatCount(v.MissingCount), formatCount(v.CorruptCount))
+	t.printLine("Verified %s copies (%s): %s.", formatCount(v.CopyCount), formatBytes(v.ByteCount), describeBadCopies(v))
 	if v.HasMetadata {
 		t.printLine("Read %s of metadata and compared its replicas: %d bad.", formatBytes(v.MetadataByteCount), len(v.BadMetadata))
 	} else if v.Bucket == "" {

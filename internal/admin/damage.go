@@ -15,7 +15,7 @@ import (
 
 const maxDamageLimit = 100_000
 
-// ListDamage joins the missing sets of each shard's replicas to find the chunks with few copies. It reads no bodies.
+// ListDamage joins the missing sets of each shard's replicas to find the chunks with few copies. An unreadable copy counts.
 // Retiring members are not counted, so a chunk may have more copies than it says, but never fewer known ones.
 func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest) (*adminapi.DamageList, error) {
 	if request.Limit < 1 || request.Limit > maxDamageLimit {
@@ -71,7 +71,7 @@ func hasExactMissingSet(report *replica.Report) bool {
 	return report != nil && report.Membership.Generation > 0 && !report.Backlog.IsScanRequired
 }
 
-// missingChunk is a chunk and the number of nodes that lack it.
+// missingChunk is a chunk and the number of nodes that are known to have no intact copy of it.
 type missingChunk struct {
 	repair.Damage
 	nodeCount int
@@ -122,12 +122,14 @@ func (s *Server) joinMissingSets(ctx context.Context, shard cluster.GroupID, buc
 	}
 }
 
-// consumeChunk advances the readers that are at id, and returns their number.
+// consumeChunk advances the readers that are at id, and returns the number of them whose copy is absent or corrupt.
 func consumeChunk(readers []*missingSetReader, id chunk.ID) (count int) {
 	for _, reader := range readers {
 		if len(reader.buffered) > 0 && reader.buffered[0].ID == id {
+			if !reader.buffered[0].IsUnreadable {
+				count++
+			}
 			reader.buffered = reader.buffered[1:]
-			count++
 		}
 	}
 	return count

@@ -57,14 +57,13 @@ func (k *keyShard) runQuery(ctx context.Context, query *object.Query) (*object.Q
 	return response.Result, nil
 }
 
-// checkCopies rehashes the chunks on each node of ListNodes, and returns the states by chunk and then by node.
-func (k *keyShard) checkCopies(ctx context.Context, ids []chunk.ID) [][]adminapi.CopyState {
+// checkCopies rehashes the chunks on each of nodes, and returns the states by chunk and then by node.
+func (k *keyShard) checkCopies(ctx context.Context, nodes []cluster.NodeID, ids []chunk.ID) [][]adminapi.CopyState {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	nodes := k.ListNodes()
 	answers, _ := callNodes(ctx, k.server, k.clusterMap, slices.DeleteFunc(slices.Clone(nodes), k.clusterMap.IsGone),
 		func(node cluster.NodeID) (*[]adminapi.CopyState, error) {
-			return checkCopiesMethod.Call(ctx, k.server.config.Endpoint, node, &checkRequest{Shard: k.ID, Chunks: ids})
+			return checkCopiesMethod.Call(ctx, k.server.config.Endpoint, node, &checkRequest{Shard: k.ID, Chunks: ids, AcceptsUnreadable: true})
 		})
 	states := make([][]adminapi.CopyState, len(ids))
 	for index := range ids {
@@ -107,7 +106,7 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 	for _, extent := range result.Extents {
 		ids = append(ids, extent.Reference.ID)
 	}
-	for index, states := range shard.checkCopies(ctx, ids) {
+	for index, states := range shard.checkCopies(ctx, shard.ListNodes(), ids) {
 		extent := result.Extents[index]
 		location.Chunks = append(location.Chunks, adminapi.ChunkLocation{
 			ChunkID: ids[index].String(), Offset: extent.Offset, Size: int64(extent.Reference.Size), Copies: states,
@@ -120,7 +119,7 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 }
 
 // WriteOff deletes each version and upload of a key that has a chunk without any copy. It first makes every member
-// of the shard confirm that, so it refuses while one of them is absent.
+// of the shard confirm that, so it refuses while one of them is absent or cannot read its copy.
 func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest) (*adminapi.WriteOffResult, error) {
 	shard, err := s.observeKeyShard(ctx, request.Bucket, request.Key)
 	if err != nil {
@@ -149,25 +148,47 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 	return result, nil
 }
 
+// listPossibleHolders returns the nodes that repair asks: the members, the hosts of the placement,
+// and the later incarnations of those that were wiped, which may have kept the bodies.
+func (k *keyShard) listPossibleHolders() []cluster.NodeID {
+	nodes := k.ListNodes()
+	for _, node := range slices.Concat(nodes, k.Placement.ListHosts()) {
+		if later := k.clusterMap.FindNode(health.GetNodeName(k.clusterMap, node)); later != nil && !later.IsGatewayOnly && !slices.Contains(nodes, later.ID) {
+			nodes = append(nodes, later.ID)
+		}
+	}
+	return nodes
+}
+
 // findLostOwners starts from the leader's missing set, which must contain every lost chunk.
+// The other missing sets add the chunks whose only copy the leader cannot read, so that the error names that cause.
 func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []object.ChunkOwner, err error) {
 	if k.GetLeader() == 0 {
 		return nil, k.newNoLeaderError()
 	}
-	for missing, err := range k.server.joinMissingSets(ctx, k.ID, k.bucket.ID, []cluster.NodeID{k.GetLeader().Node()}) {
+	nodes := k.listPossibleHolders()
+	_, incompleteNodes := listHolders(k.Group)
+	if leader := k.GetLeader().Node(); !slices.Contains(incompleteNodes, leader) {
+		incompleteNodes = append(incompleteNodes, leader)
+	}
+	for missing, err := range k.server.joinMissingSets(ctx, k.ID, k.bucket.ID, incompleteNodes) {
 		if err != nil {
 			return nil, err
 		}
 		if missing.Key != key {
 			continue
 		}
-		states := k.checkCopies(ctx, []chunk.ID{missing.ID})[0]
+		states := k.checkCopies(ctx, nodes, []chunk.ID{missing.ID})[0]
 		if slices.Contains(states, adminapi.CopyGood) {
 			continue
 		}
 		if index := slices.Index(states, adminapi.CopyUnknown); index >= 0 {
 			return nil, newError(http.StatusConflict, "%[1]s does not answer and may have a copy; start it, or run `kavrel node remove %[1]s`",
-				health.GetNodeName(k.clusterMap, k.ListNodes()[index]))
+				health.GetNodeName(k.clusterMap, nodes[index]))
+		}
+		if index := slices.Index(states, adminapi.CopyUnreadable); index >= 0 {
+			return nil, newError(http.StatusConflict, "%[1]s may have a copy that it cannot read; make its disk readable (see `kavrel disk list %[1]s`), "+
+				"or give that disk up by mounting an empty one or dropping its --body-dir", health.GetNodeName(k.clusterMap, nodes[index]))
 		}
 		result, err := k.runQuery(ctx, &object.Query{ChunkOwner: &missing.ID})
 		if err != nil {

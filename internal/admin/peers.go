@@ -46,6 +46,8 @@ type forceRequest struct {
 type checkRequest struct {
 	Shard  cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Chunks []chunk.ID      `cbor:"2,keyasint,omitempty"`
+	// AcceptsUnreadable is false for a caller of cluster version 1, whose write-off only CopyUnknown stops.
+	AcceptsUnreadable bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (s *Server) registerPeerMethods() {
@@ -147,12 +149,14 @@ func (s *Server) handleCheckCopies(ctx context.Context, _ cluster.NodeID, reques
 		switch err := s.config.Bodies.Verify(ctx, request.Shard, id); {
 		case err == nil:
 			states[index] = adminapi.CopyGood
-		case errors.Is(err, chunk.ErrMissing):
-			states[index] = adminapi.CopyMissing
+		case errors.Is(err, chunk.ErrUnreadable) && request.AcceptsUnreadable:
+			states[index] = adminapi.CopyUnreadable
+		case !chunkstore.IsAbsentOrCorrupt(err):
+			states[index] = adminapi.CopyUnknown
 		case errors.Is(err, chunk.ErrCorrupt):
 			states[index] = adminapi.CopyCorrupt
 		default:
-			states[index] = adminapi.CopyUnknown
+			states[index] = adminapi.CopyMissing
 		}
 	}
 	return &states, nil

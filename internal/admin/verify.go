@@ -234,6 +234,9 @@ func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.Verif
 		if damage.IsCorrupt {
 			bad.State = adminapi.CopyCorrupt
 			v.CorruptCount++
+		} else if damage.IsUnreadable {
+			bad.State = adminapi.CopyUnreadable
+			v.UnreadableCount++
 		} else {
 			v.MissingCount++
 		}

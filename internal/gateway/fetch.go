@@ -48,8 +48,11 @@ func (g *Gateway) fetchBody(ctx context.Context, shard *shardRouter, reference c
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		if isRouteRefreshed && isBodyAbsent(err) {
+		if isRouteRefreshed && isBodyRefusal(err) {
 			g.metrics.unreadableChunks.Inc()
+			if errors.Is(err, chunk.ErrUnreadable) {
+				return nil, object.ErrServiceUnavailable.WithMessage("The remaining copies of chunk %s of shard %s cannot be read now.", reference.ID, shard.id)
+			}
 			return nil, object.ErrServiceUnavailable.WithMessage("No replica of shard %s has a good copy of chunk %s.", shard.id, reference.ID)
 		}
 		if err := retry.prepareAttempt(ctx, err); err != nil {
@@ -58,8 +61,9 @@ func (g *Gateway) fetchBody(ctx context.Context, shard *shardRouter, reference c
 	}
 }
 
-func isBodyAbsent(err error) bool {
-	return errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt)
+// isBodyRefusal reports whether err is the answer of a source that cannot supply a good copy.
+func isBodyRefusal(err error) bool {
+	return errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrUnreadable)
 }
 
 // rankSources orders the hosts: this node, voters by distance, other hosts, suspected nodes. Ties are random.
@@ -82,8 +86,8 @@ func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID) [
 	return sources
 }
 
-// fetchFromSources asks the sources in order, continuing with the next when one fails or is slow. Its error satisfies isBodyAbsent
-// only if every source answered that it has no good copy.
+// fetchFromSources asks the sources in order, continuing with the next when one fails or is slow. Its error satisfies isBodyRefusal
+// only if that of every source does, and is then chunk.ErrUnreadable if any of them is.
 func (g *Gateway) fetchFromSources(
 	ctx context.Context, shard cluster.GroupID, reference chunk.Reference, sources []cluster.NodeID, deadline time.Duration,
 ) (*buffer.Buffer, error) {
@@ -121,7 +125,7 @@ func (g *Gateway) fetchFromSources(
 			if pendingCount--; result.err == nil {
 				return result.body, nil
 			}
-			if isBodyAbsent(failure) {
+			if isBodyRefusal(failure) && (!errors.Is(failure, chunk.ErrUnreadable) || !isBodyRefusal(result.err)) {
 				failure = result.err
 			}
 		case <-timer.C:
@@ -138,11 +142,14 @@ func (g *Gateway) fetchFromSources(
 
 func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node cluster.NodeID, reference chunk.Reference) (*buffer.Buffer, error) {
 	startTime := time.Now()
-	_, bodies, err := replica.ReadBody.CallWithBodies(ctx, g.endpoint, node, &replica.BodyRequest{Shard: shard, ID: reference.ID})
+	response, bodies, err := replica.ReadBody.CallWithBodies(ctx, g.endpoint, node, &replica.BodyRequest{Shard: shard, ID: reference.ID})
 	if err != nil {
 		return nil, err
 	}
 	defer buffer.ReleaseAll(bodies)
+	if response.Refusal == replica.RefusalUnreadableBody {
+		return nil, chunk.ErrUnreadable
+	}
 	if len(bodies) == 0 {
 		return nil, chunk.ErrMissing
 	}

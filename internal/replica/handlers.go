@@ -78,8 +78,10 @@ func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request
 
 func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request *BodyRequest, _ []*buffer.Buffer) (*BodyResponse, []*buffer.Buffer, error) {
 	bodies, err := s.readBody(ctx, request.Shard, request.ID)
-	if errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt) {
+	if chunkstore.IsAbsentOrCorrupt(err) {
 		return &BodyResponse{Refusal: RefusalMissingBody}, nil, nil
+	} else if errors.Is(err, chunk.ErrUnreadable) {
+		return &BodyResponse{Refusal: RefusalUnreadableBody}, nil, nil
 	}
 	return &BodyResponse{}, bodies, err
 }

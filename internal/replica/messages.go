@@ -15,7 +15,7 @@ var (
 	GetRoute = peer.Method[RouteRequest, RouteResponse]{Name: "shard.route", Class: transport.ClassMetadata}
 	// StoreBody takes one body, verifies it, and answers once it is durable.
 	StoreBody = peer.Method[StoreRequest, StoreResponse]{Name: "shard.store", Class: transport.ClassBody}
-	// ReadBody returns one unverified body, or RefusalMissingBody.
+	// ReadBody returns one unverified body, RefusalMissingBody or RefusalUnreadableBody.
 	ReadBody = peer.Method[BodyRequest, BodyResponse]{Name: "shard.read", Class: transport.ClassBody}
 	// ReportBadBody makes the holder recheck its copy and replace it if it is bad.
 	ReportBadBody = repair.RecheckBody
@@ -47,6 +47,8 @@ const (
 	RefusalMissingBody
 	// RefusalDiskFull means that the node has no space for the body.
 	RefusalDiskFull
+	// RefusalUnreadableBody means that the replica may have the body but cannot read it.
+	RefusalUnreadableBody
 )
 
 // Route is one replica's view of its shard. It is a hint: apply checks receipts and epochs again.

@@ -134,8 +134,10 @@ func (f *fault) failBodyReads() {
 	})
 	f.wait()
 	remove()
-	// A disk whose label could not be read is out of service until a restart.
-	f.target.Kill()
+	if f.random.IntN(2) == 0 {
+		f.target.Kill()
+	}
+	f.waitForBodyDisks()
 }
 
 // damageMetadata corrupts, zeroes or deletes a write-ahead log or a manifest of a stopped node.

@@ -85,7 +85,7 @@ func (r *run) verifyExceptSilentDamage() error {
 			expectedCount++
 		}
 	}
-	if len(verification.Failed) > 0 || verification.MissingCount+verification.CorruptCount != expectedCount {
+	if len(verification.Failed) > 0 || verification.MissingCount+verification.CorruptCount+verification.UnreadableCount != expectedCount {
 		return fmt.Errorf("verification reports more than the silently damaged copies %v: %+v", damagedCopies, verification)
 	}
 	return nil

@@ -16,7 +16,8 @@ type Verification struct {
 	ByteCount         int64 `json:"byte_count"`
 	MissingCount      int64 `json:"missing_count"`
 	CorruptCount      int64 `json:"corrupt_count"`
-	// BadCopies lists the first of the missing and corrupt copies.
+	UnreadableCount   int64 `json:"unreadable_count"`
+	// BadCopies lists the first of the missing, corrupt and unreadable copies.
 	BadCopies []BadCopy `json:"bad_copies"`
 	// HasMetadata is false if a bucket is selected or the cluster version is 1. Only bodies are verified then.
 	HasMetadata bool `json:"includes_metadata"`
@@ -30,7 +31,7 @@ type Verification struct {
 
 // IsClean reports whether every selected copy was read and found good.
 func (v *Verification) IsClean() bool {
-	return len(v.Pending) == 0 && len(v.Failed) == 0 && len(v.BadMetadata) == 0 && v.MissingCount == 0 && v.CorruptCount == 0
+	return len(v.Pending) == 0 && len(v.Failed) == 0 && len(v.BadMetadata) == 0 && v.MissingCount == 0 && v.CorruptCount == 0 && v.UnreadableCount == 0
 }
 
 // BadMetadata is a damaged metadata file of a node, or a replica whose state differs from another's.
@@ -90,11 +91,13 @@ const (
 	CopyGood    CopyState = "good"
 	CopyMissing CopyState = "missing"
 	CopyCorrupt CopyState = "corrupt"
-	// CopyUnknown means that the node did not answer or could not read its disk.
+	// CopyUnreadable means that the node may have an intact copy, but cannot read it now.
+	CopyUnreadable CopyState = "unreadable"
+	// CopyUnknown means that the node did not answer.
 	CopyUnknown CopyState = "unknown"
 )
 
-// BadCopy is a copy that failed verification. It is already queued for repair.
+// BadCopy is a copy that failed verification. It is already queued for repair, unless the cause is a limit of the process.
 type BadCopy struct {
 	ChunkName
 	Node  string    `json:"node"`
@@ -145,7 +148,7 @@ type DamageList struct {
 	Shards []GroupStatus `json:"shards"`
 }
 
-// DamagedChunk is a chunk and the number of its copies.
+// DamagedChunk is a chunk and the number of its copies, including unreadable ones.
 type DamagedChunk struct {
 	ChunkName
 	CopyCount int `json:"copy_count"`

@@ -80,10 +80,12 @@ type Summary struct {
 type RepairSummary struct {
 	MissingBodies int64 `json:"missing_bodies"`
 	MissingBytes  int64 `json:"missing_bytes"`
-	// LostChunks counts committed chunks of which no answering replica has a good copy.
-	LostChunks      int64   `json:"lost_chunks"`
-	BodiesPerSecond float64 `json:"bodies_per_second"`
-	BytesPerSecond  float64 `json:"bytes_per_second"`
+	// LostChunks counts committed chunks of which no answering replica has a good or an unreadable copy.
+	LostChunks int64 `json:"lost_chunks"`
+	// UnreadableChunks counts committed chunks whose remaining copies cannot be read now.
+	UnreadableChunks int64   `json:"unreadable_chunks"`
+	BodiesPerSecond  float64 `json:"bodies_per_second"`
+	BytesPerSecond   float64 `json:"bytes_per_second"`
 	// EstimatedSeconds is the time that the slowest node needs at its recent rate. It is nil if unknown.
 	EstimatedSeconds *float64 `json:"estimated_seconds"`
 }

@@ -93,28 +93,28 @@ func (g *Group) GetBacklog() (bodyCount, byteCount int64) {
 	return bodyCount, byteCount
 }
 
-// countUnavailableChunks returns the number of chunks that no answering member can supply.
+// countUnavailableChunks returns the number of chunks that no answering member has, not even as an unreadable copy.
 func (g *Group) countUnavailableChunks() (count int64) {
 	for _, report := range g.reports {
 		if g.Membership.IsVoter(report.ID) {
 			if report.IsComplete {
 				return 0
 			}
-			// If every member answers now, the silent one has returned since the pass, and may have the chunks.
-			if !report.Backlog.HasSilentSource || g.hasAbsentMember() {
-				count = max(count, report.Backlog.UnavailableCount)
+			if g.isBacklogConclusive(report) {
+				count = max(count, report.Backlog.UnavailableCount-report.Backlog.UnreadableCount)
 			}
 		}
 	}
 	return count
 }
 
-// listUnavailableObjects returns the quoted bucket and key of the sampled chunks that no peer supplied.
-func (g *Group) listUnavailableObjects() (names []string) {
+// listUnavailableObjects returns the quoted bucket and key of the sampled chunks that no peer supplied,
+// either those with an unreadable copy or the others.
+func (g *Group) listUnavailableObjects(isUnreadable bool) (names []string) {
 	for _, report := range g.reports {
 		for _, damage := range report.Backlog.Unavailable {
 			for _, bucket := range g.observation.Map.Buckets {
-				if bucket.ID == damage.Bucket {
+				if bucket.ID == damage.Bucket && damage.IsUnreadable == isUnreadable {
 					names = append(names, strconv.Quote(bucket.Name+"/"+damage.Key))
 				}
 			}
@@ -204,7 +204,7 @@ func (g *Group) getHealth(defect string) adminapi.Health {
 		return adminapi.HealthHealed
 	case unavailableCount > 0 && !g.hasAbsentMember():
 		return adminapi.HealthLost
-	case unavailableCount > 0 || !g.GetNewestReport().IsCurrent:
+	case unavailableCount > 0 || g.countUnreadableChunks() > 0 || !g.GetNewestReport().IsCurrent:
 		return adminapi.HealthUnavailable
 	case !g.Membership.HasQuorum(g.listMembers(isComplete)):
 		return adminapi.HealthAtRisk

@@ -68,6 +68,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addStartupProblems(list, groups)
 	o.addMismatchProblems(list, groups)
 	addShardProblems(list, status, groups[1:])
+	o.addUnreadableProblems(list, status, groups[1:])
 	if status.Control.Health == adminapi.HealthUnavailable {
 		action := noMajorityAction
 		if groups[0].hasAnsweringMajority() {
@@ -88,15 +89,17 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 }
 
 func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
-	var withoutMajority, leaderless, unreadable, lost, atRisk, unreadableObjects, lostObjects []string
+	var withoutMajority, leaderless, onAbsentNodes, lost, atRisk, absentObjects, lostObjects []string
 	for index, row := range status.Shards {
 		switch {
 		case row.Health == adminapi.HealthLost:
-			lost, lostObjects = append(lost, row.Group), append(lostObjects, shards[index].listUnavailableObjects()...)
+			lost, lostObjects = append(lost, row.Group), append(lostObjects, shards[index].listUnavailableObjects(false)...)
 		case row.Health == adminapi.HealthAtRisk:
 			atRisk = append(atRisk, row.Group)
 		case row.Health == adminapi.HealthUnavailable && shards[index].GetNewestReport().IsCurrent:
-			unreadable, unreadableObjects = append(unreadable, row.Group), append(unreadableObjects, shards[index].listUnavailableObjects()...)
+			if shards[index].countUnavailableChunks() > 0 {
+				onAbsentNodes, absentObjects = append(onAbsentNodes, row.Group), append(absentObjects, shards[index].listUnavailableObjects(false)...)
+			}
 		case row.Health == adminapi.HealthUnavailable && shards[index].hasAnsweringMajority():
 			leaderless = append(leaderless, row.Group)
 		case row.Health == adminapi.HealthUnavailable:
@@ -107,17 +110,14 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 		if len(numbers) == 0 {
 			return
 		}
-		message := fmt.Sprintf(format, describeShards(numbers))
-		if len(objects) > 0 {
-			message += fmt.Sprintf(" Affected objects include %s.", summarizeNames(objects))
-		}
+		message := fmt.Sprintf(format, describeShards(numbers)) + describeAffectedObjects(objects)
 		list.add(adminapi.SeverityCritical, code, message, action)
 	}
 	addShards(lost, "chunks_lost", "No replica has a good copy of some chunks in %s.",
 		"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.", lostObjects...)
 	addShards(withoutMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s.", noMajorityAction)
 	addShards(leaderless, "no_leader", "Reads and writes wait for a leader in %s.", noLeaderAction)
-	addShards(unreadable, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.", unreadableObjects...)
+	addShards(onAbsentNodes, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.", absentObjects...)
 	addShards(atRisk, "shards_at_risk", "Fewer than a majority of the voters is complete in %s.",
 		"Stop no node. `kavrel object damaged` names the objects with one copy.")
 }
@@ -158,7 +158,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 	for _, disk := range node.Disks {
 		if !disk.IsInService {
 			list.add(adminapi.SeverityWarning, "disk_out_of_service", fmt.Sprintf("Disk %s of %s is out of service: %s.", disk.Directory, node.Name, disk.Error),
-				"Mount an empty disk there, which needs no restart, or restart the node without that --body-dir.")
+				"Mount it writable, or mount an empty disk there; neither needs a restart. Or restart the node without that --body-dir.")
 		} else if disk.State == string(chunkstore.DiskFull) || disk.FreeBytes < disk.CapacityBytes/100*minFreeDiskPercent {
 			list.add(adminapi.SeverityWarning, "disk_nearly_full",
 				fmt.Sprintf("Disk %s of %s has only %s free.", disk.Directory, node.Name, humanize.IBytes(uint64(max(disk.FreeBytes, 0)))),

@@ -78,6 +78,7 @@ func addGroup(status *adminapi.Status, group *Group) {
 	status.ChunkCount += newest.ChunkCount
 	status.LogicalBytes += newest.ByteCount
 	status.Repair.LostChunks += group.countUnavailableChunks()
+	status.Repair.UnreadableChunks += group.countUnreadableChunks()
 	// The backlog of a healed group is the copies in flight of writes that began after the report did.
 	if row.Health != adminapi.HealthHealed {
 		bodyCount, byteCount := group.GetBacklog()

@@ -1,0 +1,25 @@
+package main
+
+func listDiskGuards() []guard {
+	const unreadableCopy = "TestUnreadableOnlyCopyIsNotLostAndCannotBeWrittenOff/"
+	readOnlyDisk := nameScenario("TestSingleNodeMovesBodiesOffItsReadOnlyDisk")
+	return []guard{
+		{"I3", "a disk that leaves service requires a scan",
+			"internal/chunkstore/volume.go", "v.catalog.update((*transaction).notifyBodiesLost)", "error(nil)", readOnlyDisk},
+		{"I3", "a disk that is out of service at the start requires a scan",
+			"internal/chunkstore/attach.go", "s.catalog.update((*transaction).notifyBodiesLost)", "nil",
+			namePackageTest("chunkstore", "TestReadOnlyDiskServesItsBodiesAndReturnsWhenWritable")},
+		{"I3", "the bodies of a disk that is out of service do not count",
+			"internal/repair/view.go", "s.bodies.IsDiskInService(entry.DiskID)", "entry.DiskID != 0", readOnlyDisk},
+		{"P1", "an absent file is lost only if its disk is mounted",
+			"internal/chunkstore/verify.go", " && v.checkMounted(ctx, class) == nil", "",
+			namePackageTest("chunkstore", "TestBodiesOfAnUnreadableDiskAreNotLost")},
+		{"P1", "a source tells unreadable bodies from absent ones",
+			"internal/repair/fetch.go", "!chunkstore.IsAbsentOrCorrupt(err)", "false", nameScenario(unreadableCopy + "read_errors")},
+		{"P1", "a write-off is refused while a copy is unreadable",
+			"internal/admin/objects.go", "slices.Index(states, adminapi.CopyUnreadable)", "-1", nameScenario(unreadableCopy + "bad_sectors")},
+		{"P2", "an abandoned call keeps its descriptor open",
+			"internal/chunkstore/devicefile.go", "file: f, ", "",
+			namePackageTest("chunkstore", "TestAbandonedReadKeepsItsBufferAndItsFile")},
+	}
+}

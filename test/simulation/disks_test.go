@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const (
+	// hangDetectionTime exceeds the time after which a node takes a hung disk out of service.
+	hangDetectionTime = 35 * time.Second
+	reattachTimeout   = time.Minute
+)
+
+// impairBodyDisks applies injector to one body disk of the target, or to all, while during runs.
+// It then waits for the disks, which must return to service without a restart.
+func (f *fault) impairBodyDisks(injector disktest.Injector, during func()) {
+	defer increment(&f.target.bodyFaultCount)()
+	prefix := choose(f.random, simcluster.GetBodyDirectory(0), "/")
+	remove := f.target.addInjector(func(volume simcluster.Volume, operation disktest.Operation, path string) error {
+		if volume != simcluster.VolumeBodies || !strings.HasPrefix(path, prefix) {
+			return nil
+		}
+		return injector(operation, path)
+	})
+	during()
+	remove()
+	f.waitForBodyDisks()
+}
+
+func (f *fault) waitForBodyDisks() {
+	ctx, cancel := context.WithTimeout(f.run.ctx, reattachTimeout)
+	defer cancel()
+	simcluster.WaitUntil(ctx, restartInterval, func() bool {
+		n := f.target.GetNode()
+		return n != nil && !slices.ContainsFunc(n.Bodies.ListDisks(), func(status chunkstore.DiskStatus) bool {
+			if strings.Contains(status.Error, chunkstore.ErrForeignDisk.Error()) {
+				// The fault hid this from the start, whose error the supervisor handles.
+				f.target.Kill()
+			}
+			return status.State == chunkstore.DiskFailed
+		})
+	})
+}
+
+func (f *fault) makeBodyDiskReadOnly() { f.impairBodyDisks(disktest.RefuseWrites("/"), f.wait) }
+
+func (f *fault) exhaustFileDescriptors() {
+	f.impairBodyDisks(func(operation disktest.Operation, _ string) error {
+		if operation == disktest.OpInspect || operation == disktest.OpOpenWritable {
+			return syscall.EMFILE
+		}
+		return nil
+	}, f.wait)
+}
+
+func (f *fault) bootWithoutBodyDisk() {
+	f.impairBodyDisks(func(disktest.Operation, string) error { return disk.ErrNotMounted }, func() {
+		f.target.CutPower(choose(f.random, 0, 50))
+		f.wait()
+	})
+}
+
+// hangBodyDisk blocks all operations or those of one kind. They take effect when it ends.
+func (f *fault) hangBodyDisk() {
+	released := make(chan struct{})
+	kind, isTotal := choose(f.random, disktest.OpRead, disktest.OpWrite, disktest.OpSync), f.random.IntN(2) == 0
+	f.impairBodyDisks(func(operation disktest.Operation, _ string) error {
+		if isTotal || operation == kind {
+			<-released
+		}
+		return nil
+	}, func() {
+		f.wait()
+		time.Sleep(choose(f.random, 0, hangDetectionTime))
+		close(released)
+	})
+}
