@@ -1,10 +1,19 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/kavrel/kavrel/internal/bench/s3client"
+	"github.com/kavrel/kavrel/internal/bench/testbed"
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
@@ -30,4 +39,31 @@ func TestLocalClusterCommands(t *testing.T) {
 			require.Regexp(t, test.expectedPattern, output)
 		})
 	}
+}
+
+func TestLoadMeasuresAWipeInjectedByOthers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds kavrel and starts processes")
+	}
+	t.Parallel()
+	config := testbed.Config{ParentDirectory: t.TempDir(), NodeCount: 4, ShardCount: 4}
+	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+		credentials, wipedNode, path := bed.GetConfig().Credentials, bed.GetNode(3), filepath.Join(t.TempDir(), "load.json")
+		commandLine := fmt.Sprintf("load --seed 1 --size 1KiB --preload 100 --access-key %s --secret-key %s --endpoints %s",
+			credentials.AccessKey, credentials.SecretKey, bed.GetNode(0).GetEndpoint())
+		if _, err := runForOutput(t, commandLine); err != nil {
+			return err
+		}
+		faultTime := time.Unix(time.Now().Unix()+6, 0)
+		var injector errgroup.Group
+		injector.Go(func() error {
+			return errors.Join(s3client.Sleep(ctx, time.Until(faultTime)), wipedNode.Wipe(), wipedNode.Start(ctx))
+		})
+		output, loadErr := runForOutput(t, fmt.Sprintf("%s --assume-preloaded --put-rate 50 --get-rate 50 --list-rate 20 --read-back --duration 5m --warm-up 0s "+
+			"--fault-at %d --fault-nodes %s --admin-addr %[4]s --metrics-addrs %[4]s -o %s", commandLine, faultTime.Unix(), wipedNode.Name, bed.GetNode(0).AdminAddress, path))
+		mergeOutput, mergeErr := runForOutput(t, "merge "+path)
+		assert.Regexp(t, `^3 of 4 shards(?s:.*)lost_bodies [1-9](?s:.*)\nheal_seconds [0-9.]+\n`, output)
+		assert.Equal(t, output, mergeOutput)
+		return errors.Join(injector.Wait(), loadErr, mergeErr)
+	}))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/bench/heal"
@@ -18,6 +17,8 @@ type healCommand struct {
 	Baseline    time.Duration `default:"10s" help:"Duration of the load without repair."`
 	Settle      time.Duration `default:"5s" help:"Idle time before the baseline."`
 	DeleteWiped bool          `help:"Delete the wiped node's data before the rebuild, to need less disk space."`
+	Refill      bool          `default:"true" negatable:"" help:"Continue until the wiped node has its replicas again."`
+	Control     time.Duration `help:"Inject no fault, and measure this long instead of a rebuild."`
 
 	Objects     int           `group:"Overrides of the preset" help:"Objects to preload."`
 	Size        *sizeRange    `group:"Overrides of the preset" help:"Body size or range."`
@@ -63,11 +64,12 @@ func (c *healCommand) Run(ctx context.Context, terminal console) error {
 	result, err := heal.Run(ctx, heal.Config{
 		Testbed: c.buildConfig(terminal), Scenario: scenario,
 		BaselineSeconds: int(c.Baseline / time.Second), SettleTime: c.Settle, ShouldDeleteWipedData: c.DeleteWiped,
+		ShouldAwaitRefill: c.Refill, ControlSeconds: int(c.Control / time.Second),
 	})
 	if result == nil {
 		return err
 	}
-	return errors.Join(err, c.writeResult(terminal, result, func(output io.Writer) error { return result.WriteText(output, c.Series) }))
+	return errors.Join(err, writeFaultResult(terminal, &c.outputFlags, result, c.Series))
 }
 
 type plotCommand struct {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/bench/heal"
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
 )
@@ -15,9 +17,10 @@ import (
 type loadCommand struct {
 	endpointFlags
 	outputFlags
+	faultFlags
 	Series bool `help:"Print one row per second."`
 
-	Duration      time.Duration `default:"10s" group:"Load" help:"Duration of the run."`
+	Duration      time.Duration `default:"10s" group:"Load" help:"Duration of the run. With --fault-at, its limit."`
 	StartAt       int64         `group:"Load" placeholder:"UNIX_SECONDS" help:"Start of the run, after the preload. Give every generator the same value."`
 	PutRate       float64       `group:"Load" help:"Writes per second, open loop."`
 	PutWorkers    int           `group:"Load" help:"Closed-loop writers; with a rate, the concurrency limit (default 1024)."`
@@ -67,6 +70,9 @@ func (c *loadCommand) Run(ctx context.Context, terminal console) error {
 	if !workload.IsEnabled() && c.Preload == 0 {
 		return errors.New("no load is selected: set --preload, a rate such as --put-rate, or workers such as --put-workers")
 	}
+	if err := c.checkFaultFlags(&workload); err != nil {
+		return err
+	}
 	client, err := c.connect(ctx)
 	if err != nil {
 		return err
@@ -91,13 +97,22 @@ func (c *loadCommand) Run(ctx context.Context, terminal console) error {
 	if err := report.Check(); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
-	if workload.IsEnabled() {
+	var faultResult *heal.Result
+	if c.FaultAt != 0 {
+		if faultResult, err = c.observeFault(ctx, &c.endpointFlags, generator, workload); err != nil {
+			return err
+		}
+		report = faultResult.Load
+	} else if workload.IsEnabled() {
 		if report, err = generator.Run(ctx, workload); err != nil {
 			return err
 		}
 	}
 	if c.ReadBack {
 		report.ReadBack = generator.ReadBack(ctx, testbed.BatchWorkerCount)
+	}
+	if faultResult != nil {
+		return writeFaultResult(terminal, &c.outputFlags, faultResult, c.Series)
 	}
 	return writeReport(terminal, &c.outputFlags, report, c.Series)
 }
@@ -117,12 +132,28 @@ type mergeCommand struct {
 }
 
 func (c *mergeCommand) Run(terminal console) error {
-	reports := make([]*load.Report, len(c.Reports))
-	for index, path := range c.Reports {
-		reports[index] = &load.Report{}
-		if err := readJSON(path, reports[index]); err != nil {
+	var reports []*load.Report
+	var faultResults []*heal.Result
+	for _, path := range c.Reports {
+		report, faultResult := &load.Report{}, &heal.Result{}
+		if err := cmp.Or(readJSON(path, report), readJSON(path, faultResult)); err != nil {
 			return err
 		}
+		if faultResult.Load != nil {
+			faultResults = append(faultResults, faultResult)
+		} else {
+			reports = append(reports, report)
+		}
+	}
+	if len(faultResults) > 0 {
+		if len(reports) > 0 || c.From != 0 || c.To != 0 {
+			return errors.New("reports of a run with --fault-at cannot be combined with other reports, --from or --to")
+		}
+		merged, err := heal.Merge(faultResults)
+		if err != nil {
+			return err
+		}
+		return writeFaultResult(terminal, &c.outputFlags, merged, c.Series)
 	}
 	merged, err := load.Merge(reports)
 	if err != nil {

@@ -19,10 +19,15 @@ func (n *Node) ScrapeMetrics(ctx context.Context) (Metrics, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scrape %s: %w", n.Name, err)
 	}
+	return ParseMetrics(text)
+}
+
+// ParseMetrics parses the Prometheus text format.
+func ParseMetrics(text []byte) (Metrics, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 	if err != nil {
-		return nil, fmt.Errorf("parse metrics of %s: %w", n.Name, err)
+		return nil, fmt.Errorf("parse metrics: %w", err)
 	}
 	return families, nil
 }

@@ -112,6 +112,11 @@ func (c *Client) FetchProfile(ctx context.Context, name string, duration time.Du
 	return c.send(ctx, http.MethodGet, path, nil)
 }
 
+// FetchMetrics returns the node's metrics in the Prometheus text format.
+func (c *Client) FetchMetrics(ctx context.Context) ([]byte, error) {
+	return c.send(ctx, http.MethodGet, "/metrics", nil)
+}
+
 func (c *Client) send(ctx context.Context, method, path string, payload []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(payload))
 	if err == nil {

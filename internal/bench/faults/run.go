@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/bench/history"
+	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
 )
@@ -49,7 +50,7 @@ type InjectedFault struct {
 type Result struct {
 	Seed    uint64           `json:"seed"`
 	Faults  []InjectedFault  `json:"faults"`
-	Samples []testbed.Sample `json:"samples,omitempty"`
+	Samples []monitor.Sample `json:"samples,omitempty"`
 	History history.History  `json:"history"`
 }
 
@@ -86,8 +87,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 func (r *Result) recordUnderFaults(ctx context.Context, config Config, bed *testbed.Testbed, recorder *history.Recorder) error {
 	start := time.Now()
 	if config.SampleInterval > 0 {
-		monitor := bed.StartMonitor(ctx, start, config.SampleInterval)
-		defer func() { r.Samples = monitor.Stop() }()
+		nodeMonitor := bed.StartMonitor(ctx, start, config.SampleInterval)
+		defer func() { r.Samples = nodeMonitor.Stop() }()
 	}
 	clientContext, stopClients := context.WithCancel(ctx)
 	clientsStopped := make(chan struct{})
@@ -133,9 +134,9 @@ func (r *Result) WriteText(output io.Writer) error {
 			diskBytes = max(diskBytes, sample.DiskUsedBytes)
 		}
 		fmt.Fprintf(&text, "%12.0f %12d %15d %16d %15d\n", samples[len(samples)-1].Seconds,
-			testbed.FindMaximum(samples, testbed.GetResidentBytes)>>20,
-			testbed.FindMaximum(samples, func(node testbed.NodeSample) int64 { return node.GoroutineCount }),
-			testbed.FindMaximum(samples, func(node testbed.NodeSample) int64 { return node.DescriptorCount }),
+			monitor.FindMaximum(samples, monitor.GetResidentBytes)>>20,
+			monitor.FindMaximum(samples, func(node monitor.NodeSample) int64 { return node.GoroutineCount }),
+			monitor.FindMaximum(samples, func(node monitor.NodeSample) int64 { return node.DescriptorCount }),
 			diskBytes>>20)
 	}
 	fmt.Fprintf(&text, "seed %d\nfaults %d\n%s", r.Seed, len(r.Faults), r.History.FormatCounts())

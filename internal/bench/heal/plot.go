@@ -2,6 +2,7 @@ package heal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"html"
@@ -38,11 +39,11 @@ func (r *Result) WritePlot(output io.Writer) error {
 	if r.Load == nil || len(r.Samples) == 0 {
 		return errors.New("result has no load report or no samples")
 	}
-	baseline, _ := r.summarize(load.KindPut)
+	baseline := r.summarizePhases(load.KindPut).baseline.phase
 	median := curve{label: "p50", color: "#1f6feb", limit: 2 * baseline.P50Ms}
 	tail := curve{label: "p99", color: "#d1242f", limit: 2 * baseline.P99Ms}
-	puts := r.Load.Series[load.KindPut]
-	for second := warmUpSeconds; second < len(puts); second++ {
+	puts := r.getAffectedSeries(load.KindPut)
+	for second := r.BaselineStartSecond; second < len(puts); second++ {
 		if summary := puts.Summarize(second, second+1); summary.P50Ms > 0 {
 			median.points = append(median.points, point{float64(second) + 0.5, summary.P50Ms})
 			tail.points = append(tail.points, point{float64(second) + 0.5, summary.P99Ms})
@@ -56,7 +57,7 @@ func (r *Result) WritePlot(output io.Writer) error {
 	var svg bytes.Buffer
 	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="12">`+"\n", plotWidth, plotHeight)
 	svg.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
-	writeLabel(&svg, panelLeft, 24, `font-size="16"`, fmt.Sprintf("%s: healed in %.1f s (shaded)", r.Scenario.Name, r.HealSeconds))
+	writeLabel(&svg, panelLeft, 24, `font-size="16"`, fmt.Sprintf("%s: healed in %.1f s (shaded)", cmp.Or(r.Scenario.Name, "Rebuild"), r.HealSeconds))
 	maxSeconds := max(float64(len(puts)), r.Samples[len(r.Samples)-1].Seconds, 1)
 	r.writePanel(&svg, upperTop, maxSeconds, "PUT latency in ms (dashed: twice the baseline)", median, tail)
 	r.writePanel(&svg, lowerTop, maxSeconds, "Missing bodies", backlog)
@@ -84,7 +85,7 @@ func (r *Result) writePanel(svg *bytes.Buffer, top, maxSeconds float64, title st
 
 	writeLabel(svg, panelLeft, top-12, `font-weight="bold"`, title)
 	fmt.Fprintf(svg, `<rect x="%.1f" y="%.1f" width="%.1f" height="%d" fill="#fff8c5"/>`+"\n",
-		scaleX(float64(r.HealStartSecond)), top, r.HealSeconds/maxSeconds*panelWidth, panelHeight)
+		scaleX(float64(r.FaultSecond)), top, r.HealSeconds/maxSeconds*panelWidth, panelHeight)
 	for tick := 0.0; tick*valueStep <= maxValue; tick++ {
 		writeHorizontalLine(tick*valueStep, `stroke="#d0d7de"`)
 		writeLabel(svg, panelLeft-6, scaleY(tick*valueStep)+4, `text-anchor="end"`, fmt.Sprintf("%.7g", tick*valueStep))

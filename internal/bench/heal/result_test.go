@@ -11,45 +11,90 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/stats"
-	"github.com/kavrel/kavrel/internal/bench/testbed"
 )
 
-// buildResult describes a rebuild from second 5 to 15.5 that triples the latency. Its one source uploads
-// 1 MiB per second and restarts in second 10, and the status estimate is 10% too high.
+// buildResult describes a rebuild from second 5 to 15.5 that triples the latency of one shard in 200, and a refill in
+// seconds 20 to 22 that quadruples it. The one source uploads 1 MiB per second and restarts in second 10, and the
+// status estimate is 10% too high.
 func buildResult() *Result {
 	result := &Result{
-		Scenario: Scenario{Name: "a<b"}, BaselineEndSecond: 5, HealStartSecond: 5, HealSeconds: 10.5, LostBodies: 2100, LostBytes: 10 * mebibyte,
-		RatePhases: []RatePhase{{BytesPerSecond: 2 * mebibyte}}, ReadBack: &load.Report{},
+		Scenario: Scenario{Name: "a<b"}, BaselineEndSecond: 5, FaultSecond: 5, HealSeconds: 10.5, LostBodies: 2100, LostBytes: 10 * mebibyte,
+		RatePhases: []RatePhase{{BytesPerSecond: 2 * mebibyte}}, AffectedShardCount: 1, ShardCount: 200,
 	}
-	var recorder stats.Recorder
-	for second := range 17 {
+	var affected, all stats.Recorder
+	for second := range 25 {
+		estimate := 1.1 * (15.5 - float64(second))
+		status := StatusSample{Seconds: float64(second), EstimatedSeconds: &estimate}
 		scheduled, latency := time.Duration(second)*time.Second, 2*time.Millisecond
+		for range 199 {
+			all.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
+		}
 		if second >= 5 && second < 15 {
 			latency *= 3
+		} else if second >= 20 && second <= 22 {
+			latency, status.MovingShardCount = 4*latency, 1
 		}
-		recorder.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
-		node := testbed.NodeSample{Seconds: float64(second), PID: 1, UploadBytes: int64(max(second-5, 0)) * mebibyte}
+		all.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
+		affected.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
+		node := monitor.NodeSample{Address: "source", Seconds: float64(second), UploadBytes: int64(max(second-5, 0)) * mebibyte}
 		if second > 10 {
-			node.PID, node.UploadBytes = 2, int64(min(second, 15)-10)*mebibyte
+			node.UploadBytes = int64(min(second, 15)-10) * mebibyte
 		}
-		estimate := 1.1 * (15.5 - float64(second))
-		result.Samples = append(result.Samples, testbed.Sample{Seconds: float64(second), StolenSeconds: 100 + float64(second)/4, Nodes: []testbed.NodeSample{node}, EstimatedSeconds: &estimate})
+		result.Samples = append(result.Samples, monitor.Sample{Seconds: float64(second), StolenSeconds: 100 + float64(second)/4, Nodes: []monitor.NodeSample{node}})
+		result.Statuses = append(result.Statuses, status)
 	}
-	result.Load = &load.Report{Series: map[load.Kind]stats.Series{load.KindPut: recorder.GetSeries()}}
-	result.computeMetrics()
+	result.Load = &load.Report{
+		Seconds: 25, Series: map[load.Kind]stats.Series{load.KindPut: all.GetSeries()}, AffectedSeries: map[load.Kind]stats.Series{load.KindPut: affected.GetSeries()},
+	}
 	return result
 }
 
-func TestTextEndsWithTheHeadlineMetrics(t *testing.T) {
+func formatResult(t *testing.T, result *Result) string {
 	var output strings.Builder
-	require.NoError(t, buildResult().WriteText(&output, true))
-	require.True(t, strings.HasSuffix(output.String(), "\nheal_seconds 10.50\nwrites_per_second 1.00\nlatency_ratio 3.00\n"), output.String())
-	for _, line := range []string{"healed_bodies_per_second 200.00", "estimate_median_error_percent 10.00", "uploaded_to_lost_bytes_ratio 1.00", "cap_2_mib_max_use 0.50",
-		"control_put_p99_ratio 1.00", "stolen_cores 0.25"} {
-		require.Contains(t, output.String(), line+"\n")
+	result.ComputeMetrics()
+	require.NoError(t, result.WriteText(&output, true))
+	return output.String()
+}
+
+func TestMetricsCoverTheAffectedShardsThroughTheRefill(t *testing.T) {
+	output := formatResult(t, buildResult())
+	require.True(t, strings.HasSuffix(output, "\nheal_seconds 10.50\nwrites_per_second 200.00\nlatency_ratio 3.00\n"), output)
+	for _, field := range []string{
+		"healed_bodies_per_second 200.00", "estimate_max_error_percent 10.00", "uploaded_to_lost_bytes_ratio 1.00", "cap_2_mib_max_use 0.50",
+		"control_put_p99_ratio 1.00", "stolen_cores 0.25", "refill_seconds 3.00", "refill_put_p99_ratio 4.00", "slowest_put_p99_ratio 4.00",
+		"put p99 by second: 2 2 2 2 2 | 6 6",
+	} {
+		require.Contains(t, output, field)
 	}
-	require.NotContains(t, output.String(), "get_p50_ratio")
+	require.NotContains(t, output, "get_p50_ratio")
+}
+
+func TestMergeAddsLoadsAndNodesToThePrimaryResult(t *testing.T) {
+	secondary := buildResult()
+	secondary.IsSecondary, secondary.HealSeconds = true, 20
+	for _, sample := range secondary.Samples {
+		sample.Nodes[0].Address = "second source"
+	}
+	merged, err := Merge([]*Result{secondary, buildResult(), secondary})
+	require.NoError(t, err)
+	for _, field := range []string{"heal_seconds 10.50", "writes_per_second 600.00", "uploaded_to_lost_bytes_ratio 2.00", "latency_ratio 3.00"} {
+		require.Contains(t, formatResult(t, merged), field)
+	}
+	_, err = Merge([]*Result{secondary})
+	require.ErrorContains(t, err, "secondary")
+	secondary.FaultSecond++
+	_, err = Merge([]*Result{secondary, buildResult()})
+	require.ErrorContains(t, err, "expected equal values")
+}
+
+func TestUnfinishedRebuildFailsTheCheck(t *testing.T) {
+	result := buildResult()
+	require.NoError(t, result.Check())
+	result.HealSeconds = 0
+	require.ErrorContains(t, result.Check(), "no rebuild ended")
+	require.NotContains(t, formatResult(t, result), "heal_seconds")
 }
 
 func TestPlotOfSavedResultIsValidXML(t *testing.T) {

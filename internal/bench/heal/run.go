@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
@@ -37,32 +35,34 @@ type Config struct {
 	// ShouldDeleteWipedData frees the wiped node's disk space before the rebuild instead of after the run.
 	// The node is down meanwhile, and that time belongs neither to the baseline nor to the rebuild.
 	ShouldDeleteWipedData bool
+	// ShouldAwaitRefill continues the load until the planned moves after the rebuild have ended.
+	ShouldAwaitRefill bool
+	// ControlSeconds, if positive, replaces the fault with this much time without one.
+	ControlSeconds int
 }
 
 // runner is the state of one Run. The last node rebuilds, node 1 is the bad source, and node 0 is never disturbed.
 type runner struct {
 	Config
+	measurement
 	bed      *testbed.Testbed
 	receiver *localcluster.Node
-	start    time.Time
-	monitor  *testbed.Monitor
-	result   *Result
 	// peakBacklog is the largest backlog of the receiver that the steps have seen.
 	peakBacklog float64
 }
 
 // Run preloads a new cluster, measures the load without repair, injects the fault, measures the same load until the
 // cluster is healed, reads every key back and verifies every copy. It returns a result once the cluster has healed,
-// even if it also returns an error for a wrong answer, a lost write or a client error.
+// even if it also returns an error for a bad copy. Result.Check reports what the clients saw.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	if config.Scenario.NodeCount < minNodeCount || config.Scenario.ObjectCount < 1 || config.BaselineSeconds < 1 {
 		return nil, fmt.Errorf("node count %d, object count %d and baseline seconds %d must be at least %d, 1 and 1",
 			config.Scenario.NodeCount, config.Scenario.ObjectCount, config.BaselineSeconds, minNodeCount)
 	}
 	config.Testbed.NodeCount, config.Testbed.ShardCount = config.Scenario.NodeCount, config.Scenario.ShardCount
-	r := &runner{Config: config, result: &Result{}}
+	r := &runner{Config: config, measurement: measurement{statusInterval: time.Second, bucket: testbed.BucketName, result: &Result{}}}
 	err := testbed.Run(ctx, config.Testbed, r.runBenchmark)
-	if r.result.HealSeconds == 0 {
+	if r.result.Load == nil {
 		return nil, err
 	}
 	return r.result, err
@@ -89,15 +89,11 @@ func (r *runner) runBenchmark(ctx context.Context, bed *testbed.Testbed) error {
 		return err
 	}
 	bed.Logf("reading back every key")
-	r.result.ReadBack = generator.ReadBack(ctx, testbed.BatchWorkerCount)
-	clientErr := r.result.Load.Check()
-	if err := r.result.ReadBack.Check(); err != nil {
-		clientErr = errors.Join(clientErr, fmt.Errorf("read-back: %w", err))
-	}
+	r.result.Load.ReadBack = generator.ReadBack(ctx, testbed.BatchWorkerCount)
 	if r.Scenario.HasBadSource {
-		return errors.Join(clientErr, bed.RepairCorruption(ctx))
+		return bed.RepairCorruption(ctx)
 	}
-	return errors.Join(clientErr, bed.VerifyHealed(ctx))
+	return bed.VerifyHealed(ctx)
 }
 
 func (r *runner) prepareData(ctx context.Context, generator *load.Generator) error {
@@ -113,67 +109,51 @@ func (r *runner) prepareData(ctx context.Context, generator *load.Generator) err
 }
 
 func (r *runner) measureRebuild(ctx context.Context, generator *load.Generator) error {
-	r.start = time.Now()
-	r.monitor = r.bed.StartMonitor(ctx, r.start, time.Second)
-	defer r.monitor.Stop()
-	group, groupContext := errgroup.WithContext(ctx)
-	stopLoad := make(chan struct{})
-	r.result.Load = &load.Report{Start: r.start}
-	if workload := r.Scenario.buildWorkload(); workload.IsEnabled() {
-		workload.Start, workload.Stop = r.start, stopLoad
-		group.Go(func() (err error) {
-			r.result.Load, err = generator.Run(groupContext, workload)
-			return err
-		})
-	}
-	var healTime time.Duration
-	group.Go(func() (err error) {
-		defer close(stopLoad)
-		if healTime, err = r.injectFaultAndHeal(groupContext); err != nil {
+	r.start, r.admin, r.faultNodeNames = time.Now(), r.bed.AdminClients[0], []string{r.receiver.Name}
+	return r.run(ctx, generator, r.Scenario.buildWorkload(), r.bed.StartMonitor(ctx, r.start, time.Second), func(ctx context.Context) error {
+		r.bed.Logf("measuring the baseline for %d s", r.BaselineSeconds)
+		r.result.BaselineStartSecond, r.result.BaselineEndSecond = warmUpSeconds, warmUpSeconds+r.BaselineSeconds
+		// The baseline's last operations complete during one more second, so the fault does not delay them.
+		r.result.FaultSecond, r.result.FaultDurationSeconds = r.result.BaselineEndSecond+1, r.ControlSeconds
+		if err := r.sleepUntilSecond(ctx, r.result.FaultSecond+r.ControlSeconds); err != nil || r.ControlSeconds > 0 {
 			return err
 		}
-		r.recordEvent("healed")
-		// The load and the monitor continue into the next second, so that the last one of the rebuild is whole.
-		return s3client.Sleep(groupContext, time.Until(r.getNextSecond().Add(time.Second)))
+		if err := r.injectFaultAndHeal(ctx); err != nil {
+			return err
+		}
+		r.recordHealed()
+		if r.recordEvent("healed"); !r.ShouldAwaitRefill {
+			return nil
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, r.Testbed.HealTimeout, fmt.Errorf("the refill did not end within %s", r.Testbed.HealTimeout))
+		defer cancel()
+		return r.waitForRefill(ctx)
 	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	r.result.HealSeconds, r.result.Samples = healTime.Seconds(), r.monitor.Stop()
-	r.result.computeMetrics()
-	return nil
 }
 
-// injectFaultAndHeal returns the time from the wipe, or from the end of the outage, until the cluster is healed.
-func (r *runner) injectFaultAndHeal(ctx context.Context) (time.Duration, error) {
-	r.bed.Logf("measuring the baseline for %d s", r.BaselineSeconds)
-	r.result.BaselineEndSecond = warmUpSeconds + r.BaselineSeconds
-	// The baseline's last operations complete during one more second, so the fault does not delay them.
-	if err := s3client.Sleep(ctx, time.Until(r.start.Add(time.Duration(r.result.BaselineEndSecond+1)*time.Second))); err != nil {
-		return 0, err
-	}
+// injectFaultAndHeal starts the heal time at the wipe, or at the end of the outage, and returns when the cluster is healed.
+func (r *runner) injectFaultAndHeal(ctx context.Context) error {
 	if err := r.prepareFault(ctx); err != nil {
-		return 0, err
+		return err
 	}
 	healStart := r.getNextSecond()
 	if err := s3client.Sleep(ctx, time.Until(healStart)); err != nil {
-		return 0, err
+		return err
 	}
-	r.result.HealStartSecond = int(healStart.Sub(r.start) / time.Second)
+	r.result.FaultSecond = int(healStart.Sub(r.start) / time.Second)
 	if r.Scenario.Outage > 0 {
 		r.recordEvent("resume " + r.receiver.Name)
 		r.receiver.Resume()
 	} else {
 		r.recordEvent("start wiped " + r.receiver.Name)
 		if err := r.receiver.Wipe(); err != nil {
-			return 0, err
+			return err
 		}
 		if err := r.receiver.Start(ctx); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	err := r.waitHealedWithSteps(ctx)
-	return time.Since(healStart), err
+	return r.waitHealedWithSteps(ctx)
 }
 
 // prepareFault does everything that precedes the start of the heal time.
@@ -187,9 +167,10 @@ func (r *runner) prepareFault(ctx context.Context) error {
 	if err := r.bed.ReadStatus(ctx, &status); err != nil {
 		return err
 	}
-	r.result.LostBodies, r.result.LostBytes = sumDisks(&status, r.receiver.Name)
+	lost := extractStatus(&status, r.receiver.Name)
+	r.result.LostBodies, r.result.LostBytes = lost.BodyCount, lost.LiveBytes
 	if source := r.bed.GetNode(badSourceIndex); r.Scenario.HasBadSource {
-		bodyCount, _ := sumDisks(&status, source.Name)
+		bodyCount := extractStatus(&status, source.Name).BodyCount
 		flippedCount, err := source.CorruptBodies(rand.New(rand.NewPCG(uint64(bodyCount), 0)), int(bodyCount/corruptBodyDivisor))
 		if err != nil {
 			return err
@@ -209,22 +190,6 @@ func (r *runner) prepareFault(ctx context.Context) error {
 		return err
 	}
 	return r.bed.SettleDisk(ctx, r.SettleTime)
-}
-
-func sumDisks(status *adminapi.Status, nodeName string) (bodyCount, liveBytes int64) {
-	for _, node := range status.Nodes {
-		for _, disk := range node.Disks {
-			if node.Name == nodeName {
-				bodyCount, liveBytes = bodyCount+disk.BodyCount, liveBytes+disk.LiveBytes
-			}
-		}
-	}
-	return bodyCount, liveBytes
-}
-
-// getNextSecond returns the next boundary between two seconds of the series.
-func (r *runner) getNextSecond() time.Time {
-	return r.start.Add(time.Since(r.start).Truncate(time.Second) + time.Second)
 }
 
 // recordEvent must not be called concurrently.

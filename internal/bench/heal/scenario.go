@@ -1,4 +1,4 @@
-// Package heal measures how fast a local cluster rebuilds lost replicas, and what that costs its clients.
+// Package heal measures how fast a cluster rebuilds lost replicas, and what that costs its clients.
 package heal
 
 import (

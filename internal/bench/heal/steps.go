@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	badSourceIndex      = 1
-	sourcePauseTime     = 2 * time.Second
-	repairRateStepTime  = 6 * time.Second
-	backlogPollInterval = 100 * time.Millisecond
+	badSourceIndex     = 1
+	sourcePauseTime    = 2 * time.Second
+	repairRateStepTime = 6 * time.Second
+	pollInterval       = 50 * time.Millisecond
 )
 
 // step is a further disturbance during the rebuild.
@@ -70,7 +70,7 @@ func (r *runner) newProgressWait(progress float64) func(context.Context) error {
 					return nil
 				}
 			}
-			_ = s3client.Sleep(ctx, backlogPollInterval)
+			_ = s3client.Sleep(ctx, pollInterval)
 		}
 		return ctx.Err()
 	}

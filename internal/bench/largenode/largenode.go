@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/stats"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -113,8 +114,8 @@ func (r *run) measureScan(ctx context.Context, result *Result) error {
 		return err
 	}
 	result.MetadataBytes, result.StartSeconds = metadataBytes, startDuration.Seconds()
-	monitor := r.bed.StartMonitor(ctx, time.Now(), time.Second)
-	defer func() { result.MaxResidentBytes = testbed.FindMaximum(monitor.Stop(), testbed.GetResidentBytes) }()
+	nodeMonitor := r.bed.StartMonitor(ctx, time.Now(), time.Second)
+	defer func() { result.MaxResidentBytes = monitor.FindMaximum(nodeMonitor.Stop(), monitor.GetResidentBytes) }()
 	r.bed.Logf("scanning")
 	if result.Scan.During, result.Scan.Seconds, err = r.runLoadDuring(ctx, r.waitHealed); err != nil {
 		return err

@@ -15,19 +15,39 @@ const maxFailureSamples = 5
 type collector struct {
 	start        time.Time
 	startCPUTime time.Duration
-	recorders    map[Kind]*stats.Recorder
+	recorders    recorderSet
+	// affectedRecorders also get the operations on the keys that isKeyAffected selects, unless it is nil.
+	affectedRecorders recorderSet
+	isKeyAffected     func(key string) bool
 
 	mutex        sync.Mutex
 	failures     []string
 	sampleCounts map[bool]int // Keyed by whether the failure is a wrong answer.
 }
 
-func newCollector(start time.Time) *collector {
-	c := &collector{start: start, startCPUTime: readCPUTime(), recorders: map[Kind]*stats.Recorder{}, sampleCounts: map[bool]int{}}
+type recorderSet map[Kind]*stats.Recorder
+
+func newRecorderSet() recorderSet {
+	recorders := recorderSet{}
 	for _, kind := range listKinds() {
-		c.recorders[kind] = &stats.Recorder{}
+		recorders[kind] = &stats.Recorder{}
 	}
-	return c
+	return recorders
+}
+
+// getSeries leaves out the kinds without an operation.
+func (s recorderSet) getSeries() map[Kind]stats.Series {
+	seriesByKind := map[Kind]stats.Series{}
+	for kind, recorder := range s {
+		if series := recorder.GetSeries(); len(series) > 0 {
+			seriesByKind[kind] = series
+		}
+	}
+	return seriesByKind
+}
+
+func newCollector(start time.Time) *collector {
+	return &collector{start: start, startCPUTime: readCPUTime(), recorders: newRecorderSet(), affectedRecorders: newRecorderSet(), sampleCounts: map[bool]int{}}
 }
 
 func (c *collector) getElapsed() time.Duration { return time.Since(c.start) }
@@ -37,7 +57,11 @@ func (c *collector) record(scheduled time.Duration, result outcome) {
 	if result.kind == "" {
 		return
 	}
-	c.recorders[result.kind].Record(scheduled, c.getElapsed(), result.counts)
+	ended := c.getElapsed()
+	c.recorders[result.kind].Record(scheduled, ended, result.counts)
+	if c.isKeyAffected != nil && result.key != "" && c.isKeyAffected(result.key) {
+		c.affectedRecorders[result.kind].Record(scheduled, ended, result.counts)
+	}
 	if result.err == nil {
 		return
 	}
@@ -57,12 +81,8 @@ func (c *collector) buildReport() *Report {
 		Seconds:              elapsed.Seconds(),
 		MaxGeneratorCPUCores: (readCPUTime() - c.startCPUTime).Seconds() / elapsed.Seconds(),
 		Failures:             c.failures,
-		Series:               map[Kind]stats.Series{},
-	}
-	for kind, recorder := range c.recorders {
-		if series := recorder.GetSeries(); len(series) > 0 {
-			report.Series[kind] = series
-		}
+		Series:               c.recorders.getSeries(),
+		AffectedSeries:       c.affectedRecorders.getSeries(),
 	}
 	report.computeTotals()
 	return report

@@ -35,6 +35,9 @@ type keyState struct {
 type dataset struct {
 	DatasetConfig
 	generator *payload.Generator
+	// runTag is part of the names of the keys from reusedKeyCount on, which earlier runs must not have written.
+	runTag         string
+	reusedKeyCount int
 
 	mutex sync.Mutex
 	keys  []keyState
@@ -46,7 +49,11 @@ func (d *dataset) formatPrefix(prefixIndex int) string {
 
 // formatKey returns a name that sorts by keyIndex within its prefix.
 func (d *dataset) formatKey(keyIndex int) string {
-	return fmt.Sprintf("%x-%d/%010d", d.Seed, keyIndex%d.PrefixCount, keyIndex)
+	runTag := ""
+	if keyIndex >= d.reusedKeyCount {
+		runTag = d.runTag
+	}
+	return fmt.Sprintf("%x-%d/%s%010d", d.Seed, keyIndex%d.PrefixCount, runTag, keyIndex)
 }
 
 func (d *dataset) hashVersion(keyIndex int, version uint32) uint64 {

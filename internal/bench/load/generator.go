@@ -4,6 +4,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,12 +65,15 @@ func (g *Generator) Preload(ctx context.Context, keyCount, workerCount int) *Rep
 }
 
 // AssumePreloaded registers the keyCount keys that an earlier Preload with the same DatasetConfig has written.
+// Later writes create keys that no other run on that preload has used.
 func (g *Generator) AssumePreloaded(keyCount int) {
 	for range keyCount {
 		keyIndex, _ := g.dataset.beginMutation(-1)
 		g.dataset.endMutation(keyIndex, true, false)
 	}
 	g.preloadCount = g.dataset.getKeyCount()
+	// The tag sorts after the preloaded keys and before the tags of earlier runs, so listings start with known keys.
+	g.dataset.reusedKeyCount, g.dataset.runTag = g.preloadCount, fmt.Sprintf("r%016x-", math.MaxInt64-time.Now().UnixNano())
 }
 
 // ReadBack reads every key. A lost write, or a deleted key that exists, is a wrong answer in the report.

@@ -32,15 +32,17 @@ func listKinds() []Kind { return []Kind{KindPut, KindGet, KindDelete, KindList} 
 
 // outcome is the result of one operation with all its attempts.
 type outcome struct {
-	kind              Kind
+	kind Kind
+	// key is empty for a listing.
+	key               string
 	counts            stats.Counts
 	err               error
 	hadUnknownAttempt bool
 }
 
 // execute runs attempt, which returns the body bytes that it transferred, with retries and classifies the result.
-func (g *Generator) execute(ctx context.Context, kind Kind, attempt func(endpoint int) (int64, error)) outcome {
-	result := outcome{kind: kind, counts: stats.Counts{Retries: -1}}
+func (g *Generator) execute(ctx context.Context, kind Kind, key string, attempt func(endpoint int) (int64, error)) outcome {
+	result := outcome{kind: kind, key: key, counts: stats.Counts{Retries: -1}}
 	var byteCount int64
 	result.err = g.balancer.Run(ctx, func(endpoint int) (err error) {
 		result.counts.Retries++
@@ -69,10 +71,10 @@ func (g *Generator) mutateKey(ctx context.Context, preferredKey int) (result out
 	keyIndex, version := g.dataset.beginMutation(preferredKey)
 	key := g.dataset.formatKey(keyIndex)
 	if g.dataset.isAbsent(keyIndex, version) {
-		result = g.execute(ctx, KindDelete, func(endpoint int) (int64, error) { return 0, g.client.Delete(ctx, endpoint, key) })
+		result = g.execute(ctx, KindDelete, key, func(endpoint int) (int64, error) { return 0, g.client.Delete(ctx, endpoint, key) })
 	} else {
 		body := g.dataset.generator.NewBody(key, uint64(version), g.dataset.getSize(keyIndex, version))
-		result = g.execute(ctx, KindPut, func(endpoint int) (int64, error) {
+		result = g.execute(ctx, KindPut, key, func(endpoint int) (int64, error) {
 			etag, err := g.client.Put(ctx, endpoint, key, body, s3client.Condition{})
 			if err != nil {
 				return 0, err
@@ -96,7 +98,7 @@ func (g *Generator) checkETag(key, etag string, body *payload.Body) error {
 
 func (g *Generator) readKey(ctx context.Context, keyIndex int) outcome {
 	key, oldestVersion := g.dataset.formatKey(keyIndex), g.dataset.getState(keyIndex).acknowledged
-	return g.execute(ctx, KindGet, func(endpoint int) (int64, error) {
+	return g.execute(ctx, KindGet, key, func(endpoint int) (int64, error) {
 		body, etag, err := g.client.Get(ctx, endpoint, key, g.dataset.generator)
 		if err != nil {
 			return 0, err
@@ -117,7 +119,7 @@ func (g *Generator) listPrefix(ctx context.Context, prefixIndex int) outcome {
 	for keyIndex := prefixIndex; keyIndex < keyCount; keyIndex += g.dataset.PrefixCount {
 		oldestVersions = append(oldestVersions, g.dataset.getState(keyIndex).acknowledged)
 	}
-	return g.execute(ctx, KindList, func(endpoint int) (int64, error) {
+	return g.execute(ctx, KindList, "", func(endpoint int) (int64, error) {
 		page, err := g.client.ListPage(ctx, endpoint, g.dataset.formatPrefix(prefixIndex), "", listPageSize)
 		if err != nil {
 			return 0, err

@@ -27,6 +27,8 @@ type Report struct {
 	// Failures holds the messages of the first errors and wrong answers.
 	Failures []string              `json:"failures,omitempty"`
 	Series   map[Kind]stats.Series `json:"series"`
+	// AffectedSeries is the part of Series whose keys Workload.IsKeyAffected selected.
+	AffectedSeries map[Kind]stats.Series `json:"affected_series,omitempty"`
 	// ReadBack is the report of reading every key after the run, if that was requested.
 	ReadBack *Report `json:"read_back,omitempty"`
 }
@@ -46,18 +48,15 @@ func Merge(reports []*Report) (*Report, error) {
 		return nil, errors.New("no reports to merge")
 	}
 	earliest := slices.MinFunc(reports, func(first, second *Report) int { return first.Start.Compare(second.Start) })
-	merged := &Report{Start: earliest.Start, Series: map[Kind]stats.Series{}}
+	merged := &Report{Start: earliest.Start, Series: map[Kind]stats.Series{}, AffectedSeries: map[Kind]stats.Series{}}
 	var readBacks []*Report
 	for _, report := range reports {
 		offset := report.Start.Sub(merged.Start).Round(time.Second)
 		if offset > maxStartDifference || report.Seconds <= 0 {
 			return nil, fmt.Errorf("report starts %s after the first and lasts %g s, expected at most %s and a positive duration", offset, report.Seconds, maxStartDifference)
 		}
-		for kind, series := range report.Series {
-			combined := merged.Series[kind]
-			combined.Merge(series, int(offset/time.Second))
-			merged.Series[kind] = combined
-		}
+		mergeSeries(merged.Series, report.Series, int(offset/time.Second))
+		mergeSeries(merged.AffectedSeries, report.AffectedSeries, int(offset/time.Second))
 		merged.Seconds = max(merged.Seconds, offset.Seconds()+report.Seconds)
 		merged.MaxGeneratorCPUCores = max(merged.MaxGeneratorCPUCores, report.MaxGeneratorCPUCores)
 		merged.Failures = append(merged.Failures, report.Failures...)
@@ -73,13 +72,34 @@ func Merge(reports []*Report) (*Report, error) {
 	return merged, err
 }
 
+func mergeSeries(target, source map[Kind]stats.Series, offsetSeconds int) {
+	for kind, series := range source {
+		combined := target[kind]
+		combined.Merge(series, offsetSeconds)
+		target[kind] = combined
+	}
+}
+
+// SumCounts returns the counts of all kinds of operation, including the read-back.
+func (r *Report) SumCounts() (sum stats.Counts) {
+	if r.ReadBack != nil {
+		sum = r.ReadBack.SumCounts()
+	}
+	for _, kind := range listKinds() {
+		sum.Add(r.Totals[kind].Counts)
+	}
+	return sum
+}
+
 // SelectWindow restricts the series and totals to the seconds from startSecond up to, but excluding, endSecond.
 func (r *Report) SelectWindow(startSecond, endSecond int) error {
 	if startSecond < 0 || endSecond <= startSecond || float64(startSecond) >= r.Seconds {
 		return fmt.Errorf("window is %d to %d s, expected a range within 0 to %.0f s", startSecond, endSecond, math.Ceil(r.Seconds))
 	}
-	for kind, series := range r.Series {
-		r.Series[kind] = series[min(startSecond, len(series)):min(endSecond, len(series))]
+	for _, seriesByKind := range []map[Kind]stats.Series{r.Series, r.AffectedSeries} {
+		for kind, series := range seriesByKind {
+			seriesByKind[kind] = series[min(startSecond, len(series)):min(endSecond, len(series))]
+		}
 	}
 	r.Start = r.Start.Add(time.Duration(startSecond) * time.Second)
 	r.Seconds = min(r.Seconds, float64(endSecond)) - float64(startSecond)

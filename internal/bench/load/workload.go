@@ -74,6 +74,8 @@ type Workload struct {
 	UpdateFraction float64
 	// ZipfExponent skews the choice of existing keys. Zero is uniform.
 	ZipfExponent float64
+	// IsKeyAffected, unless nil, selects the keys of Report.AffectedSeries.
+	IsKeyAffected func(key string) bool
 }
 
 // IsEnabled reports whether any stream sends operations.
@@ -123,7 +125,7 @@ func (g *Generator) Run(ctx context.Context, workload Workload) (*Report, error)
 	if err := s3client.Sleep(ctx, delay); err != nil {
 		return nil, err
 	}
-	current.startCPUTime = readCPUTime()
+	current.startCPUTime, current.isKeyAffected = readCPUTime(), workload.IsKeyAffected
 
 	streams, streamContext := errgroup.WithContext(ctx)
 	go func() {

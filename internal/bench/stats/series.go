@@ -22,7 +22,8 @@ type Counts struct {
 	Unsent int64 `json:"unsent,omitempty"`
 }
 
-func (c *Counts) add(other Counts) {
+// Add adds each count of other.
+func (c *Counts) Add(other Counts) {
 	c.Completed += other.Completed
 	c.Bytes += other.Bytes
 	c.Errors += other.Errors
@@ -42,7 +43,7 @@ type Interval struct {
 }
 
 func (i *Interval) merge(other Interval) {
-	i.add(other.Counts)
+	i.Add(other.Counts)
 	i.Latency.Merge(other.Latency)
 	i.LongestStall = max(i.LongestStall, other.LongestStall)
 }

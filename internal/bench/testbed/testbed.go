@@ -14,7 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
@@ -22,8 +24,9 @@ import (
 const (
 	// BatchWorkerCount is the concurrency of preloads and read-backs.
 	BatchWorkerCount = 128
+	// BucketName is the bucket of every testbed.
+	BucketName = "bench"
 
-	bucketName   = "bench"
 	startTimeout = 3 * time.Minute
 	prefixCount  = 1000
 )
@@ -48,6 +51,9 @@ type Config struct {
 // Testbed is a running cluster with an empty bucket.
 type Testbed struct {
 	*localcluster.Cluster
+	// AdminClients has one client per node.
+	AdminClients []*adminapi.Client
+
 	config    Config
 	directory string
 	startTime time.Time
@@ -92,6 +98,14 @@ func (b *Testbed) startCluster(ctx context.Context) (err error) {
 	if b.Cluster, err = localcluster.New(config); err != nil {
 		return err
 	}
+	var adminAddresses []string
+	for _, node := range b.ListNodes() {
+		adminAddresses = append(adminAddresses, node.AdminAddress)
+	}
+	credentials := b.GetConfig().Credentials
+	if b.AdminClients, err = monitor.NewClients(adminAddresses, credentials.AccessKey, credentials.SecretKey); err != nil {
+		return err
+	}
 	b.Logf("starting %d nodes with %d shards in %s; admin address of node0: %s", config.NodeCount, b.GetConfig().ShardCount, b.directory, b.GetNode(0).AdminAddress)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -109,6 +123,7 @@ func (b *Testbed) close(benchmarkErr error) error {
 	for _, client := range b.clients {
 		client.Close()
 	}
+	monitor.CloseClients(b.AdminClients)
 	if b.Cluster == nil {
 		return errors.Join(benchmarkErr, os.RemoveAll(b.directory))
 	}
@@ -132,7 +147,7 @@ func (b *Testbed) Logf(format string, arguments ...any) {
 func (b *Testbed) NewClient(endpoints []string, timeout time.Duration) (*s3client.Client, error) {
 	credentials := b.GetConfig().Credentials
 	client, err := s3client.New(s3client.Config{
-		Endpoints: endpoints, Bucket: bucketName, Timeout: timeout,
+		Endpoints: endpoints, Bucket: BucketName, Timeout: timeout,
 		AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey,
 	})
 	if err == nil {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/stats"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
 )
@@ -160,9 +161,9 @@ func measure(ctx context.Context, name string, workload load.Workload, bed *test
 	if err != nil {
 		return nil, nil, err
 	}
-	monitor := bed.StartMonitor(ctx, time.Now(), time.Second)
+	nodeMonitor := bed.StartMonitor(ctx, time.Now(), time.Second)
 	report, runErr := generator.Run(ctx, workload)
-	samples := monitor.Stop()
+	samples := nodeMonitor.Stop()
 	endCPUTime, err := sumCPUTime(bed)
 	if err := errors.Join(runErr, err); err != nil {
 		return nil, nil, err
@@ -173,7 +174,7 @@ func measure(ctx context.Context, name string, workload load.Workload, bed *test
 	}
 	result := &Result{
 		Workload: name, Summary: report.Totals[kind], GeneratorCPUCores: report.MaxGeneratorCPUCores,
-		MaxResidentBytes: testbed.FindMaximum(samples, testbed.GetResidentBytes),
+		MaxResidentBytes: monitor.FindMaximum(samples, monitor.GetResidentBytes),
 	}
 	result.CPUMsPerOperation = stats.ToMilliseconds(endCPUTime-startCPUTime) / float64(max(result.Completed, 1))
 	if len(samples) > 0 {

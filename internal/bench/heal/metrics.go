@@ -1,0 +1,167 @@
+package heal
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/monitor"
+)
+
+const (
+	mebibyte = 1 << 20
+	// The status estimate is judged between these shares of the heal time. Towards the end, the remaining time
+	// approaches zero and any relative error diverges.
+	estimateWindowStart = 0.25
+	estimateWindowEnd   = 0.9
+)
+
+func (r *Result) addMetric(name string, value float64) {
+	if !math.IsNaN(value) && !math.IsInf(value, 0) {
+		r.Metrics = append(r.Metrics, Metric{Name: name, Value: value})
+	}
+}
+
+// addMedianAndMaximum adds two metrics, whose names are nameFormat with "median" and "max".
+func (r *Result) addMedianAndMaximum(nameFormat string, values []float64) {
+	if slices.Sort(values); len(values) > 0 {
+		r.addMetric(fmt.Sprintf(nameFormat, "median"), values[len(values)/2])
+		r.addMetric(fmt.Sprintf(nameFormat, "max"), values[len(values)-1])
+	}
+}
+
+// ComputeMetrics sets Metrics and PeakUploadMiBPerSecond. It leaves out each metric that the run does not define.
+func (r *Result) ComputeMetrics() {
+	r.Metrics = nil
+	r.addClientMetrics()
+	r.addNodeMetrics()
+	r.addMedianAndMaximum("estimate_%s_error_percent", r.listEstimateErrors())
+	if r.LostBodies > 0 {
+		r.addMetric("lost_bodies", float64(r.LostBodies))
+		r.addMetric("healed_bodies_per_second", float64(r.LostBodies)/r.HealSeconds)
+		r.addMetric("healed_mib_per_second", float64(r.LostBytes)/mebibyte/r.HealSeconds)
+	}
+	put := r.summarizePhases(load.KindPut)
+	r.addRatioMetrics("get", r.summarizePhases(load.KindGet))
+	r.addRatioMetrics("put", put)
+	if seconds := r.listRefillSeconds(); len(seconds) > 0 {
+		r.addMetric("refill_seconds", float64(len(seconds)))
+	}
+	if r.HealSeconds > 0 && !r.IsSecondary {
+		r.addMetric("heal_seconds", r.HealSeconds)
+	}
+	r.addMetric("writes_per_second", put.allShards.phase.PerSecond)
+	r.addMetric("latency_ratio", max(put.fault.getP50Ratio(), put.fault.getP99Ratio()))
+}
+
+func (r *Result) addRatioMetrics(kind string, latency phases) {
+	r.addMetric("control_"+kind+"_p99_ratio", latency.control.getP99Ratio())
+	r.addMetric(kind+"_p50_ratio", latency.fault.getP50Ratio())
+	r.addMetric(kind+"_p99_ratio", latency.fault.getP99Ratio())
+	r.addMetric("refill_"+kind+"_p99_ratio", latency.refill.getP99Ratio())
+	r.addMetric("slowest_"+kind+"_p99_ratio", latency.slowest.getP99Ratio())
+}
+
+func (r *Result) addClientMetrics() {
+	counts := r.Load.SumCounts()
+	r.addMetric("errors", float64(counts.Errors+counts.Unsent))
+	r.addMetric("wrong_answers", float64(counts.WrongAnswers))
+	r.addMetric("retries", float64(counts.Retries))
+	r.addMetric("generator_cpu_cores", r.Load.MaxGeneratorCPUCores)
+	if len(r.Samples) > 0 && r.Samples[0].StolenSeconds > 0 {
+		first, last := r.Samples[0], r.Samples[len(r.Samples)-1]
+		r.addMetric("stolen_cores", (last.StolenSeconds-first.StolenSeconds)/(last.Seconds-first.Seconds))
+	}
+}
+
+// listEstimateErrors returns the errors of the status estimate in percent of the true remaining time.
+// A status without an estimate counts as 100%.
+func (r *Result) listEstimateErrors() (percentages []float64) {
+	for _, status := range r.Statuses {
+		if elapsed := status.Seconds - float64(r.FaultSecond); elapsed > estimateWindowStart*r.HealSeconds && elapsed <= estimateWindowEnd*r.HealSeconds {
+			estimate := 0.0
+			if status.EstimatedSeconds != nil {
+				estimate = *status.EstimatedSeconds
+			}
+			percentages = append(percentages, 100*math.Abs(estimate/(r.HealSeconds-elapsed)-1))
+		}
+	}
+	return percentages
+}
+
+// nodeInterval is one node's activity between two of its samples.
+type nodeInterval struct {
+	address                  string
+	sampleIndex              int
+	startSeconds, endSeconds float64
+	uploadBytes, cpuSeconds  float64
+}
+
+func (i nodeInterval) getUploadRate() float64 { return i.uploadBytes / (i.endSeconds - i.startSeconds) }
+
+func (r *Result) listIntervals() (intervals []nodeInterval) {
+	previousByAddress := map[string]monitor.NodeSample{}
+	for sampleIndex, sample := range r.Samples {
+		for _, current := range sample.Nodes {
+			if previous, exists := previousByAddress[current.Address]; exists {
+				if current.IsRestartOf(previous) {
+					previous = monitor.NodeSample{Seconds: previous.Seconds}
+				}
+				intervals = append(intervals, nodeInterval{
+					address: current.Address, sampleIndex: sampleIndex, startSeconds: previous.Seconds, endSeconds: current.Seconds,
+					uploadBytes: float64(current.UploadBytes - previous.UploadBytes), cpuSeconds: current.CPUSeconds - previous.CPUSeconds,
+				})
+			}
+			previousByAddress[current.Address] = current
+		}
+	}
+	return intervals
+}
+
+func (r *Result) addNodeMetrics() {
+	intervals := r.listIntervals()
+	if len(intervals) == 0 {
+		return
+	}
+	var peakBacklog int64
+	for _, sample := range r.Samples {
+		peakBacklog = max(peakBacklog, sample.MissingBodies)
+	}
+	var rebuildBytes, maxCores float64
+	r.PeakUploadMiBPerSecond = map[string]float64{}
+	for _, current := range intervals {
+		if current.endSeconds > float64(r.FaultSecond) {
+			r.PeakUploadMiBPerSecond[current.address] = max(r.PeakUploadMiBPerSecond[current.address], current.getUploadRate()/mebibyte)
+			maxCores = max(maxCores, current.cpuSeconds/(current.endSeconds-current.startSeconds))
+			if int(current.startSeconds) <= r.getFaultEndSecond() {
+				rebuildBytes += current.uploadBytes
+			}
+		}
+	}
+	r.addMetric("peak_backlog_bodies", float64(peakBacklog))
+	r.addMetric("baseline_max_rss_mib", float64(monitor.FindMaximum(r.Samples[:min(r.BaselineEndSecond, len(r.Samples))], monitor.GetResidentBytes))/mebibyte)
+	r.addMetric("max_rss_mib", float64(monitor.FindMaximum(r.Samples, monitor.GetResidentBytes))/mebibyte)
+	r.addMetric("max_node_cpu_cores", maxCores)
+	r.addMedianAndMaximum("%s_node_upload_mib_per_second", slices.Collect(maps.Values(r.PeakUploadMiBPerSecond)))
+	r.addMetric("uploaded_to_lost_bytes_ratio", rebuildBytes/float64(r.LostBytes))
+	r.addCapMetrics(intervals)
+}
+
+func (r *Result) addCapMetrics(intervals []nodeInterval) {
+	for index, phase := range r.RatePhases {
+		// The first second of the rebuild goes to the restart and the membership change.
+		start, end := max(phase.StartSeconds, float64(r.FaultSecond+1)), float64(r.FaultSecond)+r.HealSeconds
+		if index+1 < len(r.RatePhases) {
+			end = r.RatePhases[index+1].RequestSeconds
+		}
+		var ratios []float64
+		for _, current := range intervals {
+			if current.startSeconds >= start && current.endSeconds <= end && current.uploadBytes > 0 {
+				ratios = append(ratios, current.getUploadRate()/float64(phase.BytesPerSecond))
+			}
+		}
+		r.addMedianAndMaximum(fmt.Sprintf("cap_%g_mib_%%s_use", float64(phase.BytesPerSecond)/mebibyte), ratios)
+	}
+}
