@@ -61,6 +61,10 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
+	for _, v := range s.volumes {
+		// Directories may share a volume, which the others have changed since. checkDisk handles a lasting error.
+		_, _ = v.refreshUsage(classMaintenance)
+	}
 	return errors.Join(s.catalog.dropRemovedDisks(), s.catalog.finishAdoption(), s.catalog.sync())
 }
 

@@ -186,6 +186,18 @@ func TestNewMetadataAdoptsADiskThatIsMountedLate(t *testing.T) {
 	})
 }
 
+// Otherwise a reader would receive the bad copy and request its verification without end.
+func TestCopyThatCannotBeVerifiedIsNotServedFromAnOpenFile(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		body := f.putBodies(1, 5000)[0]
+		f.requireStored(body)
+		f.corrupt(body)
+		f.bodyFiles.DeleteAll("/a")
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID), chunk.ErrUnreadable)
+		f.requireUnreadable(body)
+	})
+}
+
 func TestLostLabelLosesNoBody(t *testing.T) {
 	for _, detect := range []func(*fixture){func(*fixture) { waitForMaintenance() }, (*fixture).restart} {
 		runWithTwoDisks(t, func(f *fixture) {

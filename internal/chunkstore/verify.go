@@ -98,6 +98,8 @@ func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row i
 	if readErr == nil && table == tableIndex {
 		return body, true, nil
 	}
+	// A cached descriptor of a removed file would keep serving the copy that cannot be verified.
+	v.files.evict(v.catalog.getSegment(row.entry.segment))
 	// The bodies of a disk that is out of service are repaired anyway, and count again when it returns.
 	isBad := table == tableIndex && (errors.Is(readErr, chunk.ErrCorrupt) || (isMediaError(readErr) && v.isInService.Load()))
 	err = v.catalog.update(func(t *transaction) {
@@ -126,10 +128,8 @@ func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row i
 func (v *volume) handleBadCopy(row indexRow, cause error) {
 	v.metrics.lostBodies.Inc()
 	v.config.Logger.Warn("body failed verification", "shard", row.key.shard, "disk", row.entry.DiskID, "error", cause)
-	if segment := v.catalog.getSegment(row.entry.segment); segment != nil {
-		if v.files.evict(segment); isFileDamage(cause) {
-			v.reportDamage(segment)
-		}
+	if segment := v.catalog.getSegment(row.entry.segment); segment != nil && isFileDamage(cause) {
+		v.reportDamage(segment)
 	}
 }
 

@@ -101,7 +101,7 @@ func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *
 	} else if err == nil {
 		err = s.bodies.Verify(ctx, request.Shard, request.ID)
 	}
-	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrUnreadable) {
+	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) {
 		s.Prioritize(request.Shard, request.ID)
 		err = nil
 	}
