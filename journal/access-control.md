@@ -16,6 +16,9 @@ The fuzz property is that adding text, an element, an attribute or a repetition 
 changes the decoded value. The root name is checked too, because `<Anything/>` meant "remove the retention".
 `encoding/json` has the same faults (repeated members, any letter case), so a policy is read member by member.
 
+The filter takes a DeleteObjects body of 1,000 keys from 3.4 to 3.8 ms (plain `xml.Unmarshal`) up to 6.1 to 6.6 ms, in three
+alternating runs on a busy machine. The whole request takes about 40 ms, so the schema is not cached.
+
 ## Who may publish
 
 The install guide's key could make its bucket public, or expire all of it. The new rights are positive flags, so stored

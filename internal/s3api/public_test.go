@@ -131,6 +131,9 @@ func TestPublicObjectInPrivateBucket(t *testing.T) {
 	f.requirePublic("plain", false)
 	writer.requireSuccess("PUT", "/photos/a", "replaced")
 	f.requirePublic("a", false)
+
+	publisher.requireMultipartUpload("", "a", publicReadACL)
+	f.requirePublic("a", true)
 }
 
 func TestUpgradeMakesNoStoredObjectPublic(t *testing.T) {

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"encoding/xml"
 	"net/http"
 	"testing"
 
@@ -21,6 +22,18 @@ func (f *fixture) postField(key, name, value string) testResponse {
 	require.NoError(f.t, err)
 	presigned.Values[name] = value
 	return f.postForm(presigned.Values, "posted")
+}
+
+// requireMultipartUpload uploads key in one part. Its completion must get expectedCode.
+func (f *fixture) requireMultipartUpload(expectedCode, key, cannedACL string) {
+	f.t.Helper()
+	var upload uploadDescription
+	response := f.requireSuccess("POST", "/photos/"+key+"?uploads", "", aclHeader, cannedACL)
+	require.NoError(f.t, xml.Unmarshal([]byte(response.body), &upload))
+	target := "/photos/" + key + "?uploadId=" + upload.UploadID
+	etag := f.requireSuccess("PUT", target+"&partNumber=1", "part").header.Get("ETag")
+	f.requireCode(expectedCode, "POST", target,
+		"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>")
 }
 
 func TestFormMetadataIsEncodedByRFC2047(t *testing.T) {
@@ -57,12 +70,7 @@ func TestKeyThatCannotDeleteDestroysNoVersion(t *testing.T) {
 		camera.requireCode(expectedCode, "PUT", "/photos/a", "", copySourceHeader, "photos/b")
 		camera.requireCode(expectedCode, "PUT", "/photos/a", "", copySourceHeader, "photos/a", "x-amz-metadata-directive", "REPLACE")
 		require.Equal(t, expectedCode, camera.postField("a", "acl", privateACL).code)
-		upload, err := f.client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucketName), Key: new("a")})
-		require.NoError(t, err)
-		target := "/photos/a?uploadId=" + *upload.UploadId
-		etag := camera.requireSuccess("PUT", target+"&partNumber=1", "part").header.Get("ETag")
-		camera.requireCode(expectedCode, "POST", target,
-			"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>")
+		camera.requireMultipartUpload(expectedCode, "a", privateACL)
 		require.Equal(t, "original", f.requireSuccess("GET", "/photos/a?versionId=null", "").body)
 	}
 	camera.requireSuccess("PUT", "/photos/a", "original")

@@ -35,6 +35,9 @@ func decodeXML(data []byte, document requestDocument) error {
 		document: document,
 	})
 	err := decoder.Decode(document)
+	if errors.Is(err, io.EOF) {
+		return errMalformedXML.WithMessage("The body has no XML element, expected <%s>.", document.listRootNames()[0])
+	}
 	for err == nil {
 		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
 			return nil

@@ -86,6 +86,8 @@ func TestXMLFormattingDoesNotChangeTheDocument(t *testing.T) {
 	for _, sample := range listSampleDocuments() {
 		expected, err := sample.decodeText(sample.text)
 		require.NoError(t, err, sample.text)
+		_, err = sample.decodeText(xml.Header)
+		require.ErrorContains(t, err, "no XML element")
 		for _, text := range []string{
 			byteOrderMark + xml.Header + sample.text + "\n",
 			strings.ReplaceAll(sample.text, "><", ">\r\n\t<!-- comment --> <"),

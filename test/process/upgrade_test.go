@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
@@ -81,6 +82,12 @@ func TestReleasedClusterUpgradesAndReturnsUnderLoad(t *testing.T) {
 			{"released", func() error { return setUpgradeHold("true") }},
 			{"mixed", restartNodes(binaryPath, nodes[:2])},
 			{"held", restartNodes(binaryPath, nodes[2:])},
+			{"held-refusal", func() error {
+				// A released node would drop the limit from the key.
+				_, err := bed.RunAdminCommand(ctx, "key", "create", "--no-delete")
+				assert.ErrorContains(t, err, "hold-upgrade false")
+				return nil
+			}},
 			{"half-returned", restartNodes(released, nodes[:2])},
 			{"mixed-rebuilt", func() error { return errors.Join(wipeAndHeal(ctx, bed, nodes[1]), wipeAndHeal(ctx, bed, nodes[2])) }},
 			{"returned", restartNodes(released, nodes[2:])},
