@@ -14,7 +14,13 @@ const (
 	fileFormat    = 1
 	privateACL    = "private"
 	publicReadACL = "public-read"
+	// inheritedACL is that of an object that follows its bucket.
+	inheritedACL = "none"
 )
+
+func isKnownACL(acl string) bool {
+	return acl == privateACL || acl == publicReadACL || acl == inheritedACL
+}
 
 // fileHeader is the first JSON line of a file. A record for each object follows, in key order, and one with IsEnd.
 type fileHeader struct {
@@ -33,8 +39,7 @@ type record struct {
 	Key  string `json:"key,omitempty"`
 	Size int64  `json:"size,omitempty"`
 	ETag string `json:"etag,omitempty"`
-	// ACL is empty for an object that follows its bucket.
-	ACL string `json:"acl,omitempty"`
+	ACL  string `json:"acl,omitempty"`
 	// Tagging is the XML document.
 	Tagging       string    `json:"tagging,omitempty"`
 	RetentionMode string    `json:"retention_mode,omitempty"`
@@ -75,8 +80,8 @@ func (f *fileReader) readNext() error {
 	if err := f.decoder.Decode(&f.next); err != nil {
 		return fmt.Errorf("the file is truncated or damaged after key %q: %w", previousKey, err)
 	}
-	if acl := f.next.ACL; !f.next.IsEnd && f.next.Key <= previousKey || acl != "" && acl != privateACL && acl != publicReadACL {
-		return fmt.Errorf("the record of key %q is out of order, or its ACL %q is unknown", f.next.Key, acl)
+	if !f.next.IsEnd && (f.next.Key <= previousKey || !isKnownACL(f.next.ACL)) {
+		return fmt.Errorf("the record of key %q is out of order, or its ACL %q is unknown", f.next.Key, f.next.ACL)
 	}
 	return nil
 }

@@ -81,14 +81,14 @@ func (b *Bucket) restoreObjects(ctx context.Context, file *fileReader) (*Restore
 func (b *Bucket) restoreObject(ctx context.Context, saved *record, keptRetentionCount *atomic.Int64) error {
 	now := time.Now()
 	isRetained := saved.RetainUntil.After(now)
-	if saved.ACL == "" && saved.Tagging == "" && !saved.HasLegalHold && !isRetained {
+	if saved.ACL == inheritedACL && saved.Tagging == "" && !saved.HasLegalHold && !isRetained {
 		return nil
 	}
 	current, err := b.readRecord(ctx, saved.Key)
 	if err != nil || current == nil {
 		return err
 	}
-	if saved.ACL != "" && current.ACL != privateACL {
+	if saved.ACL != inheritedACL && current.ACL != privateACL {
 		err = b.putACL(ctx, saved.Key, saved.ACL)
 	}
 	if err == nil && saved.HasLegalHold {

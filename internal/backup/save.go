@@ -49,7 +49,7 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (objectCount int, e
 
 // readRecord returns nil if the object is absent.
 func (b *Bucket) readRecord(ctx context.Context, key string) (*record, error) {
-	header, _, err := b.sendRequest(ctx, http.MethodHead, key, "", "")
+	header, _, err := b.sendRequest(ctx, http.MethodHead, key, "x-kavrel-acl", "")
 	if hasStatus(err, http.StatusNotFound) {
 		return nil, nil
 	}
@@ -59,6 +59,9 @@ func (b *Bucket) readRecord(ctx context.Context, key string) (*record, error) {
 	result := &record{
 		Key: key, ETag: header.Get("ETag"), ACL: header.Get("X-Kavrel-Acl"),
 		RetentionMode: header.Get("X-Amz-Object-Lock-Mode"), HasLegalHold: header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON",
+	}
+	if !isKnownACL(result.ACL) {
+		return nil, fmt.Errorf("a node returned the unknown ACL %q for key %q; expected nodes of this release", result.ACL, key)
 	}
 	result.Size, err = strconv.ParseInt(header.Get("Content-Length"), 10, 64)
 	if err == nil && result.RetentionMode != "" {

@@ -148,11 +148,15 @@ func putObjectACL(r *request) error {
 	return r.updateVersion(http.StatusOK, update)
 }
 
-// setStoredACLHeader names a version's own ACL. GetObjectAcl cannot tell it from an ACL that follows the bucket.
-func (r *response) setStoredACLHeader(attributes *object.Attributes) {
-	if attributes.IsPrivate {
+// setStoredACLHeader names a version's own ACL on request. GetObjectAcl cannot tell it from one that follows the bucket.
+func (r *request) setStoredACLHeader(attributes *object.Attributes) {
+	switch {
+	case !r.query.Has("x-kavrel-acl"):
+	case attributes.IsPrivate:
 		r.setHeader(storedACLHeader, privateACL)
-	} else if attributes.IsPublic {
+	case attributes.IsPublic:
 		r.setHeader(storedACLHeader, publicReadACL)
+	default:
+		r.setHeader(storedACLHeader, "none")
 	}
 }

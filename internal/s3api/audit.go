@@ -21,7 +21,8 @@ func (r *request) logBucketChange(err error) {
 		}
 		message, fields = "bucket may have changed", append(fields, "error", err.Error())
 	}
-	if bucket := r.server.backend.GetMap().Buckets[r.bucketName]; bucket != nil {
+	if m := r.server.backend.GetMap(); m != nil && m.Buckets[r.bucketName] != nil {
+		bucket := m.Buckets[r.bucketName]
 		fields = append(fields, "revision", bucket.Revision, "public_access", bucket.ListPublicAccess())
 	}
 	r.server.logger.Info(message, fields...)

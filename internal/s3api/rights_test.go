@@ -2,7 +2,9 @@ package s3api
 
 import (
 	"encoding/xml"
+	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
 )
 
 // postField uploads key in a form that the key of f.signer has signed, with one additional field.
@@ -85,4 +88,16 @@ func TestKeyThatCannotDeleteDestroysNoVersion(t *testing.T) {
 	camera.requireSuccess("PUT", "/vault/a", "data", legalHoldHeader, "ON", lockModeHeader, "GOVERNANCE", retainUntilHeader, "2100-01-01T00:00:00Z")
 	camera.requireCode("AccessDenied", "PUT", "/vault/a?legal-hold", "<LegalHold><Status>OFF</Status></LegalHold>")
 	camera.requireCode("AccessDenied", "PUT", "/vault/a?retention", "<Retention/>", "x-amz-bypass-governance-retention", "true")
+}
+
+func TestChangeWithUnknownOutcomeIsLoggedByANodeWithoutAMap(t *testing.T) {
+	var log strings.Builder
+	r := &request{
+		server: &Server{backend: &fakeBackend{}, logger: slog.New(slog.NewTextHandler(&log, nil))},
+		http:   &http.Request{}, route: &route{name: "DeleteBucket"}, bucketName: bucketName, accessKey: &cluster.AccessKey{ID: rootKeyID},
+	}
+	r.logBucketChange(object.ErrBucketNotEmpty)
+	require.Empty(t, log.String())
+	r.logBucketChange(object.ErrServiceUnavailable)
+	require.Contains(t, log.String(), `"bucket may have changed" operation=DeleteBucket bucket=photos access_key=root`)
 }

@@ -3,6 +3,9 @@ package clients
 import (
 	"bytes"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -64,7 +67,7 @@ func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
 			}
 			restored.runCommands(restoreLines[len(restoreLines)-1])
 			require.Equal(t, testCase.publicKeys, restored.selectPublicKeys(keys))
-			for _, path := range []string{"?acl", "/plain", "/plain?tagging", "/plain?legal-hold", "/plain?retention", "/" + url.PathEscape(privateKey)} {
+			for _, path := range []string{"?acl", "/plain", "/plain?tagging", "/plain?legal-hold", "/plain?retention", "/" + url.PathEscape(privateKey) + "?x-kavrel-acl"} {
 				expectedHeader, expected := source.requireStatus(200, "GET", path, "")
 				actualHeader, actual := restored.requireStatus(200, "GET", path, "")
 				require.Equal(t, expected, actual)
@@ -108,4 +111,21 @@ func TestIncompleteRestoreLeavesTheBucketPrivate(t *testing.T) {
 
 	require.Contains(t, s.runCommands(restoreLine+"complete"), "1,001 objects")
 	require.Equal(t, keys[:1], s.selectPublicKeys(keys))
+}
+
+// A node of the first release, behind a load balancer, does not say which objects are private.
+func TestSaveFailsIfANodeOmitsTheACL(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, t.TempDir())
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	s.requireStatus(200, "PUT", "/private?x-amz-acl=private", "data")
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", s.node.S3Address
+		},
+		ModifyResponse: func(response *http.Response) error { response.Header.Del("X-Kavrel-Acl"); return nil },
+	})
+	defer proxy.Close()
+	s.requireFailure("kavrel bucket save-attributes photos saved --endpoint "+proxy.URL, "unknown ACL")
+	require.NoFileExists(t, filepath.Join(s.directory, "saved"))
 }
