@@ -17,8 +17,8 @@ const (
 	// spaceMethod is a one-way message whose payload is one byte, the sender's freespace.Level.
 	spaceMethod         = "shard.space"
 	spaceReportInterval = 500 * time.Millisecond
-	// spaceReportLifetime is how long a node that has stopped still counts as full.
-	spaceReportLifetime = 10 * time.Second
+	// spaceReportLifetime is how long a node counts as full if it restarts or its last report is lost.
+	spaceReportLifetime = 4 * spaceReportInterval
 )
 
 type spaceReport struct {

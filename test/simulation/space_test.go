@@ -2,9 +2,13 @@ package simulation
 
 import (
 	"sync"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/freespace"
 )
+
+// writeResumptionDelay is the bound of docs/storage.md.
+const writeResumptionDelay = 4 * time.Second
 
 // fillMetadataVolumes lets another program fill the volume of the target or of every machine, and their body
 // volumes too in half of the cases. A machine may then have to start on its full volume.
@@ -12,6 +16,8 @@ func (f *fault) fillMetadataVolumes() {
 	hosts, areBodiesIncluded := choose(f.random, []*host{f.target}, f.listHosts()), f.random.IntN(2) == 0
 	var fills sync.WaitGroup
 	defer fills.Wait()
+	// The fault lasts until the nodes have measured their volumes again and their reports have expired.
+	defer time.Sleep(writeResumptionDelay)
 	for _, h := range hosts {
 		h.FillMetadataVolume(choose[int64](f.random, 0, 0, 10<<10, -freespace.BallastFileBytes, -2*freespace.BallastFileBytes))
 		defer h.ClearMetadataVolume()
