@@ -26,19 +26,28 @@ var (
 	ErrClosed = errors.New("chunk store is closed")
 )
 
-// Class separates client I/O from repair I/O.
+// Class is the priority of I/O. A lower value is served first.
 type Class uint8
 
 // I/O classes.
 const (
 	ClassClient Class = iota
+	// ClassUrgentRepair restores a chunk that a reader waits for, or that has one copy.
+	ClassUrgentRepair
+	// ClassRepair restores a chunk that has two copies.
 	ClassRepair
+	// ClassMove relocates a chunk that has all its copies.
+	ClassMove
+	// ClassScrub rereads a stored body to verify it.
+	ClassScrub
 	// classMaintenance is recovery, checks, sealing and the freeing of space.
 	classMaintenance
 	classCount
 )
 
-func (c Class) String() string { return [classCount]string{"client", "repair", "maintenance"}[c] }
+func (c Class) String() string {
+	return [classCount]string{"client", "urgent_repair", "repair", "move", "scrub", "maintenance"}[c]
+}
 
 // Body is a verified body to be stored.
 type Body struct {

@@ -132,7 +132,7 @@ func (s *Store) moveBodies(ctx context.Context, v *volume, rows []indexRow) (err
 		var sources []IndexEntry
 		for size := 0; len(rows) > 0 && size < maxDrainBatchBytes && err == nil; rows = rows[1:] {
 			row := rows[0]
-			data, readErr := s.readVerified(ctx, ClassRepair, row.key)
+			data, readErr := s.readVerified(ctx, ClassMove, row.key)
 			if readErr == nil {
 				bodies = append(bodies, Body{row.key.shard, row.entry.getReference(row.key.id), data})
 				sources, size = append(sources, row.entry), size+data.Len()
@@ -140,7 +140,7 @@ func (s *Store) moveBodies(ctx context.Context, v *volume, rows []indexRow) (err
 				err = readErr
 			}
 		}
-		err = errors.Join(err, s.storeBodies(ctx, ClassRepair, bodies, sources))
+		err = errors.Join(err, s.storeBodies(ctx, ClassMove, bodies, sources))
 		for _, body := range bodies {
 			body.Data.Release()
 		}

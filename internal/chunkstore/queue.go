@@ -21,7 +21,9 @@ func getPolicy(class Class) policy {
 	switch class {
 	case classMaintenance:
 		return policy{readConcurrency: 1}
-	case ClassRepair:
+	case ClassScrub:
+		return policy{readConcurrency: 4}
+	case ClassUrgentRepair, ClassRepair, ClassMove:
 		return policy{writerCount: 1, maxBatchBytes: 2 << 20, maxWriteBytes: 512 << 10, readConcurrency: 4}
 	}
 	return policy{writerCount: 2, maxBatchBytes: 8 << 20, maxWriteBytes: 32 << 20, readConcurrency: 128}

@@ -30,7 +30,7 @@ func (s *Store) Verify(ctx context.Context, shard cluster.GroupID, id chunk.ID) 
 		return err
 	}
 	defer s.tasks.Done()
-	body, err := s.readVerified(ctx, ClassRepair, bodyKey{shard, id})
+	body, err := s.readVerified(ctx, ClassScrub, bodyKey{shard, id})
 	body.Release()
 	return err
 }
