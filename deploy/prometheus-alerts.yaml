@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the S3 requests fail with a server error."
           action: Run `kavrel status`. If the cluster is healed, it is overloaded.
+      - alert: KavrelUploadsRefused
+        expr: sum(rate(kavrel_s3_requests_total{code="InsufficientStorage"}[5m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Uploads are refused for lack of space.
+          action: "`kavrel status` names the full nodes. Add disks or nodes, or delete objects."
       - alert: KavrelNodeDown
         expr: sum(max by (state) (kavrel_cluster_nodes{state=~"down|lost"})) > 0
         for: 3m

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,10 +66,21 @@ func (c *initCommand) Run(ctx context.Context, t *terminal) error {
 
 func (c *initCommand) describeProgress(ctx context.Context) string {
 	summary, err := callAdmin(ctx, &c.adminFlags, adminapi.WaitHealed, adminapi.WaitRequest{})
-	if err != nil || summary.Health == adminapi.HealthUninitialized {
-		return fmt.Sprintf("Waiting for %d nodes with the same --join list and cluster secret", c.Nodes)
+	if err == nil && summary.Health != adminapi.HealthUninitialized {
+		return fmt.Sprintf("%d of %d shards serve", summary.ShardCounts[adminapi.HealthHealed], summary.ShardCount)
 	}
-	return fmt.Sprintf("%d of %d shards serve", summary.ShardCounts[adminapi.HealthHealed], summary.ShardCount)
+	waiting, err := callAdmin(ctx, &c.adminFlags, adminapi.ListWaitingNodes, adminapi.Empty{})
+	if err != nil {
+		return fmt.Sprintf("Waiting for %d storage nodes, which cannot be listed: %v", c.Nodes, err)
+	}
+	progress := fmt.Sprintf("%d of %d storage nodes seen: %s", len(waiting.Names), c.Nodes, escapeText(cmp.Or(strings.Join(waiting.Names, ", "), "none")))
+	if len(waiting.Names) < c.Nodes {
+		progress += "\nThe others need the same --join list and cluster secret."
+	}
+	if waiting.Error != "" {
+		progress += "\n" + escapeText(strings.ReplaceAll(waiting.Error, "\n", "; "))
+	}
+	return progress
 }
 
 type exportCommand struct {

@@ -27,9 +27,8 @@ type adminFlags struct {
 	AdminCA   string `name:"admin-ca" placeholder:"FILE" help:"PEM certificates to trust for an https:// address. Default: those of the system."`
 	rootKeyFlags
 
-	// client and rootKey are set by connect.
-	client  *adminapi.Client
-	rootKey console.Credential
+	// client is set by connect.
+	client *adminapi.Client
 }
 
 // connect creates the client on first use. It reads the secrets and sends nothing.
@@ -41,7 +40,6 @@ func (f *adminFlags) connect() error {
 	tlsConfig, tlsErr := readTLSConfig("--admin-ca", f.AdminCA)
 	err := errors.Join(keyErr, tlsErr)
 	if err == nil {
-		f.rootKey = rootKey
 		f.client, err = adminapi.NewClient(f.AdminAddr, rootKey.AccessKey, rootKey.SecretKey, tlsConfig)
 	}
 	return err
@@ -119,14 +117,15 @@ func (f *adminFlags) pollUntil(ctx context.Context, t *terminal, interval time.D
 	}
 }
 
-// runWithProgress runs work and meanwhile prints what describe returns, once per progressInterval.
+// runWithProgress runs work and meanwhile calls describe once per progressInterval. It prints each new result.
 func runWithProgress(ctx context.Context, t *terminal, describe func(context.Context) string, work func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for async.Sleep(ctx, progressInterval) {
-			if progress := describe(ctx); ctx.Err() == nil {
+		for previous := ""; async.Sleep(ctx, progressInterval); {
+			if progress := describe(ctx); ctx.Err() == nil && progress != previous {
+				previous = progress
 				t.printNotice("%s", progress)
 			}
 		}

@@ -33,16 +33,16 @@ func (c *nodeListCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printResult(nodes, func() {
-		printTable(t.stdout, "NAME\tZONE\tPEER ADDRESS\tSTATE\tREPLICAS\tLEADERS\tMISSING\tLIVE\tVERSION", nodes, func(node adminapi.NodeStatus) []any {
+		printTable(t.stdout, "NAME\tZONE\tPEER ADDRESS\tSTATE\tREPLICAS\tLEADERS\tMISSING\tINCOMING\tLIVE\tVERSION", nodes, func(node adminapi.NodeStatus) []any {
 			cells := []any{node.Name, node.Zone, node.PeerAddress, describeNodeState(node)}
 			if !node.IsAnswering {
-				return append(cells, "-", "-", "-", "-", "-")
+				return append(cells, node.ReplicaCount, "-", "-", "-", "-", "-")
 			}
 			var liveBytes int64
 			for _, disk := range node.Disks {
 				liveBytes += disk.LiveBytes
 			}
-			return append(cells, node.ReplicaCount, node.LeaderCount, formatCount(node.MissingBodies), formatBytes(liveBytes), node.Version)
+			return append(cells, node.ReplicaCount, node.LeaderCount, formatCount(node.MissingBodies), formatCount(node.IncomingBodies), formatBytes(liveBytes), node.Version)
 		})
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 type bucketCommands struct {
 	Create            bucketCreateCommand      `cmd:"" help:"Create a bucket."`
-	List              bucketListCommand        `cmd:"" help:"List the buckets and their public access."`
+	List              bucketListCommand        `cmd:"" help:"List the buckets with their usage and public access."`
 	SaveAttributes    saveAttributesCommand    `cmd:"" help:"Write a bucket's ACLs, policy, object tags and locks to a file."`
 	RestoreAttributes restoreAttributesCommand `cmd:"" help:"Apply such a file to a restored bucket."`
 }
@@ -40,7 +40,7 @@ func (c *bucketCreateCommand) Run(ctx context.Context, t *terminal) error {
 type bucketListCommand struct{ adminFlags }
 
 func (*bucketListCommand) Help() string {
-	return formatHelp("Use an S3 client to configure or delete a bucket.", "kavrel bucket list")
+	return formatHelp("OBJECTS and SIZE include noncurrent versions. Use an S3 client to configure or delete a bucket.", "kavrel bucket list")
 }
 
 func (c *bucketListCommand) Run(ctx context.Context, t *terminal) error {
@@ -49,8 +49,12 @@ func (c *bucketListCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printResult(buckets, func() {
-		printTable(t.stdout, "NAME\tPREFIX DEPTH\tCREATED\tPUBLIC ACCESS", *buckets, func(bucket adminapi.Bucket) []any {
-			return []any{bucket.Name, bucket.PrefixDepth, formatUnixMilli(bucket.CreatedUnixMilli), cmp.Or(strings.Join(bucket.PublicAccess, ", "), "none")}
+		printTable(t.stdout, "NAME\tOBJECTS\tSIZE\tPREFIX DEPTH\tCREATED\tPUBLIC ACCESS", *buckets, func(bucket adminapi.Bucket) []any {
+			usage := cmp.Or(bucket.Usage, &adminapi.BucketUsage{IsPartial: true})
+			return []any{
+				bucket.Name, markPartial(formatCount(usage.ObjectCount), usage.IsPartial), markPartial(formatBytes(usage.Bytes), usage.IsPartial),
+				bucket.PrefixDepth, formatUnixMilli(bucket.CreatedUnixMilli), cmp.Or(strings.Join(bucket.PublicAccess, ", "), "none"),
+			}
 		})
 	})
 }

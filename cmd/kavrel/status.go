@@ -46,7 +46,11 @@ func (c *statusCommand) Run(ctx context.Context, t *terminal) error {
 func formatHealth(health adminapi.Health) string { return strings.ReplaceAll(string(health), "_", " ") }
 
 func printSummary(t *terminal, s *adminapi.Summary) {
-	t.printLine("Health   %s", strings.ToUpper(formatHealth(s.Health)))
+	headline := formatHealth(s.Health)
+	if s.Space.FullShardCount > 0 {
+		headline += ", uploads refused"
+	}
+	t.printLine("Health   %s", strings.ToUpper(headline))
 	if s.Health != adminapi.HealthUninitialized {
 		var shardCounts []string
 		for _, health := range adminapi.ListHealthValues() {
@@ -60,9 +64,11 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 		t.printLine("Cluster  %s, cluster version %d, map version %d, seen from %s", s.ClusterID, s.ClusterVersion, s.MapVersion, s.AskedNode)
 		t.printLine("Nodes    %s of %s answer", formatCount(s.AnsweringNodeCount), formatCount(s.NodeCount))
 		t.printLine("Shards   %s", strings.Join(shardCounts, ", "))
-		t.printLine("Data     %s objects, %s in %s chunks; %s without a reachable copy",
-			formatCount(s.ObjectCount), formatBytes(s.LogicalBytes), formatCount(s.ChunkCount), formatCount(s.Repair.LostChunks+s.Repair.UnreadableChunks))
+		printUsage(t, s)
 		t.printLine("Repair   %s", describeRepair(s))
+		if !s.Moves.IsIdle() {
+			t.printLine("Moves    %s; `kavrel wait-healed --moves` waits for them", describeMoves(s.Moves))
+		}
 		if s.Scrub.IsPaused {
 			t.printLine("Scrub    paused, because scrub-rate is 0")
 		} else {
@@ -83,11 +89,21 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 	}
 }
 
+func describeMoves(moves adminapi.MoveSummary) string {
+	text := fmt.Sprintf("%s running, with %s of %s left to copy", formatCount(moves.RunningCount), formatBytes(moves.RemainingBytes), formatBytes(moves.TotalBytes))
+	if moves.WaitingCount > 0 {
+		text += fmt.Sprintf(", and at least %s more to start", formatCount(moves.WaitingCount))
+	}
+	return text
+}
+
 func describeRepair(s *adminapi.Summary) string {
 	repair := s.Repair
 	switch {
 	case s.IsHealed:
 		return "nothing is missing"
+	case repair.MissingBodies == 0 && s.Redundancy.AbsentBodies > 0:
+		return formatCount(s.Redundancy.AbsentBodies) + " bodies belong on absent nodes; no backlog is known on the others"
 	case repair.MissingBodies == 0:
 		return "no backlog is known on the answering nodes"
 	}
@@ -127,11 +143,13 @@ func printGroups(t *terminal, groups []adminapi.GroupStatus, maxCount int) {
 type waitHealedCommand struct {
 	adminFlags
 	Timeout duration `default:"10m" help:"How long to wait."`
+	Moves   bool     `help:"Also wait until the moves of a drain or an added node have ended."`
 }
 
 func (*waitHealedCommand) Help() string {
 	return formatHelp("Exits with status 0 once every voter of every group answers, has every committed body and agrees on the voters. "+
-		"Planned moves do not delay it. It keeps trying while the asked node starts or joins.", "kavrel wait-healed --timeout 30m")
+		"Planned moves delay it only with --moves. It keeps trying while the asked node starts or joins.",
+		"kavrel wait-healed --timeout 30m", "kavrel wait-healed --moves --timeout 1d")
 }
 
 func (c *waitHealedCommand) Run(ctx context.Context, t *terminal) error {
@@ -141,14 +159,14 @@ func (c *waitHealedCommand) Run(ctx context.Context, t *terminal) error {
 	ctx, cancel := context.WithTimeout(ctx, max(time.Duration(c.Timeout), minTimeout))
 	defer cancel()
 	var summary *adminapi.Summary
-	var request adminapi.WaitRequest
+	request := adminapi.WaitRequest{IncludesMoves: c.Moves}
 	err := c.pollUntil(ctx, t, retryDelay/2, func() (bool, string, error) {
 		latest, err := callAdmin(ctx, &c.adminFlags, adminapi.WaitHealed, request)
 		if err != nil {
 			return false, "", err
 		}
 		summary, request.MaxWaitMillis = latest, 1000
-		return summary.IsHealed, describeHealing(summary), nil
+		return request.IsSatisfiedBy(summary), describeHealing(summary), nil
 	})
 	if summary == nil {
 		return err
@@ -170,6 +188,8 @@ func describeHealing(s *adminapi.Summary) string {
 	switch {
 	case s.Health == adminapi.HealthUninitialized:
 		return s.Problems[0].Message
+	case s.IsHealed:
+		return "Moves: " + describeMoves(s.Moves)
 	case len(s.Problems) > 0:
 		return progress + ". " + escapeText(s.Problems[0].Message)
 	}

@@ -103,7 +103,7 @@ func (s *Server) observe(ctx context.Context, timeout time.Duration) (*health.Ob
 	}
 	roundCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	o := &health.Observation{}
+	o := &health.Observation{Time: s.config.Clock.Now()}
 	var confirmation sync.WaitGroup
 	confirmation.Go(func() { o.Map, o.IsMapCurrent, _ = s.getNewestMap(roundCtx) })
 	o.Reports, o.Errors = callNodes(ctx, s, m, listPresentNodes(m), limitCalls(ctx, timeout, requestReport))

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
 )
+
+var serverErrorCodes = []string{object.ErrSlowDown.Code, object.ErrServiceUnavailable.Code, object.ErrInternal.Code, object.ErrInsufficientStorage.Code}
 
 // overview is all that the console shows. It holds no secret.
 type overview struct {
@@ -46,17 +49,17 @@ func (s *Server) serveOverview(w http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) buildOverview(ctx context.Context) *overview {
 	result := &overview{
-		UnixMilli: time.Now().UnixMilli(), Buckets: []adminapi.Bucket{}, Keys: []adminapi.Key{},
+		UnixMilli: time.Now().UnixMilli(), Keys: []adminapi.Key{},
 		Traffic: map[string]*traffic{}, CommitBounds: []float64{},
 	}
 	var statusRound sync.WaitGroup
 	defer statusRound.Wait()
-	statusRound.Go(func() { result.Status, _ = s.buildStatus(ctx) })
+	statusRound.Go(func() { result.Status, result.Buckets = s.buildStatusWithUsage(ctx) })
 	m := s.config.Control.GetMap()
 	if m == nil {
 		return result
 	}
-	result.Buckets, result.Keys = describeRecords(m.Buckets, describeBucket), describeRecords(m.AccessKeys, describeKey)
+	result.Keys = describeRecords(m.AccessKeys, describeKey)
 	callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	counters, _ := callNodes(callCtx, s, m, listPresentNodes(m), func(node cluster.NodeID) (*traffic, error) {
@@ -88,7 +91,7 @@ func (t *traffic) addMetric(name string, metric *dto.Metric) {
 	case "kavrel_s3_requests_total":
 		t.Requests += value
 		for _, label := range metric.GetLabel() {
-			if code := label.GetValue(); code == object.ErrSlowDown.Code || code == object.ErrServiceUnavailable.Code || code == object.ErrInternal.Code {
+			if slices.Contains(serverErrorCodes, label.GetValue()) {
 				t.ServerErrors += value
 			}
 		}

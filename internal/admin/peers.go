@@ -54,6 +54,7 @@ func (s *Server) registerPeerMethods() {
 	endpoint := s.config.Endpoint
 	reportMethod.Handle(endpoint, s.handleReport)
 	trafficMethod.Handle(endpoint, s.handleTraffic)
+	usageMethod.Handle(endpoint, s.handleUsage)
 	skipMethod.Handle(endpoint, s.handleSkip)
 	forceMethod.Handle(endpoint, s.handleForce)
 	recreateMethod.Handle(endpoint, s.handleRecreate)
@@ -93,7 +94,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 		report.Disks = append(report.Disks, adminapi.DiskStatus{
 			Directory: disk.Directory, State: string(disk.State), IsInService: disk.State != chunkstore.DiskFailed, Error: disk.Error,
 			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes,
-			LiveBytes: disk.LiveBytes, BodyCount: disk.BodyCount,
+			LiveBytes: disk.LiveBytes, BodyCount: disk.BodyCount, ReservedBytes: disk.ReservedBytes,
 		})
 	}
 	return report, nil

@@ -26,13 +26,17 @@ func (s *Server) CreateBucket(ctx context.Context, request *adminapi.Bucket) (*a
 	return new(describeBucket(bucket)), nil
 }
 
-// ListBuckets returns the buckets in name order.
+// ListBuckets returns the buckets in name order, with their usage.
 func (s *Server) ListBuckets(ctx context.Context, _ *adminapi.Empty) (*[]adminapi.Bucket, error) {
-	m, err := s.config.Control.SyncMap(ctx)
+	if _, err := s.config.Control.SyncMap(ctx); err != nil {
+		return nil, err
+	}
+	o, err := s.observe(ctx, reportTimeout)
 	if err != nil {
 		return nil, err
 	}
-	return new(describeRecords(m.Buckets, describeBucket)), nil
+	buckets, _ := s.describeUsage(ctx, o)
+	return &buckets, nil
 }
 
 func describeRecords[Record, Description any](records map[string]*Record, describe func(*Record) Description) []Description {

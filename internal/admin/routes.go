@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/admin/console"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/object"
@@ -37,11 +36,8 @@ func (s *Server) buildRoutes() http.Handler {
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
 	s.addProfileRoutes(mux)
 
-	var credentials []console.Credential
-	for _, key := range s.config.RootKeys {
-		credentials = append(credentials, console.Credential{AccessKey: key.ID, SecretKey: key.Secret})
-	}
-	mux.Handle("/", console.NewHandler(credentials, http.HandlerFunc(s.serveOverview)))
+	s.console = s.newConsole()
+	mux.Handle("/", s.console)
 	mux.HandleFunc(adminapi.PathPrefix, func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, newError(http.StatusNotFound, "release %s has no operation %s %q; use the kavrel command of that release", s.release, r.Method, r.URL.Path))
 	})
@@ -49,6 +45,8 @@ func (s *Server) buildRoutes() http.Handler {
 	r := router{s, mux}
 	addRoute(r, adminapi.GetStatus, s.GetStatus, kindRead)
 	addRoute(r, adminapi.WaitHealed, s.WaitHealed, kindRead)
+	addRoute(r, adminapi.CreateConsoleLink, s.CreateConsoleLink, kindRead)
+	addRoute(r, adminapi.ListWaitingNodes, s.ListWaitingNodes, kindRead)
 	addRoute(r, adminapi.InitCluster, s.InitCluster, kindLongChange)
 	addRoute(r, adminapi.Export, s.Export, kindRead)
 	addRoute(r, adminapi.Import, s.Import, kindChange)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/kavrel/kavrel/internal/admin/console"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
@@ -50,6 +51,7 @@ type Server struct {
 	config    Config
 	release   string
 	handler   http.Handler
+	console   *console.Console
 	verifier  sigv4.Verifier
 	nonces    nonceSet
 	overviews singleflight.Group
@@ -67,7 +69,7 @@ func New(config Config) *Server {
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.handler = s.buildRoutes()
 	s.registerPeerMethods()
-	config.Registry.MustRegister(newCollector(s))
+	config.Registry.MustRegister(newCollector(s), newUsageCollector(s))
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -21,8 +22,17 @@ const (
 
 // GetStatus asks every node and describes the cluster. It gives each reportTimeout to answer, and never fails.
 func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.Status, error) {
-	status, _ := s.buildStatus(ctx)
+	status, _ := s.buildStatusWithUsage(ctx)
 	return status, nil
+}
+
+func (s *Server) buildStatusWithUsage(ctx context.Context) (status *adminapi.Status, buckets []adminapi.Bucket) {
+	status, o := s.buildStatus(ctx)
+	if o == nil {
+		return status, []adminapi.Bucket{}
+	}
+	buckets, status.Usage = s.describeUsage(ctx, o)
+	return status, buckets
 }
 
 // buildStatus returns a nil observation if this node has no map.
@@ -41,7 +51,7 @@ func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) 
 	defer cancel()
 	for {
 		status, o := s.buildStatus(ctx)
-		if status.IsHealed {
+		if request.IsSatisfiedBy(&status.Summary) {
 			return &status.Summary, nil
 		}
 		async.Sleep(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode))
@@ -67,6 +77,17 @@ func (s *Server) waitForSlowestGroup(ctx context.Context, o *health.Observation)
 			return
 		}
 	}
+}
+
+// ListWaitingNodes names the nodes from which InitCluster would create a cluster now.
+func (s *Server) ListWaitingNodes(ctx context.Context, _ *adminapi.Empty) (*adminapi.WaitingNodes, error) {
+	names, err := s.config.Control.ListWaitingNodes(ctx)
+	result := &adminapi.WaitingNodes{Names: append([]string{}, names...)}
+	slices.SortFunc(result.Names, health.CompareNodeNames)
+	if err != nil {
+		result.Error = err.Error()
+	}
+	return result, nil
 }
 
 // InitCluster waits for the nodes, creates the cluster, and returns when every shard serves on every node.

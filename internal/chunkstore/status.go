@@ -39,6 +39,8 @@ type DiskStatus struct {
 	Error string
 	// CapacityBytes, FreeBytes and UsedBytes describe the whole volume, which other programs may share.
 	CapacityBytes, FreeBytes, UsedBytes int64
+	// ReservedBytes is the free space that client writes leave.
+	ReservedBytes int64
 	// InodeCount and FreeInodeCount are those of disk.Usage.
 	InodeCount, FreeInodeCount int64
 	// LiveBytes is the total size of the BodyCount indexed bodies.
@@ -54,7 +56,7 @@ func (v *volume) getStatus() DiskStatus {
 	status := DiskStatus{
 		ID: v.getDiskID(), Directory: v.device.directory, State: DiskActive,
 		CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes,
-		UsedBytes:  v.usage.CapacityBytes - v.usage.FreeBytes,
+		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
 		InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
 		LiveBytes: totals.liveBytes, BodyCount: totals.bodyCount, QuarantinedCount: totals.quarantinedCount,
 	}

@@ -93,6 +93,8 @@ type Node struct {
 	SupportedVersion uint32 `cbor:"12,keyasint,omitempty"`
 	// GoneUnixMilli is when the node became NodeGone.
 	GoneUnixMilli int64 `cbor:"13,keyasint,omitempty"`
+	// DownUnixMilli is when the failure detector set IsDown. It is only displayed, and is zero below Version2.
+	DownUnixMilli int64 `cbor:"30,keyasint,omitempty"`
 }
 
 // MoveReason says why a placement is not settled.

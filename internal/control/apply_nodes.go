@@ -96,7 +96,9 @@ func (u *update) setLiveness(changes []livenessChange) *refusal {
 		node := *record
 		node.IsDown = change.IsDown
 		if !change.IsDown {
-			node.State = getPresentState(&node)
+			node.State, node.DownUnixMilli = getPresentState(&node), 0
+		} else if !record.IsDown && u.m.ClusterVersion >= cluster.Version2 {
+			node.DownUnixMilli = u.unixMilli
 		} else if change.IsLost && record.IsDown && !record.IsInMaintenance {
 			node.State = cluster.NodeLost
 		}

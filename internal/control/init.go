@@ -66,6 +66,20 @@ func (a *Agent) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSiz
 	return first, err
 }
 
+// ListWaitingNodes returns the names of the storage nodes that have offered themselves to the seeds that answer.
+// With them it may return an error that would delay or fail InitCluster.
+func (a *Agent) ListWaitingNodes(ctx context.Context) (names []string, err error) {
+	initializer := &initializer{Agent: a}
+	seeds, seedErr := initializer.inspectSeeds(ctx)
+	nodes, err := initializer.collectNodes(seeds)
+	for _, node := range nodes {
+		if !node.IsGatewayOnly {
+			names = append(names, node.Name)
+		}
+	}
+	return names, errors.Join(seedErr, err)
+}
+
 // retryUnlessRefused repeats attempt until it succeeds or returns a refusal. When ctx ends, it returns the last
 // error that the end of ctx did not cause.
 func retryUnlessRefused(ctx context.Context, attempt func() error) error {
@@ -124,6 +138,7 @@ func (i *initializer) createCluster(ctx context.Context) (*cluster.Map, error) {
 }
 
 // inspectSeeds returns, by address, this node and each seed that it can reach through --join lists.
+// It also returns them with the error that too few answer.
 func (i *initializer) inspectSeeds(ctx context.Context) (map[string]*inspection, error) {
 	seeds, isVisited := map[string]*inspection{}, map[string]bool{i.self.PeerAddress: true}
 	var callErrors error
@@ -145,7 +160,7 @@ func (i *initializer) inspectSeeds(ctx context.Context) (map[string]*inspection,
 	joinAddresses := slices.Compact(slices.Sorted(slices.Values(i.config.JoinAddresses)))
 	silentCount := len(slices.DeleteFunc(slices.Clone(joinAddresses), func(address string) bool { return seeds[address] != nil }))
 	if silentCount > 0 && 2*silentCount >= len(joinAddresses) {
-		return nil, fmt.Errorf("%d of %d --join addresses do not answer, expected a minority: %w", silentCount, len(joinAddresses), callErrors)
+		return seeds, fmt.Errorf("%d of %d --join addresses do not answer, expected a minority: %w", silentCount, len(joinAddresses), callErrors)
 	}
 	return seeds, nil
 }

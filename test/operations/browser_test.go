@@ -35,7 +35,7 @@ type browser struct {
 }
 
 // startBrowser skips the test if Chromium is not installed.
-func startBrowser(t *testing.T) *browser {
+func startBrowser(t *testing.T, extraFlags ...string) *browser {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")
@@ -48,6 +48,7 @@ func startBrowser(t *testing.T) *browser {
 	command := exec.Command(path, "--headless", "--no-sandbox", "--disable-gpu", "--hide-scrollbars", "--remote-debugging-pipe",
 		"--user-data-dir="+profile, "--disable-background-networking", "--no-proxy-server",
 		"--host-resolver-rules=MAP "+insecureHostName+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.*")
+	command.Args = append(command.Args, extraFlags...)
 	command.ExtraFiles, command.SysProcAttr = []*os.File{requestReader, responseWriter}, &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, errors.Join(command.Start(), requestReader.Close(), responseWriter.Close()))
 	b := &browser{t: t, requests: requestWriter, responseFile: responseReader, responses: bufio.NewReader(responseReader)}
@@ -108,14 +109,16 @@ func (b *browser) resize(width, height int) {
 // waitFor evaluates a JavaScript expression until it is true.
 func (b *browser) waitFor(expression string) {
 	b.t.Helper()
-	waitUntil(b.t, func() error {
-		var evaluation struct{ Result struct{ Value any } }
-		err := b.tryCall("Runtime.evaluate", map[string]any{"expression": expression}, &evaluation)
-		if err == nil && evaluation.Result.Value != true {
-			err = fmt.Errorf("%s is %v, expected true", expression, evaluation.Result.Value)
-		}
-		return err
-	})
+	waitUntil(b.t, func() error { return b.checkExpression(expression) })
+}
+
+func (b *browser) checkExpression(expression string) error {
+	var evaluation struct{ Result struct{ Value any } }
+	err := b.tryCall("Runtime.evaluate", map[string]any{"expression": expression}, &evaluation)
+	if err == nil && evaluation.Result.Value != true {
+		err = fmt.Errorf("%s is %v, expected true", expression, evaluation.Result.Value)
+	}
+	return err
 }
 
 func (b *browser) waitForText(selector, expected string) {
@@ -123,9 +126,47 @@ func (b *browser) waitForText(selector, expected string) {
 	b.waitFor(fmt.Sprintf("(e => e.checkVisibility() && e.textContent.includes(%s))(document.querySelector(%q))", strconv.Quote(expected), selector))
 }
 
-func (b *browser) logIn(url, accessKey, secretKey string) {
+func (b *browser) openURL(url string) {
 	b.t.Helper()
 	b.call("Page.navigate", map[string]any{"url": url}, new(any))
+}
+
+// pressKey takes a value of KeyboardEvent.key.
+func (b *browser) pressKey(key string) {
+	for _, kind := range []string{"keyDown", "keyUp"} {
+		b.call("Input.dispatchKeyEvent", map[string]any{
+			"type": kind, "key": key, "text": map[string]string{"Enter": "\r"}[key], "windowsVirtualKeyCode": map[string]int{"Tab": '\t', "Enter": '\r'}[key],
+		}, new(any))
+	}
+}
+
+// typeText replaces the value of an input.
+func (b *browser) typeText(selector, text string) {
+	b.waitFor(fmt.Sprintf("(e => (e.focus(), e.select(), true))(document.querySelector(%q))", selector))
+	b.call("Input.insertText", map[string]any{"text": text}, new(any))
+}
+
+// tapElement touches the point at offsetX and offsetY in an element.
+func (b *browser) tapElement(selector string, offsetX, offsetY float64) {
+	var evaluation struct {
+		Result struct{ Value struct{ X, Y float64 } }
+	}
+	expression := fmt.Sprintf("(e => (e.scrollIntoView(), e.getBoundingClientRect().toJSON()))(document.querySelector(%q))", selector)
+	b.call("Runtime.evaluate", map[string]any{"expression": expression, "returnByValue": true}, &evaluation)
+	point := map[string]any{"x": evaluation.Result.Value.X + offsetX, "y": evaluation.Result.Value.Y + offsetY}
+	b.call("Input.dispatchTouchEvent", map[string]any{"type": "touchStart", "touchPoints": []any{point}}, new(any))
+	b.call("Input.dispatchTouchEvent", map[string]any{"type": "touchEnd", "touchPoints": []any{}}, new(any))
+}
+
+// waitForRefresh returns once the page has rendered another overview, as its request for the next one shows.
+func (b *browser) waitForRefresh() {
+	b.waitFor("performance.clearResourceTimings(), true")
+	b.waitFor("performance.getEntriesByName(location.origin + '/console/overview').length >= 2")
+}
+
+func (b *browser) logIn(url, accessKey, secretKey string) {
+	b.t.Helper()
+	b.openURL(url)
 	b.waitForText("#login", "Log in")
 	b.waitFor(fmt.Sprintf("(f => (f.access_key.value = %q, f.secret_key.value = %q, f.requestSubmit(), true))(document.forms.login)", accessKey, secretKey))
 }

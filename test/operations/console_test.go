@@ -44,43 +44,52 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	b.waitFor("!document.querySelector('main img, main b')")
 	b.resize(1280, 1300)
 	b.saveScreenshot("node-down")
-	b.waitFor("document.querySelector('#logout').click(), true")
-	b.waitForText("#login", "Log in")
-
-	link := requireResult(cluster.RunAdminCommand(ctx, "console"))(t)
-	b.call("Page.navigate", map[string]any{"url": strings.TrimSpace(string(link))}, new(any))
-	b.waitForText("#buckets", bucketName)
 }
 
 func TestConsoleTakesALinkAndNoSecretKeyOverPlainHTTP(t *testing.T) {
 	t.Parallel()
-	b, root := startBrowser(t), console.Credential{AccessKey: "root", SecretKey: "secret"}
-	url := strings.Replace(serveConsole(t, root, makeLargeStatus(3, 6)), "127.0.0.1", insecureHostName, 1)
+	b := startBrowser(t)
+	handler, url := serveConsole(t, makeLargeStatus(3, 6))
+	url = strings.Replace(url, "127.0.0.1", insecureHostName, 1)
 
-	b.call("Page.navigate", map[string]any{"url": url + "/#1.expired"}, new(any))
+	b.openURL(url + "/#expired")
 	b.waitForText("#error", "The link has expired")
 	b.waitForText("#login", "kavrel console")
 	b.waitFor("!document.querySelector('#login input')")
-	b.call("Page.navigate", map[string]any{"url": url + "/" + console.MakeLinkFragment(root)}, new(any))
+	b.openURL(url + "/" + handler.IssueLinkFragment())
 	b.waitForText("#nodes", "node2")
 	b.waitFor("location.hash === ''")
 }
 
-// serveConsole returns the URL of a console that shows status.
-func serveConsole(t *testing.T, root console.Credential, status *adminapi.Status) string {
+// serveConsole returns a console that shows status and 109 buckets, and its URL.
+func serveConsole(t *testing.T, status *adminapi.Status) (*console.Console, string) {
+	var buckets []adminapi.Bucket
+	for index := range 109 {
+		buckets = append(buckets, adminapi.Bucket{Name: fmt.Sprint("bucket", index), Usage: &adminapi.BucketUsage{}})
+	}
 	overview := requireResult(json.Marshal(map[string]any{
-		"unix_milli": 1, "status": status, "buckets": []any{}, "keys": []any{}, "traffic": struct{}{}, "commit_bounds": []any{},
+		"unix_milli": 1, "status": status, "buckets": buckets, "keys": []any{}, "traffic": struct{}{}, "commit_bounds": []any{},
 	}))(t)
-	server := httptest.NewServer(console.NewHandler([]console.Credential{root},
-		http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(overview) })))
+	handler := console.New("node0", []console.Credential{{AccessKey: "root", SecretKey: "secret"}}, map[string]http.HandlerFunc{
+		"GET /console/overview": func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(overview) },
+	})
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	return server.URL
+	return handler, server.URL
+}
+
+func openLargeConsole(t *testing.T, nodeCount, shardCount int) *browser {
+	b := startBrowser(t)
+	_, url := serveConsole(t, makeLargeStatus(nodeCount, shardCount))
+	b.logIn(url, "root", "secret")
+	b.waitForText("#health", "healing")
+	return b
 }
 
 func makeLargeStatus(nodeCount, shardCount int) *adminapi.Status {
 	status := &adminapi.Status{Summary: adminapi.Summary{
 		Health: adminapi.HealthHealing, AskedNode: "node0", ClusterID: "0123456789abcdef", NodeCount: nodeCount, ShardCount: shardCount,
-		ShardCounts: map[adminapi.Health]int{}, ObjectCount: 1_500_000_000, LogicalBytes: 6e15,
+		ShardCounts: map[adminapi.Health]int{}, ObjectCount: 1_500_000_000, LogicalBytes: 6e15, Usage: &adminapi.UsageSummary{},
 		Repair:   adminapi.RepairSummary{MissingBodies: 300_000, EstimatedSeconds: new(400.0)},
 		Problems: []adminapi.Problem{{Severity: adminapi.SeverityWarning, Message: strings.Repeat("x", 253) + " does not answer."}},
 	}}
@@ -107,18 +116,65 @@ func makeLargeStatus(nodeCount, shardCount int) *adminapi.Status {
 
 func TestConsoleShows1000Nodes(t *testing.T) {
 	t.Parallel()
-	b := startBrowser(t)
-	b.logIn(serveConsole(t, console.Credential{AccessKey: "root", SecretKey: "secret"}, makeLargeStatus(1000, 8000)), "root", "secret")
+	b := openLargeConsole(t, 1000, 8000)
 	b.waitForText("#figures", "990 / 1,000")
 	b.waitForText("#nodes tr:nth-of-type(2)", "not answering")
 	b.waitFor("document.querySelector('#shard-map').clientHeight < innerHeight / 2 && " + hasNoHorizontalScroll)
 	b.resize(1280, 1300)
 	b.saveScreenshot("1000-nodes")
-	b.waitFor("document.querySelector('#node-map').onpointermove({offsetX: 66, offsetY: 2}), true")
-	b.waitForText("#selection", "Node node0 in zone rack0")
-	b.waitFor("(e => (e.value = 'node999', e.oninput(), true))(document.querySelector('#node-filter'))")
+	b.waitFor("document.querySelector('#node-map').onpointermove({pointerType: 'mouse', offsetX: 66, offsetY: 2}), true")
+	b.waitForText("#node-selection", "Node node0 in zone rack0")
+	b.typeText("#nodes-filter", "node999")
 	b.waitForText("#nodes tr:nth-of-type(2)", "node999")
 	b.resize(400, 1600)
 	b.waitFor(hasNoHorizontalScroll)
 	b.saveScreenshot("narrow")
+}
+
+func TestConsoleFiltersBuckets(t *testing.T) {
+	t.Parallel()
+	b := openLargeConsole(t, 3, 6)
+	b.waitForText("#buckets caption", "First 100 of 109")
+	b.typeText("#buckets-filter", " Bucket108 ")
+	b.waitForText("#buckets tr:nth-of-type(2)", "bucket108")
+	b.waitFor("document.querySelector('#buckets').childElementCount === 2")
+}
+
+func TestConsoleWorksByTouchAt390Pixels(t *testing.T) {
+	t.Parallel()
+	b := openLargeConsole(t, 90, 720)
+	b.resize(390, 844)
+	b.waitFor("document.querySelector('#node-map').width < 390 && " + hasNoHorizontalScroll)
+	b.saveScreenshot("phone-top")
+	b.tapElement("#node-map", 70, 6)
+	b.waitForRefresh()
+	b.waitForText("#node-selection", "Node node0 in zone rack0")
+	b.waitFor("['#node-selection', '#age'].map(s => document.querySelector(s).getBoundingClientRect()).every(r => r.top >= 0 && r.bottom <= innerHeight)")
+	b.saveScreenshot("phone-map")
+	b.waitFor("[...document.querySelectorAll('td, th')].every(e => (r => (r.selectNodeContents(e), r.getClientRects().length <= 1))(new Range()))")
+	b.waitFor("document.querySelector('#lookup').scrollIntoView(), true")
+	b.saveScreenshot("phone-tables")
+}
+
+func TestConsoleWorksByKeyboardAndKeepsSelections(t *testing.T) {
+	t.Parallel()
+	b := openLargeConsole(t, 90, 720)
+	waitUntil(t, func() error {
+		b.pressKey("Tab")
+		return b.checkExpression("document.activeElement.id === 'node-map'")
+	})
+	for _, key := range []string{"ArrowRight", "ArrowRight", "ArrowDown"} {
+		b.pressKey(key)
+	}
+	b.waitForText("#node-selection", "Node node11 in zone rack1")
+	b.pressKey("Tab")
+	b.pressKey("End")
+	b.waitForRefresh()
+	b.waitForText("#shard-selection", "Shard 719 is healed")
+	b.pressKey("Escape")
+	b.waitForText("#shard-selection", "Select a shard")
+
+	b.waitFor("getSelection().selectAllChildren(document.querySelector('#nodes td')), true")
+	b.waitForRefresh()
+	b.waitFor("getSelection().toString() === 'node0'")
 }

@@ -168,6 +168,7 @@ func TestDataDirectoriesOfEarlierReleasesAreReadable(t *testing.T) {
 			history := requireResult(client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket}))(t)
 			require.Len(t, history.Versions, len(manifest.Versions))
 			require.Len(t, history.DeleteMarkers, len(manifest.DeletedKeys))
+			waitForExactUsage(t, cluster, manifest.Versions)
 
 			write := &s3.PutObjectInput{Bucket: bucket, Key: aws.String("new"), Body: bytes.NewReader([]byte("new"))}
 			require.NotNil(t, requireResult(newS3Client(endpoint, root.AccessKey, root.SecretKey, nil).PutObject(ctx, write))(t).VersionId)
@@ -175,6 +176,23 @@ func TestDataDirectoriesOfEarlierReleasesAreReadable(t *testing.T) {
 			require.ErrorContains(t, err, "AccessDenied")
 		})
 	}
+}
+
+// waitForExactUsage fails if the usage of the only bucket is neither marked as partial nor that of versions.
+func waitForExactUsage(t *testing.T, cluster *localcluster.Cluster, versions []fixtureVersion) {
+	expected := adminapi.BucketUsage{ObjectCount: int64(len(versions))}
+	for _, version := range versions {
+		expected.Bytes += int64(version.Size)
+	}
+	var buckets []adminapi.Bucket
+	waitUntil(t, func() error {
+		require.NoError(t, json.Unmarshal(requireResult(cluster.RunAdminCommand(t.Context(), "bucket", "list", "--json"))(t), &buckets))
+		if buckets[0].Usage.IsPartial {
+			return errors.New("the usage is partial")
+		}
+		return nil
+	})
+	require.Equal(t, expected, *buckets[0].Usage)
 }
 
 func requireVersion(t *testing.T, client *s3.Client, version fixtureVersion) {

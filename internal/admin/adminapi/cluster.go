@@ -10,6 +10,28 @@ import (
 // WaitRequest is the argument of WaitHealed.
 type WaitRequest struct {
 	MaxWaitMillis int64 `json:"max_wait_millis"`
+	// IncludesMoves also waits until MoveSummary.IsIdle.
+	IncludesMoves bool `json:"includes_moves,omitempty"`
+}
+
+// IsSatisfiedBy reports whether summary ends the wait.
+func (r *WaitRequest) IsSatisfiedBy(summary *Summary) bool {
+	// A node of the first release reports only MovingShardCount.
+	return summary.IsHealed && (!r.IncludesMoves || summary.Moves.IsIdle() && summary.MovingShardCount == 0)
+}
+
+// ConsoleLink is the result of CreateConsoleLink.
+type ConsoleLink struct {
+	// Fragment starts with "#".
+	Fragment string `json:"fragment"`
+}
+
+// WaitingNodes is the result of ListWaitingNodes.
+type WaitingNodes struct {
+	// Names are those of the storage nodes.
+	Names []string `json:"names"`
+	// Error is a reason, other than their number, why they cannot form a cluster yet.
+	Error string `json:"error,omitempty"`
 }
 
 // InitRequest is the argument of InitCluster.

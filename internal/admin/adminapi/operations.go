@@ -21,6 +21,9 @@ var (
 
 	ResumeOrphanDeletion = Operation[ShardsRequest, Empty]{PathPrefix + "cluster/resume-orphan-deletion"}
 
+	ListWaitingNodes  = Operation[Empty, WaitingNodes]{PathPrefix + "cluster/waiting-nodes"}
+	CreateConsoleLink = Operation[Empty, ConsoleLink]{PathPrefix + "console/link"}
+
 	StartVerify    = Operation[VerifyRequest, Verification]{PathPrefix + "verify/start"}
 	ContinueVerify = Operation[Verification, Verification]{PathPrefix + "verify/continue"}
 

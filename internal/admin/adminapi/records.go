@@ -7,6 +7,8 @@ type Bucket struct {
 	CreatedUnixMilli int64  `json:"created_unix_milli"`
 	// PublicAccess describes each kind of access that needs no key.
 	PublicAccess []string `json:"public_access,omitempty"`
+	// Usage is set only in listings and in the status.
+	Usage *BucketUsage `json:"usage,omitempty"`
 }
 
 // Key describes an access key. Only the response of CreateKey has SecretKey and Notices.

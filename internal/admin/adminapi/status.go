@@ -69,6 +69,12 @@ type Summary struct {
 	LogicalBytes int64         `json:"logical_bytes"`
 	Repair       RepairSummary `json:"repair"`
 	Scrub        ScrubSummary  `json:"scrub"`
+	// UnconfirmedShardCount is the number of shards without a current report. Unless it is zero, those totals are partial.
+	UnconfirmedShardCount int               `json:"unconfirmed_shard_count"`
+	Redundancy            RedundancySummary `json:"redundancy"`
+	Moves                 MoveSummary       `json:"moves"`
+	Space                 SpaceSummary      `json:"space"`
+	Usage                 *UsageSummary     `json:"usage,omitempty"`
 	// PublicBuckets names the first few of the PublicBucketCount buckets that allow some access without a key.
 	PublicBucketCount int      `json:"public_bucket_count"`
 	PublicBuckets     []string `json:"public_buckets,omitempty"`
@@ -80,8 +86,10 @@ type Summary struct {
 type RepairSummary struct {
 	MissingBodies int64 `json:"missing_bodies"`
 	MissingBytes  int64 `json:"missing_bytes"`
-	// LostChunks counts committed chunks of which no answering replica has a good or an unreadable copy.
+	// LostChunks counts committed chunks of which every member confirms that it has no good or unreadable copy.
 	LostChunks int64 `json:"lost_chunks"`
+	// UnreachableChunks counts committed chunks that only absent nodes can have.
+	UnreachableChunks int64 `json:"unreachable_chunks"`
 	// UnreadableChunks counts committed chunks whose remaining copies cannot be read now.
 	UnreadableChunks int64   `json:"unreadable_chunks"`
 	BodiesPerSecond  float64 `json:"bodies_per_second"`
@@ -128,7 +136,7 @@ type NodeStatus struct {
 	IsGatewayOnly   bool   `json:"gateway_only,omitempty"`
 	IsInMaintenance bool   `json:"in_maintenance,omitempty"`
 	IsAnswering     bool   `json:"answering"`
-	// Error says why the node did not answer. The fields below it are then empty.
+	// Error says why the node did not answer. The fields below it are then empty, except ReplicaCount.
 	Error   string `json:"error,omitempty"`
 	Version string `json:"version,omitempty"`
 	// ReplicaCount and LeaderCount count shard replicas, not the control group's.
@@ -137,6 +145,10 @@ type NodeStatus struct {
 	MissingBodies        int64   `json:"missing_bodies"`
 	MissingBytes         int64   `json:"missing_bytes"`
 	RepairBytesPerSecond float64 `json:"repair_bytes_per_second"`
+	// IncomingBodies is the backlog of planned moves to the node, which MissingBodies excludes.
+	IncomingBodies int64 `json:"incoming_bodies"`
+	// IsFull means that the node has no space for an upload.
+	IsFull bool `json:"full,omitempty"`
 	// LastScrubUnixMilli is when the latest scrub pass over the node's disks ended, or zero.
 	LastScrubUnixMilli int64        `json:"last_scrub_unix_milli"`
 	Disks              []DiskStatus `json:"disks,omitempty"`
@@ -166,6 +178,8 @@ type DiskStatus struct {
 	UsedBytes int64 `json:"used_bytes"`
 	LiveBytes int64 `json:"live_bytes"`
 	BodyCount int64 `json:"body_count"`
+	// ReservedBytes is the free space that uploads leave.
+	ReservedBytes int64 `json:"reserved_bytes"`
 }
 
 // GroupStatus describes a shard or the control group.
@@ -179,6 +193,8 @@ type GroupStatus struct {
 	Leader   string          `json:"leader,omitempty"`
 	IsMoving bool            `json:"moving,omitempty"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	// IsFull is set only in Status.Shards. It means that the shard refuses uploads for lack of space.
+	IsFull bool `json:"full,omitempty"`
 }
 
 // Role is a replica's part in its group's newest known configuration.

@@ -15,67 +15,84 @@ import (
 
 var rootCredential = Credential{"root", "root-secret"}
 
-func newTestHandler(credentials ...Credential) http.Handler {
-	return NewHandler(credentials, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+func newTestConsole() *Console {
+	return New("node", []Credential{rootCredential}, map[string]http.HandlerFunc{"GET /console/overview": func(http.ResponseWriter, *http.Request) {}})
 }
 
-func postLogin(handler http.Handler, credential Credential) *http.Response {
-	return postForm(handler, url.Values{"access_key": {credential.AccessKey}, "secret_key": {credential.SecretKey}})
-}
-
-func postForm(handler http.Handler, form url.Values) *http.Response {
-	request := httptest.NewRequest(http.MethodPost, "/console/session", strings.NewReader(form.Encode()))
+func sendRequest(c *Console, method, path, session string, form url.Values) *http.Response {
+	request := httptest.NewRequest(method, path, strings.NewReader(form.Encode()))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	request.AddCookie(&http.Cookie{Name: c.cookieName, Value: session})
 	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
+	c.ServeHTTP(recorder, request)
 	return recorder.Result()
 }
 
-func getOverviewCode(handler http.Handler, token string) int {
-	request := httptest.NewRequest(http.MethodGet, "/console/overview", nil)
-	request.AddCookie(&http.Cookie{Name: sessionCookieName, Value: token})
-	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
-	return recorder.Code
+func postLogin(c *Console, session string, credential Credential) *http.Response {
+	return sendRequest(c, http.MethodPost, "/console/session", session, url.Values{"access_key": {credential.AccessKey}, "secret_key": {credential.SecretKey}})
+}
+
+func postLink(c *Console, link string) *http.Response {
+	return sendRequest(c, http.MethodPost, "/console/session", "", url.Values{"token": {link}})
+}
+
+func getOverviewCode(c *Console, session string) int {
+	return sendRequest(c, http.MethodGet, "/console/overview", session, nil).StatusCode
 }
 
 func TestLoginRefusesOtherKeys(t *testing.T) {
 	for _, credential := range []Credential{{}, {"root", ""}, {"root", "other"}, {"other", "root-secret"}} {
-		response := postLogin(newTestHandler(rootCredential), credential)
+		response := postLogin(newTestConsole(), "", credential)
 		require.Equal(t, http.StatusForbidden, response.StatusCode, credential)
 		require.Empty(t, response.Cookies())
 	}
 }
 
-func TestSessionEndsOnExpiryAndRotation(t *testing.T) {
+func TestSessionEndsOnExpiryAndRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler := newTestHandler(rootCredential)
-		token := postLogin(handler, rootCredential).Cookies()[0].Value
-		require.Equal(t, http.StatusOK, getOverviewCode(handler, token))
-		require.Equal(t, http.StatusUnauthorized, getOverviewCode(handler, ""))
-		require.Equal(t, http.StatusUnauthorized, getOverviewCode(handler, "9"+token), "extended expiry")
-
-		next := Credential{"root", "next-secret"}
-		require.Equal(t, http.StatusOK, getOverviewCode(newTestHandler(next, rootCredential), token))
-		require.Equal(t, http.StatusUnauthorized, getOverviewCode(newTestHandler(next), token))
-
+		c := newTestConsole()
+		session := postLogin(c, "", rootCredential).Cookies()[0].Value
+		require.Equal(t, http.StatusOK, getOverviewCode(c, session))
+		require.Equal(t, http.StatusUnauthorized, getOverviewCode(c, ""))
+		require.Equal(t, http.StatusUnauthorized, getOverviewCode(newTestConsole(), session))
 		time.Sleep(sessionLifetime)
-		require.Equal(t, http.StatusUnauthorized, getOverviewCode(handler, token))
+		require.Equal(t, http.StatusUnauthorized, getOverviewCode(c, session))
 	})
 }
 
-func TestLinkStartsASessionUntilItExpires(t *testing.T) {
+func TestLogoutEndsEverySessionOfItsBrowserAndNoOther(t *testing.T) {
+	c := newTestConsole()
+	other, first := postLogin(c, "", rootCredential).Cookies()[0].Value, postLogin(c, "", rootCredential).Cookies()[0].Value
+	second := postLogin(c, first, rootCredential).Cookies()[0].Value
+	require.Equal(t, http.StatusNoContent, sendRequest(c, http.MethodDelete, "/console/session", second, nil).StatusCode)
+	require.Equal(t, http.StatusUnauthorized, getOverviewCode(c, first))
+	require.Equal(t, http.StatusUnauthorized, getOverviewCode(c, second))
+	require.Equal(t, http.StatusOK, getOverviewCode(c, other))
+}
+
+func TestLinkStartsOneSessionUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, link := newTestHandler(rootCredential), MakeLinkFragment(rootCredential)[1:]
-		session := postForm(handler, url.Values{"token": {link}}).Cookies()[0].Value
-		require.Equal(t, http.StatusUnauthorized, getOverviewCode(handler, link))
-		for _, token := range []string{session, "9" + link, MakeLinkFragment(Credential{"root", "other"})[1:]} {
-			require.Equal(t, http.StatusForbidden, postForm(handler, url.Values{"token": {token}}).StatusCode, token)
+		c := newTestConsole()
+		link, unusedLink := c.IssueLinkFragment()[1:], c.IssueLinkFragment()[1:]
+		require.Equal(t, http.StatusUnauthorized, getOverviewCode(c, link))
+		session := postLink(c, link).Cookies()[0].Value
+		for _, value := range []string{link, session, newTestConsole().IssueLinkFragment()[1:]} {
+			require.Equal(t, http.StatusForbidden, postLink(c, value).StatusCode, value)
 		}
 		time.Sleep(linkLifetime)
-		require.Equal(t, http.StatusForbidden, postForm(handler, url.Values{"token": {link}}).StatusCode)
-		require.Equal(t, http.StatusOK, getOverviewCode(handler, session))
+		require.Equal(t, http.StatusForbidden, postLink(c, unusedLink).StatusCode)
+		require.Equal(t, http.StatusOK, getOverviewCode(c, session))
 	})
+}
+
+func TestTokenSetDropsItsOldestToken(t *testing.T) {
+	var set tokenSet
+	oldest, second := set.issueToken(time.Hour), set.issueToken(time.Hour)
+	for range maxTokenCount - 1 {
+		set.issueToken(time.Hour)
+	}
+	require.False(t, set.hasToken(oldest))
+	require.True(t, set.hasToken(second))
 }
 
 func TestAssetsAreServedWithPolicyAndWriteNoMarkup(t *testing.T) {
@@ -84,7 +101,7 @@ func TestAssetsAreServedWithPolicyAndWriteNoMarkup(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range append(paths, "") {
 		recorder := httptest.NewRecorder()
-		newTestHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/"+path, nil))
+		newTestConsole().ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/"+path, nil))
 		require.Equal(t, http.StatusOK, recorder.Code, path)
 		require.Contains(t, recorder.Header().Get("Content-Security-Policy"), "default-src 'none'")
 		require.NotRegexp(t, `innerHTML|outerHTML|insertAdjacentHTML|document\.write`, recorder.Body.String(), path)

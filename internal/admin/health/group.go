@@ -127,23 +127,44 @@ func (g *Group) listUnavailableObjects(isUnreadable bool) (names []string) {
 // FindDefect returns the first reason why the group is not healed, or "" if it is healed.
 // Learners and retiring members are ignored, so a planned move is no defect except while it is joint.
 func (g *Group) FindDefect() string {
+	// A silent voter comes first, because it may be why the others have no leader.
+	if names := g.listSilentVoters(); len(names) > 0 {
+		return describeSilentNodes(names)
+	}
 	voters := g.Membership.Voters
-	for _, voter := range voters {
+	for _, voter := range slices.Concat(slices.DeleteFunc(slices.Clone(voters), g.isPresent), voters) {
 		if defect := g.findVoterDefect(voter); defect != "" {
 			return g.observation.getName(voter.Node()) + " " + defect
 		}
 	}
-	isPlanned := !g.Placement.IsSettled() && g.Placement.Reason != cluster.MoveRebuild
 	isOffTarget := func(voter cluster.ReplicaID) bool { return !slices.Contains(g.Placement.Nodes, voter.Node()) }
 	switch expectedCount := g.getExpectedVoterCount(); {
 	case g.Membership.IsJoint():
 		return "its voters are changing"
 	case len(voters) < expectedCount:
 		return fmt.Sprintf("it has %d of %d voters", len(voters), expectedCount)
-	case !isPlanned && slices.ContainsFunc(voters, isOffTarget):
+	case !isPlannedMove(g.Placement) && slices.ContainsFunc(voters, isOffTarget):
 		return "a voter is being replaced"
 	}
 	return ""
+}
+
+func (g *Group) isPresent(member cluster.ReplicaID) bool { return !g.observation.IsGone(member.Node()) }
+
+// listSilentVoters returns the names of the voters' nodes that do not answer and may return.
+func (g *Group) listSilentVoters() (names []string) {
+	for _, voter := range g.Membership.Voters {
+		if g.observation.Reports[voter.Node()] == nil && g.isPresent(voter) {
+			names = append(names, g.observation.getName(voter.Node()))
+		}
+	}
+	return names
+}
+
+// describeSilentNodes accepts names in any order and with repetitions.
+func describeSilentNodes(names []string) string {
+	names = slices.Compact(slices.SortedFunc(slices.Values(names), CompareNodeNames))
+	return summarizeNames(names) + " " + english.PluralWord(len(names), "does", "do") + " not answer"
 }
 
 // getExpectedVoterCount does not trust the placement alone, because recovery resets it to a single voter.
@@ -167,8 +188,6 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 	switch report := g.GetReport(voter); {
 	case g.observation.IsGone(voter.Node()):
 		return "was wiped or removed"
-	case g.observation.Reports[voter.Node()] == nil:
-		return "does not answer"
 	case g.observation.Reports[voter.Node()].MapVersion == 0:
 		return "has not received the cluster map"
 	case report == nil:

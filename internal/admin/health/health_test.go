@@ -25,7 +25,7 @@ func newFixture(nodeCount, shardCount int) fixture {
 		Reports: map[cluster.NodeID]*NodeReport{}, Errors: map[cluster.NodeID]error{},
 	}}
 	for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
-		f.Map.Nodes[id], f.Reports[id] = &cluster.Node{ID: id, Name: fmt.Sprintf("node%d", id)}, &NodeReport{MapVersion: 1}
+		f.Map.Nodes[id], f.Reports[id] = &cluster.Node{ID: id, Name: fmt.Sprintf("node%d", id), Zone: fmt.Sprintf("zone%d", id)}, &NodeReport{MapVersion: 1}
 	}
 	addPlacement := func(group cluster.GroupID, first int) *cluster.Placement {
 		placement := &cluster.Placement{}
@@ -115,14 +115,14 @@ func TestHealth(t *testing.T) {
 		}, adminapi.HealthHealed, nil},
 
 		"unconfirmed map":              {func(f fixture) { f.IsMapCurrent = false }, adminapi.HealthHealing, []string{"map_not_current"}},
-		"voter down":                   {func(f fixture) { f.silence(transport.ErrUnreachable, 3) }, adminapi.HealthHealing, []string{"node_down"}},
+		"voter down":                   {func(f fixture) { f.silence(transport.ErrUnreachable, 3) }, adminapi.HealthHealing, []string{"node_down", "two_copies"}},
 		"control voter down":           {func(f fixture) { f.silence(transport.ErrUnreachable, 7) }, adminapi.HealthHealing, []string{"node_down"}},
-		"wipe that control has missed": {func(f fixture) { f.silence(transport.ErrReplaced, 3) }, adminapi.HealthHealing, []string{"node_down"}},
-		"removed voter still answers":  {func(f fixture) { f.Map.Nodes[3].State = cluster.NodeGone }, adminapi.HealthHealing, []string{"no_replacement"}},
-		"node answers without replica": {func(f fixture) { f.Reports[3].Replicas = nil }, adminapi.HealthHealing, nil},
+		"wipe that control has missed": {func(f fixture) { f.silence(transport.ErrReplaced, 3) }, adminapi.HealthHealing, []string{"node_down", "two_copies"}},
+		"removed voter still answers":  {func(f fixture) { f.Map.Nodes[3].State = cluster.NodeGone }, adminapi.HealthHealing, []string{"no_replacement", "two_copies"}},
+		"node answers without replica": {func(f fixture) { f.Reports[3].Replicas = nil }, adminapi.HealthHealing, []string{"two_copies"}},
 		"report of another replica ID": {func(f fixture) {
 			f.modify(func(r *replica.Report) { r.ID = cluster.NewReplicaID(3, 9) }, 3)
-		}, adminapi.HealthHealing, nil},
+		}, adminapi.HealthHealing, []string{"two_copies"}},
 		"rebuild not begun": {func(f fixture) { f.retarget(cluster.MoveRebuild, 1, 2, 4) }, adminapi.HealthHealing, nil},
 		"one voter is joint": {func(f fixture) {
 			f.setMembership(func(m *cluster.Membership) { m.OutgoingVoters = m.Voters }, 2)
@@ -135,7 +135,7 @@ func TestHealth(t *testing.T) {
 			f.retarget(cluster.MoveRebuild, 1)
 			f.setMembership(func(m *cluster.Membership) { m.Voters = m.Voters[:1] }, 1)
 		}, adminapi.HealthHealing, []string{"few_replicas"}},
-		"unavailable chunk that a complete voter has": {func(f fixture) { f.modify(loseLastCopy, 3) }, adminapi.HealthHealing, nil},
+		"unavailable chunk that a complete voter has": {func(f fixture) { f.modify(loseLastCopy, 3) }, adminapi.HealthHealing, []string{"two_copies"}},
 
 		"voter without a map":   {func(f fixture) { f.Reports[3].MapVersion = 0 }, adminapi.HealthHealing, nil},
 		"two incomplete voters": {func(f fixture) { f.modify(loseBodies, 2, 3) }, adminapi.HealthAtRisk, []string{"shards_at_risk"}},
@@ -193,7 +193,7 @@ func TestProblemsStayShortInALargeCluster(t *testing.T) {
 	}
 	status := f.BuildStatus("")
 	require.Equal(t, 700, status.AnsweringNodeCount)
-	require.Len(t, status.Problems, maxListedCount)
+	require.Equal(t, slices.Concat(slices.Repeat([]string{"node_down"}, maxListedCount), slices.Repeat([]string{"two_copies"}, maxListedCount)), listCodes(status))
 	require.Contains(t, status.Problems[maxListedCount-1].Message, "295 more")
 }
 

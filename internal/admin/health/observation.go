@@ -4,6 +4,7 @@ package health
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -33,6 +34,8 @@ type NodeReport struct {
 
 // Observation is one round of reports.
 type Observation struct {
+	// Time is when the round began.
+	Time time.Time
 	// Map is never nil.
 	Map *cluster.Map
 	// IsMapCurrent means that the control group confirmed Map after the round began.

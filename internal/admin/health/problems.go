@@ -81,15 +81,18 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	for _, node := range status.Nodes {
 		o.addNodeProblems(list, node)
 	}
+	o.addSpace(list, status, groups[1:])
 	o.addClockProblems(list)
 	o.addRepairProblems(list, status, groups)
 	o.addPlacementProblems(list, groups[1:])
+	o.addRedundancy(list, &status.Redundancy, groups[1:])
+	o.addZoneProblems(list, groups[1:])
 	o.addQuarantineProblems(list)
 	return list.finish()
 }
 
 func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
-	var withoutMajority, leaderless, onAbsentNodes, lost, atRisk, absentObjects, lostObjects []string
+	var withoutMajority, silentVoters, leaderless, onAbsentNodes, lost, atRisk, absentObjects, lostObjects []string
 	for index, row := range status.Shards {
 		switch {
 		case row.Health == adminapi.HealthLost:
@@ -103,7 +106,7 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 		case row.Health == adminapi.HealthUnavailable && shards[index].hasAnsweringMajority():
 			leaderless = append(leaderless, row.Group)
 		case row.Health == adminapi.HealthUnavailable:
-			withoutMajority = append(withoutMajority, row.Group)
+			withoutMajority, silentVoters = append(withoutMajority, row.Group), append(silentVoters, shards[index].listSilentVoters()...)
 		}
 	}
 	addShards := func(numbers []string, code, format, action string, objects ...string) {
@@ -115,7 +118,11 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 	}
 	addShards(lost, "chunks_lost", "No replica has a good copy of some chunks in %s.",
 		"`kavrel object damaged --lost` names the objects. Bring back a disk that has them, or run `kavrel object write-off`.", lostObjects...)
-	addShards(withoutMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s.", noMajorityAction)
+	var cause string
+	if len(silentVoters) > 0 {
+		cause = ": " + strings.ReplaceAll(describeSilentNodes(silentVoters), "%", "%%")
+	}
+	addShards(withoutMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s"+cause+".", noMajorityAction)
 	addShards(leaderless, "no_leader", "Reads and writes wait for a leader in %s.", noLeaderAction)
 	addShards(onAbsentNodes, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.", absentObjects...)
 	addShards(atRisk, "shards_at_risk", "Fewer than a majority of the voters is complete in %s.",

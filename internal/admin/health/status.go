@@ -42,6 +42,7 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 	status.IsHealed = status.Health == adminapi.HealthHealed
 	o.addNodes(status, groups)
 	o.addPublicBuckets(status)
+	status.Moves = o.summarizeMoves(groups, status.IsHealed)
 	status.Repair.EstimatedSeconds = o.estimateRepairSeconds(status, groups)
 	status.Problems = o.listProblems(status, groups)
 	return status
@@ -77,7 +78,14 @@ func addGroup(status *adminapi.Status, group *Group) {
 	status.ObjectCount += newest.ObjectCount
 	status.ChunkCount += newest.ChunkCount
 	status.LogicalBytes += newest.ByteCount
-	status.Repair.LostChunks += group.countUnavailableChunks()
+	if !newest.IsCurrent {
+		status.UnconfirmedShardCount++
+	}
+	if group.hasAbsentMember() {
+		status.Repair.UnreachableChunks += group.countUnavailableChunks()
+	} else {
+		status.Repair.LostChunks += group.countUnavailableChunks()
+	}
 	status.Repair.UnreadableChunks += group.countUnreadableChunks()
 	// The backlog of a healed group is the copies in flight of writes that began after the report did.
 	if row.Health != adminapi.HealthHealed {
@@ -88,10 +96,13 @@ func addGroup(status *adminapi.Status, group *Group) {
 }
 
 func (o *Observation) addNodes(status *adminapi.Status, groups []*Group) {
-	isReferenced := map[cluster.NodeID]bool{}
+	isReferenced, replicaCounts := map[cluster.NodeID]bool{}, map[cluster.NodeID]int{}
 	for _, group := range groups {
 		for _, node := range group.ListNodes() {
 			isReferenced[node] = true
+			if group.ID != cluster.ControlGroup && group.Membership.FindMember(node) != 0 {
+				replicaCounts[node]++
+			}
 		}
 	}
 	for id, node := range o.Map.Nodes {
@@ -107,14 +118,18 @@ func (o *Observation) addNodes(status *adminapi.Status, groups []*Group) {
 			status.Repair.BytesPerSecond += activity.BytesPerSecond
 			status.Repair.BodiesPerSecond += activity.BodiesPerSecond
 			status.Scrub.EstimatedPassSeconds = max(status.Scrub.EstimatedPassSeconds, activity.ScrubPassDuration.Seconds())
+		} else {
+			row.ReplicaCount = replicaCounts[id]
 		}
 		status.Nodes = append(status.Nodes, row)
 	}
-	// Shorter names come first, which puts node2 before node10.
 	slices.SortFunc(status.Nodes, func(a, b adminapi.NodeStatus) int {
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.State, b.State), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(CompareNodeNames(a.Name, b.Name), cmp.Compare(a.State, b.State), cmp.Compare(a.ID, b.ID))
 	})
 }
+
+// CompareNodeNames puts shorter names first, and so node2 before node10.
+func CompareNodeNames(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
 func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 	row := adminapi.NodeStatus{
@@ -133,7 +148,7 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 		return row
 	}
 	row.IsAnswering, row.Version, row.Disks = true, report.Release, report.Disks
-	row.MetadataVolume = report.MetadataVolume
+	row.MetadataVolume, row.IsFull = report.MetadataVolume, o.isFull(report)
 	row.RepairBytesPerSecond, row.LastScrubUnixMilli = report.Repair.BytesPerSecond, report.Repair.LastScrubUnixMilli
 	for _, shard := range report.Replicas {
 		if shard.Group == cluster.ControlGroup {
@@ -143,7 +158,11 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 		if shard.Leader == shard.ID {
 			row.LeaderCount++
 		}
-		if !shard.IsComplete && !slices.Contains(shard.Membership.Retiring, shard.ID) {
+		switch {
+		case shard.IsComplete || slices.Contains(shard.Membership.Retiring, shard.ID):
+		case o.isMoveTarget(&shard):
+			row.IncomingBodies += shard.Backlog.BodyCount
+		default:
 			row.MissingBodies += shard.Backlog.BodyCount
 			row.MissingBytes += shard.Backlog.ByteCount
 		}

@@ -1,54 +1,19 @@
-// Login, polling and rendering of the overview.
-import { createElement, fillTable, formatBytes, formatCount, formatHealth, formatSeconds, getElement } from "./format.js";
-import { drawGrid } from "./grid.js";
+// Login and polling of the overview.
+import { formatBytes, formatCount, formatSeconds, getElement } from "./format.js";
+import { clearLookup } from "./lookup.js";
+import { renderMaps } from "./maps.js";
 import { drawPlot, plotWindowMillis } from "./plot.js";
+import { renderSummary } from "./summary.js";
+import { renderTables } from "./tables.js";
 import { computeSample } from "./traffic.js";
 
-// Worst first.
-const healthValues = ["lost", "unavailable", "at_risk", "healing", "healed"];
+// An answer takes up to about half of this while other nodes are silent.
+const staleAfterMillis = 4000;
 
-let overview, pollTimer, selectedNodeID, selectedGroup;
+// receivedTime is by the browser's clock, which may differ from the node's.
+let overview, receivedTime, pollTimer;
+let pollIntervalMillis = 2000;
 let samples = [];
-
-function getNodeHealth(node) {
-  if (!node.answering) return "unavailable";
-  if (node.disks?.some((disk) => !disk.in_service)) return "at_risk";
-  return node.missing_bodies > 0 ? "healing" : "healed";
-}
-
-const describeNodeState = (node) =>
-  [node.state, !node.answering && "not answering", node.in_maintenance && "maintenance", node.gateway_only && "gateway only"].filter(Boolean).join(", ");
-
-const sumDisks = (node, property) => (node.disks ?? []).reduce((total, disk) => total + disk[property], 0);
-
-const formatDate = (unixMilli) => (unixMilli ? new Date(unixMilli).toLocaleString() : "never");
-
-function renderSummary(status) {
-  const badge = getElement("health");
-  badge.textContent = formatHealth(status.health);
-  badge.className = `badge ${status.health}`;
-  getElement("origin").textContent = status.cluster_id ? `cluster ${status.cluster_id}, seen from ${status.asked_node}` : status.asked_node;
-  const estimate = status.repair.estimated_seconds;
-  const figures = {
-    "Nodes answering": `${formatCount(status.answering_node_count)} / ${formatCount(status.node_count)}`,
-    "Shards healed": `${formatCount(status.shard_counts.healed ?? 0)} / ${formatCount(status.shard_count)}`,
-    Objects: formatCount(status.object_count),
-    Data: formatBytes(status.logical_bytes),
-    "Missing bodies": formatCount(status.repair.missing_bodies),
-    "Repair time left": status.healed ? "none" : estimate === null ? "unknown" : formatSeconds(estimate),
-    "Lost chunks": formatCount(status.repair.lost_chunks),
-  };
-  getElement("figures").replaceChildren(...Object.entries(figures).map(([label, value]) => {
-    const figure = createElement("div");
-    figure.append(createElement("dt", label), createElement("dd", value));
-    return figure;
-  }));
-  getElement("problems").replaceChildren(...status.problems.map((problem) => {
-    const item = createElement("li", problem.message, problem.severity);
-    if (problem.action) item.append(createElement("div", problem.action, "muted"));
-    return item;
-  }));
-}
 
 function renderPlots() {
   drawPlot(getElement("requests-plot"), samples, { all: "requests", "5xx": "errors" }, (rate) => `${formatCount(rate)}/s`);
@@ -57,68 +22,17 @@ function renderPlots() {
   drawPlot(getElement("backlog-plot"), samples, { "missing bodies": "missing" }, formatCount);
 }
 
-function describeSelection(node, group) {
-  if (node) {
-    return `Node ${node.name} in zone ${node.zone}: ${describeNodeState(node)}; ${node.replica_count} replicas, ` +
-      `${formatCount(node.missing_bodies)} missing bodies. ${node.error ?? ""}`;
-  }
-  if (!group) return "Point at a node to see its shards, or at a shard to see its nodes.";
-  const replicas = group.replicas.map((replica) => `${replica.node} (${replica.node === group.leader ? "leader" : replica.role})`);
-  return `Shard ${group.group} is ${formatHealth(group.health)}${group.reason ? `: ${group.reason}` : ""}. Replicas: ${replicas.join(", ")}`;
-}
-
-function renderMaps(status) {
-  const compare = new Intl.Collator("en", { numeric: true }).compare;
-  const nodes = status.nodes.toSorted((a, b) => compare(a.zone, b.zone) || compare(a.name, b.name));
-  const group = status.shards[selectedGroup];
-  const hasReplica = (shard, nodeID) => shard.replicas.some((replica) => replica.node_id === nodeID);
-  const select = (nodeID, groupIndex) => {
-    if (nodeID === selectedNodeID && groupIndex === selectedGroup) return;
-    [selectedNodeID, selectedGroup] = [nodeID, groupIndex];
-    renderMaps(status);
-  };
-  drawGrid(getElement("node-map"),
-    nodes.map((node) => ({ health: getNodeHealth(node), label: node.name, section: node.zone, isDimmed: group && !hasReplica(group, node.id) })),
-    (index) => select(nodes[index]?.id, -1));
-  drawGrid(getElement("shard-map"),
-    status.shards.map((shard) => ({ health: shard.health, label: shard.group, isDimmed: selectedNodeID && !hasReplica(shard, selectedNodeID) })),
-    (index) => select(undefined, index));
-  getElement("selection").textContent = describeSelection(nodes.find((node) => node.id === selectedNodeID), group);
-}
-
-function renderTables({ status, buckets, keys }) {
-  const filter = getElement("node-filter").value.toLowerCase();
-  const getRank = (node) => healthValues.indexOf(getNodeHealth(node));
-  const nodes = status.nodes.filter((node) => `${node.name} ${node.zone}`.toLowerCase().includes(filter)).sort((a, b) => getRank(a) - getRank(b));
-  const requireAnswer = (getText) => (node) => (node.answering ? getText(node) : "–");
-  fillTable(getElement("nodes"), {
-    Name: (node) => node.name,
-    Zone: (node) => node.zone,
-    State: describeNodeState,
-    Replicas: requireAnswer((node) => node.replica_count),
-    Leaders: requireAnswer((node) => node.leader_count),
-    "Missing bodies": requireAnswer((node) => formatCount(node.missing_bodies)),
-    Stored: requireAnswer((node) => formatBytes(sumDisks(node, "live_bytes"))),
-    Free: requireAnswer((node) => formatBytes(sumDisks(node, "free_bytes"))),
-    Version: requireAnswer((node) => node.version ?? ""),
-  }, nodes);
-  fillTable(getElement("buckets"), {
-    Name: (bucket) => bucket.name,
-    "Prefix depth": (bucket) => bucket.prefix_depth,
-    Created: (bucket) => formatDate(bucket.created_unix_milli),
-  }, buckets);
-  fillTable(getElement("keys"), {
-    "Access key": (key) => key.access_key,
-    Name: (key) => key.name,
-    Access: (key) => (key.read_only ? "read-only" : "read-write"),
-    Buckets: (key) => key.buckets?.join(", ") ?? "all",
-    Prefixes: (key) => key.prefixes?.join(", ") ?? "all",
-    Expires: (key) => formatDate(key.expires_unix_milli),
-  }, keys);
+function renderAge() {
+  if (!overview) return;
+  const ageMillis = Math.max(0, Date.now() - receivedTime);
+  const isStale = document.body.classList.toggle("stale", ageMillis > pollIntervalMillis + staleAfterMillis);
+  const age = ageMillis < 10000 ? `${Math.floor(ageMillis / 1000)} s` : formatSeconds(ageMillis / 1000);
+  getElement("age").textContent = isStale ? `out of date: ${age} old` : `updated ${age} ago`;
 }
 
 function renderOverview() {
   if (!overview) return;
+  renderAge();
   renderSummary(overview.status);
   renderPlots();
   renderMaps(overview.status);
@@ -128,16 +42,15 @@ function renderOverview() {
 function showError(message) {
   getElement("error").textContent = message;
   getElement("error").hidden = !message;
-  getElement("overview").classList.toggle("stale", Boolean(message));
 }
 
 function setLoggedIn(isLoggedIn) {
   getElement("login").hidden = isLoggedIn;
-  for (const id of ["overview", "logout", "health", "origin"]) getElement(id).hidden = !isLoggedIn;
+  for (const id of ["overview", "logout", "health", "age"]) getElement(id).hidden = !isLoggedIn;
+  if (!isLoggedIn) clearLookup();
 }
 
 async function pollOverview() {
-  let delayMillis = 2000;
   try {
     // A hidden tab does not ask, because each answer costs a request to every node.
     if (!document.hidden) {
@@ -148,18 +61,17 @@ async function pollOverview() {
       if (current.unix_milli !== overview?.unix_milli) {
         samples = [...samples.filter((sample) => sample.time > current.unix_milli - plotWindowMillis), computeSample(overview, current)];
       }
-      overview = current;
-      delayMillis = Math.max(delayMillis, 10 * current.status.node_count);
+      [overview, receivedTime] = [current, Date.now()];
+      pollIntervalMillis = Math.max(pollIntervalMillis, 10 * current.status.node_count);
       setLoggedIn(true);
       showError("");
       renderOverview();
     }
   } catch (error) {
-    getElement("health").hidden = true;
     showError(`This node does not answer, so the page is out of date: ${error.message}`);
   }
   clearTimeout(pollTimer);
-  pollTimer = setTimeout(pollOverview, delayMillis);
+  pollTimer = setTimeout(pollOverview, pollIntervalMillis);
 }
 
 async function changeSession(method, body) {
@@ -188,9 +100,10 @@ getElement("login").onsubmit = (event) => {
   changeSession("POST", new URLSearchParams(new FormData(event.target)));
 };
 getElement("logout").onclick = () => changeSession("DELETE");
-getElement("node-filter").oninput = window.onresize = renderOverview;
+for (const id of ["nodes", "buckets", "keys"]) getElement(`${id}-filter`).oninput = () => renderTables(overview);
+window.onresize = document.onvisibilitychange = renderOverview;
+setInterval(renderAge, 500);
 // Elsewhere the secret key would cross the network as plain text.
 if (isSecureContext) getElement("root-key").hidden = false;
 else getElement("root-key").remove();
-getElement("legend").append(...healthValues.toReversed().map((health) => createElement("span", formatHealth(health), `badge ${health}`)));
 logInFromLink().then(pollOverview);

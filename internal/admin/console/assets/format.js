@@ -9,6 +9,19 @@ export function createElement(tag, text = "", className = "") {
   return element;
 }
 
+// updateChildren gives parent the content of children. It keeps each unchanged node, and so the user's text selection.
+export function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (!current.cloneNode().isEqualNode(child.cloneNode())) current.replaceWith(child);
+    else updateChildren(current, [...child.childNodes]);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+export const updateText = (element, text) => updateChildren(element, [document.createTextNode(text)]);
+
 export const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
@@ -40,9 +53,9 @@ export function fillTable(table, columns, items) {
     return row;
   };
   const rows = items.slice(0, maxRowCount).map((item) => createRow("td", Object.values(columns).map((getText) => getText(item))));
-  table.replaceChildren(createRow("th", Object.keys(columns)), ...rows);
-  if (items.length === 0) table.createCaption().textContent = "None";
-  if (items.length > maxRowCount) table.createCaption().textContent = `First ${maxRowCount} of ${formatCount(items.length)}`;
+  if (items.length === 0) rows.push(createElement("caption", "None"));
+  if (items.length > maxRowCount) rows.push(createElement("caption", `First ${maxRowCount} of ${formatCount(items.length)}. The filter finds the others.`));
+  updateChildren(table, [createRow("th", Object.keys(columns)), ...rows]);
 }
 
 // prepareCanvas sizes and clears the canvas, and returns a context that draws in CSS pixels.

@@ -5,9 +5,9 @@ const sectionLabelWidth = 64;
 const maxSectionCount = 32;
 const minMeanSectionSize = 3;
 
-// drawGrid draws cells of the form {health, label, section, isDimmed} and calls onHover with the index under the
-// pointer, or -1. Cells are sorted by section. If sections are few and large, each starts a labeled row.
-export function drawGrid(canvas, cells, onHover) {
+// drawGrid draws cells of the form {state, label, section, isDimmed} and outlines the one at markedIndex. The handlers
+// get the index of a cell, or -1. Cells are sorted by section. If sections are few and large, each starts a labeled row.
+export function drawGrid(canvas, cells, markedIndex, { onHover, onSelect }) {
   const sectionCount = new Set(cells.map((cell) => cell.section)).size;
   const hasSections = sectionCount > 1 && sectionCount <= Math.min(maxSectionCount, cells.length / minMeanSectionSize);
   const left = hasSections ? sectionLabelWidth : 0;
@@ -32,15 +32,38 @@ export function drawGrid(canvas, cells, onHover) {
       context.fillText(cell.section, 0, y + Math.max(side / 2, 6), sectionLabelWidth - 6);
     }
     // Among small squares, a pale healed one lets the others stand out.
-    context.globalAlpha = cell.isDimmed ? 0.15 : cell.health === "healed" && size < 12 ? 0.5 : 1;
-    context.fillStyle = colors[cell.health] ??= getColor(cell.health);
+    context.globalAlpha = cell.isDimmed ? 0.15 : cell.state === "healed" && size < 12 ? 0.5 : 1;
+    context.fillStyle = colors[cell.state] ??= getColor(cell.state);
     context.fillRect(x, y, side, side);
     if (size >= 24 && context.measureText(cell.label).width <= side - 2) {
       Object.assign(context, { fillStyle: "#fff", textAlign: "center" });
       context.fillText(cell.label, x + side / 2, y + side / 2);
     }
   });
-  canvas.onpointerdown = canvas.onpointermove = ({ offsetX, offsetY }) =>
-    onHover(positions.findIndex(({ x, y }) => offsetX >= x && offsetX < x + size && offsetY >= y && offsetY < y + size));
+  if (positions[markedIndex]) {
+    Object.assign(context, { globalAlpha: 1, strokeStyle: getColor("text"), lineWidth: 2 });
+    context.strokeRect(positions[markedIndex].x + 1, positions[markedIndex].y + 1, side - 2, side - 2);
+  }
+
+  const findCell = ({ offsetX, offsetY }) => positions.findIndex(({ x, y }) => offsetX >= x && offsetX < x + size && offsetY >= y && offsetY < y + size);
+  canvas.onpointermove = (event) => onHover(event.pointerType === "mouse" ? findCell(event) : -1);
   canvas.onpointerleave = () => onHover(-1);
+  canvas.onclick = (event) => onSelect(findCell(event));
+  canvas.onkeydown = (event) => {
+    const index = findKeyTarget(event.key, positions, markedIndex);
+    if (index === undefined || cells.length === 0 || event.altKey || event.metaKey) return;
+    event.preventDefault();
+    onSelect(index);
+  };
+}
+
+// findKeyTarget returns the index that key selects after index, -1 for no cell, or undefined for another key.
+function findKeyTarget(key, positions, index) {
+  if (!key.startsWith("Arrow")) return { Home: 0, End: positions.length - 1, Escape: -1 }[key];
+  if (index < 0) return 0;
+  if (key === "ArrowLeft") return Math.max(index - 1, 0);
+  if (key === "ArrowRight") return Math.min(index + 1, positions.length - 1);
+  const current = positions[index];
+  const row = (key === "ArrowUp" ? positions.findLast(({ y }) => y < current.y) : positions.find(({ y }) => y > current.y)) ?? current;
+  return positions.findLastIndex(({ x, y }) => y === row.y && x <= current.x);
 }

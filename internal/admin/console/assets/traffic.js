@@ -2,8 +2,8 @@
 
 // computeSample compares each node with itself, so a node that restarts or stops answering causes no spike.
 export function computeSample(previous, current) {
-  const repair = current.status.repair;
-  const sample = { time: current.unix_milli, missing: repair.missing_bodies, repairBytes: repair.bytes_per_second };
+  const { repair, redundancy } = current.status;
+  const sample = { time: current.unix_milli, missing: repair.missing_bodies + redundancy.absent_bodies, repairBytes: repair.bytes_per_second };
   if (!previous) return sample;
   const seconds = (current.unix_milli - previous.unix_milli) / 1000;
   const counts = current.commit_bounds.map(() => 0);

@@ -1,0 +1,57 @@
+package adminapi
+
+// BucketUsage covers a bucket's current and noncurrent versions, each once, however many copies it has.
+type BucketUsage struct {
+	ObjectCount int64 `json:"object_count"`
+	Bytes       int64 `json:"bytes"`
+	// IsPartial means that some shard has no quorum, or has not yet counted its objects of cluster version 1.
+	IsPartial bool `json:"partial"`
+}
+
+// UsageSummary is what the buckets occupy. Only GetStatus and the console collect it.
+type UsageSummary struct {
+	BucketCount int `json:"bucket_count"`
+	// LargestBuckets has the first few buckets by size.
+	LargestBuckets []Bucket `json:"largest_buckets"`
+	// UnreleasedBytes is the part of Summary.LogicalBytes that belongs to deleted versions and to unfinished uploads.
+	UnreleasedBytes int64 `json:"unreleased_bytes"`
+	// IsPartial is that of every BucketUsage.
+	IsPartial bool `json:"partial"`
+}
+
+// SpaceSummary sums the body disks in service, so it counts every copy. A volume counts once for each body directory.
+type SpaceSummary struct {
+	CapacityBytes int64 `json:"capacity_bytes"`
+	FreeBytes     int64 `json:"free_bytes"`
+	// AvailableBytes is the part of FreeBytes that uploads may take.
+	AvailableBytes int64 `json:"available_bytes"`
+	// FullShardCount is the number of shards that refuse uploads for lack of space.
+	FullShardCount int `json:"full_shard_count"`
+	// IsPartial means that some storage node did not answer.
+	IsPartial bool `json:"partial"`
+}
+
+// RedundancySummary describes the shards that lack a copy.
+type RedundancySummary struct {
+	// TwoCopyShardCount is the number of shards that are not healed and have exactly two complete replicas.
+	TwoCopyShardCount int `json:"two_copy_shard_count"`
+	// SinceUnixMilli is when the first of their absent nodes went down, or zero if that is unknown.
+	SinceUnixMilli int64 `json:"since_unix_milli"`
+	// RebuildUnixMilli is the earliest time at which the next of their rebuilds starts, or zero if none is scheduled.
+	RebuildUnixMilli int64 `json:"rebuild_unix_milli"`
+	// AbsentBodies counts the copies that belong on voters which do not answer. RepairSummary does not include them.
+	AbsentBodies int64 `json:"absent_bodies"`
+}
+
+// MoveSummary describes the moves of healed groups, and the planned moves of the others.
+type MoveSummary struct {
+	RunningCount int `json:"running_count"`
+	// WaitingCount is a lower bound, because moves are planned a few at a time. If both counts are zero, none remains.
+	WaitingCount int `json:"waiting_count"`
+	// RemainingBytes is the part of the running moves' TotalBytes that is not yet copied.
+	TotalBytes     int64 `json:"total_bytes"`
+	RemainingBytes int64 `json:"remaining_bytes"`
+}
+
+// IsIdle reports whether no move is running or waiting.
+func (s MoveSummary) IsIdle() bool { return s.RunningCount == 0 && s.WaitingCount == 0 }

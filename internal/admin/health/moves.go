@@ -1,0 +1,58 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+func isPlannedMove(p *cluster.Placement) bool {
+	return p != nil && !p.IsSettled() && p.Reason != cluster.MoveRebuild
+}
+
+// isMoveTarget reports whether the backlog of report is that of an additional copy.
+func (o *Observation) isMoveTarget(report *replica.Report) bool {
+	return isPlannedMove(o.Map.GetPlacement(report.Group)) && !report.Membership.IsVoter(report.ID)
+}
+
+func (o *Observation) summarizeMoves(groups []*Group, isHealed bool) (summary adminapi.MoveSummary) {
+	for _, group := range groups {
+		for _, id := range group.Placement.Nodes {
+			if node := o.Map.Nodes[id]; node != nil && node.State == cluster.NodeDraining {
+				summary.WaitingCount++
+			}
+		}
+		if isPlannedMove(group.Placement) || !group.Placement.IsSettled() && group.FindDefect() == "" {
+			summary.RunningCount++
+			group.addMoveProgress(&summary)
+		}
+	}
+	// The control leader starts further moves after those in progress, and not soon after a rebuild.
+	if isHealed && summary.IsIdle() {
+		for _, move := range placement.Plan(o.Map, placement.Options{}) {
+			if move.Reason != cluster.MoveNone {
+				summary.WaitingCount++
+			}
+		}
+	}
+	return summary
+}
+
+func (g *Group) addMoveProgress(summary *adminapi.MoveSummary) {
+	size := g.GetNewestReport().ByteCount
+	for _, target := range g.Placement.Nodes {
+		if slices.Contains(g.Placement.SourceNodes, target) {
+			continue
+		}
+		summary.TotalBytes += size
+		switch report := g.GetReport(g.Membership.FindMember(target)); {
+		case report == nil || !report.IsCurrent || report.Backlog.IsScanRequired:
+			summary.RemainingBytes += size
+		case !report.IsComplete:
+			summary.RemainingBytes += min(report.Backlog.ByteCount, size)
+		}
+	}
+}

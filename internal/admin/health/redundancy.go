@@ -1,0 +1,101 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/placement"
+)
+
+// missingCopy says since when a shard has lacked a copy, and how it gets one back. Either time is zero if unknown.
+type missingCopy struct {
+	sinceUnixMilli, rebuildUnixMilli int64
+	nextStep                         string
+}
+
+// addRedundancy sets summary and adds one problem for the shards that share a missingCopy.
+func (o *Observation) addRedundancy(list *problemList, summary *adminapi.RedundancySummary, shards []*Group) {
+	replaceable, shardsByCopy := o.findReplaceableGroups(), map[missingCopy][]string{}
+	for _, shard := range shards {
+		for _, voter := range shard.Membership.Voters {
+			if shard.GetReport(voter) == nil {
+				summary.AbsentBodies += shard.GetNewestReport().ChunkCount
+			}
+		}
+		if len(shard.listMembers(isComplete)) == 2 && shard.FindDefect() != "" {
+			missing := shard.describeMissingCopy(replaceable[shard.ID])
+			shardsByCopy[missing] = append(shardsByCopy[missing], shard.ID.String())
+			summary.TwoCopyShardCount++
+		}
+	}
+	for _, missing := range slices.SortedFunc(maps.Keys(shardsByCopy), func(a, b missingCopy) int {
+		return cmp.Or(cmp.Compare(a.sinceUnixMilli, b.sinceUnixMilli), cmp.Compare(a.nextStep, b.nextStep))
+	}) {
+		summary.SinceUnixMilli = cmp.Or(summary.SinceUnixMilli, missing.sinceUnixMilli)
+		summary.RebuildUnixMilli = cmp.Or(summary.RebuildUnixMilli, missing.rebuildUnixMilli)
+		message := "Only two copies of " + describeShards(shardsByCopy[missing]) + " are complete"
+		if missing.sinceUnixMilli != 0 {
+			message += ", since " + o.formatTime(missing.sinceUnixMilli)
+		}
+		list.add(adminapi.SeverityWarning, "two_copies", message+". "+missing.nextStep, "")
+	}
+}
+
+func (o *Observation) formatTime(unixMilli int64) string {
+	moment := time.UnixMilli(unixMilli).UTC()
+	return fmt.Sprintf("%s (%s)", moment.Format("Jan 2 15:04:05 MST"), humanize.RelTime(moment, o.Time, "ago", "from now"))
+}
+
+func (g *Group) describeMissingCopy(isReplaceable bool) missingCopy {
+	o, absent := g.observation, &cluster.Node{}
+	for _, id := range slices.Concat(g.Placement.GetSettledNodes(), g.Placement.Nodes) {
+		if node := o.Map.Nodes[id]; node != nil && (o.Reports[id] == nil || o.IsGone(id)) {
+			absent = node
+		}
+	}
+	missing := missingCopy{sinceUnixMilli: cmp.Or(absent.DownUnixMilli, absent.GoneUnixMilli)}
+	switch {
+	case !slices.Contains(g.Placement.Nodes, absent.ID):
+		missing.nextStep = "The third is being rebuilt."
+	case absent.IsInMaintenance && !o.IsGone(absent.ID):
+		missing.nextStep = "No rebuild starts while " + absent.Name + " is in maintenance."
+	case !isReplaceable:
+		missing.nextStep = "No rebuild can start, because no node can replace " + absent.Name + "."
+	case o.IsGone(absent.ID) || absent.State == cluster.NodeLost:
+		missing.nextStep = "The rebuild is starting."
+	case absent.DownUnixMilli == 0:
+		missing.nextStep = fmt.Sprintf("The rebuild starts once %s has been down for %s.", absent.Name, o.Map.Settings.ReplaceAfter)
+	default:
+		// A new control leader restarts the timeout.
+		missing.rebuildUnixMilli = absent.DownUnixMilli + o.Map.Settings.ReplaceAfter.Milliseconds()
+		missing.nextStep = "The rebuild starts at " + o.formatTime(missing.rebuildUnixMilli) + " at the earliest."
+	}
+	return missing
+}
+
+// findReplaceableGroups returns the groups that would get a new target if every silent node were lost.
+func (o *Observation) findReplaceableGroups() map[cluster.GroupID]bool {
+	if len(o.Errors) == 0 {
+		return nil
+	}
+	future, groups := *o.Map, map[cluster.GroupID]bool{}
+	future.Nodes = maps.Clone(o.Map.Nodes)
+	for id := range o.Errors {
+		if node := future.Nodes[id]; node != nil && node.State != cluster.NodeGone {
+			lost := *node
+			lost.State, lost.IsDown = cluster.NodeLost, true
+			future.Nodes[id] = &lost
+		}
+	}
+	for _, move := range placement.Plan(&future, placement.Options{}) {
+		groups[move.Group] = move.Reason != cluster.MoveNone
+	}
+	return groups
+}

@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const largestBucketCount = 3
+
+var usageMethod = peer.Method[usageRequest, usageTotals]{Name: "admin.usage", Class: transport.ClassMetadata}
+
+type usageRequest struct {
+	Shards []cluster.GroupID `cbor:"1,keyasint,omitempty"`
+}
+
+// usageTotals sums some shards.
+type usageTotals struct {
+	Buckets         map[cluster.BucketID]shard.Usage `cbor:"1,keyasint,omitempty"`
+	UnreleasedBytes int64                            `cbor:"2,keyasint,omitempty"`
+	// ExactShardCount is the number of shards of which Buckets includes every version.
+	ExactShardCount int `cbor:"3,keyasint,omitempty"`
+}
+
+func (s *Server) handleUsage(_ context.Context, _ cluster.NodeID, request *usageRequest) (*usageTotals, error) {
+	return s.readUsage(request.Shards)
+}
+
+// readUsage omits a shard of which this node has no replica.
+func (s *Server) readUsage(shards []cluster.GroupID) (*usageTotals, error) {
+	totals := &usageTotals{Buckets: map[cluster.BucketID]shard.Usage{}}
+	for _, group := range s.listLocalGroups() {
+		if group.ID() == cluster.ControlGroup || group.Context().Err() != nil || !slices.Contains(shards, group.ID()) {
+			continue
+		}
+		state, err := shard.AddUsage(s.config.Metadata, group.ID(), totals.Buckets)
+		if err != nil {
+			return nil, err
+		}
+		totals.UnreleasedBytes += state.ChunkBytes - state.ObjectBytes
+		// The rows of a replica that has stopped meanwhile may have been deleted.
+		if state.IsUsageExact() && group.Context().Err() == nil {
+			totals.ExactShardCount++
+		}
+	}
+	return totals, nil
+}
+
+// collectUsage reads each shard once, on its most advanced replica. Each node answers with one sum per bucket.
+func (s *Server) collectUsage(ctx context.Context, o *health.Observation) (totals usageTotals, isPartial bool) {
+	shardsByNode := map[cluster.NodeID][]cluster.GroupID{}
+	for _, group := range o.ListGroups()[1:] {
+		newest := group.GetNewestReport()
+		if isPartial = isPartial || !newest.IsCurrent; newest.ID != 0 {
+			shardsByNode[newest.ID.Node()] = append(shardsByNode[newest.ID.Node()], group.ID)
+		}
+	}
+	answers, _ := callNodes(ctx, s, o.Map, slices.Collect(maps.Keys(shardsByNode)),
+		limitCalls(ctx, reportTimeout, func(ctx context.Context, node cluster.NodeID) (*usageTotals, error) {
+			return usageMethod.Call(ctx, s.config.Endpoint, node, &usageRequest{Shards: shardsByNode[node]})
+		}))
+	totals.Buckets = map[cluster.BucketID]shard.Usage{}
+	for _, answer := range answers {
+		totals.UnreleasedBytes += answer.UnreleasedBytes
+		totals.ExactShardCount += answer.ExactShardCount
+		for id, usage := range answer.Buckets {
+			totals.Buckets[id] = totals.Buckets[id].Add(usage)
+		}
+	}
+	return totals, isPartial || totals.ExactShardCount < len(o.Map.Shards)
+}
+
+// describeUsage returns the buckets in name order, each with its usage, and their summary.
+func (s *Server) describeUsage(ctx context.Context, o *health.Observation) ([]adminapi.Bucket, *adminapi.UsageSummary) {
+	totals, isPartial := s.collectUsage(ctx, o)
+	buckets := describeRecords(o.Map.Buckets, func(bucket *cluster.Bucket) adminapi.Bucket {
+		described, usage := describeBucket(bucket), totals.Buckets[bucket.ID]
+		described.Usage = &adminapi.BucketUsage{ObjectCount: usage.ObjectCount, Bytes: usage.ObjectBytes, IsPartial: isPartial}
+		return described
+	})
+	bySize := slices.SortedStableFunc(slices.Values(buckets), func(a, b adminapi.Bucket) int { return cmp.Compare(b.Usage.Bytes, a.Usage.Bytes) })
+	return buckets, &adminapi.UsageSummary{
+		BucketCount: len(buckets), LargestBuckets: append([]adminapi.Bucket{}, bySize[:min(len(bySize), largestBucketCount)]...),
+		UnreleasedBytes: totals.UnreleasedBytes, IsPartial: isPartial,
+	}
+}

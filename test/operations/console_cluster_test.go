@@ -1,0 +1,228 @@
+package operations
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/localcluster"
+	"github.com/kavrel/kavrel/internal/testcert"
+)
+
+const consoleObjectCount = 32
+
+// consoleFixture is a cluster with consoleObjectCount objects of 128 KiB, and a browser on its first node over HTTPS.
+type consoleFixture struct {
+	*browser
+	*localcluster.Cluster
+	client *s3.Client
+	link   string
+}
+
+func startConsoleFixture(t *testing.T, nodeCount, shardCount int, prepareNode func(*localcluster.Node)) *consoleFixture {
+	certificatePath, keyPath := writeTemporaryFile(t, ""), writeTemporaryFile(t, "")
+	f := &consoleFixture{Cluster: newCluster(t, localcluster.Config{
+		NodeCount: nodeCount, ShardCount: shardCount, ServerFlags: []string{"--tls-cert", certificatePath, "--tls-key", keyPath},
+	})}
+	pair := requireResult(testcert.Issue(f.GetConfig().Host, 1))(t)
+	certificate := requireResult(tls.X509KeyPair(pair.Certificate, pair.Key))(t).Leaf
+	keyHash := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
+	f.browser = startBrowser(t, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(keyHash[:]))
+	for _, node := range f.ListNodes() {
+		if prepareNode != nil {
+			prepareNode(node)
+		}
+	}
+	require.NoError(t, errors.Join(os.WriteFile(certificatePath, pair.Certificate, 0o600), os.WriteFile(keyPath, pair.Key, 0o600), f.Start(t.Context())))
+
+	trusted, root := &tls.Config{RootCAs: x509.NewCertPool()}, f.GetConfig().Credentials
+	trusted.RootCAs.AddCert(certificate)
+	f.client = newS3Client("https://"+f.GetNode(0).S3Address, root.AccessKey, root.SecretKey, &http.Client{Transport: &http.Transport{TLSClientConfig: trusted}})
+	f.runCommand("bucket", "create", bucketName)
+	for index := range consoleObjectCount {
+		require.NoError(t, f.putObject(fmt.Sprint("key", index)))
+	}
+	f.link = strings.Replace(strings.TrimSpace(f.runCommand("console")), "http:", "https:", 1)
+	f.openURL(f.link)
+	f.waitForText("#health", "healed")
+	f.waitFor("location.protocol === 'https:'")
+	return f
+}
+
+func (f *consoleFixture) runCommand(arguments ...string) string {
+	f.t.Helper()
+	return string(requireResult(f.GetNode(0).RunAdminCommand(f.t.Context(), arguments...))(f.t))
+}
+
+func (f *consoleFixture) putObject(key string) error {
+	_, err := f.client.PutObject(f.t.Context(), &s3.PutObjectInput{Bucket: new(bucketName), Key: &key, Body: bytes.NewReader(make([]byte, 128<<10))})
+	return err
+}
+
+func TestUsageIsShownInCommandsMetricsAndConsole(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 4, 8, nil)
+	f.runCommand("bucket", "create", "empty")
+	requireResult(f.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucketName), Key: new("key0")}))(t)
+	require.Regexp(t, `empty +0 +0 B +0 .*\nphotos +31 +3.9 MiB +0 `, f.runCommand("bucket", "list"))
+	require.Regexp(t, `Buckets  photos 3.9 MiB, empty 0 B\nDeleted  128 KiB of .*\nSpace    \d+% of .* every copy\n`, f.runCommand("status"))
+	f.waitForText("#buckets", "photos313.9 MiB0")
+	f.waitForText("#figures", "128 KiB deleted or unfinished")
+	waitUntil(t, func() error {
+		var totals [4]float64
+		for _, node := range f.ListNodes() {
+			metrics := requireResult(node.ScrapeMetrics(t.Context()))(t)
+			for index, name := range []string{"objects", "bytes", "unreleased_bytes", "exact_shards"} {
+				totals[index] += metrics.GetSum("kavrel_usage_" + name)
+			}
+		}
+		if expected := [4]float64{31, 31 << 17, 1 << 17, 8}; totals != expected {
+			return fmt.Errorf("the usage metrics sum to %v, expected %v", totals, expected)
+		}
+		return nil
+	})
+}
+
+func TestConsoleShowsRefusedUploadsInRed(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 6, nil)
+	for _, node := range f.ListNodes()[1:] {
+		node.ExtraFlags = []string{"--reserve", "1PiB"}
+		require.NoError(t, errors.Join(node.Stop(), node.Start(t.Context()), f.WaitHealed(t.Context(), waitTimeout)))
+	}
+	f.waitForText("#health .unavailable", "uploads refused")
+	f.waitForText("#problems .critical", "in 6 shards (0, 1, 2, 3, 4 and 1 more), for lack of space on node1, node2")
+	f.waitFor("!document.querySelector('#health .healed')")
+	f.tapElement("#shard-map", 5, 5)
+	f.waitForText("#shard-selection", "It refuses uploads")
+	require.Contains(t, f.runCommand("status"), ", UPLOADS REFUSED\n")
+	waitUntil(t, func() error {
+		require.ErrorContains(t, f.putObject("refused"), "InsufficientStorage")
+		return f.checkExpression("/5xx [1-9]/.test(document.querySelector('#requests-plot').ariaLabel)")
+	})
+	f.saveScreenshot("full")
+}
+
+func TestConsoleShowsTwoCopiesAndNamesSilentNodes(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 4, 8, nil)
+	f.GetNode(3).Kill()
+	f.waitForText("#figures", "6 with two copies")
+	f.waitForText("#figures", "on absent nodes")
+	f.waitFor("/two copies of 6 shards .*, since .* The rebuild starts at .* from now/.test(document.querySelector('#problems').textContent)")
+	f.waitForText("#nodes", "node3zone3active, not answering6")
+	f.saveScreenshot("two-copies")
+
+	f.GetNode(2).Pause()
+	f.waitForText("#problems .critical", "node2, node3 do not answer")
+	for _, text := range []string{"Objects (partial)", "Free for uploads (partial)", "Lost chunks0"} {
+		f.waitForText("#figures", text)
+	}
+	f.waitForText("#buckets", "(partial)")
+	f.saveScreenshot("no-quorum")
+	status := f.runCommand("status")
+	require.Regexp(t, `unavailable .* node2, node3 do not answer\n`, status)
+	require.Contains(t, status, "chunks (partial)")
+}
+
+func TestConsoleShowsMovesAndACommandWaitsForThem(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 4, nil)
+	f.runCommand("config", "set", "repair-rate", "10kB")
+	added := requireResult(f.AddNode(t.Context()))(t)
+	require.NoError(t, added.WaitReady(t.Context()))
+	f.waitForText("#health", "moving")
+	f.waitFor(`/Moves\d running.* of .*iB left/.test(document.querySelector('#figures').textContent)`)
+	f.saveScreenshot("moving")
+	_, err := f.RunAdminCommand(t.Context(), "wait-healed", "--moves", "--timeout", "2s")
+	require.ErrorContains(t, err, "timed out")
+
+	f.runCommand("config", "set", "repair-rate", "100MB")
+	waitForMoves := func() (status adminapi.Status) {
+		f.runCommand("wait-healed", "--moves", "--timeout", waitTimeout.String())
+		require.NoError(t, f.ReadStatus(t.Context(), &status))
+		require.Zero(t, status.Moves)
+		return status
+	}
+	require.Equal(t, 3, waitForMoves().Nodes[added.Index].ReplicaCount)
+	f.runCommand("node", "drain", added.Name, "--no-wait")
+	waitForMoves()
+	f.runCommand("node", "remove", added.Name)
+}
+
+func TestConsoleFindsAnObject(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 6, nil)
+	key := " fotó+" + markupText
+	require.NoError(t, errors.Join(f.putObject(key), f.WaitHealed(t.Context(), waitTimeout)))
+	for _, lookup := range []struct{ bucket, key, expected string }{
+		{markupText, key, "<img/src=x"}, {bucketName, "absent", "The key does not exist. Shard"}, {"Photos ", key, "128 KiB, version null. Shard"},
+	} {
+		f.typeText("#lookup [name=bucket]", lookup.bucket)
+		f.typeText("#lookup [name=key]", lookup.key)
+		f.pressKey("Enter")
+		f.waitForText("#location", lookup.expected)
+	}
+	for _, node := range f.ListNodes() {
+		f.waitForText("#copies", node.Name+"1")
+	}
+	f.saveScreenshot("lookup")
+}
+
+func TestConsoleShowsTheAgeOfItsData(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 1, 1, nil)
+	f.waitForText("#age", "updated")
+	f.GetNode(0).Pause()
+	f.waitForText("#age", "out of date")
+	f.waitFor("getComputedStyle(document.querySelector('#health')).filter === 'grayscale(1)'")
+	f.saveScreenshot("stale")
+	f.GetNode(0).Resume()
+	f.waitForText("#age", "updated")
+}
+
+func TestLogoutEndsTheCookieAndTheLink(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 1, 1, nil)
+	var saved struct{ Cookies []map[string]any }
+	f.call("Storage.getCookies", nil, &saved)
+	require.Len(t, saved.Cookies, 1)
+	require.Equal(t, true, saved.Cookies[0]["secure"])
+	f.waitFor("document.querySelector('#logout').click(), true")
+	f.waitForText("#login", "Log in")
+
+	f.call("Storage.setCookies", map[string]any{"cookies": saved.Cookies}, new(any))
+	f.openURL("about:blank")
+	f.openURL(f.link)
+	f.waitForText("#error", "was used already")
+	f.waitForText("#login", "Log in")
+}
+
+func TestConsoleWarnsOfAZoneWithAMajority(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 6, func(node *localcluster.Node) { node.Zone = fmt.Sprint("rack", node.Index%2) })
+	const expected = "Zone rack0 holds a majority of the voters of 6 shards"
+	f.waitForText("#problems", expected)
+	require.Contains(t, f.runCommand("status"), expected)
+}
+
+func TestInitNamesTheNodesSeenSoFarOnce(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, localcluster.Config{NodeCount: 3})
+	require.NoError(t, errors.Join(cluster.GetNode(0).Start(t.Context()), cluster.GetNode(2).Start(t.Context())))
+	_, err := cluster.RunAdminCommand(t.Context(), "cluster", "init", "--nodes", "3", "--shards", "3", "--timeout", "10s")
+	require.ErrorContains(t, err, "2 storage nodes are waiting, expected 3")
+	require.Equal(t, 1, strings.Count(err.Error(), "2 of 3 storage nodes seen: node0, node2\n"), err)
+}
