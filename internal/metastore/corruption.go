@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,9 @@ import (
 // corruptionFlagName names the file that keeps a database from opening again after a read found it corrupt.
 const corruptionFlagName = "CORRUPT"
 
+// corruptReadDelay paces Pebble, which repeats a failed compaction or statistics job immediately until it is closed.
+const corruptReadDelay = 100 * time.Millisecond
+
 // corruptionReport delivers the first corruption of a database.
 type corruptionReport struct {
 	isReported atomic.Bool
@@ -21,7 +25,6 @@ type corruptionReport struct {
 }
 
 // ReportCorruption durably marks the database, so that Open refuses it with ErrCorrupt and only Salvage reads it.
-// Pebble calls it for every checksum failure. The failed read still returns its error.
 func (s *Store) ReportCorruption(cause error) {
 	fileSystem := s.Options.FS
 	flag, err := fileSystem.Create(fileSystem.PathJoin(s.Directory, corruptionFlagName), vfs.WriteCategoryUnspecified)
@@ -30,6 +33,15 @@ func (s *Store) ReportCorruption(cause error) {
 	}
 	if !s.corruption.isReported.Swap(true) {
 		s.corruption.errors <- fmt.Errorf("%w: %w", ErrCorrupt, errors.Join(cause, err))
+	}
+}
+
+// handleCorruptBlock runs inside the failed read, which then returns its error.
+func (s *Store) handleCorruptBlock(info pebble.DataCorruptionInfo) {
+	if s.IsCorrupt() {
+		time.Sleep(corruptReadDelay)
+	} else {
+		s.ReportCorruption(fmt.Errorf("%s: %w", info.Path, info.Details))
 	}
 }
 

@@ -90,7 +90,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	store := &Store{Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)}}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !isSalvage {
-			store.ReportCorruption(fmt.Errorf("%s: %w", info.Path, info.Details))
+			store.handleCorruptBlock(info)
 		}
 	}}
 	options.EventListener.WALCreated = func(info pebble.WALCreateInfo) {

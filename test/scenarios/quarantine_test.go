@@ -345,3 +345,20 @@ func TestSingleNodeRecoversFromItsQuarantinedReplicas(t *testing.T) {
 		})
 	}
 }
+
+// A follower learns of the last commit only with the next append, so its quarantined state lacks the last object.
+func TestRecoveryAppliesTheRestOfAQuarantinedLog(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, target, other := f.getShardMachines()
+		other.Kill()
+		f.putObjects(leader, 3)
+		leader.Kill()
+		host := target.GetNode().Host
+		require.NoError(t, host.QuarantineReplica(onlyShard, disktest.ErrInjected))
+		sources, err := host.ListQuarantinedReplicas()
+		require.NoError(t, err)
+		require.Less(t, sources[0].AppliedIndex, sources[0].Last.Index)
+		f.recoverLostMajority(target)
+		f.requireObjects(target)
+	})
+}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -57,7 +58,7 @@ func (r *run) watchDamage(ctx context.Context) {
 		if damage.host == nil || time.Since(damage.time) < receiptLifetime || damage.host.bodyFaultCount.Load() > 0 {
 			continue
 		}
-		if status, err := r.cluster.GetStatus(ctx); err != nil || !isSettled(status) || r.cluster.Verify(ctx) != nil {
+		if status, err := r.cluster.GetStatus(ctx); err != nil || !isSettled(status) || r.cluster.Verify(ctx) != nil || damage.host.hasDamagedTable() {
 			continue
 		}
 		r.mutex.Lock()
@@ -140,8 +141,11 @@ func (f *fault) failBodyReads() {
 	f.waitForBodyDisks()
 }
 
-// damageMetadata corrupts, zeroes or deletes a write-ahead log or a manifest of a stopped node.
-func (f *fault) damageMetadata() {
+// damageMetadata damages a write-ahead log or a manifest.
+func (f *fault) damageMetadata() { f.damageMetadataFile(regexp.MustCompile(`\.log$|^MANIFEST`)) }
+
+// damageMetadataFile crashes the target, and corrupts, zeroes or deletes a file whose name matches pattern.
+func (f *fault) damageMetadataFile(pattern *regexp.Regexp) {
 	if !f.beginDamage() {
 		return
 	}
@@ -149,9 +153,7 @@ func (f *fault) damageMetadata() {
 	image := simcluster.Disks{Metadata: f.target.CaptureImage().Metadata}
 	const directory = simcluster.DataDirectory + "/metadata/"
 	names, _ := image.Metadata.List(directory) // A wiped machine has none.
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasSuffix(name, ".log") && !strings.HasPrefix(name, "MANIFEST")
-	})
+	names = slices.DeleteFunc(names, func(name string) bool { return !pattern.MatchString(name) })
 	if len(names) == 0 {
 		return
 	}
@@ -170,6 +172,9 @@ func (f *fault) damageMetadata() {
 		assert.NoError(f.t, image.Metadata.Remove(path))
 	default:
 		clear(content[offset:])
+	}
+	if strings.HasSuffix(path, ".sst") && variant != "delete" {
+		f.target.recordDamagedTable(path, content)
 	}
 	f.target.hasOldIndex.Store(true)
 	f.target.RestoreImage(image)

@@ -56,6 +56,7 @@ func listFaultKinds() []*faultKind {
 		{"unmounted body disk", (*fault).bootWithoutBodyDisk},
 		{"hung body disk", (*fault).hangBodyDisk},
 		{"metadata rot", (*fault).damageMetadata},
+		{"metadata table rot", (*fault).damageTable},
 		{"replace a machine", (*fault).replaceMachine},
 		{"change addresses", (*fault).changeAddresses},
 		{"add a node", (*fault).addNode},

@@ -43,6 +43,7 @@ type host struct {
 	mutex         sync.Mutex
 	injectors     []*simcluster.Injector
 	damagedRanges []damagedRange
+	damagedTables []damagedTable
 }
 
 // addHost installs the injectors of machine and starts its supervisor.

@@ -80,7 +80,7 @@ func (c *invariantChecker) watch(ctx context.Context) {
 
 func (r *run) sampleReplicas() (replicas []replicaSample) {
 	for _, h := range r.listHosts() {
-		if n := h.GetNode(); n != nil {
+		if n := h.getInspectableNode(); n != nil {
 			for _, group := range n.Host.ListGroups() {
 				if status := group.GetStatus(); status.Membership.Generation > 0 && group.Context().Err() == nil {
 					replicas = append(replicas, replicaSample{n, group.ID(), status})
@@ -148,7 +148,7 @@ func (c *invariantChecker) checkCopies(replicas []replicaSample) error {
 		assumedCount++
 	}
 	for _, h := range c.listHosts() {
-		switch n := h.GetNode(); {
+		switch n := h.getInspectableNode(); {
 		case h == damagedHost:
 		case n == nil || h.bodyFaultCount.Load() > 0 || h.fullCount.Load() > 0:
 			assumedCount++

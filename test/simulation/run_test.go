@@ -115,7 +115,8 @@ func (r *run) execute() (operations history.History) {
 	r.cluster.Logf("all faults have ended")
 	faultEndTime := time.Now()
 	r.requireSuccess("faults", nil)
-	r.requireSuccess("heal", r.cluster.WaitForStatus(healTimeout, r.isConverged))
+	r.requireSuccess("salvage", r.waitForSalvages())
+	r.requireSuccess("heal", r.cluster.WaitForStatus(healTimeout-time.Since(faultEndTime), r.isConverged))
 
 	// A healed cluster serves: every request of this last burst must succeed.
 	r.requireSuccess("write after healing", versions.writeOnEveryNode())

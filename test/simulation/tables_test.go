@@ -1,0 +1,70 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+// damagedTable is a metadata table after a fault. A salvaged database may reuse its path.
+type damagedTable struct {
+	path    string
+	content []byte
+}
+
+// damageTable corrupts, zeroes or deletes a metadata table of a stopped node.
+func (f *fault) damageTable() {
+	// A restart turns the write-ahead log into a table.
+	f.target.Kill()
+	if async.Sleep(f.run.ctx, 2*restartInterval) {
+		f.damageMetadataFile(regexp.MustCompile(`\.sst$`))
+	}
+}
+
+func (h *host) recordDamagedTable(path string, content []byte) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.damagedTables = append(h.damagedTables, damagedTable{path, content})
+}
+
+// hasDamagedTable reports whether the node's database still includes a table that a fault has damaged.
+func (h *host) hasDamagedTable() bool {
+	h.mutex.Lock()
+	tables := h.damagedTables
+	h.mutex.Unlock()
+	return slices.ContainsFunc(tables, func(table damagedTable) bool {
+		file, err := h.GetDisks().Metadata.Open(table.path)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		content, err := io.ReadAll(file)
+		return err == nil && bytes.Equal(content, table.content)
+	})
+}
+
+// getInspectableNode returns nil while a check's read could find damage that the node must find by itself.
+func (h *host) getInspectableNode() *node.Node {
+	if h.hasDamagedTable() {
+		return nil
+	}
+	return h.GetNode()
+}
+
+// waitForSalvages requires the nodes to find every damaged table without an operator.
+func (r *run) waitForSalvages() error {
+	ctx, cancel := context.WithTimeout(r.ctx, healTimeout)
+	defer cancel()
+	if !simcluster.WaitUntil(ctx, time.Second, func() bool { return !slices.ContainsFunc(r.listHosts(), (*host).hasDamagedTable) }) {
+		return fmt.Errorf("a damaged metadata table is still in use after %s", healTimeout)
+	}
+	return nil
+}
