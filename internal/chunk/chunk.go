@@ -3,12 +3,14 @@ package chunk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
 )
 
 // MaxSize is the largest chunk size that a cluster can be configured with.
@@ -47,13 +49,31 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
 // Reference identifies a body and the bytes that it must have.
 type Reference struct {
-	_    struct{} `cbor:",toarray"`
-	ID   ID
+	_  struct{} `cbor:",toarray"`
+	ID ID
+	// Size and Hash describe the body as it is stored, in either format.
 	Size uint32
 	Hash Hash
+	// Seal is zero, and is not encoded, for a body of format 1.
+	Seal Seal `codec:"optional"`
 }
 
-// NewReference returns the reference of body under id.
+// MarshalCBOR implements cbor.Marshaler.
+func (r Reference) MarshalCBOR() ([]byte, error) { return codec.Marshal(&r), nil }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *Reference) UnmarshalCBOR(data []byte) error { return codec.UnmarshalByPlan(data, r) }
+
+// IsSealed reports whether r has the key of a body of format 2.
+func (r Reference) IsSealed() bool { return r.Seal.ContentSize != 0 }
+
+// RemoveSeal returns the part of r that suffices to store and verify the body.
+func (r Reference) RemoveSeal() Reference { return Reference{ID: r.ID, Size: r.Size, Hash: r.Hash} }
+
+// GetContentSize returns the number of the object's bytes that the chunk holds.
+func (r Reference) GetContentSize() int { return int(cmp.Or(r.Seal.ContentSize, r.Size)) }
+
+// NewReference returns the reference of a body of format 1 under id.
 func NewReference(id ID, body []byte) Reference {
 	return Reference{ID: id, Size: uint32(len(body)), Hash: ComputeHash(body)}
 }
@@ -63,7 +83,11 @@ func (r Reference) Verify(body []byte) error {
 	if len(body) != int(r.Size) {
 		return fmt.Errorf("chunk %s: size %d, expected %d: %w", r.ID, len(body), r.Size, ErrCorrupt)
 	}
-	if actual := ComputeHash(body); actual != r.Hash {
+	return r.checkHash(ComputeHash(body))
+}
+
+func (r Reference) checkHash(actual Hash) error {
+	if actual != r.Hash {
 		return fmt.Errorf("chunk %s: hash %x, expected %x: %w", r.ID, actual, r.Hash, ErrCorrupt)
 	}
 	return nil

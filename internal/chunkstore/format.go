@@ -102,7 +102,7 @@ func parseIndexBlock(block []byte, kind blockKind, segment segmentID, offset int
 			},
 			offset: readOffset(field[28:]),
 		}
-		if entry.offset < end || entry.reference.Size > chunk.MaxSize {
+		if entry.offset < end || entry.reference.Size > chunk.MaxStoredSize {
 			return indexBlock{}, false
 		}
 		end = entry.getEnd()

@@ -117,8 +117,8 @@ func ParseIndexValue(value []byte) (IndexEntry, error) {
 		Size:    binary.BigEndian.Uint32(value[20:]),
 		Hash:    chunk.Hash(value[24:]),
 	}
-	if entry.Size > chunk.MaxSize {
-		return IndexEntry{}, fmt.Errorf("body index value has size %d, expected at most %d", entry.Size, chunk.MaxSize)
+	if entry.Size > chunk.MaxStoredSize {
+		return IndexEntry{}, fmt.Errorf("body index value has size %d, expected at most %d", entry.Size, chunk.MaxStoredSize)
 	}
 	return entry, nil
 }

@@ -18,9 +18,9 @@ func (s *Store) Put(ctx context.Context, class Class, bodies ...Body) error {
 	}
 	defer s.tasks.Done()
 	for _, body := range bodies {
-		if size := body.Data.Len(); size != int(body.Reference.Size) || size > chunk.MaxSize {
+		if size := body.Data.Len(); size != int(body.Reference.Size) || size > chunk.MaxStoredSize {
 			return fmt.Errorf("put chunk %s: size %d, expected %d and at most %d",
-				body.Reference.ID, size, body.Reference.Size, chunk.MaxSize)
+				body.Reference.ID, size, body.Reference.Size, chunk.MaxStoredSize)
 		}
 	}
 	return s.storeBodies(ctx, class, bodies, nil)

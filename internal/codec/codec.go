@@ -2,6 +2,9 @@
 //
 // Struct fields carry a tag of the form `cbor:"1,keyasint,omitempty"`. A field number is never reused.
 // Unknown fields are skipped, so adding a field is a compatible change.
+//
+// The last field of a `toarray` struct may have the tag `codec:"optional"`, which omits it if it is zero. The library
+// lacks that option, so such a type implements cbor.Marshaler with Marshal and cbor.Unmarshaler with UnmarshalByPlan.
 package codec
 
 import (
@@ -51,6 +54,14 @@ func decodeByPlan(data []byte, value any) bool {
 	p, address := getPlan(value)
 	r := parser{unread: data}
 	return p != nil && r.readValue(p, address) && len(r.unread) == 0
+}
+
+// UnmarshalByPlan is Unmarshal without the library, so it accepts only what Marshal writes for the type of value.
+func UnmarshalByPlan(data []byte, value any) error {
+	if !decodeByPlan(data, value) {
+		return fmt.Errorf("decode %T from %d bytes: malformed or unknown encoding", value, len(data))
+	}
+	return nil
 }
 
 // Unmarshal decodes data into value, which does not alias data afterwards and is undefined after an error.

@@ -98,7 +98,11 @@ func (r *parser) readValue(p *plan, address unsafe.Pointer) bool {
 		return err == nil
 	case kindArrayStruct:
 		count, isValid := r.readLength(majorArray)
-		isValid = isValid && count == len(p.fields)
+		if p.hasOptionalField && count == len(p.fields)-1 {
+			p.getLastField(address).SetZero()
+		} else if count != len(p.fields) {
+			return false
+		}
 		for index := 0; isValid && index < count; index++ {
 			f := &p.fields[index]
 			isValid = r.readValue(&f.plan, unsafe.Add(address, f.offset))

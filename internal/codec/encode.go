@@ -81,8 +81,12 @@ func (p *plan) appendValue(output []byte, address unsafe.Pointer) []byte {
 	case kindMap:
 		return append(output, requireNoError(encoder.Marshal(p.getValue(address).Interface()))...)
 	case kindArrayStruct:
-		output = appendHead(output, majorArray, uint64(len(p.fields)))
-		for index := range p.fields {
+		count := len(p.fields)
+		if p.hasOptionalField && p.getLastField(address).IsZero() {
+			count--
+		}
+		output = appendHead(output, majorArray, uint64(count))
+		for index := range count {
 			f := &p.fields[index]
 			output = f.appendValue(output, unsafe.Add(address, f.offset))
 		}

@@ -24,7 +24,11 @@ type plan struct {
 	element *plan
 	// fields are in encoding order.
 	fields []field
+	// hasOptionalField means that the last field of a kindArrayStruct has optionalTag.
+	hasOptionalField bool
 }
+
+const optionalTag = `codec:"optional"`
 
 type kind uint8
 
@@ -81,11 +85,12 @@ func hasCustomEncoding(goType reflect.Type) bool {
 
 // buildPlan returns nil if goType, or a type in it, is recursive or unsupported.
 func buildPlan(goType reflect.Type, ancestors []reflect.Type) *plan {
-	if slices.Contains(ancestors, goType) || hasCustomEncoding(goType) {
+	hasOptionalField := goType.Kind() == reflect.Struct && goType.NumField() > 0 && goType.Field(goType.NumField()-1).Tag == optionalTag
+	if slices.Contains(ancestors, goType) || hasCustomEncoding(goType) && !hasOptionalField {
 		return nil
 	}
 	ancestors = append(ancestors, goType)
-	p := &plan{size: goType.Size(), goType: goType}
+	p := &plan{size: goType.Size(), goType: goType, hasOptionalField: hasOptionalField}
 	switch goKind := goType.Kind(); {
 	case goKind == reflect.Bool:
 		p.kind = kindBool
@@ -130,7 +135,7 @@ func (p *plan) addFields(ancestors []reflect.Type) bool {
 		switch {
 		case memberPlan == nil:
 			return false
-		case p.kind == kindArrayStruct && member.Tag == "" && !member.Anonymous:
+		case p.kind == kindArrayStruct && (member.Tag == "" || member.Tag == optionalTag) && !member.Anonymous:
 			p.fields = append(p.fields, field{plan: *memberPlan, key: uint64(len(p.fields)), offset: member.Offset})
 		case p.kind == kindArrayStruct:
 			return false
@@ -154,6 +159,11 @@ func (p *plan) addFields(ancestors []reflect.Type) bool {
 
 func (p *plan) getValue(address unsafe.Pointer) reflect.Value {
 	return reflect.NewAt(p.goType, address).Elem()
+}
+
+func (p *plan) getLastField(address unsafe.Pointer) reflect.Value {
+	last := &p.fields[len(p.fields)-1]
+	return last.getValue(unsafe.Add(address, last.offset))
 }
 
 // loadInteger returns the bits of an integer or a bool, extended with zeros.

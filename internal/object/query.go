@@ -63,7 +63,7 @@ type Extent struct {
 }
 
 // GetEnd returns the offset that follows the extent's last byte.
-func (e Extent) GetEnd() int64 { return e.Offset + int64(e.Reference.Size) }
+func (e Extent) GetEnd() int64 { return e.Offset + int64(e.Reference.GetContentSize()) }
 
 // ListKind selects what a ListQuery lists.
 type ListKind uint8

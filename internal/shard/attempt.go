@@ -51,7 +51,7 @@ func (t *transaction) addExtents(content *object.Content) object.AttemptID {
 	endOffset := uint64(content.Offset)
 	for index := range content.Chunks {
 		reference := content.Chunks[index].Reference
-		endOffset += uint64(reference.Size)
+		endOffset += uint64(reference.GetContentSize())
 		t.addChunk(reference, id)
 		t.set(tableExtent.makeKey(t.shard, uint64(id), endOffset), &reference)
 	}

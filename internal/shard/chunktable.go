@@ -19,13 +19,22 @@ const (
 	chunkKeyOffset     = chunkAttemptOffset + numberSize
 )
 
-// ChunkRow is a committed reference and the object key that it was uploaded for.
+// chunkSealedFlag is set in the size field of the row of a sealed body.
+const chunkSealedFlag = 1 << 31
+
+// ChunkRow is a committed reference, without its seal, and the object key that it was uploaded for.
 type ChunkRow struct {
 	chunk.Reference
-	Bucket cluster.BucketID
-	Key    string
+	// IsCiphertext means that the body is sealed. Its key is only in the row of its version or extent.
+	IsCiphertext bool
+	Bucket       cluster.BucketID
+	Key          string
 	// attempt is zero for a chunk that its version's row lists.
 	attempt object.AttemptID
+}
+
+func newChunkRow(reference chunk.Reference, owner name, attempt object.AttemptID) *ChunkRow {
+	return &ChunkRow{reference.RemoveSeal(), reference.IsSealed(), owner.bucket, owner.key, attempt}
 }
 
 // MakeChunkTablePrefix returns the prefix of the chunk table of shard. A row's key is the prefix and the chunk ID.
@@ -56,16 +65,22 @@ func ParseChunkRow(id chunk.ID, value []byte) (ChunkRow, error) {
 	if len(value) < chunkKeyOffset {
 		return ChunkRow{}, fmt.Errorf("row of chunk %s has %d bytes, expected at least %d", id, len(value), chunkKeyOffset)
 	}
+	sizeField := binary.BigEndian.Uint32(value)
 	return ChunkRow{
-		Reference: chunk.Reference{ID: id, Size: binary.BigEndian.Uint32(value), Hash: chunk.Hash(value[chunkHashOffset:])},
-		Bucket:    cluster.BucketID(binary.BigEndian.Uint64(value[chunkBucketOffset:])),
-		attempt:   object.AttemptID(binary.BigEndian.Uint64(value[chunkAttemptOffset:])),
-		Key:       string(value[chunkKeyOffset:]),
+		Reference:    chunk.Reference{ID: id, Size: sizeField &^ chunkSealedFlag, Hash: chunk.Hash(value[chunkHashOffset:])},
+		IsCiphertext: sizeField&chunkSealedFlag != 0,
+		Bucket:       cluster.BucketID(binary.BigEndian.Uint64(value[chunkBucketOffset:])),
+		attempt:      object.AttemptID(binary.BigEndian.Uint64(value[chunkAttemptOffset:])),
+		Key:          string(value[chunkKeyOffset:]),
 	}, nil
 }
 
 func (r *ChunkRow) encodeValue() []byte {
-	value := binary.BigEndian.AppendUint32(make([]byte, 0, chunkKeyOffset+len(r.Key)), r.Size)
+	sizeField := r.Size
+	if r.IsCiphertext {
+		sizeField |= chunkSealedFlag
+	}
+	value := binary.BigEndian.AppendUint32(make([]byte, 0, chunkKeyOffset+len(r.Key)), sizeField)
 	return append(appendNumbers(append(value, r.Hash[:]...), uint64(r.Bucket), uint64(r.attempt)), r.Key...)
 }
 
@@ -76,10 +91,15 @@ func (t *transaction) checkChunks(chunks []chunk.Stored) (totalSize int64, failu
 	}
 	for index := range chunks {
 		reference := &chunks[index].Reference
-		switch {
-		case reference.Size == 0 || reference.Size > chunk.MaxSize:
+		switch size := reference.GetContentSize(); {
+		case size == 0 || size > chunk.MaxSize:
 			return 0, object.ErrInvalidArgument.WithMessage(
-				"Chunk %s has size %d, expected 1 to %d.", reference.ID, reference.Size, chunk.MaxSize)
+				"Chunk %s has size %d, expected 1 to %d.", reference.ID, size, chunk.MaxSize)
+		case reference.IsSealed() && t.state.Version < cluster.Version2:
+			return 0, object.ErrServiceUnavailable.WithMessage("Chunk %s is sealed, which needs cluster version 2.", reference.ID)
+		case reference.IsSealed() && int(reference.Size) != chunk.GetSealedSize(size):
+			return 0, object.ErrInvalidArgument.WithMessage(
+				"Sealed chunk %s has size %d, expected %d.", reference.ID, reference.Size, chunk.GetSealedSize(size))
 		case !t.state.IsEpochOpen(reference.ID.Epoch()):
 			return 0, object.ErrChunkEpoch
 		case !t.membership.HasQuorum(chunks[index].Receipts):
@@ -88,7 +108,7 @@ func (t *transaction) checkChunks(chunks []chunk.Stored) (totalSize int64, failu
 			t.getInEpoch(reference.ID.Epoch(), makeChunkKey(t.shard, reference.ID), nil):
 			return 0, object.ErrChunkReferenced
 		}
-		totalSize += int64(reference.Size)
+		totalSize += int64(reference.GetContentSize())
 	}
 	return totalSize, nil
 }
@@ -104,8 +124,7 @@ func containsChunk(chunks []chunk.Stored, id chunk.ID) bool {
 
 // addChunk references a chunk that has passed checkChunks.
 func (t *transaction) addChunk(reference chunk.Reference, attempt object.AttemptID) {
-	row := ChunkRow{Reference: reference, Bucket: t.name.bucket, Key: t.name.key, attempt: attempt}
-	t.setInEpoch(reference.ID.Epoch(), makeChunkKey(t.shard, reference.ID), row.encodeValue())
+	t.setInEpoch(reference.ID.Epoch(), makeChunkKey(t.shard, reference.ID), newChunkRow(reference, t.name, attempt).encodeValue())
 	t.state.ChunkCount++
 	t.state.ChunkBytes += int64(reference.Size)
 	t.changes.Added = append(t.changes.Added, reference)

@@ -123,7 +123,7 @@ func (v *view) scanExtents(id object.AttemptID, offset int64) iter.Seq[object.Ex
 			if !v.decode(value, &extent.Reference) {
 				return
 			}
-			extent.Offset = int64(parseNumber(key, 1)) - int64(extent.Reference.Size)
+			extent.Offset = int64(parseNumber(key, 1)) - int64(extent.Reference.GetContentSize())
 			if !yield(extent) {
 				return
 			}

@@ -35,11 +35,11 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 			}
 			state.ObjectCount, state.ObjectBytes = state.ObjectCount+1, state.ObjectBytes+row.Size
 			for _, reference := range row.Chunks {
-				setIfAbsent(makeChunkKey(shard, reference.ID), (&ChunkRow{Reference: reference, Bucket: n.bucket, Key: n.key}).encodeValue())
+				setIfAbsent(makeChunkKey(shard, reference.ID), newChunkRow(reference, n, 0).encodeValue())
 			}
 			for _, attempt := range v.listAttempts(row.Pin) {
 				for extent := range v.scanExtents(attempt, 0) {
-					setIfAbsent(makeChunkKey(shard, extent.Reference.ID), (&ChunkRow{extent.Reference, n.bucket, n.key, attempt}).encodeValue())
+					setIfAbsent(makeChunkKey(shard, extent.Reference.ID), newChunkRow(extent.Reference, n, attempt).encodeValue())
 				}
 			}
 			if row.Pin.ContentID != 0 {

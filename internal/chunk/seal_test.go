@@ -1,0 +1,148 @@
+package chunk_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/blake3"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/codec"
+)
+
+func sealRandomContent(size int) (reference chunk.Reference, content, body []byte) {
+	content, body = make([]byte, size), make([]byte, chunk.GetSealedSize(size))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return chunk.SealBody(chunk.NewID(1, 2, 3), body, content), content, body
+}
+
+func TestEachBlockOfASealedBodyOpensAlone(t *testing.T) {
+	sizes := []int{1, 1023, 1025, 4_000_000, 4 << 20, chunk.MaxSize - 1025, chunk.MaxSize}
+	for _, blockCount := range []int{1, 2, 3, 4, 21, 22, 32} {
+		for _, delta := range []int{-3000, -1025, -1024, -1, 0, 1, 1024, 1025, 21 << 10} {
+			sizes = append(sizes, blockCount*chunk.BlockSize+delta)
+		}
+	}
+	for _, size := range sizes {
+		reference, content, body := sealRandomContent(size)
+		require.Equal(t, chunk.Hash(blake3.Sum256(body)), reference.Hash, "size %d", size)
+		require.NoError(t, reference.RemoveSeal().Verify(body))
+		require.Equal(t, size, reference.GetContentSize())
+		require.Equal(t, size <= chunk.BlockSize, len(body) == size)
+		require.LessOrEqual(t, len(body), chunk.MaxStoredSize)
+		opener, err := chunk.NewOpener(reference, body[reference.GetTableOffset():])
+		require.NoError(t, err)
+		for offset := (size - 1) / chunk.BlockSize * chunk.BlockSize; offset >= 0; offset -= chunk.BlockSize {
+			require.NoError(t, opener.OpenBlocks(body[offset:min(offset+chunk.BlockSize, size)], offset))
+		}
+		require.True(t, bytes.Equal(content, body[:size]), "size %d", size)
+	}
+}
+
+func TestSealerWorksIncrementallyAndInPlace(t *testing.T) {
+	other, content, otherBody := sealRandomContent(3*chunk.BlockSize + 5)
+	body, sealer := slices.Clone(content), chunk.NewSealer()
+	for blocks := range slices.Chunk(body, 2*chunk.BlockSize) {
+		sealer.SealBlocks(blocks, blocks)
+	}
+	require.Panics(t, func() { sealer.SealBlocks(body, body) })
+	reference, trailer := sealer.Finish(other.ID)
+	body = append(body, trailer...)
+	require.NotEqual(t, other.Seal.Key, reference.Seal.Key)
+	require.NotEqual(t, otherBody[:32], body[:32])
+	require.NoError(t, reference.OpenBody(body))
+	require.Equal(t, content, body[:len(content)])
+}
+
+func TestEqualBlocksHaveDifferentCiphertexts(t *testing.T) {
+	body := make([]byte, chunk.GetSealedSize(2*chunk.BlockSize))
+	reference := chunk.SealBody(chunk.ID{}, body, body[:2*chunk.BlockSize])
+	require.NotEqual(t, body[:32], body[chunk.BlockSize:][:32])
+	require.False(t, bytes.Contains(body, reference.Seal.Key[:]))
+	require.Contains(t, fmt.Sprintf("%+v", reference), "Key:[redacted]")
+}
+
+func TestOpenerRefusesAnotherHashKeyOrOffset(t *testing.T) {
+	for _, size := range []int{100, 3 * chunk.BlockSize} {
+		reference, _, body := sealRandomContent(size)
+		wrongHash, wrongKey := reference, reference
+		wrongHash.Hash[0]++
+		wrongKey.Seal.Key[0]++
+		require.ErrorIs(t, wrongHash.OpenBody(slices.Clone(body)), chunk.ErrCorrupt)
+		require.ErrorIs(t, wrongKey.OpenBody(slices.Clone(body)), chunk.ErrCorrupt)
+		require.ErrorIs(t, reference.OpenBody(body[1:]), chunk.ErrCorrupt)
+	}
+	reference, _, body := sealRandomContent(3 * chunk.BlockSize)
+	opener, err := chunk.NewOpener(reference, body[reference.GetTableOffset():])
+	require.NoError(t, err)
+	require.ErrorContains(t, opener.OpenBlocks(body[:chunk.BlockSize], chunk.BlockSize), "does not match the block table")
+	require.ErrorIs(t, opener.OpenBlocks(body[:chunk.BlockSize], 3*chunk.BlockSize), chunk.ErrCorrupt)
+	require.ErrorIs(t, opener.OpenBlocks(body[:1024], 0), chunk.ErrCorrupt)
+}
+
+func FuzzOpenBodyDetectsDamage(f *testing.F) {
+	for _, size := range []uint32{0, 65535, 65536, 150_000} {
+		for _, index := range []uint32{0, 65536, 149_999, 150_001, 150_530, 150_700} {
+			f.Add(size, index)
+		}
+	}
+	f.Fuzz(func(t *testing.T, size, index uint32) {
+		reference, content, body := sealRandomContent(int(size%(1<<19)) + 1)
+		damagedIndex := int(index) % len(body)
+		body[damagedIndex]++
+		require.ErrorIs(t, reference.Verify(body), chunk.ErrCorrupt)
+		if err := reference.OpenBody(body); damagedIndex >= len(content) && damagedIndex < reference.GetTableOffset() {
+			require.NoError(t, err, "a reader does not need the padding")
+			require.Equal(t, content, body[:len(content)])
+		} else {
+			require.ErrorIs(t, err, chunk.ErrCorrupt)
+		}
+	})
+}
+
+func TestReferenceEncodingKeepsFormat1(t *testing.T) {
+	type releasedReference struct {
+		_    struct{} `cbor:",toarray"`
+		ID   chunk.ID
+		Size uint32
+		Hash chunk.Hash
+	}
+	sealed, _, _ := sealRandomContent(100)
+	plain := sealed.RemoveSeal()
+	require.Equal(t, codec.Marshal(releasedReference{ID: plain.ID, Size: plain.Size, Hash: plain.Hash}), codec.Marshal(&plain))
+	require.Error(t, codec.Unmarshal(codec.Marshal(&sealed), &releasedReference{}))
+	for _, reference := range []chunk.Reference{plain, sealed} {
+		decoded := sealed
+		require.NoError(t, codec.Unmarshal(codec.Marshal(reference), &decoded))
+		require.Equal(t, reference, decoded)
+		// The library, not the plan, handles the elements of a map.
+		var decodedMap map[int]chunk.Reference
+		require.NoError(t, codec.Unmarshal(codec.Marshal(map[int]chunk.Reference{1: reference}), &decodedMap))
+		require.Equal(t, reference, decodedMap[1])
+	}
+	require.NoError(t, codec.UnmarshalByPlan(codec.Marshal(&chunk.Stored{Reference: sealed}), &chunk.Stored{}))
+}
+
+func BenchmarkSealAndOpen(b *testing.B) {
+	for _, size := range []int{4 << 10, 160_000, 4 << 20} {
+		reference, content, body := sealRandomContent(size)
+		output := slices.Clone(body)
+		b.Run(fmt.Sprint("seal/", size), func(b *testing.B) {
+			b.SetBytes(int64(size))
+			for b.Loop() {
+				chunk.SealBody(reference.ID, output, content)
+			}
+		})
+		b.Run(fmt.Sprint("copy-and-open/", size), func(b *testing.B) {
+			b.SetBytes(int64(size))
+			for b.Loop() {
+				copy(output, body)
+				require.NoError(b, reference.OpenBody(output))
+			}
+		})
+	}
+}
