@@ -37,10 +37,10 @@ type probeAnswer struct {
 	IsFenced bool `cbor:"5,keyasint,omitempty"`
 	// Record is the replica's durable record of the sender's lineage. It is zero if the node keeps no records.
 	Record uint64 `cbor:"6,keyasint,omitempty"`
-	// IsUnchecked means that the replica still awaits the answers of its own check.
-	IsUnchecked bool `cbor:"7,keyasint,omitempty"`
 	// Lineage is the replica's own, or zero while that is unconfirmed.
-	Lineage uint64 `cbor:"8,keyasint,omitempty"`
+	Lineage uint64 `cbor:"7,keyasint,omitempty"`
+	// IsStopping means that the node has begun a clean stop.
+	IsStopping bool `cbor:"8,keyasint,omitempty"`
 }
 
 // startupCheck keeps a replica that may have forgotten entries or votes from electing a leader that lacks them.
@@ -95,7 +95,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
 		return &probeAnswer{
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
-			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsUnchecked: group.isUnchecked(),
+			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
 		}
 	})
 	if err != nil || lineage == nil {

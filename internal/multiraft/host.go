@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,6 +87,8 @@ type Host struct {
 	// hasLostReplicas means that the node may have had a replica of a group of which it has no row.
 	hasLostReplicas bool
 
+	// isStopping is set by PrepareStop.
+	isStopping atomic.Bool
 	// creations holds leaders' messages for replicas that do not exist yet. On overflow they are dropped.
 	creations chan envelope
 	// lifecycle, a semaphore of one, serializes the creation and destruction of replicas.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -95,7 +94,7 @@ func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fence
 	for range 2 {
 		state := g.lineage.Load()
 		request := probeRequest{Group: g.id, FenceTerm: fenceTerm, Lineage: state.ID, ExpectedRecord: observedRecord}
-		if slices.Contains(state.Token.Holders, node) {
+		if _, isHolder := state.Token.Holders[node]; isHolder {
 			request.ExpectedRecord = state.Token.Lineage
 		}
 		answer, err := g.host.probe(ctx, node, request)

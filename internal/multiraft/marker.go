@@ -32,9 +32,6 @@ type marker struct {
 // markerFormat has fixed-width numbers, so each write replaces the previous one completely.
 const markerFormat = "kavrel-marker-1 %016x %016x %q\n"
 
-// unmarkedSyncCount is how far a running node's disk can be ahead of its marker.
-const unmarkedSyncCount = 1
-
 func makeSyncPositionKey() []byte { return metastore.SpaceNode.MakeNamedKey("sync-position") }
 
 // openMarker compares the disk with the marker. It durably records how each of groups starts, before it makes
@@ -65,13 +62,13 @@ func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_
 			"disk_sync_count", m.position.Count, "marker_sync_count", marked.Count)
 		m.position.Count = marked.Count
 	}
+	// Writing a matched marker first keeps every copy of the disk at most one sync ahead of it. The commit below
+	// uses up that count, so no copy matches after the next sync.
 	if !isMatched {
 		m.position.Series = rand.Uint64()
 	} else if err := m.write(); err != nil {
 		return nil, err
 	}
-	// Another copy of the disk may hold one more sync, which a crash kept from the marker. It must not match again.
-	m.position.Count += unmarkedSyncCount
 	batch := config.Metadata.NewBatch()
 	defer batch.Close()
 	for _, group := range groups {
@@ -98,7 +95,7 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 		return nil
 	case lineage != nil && (isMatched || lineage.Token.IsSealed):
 		if lineage.ID == 0 || !isMatched {
-			lineage.ID, lineage.Token.IsUnmarked = drawLineageID(), !isMatched
+			lineage.ID = drawLineageID()
 		}
 		return setRow(batch, group, rowLineage, lineage)
 	}

@@ -214,12 +214,17 @@ func (s *survey) isConfirmed() bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(s.lineage.Token.Holders, func(holder cluster.NodeID) bool { return !s.isConfirmedBy(holder) })
+	for holder, lineage := range s.lineage.Token.Holders {
+		if !s.isConfirmedBy(holder) || s.answers[holder].Lineage != lineage {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *survey) isConfirmedBy(node cluster.NodeID) bool {
 	answer := s.answers[node]
-	return answer != nil && answer.Record == s.lineage.ID && (!s.lineage.Token.IsUnmarked || !answer.IsUnchecked)
+	return answer != nil && answer.Record == s.lineage.ID
 }
 
 func getLaterEntry(first, second EntryID) EntryID {

@@ -2,8 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -19,18 +17,18 @@ const stopProbeTimeout = time.Second
 // which only one copy of the disk can do. No other voter can confirm that start, not even with the marker,
 // because that would leave the token usable.
 type token struct {
-	Lineage uint64           `cbor:"1,keyasint,omitempty"`
-	Holders []cluster.NodeID `cbor:"2,keyasint,omitempty"`
+	Lineage uint64 `cbor:"1,keyasint,omitempty"`
+	// Holders has the lineage that each holder had at the stop. A holder counts only while that lineage is confirmed,
+	// because in any other it may have been restored and have forgotten an earlier use of the token.
+	Holders map[cluster.NodeID]uint64 `cbor:"2,keyasint,omitempty"`
 	// IsSealed means that the marker was written after the token, so no earlier copy of the disk can continue Lineage.
 	IsSealed bool `cbor:"3,keyasint,omitempty"`
-	// IsUnmarked means that the replica has started without its marker. A holder must then be past its own check,
-	// because both disks may have been restored.
-	IsUnmarked bool `cbor:"4,keyasint,omitempty"`
 }
 
 // PrepareStop selects the replicas for which Close leaves a token: those whose full check would now wait for an
 // absent voter. The others keep their marker, which any voter can confirm.
 func (h *Host) PrepareStop() {
+	h.isStopping.Store(true)
 	ctx, cancel := context.WithTimeout(h.ctx, stopProbeTimeout)
 	defer cancel()
 	async.Map(h.ListGroups(), func(group *Group) struct{} {
@@ -47,16 +45,21 @@ func (g *Group) planToken(ctx context.Context) *token {
 		answer, _ := g.probeWithLineage(ctx, node, 0) // An error makes the node absent.
 		return answer
 	}) {
-		if answer != nil {
+		// Replicas that held each other's tokens would wait for each other's checks.
+		if answer != nil && !answer.IsStopping && answer.Lineage != 0 {
 			survey.record(nodes[index], answer, nil)
 		}
 	}
 	if result := survey.summarize(); !result.isVoter || result.hasEnoughAnswers() || !survey.isConfirmed() {
 		return nil
 	}
-	return &token{Lineage: survey.lineage.ID, Holders: slices.DeleteFunc(slices.Sorted(maps.Keys(survey.answers)), func(node cluster.NodeID) bool {
-		return !survey.isConfirmedBy(node) || !survey.membership.IsVoter(survey.membership.FindMember(node))
-	})}
+	planned := &token{Lineage: survey.lineage.ID, Holders: map[cluster.NodeID]uint64{}}
+	for node, answer := range survey.answers {
+		if survey.isConfirmedBy(node) && survey.membership.IsVoter(survey.membership.FindMember(node)) {
+			planned.Holders[node] = answer.Lineage
+		}
+	}
+	return planned
 }
 
 // writeTokens runs after the groups and the log writer have stopped.

@@ -21,6 +21,7 @@ func listGuards() []guard {
 		listRepairGuards(),
 		listSettingGuards(),
 		listScrubGuards(),
+		listStartupGuards(),
 		listTimeGuards(),
 		listUpgradeGuards(),
 		listWriteGuards(),
@@ -90,7 +91,7 @@ func listElectionGuards() []guard {
 	const checkPath = "internal/multiraft/check.go"
 	return []guard{
 		{"I6", "a missing or newer marker starts the check",
-			"internal/multiraft/marker.go", "isMarked && marked.Series == m.position.Series && marked.Count <= m.position.Count", "marked == marked",
+			"internal/multiraft/marker.go", "group, isMatched, isRolledBack)", "group, true, false)",
 			nameScenario("TestWriteOnOneDownNodeIsNeitherLostNorHidden/old_image")},
 		{"I6", "the check waits for an absent voter",
 			"internal/multiraft/survey.go", "requiredCount := len(voters) - len(voters)/2", "requiredCount := 0",

@@ -1,0 +1,28 @@
+package main
+
+func listStartupGuards() []guard {
+	const (
+		lineagePath = "internal/multiraft/lineage.go"
+		markerPath  = "internal/multiraft/marker.go"
+		surveyPath  = "internal/multiraft/survey.go"
+	)
+	oldMarker := nameScenario("TestOldMarkerDoesNotValidateAnOldDisk")
+	return []guard{
+		{"I6", "a peer confirms the lineage of a marker", surveyPath, "answer.Record == s.lineage.ID", "true", oldMarker},
+		{"I6", "an unconfirmed replica overwrites no record", lineagePath, "state.isUnconfirmed || ", "", oldMarker},
+		{"I6", "no peer adopts an unconfirmed lineage", "internal/multiraft/check.go", "!lineage.isUnconfirmed", "true", oldMarker},
+		{"I6", "a record changes by compare-and-swap", lineagePath, "record == expected &&", "expected != 0 &&",
+			namePackageTest("multiraft", "TestPeerExposesAnOldMarkerDespiteADelayedRequest")},
+		{"I6", "a restored replica updates its records", lineagePath, "answer.Lineage != 0 &&", "false &&",
+			namePackageTest("multiraft", "TestRestoredVoterLearnsTheLineagesThatItForgot")},
+		{"I6", "a start consumes its token", markerPath, "drawLineageID()", "lineage.Token.Lineage",
+			nameScenario("TestCopyOfACleanlyStoppedDiskStartsOnlyOnce")},
+		{"I6", "a marker does not bypass a token", markerPath, "if lineage.ID == 0 || !isMatched {",
+			"if lineage.ID == 0 && isMatched { lineage.ID, lineage.Token = lineage.Token.Lineage, token{} } else if !isMatched {",
+			namePackageTest("multiraft", "TestOnlyTheHolderConfirmsAStartWithAToken")},
+		{"I6", "a token needs its seal or the marker", markerPath, "lineage.Token.IsSealed", "lineage.Token.Lineage != 0",
+			namePackageTest("multiraft", "TestTokenThatTheMarkerMissedIsNotUsable")},
+		{"I6", "a token's holder has kept its lineage", surveyPath, "s.answers[holder].Lineage != lineage", "lineage == 0",
+			namePackageTest("multiraft", "TestHolderThatMayHaveBeenRestoredConfirmsNoToken")},
+	}
+}

@@ -1,0 +1,256 @@
+package startupmodel
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var extraStopCount = flag.Int("model.extra-stops", 0, "crashes and stops to add to each exploration")
+
+// faults bounds an exploration. Probes and writes are not bounded, and any of them may fail.
+type faults struct {
+	// stopCount is the number of crashes and clean stops, each with or without a reboot, among stoppedVoters.
+	stopCount     uint8
+	stoppedVoters []uint8
+	// hasOnlyCrashes excludes tokens and reboots.
+	hasOnlyCrashes bool
+	// restoredVoters can be copied, and restored while no other one waits to be healed.
+	restoredVoters []uint8
+	// isRestoredTogether instead stops and restores voters 0 and 1 at once, while voter 2 has the latest write.
+	isRestoredTogether bool
+	// The remaining fields apply to restoredVoters. A live copy is a snapshot of a running voter's disk.
+	hasLiveCopies, hasSecondRuntimeDirectory, hasUnmarkedSyncs, hasDelayedRequests bool
+}
+
+type action struct {
+	name      string
+	isEnabled func() bool
+	apply     func()
+}
+
+type explorer struct {
+	model
+	faults
+	actions []action
+}
+
+func (e *explorer) addAction(name string, isEnabled func() bool, apply func()) {
+	e.actions = append(e.actions, action{name, isEnabled, apply})
+}
+
+func (e *explorer) addPairActions(from, to uint8) {
+	sender, receiver := &e.voters[from], &e.voters[to]
+	areRunning := func() bool { return sender.isRunning && receiver.isRunning }
+	e.addAction(fmt.Sprintf("%d probes %d", from, to), areRunning, func() { e.probeVoter(from, to) })
+	if from < to {
+		e.addAction(fmt.Sprintf("%d and %d commit", from, to), func() bool { return sender.isActive() && receiver.isActive() }, func() { e.commitWrite(from, to) })
+	}
+	if slices.Contains(e.stoppedVoters, from) && !e.hasOnlyCrashes {
+		e.addAction(fmt.Sprintf("%d plans a token for %d", from, to),
+			func() bool { return e.remainingStops > 0 && sender.isActive() && receiver.isRunning }, func() { e.planToken(from, to) })
+	}
+	if e.hasDelayedRequests && slices.Contains(e.restoredVoters, from) {
+		e.addAction(fmt.Sprintf("a probe of %d to %d is delayed", from, to), areRunning, func() { e.delayedRequest = e.makeRequest(from, to) })
+	}
+}
+
+func (e *explorer) addProcessActions(index uint8) {
+	v := &e.voters[index]
+	isStopped := func() bool { return !v.isRunning }
+	canStop := func() bool { return v.isRunning && e.remainingStops > 0 }
+	e.addAction(fmt.Sprintf("%d advances its check", index), func() bool { return v.isRunning }, func() { e.advanceCheck(index) })
+	e.addAction(fmt.Sprintf("%d starts", index), isStopped, func() { e.startVoter(index, true) })
+	e.addAction(fmt.Sprintf("%d stops", index), canStop, func() { e.remainingStops--; e.stopVoter(index, true) })
+	e.addAction(fmt.Sprintf("%d reboots", index), func() bool { return isStopped() && !e.hasOnlyCrashes }, func() { v.markers[0] = position{} })
+	if !slices.Contains(e.restoredVoters, index) {
+		return
+	}
+	e.addAction(fmt.Sprintf("%d is copied", index), func() bool { return e.remainingStops > 0 && (e.hasLiveCopies || isStopped()) }, func() { v.image = v.disk })
+	e.addAction(fmt.Sprintf("%d swaps its disk and its copy", index), func() bool {
+		return !e.isRestoredTogether && isStopped() && v.image != disk{} && (e.isRestored[index] || countTrue(e.isRestored) == 0)
+	}, func() { v.disk, v.image, e.isRestored[index] = v.image, v.disk, true })
+	if e.hasSecondRuntimeDirectory {
+		e.addAction(fmt.Sprintf("%d changes its runtime directory", index), isStopped, func() { v.markers[0], v.markers[1] = v.markers[1], v.markers[0] })
+	}
+	if e.hasUnmarkedSyncs {
+		e.addAction(fmt.Sprintf("%d crashes before a marker write", index), canStop, func() { e.remainingStops--; e.stopVoter(index, false) })
+		e.addAction(fmt.Sprintf("%d crashes before the marker write of its start", index),
+			func() bool { return isStopped() && e.remainingStops > 0 }, func() { e.remainingStops--; e.startVoter(index, false) })
+	}
+}
+
+func newExplorer(bounds faults, removedRule rule) *explorer {
+	e := &explorer{model: model{removedRule: removedRule}, faults: bounds}
+	for _, pair := range voterPairs {
+		e.addPairActions(pair.from, pair.to)
+	}
+	for _, index := range bounds.stoppedVoters {
+		e.addProcessActions(index)
+	}
+	e.addAction("the delayed probe arrives", func() bool { return e.delayedRequest.lineage != 0 }, e.deliverDelayedRequest)
+	first, second := &e.voters[0], &e.voters[1]
+	e.addAction("0 and 1 are restored", func() bool {
+		return e.isRestoredTogether && e.remainingStops > 0 && first.image != disk{} && second.image != disk{} && e.voters[2].disk.hasLatestWrite
+	}, func() {
+		e.stopVoter(0, true)
+		e.stopVoter(1, true)
+		first.disk, second.disk, first.image, second.image, e.remainingStops = first.image, second.image, disk{}, disk{}, 0
+	})
+	return e
+}
+
+// Violations of the properties that every state must have.
+const (
+	violationLostWrite   = "an acknowledged write is lost"
+	violationDeadlock    = "with every voter running, the group neither heals nor is offered a recovery"
+	violationCrashWaits  = "a crashed process waits for the absent voter"
+	violationPairWaits   = "two voters that stopped together wait for the absent voter"
+	violationRebootWaits = "a clean reboot waits for the absent voter"
+)
+
+// runWithoutFaults starts the voters at indexes and lets them exchange probes. It reports whether all become active.
+func runWithoutFaults(m *model, indexes ...uint8) bool {
+	// A voter may need one round each for a failed confirmation, for its full check and for a leader.
+	const roundCount = 3
+	for _, index := range indexes {
+		if !m.voters[index].isRunning {
+			m.startVoter(index, true)
+		}
+	}
+	for range roundCount {
+		for _, from := range indexes {
+			for _, to := range indexes {
+				if from != to && !m.voters[from].isActive() {
+					m.probeVoter(from, to)
+					m.advanceCheck(from)
+				}
+			}
+		}
+	}
+	return !slices.ContainsFunc(indexes, func(index uint8) bool { return !m.voters[index].isActive() })
+}
+
+func findViolation(m *model) string {
+	if m.isWriteLost {
+		return violationLostWrite
+	}
+	trial := *m
+	if !runWithoutFaults(&trial, 0, 1, 2) && !trial.isRecoveryPlanned() {
+		return violationDeadlock
+	}
+	if !m.voters[0].isActive() || !m.voters[1].isActive() || m.voters[0].plannedToken.lineage != 0 || m.voters[1].plannedToken.lineage != 0 {
+		return ""
+	}
+	trial = *m
+	trial.probeVoter(0, 1)
+	if trial.stopVoter(0, false); !runWithoutFaults(&trial, 0, 1) {
+		return violationCrashWaits
+	}
+	trial = *m
+	trial.planToken(0, 1)
+	trial.stopVoter(0, true)
+	if trial.voters[0].markers[0] = (position{}); !runWithoutFaults(&trial, 0, 1) {
+		return violationRebootWaits
+	}
+	trial = *m
+	trial.planToken(0, 1)
+	trial.planToken(1, 0)
+	trial.stopVoter(0, true)
+	if trial.stopVoter(1, true); !runWithoutFaults(&trial, 0, 1) {
+		return violationPairWaits
+	}
+	return ""
+}
+
+// exploreStates searches breadth first, so trace is a shortest sequence of actions that leads to violation.
+func exploreStates(bounds faults, removedRule rule) (stateCount int, violation, trace string) {
+	type visit struct {
+		state
+		parentIndex, actionIndex int32
+	}
+	e := newExplorer(bounds, removedRule)
+	visits := []visit{{state: makeInitialState(bounds.stopCount)}}
+	isSeen := map[state]bool{visits[0].state: true}
+	for index := int32(0); int(index) < len(visits); index++ {
+		current := visits[index].state
+		e.state = current
+		if violation = findViolation(&e.model); violation != "" {
+			var names []string
+			for ; index > 0; index = visits[index].parentIndex {
+				names = append(names, e.actions[visits[index].actionIndex].name)
+			}
+			slices.Reverse(names)
+			return len(visits), violation, strings.Join(names, "; ")
+		}
+		for actionIndex, action := range e.actions {
+			if !action.isEnabled() {
+				continue
+			}
+			if action.apply(); e.state == current {
+				continue
+			}
+			if normalizeState(&e.state); !isSeen[e.state] {
+				isSeen[e.state], visits = true, append(visits, visit{e.state, index, int32(actionIndex)})
+			}
+			e.state, e.drawnCount = current, 0
+		}
+	}
+	return len(visits), "", ""
+}
+
+var (
+	firstVoter, twoVoters, allVoters = []uint8{0}, []uint8{0, 1}, []uint8{0, 1, 2}
+
+	oldMarkers      = faults{stopCount: 2, stoppedVoters: allVoters, restoredVoters: firstVoter, hasLiveCopies: true, hasSecondRuntimeDirectory: true}
+	unmarkedSyncs   = faults{stopCount: 2, stoppedVoters: firstVoter, restoredVoters: firstVoter, hasLiveCopies: true, hasSecondRuntimeDirectory: true, hasUnmarkedSyncs: true}
+	crashLoop       = faults{stopCount: 8, stoppedVoters: firstVoter, restoredVoters: firstVoter, hasUnmarkedSyncs: true, hasOnlyCrashes: true}
+	delayedRequests = faults{stopCount: 2, stoppedVoters: firstVoter, restoredVoters: firstVoter, hasLiveCopies: true, hasSecondRuntimeDirectory: true, hasDelayedRequests: true}
+	restoresInTurn  = faults{stopCount: 2, stoppedVoters: twoVoters, restoredVoters: twoVoters, hasLiveCopies: true}
+	restoredPair    = faults{stopCount: 3, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true}
+)
+
+func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
+	for name, bounds := range map[string]faults{
+		"old markers": oldMarkers, "unmarked syncs": unmarkedSyncs, "delayed requests": delayedRequests,
+		"restores in turn": restoresInTurn, "restored pair": restoredPair, "crash loop": crashLoop,
+	} {
+		t.Run(name, func(t *testing.T) {
+			bounds.stopCount += uint8(*extraStopCount)
+			stateCount, violation, trace := exploreStates(bounds, "")
+			require.Empty(t, violation, trace)
+			t.Logf("%d states", stateCount)
+		})
+	}
+}
+
+func TestEveryRuleIsNecessary(t *testing.T) {
+	for removedRule, expected := range map[rule]struct {
+		bounds    faults
+		violation string
+	}{
+		// Without this rule, the protocol is that of cluster version 1.
+		ruleConfirmMarker:     {oldMarkers, violationLostWrite},
+		ruleRegisterInCheck:   {oldMarkers, violationLostWrite},
+		ruleKeepUnconfirmed:   {oldMarkers, violationLostWrite},
+		ruleOnlyHolder:        {oldMarkers, violationLostWrite},
+		ruleConsumeToken:      {oldMarkers, violationLostWrite},
+		ruleLeaveToken:        {oldMarkers, violationRebootWaits},
+		ruleRunningHolder:     {oldMarkers, violationPairWaits},
+		ruleCompareAndSwap:    {delayedRequests, violationLostWrite},
+		ruleSealToken:         {unmarkedSyncs, violationLostWrite},
+		ruleWriteMarkerFirst:  {crashLoop, violationLostWrite},
+		ruleUnchangedHolder:   {restoredPair, violationLostWrite},
+		ruleRecoverRolledBack: {restoredPair, violationDeadlock},
+	} {
+		t.Run(string(removedRule), func(t *testing.T) {
+			stateCount, violation, trace := exploreStates(expected.bounds, removedRule)
+			require.Equal(t, expected.violation, violation, trace)
+			t.Logf("%d states: %s", stateCount, trace)
+		})
+	}
+}

@@ -1,0 +1,274 @@
+// Package startupmodel checks the protocol of multiraft's start-up check on every state of a group of three voters.
+//
+// The model shares no code with multiraft. It reduces Raft to one step, in which any two active voters commit a write.
+// A write is lost if neither of them has the previous one.
+package startupmodel
+
+const voterCount = 3
+
+// rule is a part of the protocol that an exploration can remove.
+type rule string
+
+const (
+	ruleConfirmMarker     rule = "a peer confirms the marker"
+	ruleRegisterInCheck   rule = "a full check registers at both peers"
+	ruleCompareAndSwap    rule = "a record changes by compare-and-swap"
+	ruleKeepUnconfirmed   rule = "an unconfirmed lineage is not recorded"
+	ruleOnlyHolder        rule = "only the holder confirms a token"
+	ruleConsumeToken      rule = "a start consumes the token"
+	ruleSealToken         rule = "a token is sealed after the marker"
+	ruleUnchangedHolder   rule = "the holder has kept its lineage"
+	ruleWriteMarkerFirst  rule = "a start writes a matched marker before it syncs"
+	ruleLeaveToken        rule = "a clean stop leaves a token"
+	ruleRunningHolder     rule = "a stopping voter holds no token"
+	ruleRecoverRolledBack rule = "recovery does not count rolled-back voters"
+)
+
+// position is a sync position. The zero value is an absent marker.
+type position struct{ series, count uint8 }
+
+type token struct {
+	lineage, holder, holderLineage uint8
+	isSealed                       bool
+}
+
+type disk struct {
+	position position
+	lineage  uint8
+	records  [voterCount]uint8
+	token    token
+	// isChecking means that the full check is scheduled or running.
+	isChecking, isRolledBack bool
+	hasLatestWrite           bool
+}
+
+// process is the state that a crash discards.
+type process struct {
+	isRunning, isUnconfirmed bool
+	isAnswered               [voterCount]bool
+	hasConfirmation          bool
+	// hasSeenLatestWrite means that an answer of the full check has named the latest write.
+	hasSeenLatestWrite bool
+	plannedToken       token
+}
+
+type voter struct {
+	disk, image disk
+	// markers are those of two runtime directories. The first is in use.
+	markers [2]position
+	process
+}
+
+func (v *voter) isActive() bool { return v.isRunning && !v.isUnconfirmed && !v.disk.isChecking }
+
+// syncDisk commits a batch. Unless isMarked, the process crashes before it writes the marker.
+func (v *voter) syncDisk(isMarked bool) {
+	if v.disk.position.count++; isMarked {
+		v.markers[0] = v.disk.position
+	} else {
+		v.process = process{}
+	}
+}
+
+// request is a probe. Its lineage is zero if there is none.
+type request struct{ from, to, expectedRecord, lineage uint8 }
+
+type state struct {
+	voters         [voterCount]voter
+	delayedRequest request
+	// remainingStops bounds the exploration.
+	remainingStops uint8
+	// isRestored is true for a voter from its restore until the group has healed.
+	isRestored  [voterCount]bool
+	isWriteLost bool
+}
+
+func makeInitialState(stopCount uint8) state {
+	s := state{remainingStops: stopCount}
+	for index := range s.voters {
+		initial := disk{position: position{1, 1}, lineage: 1, records: [voterCount]uint8{1, 1, 1}, hasLatestWrite: true}
+		initial.records[index] = 0
+		s.voters[index] = voter{disk: initial, markers: [2]position{initial.position}, process: process{isRunning: true}}
+	}
+	return s
+}
+
+// model applies the steps of the protocol to a state.
+type model struct {
+	state
+	removedRule rule
+	drawnCount  uint8
+}
+
+// drawID returns a value that no normalized state contains.
+func (m *model) drawID() uint8 {
+	m.drawnCount++
+	return firstDrawnID + m.drawnCount
+}
+
+func (m *model) hasRule(r rule) bool { return m.removedRule != r }
+
+// startVoter corresponds to openMarker and planStart.
+func (m *model) startVoter(index uint8, isMarked bool) {
+	v := &m.voters[index]
+	d, marked := &v.disk, v.markers[0]
+	isMatched := marked.series == d.position.series && marked.count <= d.position.count
+	if marked.count > d.position.count {
+		d.isRolledBack, d.position.count = true, marked.count
+	}
+	if !isMatched {
+		d.position.series = m.drawID()
+	} else if m.hasRule(ruleWriteMarkerFirst) {
+		v.markers[0] = d.position
+	}
+	v.process = process{isRunning: true, isUnconfirmed: m.hasRule(ruleConfirmMarker) || d.token.lineage != 0}
+	switch {
+	case d.isChecking || d.isRolledBack || !isMatched && !d.token.isSealed:
+		m.beginFullCheck(v)
+	case !m.hasRule(ruleConsumeToken) && d.token.lineage != 0:
+		d.lineage = d.token.lineage
+	case d.lineage == 0 || !isMatched:
+		d.lineage = m.drawID()
+	}
+	v.syncDisk(isMarked)
+}
+
+func (m *model) beginFullCheck(v *voter) {
+	v.disk.isChecking, v.disk.lineage, v.disk.token, v.process = true, m.drawID(), token{}, process{isRunning: true}
+}
+
+func (m *model) recordLineage(r request) {
+	receiver := &m.voters[r.to]
+	if record := &receiver.disk.records[r.from]; *record == r.expectedRecord && *record != r.lineage {
+		*record = r.lineage
+		receiver.syncDisk(true)
+	}
+}
+
+// makeRequest returns the last request of probeWithLineage.
+func (m *model) makeRequest(from, to uint8) request {
+	sender := &m.voters[from]
+	r := request{from: from, to: to, lineage: sender.disk.lineage}
+	if !sender.isUnconfirmed || !m.hasRule(ruleKeepUnconfirmed) {
+		r.expectedRecord = m.voters[to].disk.records[from]
+	} else if sender.disk.token.holder == to || !m.hasRule(ruleOnlyHolder) {
+		r.expectedRecord = sender.disk.token.lineage
+	}
+	return r
+}
+
+func (m *model) deliverDelayedRequest() {
+	r := m.delayedRequest
+	if m.delayedRequest = (request{}); !m.hasRule(ruleCompareAndSwap) {
+		r.expectedRecord = m.voters[r.to].disk.records[r.from]
+	}
+	m.recordLineage(r)
+}
+
+// probeVoter corresponds to probeWithLineage and survey.record.
+func (m *model) probeVoter(from, to uint8) {
+	sender, receiver := &m.voters[from], &m.voters[to]
+	if !sender.disk.isChecking || m.hasRule(ruleRegisterInCheck) {
+		m.recordLineage(m.makeRequest(from, to))
+	}
+	if !receiver.isUnconfirmed {
+		m.recordLineage(m.makeRequest(to, from))
+	}
+	sender.isAnswered[to] = !sender.isActive()
+	if sender.disk.isChecking && receiver.disk.hasLatestWrite {
+		sender.hasSeenLatestWrite = true
+	}
+	isHolderUnchanged := !receiver.isUnconfirmed && receiver.disk.lineage == sender.disk.token.holderLineage
+	if sender.isUnconfirmed && receiver.disk.records[from] == sender.disk.lineage &&
+		(sender.disk.token.lineage == 0 || isHolderUnchanged || !m.hasRule(ruleUnchangedHolder) || to != sender.disk.token.holder) {
+		sender.hasConfirmation = true
+	}
+}
+
+func (p *process) hasAllAnswers() bool { return countTrue(p.isAnswered) == voterCount-1 }
+
+// advanceCheck corresponds to handleSurveyResult. A full check ends with the best log among its answers, and that
+// of a rolled-back voter only once the two others can elect a leader.
+func (m *model) advanceCheck(index uint8) {
+	switch v := &m.voters[index]; {
+	case v.hasConfirmation:
+		v.disk.token, v.process = token{}, process{isRunning: true}
+		v.syncDisk(true)
+	case !v.hasAllAnswers():
+	case v.isUnconfirmed:
+		m.beginFullCheck(v)
+		v.syncDisk(true)
+	case !v.disk.isRolledBack || m.countVoters((*voter).isActive) == voterCount-1:
+		v.disk.hasLatestWrite = v.disk.hasLatestWrite || v.hasSeenLatestWrite
+		v.disk.isChecking, v.disk.isRolledBack, v.process = false, false, process{isRunning: true}
+		v.syncDisk(true)
+	}
+}
+
+// planToken corresponds to PrepareStop while the third voter is absent.
+func (m *model) planToken(index, holder uint8) {
+	isStopping := m.voters[holder].plannedToken.lineage != 0 && m.hasRule(ruleRunningHolder)
+	if m.probeVoter(index, holder); m.hasRule(ruleLeaveToken) && !isStopping && !m.voters[holder].isUnconfirmed {
+		m.voters[index].plannedToken = token{lineage: m.voters[index].disk.lineage, holder: holder, holderLineage: m.voters[holder].disk.lineage}
+	}
+}
+
+// stopVoter corresponds to Close. Unless isMarked, the process crashes after one more sync.
+func (m *model) stopVoter(index uint8, isMarked bool) {
+	v := &m.voters[index]
+	if v.plannedToken.lineage != 0 {
+		v.disk.lineage, v.disk.token = 0, v.plannedToken
+		v.disk.token.isSealed = isMarked || !m.hasRule(ruleSealToken)
+		if v.syncDisk(isMarked); isMarked {
+			v.syncDisk(true)
+		}
+	} else if !isMarked {
+		v.syncDisk(false)
+	}
+	v.process = process{}
+	if m.delayedRequest.to == index {
+		m.delayedRequest = request{}
+	}
+}
+
+// commitWrite needs an election among first and second, which the more advanced log wins.
+func (m *model) commitWrite(first, second uint8) {
+	m.isWriteLost = !m.voters[first].disk.hasLatestWrite && !m.voters[second].disk.hasLatestWrite
+	for index := range uint8(voterCount) {
+		v := &m.voters[index]
+		v.image.hasLatestWrite, v.hasSeenLatestWrite = false, false
+		if v.disk.hasLatestWrite = index == first || index == second; v.disk.hasLatestWrite {
+			v.syncDisk(true)
+		}
+	}
+}
+
+// isRecoveryPlanned corresponds to health.Group.hasAnsweringMajority while every voter answers.
+func (m *model) isRecoveryPlanned() bool {
+	return m.hasRule(ruleRecoverRolledBack) && m.countVoters(func(v *voter) bool { return v.disk.isRolledBack }) > voterCount/2
+}
+
+// isHealed reports whether all voters are active and have recorded each other's lineage.
+func (m *model) isHealed() bool {
+	for _, pair := range voterPairs {
+		if v := &m.voters[pair.from]; !v.isActive() || m.voters[pair.to].disk.records[pair.from] != v.disk.lineage {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *model) countVoters(predicate func(*voter) bool) int {
+	return countTrue([voterCount]bool{predicate(&m.voters[0]), predicate(&m.voters[1]), predicate(&m.voters[2])})
+}
+
+func countTrue(values [voterCount]bool) (count int) {
+	for _, value := range values {
+		if value {
+			count++
+		}
+	}
+	return count
+}
+
+var voterPairs = []struct{ from, to uint8 }{{0, 1}, {0, 2}, {1, 0}, {1, 2}, {2, 0}, {2, 1}}
