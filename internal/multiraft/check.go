@@ -3,45 +3,12 @@ package multiraft
 import (
 	"context"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/peer"
-	"github.com/kavrel/kavrel/internal/transport"
 )
-
-const probeTimeout = 3 * time.Second
-
-var probeMethod = peer.Method[probeRequest, probeAnswer]{Name: "raft.probe", Class: transport.ClassMetadata}
-
-type probeRequest struct {
-	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
-	// FenceTerm, unless zero, is a term that the replica must reach before it answers.
-	FenceTerm uint64 `cbor:"2,keyasint,omitempty"`
-	// Lineage, unless zero, is the sender's. It replaces the receiver's record of the sender if that is ExpectedRecord.
-	Lineage        uint64 `cbor:"3,keyasint,omitempty"`
-	ExpectedRecord uint64 `cbor:"4,keyasint,omitempty"`
-}
-
-// probeAnswer is a node's state in one group. It is zero if the node has no replica.
-type probeAnswer struct {
-	Term       uint64             `cbor:"1,keyasint,omitempty"`
-	Last       EntryID            `cbor:"2,keyasint"`
-	Membership cluster.Membership `cbor:"3,keyasint"`
-	// IsRolledBack means that the replica is known to have forgotten writes and has not caught up.
-	IsRolledBack bool `cbor:"4,keyasint,omitempty"`
-	// IsFenced means that the replica accepts no further entry from a leader of a term below the request's FenceTerm.
-	IsFenced bool `cbor:"5,keyasint,omitempty"`
-	// Record is the replica's durable record of the sender's lineage. It is zero if the node keeps no records.
-	Record uint64 `cbor:"6,keyasint,omitempty"`
-	// Lineage is the replica's own, or zero while that is unconfirmed.
-	Lineage uint64 `cbor:"7,keyasint,omitempty"`
-	// IsStopping means that the node has begun a clean stop.
-	IsStopping bool `cbor:"8,keyasint,omitempty"`
-}
 
 // startupCheck keeps a replica that may have forgotten entries or votes from electing a leader that lacks them.
 //
@@ -72,40 +39,6 @@ func (g *Group) SkipVoter(node cluster.NodeID) {
 	if !slices.Contains(g.skippedNodes, node) {
 		g.skippedNodes = append(g.skippedNodes, node)
 	}
-}
-
-func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	return probeMethod.Call(ctx, h.config.Endpoint, node, &request)
-}
-
-func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
-	group := h.GetGroup(request.Group)
-	if group == nil {
-		// A replica that is created later runs the check itself.
-		return &probeAnswer{IsFenced: request.FenceTerm != 0, IsRolledBack: h.hasLostReplicas}, nil
-	}
-	var lineage *lineageState
-	answer, err := callInGroup(ctx, group, func() *probeAnswer {
-		if request.Lineage != 0 {
-			group.recordLineage(from, request.ExpectedRecord, request.Lineage)
-			lineage = group.lineage.Load()
-		}
-		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
-		return &probeAnswer{
-			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
-			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
-		}
-	})
-	if err != nil || lineage == nil {
-		return answer, err
-	}
-	if answer.Record = lineage.getRecord(from); !lineage.isUnconfirmed {
-		answer.Lineage = lineage.ID
-	}
-	_, err = awaitResult(ctx, group, lineage.saved)
-	return answer, err
 }
 
 func (g *Group) isUnchecked() bool   { return g.check != nil && !g.check.isAnswered }
@@ -178,9 +111,9 @@ func (g *Group) setCheck(check *startupCheck) {
 	})
 }
 
-func (g *Group) setAwaitedNodes(nodes []cluster.NodeID) {
-	if !slices.Equal(g.status.Load().AwaitedNodes, nodes) {
-		g.updateStatus(func(status *Status) { status.AwaitedNodes = nodes })
+func (g *Group) publishCheckStatus(awaitedNodes []cluster.NodeID, isRolledBack bool) {
+	if status := g.status.Load(); !slices.Equal(status.AwaitedNodes, awaitedNodes) || status.IsRolledBack != isRolledBack {
+		g.updateStatus(func(status *Status) { status.AwaitedNodes, status.IsRolledBack = awaitedNodes, isRolledBack })
 	}
 }
 
@@ -188,7 +121,7 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 	if check != g.check {
 		return
 	}
-	g.setAwaitedNodes(result.awaitedNodes)
+	g.publishCheckStatus(result.awaitedNodes, check.isRolledBack || result.isMembershipObsolete)
 	switch {
 	case check.isUnconfirmed && result.isConfirmed:
 		g.confirmLineage()

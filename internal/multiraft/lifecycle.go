@@ -177,10 +177,8 @@ func (h *Host) ListPeers(group cluster.GroupID, membership cluster.Membership) [
 	for _, member := range membership.ListMembers() {
 		nodes = append(nodes, member.Node())
 	}
-	if clusterMap := h.config.Maps.GetMap(); clusterMap != nil {
-		if placement := clusterMap.GetPlacement(group); placement != nil {
-			nodes = append(nodes, placement.ListHosts()...)
-		}
+	if placement := h.getPlacement(group); placement != nil {
+		nodes = append(nodes, placement.ListHosts()...)
 	}
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == h.node })

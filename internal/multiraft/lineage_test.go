@@ -11,6 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
 // runOnSettledCluster runs test once every voter has the write "old" and the lineages of the others.
@@ -121,11 +122,13 @@ func TestRestoredVoterLearnsTheLineagesThatItForgot(t *testing.T) {
 		c.startNode(2)
 		c.readValues(2)
 		c.waitForRegistrations()
-		c.crashNode(2)
+		c.Network.Isolate(transporttest.GetHostName(2))
 		c.write("new")
 		c.crashNodes(0, 1)
 		restore()
-		c.startNodes(1, 2)
+		c.Network.ResetConnections(transporttest.GetHostName(2))
+		c.Network.Reconnect(transporttest.GetHostName(2))
+		c.startNode(1)
 		c.requireWriteSurvives(0)
 	})
 }

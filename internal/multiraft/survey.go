@@ -25,6 +25,8 @@ type surveyResult struct {
 	awaitedNodes []cluster.NodeID
 	// isFenceRequired means that enough voters have answered, but too few of them with IsFenced.
 	isFenceRequired bool
+	// isMembershipObsolete means that the group has removed a voter of the newest membership that any answer names.
+	isMembershipObsolete bool
 	// isVoter is whether this replica votes in the newest membership.
 	isVoter bool
 	term    uint64
@@ -47,6 +49,8 @@ type survey struct {
 	localMembership, membership cluster.Membership
 	answers                     map[cluster.NodeID]*probeAnswer
 	replacedNodes               []cluster.NodeID
+	// placement is the newest one known, or nil.
+	placement *cluster.Placement
 	// hasFailed is whether the latest probe of a node failed.
 	hasFailed map[cluster.NodeID]bool
 	// fenceTerm is zero until a round of probes ends with isFenceRequired.
@@ -67,6 +71,8 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 		node   cluster.NodeID
 		answer *probeAnswer
 		err    error
+		// isReplaced means that answer is that of a later incarnation of node.
+		isReplaced bool
 	}
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -81,12 +87,20 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 		for _, node := range nodes {
 			probes.Go(func() {
 				answer, err := s.group.probeWithLineage(ctx, node, fenceTerm)
-				replies <- reply{node, answer, err}
+				isReplaced := errors.Is(err, transport.ErrReplaced)
+				if isReplaced {
+					answer, err = s.group.host.probeSuccessor(ctx, node, s.group.id)
+				}
+				replies <- reply{node, answer, err, isReplaced && err == nil}
 			})
 		}
 		for range nodes {
-			received := <-replies
-			s.record(received.node, received.answer, received.err)
+			if received := <-replies; received.isReplaced {
+				s.replacedNodes = append(s.replacedNodes, received.node)
+				s.recordPlacement(received.answer.Placement)
+			} else {
+				s.record(received.node, received.answer, received.err)
+			}
 			report(s.summarize())
 		}
 		if !async.Sleep(ctx, interval) {
@@ -97,19 +111,37 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 
 func (s *survey) listNodesToProbe() []cluster.NodeID {
 	nodes := s.group.host.ListPeers(s.group.id, s.membership)
-	if leader := cluster.NodeID(s.group.lastLeaderNode.Load()); leader != 0 && !slices.Contains(nodes, leader) {
-		nodes = append(nodes, leader)
+	for _, node := range append(s.listUnknownVoterNodes(), cluster.NodeID(s.group.lastLeaderNode.Load())) {
+		if node != 0 && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
 	}
 	return slices.DeleteFunc(nodes, s.isSkipped)
 }
 
-func (s *survey) record(node cluster.NodeID, answer *probeAnswer, err error) {
-	if errors.Is(err, transport.ErrReplaced) {
-		s.replacedNodes = append(s.replacedNodes, node)
+func (s *survey) recordPlacement(placement *cluster.Placement) {
+	if placement != nil && (s.placement == nil || placement.Version > s.placement.Version ||
+		placement.Version == s.placement.Version && placement.IsSettled()) {
+		s.placement = placement
 	}
+}
+
+// listUnknownVoterNodes returns the nodes that have become voters according to a placement newer than the membership.
+func (s *survey) listUnknownVoterNodes() []cluster.NodeID {
+	s.recordPlacement(s.group.host.getPlacement(s.group.id))
+	if s.placement == nil || s.placement.Version <= s.membership.PlacementVersion {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.placement.GetSettledNodes()), func(node cluster.NodeID) bool {
+		return node == s.group.host.node || s.membership.FindMember(node) != 0 || s.isSkipped(node)
+	})
+}
+
+func (s *survey) record(node cluster.NodeID, answer *probeAnswer, err error) {
 	if s.hasFailed[node] = err != nil; err != nil {
 		return
 	}
+	s.recordPlacement(answer.Placement)
 	merged := *answer
 	if previous := s.answers[node]; previous != nil {
 		merged.Term = max(merged.Term, previous.Term)
@@ -163,9 +195,27 @@ func (s *survey) summarize() surveyResult {
 	for _, voters := range [][]cluster.ReplicaID{s.membership.Voters, s.membership.OutgoingVoters} {
 		s.checkVoterSet(voters, &result)
 	}
+	s.checkMembership(&result)
 	slices.Sort(result.awaitedNodes)
 	result.awaitedNodes = slices.Compact(result.awaitedNodes)
 	return result
+}
+
+// checkMembership marks result as incomplete if the group may have left the membership. This replica may have
+// forgotten that change, and made it with a voter that no longer has a replica.
+func (s *survey) checkMembership(result *surveyResult) {
+	for _, voter := range slices.Concat(s.membership.Voters, s.membership.OutgoingVoters) {
+		if answer := s.answers[voter.Node()]; answer != nil && answer.RemovedGeneration >= voter.Generation() {
+			result.isComplete, result.isMembershipObsolete = false, true
+		} else if !s.isSkipped(voter.Node()) {
+			continue
+		}
+		for _, node := range s.listUnknownVoterNodes() {
+			if s.answers[node] == nil {
+				result.isComplete, result.awaitedNodes = false, append(result.awaitedNodes, node)
+			}
+		}
+	}
 }
 
 // checkVoterSet marks result as incomplete unless the answers cover every entry that a majority of voters can commit.

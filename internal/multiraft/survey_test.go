@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
@@ -193,4 +196,73 @@ func TestVoterThatAnsweredWithTheLongestLogAndCrashedIsAwaited(t *testing.T) {
 		}
 		require.Equal(t, []string{"committed"}, c.readValues(1))
 	})
+}
+
+// replaceVoter moves the vote of the node at outgoing to the node at incoming, and removes the former.
+func replaceVoter(c *testCluster, outgoing, incoming int) {
+	var added cluster.ReplicaID
+	for _, change := range []func(*cluster.Membership){
+		func(next *cluster.Membership) {
+			added = cluster.NewReplicaID(c.Endpoints[incoming].Node(), next.Generation)
+			next.Learners = []cluster.ReplicaID{added}
+		},
+		func(next *cluster.Membership) {
+			c.readValues(incoming)
+			index := slices.Index(next.Voters, next.FindMember(c.Endpoints[outgoing].Node()))
+			next.OutgoingVoters, next.Voters, next.Learners = next.Voters, slices.Clone(next.Voters), nil
+			next.Voters[index] = added
+		},
+		func(next *cluster.Membership) { next.OutgoingVoters = nil },
+	} {
+		require.NoError(c.t, c.changeMembership(change))
+	}
+}
+
+// Node 2 is restored to the first membership, node 0 has missed every change since, and node 1 has left the group.
+func TestRestoredVoterElectsNoLeaderInAnObsoleteMembership(t *testing.T) {
+	placement := &cluster.Placement{Version: 3, Nodes: []cluster.NodeID{3, 4, 5}}
+	for name, leaveGroup := range map[string]func(*testCluster){
+		"destroyed replica": func(c *testCluster) {
+			c.waitUntil("the replica is destroyed", func() bool { return c.getGroup(1) == nil })
+		},
+		"wiped node": func(c *testCluster) {
+			c.crashNode(1)
+			successor := c.RestartNode(c.t, 1, func(_ int, config *transport.Config) { config.Node = 100 })
+			probeMethod.Handle(successor, func(context.Context, cluster.NodeID, *probeRequest) (*probeAnswer, error) {
+				return &probeAnswer{Placement: placement}, nil
+			})
+		},
+		"removed node": func(c *testCluster) {
+			c.crashNode(1)
+			clusterMap, removed := *c.Maps.GetMap(), *c.Maps.GetMap().Nodes[2]
+			removed.State, clusterMap.Nodes = cluster.NodeGone, maps.Clone(clusterMap.Nodes)
+			clusterMap.Nodes[removed.ID] = &removed
+			clusterMap.Shards = slices.Repeat([]*cluster.Placement{placement}, int(testGroup)+1)
+			c.Maps.SetMap(&clusterMap)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, 5, 3)
+				c.write("old")
+				c.waitForRegistrations()
+				image := c.captureImage(2)
+				c.Network.Isolate(transporttest.GetHostName(0))
+				replaceVoter(c, 0, 3)
+				replaceVoter(c, 1, 4)
+				c.write("new")
+				leaveGroup(c)
+				c.crashNodes(2, 3, 4)
+				c.nodes[2].disk = image
+				c.Network.ResetConnections(transporttest.GetHostName(0))
+				c.Network.Reconnect(transporttest.GetHostName(0))
+				rebootNodes(c, 2)
+				c.requireNoLeader(20 * time.Second)
+				status := c.getGroup(2).GetStatus()
+				require.True(t, status.IsRolledBack || len(status.AwaitedNodes) == 2, "the status names no cause")
+				c.startNodes(3, 4)
+				require.Equal(t, []string{"old", "new"}, c.readValues(2))
+			})
+		})
+	}
 }

@@ -7,10 +7,17 @@ func listStartupGuards() []guard {
 		surveyPath  = "internal/multiraft/survey.go"
 	)
 	oldMarker := nameScenario("TestOldMarkerDoesNotValidateAnOldDisk")
+	const obsoleteMembership = "TestRestoredVoterElectsNoLeaderInAnObsoleteMembership/"
 	return []guard{
+		{"I6", "a destroyed voter exposes an obsolete membership", surveyPath, "answer.RemovedGeneration >= voter.Generation()", "false",
+			namePackageTest("multiraft", obsoleteMembership+"destroyed_replica")},
+		{"I6", "a check that skips a voter awaits the placement's voters", surveyPath, "!s.isSkipped(voter.Node())", "true",
+			namePackageTest("multiraft", obsoleteMembership+"removed_node")},
+		{"I6", "a wiped voter's successor supplies the placement", surveyPath, "s.recordPlacement(received.answer.Placement)", "",
+			namePackageTest("multiraft", obsoleteMembership+"wiped_node")},
 		{"I6", "a peer confirms the lineage of a marker", surveyPath, "answer.Record == s.lineage.ID", "true", oldMarker},
 		{"I6", "an unconfirmed replica overwrites no record", lineagePath, "state.isUnconfirmed || ", "", oldMarker},
-		{"I6", "no peer adopts an unconfirmed lineage", "internal/multiraft/check.go", "!lineage.isUnconfirmed", "true", oldMarker},
+		{"I6", "no peer adopts an unconfirmed lineage", "internal/multiraft/probe.go", "!lineage.isUnconfirmed", "true", oldMarker},
 		{"I6", "a record changes by compare-and-swap", lineagePath, "record == expected &&", "expected != 0 &&",
 			namePackageTest("multiraft", "TestPeerExposesAnOldMarkerDespiteADelayedRequest")},
 		{"I6", "a restored replica updates its records", lineagePath, "answer.Lineage != 0 &&", "false &&",

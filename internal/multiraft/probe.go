@@ -1,0 +1,100 @@
+package multiraft
+
+import (
+	"context"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const probeTimeout = 3 * time.Second
+
+var probeMethod = peer.Method[probeRequest, probeAnswer]{Name: "raft.probe", Class: transport.ClassMetadata}
+
+type probeRequest struct {
+	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	// FenceTerm, unless zero, is a term that the replica must reach before it answers.
+	FenceTerm uint64 `cbor:"2,keyasint,omitempty"`
+	// Lineage, unless zero, is the sender's. It replaces the receiver's record of the sender if that is ExpectedRecord.
+	Lineage        uint64 `cbor:"3,keyasint,omitempty"`
+	ExpectedRecord uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// probeAnswer is a node's state in one group. Without a replica, its term, log and membership are zero.
+type probeAnswer struct {
+	Term       uint64             `cbor:"1,keyasint,omitempty"`
+	Last       EntryID            `cbor:"2,keyasint"`
+	Membership cluster.Membership `cbor:"3,keyasint"`
+	// IsRolledBack means that the replica is known to have forgotten writes and has not caught up.
+	IsRolledBack bool `cbor:"4,keyasint,omitempty"`
+	// IsFenced means that the replica accepts no further entry from a leader of a term below the request's FenceTerm.
+	IsFenced bool `cbor:"5,keyasint,omitempty"`
+	// Record is the replica's durable record of the sender's lineage. It is zero if the node keeps no records.
+	Record uint64 `cbor:"6,keyasint,omitempty"`
+	// Lineage is the replica's own, or zero while that is unconfirmed.
+	Lineage uint64 `cbor:"7,keyasint,omitempty"`
+	// IsStopping means that the node has begun a clean stop.
+	IsStopping bool `cbor:"8,keyasint,omitempty"`
+	// RemovedGeneration means that the group has removed every replica on the node up to that generation.
+	RemovedGeneration uint32 `cbor:"9,keyasint,omitempty"`
+	// Placement is the group's in the node's cluster map, or nil.
+	Placement *cluster.Placement `cbor:"10,keyasint,omitempty"`
+}
+
+func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return probeMethod.Call(ctx, h.config.Endpoint, node, &request)
+}
+
+// probeSuccessor probes the incarnation that has replaced node at its address.
+func (h *Host) probeSuccessor(ctx context.Context, node cluster.NodeID, group cluster.GroupID) (*probeAnswer, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	replaced := h.config.Maps.GetMap().Nodes[node]
+	if replaced == nil {
+		return &probeAnswer{}, nil
+	}
+	return probeMethod.CallAddress(ctx, h.config.Endpoint, replaced.PeerAddress, &probeRequest{Group: group})
+}
+
+func (h *Host) getPlacement(group cluster.GroupID) *cluster.Placement {
+	if clusterMap := h.config.Maps.GetMap(); clusterMap != nil {
+		return clusterMap.GetPlacement(group)
+	}
+	return nil
+}
+
+func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
+	group := h.GetGroup(request.Group)
+	if group == nil {
+		// A replica that is created later runs the check itself.
+		answer := &probeAnswer{IsFenced: request.FenceTerm != 0, IsRolledBack: h.hasLostReplicas, Placement: h.getPlacement(request.Group)}
+		_, err := metastore.GetRow(h.config.Metadata, makeRowKey(request.Group, rowTombstone), &answer.RemovedGeneration)
+		return answer, err
+	}
+	var lineage *lineageState
+	answer, err := callInGroup(ctx, group, func() *probeAnswer {
+		if request.Lineage != 0 {
+			group.recordLineage(from, request.ExpectedRecord, request.Lineage)
+			lineage = group.lineage.Load()
+		}
+		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
+		return &probeAnswer{
+			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
+			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
+			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group),
+		}
+	})
+	if err != nil || lineage == nil {
+		return answer, err
+	}
+	if answer.Record = lineage.getRecord(from); !lineage.isUnconfirmed {
+		answer.Lineage = lineage.ID
+	}
+	_, err = awaitResult(ctx, group, lineage.saved)
+	return answer, err
+}
