@@ -33,5 +33,6 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [safety-review](safety-review.md), [promise-check](promise-check.md) | independent checks |
 | | [operations](operations.md) | faults found by following the manual |
 | | [clocks](clocks.md), [bucket-settings](bucket-settings.md) | the time of a shard, and when a setting is in force |
+| | [startup-check](startup-check.md) | lineages, tokens and a model of them |
 | | [upgrades](upgrades.md) | how a cluster version starts |
 | | [full-volumes](full-volumes.md), [restarts](restarts.md) | the ballast and who refuses; changed addresses, the lock and nginx |

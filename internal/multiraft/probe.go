@@ -50,15 +50,10 @@ func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequ
 	return probeMethod.Call(ctx, h.config.Endpoint, node, &request)
 }
 
-// probeSuccessor probes the incarnation that has replaced node at its address.
-func (h *Host) probeSuccessor(ctx context.Context, node cluster.NodeID, group cluster.GroupID) (*probeAnswer, error) {
+func (h *Host) probeAddress(ctx context.Context, address string, group cluster.GroupID) (*probeAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	replaced := h.config.Maps.GetMap().Nodes[node]
-	if replaced == nil {
-		return &probeAnswer{}, nil
-	}
-	return probeMethod.CallAddress(ctx, h.config.Endpoint, replaced.PeerAddress, &probeRequest{Group: group})
+	return probeMethod.CallAddress(ctx, h.config.Endpoint, address, &probeRequest{Group: group})
 }
 
 func (h *Host) getPlacement(group cluster.GroupID) *cluster.Placement {

@@ -87,9 +87,9 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 		for _, node := range nodes {
 			probes.Go(func() {
 				answer, err := s.group.probeWithLineage(ctx, node, fenceTerm)
-				isReplaced := errors.Is(err, transport.ErrReplaced)
+				replaced, isReplaced := errors.AsType[*transport.ReplacedError](err)
 				if isReplaced {
-					answer, err = s.group.host.probeSuccessor(ctx, node, s.group.id)
+					answer, err = s.group.host.probeAddress(ctx, replaced.Address, s.group.id)
 				}
 				replies <- reply{node, answer, err, isReplaced && err == nil}
 			})

@@ -118,7 +118,7 @@ func (c *connection) dial(address string) error {
 	}
 	mismatch := ErrUnreachable
 	if record := clusterMap.Nodes[c.remote.id]; record != nil && record.Name == h.Name {
-		mismatch = ErrReplaced
+		mismatch = &ReplacedError{Address: address}
 	}
 	return fmt.Errorf("%w: %s is served by node %s named %q", mismatch, address, h.Node, h.Name)
 }

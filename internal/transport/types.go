@@ -83,3 +83,10 @@ type Config struct {
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
 }
+
+// ReplacedError is ErrReplaced with the Address that the later incarnation serves.
+type ReplacedError struct{ Address string }
+
+func (*ReplacedError) Error() string { return ErrReplaced.Error() }
+
+func (*ReplacedError) Unwrap() error { return ErrReplaced }

@@ -63,6 +63,8 @@ func TestCopyOfACleanlyStoppedDiskStartsOnlyOnce(t *testing.T) {
 		c.Kill()
 		b.RestoreImage(image)
 		b.CutPower(100)
+		// The reset drops the entries that are queued for a.
+		f.Network.ResetConnections(a.Name)
 		f.Network.Heal()
 		f.startMachines(b)
 		f.requireUnavailable(formatKey(0), a, b)

@@ -194,6 +194,9 @@ func exploreStates(bounds faults, removedRule rule) (stateCount int, violation, 
 			if action.apply(); e.state == current {
 				continue
 			}
+			if e.isHealed() {
+				e.isRestored = [voterCount]bool{}
+			}
 			if normalizeState(&e.state); !isSeen[e.state] {
 				isSeen[e.state], visits = true, append(visits, visit{e.state, index, int32(actionIndex)})
 			}
