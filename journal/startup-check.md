@@ -51,7 +51,7 @@ not have found the obsolete membership.
 | Run | States | Time |
 |---|---|---|
 | `go test ./test/startupmodel` | 0.8 million, and a counterexample for each of 12 removed rules | 10 s |
-| `-run Reachable -model.extra-stops 1` | 18.8 million | 150 s |
+| `-run Reachable -model.extra-stops 1` | 19.8 million | 150 s |
 
 With the confirmation removed from the real code, 3 of 100 simulated schedules fail.
 

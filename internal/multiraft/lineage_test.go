@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -234,6 +235,17 @@ func TestTokenThatTheMarkerMissedIsNotUsable(t *testing.T) {
 		node.disk = tokenImage
 		rebootNodes(c, 1)
 		c.requireWriteSurvives(2)
+	})
+}
+
+func TestLostSyncPositionStartsTheFullCheckWithoutARollback(t *testing.T) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+		require.NoError(t, c.nodes[1].store.Delete(makeSyncPositionKey(), pebble.Sync))
+		c.crashNodes(1, 0)
+		c.startNode(1)
+		c.requireNoLeader(10 * time.Second)
+		c.getGroup(1).SkipVoter(c.Endpoints[0].Node())
+		require.Equal(t, []string{"old"}, c.readValues(1))
 	})
 }
 

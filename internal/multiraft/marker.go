@@ -51,16 +51,20 @@ func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_
 			err = errors.Join(err, m.close())
 		}
 	}()
-	if _, err := metastore.GetRow(config.Metadata, makeSyncPositionKey(), &m.position); err != nil {
+	hasPosition, err := metastore.GetRow(config.Metadata, makeSyncPositionKey(), &m.position)
+	if err != nil {
 		return nil, err
 	}
 	marked, isMarked := m.read()
 	isMatched := isMarked && marked.Series == m.position.Series && marked.Count <= m.position.Count
-	isRolledBack := isMarked && marked.Count > m.position.Count
+	// A salvage may have lost the position alone, which says nothing about the replicas.
+	isRolledBack := hasPosition && isMarked && marked.Count > m.position.Count
 	if isRolledBack {
 		config.Logger.Warn("the data directory is older than this node's last sync; its replicas will not vote until they have caught up",
 			"disk_sync_count", m.position.Count, "marker_sync_count", marked.Count)
-		m.position.Count = marked.Count
+	}
+	if isMarked {
+		m.position.Count = max(m.position.Count, marked.Count)
 	}
 	// Writing a matched marker first keeps every copy of the disk at most one sync ahead of it. The commit below
 	// uses up that count, so no copy matches after the next sync.

@@ -14,6 +14,7 @@ func listGuards() []guard {
 		listBoundGuards(),
 		listCallGuards(),
 		listClockGuards(),
+		listDiskGuards(),
 		listElectionGuards(),
 		listMembershipGuards(),
 		listQuarantineGuards(),

@@ -63,6 +63,8 @@ func TestCopyOfACleanlyStoppedDiskStartsOnlyOnce(t *testing.T) {
 		c.Kill()
 		b.RestoreImage(image)
 		b.CutPower(100)
+		// A heartbeat of a would expose the restore, so a must have stepped down.
+		time.Sleep(10 * time.Second)
 		// The reset drops the entries that are queued for a.
 		f.Network.ResetConnections(a.Name)
 		f.Network.Heal()
@@ -104,7 +106,11 @@ func TestStatusNamesTheRecoveryOfRestoredVoters(t *testing.T) {
 				require.NotEqual(t, -1, index, "problems: %v", status.Problems)
 				require.Contains(t, status.Problems[index].Action, "kavrel cluster recover")
 				require.False(t, hasProblem("no_leader")(status), "the status promises an election")
-				require.Len(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).Groups, 2)
+				plan := requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+				require.Len(t, plan.Groups, 2)
+				// A wiped node counts as absent if the map has recorded it as down.
+				require.LessOrEqual(t, len(plan.LostNodes), counts.wiped)
+				requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{LostNodes: plan.LostNodes})
 				f.requireHealed()
 				f.putObject(asked, "after the recovery", objectSize)
 			})
