@@ -28,6 +28,10 @@ func TestLocalClusterCommands(t *testing.T) {
 			"heal --objects 200 --size 4KiB --put-rate 50 --get-rate 50 --baseline 1s --settle 0s",
 			`\nheal_seconds [0-9.]+\nwrites_per_second [0-9.]+\nlatency_ratio [0-9.]+\n$`,
 		},
+		"media": {
+			"media --workloads video,range,refusal --clients 3 --duration 1s --dataset 8MB --rebuild --rebuild-objects 10",
+			`slow_failed 0(?s:.*)\nrange +disk_bytes_per_byte [1-9](?s:.*) rebuilds [1-9](?s:.*)aborted_part_sent_bytes`,
+		},
 		"throughput": {"throughput --workloads put-4k --workers 2 --duration 500ms --settle 0s", `put-4k +[1-9]`},
 		"large-node": {"large-node --references 5000 --put-rate 50 --baseline 200ms", `\nreferences 15000\n(?s:.*)snapshot_seconds [0-9.]+\n$`},
 		"faults":     {"faults --kinds kill --seed 1 --duration 2s --delay 200ms --clients 4", `faults [1-9](?s:.*)verdict pass\n$`},

@@ -21,9 +21,10 @@ import (
 
 func defineDefaults() kong.Vars {
 	return kong.Vars{
-		"zipf":     fmt.Sprint(load.DefaultZipfExponent),
-		"attempts": strconv.Itoa(load.DefaultMaxAttempts),
-		"seed":     strconv.FormatInt(time.Now().UnixMicro(), 10),
+		"zipf":            fmt.Sprint(load.DefaultZipfExponent),
+		"attempts":        strconv.Itoa(load.DefaultMaxAttempts),
+		"media_workloads": "slow-uploads,video,range,first-byte,put-latency,cpu,refusal,mix",
+		"seed":            strconv.FormatInt(time.Now().UnixMicro(), 10),
 	}
 }
 
@@ -63,11 +64,13 @@ type endpointFlags struct {
 	Timeout   time.Duration `default:"10s" help:"Timeout of one request."`
 }
 
+func (f *endpointFlags) buildClientConfig() s3client.Config {
+	return s3client.Config{Endpoints: f.Endpoints, Bucket: f.Bucket, AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region, Timeout: f.Timeout}
+}
+
 // connect returns a client whose bucket exists.
 func (f *endpointFlags) connect(ctx context.Context) (*s3client.Client, error) {
-	client, err := s3client.New(s3client.Config{
-		Endpoints: f.Endpoints, Bucket: f.Bucket, AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region, Timeout: f.Timeout,
-	})
+	client, err := s3client.New(f.buildClientConfig())
 	if err != nil {
 		return nil, err
 	}

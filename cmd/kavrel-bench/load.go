@@ -11,6 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/bench/heal"
 	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/s3client"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
 )
 
@@ -33,9 +34,13 @@ type loadCommand struct {
 	BurstDuration time.Duration `default:"30s" group:"Load" help:"Duration of a burst."`
 	BurstPeriod   time.Duration `group:"Load" help:"Time between the starts of two bursts. Default: a single burst."`
 	Attempts      int           `default:"${attempts}" group:"Load" help:"Attempts per operation, each on another endpoint."`
+	ClientRate    *sizeRange    `group:"Load" placeholder:"SIZE" help:"Bytes per second of each connection, or a range such as 50KB-200KB."`
+	Range         byteSize      `group:"Load" placeholder:"SIZE" help:"Make each GET read this many bytes at a random offset."`
+	FirstByte     bool          `group:"Load" help:"Also report the time until the first byte of a GET's body."`
 
 	Seed              uint64    `default:"${seed}" group:"Data" help:"Seed of keys and bodies. Give each generator its own. Default: the time."`
 	Size              sizeRange `default:"64KiB-256KiB" group:"Data" help:"Body size, or a range with uniform distribution."`
+	MediaSizes        bool      `group:"Data" help:"Replace --size with a mix of thumbnails, photos and videos."`
 	Preload           int       `group:"Data" help:"Objects to write before the run. Reads and updates then choose among them only."`
 	AssumePreloaded   bool      `group:"Data" help:"Skip the preload, because a run with the same seed, size and prefixes and without updates has done it."`
 	Prefixes          int       `default:"1000" group:"Data" help:"Number of first path segments over which the keys are distributed."`
@@ -55,6 +60,8 @@ func (c *loadCommand) buildWorkload() load.Workload {
 		Burst:          load.Burst{Rate: c.BurstRate, Start: c.BurstStart, Duration: c.BurstDuration, Period: c.BurstPeriod},
 		UpdateFraction: c.OverwriteFraction + c.DeleteFraction,
 		ZipfExponent:   c.Zipf,
+		RangeSize:      int64(c.Range),
+		HasSlowClients: c.ClientRate != nil,
 	}
 	if c.StartAt != 0 {
 		workload.Start = time.Unix(c.StartAt, 0)
@@ -73,16 +80,20 @@ func (c *loadCommand) Run(ctx context.Context, terminal console) error {
 	if err := c.checkFaultFlags(&workload); err != nil {
 		return err
 	}
+	dataset := load.DatasetConfig{Seed: c.Seed, MinSize: int64(c.Size.minimum), MaxSize: int64(c.Size.maximum), PrefixCount: c.Prefixes}
+	if c.MediaSizes {
+		dataset.SelectMediaSizes()
+	}
+	// The preload and the read-back are never throttled.
 	client, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	dataset := load.DatasetConfig{Seed: c.Seed, MinSize: int64(c.Size.minimum), MaxSize: int64(c.Size.maximum), PrefixCount: c.Prefixes}
 	if c.DeleteFraction > 0 {
 		dataset.DeleteFraction = c.DeleteFraction / workload.UpdateFraction
 	}
-	generator, err := load.NewGenerator(client, load.Config{DatasetConfig: dataset, MaxAttempts: c.Attempts, ShouldCheckETags: c.CheckETag})
+	generator, err := load.NewGenerator(client, load.Config{DatasetConfig: dataset, MaxAttempts: c.Attempts, ShouldCheckETags: c.CheckETag, ShouldTimeFirstByte: c.FirstByte})
 	if err != nil {
 		return err
 	}
@@ -97,6 +108,18 @@ func (c *loadCommand) Run(ctx context.Context, terminal console) error {
 	if err := report.Check(); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
+	if c.ClientRate != nil {
+		throttle := &s3client.Throttle{MinBytesPerSecond: int64(c.ClientRate.minimum), MaxBytesPerSecond: int64(c.ClientRate.maximum)}
+		slowClient, err := s3client.New(c.buildClientConfig().WithThrottle(throttle, dataset.MaxSize))
+		if err != nil {
+			return err
+		}
+		defer slowClient.Close()
+		defer func() {
+			fmt.Fprintf(terminal.progress, "slow clients transferred %d MiB, including unfinished bodies\n", throttle.GetByteCount()>>20)
+		}()
+		generator.SetClient(slowClient)
+	}
 	var faultResult *heal.Result
 	if c.FaultAt != 0 {
 		if faultResult, err = c.observeFault(ctx, &c.endpointFlags, generator, workload); err != nil {
@@ -109,6 +132,7 @@ func (c *loadCommand) Run(ctx context.Context, terminal console) error {
 		}
 	}
 	if c.ReadBack {
+		generator.SetClient(client)
 		report.ReadBack = generator.ReadBack(ctx, testbed.BatchWorkerCount)
 	}
 	if faultResult != nil {

@@ -24,6 +24,7 @@ type commands struct {
 	Heal       healCommand       `cmd:"" help:"Measure a rebuild under load on a temporary local cluster."`
 	Plot       plotCommand       `cmd:"" help:"Write an SVG of latency and backlog from a heal report."`
 	Throughput throughputCommand `cmd:"" help:"Measure PUT and GET rates and their CPU cost on temporary local clusters."`
+	Media      mediaCommand      `cmd:"" help:"Measure slow clients, range reads and large bodies on temporary local clusters."`
 	Failover   failoverCommand   `cmd:"" help:"Measure failed requests and stalls when one node of a temporary local cluster fails under load."`
 	LargeNode  largeNodeCommand  `cmd:"" help:"Measure start-up, memory, the reference scan and a snapshot on a node with synthetic references."`
 	Disk       diskCommand       `cmd:"" help:"Measure the direct write and read limits of a disk."`

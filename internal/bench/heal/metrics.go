@@ -18,17 +18,11 @@ const (
 	estimateWindowEnd   = 0.9
 )
 
-func (r *Result) addMetric(name string, value float64) {
-	if !math.IsNaN(value) && !math.IsInf(value, 0) {
-		r.Metrics = append(r.Metrics, Metric{Name: name, Value: value})
-	}
-}
-
 // addMedianAndMaximum adds two metrics, whose names are nameFormat with "median" and "max".
 func (r *Result) addMedianAndMaximum(nameFormat string, values []float64) {
 	if slices.Sort(values); len(values) > 0 {
-		r.addMetric(fmt.Sprintf(nameFormat, "median"), values[len(values)/2])
-		r.addMetric(fmt.Sprintf(nameFormat, "max"), values[len(values)-1])
+		r.Metrics.Add(fmt.Sprintf(nameFormat, "median"), values[len(values)/2])
+		r.Metrics.Add(fmt.Sprintf(nameFormat, "max"), values[len(values)-1])
 	}
 }
 
@@ -39,40 +33,40 @@ func (r *Result) ComputeMetrics() {
 	r.addNodeMetrics()
 	r.addMedianAndMaximum("estimate_%s_error_percent", r.listEstimateErrors())
 	if r.LostBodies > 0 {
-		r.addMetric("lost_bodies", float64(r.LostBodies))
-		r.addMetric("healed_bodies_per_second", float64(r.LostBodies)/r.HealSeconds)
-		r.addMetric("healed_mib_per_second", float64(r.LostBytes)/mebibyte/r.HealSeconds)
+		r.Metrics.Add("lost_bodies", float64(r.LostBodies))
+		r.Metrics.Add("healed_bodies_per_second", float64(r.LostBodies)/r.HealSeconds)
+		r.Metrics.Add("healed_mib_per_second", float64(r.LostBytes)/mebibyte/r.HealSeconds)
 	}
 	put := r.summarizePhases(load.KindPut)
 	r.addRatioMetrics("get", r.summarizePhases(load.KindGet))
 	r.addRatioMetrics("put", put)
 	if seconds := r.listRefillSeconds(); len(seconds) > 0 {
-		r.addMetric("refill_seconds", float64(len(seconds)))
+		r.Metrics.Add("refill_seconds", float64(len(seconds)))
 	}
 	if r.HealSeconds > 0 && !r.IsSecondary {
-		r.addMetric("heal_seconds", r.HealSeconds)
+		r.Metrics.Add("heal_seconds", r.HealSeconds)
 	}
-	r.addMetric("writes_per_second", put.allShards.phase.PerSecond)
-	r.addMetric("latency_ratio", max(put.fault.getP50Ratio(), put.fault.getP99Ratio()))
+	r.Metrics.Add("writes_per_second", put.allShards.phase.PerSecond)
+	r.Metrics.Add("latency_ratio", max(put.fault.getP50Ratio(), put.fault.getP99Ratio()))
 }
 
 func (r *Result) addRatioMetrics(kind string, latency phases) {
-	r.addMetric("control_"+kind+"_p99_ratio", latency.control.getP99Ratio())
-	r.addMetric(kind+"_p50_ratio", latency.fault.getP50Ratio())
-	r.addMetric(kind+"_p99_ratio", latency.fault.getP99Ratio())
-	r.addMetric("refill_"+kind+"_p99_ratio", latency.refill.getP99Ratio())
-	r.addMetric("slowest_"+kind+"_p99_ratio", latency.slowest.getP99Ratio())
+	r.Metrics.Add("control_"+kind+"_p99_ratio", latency.control.getP99Ratio())
+	r.Metrics.Add(kind+"_p50_ratio", latency.fault.getP50Ratio())
+	r.Metrics.Add(kind+"_p99_ratio", latency.fault.getP99Ratio())
+	r.Metrics.Add("refill_"+kind+"_p99_ratio", latency.refill.getP99Ratio())
+	r.Metrics.Add("slowest_"+kind+"_p99_ratio", latency.slowest.getP99Ratio())
 }
 
 func (r *Result) addClientMetrics() {
 	counts := r.Load.SumCounts()
-	r.addMetric("errors", float64(counts.Errors+counts.Unsent))
-	r.addMetric("wrong_answers", float64(counts.WrongAnswers))
-	r.addMetric("retries", float64(counts.Retries))
-	r.addMetric("generator_cpu_cores", r.Load.MaxGeneratorCPUCores)
+	r.Metrics.Add("errors", float64(counts.Errors+counts.Unsent))
+	r.Metrics.Add("wrong_answers", float64(counts.WrongAnswers))
+	r.Metrics.Add("retries", float64(counts.Retries))
+	r.Metrics.Add("generator_cpu_cores", r.Load.MaxGeneratorCPUCores)
 	if len(r.Samples) > 0 && r.Samples[0].StolenSeconds > 0 {
 		first, last := r.Samples[0], r.Samples[len(r.Samples)-1]
-		r.addMetric("stolen_cores", (last.StolenSeconds-first.StolenSeconds)/(last.Seconds-first.Seconds))
+		r.Metrics.Add("stolen_cores", (last.StolenSeconds-first.StolenSeconds)/(last.Seconds-first.Seconds))
 	}
 }
 
@@ -140,12 +134,12 @@ func (r *Result) addNodeMetrics() {
 			}
 		}
 	}
-	r.addMetric("peak_backlog_bodies", float64(peakBacklog))
-	r.addMetric("baseline_max_rss_mib", float64(monitor.FindMaximum(r.Samples[:min(r.BaselineEndSecond, len(r.Samples))], monitor.GetResidentBytes))/mebibyte)
-	r.addMetric("max_rss_mib", float64(monitor.FindMaximum(r.Samples, monitor.GetResidentBytes))/mebibyte)
-	r.addMetric("max_node_cpu_cores", maxCores)
+	r.Metrics.Add("peak_backlog_bodies", float64(peakBacklog))
+	r.Metrics.Add("baseline_max_rss_mib", float64(monitor.FindMaximum(r.Samples[:min(r.BaselineEndSecond, len(r.Samples))], monitor.GetResidentBytes))/mebibyte)
+	r.Metrics.Add("max_rss_mib", float64(monitor.FindMaximum(r.Samples, monitor.GetResidentBytes))/mebibyte)
+	r.Metrics.Add("max_node_cpu_cores", maxCores)
 	r.addMedianAndMaximum("%s_node_upload_mib_per_second", slices.Collect(maps.Values(r.PeakUploadMiBPerSecond)))
-	r.addMetric("uploaded_to_lost_bytes_ratio", rebuildBytes/float64(r.LostBytes))
+	r.Metrics.Add("uploaded_to_lost_bytes_ratio", rebuildBytes/float64(r.LostBytes))
 	r.addCapMetrics(intervals)
 }
 

@@ -2,7 +2,6 @@ package heal
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/stats"
@@ -17,16 +16,12 @@ const (
 // comparison is the latency of a phase and that of the time without a fault.
 type comparison struct{ phase, baseline stats.Summary }
 
-// divideLatency returns NaN if either side has no operation.
-func divideLatency(phaseMs, baselineMs float64) float64 {
-	if phaseMs == 0 || baselineMs == 0 {
-		return math.NaN()
-	}
-	return phaseMs / baselineMs
+func (c comparison) getP50Ratio() float64 {
+	return stats.DivideLatency(c.phase.P50Ms, c.baseline.P50Ms)
 }
-
-func (c comparison) getP50Ratio() float64 { return divideLatency(c.phase.P50Ms, c.baseline.P50Ms) }
-func (c comparison) getP99Ratio() float64 { return divideLatency(c.phase.P99Ms, c.baseline.P99Ms) }
+func (c comparison) getP99Ratio() float64 {
+	return stats.DivideLatency(c.phase.P99Ms, c.baseline.P99Ms)
+}
 
 // phases describes one kind of operation. All but allShards cover only the shards of the fault's nodes.
 type phases struct {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/monitor"
+	"github.com/kavrel/kavrel/internal/bench/stats"
 )
 
 // Event is something that the benchmark did or observed.
@@ -20,12 +21,6 @@ type RatePhase struct {
 	// RequestSeconds and StartSeconds are when the change was requested and acknowledged.
 	RequestSeconds float64 `json:"request_seconds"`
 	StartSeconds   float64 `json:"start_seconds"`
-}
-
-// Metric is one named figure of a Result.
-type Metric struct {
-	Name  string  `json:"name"`
-	Value float64 `json:"value"`
 }
 
 // Result is the outcome of Run, Observe or Merge. All times are seconds since the start of the load.
@@ -48,7 +43,7 @@ type Result struct {
 	HealSeconds        float64 `json:"heal_seconds"`
 	IsRefillUnfinished bool    `json:"refill_unfinished,omitempty"`
 	// Metrics ends with the heal time, the writes per second and the latency ratio.
-	Metrics []Metric `json:"metrics"`
+	Metrics stats.Metrics `json:"metrics"`
 	// PeakUploadMiBPerSecond has each node's highest repair upload in one second, by admin address.
 	PeakUploadMiBPerSecond map[string]float64 `json:"peak_upload_mib_per_second"`
 

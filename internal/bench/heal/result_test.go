@@ -60,13 +60,13 @@ func formatResult(t *testing.T, result *Result) string {
 
 func TestMetricsCoverTheAffectedShardsThroughTheRefill(t *testing.T) {
 	output := formatResult(t, buildResult())
-	require.True(t, strings.HasSuffix(output, "\nheal_seconds 10.50\nwrites_per_second 200.00\nlatency_ratio 3.00\n"), output)
+	require.True(t, strings.HasSuffix(output, "\nheal_seconds 10.50\nwrites_per_second 200\nlatency_ratio 3\n"), output)
 	for _, field := range []string{
-		"healed_bodies_per_second 200.00", "estimate_max_error_percent 10.00", "uploaded_to_lost_bytes_ratio 1.00", "cap_2_mib_max_use 0.50",
-		"control_put_p99_ratio 1.00", "stolen_cores 0.25", "refill_seconds 3.00", "refill_put_p99_ratio 4.00", "slowest_put_p99_ratio 4.00",
+		"healed_bodies_per_second 200", "estimate_max_error_percent 10", "uploaded_to_lost_bytes_ratio 1", "cap_2_mib_max_use 0.50",
+		"control_put_p99_ratio 1", "stolen_cores 0.25", "refill_seconds 3", "refill_put_p99_ratio 4", "slowest_put_p99_ratio 4",
 		"put p99 by second: 2 2 2 2 2 | 6 6",
 	} {
-		require.Contains(t, output, field)
+		require.Regexp(t, `\b`+field+`\s`, output)
 	}
 	require.NotContains(t, output, "get_p50_ratio")
 }
@@ -79,8 +79,8 @@ func TestMergeAddsLoadsAndNodesToThePrimaryResult(t *testing.T) {
 	}
 	merged, err := Merge([]*Result{secondary, buildResult(), secondary})
 	require.NoError(t, err)
-	for _, field := range []string{"heal_seconds 10.50", "writes_per_second 600.00", "uploaded_to_lost_bytes_ratio 2.00", "latency_ratio 3.00"} {
-		require.Contains(t, formatResult(t, merged), field)
+	for _, field := range []string{"heal_seconds 10.50", "writes_per_second 600", "uploaded_to_lost_bytes_ratio 2", "latency_ratio 3"} {
+		require.Regexp(t, `\b`+field+`\s`, formatResult(t, merged))
 	}
 	_, err = Merge([]*Result{secondary})
 	require.ErrorContains(t, err, "secondary")

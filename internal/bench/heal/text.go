@@ -5,21 +5,20 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
+	"github.com/kavrel/kavrel/internal/bench/stats"
 )
 
 const (
-	// headlineMetricCount metrics at the end get a line each. The others share lines of maxLineLength.
-	headlineMetricCount = 3
-	maxLineLength       = 140
 	// The p99 of each second is listed for this long before and after the start of the fault.
 	listedSecondsBefore = 5
 	listedSecondsAfter  = 30
 )
 
-// WriteText prints the latency of each phase and then the metrics as "name value".
+// WriteText prints the latency of each phase and then the metrics as "name value". It requires ComputeMetrics.
 // If shouldPrintSeries is set, one line per second comes first.
 func (r *Result) WriteText(output io.Writer, shouldPrintSeries bool) error {
 	var text bytes.Buffer
@@ -92,21 +91,15 @@ func (r *Result) writeP99BySecond(text *bytes.Buffer, kind load.Kind) {
 	text.WriteString("\n")
 }
 
+// writeMetrics gives each headline metric its own line.
 func (r *Result) writeMetrics(text *bytes.Buffer) {
-	line := ""
-	for index, metric := range r.Metrics {
-		field := fmt.Sprintf("%s %.2f", metric.Name, metric.Value)
-		switch {
-		case line == "":
-			line = field
-		case index >= len(r.Metrics)-headlineMetricCount || len(line)+len(field) > maxLineLength:
-			fmt.Fprintln(text, line)
-			line = field
-		default:
-			line += "  " + field
-		}
+	headlineIndex := slices.IndexFunc(r.Metrics, func(metric stats.Metric) bool {
+		return metric.Name == "heal_seconds" || metric.Name == "writes_per_second"
+	})
+	text.WriteString(r.Metrics[:headlineIndex].FormatLines(""))
+	for metric := range slices.Chunk(r.Metrics[headlineIndex:], 1) {
+		text.WriteString(metric.FormatLines(""))
 	}
-	fmt.Fprintln(text, line)
 }
 
 func (r *Result) writeSeries(text *bytes.Buffer) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"sync"
 	"syscall"
 	"time"
@@ -63,6 +64,12 @@ func (c *collector) record(scheduled time.Duration, result outcome) {
 		c.affectedRecorders[result.kind].Record(scheduled, ended, result.counts)
 	}
 	if result.err == nil {
+		if !result.firstByteTime.IsZero() {
+			c.recorders[KindFirstByte].Record(scheduled, result.firstByteTime.Sub(c.start), stats.Counts{Completed: 1})
+		}
+		return
+	}
+	if errors.Is(result.err, errRunEnded) {
 		return
 	}
 	c.mutex.Lock()

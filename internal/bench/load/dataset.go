@@ -19,6 +19,8 @@ type DatasetConfig struct {
 	PrefixCount int
 	// DeleteFraction is the share of versions after a key's first that are deletions.
 	DeleteFraction float64
+
+	sizeClasses []sizeClass
 }
 
 // keyState bounds the version that a read may return. Version 0 means that the key was never written.
@@ -62,10 +64,6 @@ func (d *dataset) hashVersion(keyIndex int, version uint32) uint64 {
 
 func (d *dataset) isAbsent(keyIndex int, version uint32) bool {
 	return version == 0 || version > 1 && float64(uint16(d.hashVersion(keyIndex, version))) < d.DeleteFraction*(1<<16)
-}
-
-func (d *dataset) getSize(keyIndex int, version uint32) int64 {
-	return d.MinSize + int64(d.hashVersion(keyIndex, version)>>16)%(d.MaxSize-d.MinSize+1)
 }
 
 func (d *dataset) getKeyCount() int {

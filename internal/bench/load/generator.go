@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,9 @@ import (
 	"github.com/kavrel/kavrel/internal/bench/s3client"
 )
 
+// maxBatchBytes limits the bodies in flight per endpoint during a preload or a read-back, so that it admits them all.
+const maxBatchBytes = 128 << 20
+
 // Config configures a Generator.
 type Config struct {
 	DatasetConfig
@@ -20,6 +24,8 @@ type Config struct {
 	MaxAttempts int
 	// ShouldCheckETags compares each ETag with the body's MD5, which costs about 0.25 CPU-ms per 160 KiB.
 	ShouldCheckETags bool
+	// ShouldTimeFirstByte adds KindFirstByte to the reports.
+	ShouldTimeFirstByte bool
 }
 
 // Generator runs workloads one after another on one set of keys, and remembers every acknowledged write.
@@ -40,12 +46,18 @@ func NewGenerator(client *s3client.Client, config Config) (*Generator, error) {
 	if config.PrefixCount < 1 || config.MaxAttempts < 1 {
 		return nil, fmt.Errorf("prefix count %d and attempt limit %d must be at least 1", config.PrefixCount, config.MaxAttempts)
 	}
-	return &Generator{
-		config:   config,
-		client:   client,
-		balancer: client.NewBalancer(config.MaxAttempts),
-		dataset:  &dataset{DatasetConfig: config.DatasetConfig, generator: payload.NewGenerator(config.Seed)},
-	}, nil
+	bodies := payload.NewGenerator(config.Seed)
+	if client.IsThrottled() {
+		bodies.ReadBufferSize = s3client.ThrottledBufferSize
+	}
+	generator := &Generator{config: config, dataset: &dataset{DatasetConfig: config.DatasetConfig, generator: bodies}}
+	generator.SetClient(client)
+	return generator, nil
+}
+
+// SetClient selects the client of later runs.
+func (g *Generator) SetClient(client *s3client.Client) {
+	g.client, g.balancer = client, client.NewBalancer(g.config.MaxAttempts)
 }
 
 // Preload writes keyCount new keys in a closed loop. Later reads and overwrites choose among them.
@@ -81,12 +93,18 @@ func (g *Generator) ReadBack(ctx context.Context, workerCount int) *Report {
 	return g.runBatch(ctx, g.dataset.getKeyCount(), workerCount, func(keyIndex int) outcome { return g.readKey(ctx, keyIndex) })
 }
 
+// ReadRanges reads rangeSize bytes at a random offset of every key, one after another.
+func (g *Generator) ReadRanges(ctx context.Context, rangeSize int64) *Report {
+	random := rand.New(rand.NewPCG(g.config.Seed, 0))
+	return g.runBatch(ctx, g.dataset.getKeyCount(), 1, func(keyIndex int) outcome { return g.readRange(ctx, keyIndex, rangeSize, random) })
+}
+
 // runBatch calls operation for each index below count. If ctx ends first, the report has a failure.
 func (g *Generator) runBatch(ctx context.Context, count, workerCount int, operation func(index int) outcome) *Report {
 	collector := newCollector(time.Now())
 	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
-	for range max(workerCount, 1) {
+	for range max(min(workerCount, int(maxBatchBytes*int64(g.client.GetEndpointCount())/g.config.MaxSize)), 1) {
 		workers.Go(func() {
 			for ctx.Err() == nil {
 				index := int(nextIndex.Add(1) - 1)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,4 +155,52 @@ func TestZipfFrequencies(t *testing.T) {
 			require.InEpsilon(t, math.Pow(float64(index+1), -exponent), counts[index]/counts[0], 0.15, "exponent %g, index %d", exponent, index)
 		}
 	}
+}
+
+func TestRangeReadsAreChecked(t *testing.T) {
+	for _, test := range []struct {
+		defect                        s3mock.Defect
+		rangeSize, expectedWrongCount int64
+	}{{s3mock.DefectNone, 90, 0}, {s3mock.DefectCorruptBody, 2000, 20}} {
+		generator := newTestGenerator(t, s3mock.NewServer(test.defect))
+		generator.config.ShouldTimeFirstByte = true
+		require.NoError(t, generator.Preload(t.Context(), 100, 1).Check())
+		totals := generator.ReadRanges(t.Context(), test.rangeSize).Totals
+		require.Equal(t, test.expectedWrongCount, totals[KindGet].WrongAnswers)
+		require.Equal(t, 100-test.expectedWrongCount, totals[KindFirstByte].Completed)
+		require.LessOrEqual(t, totals[KindGet].Bytes, 100*test.rangeSize)
+	}
+}
+
+func TestSlowTransfersInProgressAtTheEndAreNotCounted(t *testing.T) {
+	server := httptest.NewServer(s3mock.NewServer(s3mock.DefectNone))
+	defer server.Close()
+	const size = 1 << 30
+	throttle := &s3client.Throttle{MinBytesPerSecond: 1e6, MaxBytesPerSecond: 2e6}
+	client, err := s3client.New(s3client.Config{Endpoints: []string{server.URL}, Bucket: "bucket"}.WithThrottle(throttle, size))
+	require.NoError(t, err)
+	generator, err := NewGenerator(client, Config{DatasetConfig: DatasetConfig{MinSize: size, MaxSize: size, PrefixCount: 1}, MaxAttempts: 1})
+	require.NoError(t, err)
+	stop := make(chan struct{})
+	go func() {
+		for throttle.GetByteCount() < 200e3 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		close(stop)
+	}()
+	report, err := generator.Run(t.Context(), Workload{Stop: stop, Write: Stream{Workers: 3}, HasSlowClients: true})
+	require.NoError(t, err)
+	require.NoError(t, report.Check())
+	require.Zero(t, report.SumCounts())
+}
+
+func TestMediaSizesHaveTheDocumentedMean(t *testing.T) {
+	const keyCount = 100_000
+	var data dataset
+	data.SelectMediaSizes()
+	var totalSize int64
+	for keyIndex := range keyCount {
+		totalSize += data.getSize(keyIndex, 1)
+	}
+	require.InEpsilon(t, MeanMediaSize, totalSize/keyCount, 0.05)
 }

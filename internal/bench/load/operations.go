@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/bench/payload"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
@@ -26,9 +28,13 @@ const (
 	KindGet    Kind = "get"
 	KindDelete Kind = "delete"
 	KindList   Kind = "list"
+	// KindFirstByte is a successful GET up to the first byte of its body.
+	KindFirstByte Kind = "first_byte"
 )
 
-func listKinds() []Kind { return []Kind{KindPut, KindGet, KindDelete, KindList} }
+func listRequestKinds() []Kind { return []Kind{KindPut, KindGet, KindDelete, KindList} }
+
+func listKinds() []Kind { return append(listRequestKinds(), KindFirstByte) }
 
 // outcome is the result of one operation with all its attempts.
 type outcome struct {
@@ -38,6 +44,8 @@ type outcome struct {
 	counts            stats.Counts
 	err               error
 	hadUnknownAttempt bool
+	// firstByteTime is zero unless it is to be reported.
+	firstByteTime time.Time
 }
 
 // execute runs attempt, which returns the body bytes that it transferred, with retries and classifies the result.
@@ -60,6 +68,8 @@ func (g *Generator) execute(ctx context.Context, kind Kind, key string, attempt 
 		result.counts.Completed, result.counts.Bytes = 1, byteCount
 	case errors.Is(result.err, payload.ErrMismatch):
 		result.counts.WrongAnswers = 1
+	case errors.Is(context.Cause(ctx), errRunEnded) && s3client.GetStatus(result.err) == 0:
+		result.err = errRunEnded
 	default:
 		result.counts.Errors = 1
 	}
@@ -97,19 +107,43 @@ func (g *Generator) checkETag(key, etag string, body *payload.Body) error {
 }
 
 func (g *Generator) readKey(ctx context.Context, keyIndex int) outcome {
+	return g.executeGet(ctx, keyIndex, func(endpoint int, key string) (s3client.Download, error) {
+		return g.client.Download(ctx, endpoint, key, g.dataset.generator)
+	})
+}
+
+// readRange reads up to rangeSize bytes at a random offset of a key that is never overwritten.
+func (g *Generator) readRange(ctx context.Context, keyIndex int, rangeSize int64, random *rand.Rand) outcome {
+	size := g.dataset.getSize(keyIndex, 1)
+	length := min(rangeSize, size)
+	offset := random.Int64N(size - length + 1)
+	return g.executeGet(ctx, keyIndex, func(endpoint int, key string) (s3client.Download, error) {
+		return g.client.DownloadRange(ctx, endpoint, key, g.dataset.generator.NewBody(key, 1, size), offset, length)
+	})
+}
+
+// executeGet calls receive with retries and checks that its answer is not stale.
+func (g *Generator) executeGet(ctx context.Context, keyIndex int, receive func(endpoint int, key string) (s3client.Download, error)) outcome {
 	key, oldestVersion := g.dataset.formatKey(keyIndex), g.dataset.getState(keyIndex).acknowledged
-	return g.execute(ctx, KindGet, key, func(endpoint int) (int64, error) {
-		body, etag, err := g.client.Get(ctx, endpoint, key, g.dataset.generator)
+	var firstByteTime time.Time
+	result := g.execute(ctx, KindGet, key, func(endpoint int) (int64, error) {
+		download, err := receive(endpoint, key)
+		body, etag := download.Body, download.ETag
 		if err != nil {
 			return 0, err
 		}
 		if body == nil {
 			return 0, g.dataset.checkAbsent(keyIndex, oldestVersion)
 		}
-		return body.Size(), errors.Join(g.checkETag(key, etag, body), g.dataset.checkObservation(keyIndex, oldestVersion,
+		if g.config.ShouldTimeFirstByte {
+			firstByteTime = download.FirstByteTime
+		}
+		return download.ByteCount, errors.Join(g.checkETag(key, etag, body), g.dataset.checkObservation(keyIndex, oldestVersion,
 			func(version uint32) bool { return uint64(version) == body.Version() },
 			func() string { return fmt.Sprintf("at version %d", body.Version()) }))
 	})
+	result.firstByteTime = firstByteTime
+	return result
 }
 
 // listPrefix reads the first page of a prefix and checks the presence and size of each key in the page's range.

@@ -85,7 +85,7 @@ func (r *Report) SumCounts() (sum stats.Counts) {
 	if r.ReadBack != nil {
 		sum = r.ReadBack.SumCounts()
 	}
-	for _, kind := range listKinds() {
+	for _, kind := range listRequestKinds() {
 		sum.Add(r.Totals[kind].Counts)
 	}
 	return sum

@@ -23,12 +23,18 @@ const (
 	DefaultZipfExponent = 0.99
 	// DefaultMaxAttempts spans about 3.5 seconds of backoff.
 	DefaultMaxAttempts = 9
+	// RampUpShare is the share of a run during which slow clients connect.
+	RampUpShare = 0.2
 
+	failureDelay           = time.Second
 	defaultOpenLoopWorkers = 1024
 	defaultDrainTimeout    = 2 * time.Second
 	// maxSleep bounds the time until a dispatcher notices the end of a run.
 	maxSleep = 50 * time.Millisecond
 )
+
+// errRunEnded is the error of a slow transfer that was still in progress at the end of its run.
+var errRunEnded = errors.New("the run has ended")
 
 // Stream is the arrival process of one kind of operation. The zero value sends nothing.
 type Stream struct {
@@ -74,6 +80,11 @@ type Workload struct {
 	UpdateFraction float64
 	// ZipfExponent skews the choice of existing keys. Zero is uniform.
 	ZipfExponent float64
+	// RangeSize, if positive, makes each GET read this many bytes at a random offset.
+	RangeSize int64
+	// HasSlowClients spreads the starts of closed-loop workers over RampUpShare of Duration, delays each for
+	// failureDelay after a failure, and cancels the transfers in progress at the end, which are not counted.
+	HasSlowClients bool
 	// IsKeyAffected, unless nil, selects the keys of Report.AffectedSeries.
 	IsKeyAffected func(key string) bool
 }
@@ -90,6 +101,8 @@ func (w *Workload) Validate() error {
 		return errors.New("no operation has a rate or workers")
 	case w.Burst.Rate > 0 && w.Write.Rate <= 0:
 		return fmt.Errorf("burst rate %g requires a write rate", w.Burst.Rate)
+	case w.RangeSize > 0 && w.UpdateFraction > 0:
+		return errors.New("range reads cannot be combined with overwrites or deletions, because a range does not hold its version")
 	case w.ZipfExponent < 0:
 		return fmt.Errorf("exponent of the Zipf distribution is %g, expected at least 0", w.ZipfExponent)
 	}
@@ -102,6 +115,8 @@ type run struct {
 	// end is the offset in nanoseconds from which no operation is scheduled.
 	end          atomic.Int64
 	drainTimeout time.Duration
+	// rampUp and failureDelay are zero without slow clients.
+	rampUp, failureDelay time.Duration
 }
 
 func (r *run) getEnd() time.Duration { return time.Duration(r.end.Load()) }
@@ -128,11 +143,20 @@ func (g *Generator) Run(ctx context.Context, workload Workload) (*Report, error)
 	current.startCPUTime, current.isKeyAffected = readCPUTime(), workload.IsKeyAffected
 
 	streams, streamContext := errgroup.WithContext(ctx)
+	operationContext, cancelOperations := context.WithCancelCause(ctx)
+	defer cancelOperations(nil)
+	if workload.HasSlowClients {
+		current.rampUp, current.failureDelay = time.Duration(RampUpShare*float64(workload.Duration)), failureDelay
+	}
 	go func() {
 		select {
 		case <-workload.Stop:
 			current.end.Store(int64(min(current.getEnd(), current.getElapsed())))
+		case <-time.After(current.getEnd() - current.getElapsed()):
 		case <-streamContext.Done():
+		}
+		if workload.HasSlowClients {
+			cancelOperations(errRunEnded)
 		}
 	}()
 	// Seeding with the key count gives each run of a generator different choices.
@@ -144,18 +168,22 @@ func (g *Generator) Run(ctx context.Context, workload Workload) (*Report, error)
 	}
 	startStream(workload.Write, workload.Burst, KindPut, func(random *rand.Rand) outcome {
 		if random.Float64() < workload.UpdateFraction {
-			return g.mutateKey(ctx, g.chooseKey(random, workload.ZipfExponent))
+			return g.mutateKey(operationContext, g.chooseKey(random, workload.ZipfExponent))
 		}
-		return g.mutateKey(ctx, -1)
+		return g.mutateKey(operationContext, -1)
 	})
 	startStream(workload.Get, Burst{}, KindGet, func(random *rand.Rand) outcome {
-		if keyIndex := g.chooseKey(random, workload.ZipfExponent); keyIndex >= 0 {
-			return g.readKey(ctx, keyIndex)
+		switch keyIndex := g.chooseKey(random, workload.ZipfExponent); {
+		case keyIndex < 0:
+			return outcome{}
+		case workload.RangeSize > 0:
+			return g.readRange(operationContext, keyIndex, workload.RangeSize, random)
+		default:
+			return g.readKey(operationContext, keyIndex)
 		}
-		return outcome{}
 	})
 	startStream(workload.List, Burst{}, KindList, func(random *rand.Rand) outcome {
-		return g.listPrefix(ctx, random.IntN(g.dataset.PrefixCount))
+		return g.listPrefix(operationContext, random.IntN(g.dataset.PrefixCount))
 	})
 	if err := errors.Join(streams.Wait(), context.Cause(ctx)); err != nil {
 		return nil, err
@@ -179,8 +207,12 @@ func (r *run) runStream(ctx context.Context, stream Stream, burst Burst, kind Ki
 		for workerIndex := range stream.Workers {
 			workers.Go(func() {
 				random := rand.New(rand.NewPCG(seed, uint64(workerIndex)))
+				_ = s3client.Sleep(ctx, r.rampUp/time.Duration(stream.Workers)*time.Duration(workerIndex))
 				for now := r.getElapsed(); now < r.getEnd() && ctx.Err() == nil; now = r.getElapsed() {
-					r.record(now, operation(random))
+					result := operation(random)
+					if r.record(now, result); result.err != nil {
+						_ = s3client.Sleep(ctx, min(r.failureDelay, r.getEnd()-r.getElapsed()))
+					}
 				}
 			})
 		}

@@ -34,6 +34,9 @@ var ErrMismatch = errors.New("wrong answer")
 
 // Generator creates the bodies of one seed. It is safe for concurrent use.
 type Generator struct {
+	// ReadBufferSize is the memory of each verification in progress. It may be changed before the first.
+	ReadBufferSize int
+
 	seed        uint64
 	pool        []byte
 	readBuffers sync.Pool
@@ -43,9 +46,9 @@ type Generator struct {
 func NewGenerator(seed uint64) *Generator {
 	var poolSeed [32]byte
 	binary.LittleEndian.PutUint64(poolSeed[:], seed)
-	generator := &Generator{seed: seed, pool: make([]byte, poolOffsetCount+blockSize)}
+	generator := &Generator{ReadBufferSize: readBufferSize, seed: seed, pool: make([]byte, poolOffsetCount+blockSize)}
 	_, _ = rand.NewChaCha8(poolSeed).Read(generator.pool) // ChaCha8.Read never fails.
-	generator.readBuffers.New = func() any { return new([readBufferSize]byte) }
+	generator.readBuffers.New = func() any { return new(make([]byte, generator.ReadBufferSize)) }
 	return generator
 }
 
@@ -58,16 +61,16 @@ func Mix(first, second uint64) uint64 {
 
 // Body is an io.ReaderAt over one generated body.
 type Body struct {
-	pool     []byte
-	version  uint64
-	identity uint64
-	size     int64
+	generator *Generator
+	version   uint64
+	identity  uint64
+	size      int64
 }
 
 // NewBody returns the body of one version of key. size must be at least MinSize.
 func (g *Generator) NewBody(key string, version uint64, size int64) *Body {
 	identity := Mix(Mix(xxh3.HashStringSeed(key, g.seed), version), uint64(size))
-	return &Body{pool: g.pool, version: version, identity: identity, size: size}
+	return &Body{generator: g, version: version, identity: identity, size: size}
 }
 
 // Size returns the body's length in bytes.
@@ -80,10 +83,6 @@ func (b *Body) Version() uint64 { return b.version }
 func (b *Body) ReadAt(output []byte, offset int64) (count int, err error) {
 	if remaining := max(b.size-offset, 0); remaining < int64(len(output)) {
 		output, err = output[:remaining], io.EOF
-	}
-	if offset < MinSize {
-		header := b.encodeHeader()
-		count = copy(output, header[offset:])
 	}
 	for count < len(output) {
 		first, second := b.getOperands(offset+int64(count), len(output)-count)
@@ -105,13 +104,18 @@ func (b *Body) encodeHeader() (header [MinSize]byte) {
 	return header
 }
 
-// getOperands returns the slices whose XOR is the body from offset to the end of its block, at most limit bytes.
+// getOperands returns the slices whose XOR is the body from offset to the end of its block or header, at most limit bytes.
 func (b *Body) getOperands(offset int64, limit int) (first, second []byte) {
+	if offset < MinSize {
+		header, length := b.encodeHeader(), min(limit, MinSize-int(offset))
+		return header[offset:][:length], make([]byte, length)
+	}
 	hash, offsetInBlock := Mix(b.identity, uint64(offset/blockSize)), int(offset%blockSize)
 	length := min(limit, blockSize-offsetInBlock)
 	// One offset is even and one is odd, because equal offsets would give a block of zeros.
 	firstOffset, secondOffset := int(hash%poolOffsetCount)&^1, int(hash>>32%poolOffsetCount)|1
-	return b.pool[firstOffset+offsetInBlock:][:length], b.pool[secondOffset+offsetInBlock:][:length]
+	pool := b.generator.pool
+	return pool[firstOffset+offsetInBlock:][:length], pool[secondOffset+offsetInBlock:][:length]
 }
 
 // Verify reads size bytes and returns the body of key that they equal. If there is none, the error wraps
@@ -120,9 +124,7 @@ func (g *Generator) Verify(reader io.Reader, key string, size int64) (*Body, err
 	if size < MinSize {
 		return nil, fmt.Errorf("key %q has size %d, expected at least %d: %w", key, size, MinSize, ErrMismatch)
 	}
-	buffer := g.readBuffers.Get().(*[readBufferSize]byte)
-	defer g.readBuffers.Put(buffer)
-	header := buffer[:MinSize]
+	header := make([]byte, MinSize)
 	if _, err := io.ReadFull(reader, header); err != nil {
 		return nil, err
 	}
@@ -130,21 +132,31 @@ func (g *Generator) Verify(reader io.Reader, key string, size int64) (*Body, err
 	if expected := body.encodeHeader(); !bytes.Equal(header, expected[:]) {
 		return nil, fmt.Errorf("key %q of size %d has header %x, expected %x: %w", key, size, header, expected, ErrMismatch)
 	}
-	for offset := int64(MinSize); offset < size; {
-		count, err := reader.Read(buffer[:min(readBufferSize, size-offset)])
-		for received := buffer[:count]; len(received) > 0; {
-			first, second := body.getOperands(offset, len(received))
+	if err := body.VerifyRange(reader, MinSize, size); err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+// VerifyRange reads the body's bytes from offset up to, but excluding, end. Its errors are those of Generator.Verify.
+func (b *Body) VerifyRange(reader io.Reader, offset, end int64) error {
+	buffer := b.generator.readBuffers.Get().(*[]byte)
+	defer b.generator.readBuffers.Put(buffer)
+	for offset < end {
+		count, err := reader.Read((*buffer)[:min(int64(len(*buffer)), end-offset)])
+		for received := (*buffer)[:count]; len(received) > 0; {
+			first, second := b.getOperands(offset, len(received))
 			if length := subtle.XORBytes(received, received, first); !bytes.Equal(received[:length], second) {
-				return nil, fmt.Errorf("key %q version %d differs within %d bytes of offset %d: %w", key, body.version, length, offset, ErrMismatch)
+				return fmt.Errorf("version %d differs within %d bytes of offset %d: %w", b.version, length, offset, ErrMismatch)
 			}
 			received, offset = received[len(first):], offset+int64(len(first))
 		}
 		if err == io.EOF {
 			err = io.ErrUnexpectedEOF
 		}
-		if err != nil && offset < size {
-			return nil, err
+		if err != nil && offset < end {
+			return err
 		}
 	}
-	return body, nil
+	return nil
 }

@@ -40,6 +40,17 @@ type Config struct {
 	// RoundTripper defaults to a Transport over TCP, or to net/http if an endpoint uses HTTPS.
 	// It must not repeat a PUT or DELETE.
 	RoundTripper http.RoundTripper
+
+	throttle *Throttle
+}
+
+// WithThrottle returns c with its connections limited by throttle, unless that is nil. The timeout grows by twice
+// the transfer time of maxBodySize.
+func (c Config) WithThrottle(throttle *Throttle, maxBodySize int64) Config {
+	if throttle != nil {
+		c.throttle, c.Timeout = throttle, cmp.Or(c.Timeout, defaultTimeout)+2*throttle.GetMaxTransferTime(maxBodySize)
+	}
+	return c
 }
 
 // Client sends each request to the endpoint whose index the caller gives. It is safe for concurrent use.
@@ -49,6 +60,7 @@ type Client struct {
 	signer       *sigv4.Signer
 	timeout      time.Duration
 	roundTripper http.RoundTripper
+	isThrottled  bool
 }
 
 // New validates config and returns a client.
@@ -61,6 +73,11 @@ func New(config Config) (*Client, error) {
 		signer:       &sigv4.Signer{AccessKeyID: config.AccessKey, Secret: config.SecretKey, Region: config.Region},
 		timeout:      cmp.Or(config.Timeout, defaultTimeout),
 		roundTripper: config.RoundTripper,
+		isThrottled:  config.throttle != nil,
+	}
+	dial, bufferSize := new(net.Dialer).DialContext, writeBufferSize
+	if client.isThrottled {
+		dial, bufferSize = config.throttle.dial, ThrottledBufferSize
 	}
 	for _, text := range config.Endpoints {
 		if !strings.Contains(text, "://") {
@@ -71,18 +88,21 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("endpoint is %q, expected http://HOST:PORT or https://HOST:PORT", text)
 		}
 		if client.roundTripper == nil && (endpoint.Scheme == "https" || endpoint.Port() == "") {
-			client.roundTripper = &http.Transport{MaxIdleConnsPerHost: maxIdleTLSCount, DisableCompression: true}
+			client.roundTripper = &http.Transport{DialContext: dial, MaxIdleConnsPerHost: maxIdleTLSCount, DisableCompression: true}
 		}
 		client.endpoints = append(client.endpoints, url.URL{Scheme: endpoint.Scheme, Host: endpoint.Host})
 	}
 	if client.roundTripper == nil {
-		client.roundTripper = NewTransport(new(net.Dialer).DialContext)
+		client.roundTripper = newTransport(dial, bufferSize)
 	}
 	return client, nil
 }
 
 // GetEndpointCount returns the number of endpoints.
 func (c *Client) GetEndpointCount() int { return len(c.endpoints) }
+
+// IsThrottled reports whether the connections behave like slow links.
+func (c *Client) IsThrottled() bool { return c.isThrottled }
 
 // Close closes the idle connections.
 func (c *Client) Close() { (&http.Client{Transport: c.roundTripper}).CloseIdleConnections() }
@@ -156,20 +176,6 @@ func (c *Client) Put(ctx context.Context, endpoint int, key string, body *payloa
 		return nil
 	})
 	return etag, err
-}
-
-// Get downloads key and returns the generated body that it equals, or nil if the key does not exist.
-// The error wraps payload.ErrMismatch if the bytes are not a body of that key.
-func (c *Client) Get(ctx context.Context, endpoint int, key string, generator *payload.Generator) (body *payload.Body, etag string, err error) {
-	err = c.send(ctx, c.newRequest(endpoint, http.MethodGet, key), func(response *http.Response) (err error) {
-		etag = unquoteETag(response.Header.Get("Etag"))
-		body, err = generator.Verify(response.Body, key, response.ContentLength)
-		return err
-	})
-	if HasCode(err, "NoSuchKey") {
-		return nil, "", nil
-	}
-	return body, etag, err
 }
 
 // Delete deletes key.

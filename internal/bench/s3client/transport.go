@@ -44,9 +44,11 @@ type connection struct {
 }
 
 // NewTransport returns a transport that opens connections with dial.
-func NewTransport(dial DialFunc) *Transport {
+func NewTransport(dial DialFunc) *Transport { return newTransport(dial, writeBufferSize) }
+
+func newTransport(dial DialFunc, bufferSize int) *Transport {
 	transport := &Transport{dial: dial, idleConnections: map[string][]*connection{}}
-	transport.writeBuffers.New = func() any { return new([writeBufferSize]byte) }
+	transport.writeBuffers.New = func() any { return new(make([]byte, bufferSize)) }
 	return transport
 }
 
@@ -81,9 +83,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (t *Transport) writeRequest(conn *connection, request *http.Request) error {
-	buffer := t.writeBuffers.Get().(*[writeBufferSize]byte)
+	buffer := t.writeBuffers.Get().(*[]byte)
 	defer t.writeBuffers.Put(buffer)
-	output := appendStrings(buffer[:0], request.Method, " ", request.URL.RequestURI(), " HTTP/1.1\r\nHost: ", request.URL.Host, "\r\n")
+	output := appendStrings((*buffer)[:0], request.Method, " ", request.URL.RequestURI(), " HTTP/1.1\r\nHost: ", request.URL.Host, "\r\n")
 	for name, values := range request.Header {
 		for _, value := range values {
 			output = appendStrings(output, name, ": ", value, "\r\n")

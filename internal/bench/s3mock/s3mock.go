@@ -75,7 +75,11 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	status, responseBody := s.serve(writer.Header(), request, requestBody)
-	if status != http.StatusOK {
+	var first, last int
+	if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil && status == http.StatusOK {
+		writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, len(responseBody)))
+		status, responseBody = http.StatusPartialContent, responseBody[first:last+1]
+	} else if status != http.StatusOK {
 		codes := map[int]string{http.StatusNotFound: "NoSuchKey", http.StatusPreconditionFailed: "PreconditionFailed", http.StatusServiceUnavailable: "SlowDown"}
 		responseBody = []byte("<Error><Code>" + codes[status] + "</Code></Error>")
 	}

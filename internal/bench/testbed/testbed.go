@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -119,11 +120,16 @@ func (b *Testbed) startCluster(ctx context.Context) (err error) {
 	return client.EnsureBucket(ctx)
 }
 
-func (b *Testbed) close(benchmarkErr error) error {
+// CloseIdleConnections closes those of every client.
+func (b *Testbed) CloseIdleConnections() {
 	for _, client := range b.clients {
 		client.Close()
 	}
 	monitor.CloseClients(b.AdminClients)
+}
+
+func (b *Testbed) close(benchmarkErr error) error {
+	b.CloseIdleConnections()
 	if b.Cluster == nil {
 		return errors.Join(benchmarkErr, os.RemoveAll(b.directory))
 	}
@@ -145,11 +151,14 @@ func (b *Testbed) Logf(format string, arguments ...any) {
 
 // NewClient returns a client of the bucket that Run closes. A timeout of 0 selects the client's default.
 func (b *Testbed) NewClient(endpoints []string, timeout time.Duration) (*s3client.Client, error) {
+	return b.ConnectClient(s3client.Config{Endpoints: endpoints, Timeout: timeout})
+}
+
+// ConnectClient is NewClient for any config. It sets the bucket and the keys.
+func (b *Testbed) ConnectClient(config s3client.Config) (*s3client.Client, error) {
 	credentials := b.GetConfig().Credentials
-	client, err := s3client.New(s3client.Config{
-		Endpoints: endpoints, Bucket: BucketName, Timeout: timeout,
-		AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey,
-	})
+	config.Bucket, config.AccessKey, config.SecretKey = BucketName, credentials.AccessKey, credentials.SecretKey
+	client, err := s3client.New(config)
 	if err == nil {
 		b.clients = append(b.clients, client)
 	}
@@ -162,8 +171,15 @@ func (b *Testbed) NewGenerator(endpoints []string, minSize, maxSize int64, maxAt
 	if err != nil {
 		return nil, err
 	}
-	dataset := load.DatasetConfig{Seed: uint64(time.Now().UnixNano()), MinSize: minSize, MaxSize: maxSize, PrefixCount: prefixCount}
-	return load.NewGenerator(client, load.Config{DatasetConfig: dataset, MaxAttempts: maxAttempts})
+	config := NewLoadConfig(minSize, maxSize)
+	config.MaxAttempts = maxAttempts
+	return load.NewGenerator(client, config)
+}
+
+// NewLoadConfig returns the defaults of a generator with a new seed.
+func NewLoadConfig(minSize, maxSize int64) load.Config {
+	dataset := load.DatasetConfig{Seed: rand.Uint64(), MinSize: minSize, MaxSize: maxSize, PrefixCount: prefixCount}
+	return load.Config{DatasetConfig: dataset, MaxAttempts: load.DefaultMaxAttempts}
 }
 
 // Preload writes keyCount keys in a closed loop, waits until every copy exists and returns the writes per second.
