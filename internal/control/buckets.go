@@ -20,11 +20,11 @@ var errUnchanged = errors.New("record is unchanged")
 // CreateBucket records a bucket with the name and configuration of template, and assigns its ID, revision and
 // creation time. It returns once every live node knows the bucket, or with ErrBucketExists.
 // Here and in UpdateBucket, call may be nil; otherwise the errors include those of RecordCall.
-func (a *Agent) CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error) {
+func (c *Client) CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error) {
 	// A random ID stays unique even if recovery from a lost majority rolls the control group back.
 	template.ID = cluster.BucketID(rand.Uint64N(math.MaxUint64) + 1)
-	template.Revision, template.CreatedUnixMilli = 1, a.config.Clock.Now().UnixMilli()
-	if err := a.executeAndConfirm(ctx, &command{Call: call, CreateBucket: &template}); err != nil {
+	template.Revision, template.CreatedUnixMilli = 1, c.config.Clock.Now().UnixMilli()
+	if err := c.executeAndConfirm(ctx, &command{Call: call, CreateBucket: &template}); err != nil {
 		return nil, err
 	}
 	return &template, nil
@@ -33,9 +33,9 @@ func (a *Agent) CreateBucket(ctx context.Context, call *object.Call, template cl
 // UpdateBucket lets modify change a private copy of the newest record, and stores it by compare-and-swap on
 // Revision. modify runs again after a lost race; its error is returned as it is. UpdateBucket returns the new
 // record once every live node has it, or ErrNoSuchBucket.
-func (a *Agent) UpdateBucket(ctx context.Context, call *object.Call, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error) {
+func (c *Client) UpdateBucket(ctx context.Context, call *object.Call, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error) {
 	var updated *cluster.Bucket
-	err := a.compareAndSwap(ctx, func(m *cluster.Map) (*command, error) {
+	err := c.compareAndSwap(ctx, func(m *cluster.Map) (*command, error) {
 		current := m.Buckets[name]
 		if current == nil {
 			return nil, newRefusal(ErrNoSuchBucket, "name %q", name)
@@ -59,22 +59,22 @@ func (a *Agent) UpdateBucket(ctx context.Context, call *object.Call, name string
 
 // compareAndSwap executes and confirms the command that build derives from the newest map, and starts again
 // if the command is refused with ErrConflict. build returns errUnchanged if it needs no command.
-func (a *Agent) compareAndSwap(ctx context.Context, build func(*cluster.Map) (*command, error)) error {
+func (c *Client) compareAndSwap(ctx context.Context, build func(*cluster.Map) (*command, error)) error {
 	for attempt := 1; ; attempt++ {
-		m, err := a.SyncMap(ctx)
+		m, err := c.SyncMap(ctx)
 		if err != nil {
 			return err
 		}
 		change, err := build(m)
 		if errors.Is(err, errUnchanged) {
 			// The caller that made the change may not have waited for the other nodes yet.
-			a.confirmOnLiveNodes(ctx)
+			c.confirmOnLiveNodes(ctx)
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		if err := a.executeAndConfirm(ctx, change); !errors.Is(err, ErrConflict) || attempt == maxSwapAttempts {
+		if err := c.executeAndConfirm(ctx, change); !errors.Is(err, ErrConflict) || attempt == maxSwapAttempts {
 			return err
 		}
 	}
@@ -82,8 +82,8 @@ func (a *Agent) compareAndSwap(ctx context.Context, build func(*cluster.Map) (*c
 
 // advanceBucket is UpdateBucket for one step of an operation on bucket, which another bucket of the same name
 // must not receive.
-func (a *Agent) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step func(*cluster.Bucket) error) (*cluster.Bucket, error) {
-	return a.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
+func (c *Client) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step func(*cluster.Bucket) error) (*cluster.Bucket, error) {
+	return c.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
 		if current.ID != bucket.ID {
 			return newRefusal(ErrNoSuchBucket, "name %q now belongs to another bucket", bucket.Name)
 		}
@@ -93,8 +93,8 @@ func (a *Agent) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step 
 
 // BeginBucketDeletion records a deletion attempt, or joins the one in progress. The caller then seals every shard
 // with the result's DeletionAttempt and passes the result to FinishBucketDeletion or CancelBucketDeletion.
-func (a *Agent) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error) {
-	return a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error) {
+	return c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
 		if isDeletionActive(current, current.DeletionAttempt) {
 			return errUnchanged
 		}
@@ -105,15 +105,15 @@ func (a *Agent) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket)
 
 // FinishBucketDeletion removes a bucket that every shard has sealed with bucket.DeletionAttempt. It succeeds if
 // the bucket is already removed, and returns ErrConflict if the attempt was canceled.
-func (a *Agent) FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
-	return a.executeAndConfirm(ctx, &command{DeleteBucket: bucket})
+func (c *Client) FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
+	return c.executeAndConfirm(ctx, &command{DeleteBucket: bucket})
 }
 
 // CancelBucketDeletion decides that bucket.DeletionAttempt will never finish. Only after it succeeds may the
 // caller unseal every shard with that attempt, and then call FinishBucketUnseal with the same bucket.
 // It returns ErrNoSuchBucket if the deletion finished first.
-func (a *Agent) CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
-	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+func (c *Client) CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
+	_, err := c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
 		if !isDeletionActive(current, bucket.DeletionAttempt) {
 			return errUnchanged
 		}
@@ -124,8 +124,8 @@ func (a *Agent) CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket
 }
 
 // FinishBucketUnseal clears the canceled bucket.DeletionAttempt once every shard is unsealed.
-func (a *Agent) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error {
-	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+func (c *Client) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error {
+	_, err := c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
 		if current.DeletionAttempt != bucket.DeletionAttempt || !current.IsDeletionCanceled {
 			return errUnchanged
 		}
@@ -137,8 +137,8 @@ func (a *Agent) FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) 
 
 // FinishBucketDelivery records that every shard has applied bucket.Revision, and makes any PendingVersioning current.
 // It returns ErrConflict if a change is pending at a later revision, which must be delivered instead.
-func (a *Agent) FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucket) error {
-	_, err := a.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+func (c *Client) FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucket) error {
+	_, err := c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
 		if !current.NeedsDelivery() {
 			return errUnchanged
 		}

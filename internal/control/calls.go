@@ -31,8 +31,8 @@ type callWindowRow struct {
 }
 
 // RecordCall makes result the outcome of call, or returns ErrCallRepeated or ErrCallExpired.
-func (a *Agent) RecordCall(ctx context.Context, call *object.Call, result CallResult) error {
-	return a.execute(ctx, &command{Call: call, RecordCall: &result})
+func (c *Client) RecordCall(ctx context.Context, call *object.Call, result CallResult) error {
+	return c.execute(ctx, &command{Call: call, RecordCall: &result})
 }
 
 // GetFirstResult returns the outcome of the earlier attempt if err is ErrCallRepeated, and otherwise nil.

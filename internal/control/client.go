@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -25,21 +26,32 @@ const (
 
 var errNoLeader = errors.New("no node is the leader")
 
+// Client reads and changes the cluster map through the control leader. Its methods work on any node and are safe for
+// concurrent use. A change that returns nil is visible in GetMap. After ErrUnavailable its outcome is unknown.
+type Client struct {
+	*localNode
+	syncRequests chan chan error
+
+	mu sync.Mutex
+	// leaderHint is the node that last answered for the control group.
+	leaderHint cluster.NodeID
+}
+
 // SyncMap returns a map that includes every change committed before the call, or ErrUnavailable.
 // Concurrent callers share one request.
-func (a *Agent) SyncMap(ctx context.Context) (*cluster.Map, error) {
+func (c *Client) SyncMap(ctx context.Context) (*cluster.Map, error) {
 	result := make(chan error, 1)
-	for requests := a.syncRequests; ; requests = nil {
+	for requests := c.syncRequests; ; requests = nil {
 		select {
 		case requests <- result:
 		case err := <-result:
 			if err != nil {
 				return nil, err
 			}
-			return a.GetMap(), nil
+			return c.GetMap(), nil
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-		case <-a.ctx.Done():
+		case <-c.ctx.Done():
 			return nil, fmt.Errorf("%w: the node is stopping", ErrUnavailable)
 		}
 	}
@@ -47,24 +59,24 @@ func (a *Agent) SyncMap(ctx context.Context) (*cluster.Map, error) {
 
 // runSyncs serves all waiting callers of SyncMap with one read. A caller that arrives during a read waits for
 // the next, because this one may miss a change that the caller knows about.
-func (a *Agent) runSyncs() {
+func (c *Client) runSyncs() {
 	for {
 		var results []chan error
 		select {
-		case <-a.ctx.Done():
+		case <-c.ctx.Done():
 			return
-		case result := <-a.syncRequests:
+		case result := <-c.syncRequests:
 			results = append(results, result)
 		}
 		for isDrained := false; !isDrained; {
 			select {
-			case result := <-a.syncRequests:
+			case result := <-c.syncRequests:
 				results = append(results, result)
 			default:
 				isDrained = true
 			}
 		}
-		err := a.callLeader(a.ctx, leaderRequest{})
+		err := c.callLeader(c.ctx, leaderRequest{})
 		for _, result := range results {
 			result <- err
 		}
@@ -72,7 +84,7 @@ func (a *Agent) runSyncs() {
 }
 
 // execute commits change exactly once, however often it has to be sent, and returns its refusal.
-func (a *Agent) execute(ctx context.Context, change *command) error {
+func (c *Client) execute(ctx context.Context, change *command) error {
 	// Settlements are idempotent, and too many to remember.
 	if change.Settle == nil {
 		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
@@ -80,29 +92,29 @@ func (a *Agent) execute(ctx context.Context, change *command) error {
 	if change.Call != nil {
 		change.RequiredVersion = cluster.Version2
 	}
-	return a.callLeader(ctx, leaderRequest{Command: change})
+	return c.callLeader(ctx, leaderRequest{Command: change})
 }
 
-func (a *Agent) executeAndConfirm(ctx context.Context, change *command) error {
-	err := a.execute(ctx, change)
+func (c *Client) executeAndConfirm(ctx context.Context, change *command) error {
+	err := c.execute(ctx, change)
 	// The attempt that made the change may not have waited for the other nodes yet.
 	if err == nil || errors.Is(err, ErrCallRepeated) {
-		a.confirmOnLiveNodes(ctx)
+		c.confirmOnLiveNodes(ctx)
 	}
 	return err
 }
 
 // callLeader sends request to the control leader and installs the map that comes with the answer.
-func (a *Agent) callLeader(ctx context.Context, request leaderRequest) error {
-	if a.GetMap() == nil {
+func (c *Client) callLeader(ctx context.Context, request leaderRequest) error {
+	if c.GetMap() == nil {
 		return ErrNotInitialized
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		response, err := a.tryControlNodes(ctx, request)
+		response, err := c.tryControlNodes(ctx, request)
 		if err == nil {
-			err = a.install(ctx, response.Delta)
+			err = c.install(ctx, response.Delta)
 		}
 		if err == nil && response.Refusal != nil {
 			return response.Refusal
@@ -110,34 +122,34 @@ func (a *Agent) callLeader(ctx context.Context, request leaderRequest) error {
 		if err == nil {
 			return nil
 		}
-		if a.ctx.Err() != nil || !async.Sleep(ctx, delay) {
+		if c.ctx.Err() != nil || !async.Sleep(ctx, delay) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
 }
 
 // tryControlNodes asks each node that may lead once, and follows their hints.
-func (a *Agent) tryControlNodes(ctx context.Context, request leaderRequest) (*leaderResponse, error) {
-	m := a.GetMap()
+func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*leaderResponse, error) {
+	m := c.GetMap()
 	request.MapVersion = m.Version
-	queue := append([]cluster.NodeID{a.getLeaderHint()}, m.Control.ListHosts()...)
+	queue := append([]cluster.NodeID{c.getLeaderHint()}, m.Control.ListHosts()...)
 	tried := []cluster.NodeID{0}
 	lastError := errNoLeader
 	for len(queue) > 0 && ctx.Err() == nil {
 		node := queue[0]
 		queue = queue[1:]
-		if slices.Contains(tried, node) || a.services.Endpoint.IsSuspected(node) {
+		if slices.Contains(tried, node) || c.services.Endpoint.IsSuspected(node) {
 			continue
 		}
 		tried = append(tried, node)
-		response, err := callNode(ctx, a, leaderMethod, node, attemptTimeout, &request)
+		response, err := callNode(ctx, c.localNode, leaderMethod, node, attemptTimeout, &request)
 		switch {
 		case err != nil:
 			lastError = err
 		case response.IsServed:
-			a.mu.Lock()
-			a.leaderHint = node
-			a.mu.Unlock()
+			c.mu.Lock()
+			c.leaderHint = node
+			c.mu.Unlock()
 			return response, nil
 		default:
 			queue = slices.Insert(queue, 0, response.Leader)
@@ -147,18 +159,18 @@ func (a *Agent) tryControlNodes(ctx context.Context, request leaderRequest) (*le
 }
 
 // getLeaderHint returns the node that probably leads the control group, or zero.
-func (a *Agent) getLeaderHint() cluster.NodeID {
-	if group := a.getControlGroup(); group != nil {
+func (c *Client) getLeaderHint() cluster.NodeID {
+	if group := c.getControlGroup(); group != nil {
 		return group.GetStatus().Leader.Node()
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.leaderHint
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leaderHint
 }
 
-func (a *Agent) reportLiveness(ctx context.Context, nodes []cluster.NodeID) {
+func (c *Client) reportLiveness(ctx context.Context, nodes []cluster.NodeID) {
 	// The detector repeats the report until the map agrees, so one pass is enough.
-	if _, err := a.tryControlNodes(ctx, leaderRequest{ReportedNodes: nodes}); err != nil {
-		a.config.Logger.Debug("report liveness", "error", err)
+	if _, err := c.tryControlNodes(ctx, leaderRequest{ReportedNodes: nodes}); err != nil {
+		c.config.Logger.Debug("report liveness", "error", err)
 	}
 }

@@ -21,76 +21,62 @@ const (
 )
 
 // confirmOnLiveNodes waits, for a bounded time, until the nodes that are up have this node's map version.
-func (a *Agent) confirmOnLiveNodes(ctx context.Context) {
-	m := a.GetMap()
-	a.confirmMap(ctx, m, listNodes(m, func(node *cluster.Node) bool { return !node.IsDown }))
+func (c *Client) confirmOnLiveNodes(ctx context.Context) {
+	m := c.GetMap()
+	c.confirmMap(ctx, m, listNodes(m, func(node *cluster.Node) bool { return !node.IsDown }))
 }
 
 // confirmMap has nodes persist m or a newer map, and returns those that did not confirm it in time.
 // It delegates to at most treeFanOut subtrees, so no node sends messages in proportion to the cluster.
-func (a *Agent) confirmMap(ctx context.Context, m *cluster.Map, nodes []cluster.NodeID) []cluster.NodeID {
+func (c *Client) confirmMap(ctx context.Context, m *cluster.Map, nodes []cluster.NodeID) []cluster.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	subtrees := slices.Collect(slices.Chunk(nodes, max(1, (len(nodes)+treeFanOut-1)/treeFanOut)))
-	unconfirmed := async.Map(subtrees, func(subtree []cluster.NodeID) []cluster.NodeID { return a.confirmSubtree(ctx, m, subtree) })
+	unconfirmed := async.Map(subtrees, func(subtree []cluster.NodeID) []cluster.NodeID { return c.confirmSubtree(ctx, m, subtree) })
 	return slices.Concat(unconfirmed...)
 }
 
 // confirmSubtree makes the first node of subtree responsible for the others, once it has confirmed itself.
 // If it fails, this node confirms the others itself.
-func (a *Agent) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []cluster.NodeID) []cluster.NodeID {
+func (c *Client) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []cluster.NodeID) []cluster.NodeID {
 	delegate, others := subtree[0], subtree[1:]
 	timeout := nodeConfirmTimeout
-	if a.services.Endpoint.IsSuspected(delegate) {
+	if c.services.Endpoint.IsSuspected(delegate) {
 		timeout = suspectConfirmTimeout
 	}
-	if _, err := callNode(ctx, a, confirmMethod, delegate, timeout, &confirmRequest{MapVersion: m.Version}); err != nil {
-		return append(a.confirmMap(ctx, m, others), delegate)
+	if _, err := callNode(ctx, c.localNode, confirmMethod, delegate, timeout, &confirmRequest{MapVersion: m.Version}); err != nil {
+		return append(c.confirmMap(ctx, m, others), delegate)
 	}
 	if len(others) == 0 {
 		return nil
 	}
 	deadline, _ := ctx.Deadline()
 	request := &confirmRequest{MapVersion: m.Version, Subtree: others, Timeout: time.Until(deadline) - replyAllowance}
-	response, err := callNode(ctx, a, confirmMethod, delegate, confirmTimeout, request)
+	response, err := callNode(ctx, c.localNode, confirmMethod, delegate, confirmTimeout, request)
 	if err != nil {
-		return a.confirmMap(ctx, m, others)
+		return c.confirmMap(ctx, m, others)
 	}
 	return response.Unconfirmed
 }
 
-func (a *Agent) handleConfirm(ctx context.Context, from cluster.NodeID, request *confirmRequest) (*confirmResponse, error) {
-	if version := getVersion(a.GetMap()); version < request.MapVersion {
-		if err := a.obtainMap(ctx, from, request.MapVersion); err != nil {
+func (c *Client) handleConfirm(ctx context.Context, from cluster.NodeID, request *confirmRequest) (*confirmResponse, error) {
+	if version := getVersion(c.GetMap()); version < request.MapVersion {
+		if err := c.obtainMap(ctx, from, request.MapVersion); err != nil {
 			return nil, fmt.Errorf("update map version %d to %d: %w", version, request.MapVersion, err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
-	return &confirmResponse{Unconfirmed: a.confirmMap(ctx, a.GetMap(), request.Subtree)}, nil
+	return &confirmResponse{Unconfirmed: c.confirmMap(ctx, c.GetMap(), request.Subtree)}, nil
 }
 
 // obtainMap fetches version from source, which has it. If that fails, for example because this node does not
 // know the source's address yet, it waits for the distribution tree.
-func (a *Agent) obtainMap(ctx context.Context, source cluster.NodeID, version uint64) error {
+func (c *Client) obtainMap(ctx context.Context, source cluster.NodeID, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeConfirmTimeout)
 	defer cancel()
-	if response, err := fetchMethod.Call(ctx, a.services.Endpoint, source, &fetchRequest{MapVersion: getVersion(a.GetMap())}); err == nil {
-		a.installOrLog(response.Delta)
+	if response, err := fetchMethod.Call(ctx, c.services.Endpoint, source, &fetchRequest{MapVersion: getVersion(c.GetMap())}); err == nil {
+		c.installOrLog(response.Delta)
 	}
-	return a.waitForVersion(ctx, version)
-}
-
-func (a *Agent) waitForVersion(ctx context.Context, version uint64) error {
-	for {
-		m, changed := a.WatchMap()
-		if getVersion(m) >= version {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-changed:
-		}
-	}
+	return c.waitForVersion(ctx, version)
 }

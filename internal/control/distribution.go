@@ -20,6 +20,16 @@ const (
 	maxPollRetryWait = 2 * time.Second
 )
 
+// distributor keeps the node's map current, and passes updates on to its children in the distribution tree.
+type distributor struct {
+	*localNode
+	machineChanged chan struct{}
+
+	mu sync.Mutex
+	// disconnected is nil unless updates from the control leader reach this node, and is closed when they stop.
+	disconnected chan struct{}
+}
+
 // listNodes returns the sorted IDs of the nodes that are not gone and pass isIncluded.
 func listNodes(m *cluster.Map, isIncluded func(*cluster.Node) bool) []cluster.NodeID {
 	nodes := make([]cluster.NodeID, 0, len(m.Nodes))
@@ -54,32 +64,26 @@ func listUpstreams(m *cluster.Map, self cluster.NodeID) []cluster.NodeID {
 }
 
 // followMachine installs the maps of this node's own control replica.
-func (a *Agent) followMachine() {
+func (d *distributor) followMachine() {
 	for {
-		if group := a.getControlGroup(); group != nil {
-			a.installOrLog(getMachineHistory(group).getDeltaSince(a.GetMap().Version))
+		if group := d.getControlGroup(); group != nil {
+			d.installOrLog(getMachineHistory(group).getDeltaSince(d.GetMap().Version))
 		}
 		select {
-		case <-a.ctx.Done():
+		case <-d.ctx.Done():
 			return
-		case <-a.machineChanged:
+		case <-d.machineChanged:
 		}
-	}
-}
-
-func (a *Agent) installOrLog(change *delta) {
-	if err := a.install(a.ctx, change); err != nil && a.ctx.Err() == nil {
-		a.config.Logger.Warn("install the cluster map", "error", err)
 	}
 }
 
 // followUpstream long-polls for newer maps while this node's own control replica does not supply them.
-func (a *Agent) followUpstream() {
-	for delay := pollInterval; async.Sleep(a.ctx, delay); {
-		if a.isFedByReplica() {
-			a.setConnected(true)
+func (d *distributor) followUpstream() {
+	for delay := pollInterval; async.Sleep(d.ctx, delay); {
+		if d.isFedByReplica() {
+			d.setConnected(true)
 			delay = maxRetryDelay
-		} else if a.pollUpstreams() {
+		} else if d.pollUpstreams() {
 			delay = pollInterval
 		} else {
 			delay = min(2*delay, maxPollRetryWait)
@@ -88,68 +92,68 @@ func (a *Agent) followUpstream() {
 }
 
 // isFedByReplica reports whether this node is a control voter in contact with a leader.
-func (a *Agent) isFedByReplica() bool {
-	group := a.getControlGroup()
+func (d *distributor) isFedByReplica() bool {
+	group := d.getControlGroup()
 	if group == nil {
 		return false
 	}
 	status := group.GetStatus()
-	return status.Leader != 0 && status.Membership.IsVoter(status.ID) && slices.Contains(a.GetMap().Control.Nodes, a.self.ID)
+	return status.Leader != 0 && status.Membership.IsVoter(status.ID) && slices.Contains(d.GetMap().Control.Nodes, d.self.ID)
 }
 
 // pollUpstreams polls the first upstream that is connected to the control leader, and reports whether there was one.
-func (a *Agent) pollUpstreams() bool {
-	m := a.GetMap()
+func (d *distributor) pollUpstreams() bool {
+	m := d.GetMap()
 	// Control voters may poll each other, so only their own replica makes them connected.
-	isRoot := slices.Contains(m.Control.Nodes, a.self.ID)
+	isRoot := slices.Contains(m.Control.Nodes, d.self.ID)
 	if isRoot {
-		a.setConnected(false)
+		d.setConnected(false)
 	}
 	// A disconnected node does not wait for an update, so that it can soon tell its children that it is connected.
 	request := fetchRequest{MapVersion: m.Version}
-	if isConnected, _ := a.watchConnected(); isConnected {
+	if isConnected, _ := d.watchConnected(); isConnected {
 		request.Timeout = pollTimeout
 	} else if isRoot {
 		request.Timeout = maxRetryDelay
 	}
-	for _, node := range listUpstreams(m, a.self.ID) {
-		if m.IsGone(node) || a.services.Endpoint.IsSuspected(node) {
+	for _, node := range listUpstreams(m, d.self.ID) {
+		if m.IsGone(node) || d.services.Endpoint.IsSuspected(node) {
 			continue
 		}
-		if response, err := callNode(a.ctx, a, fetchMethod, node, request.Timeout+callTimeout, &request); err == nil {
-			a.installOrLog(response.Delta)
+		if response, err := callNode(d.ctx, d.localNode, fetchMethod, node, request.Timeout+callTimeout, &request); err == nil {
+			d.installOrLog(response.Delta)
 			if response.IsConnected {
-				a.setConnected(!isRoot)
+				d.setConnected(!isRoot)
 				return true
 			}
-			request.MapVersion = a.GetMap().Version
+			request.MapVersion = d.GetMap().Version
 		}
 	}
-	a.setConnected(false)
-	a.fetchFromAnyNode()
+	d.setConnected(false)
+	d.fetchFromAnyNode()
 	return false
 }
 
 // fetchFromAnyNode asks a random member and a random seed for a newer map, in which the control group may have moved,
 // and for the new addresses that no map has yet, because the control group may need those nodes for its quorum.
 // The handshakes also tell both nodes the address of this one.
-func (a *Agent) fetchFromAnyNode() {
-	m := a.GetMap()
+func (d *distributor) fetchFromAnyNode() {
+	m := d.GetMap()
 	addresses := []string{m.Nodes[chooseRandom(listNodes(m, func(*cluster.Node) bool { return true }))].PeerAddress}
-	if len(a.config.JoinAddresses) > 0 {
-		addresses = append(addresses, chooseRandom(a.config.JoinAddresses))
+	if len(d.config.JoinAddresses) > 0 {
+		addresses = append(addresses, chooseRandom(d.config.JoinAddresses))
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, address := range addresses {
 		calls.Go(func() {
-			response, err := callAddress(a.ctx, a, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version, NeedsAddresses: true})
+			response, err := callAddress(d.ctx, d.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version, NeedsAddresses: true})
 			if err != nil {
 				return
 			}
-			a.installOrLog(response.Delta)
+			d.installOrLog(response.Delta)
 			for _, suggestion := range response.Addresses {
-				a.services.Endpoint.SuggestAddress(suggestion)
+				d.services.Endpoint.SuggestAddress(suggestion)
 			}
 		})
 	}
@@ -158,33 +162,33 @@ func (a *Agent) fetchFromAnyNode() {
 func chooseRandom[Element any](elements []Element) Element { return elements[rand.N(len(elements))] }
 
 // setConnected records whether updates reach this node. Losing the connection ends the polls of its children.
-func (a *Agent) setConnected(isConnected bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if isConnected && a.disconnected == nil {
-		a.disconnected = make(chan struct{})
-	} else if !isConnected && a.disconnected != nil {
-		close(a.disconnected)
-		a.disconnected = nil
+func (d *distributor) setConnected(isConnected bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if isConnected && d.disconnected == nil {
+		d.disconnected = make(chan struct{})
+	} else if !isConnected && d.disconnected != nil {
+		close(d.disconnected)
+		d.disconnected = nil
 	}
 }
 
-func (a *Agent) watchConnected() (isConnected bool, disconnected <-chan struct{}) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.disconnected != nil, a.disconnected
+func (d *distributor) watchConnected() (isConnected bool, disconnected <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.disconnected != nil, d.disconnected
 }
 
-func (a *Agent) handleFetch(ctx context.Context, _ cluster.NodeID, request *fetchRequest) (*fetchResponse, error) {
+func (d *distributor) handleFetch(ctx context.Context, _ cluster.NodeID, request *fetchRequest) (*fetchResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, min(request.Timeout, pollTimeout))
 	defer cancel()
 	for {
-		m, changed := a.WatchMap()
-		isConnected, disconnected := a.watchConnected()
+		m, changed := d.WatchMap()
+		isConnected, disconnected := d.watchConnected()
 		if ctx.Err() != nil || !isConnected || getVersion(m) > request.MapVersion {
-			response := &fetchResponse{Delta: a.history.getDeltaSince(request.MapVersion), IsConnected: isConnected}
+			response := &fetchResponse{Delta: d.history.getDeltaSince(request.MapVersion), IsConnected: isConnected}
 			if request.NeedsAddresses {
-				response.Addresses = a.services.Endpoint.ListUnrecordedAddresses()
+				response.Addresses = d.services.Endpoint.ListUnrecordedAddresses()
 			}
 			return response, nil
 		}

@@ -39,7 +39,7 @@ const (
 // belongs to a cluster, or if an interrupted or concurrent call with other parameters came first.
 //
 // The seeds choose the first map by single-decree Paxos, so calls can be repeated and can race.
-func (a *Agent) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSize int) (*cluster.Map, error) {
+func (b *Bootstrap) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSize int) (*cluster.Map, error) {
 	if chunkSize == 0 {
 		chunkSize = defaultChunkSize
 	}
@@ -47,7 +47,7 @@ func (a *Agent) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSiz
 		return nil, newRefusal(ErrInvalidArgument, "got %d nodes, %d shards and chunk size %d, expected at least 1, 1 to %d, and %d to %d",
 			nodeCount, shardCount, chunkSize, maxShardCount, minChunkSize, maxChunkSize)
 	}
-	initializer := &initializer{Agent: a, nodeCount: nodeCount, shardCount: shardCount, chunkSize: chunkSize}
+	initializer := &initializer{localNode: b.localNode, nodeCount: nodeCount, shardCount: shardCount, chunkSize: chunkSize}
 	var first *cluster.Map
 	err := retryUnlessRefused(ctx, func() (err error) {
 		first, err = initializer.createCluster(ctx)
@@ -60,7 +60,7 @@ func (a *Agent) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSiz
 		return nil, newRefusal(ErrAlreadyInitialized, "completed an earlier init with %d shards and chunk size %d", len(first.Shards), first.ChunkSize)
 	}
 	err = retryUnlessRefused(ctx, func() (err error) {
-		first, err = a.SyncMap(ctx)
+		first, err = b.client.SyncMap(ctx)
 		return err
 	})
 	return first, err
@@ -68,8 +68,8 @@ func (a *Agent) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSiz
 
 // ListWaitingNodes returns the names of the storage nodes that have offered themselves to the seeds that answer.
 // With them it may return an error that would delay or fail InitCluster.
-func (a *Agent) ListWaitingNodes(ctx context.Context) (names []string, err error) {
-	initializer := &initializer{Agent: a}
+func (b *Bootstrap) ListWaitingNodes(ctx context.Context) (names []string, err error) {
+	initializer := &initializer{localNode: b.localNode}
 	seeds, seedErr := initializer.inspectSeeds(ctx)
 	nodes, err := initializer.collectNodes(seeds)
 	for _, node := range nodes {
@@ -101,7 +101,7 @@ func retryUnlessRefused(ctx context.Context, attempt func() error) error {
 
 // initializer is the Paxos proposer of one InitCluster call.
 type initializer struct {
-	*Agent
+	*localNode
 	nodeCount, shardCount, chunkSize int
 	highestBallot                    uint64
 }
@@ -131,7 +131,7 @@ func (i *initializer) createCluster(ctx context.Context) (*cluster.Map, error) {
 		return nil, err
 	}
 	// One seed with the map is enough: the others receive it in answer to their offers.
-	if responses, err := callAddresses(ctx, i.Agent, installMethod, acceptors, newFullDelta(chosen)); len(responses) == 0 {
+	if responses, err := callAddresses(ctx, i.localNode, installMethod, acceptors, newFullDelta(chosen)); len(responses) == 0 {
 		return nil, fmt.Errorf("install the first map: %w", err)
 	}
 	return chosen, nil
@@ -143,7 +143,7 @@ func (i *initializer) inspectSeeds(ctx context.Context) (map[string]*inspection,
 	seeds, isVisited := map[string]*inspection{}, map[string]bool{i.self.PeerAddress: true}
 	var callErrors error
 	for addresses := []string{i.self.PeerAddress}; len(addresses) > 0; {
-		responses, err := callAddresses(ctx, i.Agent, inspectMethod, addresses, &peer.Empty{})
+		responses, err := callAddresses(ctx, i.localNode, inspectMethod, addresses, &peer.Empty{})
 		callErrors, addresses = errors.Join(callErrors, err), nil
 		for address, seed := range responses {
 			if seed.ClusterID != 0 {
@@ -200,7 +200,7 @@ func (i *initializer) buildFirstMap(nodes map[cluster.NodeID]*cluster.Node) *clu
 
 // requestVotes succeeds if all acceptors grant request. It returns the accepted map with the highest ballot, or nil.
 func (i *initializer) requestVotes(ctx context.Context, acceptors []string, request voteRequest) (*cluster.Map, error) {
-	responses, err := callAddresses(ctx, i.Agent, voteMethod, acceptors, &request)
+	responses, err := callAddresses(ctx, i.localNode, voteMethod, acceptors, &request)
 	var latest initVote
 	for address, response := range responses {
 		if response.IsMember {
@@ -217,33 +217,33 @@ func (i *initializer) requestVotes(ctx context.Context, acceptors []string, requ
 	return latest.Accepted, err
 }
 
-func (a *Agent) handleVote(ctx context.Context, _ cluster.NodeID, request *voteRequest) (*voteResponse, error) {
+func (b *Bootstrap) handleVote(ctx context.Context, _ cluster.NodeID, request *voteRequest) (*voteResponse, error) {
 	response := &voteResponse{}
-	return response, a.runWithStore(ctx, func() error {
-		if response.IsMember = a.GetMap() != nil; response.IsMember {
+	return response, b.runWithStore(ctx, func() error {
+		if response.IsMember = b.GetMap() != nil; response.IsMember {
 			return nil
 		}
 		key, vote := metastore.SpaceControl.MakeNamedKey("init"), &response.Vote
-		if _, err := metastore.GetRow(a.config.Metadata, key, vote); err != nil || request.Ballot < vote.PromisedBallot {
+		if _, err := metastore.GetRow(b.config.Metadata, key, vote); err != nil || request.Ballot < vote.PromisedBallot {
 			return err
 		}
 		vote.PromisedBallot = request.Ballot
 		if request.Proposal != nil {
 			vote.AcceptedBallot, vote.Accepted = request.Ballot, request.Proposal
 		}
-		return a.config.Metadata.Set(key, codec.Marshal(vote), pebble.Sync)
+		return b.config.Metadata.Set(key, codec.Marshal(vote), pebble.Sync)
 	})
 }
 
 // callAddresses calls all addresses concurrently. It returns the responses by address, and the errors of the others.
 func callAddresses[Request, Response any](
-	ctx context.Context, a *Agent, method peer.Method[Request, Response], addresses []string, request *Request,
+	ctx context.Context, caller *localNode, method peer.Method[Request, Response], addresses []string, request *Request,
 ) (map[string]*Response, error) {
 	responses, callErrors := make([]*Response, len(addresses)), make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
 		calls.Go(func() {
-			responses[index], callErrors[index] = callAddress(ctx, a, method, address, requestTimeout, request)
+			responses[index], callErrors[index] = callAddress(ctx, caller, method, address, requestTimeout, request)
 		})
 	}
 	calls.Wait()

@@ -78,7 +78,7 @@ func TestConcurrentInitsCreateOneCluster(t *testing.T) {
 func TestRepeatedInitAdoptsAnAcceptedMap(t *testing.T) {
 	runWithNodes(t, 3, 3, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
-		interrupted := &initializer{Agent: c.nodes[0].Agent, nodeCount: 3, shardCount: 4, chunkSize: defaultChunkSize}
+		interrupted := &initializer{localNode: c.nodes[0].localNode, nodeCount: 3, shardCount: 4, chunkSize: defaultChunkSize}
 		seeds, err := interrupted.inspectSeeds(t.Context())
 		require.NoError(t, err)
 		nodes, err := interrupted.collectNodes(seeds)

@@ -17,7 +17,7 @@ const (
 
 // CreateAccessKey records a key with the name, scope, rights and expiry of template. An empty ID or Secret is generated.
 // It returns once every live node knows the key, or with ErrConflict if the ID exists.
-func (a *Agent) CreateAccessKey(ctx context.Context, template cluster.AccessKey) (*cluster.AccessKey, error) {
+func (c *Client) CreateAccessKey(ctx context.Context, template cluster.AccessKey) (*cluster.AccessKey, error) {
 	template.ID = cmp.Or(template.ID, ("KV" + rand.Text())[:accessKeyIDLength])
 	template.Secret = cmp.Or(template.Secret, (rand.Text() + rand.Text())[:secretLength])
 	template.CreatedUnixMilli = time.Now().UnixMilli()
@@ -25,7 +25,7 @@ func (a *Agent) CreateAccessKey(ctx context.Context, template cluster.AccessKey)
 	if template.IsDeleteDenied || template.CanPublish || template.CanConfigure {
 		change.RequiredVersion = cluster.Version2
 	}
-	if err := a.executeAndConfirm(ctx, change); err != nil {
+	if err := c.executeAndConfirm(ctx, change); err != nil {
 		return nil, err
 	}
 	return &template, nil
@@ -33,12 +33,12 @@ func (a *Agent) CreateAccessKey(ctx context.Context, template cluster.AccessKey)
 
 // RevokeAccessKey deletes a key, or returns ErrNoSuchKey. It returns the sorted names of the nodes that did not
 // confirm, which accept the key until they receive the current map.
-func (a *Agent) RevokeAccessKey(ctx context.Context, id string) (unconfirmedNames []string, err error) {
-	if err := a.execute(ctx, &command{RevokeAccessKey: &id}); err != nil {
+func (c *Client) RevokeAccessKey(ctx context.Context, id string) (unconfirmedNames []string, err error) {
+	if err := c.execute(ctx, &command{RevokeAccessKey: &id}); err != nil {
 		return nil, err
 	}
-	m := a.GetMap()
-	for _, node := range a.confirmMap(ctx, m, listNodes(m, func(*cluster.Node) bool { return true })) {
+	m := c.GetMap()
+	for _, node := range c.confirmMap(ctx, m, listNodes(m, func(*cluster.Node) bool { return true })) {
 		unconfirmedNames = append(unconfirmedNames, m.Nodes[node].Name)
 	}
 	slices.Sort(unconfirmedNames)

@@ -9,12 +9,23 @@ import (
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/liveness"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
 )
 
-func (a *Agent) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, request *leaderRequest) (*leaderResponse, error) {
-	group := a.getControlGroup()
+// leader answers the clients and reconciles the map while this node leads the control group.
+type leader struct {
+	*localNode
+	detector *liveness.Detector
+
+	mu sync.Mutex
+	// probedNodes are the nodes whose liveness is being confirmed.
+	probedNodes map[cluster.NodeID]bool
+}
+
+func (l *leader) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, request *leaderRequest) (*leaderResponse, error) {
+	group := l.getControlGroup()
 	if group == nil {
 		return &leaderResponse{}, nil
 	}
@@ -26,19 +37,19 @@ func (a *Agent) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, reque
 	var err error
 	switch {
 	case request.ReportedNodes != nil:
-		a.confirmLiveness(ctx, group, request.ReportedNodes, false)
+		l.confirmLiveness(ctx, group, request.ReportedNodes, false)
 		return response, nil
 	case request.Command == nil:
 		_, err = group.ReadIndex(ctx)
 	case request.Command.CreateBucket != nil && history.getMap().Buckets[request.Command.CreateBucket.Name] == nil &&
-		a.services.HasSpace != nil && !a.services.HasSpace():
-		err = newRefusal(ErrNoSpace, "node %q has no space for another bucket", a.self.Name)
+		l.services.HasSpace != nil && !l.services.HasSpace():
+		err = newRefusal(ErrNoSpace, "node %q has no space for another bucket", l.self.Name)
 	case request.Command.Register != nil:
-		err = a.admitNode(ctx, group, *request.Command)
+		err = l.admitNode(ctx, group, *request.Command)
 	case request.Command.RemoveNode != nil:
 		// The detector may not have noticed yet that the node has stopped.
 		if node := history.getMap().FindNode(request.Command.RemoveNode.Name); node != nil && !node.IsDown {
-			a.confirmLiveness(ctx, group, []cluster.NodeID{node.ID}, false)
+			l.confirmLiveness(ctx, group, []cluster.NodeID{node.ID}, false)
 		}
 		fallthrough
 	default:
@@ -72,13 +83,13 @@ func propose(ctx context.Context, group *multiraft.Group, change command) error 
 
 // admitNode registers a node. A new one must answer at its address. It succeeds the holder of its name only at the
 // holder's own address, where its answer proves that the holder has stopped. Elsewhere it may be a mistaken duplicate.
-func (a *Agent) admitNode(ctx context.Context, group *multiraft.Group, change command) error {
+func (l *leader) admitNode(ctx context.Context, group *multiraft.Group, change command) error {
 	m, request := getMachineHistory(group).getMap(), *change.Register
 	joiner := &request.Node
 	if m.Nodes[joiner.ID] != nil || request.HasJoined {
 		return propose(ctx, group, change)
 	}
-	if !a.isAnsweringAtAddress(ctx, joiner) {
+	if !l.isAnsweringAtAddress(ctx, joiner) {
 		return newRefusal(ErrConflict, "node %q does not answer at its advertised address %s", joiner.Name, joiner.PeerAddress)
 	}
 	if holder := m.FindNode(joiner.Name); holder != nil {
@@ -92,44 +103,44 @@ func (a *Agent) admitNode(ctx context.Context, group *multiraft.Group, change co
 	return propose(ctx, group, change)
 }
 
-func (a *Agent) isAnsweringAtAddress(ctx context.Context, node *cluster.Node) bool {
-	found, err := callAddress(ctx, a, inspectMethod, node.PeerAddress, callTimeout, &peer.Empty{})
+func (l *leader) isAnsweringAtAddress(ctx context.Context, node *cluster.Node) bool {
+	found, err := callAddress(ctx, l.localNode, inspectMethod, node.PeerAddress, callTimeout, &peer.Empty{})
 	return err == nil && found.Node.ID == node.ID
 }
 
 // confirmLiveness probes nodes and logs those whose state changed. With isOverdue, one that is still down is lost.
-func (a *Agent) confirmLiveness(ctx context.Context, group *multiraft.Group, nodes []cluster.NodeID, isOverdue bool) {
+func (l *leader) confirmLiveness(ctx context.Context, group *multiraft.Group, nodes []cluster.NodeID, isOverdue bool) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for _, id := range nodes {
 		// One probe per node at a time keeps an older result from overwriting a newer one.
-		if !a.setProbed(id, true) {
+		if !l.setProbed(id, true) {
 			continue
 		}
 		probes.Go(func() {
-			defer a.setProbed(id, false)
-			cause := a.detector.Probe(ctx, id)
+			defer l.setProbed(id, false)
+			cause := l.detector.Probe(ctx, id)
 			change := livenessChange{Node: id, IsDown: cause != nil, IsLost: cause != nil && isOverdue}
 			node := getMachineHistory(group).getMap().Nodes[id]
 			if ctx.Err() != nil || node == nil || node.State == cluster.NodeGone || node.IsDown == change.IsDown && !change.IsLost {
 				return
 			}
 			if err := propose(ctx, group, command{SetLiveness: []livenessChange{change}}); err == nil {
-				a.config.Logger.Info("node liveness changed", "name", node.Name, "down", change.IsDown, "lost", change.IsLost, "cause", cause)
+				l.config.Logger.Info("node liveness changed", "name", node.Name, "down", change.IsDown, "lost", change.IsLost, "cause", cause)
 			}
 		})
 	}
 }
 
 // setProbed reports whether it changed the node's entry in probedNodes.
-func (a *Agent) setProbed(node cluster.NodeID, isProbed bool) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	wasProbed := a.probedNodes[node]
+func (l *leader) setProbed(node cluster.NodeID, isProbed bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wasProbed := l.probedNodes[node]
 	if isProbed {
-		a.probedNodes[node] = true
+		l.probedNodes[node] = true
 	} else {
-		delete(a.probedNodes, node)
+		delete(l.probedNodes, node)
 	}
 	return wasProbed != isProbed
 }

@@ -22,8 +22,8 @@ var (
 
 func (a *Agent) registerHandlers() {
 	endpoint := a.services.Endpoint
-	leaderMethod.Handle(endpoint, a.handleLeaderRequest)
-	fetchMethod.Handle(endpoint, a.handleFetch)
+	leaderMethod.Handle(endpoint, a.leader.handleLeaderRequest)
+	fetchMethod.Handle(endpoint, a.distributor.handleFetch)
 	confirmMethod.Handle(endpoint, a.handleConfirm)
 	offerMethod.Handle(endpoint, a.handleOffer)
 	inviteMethod.Handle(endpoint, a.handleInvitation)
@@ -117,20 +117,20 @@ type voteResponse struct {
 }
 
 func callNode[Request, Response any](
-	ctx context.Context, a *Agent, method peer.Method[Request, Response], node cluster.NodeID, timeout time.Duration, request *Request,
+	ctx context.Context, caller *localNode, method peer.Method[Request, Response], node cluster.NodeID, timeout time.Duration, request *Request,
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return method.Call(ctx, a.services.Endpoint, node, request)
+	return method.Call(ctx, caller.services.Endpoint, node, request)
 }
 
 func callAddress[Request, Response any](
-	ctx context.Context, a *Agent, method peer.Method[Request, Response], address string, timeout time.Duration, request *Request,
+	ctx context.Context, caller *localNode, method peer.Method[Request, Response], address string, timeout time.Duration, request *Request,
 ) (*Response, error) {
-	if address == a.self.PeerAddress {
-		return callNode(ctx, a, method, a.self.ID, timeout, request)
+	if address == caller.self.PeerAddress {
+		return callNode(ctx, caller, method, caller.self.ID, timeout, request)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return method.CallAddress(ctx, a.services.Endpoint, address, request)
+	return method.CallAddress(ctx, caller.services.Endpoint, address, request)
 }

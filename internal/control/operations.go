@@ -15,9 +15,9 @@ func getDefaultSettings() cluster.Settings {
 
 // UpdateSettings stores what modify makes of the newest settings, and returns the result once every live node
 // has it. modify runs again after a lost race; its error is returned as it is.
-func (a *Agent) UpdateSettings(ctx context.Context, modify func(*cluster.Settings) error) (cluster.Settings, error) {
+func (c *Client) UpdateSettings(ctx context.Context, modify func(*cluster.Settings) error) (cluster.Settings, error) {
 	var settings cluster.Settings
-	err := a.compareAndSwap(ctx, func(m *cluster.Map) (*command, error) {
+	err := c.compareAndSwap(ctx, func(m *cluster.Map) (*command, error) {
 		settings = m.Settings
 		if err := modify(&settings); err != nil {
 			return nil, err
@@ -28,8 +28,8 @@ func (a *Agent) UpdateSettings(ctx context.Context, modify func(*cluster.Setting
 }
 
 // PreviewDrain returns the moves that DrainNode would cause, or the error with which it would be refused.
-func (a *Agent) PreviewDrain(ctx context.Context, name string) ([]placement.Transfer, error) {
-	m, err := a.SyncMap(ctx)
+func (c *Client) PreviewDrain(ctx context.Context, name string) ([]placement.Transfer, error) {
+	m, err := c.SyncMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -45,48 +45,48 @@ func (a *Agent) PreviewDrain(ctx context.Context, name string) ([]placement.Tran
 
 // DrainNode starts to move all replicas off a node; placement.GetDrainProgress tells when it is safe to remove.
 // It returns ErrNoSuchNode, or ErrUnsafe if too few nodes or zones would remain.
-func (a *Agent) DrainNode(ctx context.Context, name string) error {
-	return a.execute(ctx, &command{SetDraining: &nodeFlag{Name: name, IsSet: true}})
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	return c.execute(ctx, &command{SetDraining: &nodeFlag{Name: name, IsSet: true}})
 }
 
 // CancelDrain makes a draining node active again and reverts its moves in progress.
-func (a *Agent) CancelDrain(ctx context.Context, name string) error {
-	return a.execute(ctx, &command{SetDraining: &nodeFlag{Name: name}})
+func (c *Client) CancelDrain(ctx context.Context, name string) error {
+	return c.execute(ctx, &command{SetDraining: &nodeFlag{Name: name}})
 }
 
 // SetMaintenance sets whether a node may stay down beyond Settings.ReplaceAfter without losing its replicas.
-func (a *Agent) SetMaintenance(ctx context.Context, name string, isInMaintenance bool) error {
-	return a.execute(ctx, &command{SetMaintenance: &nodeFlag{Name: name, IsSet: isInMaintenance}})
+func (c *Client) SetMaintenance(ctx context.Context, name string, isInMaintenance bool) error {
+	return c.execute(ctx, &command{SetMaintenance: &nodeFlag{Name: name, IsSet: isInMaintenance}})
 }
 
 // RemoveNode marks a node as gone permanently. Unless isForced, it returns ErrUnsafe for a node that is up and
 // hosts replicas, or without which a group would lack a majority.
-func (a *Agent) RemoveNode(ctx context.Context, name string, isForced bool) error {
-	return a.execute(ctx, &command{RemoveNode: &nodeRemoval{Name: name, IsForced: isForced}})
+func (c *Client) RemoveNode(ctx context.Context, name string, isForced bool) error {
+	return c.execute(ctx, &command{RemoveNode: &nodeRemoval{Name: name, IsForced: isForced}})
 }
 
 // ReportSettled records that the membership of group matches the placement with the given version and that no
 // other node hosts a member. A report for another version is ignored.
-func (a *Agent) ReportSettled(ctx context.Context, group cluster.GroupID, placementVersion uint64) error {
-	return a.execute(ctx, &command{Settle: &settlement{Group: group, Version: placementVersion}})
+func (c *Client) ReportSettled(ctx context.Context, group cluster.GroupID, placementVersion uint64) error {
+	return c.execute(ctx, &command{Settle: &settlement{Group: group, Version: placementVersion}})
 }
 
 // ResetPlacement records that voters are the only members of group after recovery from a lost majority.
 // The reconciler then adds voters up to the normal count. For the control group, call it right after the forced
 // membership change: it also makes the recovered map supersede the newer maps that other nodes may hold.
-func (a *Agent) ResetPlacement(ctx context.Context, group cluster.GroupID, voters []cluster.NodeID) error {
-	reset := &placementReset{Group: group, Voters: voters, KnownMapVersion: getVersion(a.GetMap())}
-	return a.executeAndConfirm(ctx, &command{ResetPlacement: reset})
+func (c *Client) ResetPlacement(ctx context.Context, group cluster.GroupID, voters []cluster.NodeID) error {
+	reset := &placementReset{Group: group, Voters: voters, KnownMapVersion: getVersion(c.GetMap())}
+	return c.executeAndConfirm(ctx, &command{ResetPlacement: reset})
 }
 
 // Export returns the newest map, with buckets, keys and their secrets, settings and placement, for Import.
 // While the control group is unavailable, GetMap gives this node's copy instead.
-func (a *Agent) Export(ctx context.Context) (*cluster.Map, error) { return a.SyncMap(ctx) }
+func (c *Client) Export(ctx context.Context) (*cluster.Map, error) { return c.SyncMap(ctx) }
 
 // Import restores the settings of an exported map and adds the buckets and keys that the cluster lacks.
 // Buckets keep their IDs, and so their objects. Where recovery rolled the placement of a shard back behind an
 // export of the same cluster, the exported voters become its targets again if all of them are active.
-func (a *Agent) Import(ctx context.Context, exported *cluster.Map) error {
+func (c *Client) Import(ctx context.Context, exported *cluster.Map) error {
 	// A replica of an earlier release would drop the newer fields, such as a key's limits.
-	return a.executeAndConfirm(ctx, &command{Import: exported, RequiredVersion: exported.ClusterVersion})
+	return c.executeAndConfirm(ctx, &command{Import: exported, RequiredVersion: exported.ClusterVersion})
 }

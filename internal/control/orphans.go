@@ -12,9 +12,9 @@ type orphanDeletionChange struct {
 }
 
 // SetOrphanDeletion sets Placement.IsOrphanDeletionSuspended of shard.
-func (a *Agent) SetOrphanDeletion(ctx context.Context, shard cluster.GroupID, isSuspended bool) error {
+func (c *Client) SetOrphanDeletion(ctx context.Context, shard cluster.GroupID, isSuspended bool) error {
 	change := &orphanDeletionChange{Shard: shard, IsSuspended: isSuspended}
-	return a.execute(ctx, &command{RequiredVersion: cluster.Version2, SetOrphanDeletion: change})
+	return c.execute(ctx, &command{RequiredVersion: cluster.Version2, SetOrphanDeletion: change})
 }
 
 func (u *update) setOrphanDeletion(change *orphanDeletionChange) *refusal {

@@ -35,7 +35,7 @@ const (
 
 // reconciler is the state of one term of control leadership. Its timeouts restart with each term.
 type reconciler struct {
-	*Agent
+	*leader
 	group       *multiraft.Group
 	downTimes   map[cluster.NodeID]time.Time
 	rebuildTime time.Time
@@ -44,30 +44,30 @@ type reconciler struct {
 	idleOptions placement.Options
 }
 
-func (a *Agent) runReconciler() {
-	var leader *reconciler
-	for async.Sleep(a.ctx, reconcilePause) {
+func (l *leader) runReconciler() {
+	var current *reconciler
+	for async.Sleep(l.ctx, reconcilePause) {
 		// Until there is a replica, it is a change of the node's map that announces one.
-		_, mapChanged := a.WatchMap()
+		_, mapChanged := l.WatchMap()
 		var statusChanged <-chan struct{}
-		if group := a.getControlGroup(); group != nil {
+		if group := l.getControlGroup(); group != nil {
 			status := group.GetStatus()
 			statusChanged = status.Changed
 			if !status.IsLeader {
-				leader = nil
+				current = nil
 			} else {
-				if leader == nil || leader.group != group {
-					leader = &reconciler{Agent: a, group: group}
+				if current == nil || current.group != group {
+					current = &reconciler{leader: l, group: group}
 				}
 				var m *cluster.Map
 				m, mapChanged = getMachineHistory(group).watch()
-				if err := leader.reconcile(a.ctx, m); err != nil && a.ctx.Err() == nil {
-					a.config.Logger.Warn("reconcile the cluster map", "error", err)
+				if err := current.reconcile(l.ctx, m); err != nil && l.ctx.Err() == nil {
+					l.config.Logger.Warn("reconcile the cluster map", "error", err)
 				}
 			}
 		}
 		select {
-		case <-a.ctx.Done():
+		case <-l.ctx.Done():
 		case <-mapChanged:
 		case <-statusChanged:
 		case <-time.After(reconcileInterval):

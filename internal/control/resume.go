@@ -15,30 +15,30 @@ const (
 )
 
 // resumeBucketOperations, on the control leader, resumes the operations that stay pending between two rounds.
-func (a *Agent) resumeBucketOperations() {
+func (l *leader) resumeBucketOperations() {
 	var pendingRevisions map[cluster.BucketID]uint64
-	for async.Sleep(a.ctx, resumeAfter) {
+	for async.Sleep(l.ctx, resumeAfter) {
 		previousRevisions := pendingRevisions
 		pendingRevisions = map[cluster.BucketID]uint64{}
-		if group := a.getControlGroup(); group == nil || !group.GetStatus().IsLeader {
+		if group := l.getControlGroup(); group == nil || !group.GetStatus().IsLeader {
 			continue
 		}
-		for _, bucket := range a.GetMap().Buckets {
+		for _, bucket := range l.GetMap().Buckets {
 			if !hasPendingOperation(bucket) {
 				continue
 			}
 			pendingRevisions[bucket.ID] = bucket.Revision
 			if previousRevisions[bucket.ID] == bucket.Revision {
-				a.resumeBucketOperation(bucket)
+				l.resumeBucketOperation(bucket)
 			}
 		}
 	}
 }
 
-func (a *Agent) resumeBucketOperation(bucket *cluster.Bucket) {
-	ctx, cancel := context.WithTimeout(a.ctx, resumeTimeout)
+func (l *leader) resumeBucketOperation(bucket *cluster.Bucket) {
+	ctx, cancel := context.WithTimeout(l.ctx, resumeTimeout)
 	defer cancel()
-	if err := a.services.ResumeBucketOperation(ctx, bucket); err != nil && a.ctx.Err() == nil {
-		a.config.Logger.Warn("resume a bucket operation", "bucket", bucket.Name, "error", err)
+	if err := l.services.ResumeBucketOperation(ctx, bucket); err != nil && l.ctx.Err() == nil {
+		l.config.Logger.Warn("resume a bucket operation", "bucket", bucket.Name, "error", err)
 	}
 }

@@ -1,0 +1,159 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
+)
+
+// localNode is what the parts of an Agent share: the node's identity, its lifetime and its persisted copy of the map.
+type localNode struct {
+	config   Config
+	services Services
+	self     cluster.Node
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	failure chan error
+
+	// history holds the persisted map. The holder of storeLock is its writer, and that of the init vote.
+	history   *history
+	storeLock chan struct{}
+}
+
+func newLocalNode(config Config) (*localNode, error) {
+	n := &localNode{
+		config: config,
+		self: cluster.Node{
+			ID: config.Node, Name: config.Name, Zone: config.Zone,
+			IsGatewayOnly: config.IsGatewayOnly, SupportedVersion: cluster.SupportedVersion,
+		},
+		failure:   make(chan error, 1),
+		history:   newHistory(),
+		storeLock: make(chan struct{}, 1),
+	}
+	m, err := readMap(config.Metadata, makeLocalMapPrefix())
+	if err != nil {
+		return nil, fmt.Errorf("load the cluster map: %w", err)
+	}
+	if m != nil {
+		if refused := checkAdmission(m, &n.self, true); refused != nil {
+			return nil, refused
+		}
+		n.history.publish(m, nil)
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	return n, nil
+}
+
+// Failure delivers the error after which the node must stop. With ErrNodeReplaced it quarantines its metadata
+// and restarts empty. ErrNodeRemoved, ErrDuplicateName, ErrReleaseTooOld and others need the operator.
+func (n *localNode) Failure() <-chan error { return n.failure }
+
+// GetMap implements cluster.MapSource.
+func (n *localNode) GetMap() *cluster.Map { return n.history.getMap() }
+
+// WatchMap implements cluster.MapSource.
+func (n *localNode) WatchMap() (*cluster.Map, <-chan struct{}) { return n.history.watch() }
+
+func (n *localNode) fail(err error) { async.TrySend(n.failure, err) }
+
+// runWithStore calls action as the only user of the agent's rows, unless the agent is closed.
+func (n *localNode) runWithStore(ctx context.Context, action func() error) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.ctx.Done():
+		return fmt.Errorf("%w: the node is stopping", ErrUnavailable)
+	case n.storeLock <- struct{}{}:
+	}
+	defer func() { <-n.storeLock }()
+	return action()
+}
+
+// install persists and publishes change, unless it is nil or the node's map is already as new.
+func (n *localNode) install(ctx context.Context, change *delta) error {
+	if change == nil {
+		return nil
+	}
+	return n.runWithStore(ctx, func() error {
+		current := n.GetMap()
+		if current != nil && current.ClusterID != change.Header.ClusterID {
+			return newRefusal(ErrAlreadyInitialized, "node %q belongs to cluster %x", n.self.Name, uint64(current.ClusterID))
+		}
+		if change.Header.Version <= getVersion(current) {
+			return nil
+		}
+		if change.BaseVersion > getVersion(current) {
+			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current))
+		}
+		next := change.applyTo(current)
+		if current == nil && next.Nodes[n.self.ID] == nil {
+			return newRefusal(ErrNoSuchNode, "map version %d does not name node %s", next.Version, n.self.ID)
+		}
+		if refused := checkAdmission(next, &n.self, true); refused != nil {
+			n.fail(refused)
+			return refused
+		}
+		if err := n.persist(change); err != nil {
+			n.fail(err)
+			return err
+		}
+		n.history.publish(next, change)
+		return nil
+	})
+}
+
+func (n *localNode) installOrLog(change *delta) {
+	if err := n.install(n.ctx, change); err != nil && n.ctx.Err() == nil {
+		n.config.Logger.Warn("install the cluster map", "error", err)
+	}
+}
+
+func (n *localNode) persist(change *delta) error {
+	batch := n.config.Metadata.NewBatch()
+	defer batch.Close()
+	err := writeDelta(batch, makeLocalMapPrefix(), change)
+	if err == nil {
+		err = metastore.RaiseFormat(n.config.Metadata, batch, change.Header.ClusterVersion)
+	}
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
+	if err != nil {
+		return fmt.Errorf("persist map version %d: %w", change.Header.Version, err)
+	}
+	return nil
+}
+
+// getControlGroup returns this node's replica of the control group, or nil.
+func (n *localNode) getControlGroup() *multiraft.Group {
+	if n.services.Host == nil {
+		return nil
+	}
+	return n.services.Host.GetGroup(cluster.ControlGroup)
+}
+
+func getMachineHistory(group *multiraft.Group) *history {
+	return group.GetStateMachine().(*machine).history
+}
+
+func (n *localNode) waitForVersion(ctx context.Context, version uint64) error {
+	for {
+		m, changed := n.WatchMap()
+		if getVersion(m) >= version {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-changed:
+		}
+	}
+}
