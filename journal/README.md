@@ -37,3 +37,4 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [metadata-scrub](metadata-scrub.md) | finding rot and divergence in metadata |
 | | [upgrades](upgrades.md) | how a cluster version starts |
 | | [full-volumes](full-volumes.md), [restarts](restarts.md) | the ballast and who refuses; changed addresses, the lock and nginx |
+| | [usage-and-console](usage-and-console.md) | counting per bucket, logout, and what the status hid |

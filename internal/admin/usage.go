@@ -54,13 +54,13 @@ func (s *Server) readUsage(shards []cluster.GroupID) (*usageTotals, error) {
 	return totals, nil
 }
 
-// collectUsage reads each shard once, on its most advanced replica. Each node answers with one sum per bucket.
+// collectUsage reads each shard once, on one replica. Each node answers with one sum per bucket.
 func (s *Server) collectUsage(ctx context.Context, o *health.Observation) (totals usageTotals, isPartial bool) {
 	shardsByNode := map[cluster.NodeID][]cluster.GroupID{}
 	for _, group := range o.ListGroups()[1:] {
-		newest := group.GetNewestReport()
-		if isPartial = isPartial || !newest.IsCurrent; newest.ID != 0 {
-			shardsByNode[newest.ID.Node()] = append(shardsByNode[newest.ID.Node()], group.ID)
+		source := group.ChooseReadSource()
+		if isPartial = isPartial || !source.IsCurrent; source.ID != 0 {
+			shardsByNode[source.ID.Node()] = append(shardsByNode[source.ID.Node()], group.ID)
 		}
 	}
 	answers, _ := callNodes(ctx, s, o.Map, slices.Collect(maps.Keys(shardsByNode)),

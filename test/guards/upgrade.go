@@ -13,5 +13,9 @@ func listUpgradeGuards() []guard {
 		{"I11", "a member of an earlier release cannot connect",
 			"internal/transport/handshake.go", "supported < clusterMap.ClusterVersion", "false",
 			namePackageTest("transport", "TestMemberOfAnEarlierReleaseIsIncompatibleOnceTheVersionRises")},
+		{"I11", "a shard of version 1 writes no usage row",
+			"internal/shard/usage.go", "t.state.Version >= cluster.Version2 && ", "", namePackageTest("shard", "TestEntriesOfVersion1GiveTheRowsOfTheirRelease")},
+		{"I11", "an upgraded shard counts a write before its cursor, and none after it",
+			"internal/shard/usage.go", "<= t.state.UsageCursor", "> t.state.UsageCursor", namePackageTest("shard", "TestUsageOfAnUpgradedShardBecomesExactUnderWrites")},
 	}
 }

@@ -56,3 +56,13 @@ func (g *Group) addMoveProgress(summary *adminapi.MoveSummary) {
 		}
 	}
 }
+
+// ChooseReadSource returns the report of a current replica that no move is about to remove, or else GetNewestReport.
+func (g *Group) ChooseReadSource() *replica.Report {
+	for _, node := range g.Placement.Nodes {
+		if report := g.GetReport(g.Membership.FindMember(node)); report != nil && report.IsCurrent {
+			return report
+		}
+	}
+	return g.GetNewestReport()
+}

@@ -98,6 +98,9 @@ func TestMoveIsReportedFromItsPlanToItsEnd(t *testing.T) {
 	require.Equal(t, adminapi.MoveSummary{RunningCount: 1, TotalBytes: 1000, RemainingBytes: 300}, status.Moves)
 	require.Zero(t, status.Nodes[3].MissingBodies)
 	require.EqualValues(t, 3, status.Nodes[3].IncomingBodies)
+
+	f.modify(func(r *replica.Report) { r.AppliedIndex = 99 }, 3)
+	require.EqualValues(t, 1, f.GetGroup(0).ChooseReadSource().ID.Node())
 }
 
 func TestMovesToAnAddedNodeAreAwaitedBeforeTheyStart(t *testing.T) {
