@@ -187,7 +187,7 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 				health.GetNodeName(k.clusterMap, nodes[index]))
 		}
 		if index := slices.Index(states, adminapi.CopyUnreadable); index >= 0 {
-			return nil, newError(http.StatusConflict, "%[1]s may have a copy that it cannot read; make its disk readable (see `kavrel disk list %[1]s`), "+
+			return nil, newError(http.StatusConflict, "%[1]s may have a copy that it cannot read; make its disk readable (see `kavrel status`), "+
 				"or give that disk up by mounting an empty one or dropping its --body-dir", health.GetNodeName(k.clusterMap, nodes[index]))
 		}
 		result, err := k.runQuery(ctx, &object.Query{ChunkOwner: &missing.ID})

@@ -157,7 +157,7 @@ func (w *worker) fetchBatch(ctx context.Context, chunks []shard.ChunkRow) (outco
 			outcome.unavailable = append(outcome.unavailable, row)
 		}
 	}
-	outcome.isFutile = !hasAnswer && !errors.Is(outcome.err, transport.ErrOverloaded)
+	outcome.isFutile = !hasAnswer && outcome.hasSilentSource && !errors.Is(outcome.err, transport.ErrOverloaded)
 	if outcome.err == nil && len(outcome.unavailable) > 0 {
 		outcome.err = errors.New("no node can supply a good copy")
 	}

@@ -18,8 +18,8 @@ func listDiskGuards() []guard {
 			"internal/repair/fetch.go", "!chunkstore.IsAbsentOrCorrupt(err)", "false", nameScenario(unreadableCopy + "read_errors")},
 		{"P1", "a write-off is refused while a copy is unreadable",
 			"internal/admin/objects.go", "slices.Index(states, adminapi.CopyUnreadable)", "-1", nameScenario(unreadableCopy + "bad_sectors")},
-		{"P2", "an abandoned call keeps its descriptor open",
-			"internal/chunkstore/devicefile.go", "file: f, ", "",
+		{"P2", "an abandoned call keeps its buffers out of the pool",
+			"internal/chunkstore/devicefile.go", ", buffers: buffers", "",
 			namePackageTest("chunkstore", "TestAbandonedReadKeepsItsBufferAndItsFile")},
 	}
 }
