@@ -41,3 +41,31 @@ Dropping the unknown writes that no read observed is unsound here: one may be th
 Instead the recorder bounds the problem: at most eight open mutations per key, and a new directory of hot keys after
 three unknown outcomes on one key or 1,000 operations. Calls and returns are ordered by a counter, since under a
 simulated clock equal timestamps would make sequential operations look concurrent and hide stale reads.
+
+## Latency of the shards that rebuild
+
+One of 90 nodes hosts 24 of 720 shards, so a p99 over all keys describes only the slowest third of the affected requests,
+and a p50 none of them. The generator now locates each key with the map from `cluster export`, which the released server
+also gives. Asking `object locate` per key would have added load to the measurement.
+
+A status request reaches every node, so only one generator sends one per second; the others ask every 10 s, to learn when
+to stop. `wait-healed` starts only after a status has shown the fault, because with clocks that differ by tens of
+milliseconds it could otherwise succeed before the wipe. The refill counts only the seconds with moving replicas, since
+the 30 idle seconds before it would dilute the ratio.
+
+The assumption that the affected shards are always the slower ones was wrong. With twelve nodes on three two-core virtual
+machines, f128536 had a PUT p99 ratio of 5.8 on them and of 8.7 over all shards (one run, 104 and 389 PUTs). Both are printed.
+
+## Slow clients
+
+A client that only sleeps between reads can look fast to the server, whose kernel sizes its send buffer in segments, of
+64 KiB on a loopback interface. Throttled connections therefore set a segment size of 1,460 bytes and 32 KiB buffers.
+The variant without those options was not measured. The generator's own buffers shrink to 32 KiB too: 5,000 uploaders took
+0.43 GB, though f128536 refused most of them. With 40 clients, the achieved rates were 0.99 and 1.01 of the offered ones.
+
+Video streams start at random offsets, because streams that start together at offset 0 share their cached chunks. Disk
+reads come from the server's counter of the client class; the kernel's counter includes repair and is zero on tmpfs.
+
+The first run of `media` on f128536, on tmpfs beside other work, reproduced the known costs: 3.2 disk bytes per video byte
+at 5,000 clients, 61 per byte of a 64 KiB range, a first byte 6.7 times later for 4 MB than for 64 KiB, and 43 and 10.6
+CPU-ms per PUT and GET of 4 MB.
