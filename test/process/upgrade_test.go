@@ -109,8 +109,18 @@ func TestReleasedClusterUpgradesAndReturnsUnderLoad(t *testing.T) {
 		if err := stored.checkContinuedUse(nodes[0]); err != nil {
 			return err
 		}
-		require.ErrorContains(t, restartWithBinary(ctx, bed, nodes[3], released), metastore.ErrNewerFormat.Error())
-		nodes[3].Kill()
+		requireRefusedStart(t, nodes[3], released)
 		return restartWithBinary(ctx, bed, nodes[3], binaryPath)
 	}))
+}
+
+// requireRefusedStart runs the server as a command, because the testbed takes the exit of a started node for a crash.
+func requireRefusedStart(t *testing.T, node *localcluster.Node, binary string) {
+	require.NoError(t, node.Stop())
+	node.Binary = binary
+	ctx, cancel := context.WithTimeout(t.Context(), healTimeout)
+	defer cancel()
+	_, err := node.RunAdminCommand(ctx, "server", "--name", node.Name, "--data-dir", node.DataDirectory, "--runtime-dir", node.RuntimeDirectory,
+		"--s3-addr", node.S3Address, "--peer-addr", node.PeerAddress, "--join", node.PeerAddress)
+	require.ErrorContains(t, err, metastore.ErrNewerFormat.Error())
 }
