@@ -120,6 +120,9 @@ func uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkUploadBeforeBody(part.UploadID); err != nil {
+		return err
+	}
 	if _, err := r.runUpload(&object.Command{PutPart: part}, body); err != nil {
 		return err
 	}

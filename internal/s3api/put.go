@@ -19,6 +19,9 @@ func putObject(r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.checkConditionsBeforeBody(&put.Conditions); err != nil {
+		return err
+	}
 	if _, err := r.storeObject(put, body); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ func listGuards() []guard {
 		listStartupGuards(),
 		listTimeGuards(),
 		listUpgradeGuards(),
+		listUploadGuards(),
 		listWriteGuards(),
 		listSpaceGuards(),
 	)
