@@ -16,6 +16,9 @@ const (
 	MaxSize = 64 << 20
 	// classBits selects 2^classBits size classes per doubling, which wastes at most 25%.
 	classBits = 2
+	// Classes from minLargeSize on have extraLargeBytes more, so that a full chunk and its block table waste no class.
+	minLargeSize    = 1 << 20
+	extraLargeBytes = 16 << 10
 )
 
 var pools [64]sync.Pool
@@ -26,6 +29,7 @@ type Buffer struct {
 	memory         []byte
 	size           int
 	class          int
+	isCiphertext   bool
 	referenceCount atomic.Int32
 }
 
@@ -34,10 +38,16 @@ func AlignUp(size int) int { return (size + Alignment - 1) &^ (Alignment - 1) }
 
 // getClass returns the pool index and the capacity for size.
 func getClass(size int) (class, capacity int) {
+	if size > minLargeSize {
+		size -= extraLargeBytes
+	}
 	lastBlock := max(size-1, 0) / Alignment
 	shift := max(bits.Len(uint(lastBlock))-classBits-1, 0)
 	mantissa := lastBlock >> shift
-	return shift<<classBits + mantissa, (mantissa + 1) << shift * Alignment
+	if capacity = (mantissa + 1) << shift * Alignment; capacity >= minLargeSize {
+		capacity += extraLargeBytes
+	}
+	return shift<<classBits + mantissa, capacity
 }
 
 // Get returns a buffer of size bytes with undefined contents and one reference.
@@ -50,7 +60,7 @@ func Get(size int) *Buffer {
 	if !isPooled {
 		b = &Buffer{memory: allocateAligned(capacity), class: class}
 	}
-	b.size = size
+	b.size, b.isCiphertext = size, false
 	b.referenceCount.Store(1)
 	b.Truncate(size)
 	return b
@@ -90,6 +100,16 @@ func (b *Buffer) Truncate(size int) {
 	b.size = len(b.Bytes()[:size])
 	clear(b.memory[size:AlignUp(size)])
 }
+
+// MarkCiphertext declares that the contents are encrypted and that every receiver verifies them, so that a peer
+// connection may carry them as they are. The caller holds the only reference.
+func (b *Buffer) MarkCiphertext() { b.isCiphertext = true }
+
+// MarkPlaintext reverts MarkCiphertext.
+func (b *Buffer) MarkPlaintext() { b.isCiphertext = false }
+
+// IsCiphertext reports whether MarkCiphertext is in effect.
+func (b *Buffer) IsCiphertext() bool { return b.isCiphertext }
 
 // Retain adds a reference and returns b.
 func (b *Buffer) Retain() *Buffer {

@@ -12,8 +12,7 @@ import (
 //	ciphertext, zero padding to a multiple of 1 KiB, block table
 //
 // The ciphertext has the size and the offsets of the content. The block table holds the chaining value of each
-// subtree of the padded ciphertext, and then the tag of each block but the last. A body of one block is only its
-// ciphertext.
+// subtree of the padded ciphertext, and then the tag of each block. A body of one block is only its ciphertext.
 const (
 	// BlockSize is the size of each block of a sealed body but the last.
 	BlockSize = 64 << 10
@@ -29,7 +28,7 @@ func GetSealedSize(contentSize int) int {
 	if contentSize <= BlockSize {
 		return contentSize
 	}
-	return getTableOffset(contentSize) + countSubtrees(contentSize)*chainingValueSize + (contentSize-1)/BlockSize*tagSize
+	return getTableOffset(contentSize) + countSubtrees(contentSize)*chainingValueSize + (contentSize+BlockSize-1)/BlockSize*tagSize
 }
 
 // getTableOffset returns the size of the padded ciphertext of contentSize bytes.
@@ -64,10 +63,9 @@ func compressBlock(block []byte, offset int) iter.Seq[guts.Node] {
 	}
 }
 
-// computeHashFromTable returns the hash of the body that has table at tableOffset, if the chaining values in table
-// are those of the bytes before it.
-func computeHashFromTable(table []byte, tableOffset int) Hash {
-	unreadValues := table
+// computeHashFromValues returns the hash of a body whose bytes before tableOffset have the chaining values that
+// unreadValues starts with, and whose remaining bytes are table.
+func computeHashFromValues(unreadValues []byte, tableOffset int, table []byte) Hash {
 	var compressParent func(offset, size int) guts.Node
 	getValue := func(offset, size int) chainingValue {
 		switch {

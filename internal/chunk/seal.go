@@ -24,8 +24,10 @@ type Seal struct {
 	_           struct{} `cbor:",toarray"`
 	ContentSize uint32
 	Key         Key
-	// LastTag is the tag of the last block. With it here, a body of one block has the size of its content.
-	LastTag [tagSize]byte
+	// FirstTag and FirstChainingValue let the first block be opened without the block table. The chaining value
+	// is zero if there is no other block, because the hash is then that of the block.
+	FirstTag           [tagSize]byte
+	FirstChainingValue [chainingValueSize]byte `codec:"optional"`
 }
 
 // scratchBlock holds a block followed by its tag, which is the form that cipher.AEAD uses.
@@ -86,9 +88,8 @@ func (s *Sealer) SealBlocks(output, content []byte) {
 			for root := range compressBlock(ciphertext, offset) {
 				s.chainingValues = appendChainingValue(s.chainingValues, root)
 			}
-			s.tags = append(s.tags, s.seal.LastTag[:]...)
 		}
-		s.seal.LastTag = [tagSize]byte(sealed[len(block):])
+		s.tags = append(s.tags, sealed[len(block):]...)
 		s.seal.ContentSize += uint32(len(block))
 		output = output[copy(output[:len(block)], ciphertext):]
 	}
@@ -99,13 +100,15 @@ func (s *Sealer) SealBlocks(output, content []byte) {
 func (s *Sealer) Finish(id ID) (reference Reference, trailer []byte) {
 	contentSize := int(s.seal.ContentSize)
 	reference = Reference{ID: id, Size: uint32(GetSealedSize(contentSize)), Seal: s.seal}
+	reference.Seal.FirstTag = [tagSize]byte(s.tags)
 	if contentSize <= BlockSize {
 		reference.Hash = finishHash(s.firstBlockRoot)
 		return reference, nil
 	}
 	paddingSize := getTableOffset(contentSize) - contentSize
 	trailer = slices.Concat(make([]byte, paddingSize), s.chainingValues, s.tags)
-	reference.Hash = computeHashFromTable(trailer[paddingSize:], contentSize+paddingSize)
+	reference.Seal.FirstChainingValue = [chainingValueSize]byte(s.chainingValues)
+	reference.Hash = computeHashFromValues(s.chainingValues, contentSize+paddingSize, trailer[paddingSize:])
 	return reference, trailer
 }
 

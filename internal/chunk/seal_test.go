@@ -79,7 +79,7 @@ func TestOpenerRefusesAnotherHashKeyOrOffset(t *testing.T) {
 	reference, _, body := sealRandomContent(3 * chunk.BlockSize)
 	opener, err := chunk.NewOpener(reference, body[reference.GetTableOffset():])
 	require.NoError(t, err)
-	require.ErrorContains(t, opener.OpenBlocks(body[:chunk.BlockSize], chunk.BlockSize), "does not match the block table")
+	require.ErrorContains(t, opener.OpenBlocks(body[:chunk.BlockSize], chunk.BlockSize), "does not match the hash")
 	require.ErrorIs(t, opener.OpenBlocks(body[:chunk.BlockSize], 3*chunk.BlockSize), chunk.ErrCorrupt)
 	require.ErrorIs(t, opener.OpenBlocks(body[:1024], 0), chunk.ErrCorrupt)
 }
@@ -144,5 +144,19 @@ func BenchmarkSealAndOpen(b *testing.B) {
 				require.NoError(b, reference.OpenBody(output))
 			}
 		})
+	}
+}
+
+func TestFormat1BodyYieldsAnOpenerOnlyIfItIsIntact(t *testing.T) {
+	for _, size := range []int{1, chunk.BlockSize, chunk.BlockSize + 1, 3 * chunk.BlockSize, 1_000_000} {
+		_, body, _ := sealRandomContent(size)
+		reference := chunk.NewReference(chunk.ID{}, body)
+		opener, err := chunk.NewOpenerFromBody(reference, body)
+		require.NoError(t, err)
+		require.NoError(t, opener.OpenBlocks(body, 0))
+		body[size-1]++
+		require.ErrorIs(t, opener.OpenBlocks(body, 0), chunk.ErrCorrupt)
+		_, err = chunk.NewOpenerFromBody(reference, body)
+		require.ErrorIs(t, err, chunk.ErrCorrupt)
 	}
 }

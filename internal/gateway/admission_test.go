@@ -180,7 +180,8 @@ func TestStalledDownloadsStarveNoOtherRequestAndResume(t *testing.T) {
 			}))
 		})
 		c.requireObject(fmt.Sprint(objectCount), data)
-		require.Positive(t, getCounterValue(t, c.gateway.reads.memory.evictions))
+		freeBytes := c.gateway.windowMemory.getCapacity() - c.gateway.windowMemory.usedBytes.Load()
+		require.True(t, freeBytes >= 0 && freeBytes < chunk.BlockSize, "%d bytes of window memory are free", freeBytes)
 		require.NoError(t, errors.Join(resume()...))
 	})
 }
@@ -192,10 +193,10 @@ func TestCacheIsBoundedAndNeverReturnsAReusedBuffer(t *testing.T) {
 		zipf := rand.NewZipf(rand.New(rand.NewPCG(uint64(index), 0)), 1.01, 1, 1000)
 		for range 20_000 {
 			id := chunk.NewID(0, zipf.Uint64(), 0)
-			body := cache.getBody(id)
+			body, _ := cache.getPiece(contentPosition{id: id})
 			if body == nil {
 				body = buffer.Copy(id[:])
-				cache.addBody(id, body)
+				cache.addPiece(contentPosition{id: id}, body)
 			}
 			if !bytes.Equal(body.Bytes(), id[:]) {
 				return fmt.Errorf("chunk %s has body %x", id, body.Bytes())
@@ -206,5 +207,5 @@ func TestCacheIsBoundedAndNeverReturnsAReusedBuffer(t *testing.T) {
 	})...))
 	cache.entries.CleanUp()
 	require.LessOrEqual(t, cache.entries.WeightedSize(), uint64(capacityBytes))
-	require.True(t, cache.hasBody(chunk.NewID(0, 0, 0)))
+	require.True(t, cache.hasBlock(contentPosition{id: chunk.NewID(0, 0, 0)}))
 }

@@ -9,19 +9,37 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 )
 
-// cacheEntryOverhead approximates the bytes of bookkeeping per cached chunk.
-const cacheEntryOverhead = 256
+const (
+	// cacheEntryOverhead and openerOverhead approximate the bytes of bookkeeping per piece and per opener.
+	cacheEntryOverhead = 256
+	openerOverhead     = 1536
+	// openerShareDivisor gives the openers their part of the capacity.
+	openerShareDivisor = 32
+)
 
-// chunkCache holds verified bodies. Bodies are immutable, so it needs no invalidation.
-// Admission is W-TinyLFU, and a hit takes no global lock.
+// chunkCache holds verified content, and the openers of chunks that were read in part. Bodies are immutable, so it
+// needs no invalidation. Admission is W-TinyLFU, and a hit takes no global lock.
 type chunkCache struct {
-	entries *otter.Cache[chunk.ID, *cacheEntry]
+	// entries is keyed by the start of a piece. No piece crosses a multiple of chunk.MaxPieceSize.
+	entries *otter.Cache[contentPosition, *cacheEntry]
+	openers *otter.Cache[chunk.ID, *chunk.Opener]
+}
+
+// contentPosition is the start of a block.
+type contentPosition struct {
+	id     chunk.ID
+	offset int32
+}
+
+func getStartPosition(window *chunk.Window) contentPosition {
+	return contentPosition{window.Reference.ID, int32(window.Start)}
 }
 
 // cacheEntry guards one buffer reference. A reader can find an entry that is being evicted, and pooled buffers
 // are reused, so the buffer's own count cannot tell the reader that it is too late. Entries are never reused.
 type cacheEntry struct {
 	body     *buffer.Buffer
+	size     int32
 	weight   uint32
 	pinCount atomic.Int32
 }
@@ -45,36 +63,84 @@ func (e *cacheEntry) unpin() {
 }
 
 func newChunkCache(capacityBytes int64) *chunkCache {
-	return &chunkCache{entries: otter.Must(&otter.Options[chunk.ID, *cacheEntry]{
-		MaximumWeight:    uint64(capacityBytes),
-		Weigher:          func(_ chunk.ID, entry *cacheEntry) uint32 { return entry.weight },
-		OnAtomicDeletion: func(event otter.DeletionEvent[chunk.ID, *cacheEntry]) { event.Value.unpin() },
-		// Maintenance runs on the calling goroutine, which keeps the size bound tight and leaves nothing to stop.
-		Executor: func(task func()) { task() },
-	})}
+	// Maintenance runs on the calling goroutine, which keeps the size bound tight and leaves nothing to stop.
+	runInline := func(task func()) { task() }
+	c := &chunkCache{
+		entries: otter.Must(&otter.Options[contentPosition, *cacheEntry]{
+			MaximumWeight:    uint64(capacityBytes),
+			Weigher:          func(_ contentPosition, entry *cacheEntry) uint32 { return entry.weight },
+			OnAtomicDeletion: func(event otter.DeletionEvent[contentPosition, *cacheEntry]) { event.Value.unpin() },
+			Executor:         runInline,
+		}),
+		openers: otter.Must(&otter.Options[chunk.ID, *chunk.Opener]{
+			MaximumWeight: uint64(capacityBytes),
+			Weigher:       func(_ chunk.ID, opener *chunk.Opener) uint32 { return uint32(opener.GetTableSize() + openerOverhead) },
+			Executor:      runInline,
+		}),
+	}
+	c.setCapacity(capacityBytes)
+	return c
 }
 
-// getBody returns a new reference to the body of id, or nil.
-func (c *chunkCache) getBody(id chunk.ID) *buffer.Buffer {
-	entry, isPresent := c.entries.GetIfPresent(id)
-	if !isPresent || !entry.tryPin() {
-		return nil
+func (c *chunkCache) setCapacity(capacityBytes int64) {
+	openerBytes := capacityBytes / openerShareDivisor
+	c.entries.SetMaximum(uint64(capacityBytes - openerBytes))
+	c.openers.SetMaximum(uint64(openerBytes))
+}
+
+// findEntry returns the entry that contains the block at position and its start, or nil. It counts no access.
+func (c *chunkCache) findEntry(position contentPosition) (*cacheEntry, contentPosition) {
+	start := contentPosition{position.id, position.offset &^ (chunk.MaxPieceSize - 1)}
+	for ; start.offset <= position.offset; start.offset += chunk.BlockSize {
+		if found, isPresent := c.entries.GetEntryQuietly(start); isPresent && start.offset+found.Value.size > position.offset {
+			return found.Value, start
+		}
+	}
+	return nil, position
+}
+
+// getPiece returns a new reference to a piece that contains the block at position, and its offset, or nil.
+func (c *chunkCache) getPiece(position contentPosition) (piece *buffer.Buffer, offset int) {
+	entry, start := c.findEntry(position)
+	if entry == nil || !entry.tryPin() {
+		return nil, 0
 	}
 	defer entry.unpin()
-	return entry.body.Retain()
+	c.entries.GetIfPresent(start) // Counts the access.
+	return entry.body.Retain(), int(start.offset)
 }
 
-// hasBody reports whether id is cached, without counting an access.
-func (c *chunkCache) hasBody(id chunk.ID) bool {
-	_, isPresent := c.entries.GetEntryQuietly(id)
-	return isPresent
+// hasBlock reports whether the block at position is cached, without counting an access.
+func (c *chunkCache) hasBlock(position contentPosition) bool {
+	entry, _ := c.findEntry(position)
+	return entry != nil
 }
 
-// addBody offers a verified body, which it borrows, to the cache.
-func (c *chunkCache) addBody(id chunk.ID, body *buffer.Buffer) {
-	entry := &cacheEntry{body: body.Retain(), weight: uint32(body.Cap() + cacheEntryOverhead)}
+// addPiece offers a verified piece, which it borrows, to the cache. It replaces a shorter piece with the same start.
+func (c *chunkCache) addPiece(start contentPosition, piece *buffer.Buffer) {
+	entry := &cacheEntry{body: piece.Retain(), size: int32(piece.Len()), weight: uint32(piece.Cap() + cacheEntryOverhead)}
 	entry.pinCount.Store(1)
-	if _, isInserted := c.entries.SetIfAbsent(id, entry); !isInserted {
+	if existing, isInserted := c.entries.SetIfAbsent(start, entry); existing.size < entry.size {
+		c.entries.Set(start, entry)
+	} else if !isInserted {
 		entry.unpin()
 	}
+}
+
+// addWindow offers the result of reading window, which it borrows, to the cache.
+func (c *chunkCache) addWindow(window *chunk.Window, result readResult) {
+	position := getStartPosition(window)
+	for _, piece := range result.pieces {
+		c.addPiece(position, piece)
+		position.offset += int32(piece.Len())
+	}
+	if result.opener != nil && (window.Start > chunk.BlockSize || window.End < window.Reference.GetContentSize()) {
+		c.openers.SetIfAbsent(position.id, result.opener)
+	}
+}
+
+// getOpener returns the opener of id, or nil.
+func (c *chunkCache) getOpener(id chunk.ID) *chunk.Opener {
+	opener, _ := c.openers.GetIfPresent(id)
+	return opener
 }

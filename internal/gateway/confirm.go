@@ -24,7 +24,7 @@ type confirmation struct {
 func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.NodeID) *confirmation {
 	g, membership := s.gateway, s.getRoute().Membership
 	quorum := append(make([]cluster.ReplicaID, 0, 4), membership.FindMember(leader))
-	for _, node := range g.rankSources(s, nil) {
+	for _, node := range g.rankSources(s, nil, 0) {
 		member := membership.FindMember(node)
 		if node != leader && membership.IsVoter(member) && !membership.HasQuorum(quorum) {
 			quorum = append(quorum, member)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -12,26 +13,36 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 )
 
-// readAheadCount is the number of chunks that a download fetches beyond the one it sends, if enough memory is free.
-const readAheadCount = 2
+const (
+	// readAheadCount is the number of windows that a download fetches beyond the one it sends, if enough memory is free.
+	readAheadCount = 2
+	// unreservedBytes is what a download holds while the window memory is full. It is comparable to the other memory
+	// of a connection, and is not counted.
+	unreservedBytes = 8 << 10
+)
 
 // download sends the selected bytes of one pinned version.
 type download struct {
-	gateway     *Gateway
-	shard       *shardRouter
-	writer      io.Writer
-	offset, end int64
-	// memory holds the chunk that is being sent.
-	memory   *reservation
-	transfer *buffer.Buffer
-	// prefetches belong to the extents that follow the one that is being sent.
-	prefetches []*prefetch
+	gateway            *Gateway
+	shard              *shardRouter
+	writer             io.Writer
+	start, offset, end int64
+	// windows hold consecutive content, from the block at offset on. All but the first are prefetches.
+	windows []*heldWindow
+	// latestRead, which has no pieces, is the result of the latest read of latestChunk.
+	latestChunk chunk.ID
+	latestRead  readResult
 }
 
-type prefetch struct {
-	memory *reservation
-	done   chan struct{}
-	err    error
+// heldWindow is content that a download holds or is fetching.
+type heldWindow struct {
+	// start and end are the offsets of the pieces in the object.
+	start, end    int64
+	reservedBytes int
+	// done, unless nil, is closed once readResult and err are set.
+	done chan struct{}
+	readResult
+	err error
 }
 
 // Download runs a Get query and writes the selected bytes of that version. It implements s3api.Backend.
@@ -40,11 +51,11 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 		return err
 	}
 	defer g.reads.finishRequest()
-	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key), memory: g.reads.memory.newReservation()}
-	defer d.close()
+	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key)}
+	defer d.releaseWindows()
 	query.BucketRevision = bucket.Revision
 	startTime := time.Now()
-	result, err := g.lookUpVersion(ctx, d.shard, query, d.memory)
+	result, err := g.lookUpVersion(ctx, d.shard, query, d)
 	if err == nil && g.onLookupFinished != nil {
 		g.onLookupFinished(startTime)
 	}
@@ -54,7 +65,9 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	if d.writer, err = start(result); err != nil || d.writer == nil {
 		return err
 	}
-	d.offset, d.end = result.Offset, result.Offset+result.Length
+	g.windowMemory.downloadCount.Add(1)
+	defer g.windowMemory.downloadCount.Add(-1)
+	d.start, d.offset, d.end = result.Offset, result.Offset, result.Offset+result.Length
 	for extents := result.Extents; ; {
 		if err := d.sendExtents(ctx, extents); err != nil {
 			return fmt.Errorf("download key %q at offset %d: %w", query.Key, d.offset, err)
@@ -76,130 +89,163 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	}
 }
 
-func (d *download) close() {
-	d.memory.release()
-	d.gateway.reads.releaseTransferBuffer(d.transfer)
+// addWindow appends window, which is a part of extent, and takes over its reservation if it has one.
+func (d *download) addWindow(extent *object.Extent, window *chunk.Window, isReserved bool) *heldWindow {
+	w := &heldWindow{start: extent.Offset + int64(window.Start), end: extent.Offset + int64(window.End)}
+	if isReserved {
+		w.reservedBytes = window.GetSize()
+	}
+	d.windows = append(d.windows, w)
+	return w
+}
+
+func (w *heldWindow) waitForContent() error {
+	if w.done != nil {
+		<-w.done
+	}
+	return w.err
+}
+
+// keepRange replaces the only piece of w with a copy of the object's bytes from start to at most end.
+func (w *heldWindow) keepRange(start, end int64) {
+	piece, end := w.pieces[0], min(end, w.end)
+	defer piece.Release()
+	w.pieces[0] = buffer.Copy(piece.Bytes()[start-w.start : end-w.start])
+	w.start, w.end = start, end
+}
+
+// releaseWindows waits for the prefetches, whose context has ended.
+func (d *download) releaseWindows() {
+	for _, w := range d.windows {
+		_ = w.waitForContent()
+		buffer.ReleaseAll(w.pieces)
+		d.gateway.windowMemory.release(w.reservedBytes)
+	}
 }
 
 func (d *download) sendExtents(ctx context.Context, extents []object.Extent) error {
-	if len(extents) > 1 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer func() {
-			cancel()
-			for _, p := range d.prefetches {
-				<-p.done
-				p.memory.release()
-			}
-			d.prefetches = nil
-		}()
+	if len(extents) > 1 || d.end-d.offset > chunk.MaxPieceSize {
+		var cancelPrefetches context.CancelFunc
+		ctx, cancelPrefetches = context.WithCancel(ctx)
+		defer cancelPrefetches()
 	}
-	for index := 0; index < len(extents) && d.offset < d.end; index++ {
-		extent := extents[index]
+	for len(extents) > 0 && d.offset < d.end {
+		extent := &extents[0]
 		if extent.Offset > d.offset || extent.GetEnd() <= d.offset {
 			return fmt.Errorf("extent [%d, %d) does not contain the offset", extent.Offset, extent.GetEnd())
 		}
-		if len(d.prefetches) > 0 {
-			next := d.prefetches[0]
-			d.prefetches = d.prefetches[1:]
-			<-next.done
-			if d.memory = next.memory; next.err != nil {
-				return next.err
+		if len(d.windows) == 0 {
+			if err := d.loadWindow(ctx, extent); err != nil {
+				return err
 			}
 		}
-		d.startPrefetches(ctx, extents[index+1:])
-		if err := d.sendExtent(ctx, extent); err != nil {
+		w := d.windows[0]
+		if err := w.waitForContent(); err != nil {
 			return err
+		}
+		if w.source != 0 {
+			d.latestChunk, d.latestRead = extent.Reference.ID, readResult{opener: w.opener, source: w.source}
+		}
+		d.startPrefetches(ctx, extents)
+		if err := d.sendWindow(w); err != nil {
+			return err
+		}
+		if d.windows = slices.Delete(d.windows, 0, 1); d.offset == extent.GetEnd() {
+			extents = extents[1:]
 		}
 	}
 	return nil
 }
 
-func (d *download) startPrefetches(ctx context.Context, following []object.Extent) {
-	for len(d.prefetches) < min(readAheadCount, len(following)) {
-		extent := following[len(d.prefetches)]
-		p := &prefetch{memory: d.gateway.reads.memory.newReservation(), done: make(chan struct{})}
-		if extent.Offset >= d.end || !p.memory.tryPin(int(extent.Reference.Size)) {
+func (d *download) getLatestRead(id chunk.ID) readResult {
+	if id != d.latestChunk {
+		return readResult{}
+	}
+	return d.latestRead
+}
+
+// loadWindow adds the window at d.offset, from the cache or from a replica.
+func (d *download) loadWindow(ctx context.Context, extent *object.Extent) (err error) {
+	g, window := d.gateway, extent.GetWindow(d.offset, d.end)
+	if piece, offset := g.cache.getPiece(getStartPosition(&window)); piece != nil {
+		g.metrics.cacheHits.Inc()
+		d.addCachedPiece(piece, extent.Offset+int64(offset))
+		return nil
+	}
+	g.metrics.cacheMisses.Inc()
+	if d.offset == d.start {
+		window.LimitFirstRead()
+	}
+	isReserved := g.windowMemory.reserveWindow(&window)
+	w := d.addWindow(extent, &window, isReserved)
+	w.readResult, err = g.fetchWindow(ctx, d.shard, window, isReserved, d.getLatestRead(window.Reference.ID))
+	if err == nil && !isReserved {
+		// The download takes the remainder of the block from the cache, or reads it again.
+		w.keepRange(d.offset, d.offset+unreservedBytes)
+	}
+	return err
+}
+
+// addCachedPiece adds a window with piece, which starts at offset start of the object, or with as much of it as
+// the download may hold.
+func (d *download) addCachedPiece(piece *buffer.Buffer, start int64) {
+	memory, size := d.gateway.windowMemory, piece.Len()
+	w := &heldWindow{start: start, end: start + int64(size), readResult: readResult{pieces: []*buffer.Buffer{piece}}}
+	d.windows = append(d.windows, w)
+	switch blockSize := min(size, chunk.BlockSize); {
+	case size <= memory.getShare() && memory.tryReserve(size, multiBlockLimit):
+		w.reservedBytes = size
+	case memory.tryReserve(blockSize, singleBlockLimit):
+		if w.reservedBytes = blockSize; size > blockSize {
+			w.keepRange(d.offset, d.offset-(d.offset-start)%chunk.BlockSize+chunk.BlockSize)
+		}
+	default:
+		w.keepRange(d.offset, d.offset+unreservedBytes)
+	}
+}
+
+// startPrefetches reads the remainders of the chunks that follow the held windows, while memory is plentiful.
+func (d *download) startPrefetches(ctx context.Context, extents []object.Extent) {
+	g := d.gateway
+	for index := 0; index < len(extents) && len(d.windows) <= readAheadCount; index++ {
+		extent, start := &extents[index], d.windows[len(d.windows)-1].end
+		if start >= d.end || start < extent.Offset {
 			return
 		}
-		d.prefetches = append(d.prefetches, p)
+		if start >= extent.GetEnd() {
+			continue
+		}
+		window := extent.GetWindow(start, d.end)
+		if window.GetSize() > g.windowMemory.getShare()/(1+readAheadCount) || g.cache.hasBlock(getStartPosition(&window)) ||
+			!g.windowMemory.tryReserve(window.GetSize(), prefetchLimit) {
+			return
+		}
+		g.metrics.cacheMisses.Inc()
+		w, latestRead := d.addWindow(extent, &window, true), d.getLatestRead(window.Reference.ID)
+		w.done = make(chan struct{})
 		go func() {
-			defer close(p.done)
-			if p.memory.body = d.gateway.getCachedBody(extent.Reference.ID); p.memory.body == nil {
-				p.memory.body, p.err = d.fetchAndCacheBody(ctx, extent.Reference)
-			}
+			defer close(w.done)
+			w.readResult, w.err = g.fetchWindow(ctx, d.shard, window, true, latestRead)
 		}()
 	}
 }
 
-// sendExtent writes straight from a pinned chunk. Otherwise it writes through a transfer buffer, so that the chunk
-// can be evicted while the client stalls, and is then fetched again.
-func (d *download) sendExtent(ctx context.Context, extent object.Extent) error {
-	defer func() { d.memory.release() }()
-	end := min(extent.GetEnd(), d.end)
-	for d.offset < end {
-		isCounted := true
-		if d.memory.body == nil {
-			var err error
-			if isCounted, err = d.loadBody(ctx, extent.Reference); err != nil {
-				return err
-			}
-		}
-		data := d.memory.body.Bytes()[d.offset-extent.Offset : end-extent.Offset]
-		if !d.memory.isPinned {
-			if d.transfer == nil {
-				d.transfer = d.gateway.reads.getTransferBuffer()
-			}
-			data = d.transfer.Bytes()[:copy(d.transfer.Bytes(), data)]
-			if !isCounted || d.offset+int64(len(data)) == end {
-				d.memory.release()
-			}
-			d.memory.startStall()
-		}
+// sendWindow writes the selected bytes of w, and releases each piece once the client has taken it.
+func (d *download) sendWindow(w *heldWindow) error {
+	for len(w.pieces) > 0 {
+		piece, size := w.pieces[0], w.pieces[0].Len()
+		data := piece.Bytes()[d.offset-w.start : min(int64(size), d.end-w.start)]
 		count, err := d.gateway.reads.waitForClient(func() (int, error) { return d.writer.Write(data) })
-		d.memory.stopStall()
 		if d.offset += int64(count); err != nil {
 			return err
 		}
+		piece.Release()
+		releasedBytes := size
+		if w.pieces = slices.Delete(w.pieces, 0, 1); len(w.pieces) == 0 {
+			releasedBytes = w.reservedBytes
+		}
+		d.gateway.windowMemory.release(releasedBytes)
+		w.start, w.reservedBytes = w.start+int64(size), w.reservedBytes-releasedBytes
 	}
 	return nil
-}
-
-// loadBody sets d.memory.body. A cached body never waits for the budget; if it is not counted, it must be
-// released before the download blocks.
-func (d *download) loadBody(ctx context.Context, reference chunk.Reference) (isCounted bool, err error) {
-	size := int(reference.Size)
-	isCounted = d.memory.tryPin(size)
-	if d.memory.body = d.gateway.getCachedBody(reference.ID); d.memory.body != nil {
-		return isCounted, nil
-	}
-	if !isCounted {
-		if err := d.memory.grow(ctx, size); err != nil {
-			return false, err
-		}
-		// Another download may have cached the body during the wait.
-		if d.memory.body = d.gateway.cache.getBody(reference.ID); d.memory.body != nil {
-			return true, nil
-		}
-	}
-	d.memory.body, err = d.fetchAndCacheBody(ctx, reference)
-	return true, err
-}
-
-func (d *download) fetchAndCacheBody(ctx context.Context, reference chunk.Reference) (*buffer.Buffer, error) {
-	body, err := d.gateway.fetchBody(ctx, d.shard, reference, nil)
-	if err == nil {
-		d.gateway.cache.addBody(reference.ID, body)
-	}
-	return body, err
-}
-
-func (g *Gateway) getCachedBody(id chunk.ID) *buffer.Buffer {
-	body := g.cache.getBody(id)
-	if body != nil {
-		g.metrics.cacheHits.Inc()
-	} else {
-		g.metrics.cacheMisses.Inc()
-	}
-	return body
 }

@@ -37,6 +37,8 @@ const (
 	testMemoryBytes  = 32 << 20
 	// readIndexName is the key of callCounts for the queries that a leader confirms itself.
 	readIndexName = "read-index"
+	// readBytesName is the key of callCounts for the bytes of bodies in responses.
+	readBytesName = "read-bytes"
 )
 
 // fakeCluster serves the replica methods from one real state machine per shard, without Raft.
@@ -108,6 +110,7 @@ func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *
 				require.Zero(t, a.activeCount.Load())
 			}
 			require.Zero(t, c.gateway.prefixMemory.getUsedBytes())
+			require.Zero(t, c.gateway.windowMemory.usedBytes.Load())
 			require.Zero(t, c.gateway.backlog.getTotalBytes())
 		})
 		test(t, c)
@@ -185,28 +188,44 @@ func (s *fakeShard) getRoute(node cluster.NodeID) (*replica.Route, replica.Refus
 // serveMethod runs handler under c.mu and delays its response, so that the response is as old as possible.
 func serveMethod[Request, Response any](
 	c *fakeCluster, endpoint *peer.Endpoint, method peer.Method[Request, Response],
-	handler func(request *Request, bodies []*buffer.Buffer) (response *Response, body []byte, err error),
+	handler func(request *Request, bodies []*buffer.Buffer) (response *Response, parts [][]byte, err error),
 ) {
 	method.HandleWithBodies(endpoint, func(ctx context.Context, _ cluster.NodeID, request *Request, bodies []*buffer.Buffer) (*Response, []*buffer.Buffer, error) {
 		c.mu.Lock()
 		c.callCounts[method.Name]++
 		delay := c.nodes[endpoint.Node()].delays[method.Name]
-		response, body, err := handler(request, bodies)
+		response, parts, err := handler(request, bodies)
+		var responseBodies []*buffer.Buffer
+		for _, part := range parts {
+			responseBodies = append(responseBodies, buffer.Copy(part))
+			c.callCounts[readBytesName] += len(part)
+		}
 		c.mu.Unlock()
 		if delay > 0 && !async.Sleep(ctx, delay) {
 			err = errors.Join(err, ctx.Err())
 		}
-		if err != nil || body == nil {
-			return response, nil, err
-		}
-		return response, []*buffer.Buffer{buffer.Copy(body)}, nil
+		return response, responseBodies, err
 	})
+}
+
+func (n *fakeNode) readRanges(id chunk.ID, ranges []chunk.Range) (parts [][]byte) {
+	body := n.bodies[id]
+	if body == nil {
+		return nil
+	}
+	if ranges == nil {
+		return [][]byte{body}
+	}
+	for _, r := range ranges {
+		parts = append(parts, body[min(r.Start, len(body)):min(r.End, len(body))])
+	}
+	return parts
 }
 
 func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 	id, node := endpoint.Node(), &fakeNode{bodies: map[chunk.ID][]byte{}, delays: map[string]time.Duration{}, term: 1}
 	c.nodes[id] = node
-	runQuery := func(request *replica.QueryRequest, _ []*buffer.Buffer) (response *replica.QueryResponse, _ []byte, err error) {
+	runQuery := func(request *replica.QueryRequest, _ []*buffer.Buffer) (response *replica.QueryResponse, _ [][]byte, err error) {
 		response = &replica.QueryResponse{}
 		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
 			response.Result, err = shard.Query(c.database, request.Shard, request.Query)
@@ -219,19 +238,19 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		return response, nil, err
 	}
 	serveMethod(c, endpoint, replica.Query, runQuery)
-	serveMethod(c, endpoint, replica.GetTerm, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.TermResponse, []byte, error) {
+	serveMethod(c, endpoint, replica.GetTerm, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.TermResponse, [][]byte, error) {
 		return &replica.TermResponse{Replica: c.shards[request.Shard].membership.FindMember(id), Term: node.term}, nil, nil
 	})
-	serveMethod(c, endpoint, replica.QueryWithBody, func(request *replica.QueryRequest, _ []*buffer.Buffer) (*replica.QueryResponse, []byte, error) {
+	serveMethod(c, endpoint, replica.QueryWithBody, func(request *replica.QueryRequest, _ []*buffer.Buffer) (*replica.QueryResponse, [][]byte, error) {
 		response, body, err := runQuery(request, nil)
 		if result := response.Result; result != nil && len(result.Extents) > 0 {
-			if first := result.Extents[0].Reference.ID; request.CachedChunk == nil || *request.CachedChunk != first {
-				body = node.bodies[first]
+			if window := result.GetFirstWindow(); request.CachedChunk == nil || *request.CachedChunk != window.Reference.ID {
+				body = node.readRanges(window.Reference.ID, planWindowRead(window, nil).ranges)
 			}
 		}
 		return response, body, err
 	})
-	serveMethod(c, endpoint, replica.QueryMany, func(request *replica.QueryManyRequest, _ []*buffer.Buffer) (*replica.QueryManyResponse, []byte, error) {
+	serveMethod(c, endpoint, replica.QueryMany, func(request *replica.QueryManyRequest, _ []*buffer.Buffer) (*replica.QueryManyResponse, [][]byte, error) {
 		batch := &replica.QueryManyResponse{}
 		for index := range request.Requests {
 			response, _, err := runQuery(&request.Requests[index], nil)
@@ -242,11 +261,11 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		return batch, nil, nil
 	})
-	serveMethod(c, endpoint, replica.GetRoute, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.RouteResponse, []byte, error) {
+	serveMethod(c, endpoint, replica.GetRoute, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.RouteResponse, [][]byte, error) {
 		route, _ := c.shards[request.Shard].getRoute(id)
 		return &replica.RouteResponse{Route: route}, nil, nil
 	})
-	serveMethod(c, endpoint, replica.Propose, func(request *replica.ProposeRequest, _ []*buffer.Buffer) (response *replica.ProposeResponse, _ []byte, err error) {
+	serveMethod(c, endpoint, replica.Propose, func(request *replica.ProposeRequest, _ []*buffer.Buffer) (response *replica.ProposeResponse, _ [][]byte, err error) {
 		response = &replica.ProposeResponse{}
 		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
 			if response.Result = c.apply(request.Shard, request.Command); c.afterApply != nil {
@@ -255,7 +274,7 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		return response, nil, err
 	})
-	serveMethod(c, endpoint, replica.StoreBody, func(request *replica.StoreRequest, bodies []*buffer.Buffer) (*replica.StoreResponse, []byte, error) {
+	serveMethod(c, endpoint, replica.StoreBody, func(request *replica.StoreRequest, bodies []*buffer.Buffer) (*replica.StoreResponse, [][]byte, error) {
 		member := c.shards[request.Shard].membership.FindMember(id)
 		switch {
 		case member == 0:
@@ -266,13 +285,13 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		node.bodies[request.Reference.ID] = append([]byte{}, bodies[0].Bytes()...)
 		return &replica.StoreResponse{Receipt: member}, nil, request.Reference.Verify(bodies[0].Bytes())
 	})
-	serveMethod(c, endpoint, replica.ReadBody, func(request *replica.BodyRequest, _ []*buffer.Buffer) (*replica.BodyResponse, []byte, error) {
-		if body := node.bodies[request.ID]; body != nil {
+	serveMethod(c, endpoint, replica.ReadBody, func(request *replica.ReadRequest, _ []*buffer.Buffer) (*replica.BodyResponse, [][]byte, error) {
+		if body := node.readRanges(request.ID, request.Ranges); body != nil {
 			return nil, body, nil
 		}
 		return &replica.BodyResponse{Refusal: replica.RefusalMissingBody}, nil, nil
 	})
-	serveMethod(c, endpoint, replica.ReportBadBody, func(*replica.BodyRequest, []*buffer.Buffer) (*peer.Empty, []byte, error) {
+	serveMethod(c, endpoint, replica.ReportBadBody, func(*replica.BodyRequest, []*buffer.Buffer) (*peer.Empty, [][]byte, error) {
 		return nil, nil, nil
 	})
 }

@@ -37,26 +37,68 @@ func (s *smoothedDuration) addSample(sample time.Duration) {
 	s.nanoseconds.Store(int64(current + (sample-current)/16))
 }
 
-// fetchBody returns the verified body of reference from any host of shard or any of holders.
+// bodyRead describes a read from any replica.
+type bodyRead struct {
+	reference chunk.Reference
+	// ranges is nil for the whole body.
+	ranges []chunk.Range
+	// holders may have the body in addition to the hosts of the shard.
+	holders []cluster.ReplicaID
+	// preferredSource, unless zero, is asked first among equally near sources, so that its disk reads sequentially.
+	preferredSource cluster.NodeID
+	// verify checks the answer of one source, which has at least one body. It borrows bodies, and may run concurrently.
+	verify func(bodies []*buffer.Buffer) (readResult, error)
+}
+
+func (r *bodyRead) getSize() (size int) {
+	for _, part := range r.ranges {
+		size += part.End - part.Start
+	}
+	return cmp.Or(size, int(r.reference.Size))
+}
+
+// readResult is a verified answer.
+type readResult struct {
+	pieces []*buffer.Buffer
+	// opener, unless nil, verifies every block of the chunk.
+	opener *chunk.Opener
+	source cluster.NodeID
+}
+
+// fetchBody returns the verified, stored bytes of reference from any host of shard or any of holders.
 func (g *Gateway) fetchBody(ctx context.Context, shard *shardRouter, reference chunk.Reference, holders []cluster.ReplicaID) (*buffer.Buffer, error) {
-	retry := shard.newRetry()
+	result, err := g.fetchVerified(ctx, shard, &bodyRead{reference: reference, holders: holders, verify: func(bodies []*buffer.Buffer) (readResult, error) {
+		if err := reference.Verify(bodies[0].Bytes()); err != nil {
+			return readResult{}, err
+		}
+		return readResult{pieces: []*buffer.Buffer{bodies[0].Retain()}}, nil
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return result.pieces[0], nil
+}
+
+// fetchVerified returns the first answer to read that passes its verification.
+func (g *Gateway) fetchVerified(ctx context.Context, shard *shardRouter, read *bodyRead) (readResult, error) {
+	retry, reference := shard.newRetry(), &read.reference
 	for isRouteRefreshed := false; ; isRouteRefreshed = true {
-		body, err := g.fetchFromSources(ctx, shard.id, reference, g.rankSources(shard, holders), retry.startTime+retryTimeout)
+		result, err := g.fetchFromSources(ctx, shard.id, read, g.rankSources(shard, read.holders, read.preferredSource), retry.startTime+retryTimeout)
 		if err == nil {
-			return body, nil
+			return result, nil
 		}
 		if ctx.Err() != nil {
-			return nil, ctx.Err()
+			return readResult{}, ctx.Err()
 		}
 		if isRouteRefreshed && isBodyRefusal(err) {
 			g.metrics.unreadableChunks.Inc()
 			if errors.Is(err, chunk.ErrUnreadable) {
-				return nil, object.ErrServiceUnavailable.WithMessage("The remaining copies of chunk %s of shard %s cannot be read now.", reference.ID, shard.id)
+				return readResult{}, object.ErrServiceUnavailable.WithMessage("The remaining copies of chunk %s of shard %s cannot be read now.", reference.ID, shard.id)
 			}
-			return nil, object.ErrServiceUnavailable.WithMessage("No replica of shard %s has a good copy of chunk %s.", shard.id, reference.ID)
+			return readResult{}, object.ErrServiceUnavailable.WithMessage("No replica of shard %s has a good copy of chunk %s.", shard.id, reference.ID)
 		}
 		if err := retry.prepareAttempt(ctx, err); err != nil {
-			return nil, err
+			return readResult{}, err
 		}
 	}
 }
@@ -66,8 +108,9 @@ func isBodyRefusal(err error) bool {
 	return errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrUnreadable)
 }
 
-// rankSources orders the hosts: this node, voters by distance, other hosts, suspected nodes. Ties are random.
-func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID) []cluster.NodeID {
+// rankSources orders the hosts: this node, voters by distance, other hosts, suspected nodes. preferredSource
+// wins a tie, and other ties are random.
+func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID, preferredSource cluster.NodeID) []cluster.NodeID {
 	membership := shard.getRoute().Membership
 	getRank := func(node cluster.NodeID) time.Duration {
 		switch member := membership.FindMember(node); {
@@ -82,6 +125,9 @@ func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID) [
 	}
 	sources := shard.listHosts(holders)
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	if index := slices.Index(sources, preferredSource); index > 0 {
+		sources[0], sources[index] = sources[index], sources[0]
+	}
 	slices.SortStableFunc(sources, func(a, b cluster.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return sources
 }
@@ -89,16 +135,16 @@ func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID) [
 // fetchFromSources asks the sources in order, continuing with the next when one fails or is slow. Its error satisfies isBodyRefusal
 // only if that of every source does, and is then chunk.ErrUnreadable if any of them is.
 func (g *Gateway) fetchFromSources(
-	ctx context.Context, shard cluster.GroupID, reference chunk.Reference, sources []cluster.NodeID, deadline time.Duration,
-) (*buffer.Buffer, error) {
+	ctx context.Context, shard cluster.GroupID, read *bodyRead, sources []cluster.NodeID, deadline time.Duration,
+) (readResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
-		body *buffer.Buffer
-		err  error
+		readResult
+		err error
 	}
 	outcomes := make(chan outcome)
-	hedgeDelay := minHedgeDelay + hedgeFactor*g.fetchLatency.getValue() + time.Duration(reference.Size)*time.Second/hedgeBytesPerSecond
+	hedgeDelay := minHedgeDelay + hedgeFactor*g.fetchLatency.getValue() + time.Duration(read.getSize())*time.Second/hedgeBytesPerSecond
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	failure := chunk.ErrMissing
@@ -107,11 +153,11 @@ func (g *Gateway) fetchFromSources(
 			node := sources[0]
 			sources, pendingCount = sources[1:], pendingCount+1
 			g.tasks.start(func() {
-				body, err := g.readBody(ctx, shard, node, reference)
+				result, err := g.readBody(ctx, shard, node, read)
 				select {
-				case outcomes <- outcome{body, err}:
+				case outcomes <- outcome{result, err}:
 				case <-ctx.Done():
-					body.Release()
+					buffer.ReleaseAll(result.pieces)
 				}
 			})
 		}
@@ -123,55 +169,56 @@ func (g *Gateway) fetchFromSources(
 		select {
 		case result := <-outcomes:
 			if pendingCount--; result.err == nil {
-				return result.body, nil
+				return result.readResult, nil
 			}
 			if isBodyRefusal(failure) && (!errors.Is(failure, chunk.ErrUnreadable) || !isBodyRefusal(result.err)) {
 				failure = result.err
 			}
 		case <-timer.C:
 			if len(sources) == 0 {
-				return nil, fmt.Errorf("read chunk %s: %w", reference.ID, context.DeadlineExceeded)
+				return readResult{}, fmt.Errorf("read chunk %s: %w", read.reference.ID, context.DeadlineExceeded)
 			}
 			g.metrics.hedges.Inc()
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return readResult{}, ctx.Err()
 		}
 	}
-	return nil, failure
+	return readResult{}, failure
 }
 
-func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node cluster.NodeID, reference chunk.Reference) (*buffer.Buffer, error) {
+func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node cluster.NodeID, read *bodyRead) (readResult, error) {
 	startTime := time.Now()
-	response, bodies, err := replica.ReadBody.CallWithBodies(ctx, g.endpoint, node, &replica.BodyRequest{Shard: shard, ID: reference.ID})
+	response, bodies, err := replica.ReadBody.CallWithBodies(ctx, g.endpoint, node, &replica.ReadRequest{
+		Shard: shard, ID: read.reference.ID, Ranges: read.ranges, IsSealed: read.reference.IsSealed(),
+	})
 	if err != nil {
-		return nil, err
+		return readResult{}, err
 	}
 	defer buffer.ReleaseAll(bodies)
 	if response.Refusal == replica.RefusalUnreadableBody {
-		return nil, chunk.ErrUnreadable
+		return readResult{}, chunk.ErrUnreadable
 	}
 	if len(bodies) == 0 {
-		return nil, chunk.ErrMissing
+		return readResult{}, chunk.ErrMissing
 	}
-	if err := g.verifyBody(shard, node, reference, bodies[0]); err != nil {
-		return nil, err
+	result, err := read.verify(bodies)
+	if err != nil {
+		g.reportBadBody(shard, node, read.reference.ID, err)
+		return readResult{}, err
 	}
 	// The sample excludes the wait before a hedge, which would otherwise lengthen every later wait.
 	g.fetchLatency.addSample(time.Since(startTime))
-	return bodies[0].Retain(), nil
+	result.source = node
+	return result, nil
 }
 
-// verifyBody checks the copy that node sent, and tells node in the background if it is bad.
-func (g *Gateway) verifyBody(shard cluster.GroupID, node cluster.NodeID, reference chunk.Reference, body *buffer.Buffer) error {
-	err := reference.Verify(body.Bytes())
-	if err != nil {
-		g.metrics.badBodies.Inc()
-		g.tasks.start(func() {
-			ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
-			defer cancel()
-			_, reportError := replica.ReportBadBody.Call(ctx, g.endpoint, node, &replica.BodyRequest{Shard: shard, ID: reference.ID})
-			g.logger.Warn("replica sent a bad body", "shard", shard, "holder", node, "error", errors.Join(err, reportError))
-		})
-	}
-	return err
+// reportBadBody tells node in the background that its copy has failed verification with cause.
+func (g *Gateway) reportBadBody(shard cluster.GroupID, node cluster.NodeID, id chunk.ID, cause error) {
+	g.metrics.badBodies.Inc()
+	g.tasks.start(func() {
+		ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
+		defer cancel()
+		_, err := replica.ReportBadBody.Call(ctx, g.endpoint, node, &replica.BodyRequest{Shard: shard, ID: id})
+		g.logger.Warn("replica sent a bad body", "shard", shard, "holder", node, "error", errors.Join(cause, err))
+	})
 }

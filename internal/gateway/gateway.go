@@ -35,7 +35,7 @@ type Config struct {
 	Endpoint *peer.Endpoint
 	Control  Control
 	Clock    cluster.Clock
-	// MemoryBytes is divided among uploads (3/8), downloads and listings (1/4), the chunk cache (1/4) and
+	// MemoryBytes is divided among uploads (3/8), downloads and their cache (7/16), listings (1/16) and
 	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
 	MemoryBytes int64
 	// OnUploadCommitted, unless nil, is told when the last byte of each committed upload arrived.
@@ -62,6 +62,7 @@ type Gateway struct {
 	leaderWaits   leaderWaits
 	prefixMemory  *budget
 	backlog       *backlog
+	windowMemory  *windowMemory
 	cache         *chunkCache
 	hints         *lookupHints
 	fetchLatency  smoothedDuration
@@ -88,13 +89,15 @@ func New(config Config) *Gateway {
 		startTime:         time.Now(),
 		// Eviction fails an upload, but only makes a download fetch its chunk again.
 		writes:       newAdmission(metrics, "write", 3*eighth-prefixMemoryBytes, 2*time.Second, 250*time.Millisecond),
-		reads:        newAdmission(metrics, "read", 2*eighth, 100*time.Millisecond, evictionInterval),
+		reads:        newAdmission(metrics, "read", eighth/2, 100*time.Millisecond, evictionInterval),
 		backlog:      newBacklog(eighth),
-		cache:        newChunkCache(2 * eighth),
+		windowMemory: newWindowMemory(4*eighth - eighth/2),
 		hints:        newLookupHints(),
 		routeFetches: newCoalescer[cluster.GroupID, struct{}](tasks),
 		lookups:      newCoalescer[lookupKey, *object.QueryResult](tasks),
 	}
+	g.cache = g.windowMemory.cache
+	metrics.registerGauge("kavrel_gateway_download_window_bytes", "Content that downloads hold for their clients.", nil, g.windowMemory.usedBytes.Load)
 	g.leaderWaits.maxCount = config.MemoryBytes / leaderWaitBytes
 	g.reads.leaderWaits, g.writes.leaderWaits = &g.leaderWaits, &g.leaderWaits
 	g.prefixMemory = newBudget(prefixMemoryBytes, g.writes.memory.evictionPolicy)

@@ -44,64 +44,79 @@ func newLookupKey(query *object.Query) lookupKey {
 	return key
 }
 
-// lookupHints predicts the first chunk of a lookup. A wrong prediction costs a transfer, never correctness.
+// lookupHints predicts the first window of a lookup. A wrong prediction costs a transfer, never correctness.
 type lookupHints struct {
 	seed maphash.Seed
-	// slots is a direct-mapped table from a lookup to the first chunk of its latest result.
-	slots [hintSlotCount]atomic.Pointer[chunk.ID]
-	// chunkSize is a slowly decaying maximum of the sizes of first chunks.
-	chunkSize atomic.Int64
+	// slots is a direct-mapped table from a lookup to the first block of its latest result.
+	slots [hintSlotCount]atomic.Pointer[contentPosition]
+	// readSize is a slowly decaying maximum of the sizes of first reads.
+	readSize atomic.Int64
 }
 
 func newLookupHints() *lookupHints { return &lookupHints{seed: maphash.MakeSeed()} }
 
-func (h *lookupHints) getSlot(key lookupKey) *atomic.Pointer[chunk.ID] {
+func (h *lookupHints) getSlot(key lookupKey) *atomic.Pointer[contentPosition] {
 	return &h.slots[maphash.Comparable(h.seed, key)%hintSlotCount]
 }
 
-func (h *lookupHints) recordChunk(slot *atomic.Pointer[chunk.ID], reference chunk.Reference) {
-	if previous := slot.Load(); previous == nil || *previous != reference.ID {
-		slot.Store(new(reference.ID))
+func (h *lookupHints) recordWindow(slot *atomic.Pointer[contentPosition], window *chunk.Window) {
+	if previous, position := slot.Load(), getStartPosition(window); previous == nil || *previous != position {
+		slot.Store(new(position))
 	}
-	previous := h.chunkSize.Load()
-	if size := max(int64(reference.Size), previous-previous/16); size != previous {
-		h.chunkSize.Store(size)
+	size, previous := int64(window.GetSize()), h.readSize.Load()
+	if !window.Reference.IsSealed() {
+		size = int64(window.Reference.Size)
+	}
+	if size = max(size, previous-previous/16); size != previous {
+		h.readSize.Store(size)
 	}
 }
 
-// lookUpVersion runs a Get query. memory is nil or empty, and may receive the result's first chunk, verified.
+// lookUpVersion runs a Get query. d, unless nil, may receive the result's first window.
 // Concurrent equal queries share one that starts after they arrived.
-func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *object.Query, memory *reservation) (*object.QueryResult, error) {
+func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *object.Query, d *download) (*object.QueryResult, error) {
 	key := newLookupKey(query)
 	return g.lookups.call(ctx, key, func(ctx context.Context, isShared bool) (*object.QueryResult, error) {
 		method, request, slot := replica.Query, &replica.QueryRequest{Shard: shard.id, Query: query}, g.hints.getSlot(key)
-		expectedSize := int(g.hints.chunkSize.Load())
-		if !isShared && memory != nil && !key.isHead && expectedSize > 0 &&
-			shard.getRoute().Membership.FindMember(g.endpoint.Node()) == 0 && memory.tryPin(expectedSize) {
+		expectedSize := int(g.hints.readSize.Load())
+		if !isShared && d != nil && !key.isHead && expectedSize > 0 &&
+			shard.getRoute().Membership.FindMember(g.endpoint.Node()) == 0 && g.windowMemory.tryReserve(expectedSize, prefetchLimit) {
+			defer g.windowMemory.release(expectedSize)
 			method = replica.QueryWithBody
-			if id := slot.Load(); id != nil && g.cache.hasBody(*id) {
-				request.CachedChunk = id
+			if position := slot.Load(); position != nil && g.cache.hasBlock(*position) {
+				request.CachedChunk = &position.id
 			}
 		}
 		answer, err := shard.queryLeaderOrOmitBody(ctx, method, request)
 		defer buffer.ReleaseAll(answer.bodies)
-		if method == replica.QueryWithBody {
-			memory.release()
-		}
 		if err != nil || len(answer.result.Extents) == 0 {
 			return answer.result, err
 		}
-		reference := answer.result.Extents[0].Reference
-		g.hints.recordChunk(slot, reference)
-		if len(answer.bodies) > 0 && g.verifyBody(shard.id, answer.node, reference, answer.bodies[0]) == nil {
-			g.cache.addBody(reference.ID, answer.bodies[0])
-			if memory.tryPin(int(reference.Size)) {
-				g.metrics.cacheMisses.Inc()
-				memory.body = answer.bodies[0].Retain()
-			}
+		window := answer.result.GetFirstWindow()
+		g.hints.recordWindow(slot, &window)
+		if len(answer.bodies) > 0 {
+			d.acceptFirstWindow(&answer, &window)
 		}
 		return answer.result, nil
 	})
+}
+
+// acceptFirstWindow verifies the bodies that came with a lookup. If they are bad, the download reads them elsewhere.
+func (d *download) acceptFirstWindow(answer *queryAnswer, window *chunk.Window) {
+	g := d.gateway
+	result, err := planWindowRead(*window, nil).openBodies(answer.bodies)
+	if err != nil {
+		g.reportBadBody(d.shard.id, answer.node, window.Reference.ID, err)
+		return
+	}
+	g.cache.addWindow(window, result)
+	if !g.windowMemory.tryReserve(window.GetSize(), multiBlockLimit) {
+		buffer.ReleaseAll(result.pieces)
+		return
+	}
+	g.metrics.cacheMisses.Inc()
+	result.source = answer.node
+	d.addWindow(&answer.result.Extents[0], window, true).readResult = result
 }
 
 // queryLeaderOrOmitBody repeats a slow QueryWithBody as a Query, so that another replica can supply the body.

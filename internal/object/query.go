@@ -62,6 +62,18 @@ type Extent struct {
 	Reference chunk.Reference
 }
 
+// GetWindow returns the blocks of e that cover the object's bytes from start, which is in e, to end.
+func (e Extent) GetWindow(start, end int64) chunk.Window {
+	return chunk.NewWindow(e.Reference, int(start-e.Offset), int(min(end, e.GetEnd())-e.Offset))
+}
+
+// GetFirstWindow returns the blocks that a download of r, which has extents, reads first.
+func (r *QueryResult) GetFirstWindow() chunk.Window {
+	window := r.Extents[0].GetWindow(r.Offset, r.Offset+r.Length)
+	window.LimitFirstRead()
+	return window
+}
+
 // GetEnd returns the offset that follows the extent's last byte.
 func (e Extent) GetEnd() int64 { return e.Offset + int64(e.Reference.GetContentSize()) }
 

@@ -76,8 +76,8 @@ func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request
 	return &StoreResponse{Receipt: status.ID}, nil, nil
 }
 
-func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request *BodyRequest, _ []*buffer.Buffer) (*BodyResponse, []*buffer.Buffer, error) {
-	bodies, err := s.readBody(ctx, request.Shard, request.ID)
+func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request *ReadRequest, _ []*buffer.Buffer) (*BodyResponse, []*buffer.Buffer, error) {
+	bodies, err := s.readBody(ctx, request)
 	if chunkstore.IsAbsentOrCorrupt(err) {
 		return &BodyResponse{Refusal: RefusalMissingBody}, nil, nil
 	} else if errors.Is(err, chunk.ErrUnreadable) {
@@ -86,16 +86,26 @@ func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request 
 	return &BodyResponse{}, bodies, err
 }
 
-// readBody returns one body, or none and an error. It moves a missing body to the front of the backfill.
-func (s *Service) readBody(ctx context.Context, shardID cluster.GroupID, id chunk.ID) ([]*buffer.Buffer, error) {
+// readBody returns the body or its ranges, or none and an error. It moves a missing body to the front of the backfill.
+func (s *Service) readBody(ctx context.Context, request *ReadRequest) (bodies []*buffer.Buffer, err error) {
 	start := time.Now()
-	body, err := s.config.Bodies.Get(ctx, chunkstore.ClassClient, shardID, id)
+	if len(request.Ranges) > 0 {
+		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, request.Shard, request.ID, request.Ranges)
+	} else {
+		bodies = make([]*buffer.Buffer, 1)
+		bodies[0], err = s.config.Bodies.Get(ctx, chunkstore.ClassClient, request.Shard, request.ID)
+	}
 	if err != nil {
-		s.config.Repair.Prioritize(shardID, id)
+		s.config.Repair.Prioritize(request.Shard, request.ID)
 		return nil, err
 	}
+	if request.IsSealed {
+		for _, body := range bodies {
+			body.MarkCiphertext()
+		}
+	}
 	s.config.Repair.Foreground.Observe(repair.OperationRead, start)
-	return []*buffer.Buffer{body}, nil
+	return bodies, nil
 }
 
 func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *ProposeRequest) (*ProposeResponse, error) {
@@ -161,12 +171,16 @@ func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, 
 	if err != nil || response.Result == nil || len(response.Result.Extents) == 0 {
 		return response, nil, err
 	}
-	id := response.Result.Extents[0].Reference.ID
-	if request.CachedChunk != nil && *request.CachedChunk == id {
+	window := response.Result.GetFirstWindow()
+	read := &ReadRequest{Shard: request.Shard, ID: window.Reference.ID, IsSealed: window.Reference.IsSealed()}
+	if request.CachedChunk != nil && *request.CachedChunk == read.ID {
 		return response, nil, nil
 	}
+	if read.IsSealed {
+		read.Ranges = window.ListRanges(window.NeedsTable())
+	}
 	// Without the body, the gateway reads it from another replica.
-	bodies, _ := s.readBody(ctx, request.Shard, id)
+	bodies, _ := s.readBody(ctx, read)
 	return response, bodies, nil
 }
 

@@ -15,8 +15,8 @@ var (
 	GetRoute = peer.Method[RouteRequest, RouteResponse]{Name: "shard.route", Class: transport.ClassMetadata}
 	// StoreBody takes one body, verifies it, and answers once it is durable.
 	StoreBody = peer.Method[StoreRequest, StoreResponse]{Name: "shard.store", Class: transport.ClassBody}
-	// ReadBody returns one unverified body, RefusalMissingBody or RefusalUnreadableBody.
-	ReadBody = peer.Method[BodyRequest, BodyResponse]{Name: "shard.read", Class: transport.ClassBody}
+	// ReadBody returns one unverified body or its ranges, RefusalMissingBody or RefusalUnreadableBody.
+	ReadBody = peer.Method[ReadRequest, BodyResponse]{Name: "shard.read", Class: transport.ClassBody}
 	// ReportBadBody makes the holder recheck its copy and replace it if it is bad.
 	ReportBadBody = repair.RecheckBody
 	// Propose is served by the leader and answers after apply. An error means that the outcome is unknown.
@@ -26,6 +26,7 @@ var (
 	// Query is served by the leader, after ReadIndex unless the caller confirms the read.
 	Query = peer.Method[QueryRequest, QueryResponse]{Name: "shard.query", Class: transport.ClassMetadata}
 	// QueryWithBody is Query that also returns the result's first chunk, unverified, if the leader has it.
+	// Of a sealed chunk it returns the ranges of QueryResult.GetFirstWindow.
 	QueryWithBody = peer.Method[QueryRequest, QueryResponse]{Name: "shard.query-body", Class: transport.ClassBody}
 	// QueryMany runs queries on several shards of one node concurrently.
 	QueryMany = peer.Method[QueryManyRequest, QueryManyResponse]{Name: "shard.query-many", Class: transport.ClassBody}
@@ -93,7 +94,17 @@ type StoreResponse struct {
 	Receipt cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
 }
 
-// BodyRequest is the argument of ReadBody and ReportBadBody.
+// ReadRequest is the argument of ReadBody.
+type ReadRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	ID    chunk.ID        `cbor:"2,keyasint"`
+	// Ranges, from cluster version 2 on, selects parts of the body as in chunkstore.Store.GetRanges.
+	Ranges []chunk.Range `cbor:"3,keyasint,omitempty"`
+	// IsSealed means that the body has format 2, so that the connection need not encrypt it.
+	IsSealed bool `cbor:"4,keyasint,omitempty"`
+}
+
+// BodyRequest is the argument of ReportBadBody.
 type BodyRequest = repair.BodyRequest
 
 // BodyResponse is the result of ReadBody.

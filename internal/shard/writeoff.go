@@ -37,7 +37,7 @@ func (v *view) findOwningVersion(target *ChunkRow) *versionRow {
 
 func (v *view) ownsChunk(row *versionRow, target *ChunkRow) bool {
 	if target.attempt == 0 {
-		return slices.Contains(row.Chunks, target.Reference)
+		return slices.ContainsFunc(row.Chunks, func(reference chunk.Reference) bool { return reference.RemoveSeal() == target.Reference })
 	}
 	if row.Pin.IsMultipart {
 		for part := range v.scanPartsByOffset(row.Pin.ContentID, 0) {

@@ -18,7 +18,7 @@ func listGuards() []guard {
 		listElectionGuards(),
 		listMembershipGuards(),
 		listQuarantineGuards(),
-		listReadGuards(),
+		listReadGuards(), listBlockGuards(),
 		listRepairGuards(),
 		listSettingGuards(),
 		listScrubGuards(),
@@ -186,9 +186,6 @@ func listBoundGuards() []guard {
 
 func listReadGuards() []guard {
 	return []guard{
-		{"P2", "the gateway verifies each chunk",
-			"internal/gateway/fetch.go", "err := reference.Verify(body.Bytes())", "err := error(nil)",
-			nameScenario("TestChunkWithoutReachableGoodCopyIsAnErrorAndIsNamed/every_copy_is_bad")},
 		{"P2", "a gateway accepts an unconfirmed read only with the terms of a quorum",
 			"internal/gateway/confirm.go", "return membership.HasQuorum(quorum)", "return true",
 			namePackageTest("gateway", "TestReadFallsBackToReadIndexWithoutConfirmation")},

@@ -1,0 +1,15 @@
+package main
+
+func listBlockGuards() []guard {
+	return []guard{
+		{"P2", "the gateway verifies each block",
+			"internal/chunk/open.go", "!o.isBlockValid(block, offset)", "false",
+			namePackageTest("gateway", "TestBadBlockIsReportedAndReadElsewhereDuringADownload")},
+		{"P2", "a block table is verified against the committed hash",
+			"internal/chunk/open.go", "reference.checkHash(computeHashFromValues(table, tableOffset, table))", "error(nil)",
+			namePackageTest("chunk", "TestOpenerRefusesAnotherHashKeyOrOffset")},
+		{"P2", "a body of format 1 is verified before its chaining values are used",
+			"internal/chunk/open.go", "reference.checkHash(computeHashFromValues(o.chainingValues, len(body), nil))", "nil",
+			namePackageTest("chunk", "TestFormat1BodyYieldsAnOpenerOnlyIfItIsIntact")},
+	}
+}
