@@ -34,7 +34,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [operations](operations.md) | faults found by following the manual |
 | | [clocks](clocks.md), [bucket-settings](bucket-settings.md) | the time of a shard, and when a setting is in force |
 | | [startup-check](startup-check.md) | lineages, tokens and a model of them |
-| | [metadata-scrub](metadata-scrub.md) | finding rot and divergence in metadata |
+| | [metadata-scrub](metadata-scrub.md), [metadata-salvage](metadata-salvage.md) | finding and containing rot and divergence in metadata |
 | | [upgrades](upgrades.md) | how a cluster version starts |
 | | [full-volumes](full-volumes.md), [restarts](restarts.md) | the ballast and who refuses; changed addresses, the lock and nginx |
 | | [usage-and-console](usage-and-console.md) | counting per bucket, logout, and what the status hid |
