@@ -38,11 +38,12 @@ type connection struct {
 	cancel    context.CancelFunc
 	socket    socket
 
-	// node, stream and the class of an inbound connection are valid once isEstablished is set.
-	class         Class
-	node          cluster.NodeID
-	stream        *tls.Conn
-	isEstablished atomic.Bool
+	// node, stream, acceptsRawBodies and the class of an inbound connection are valid once isEstablished is set.
+	class            Class
+	node             cluster.NodeID
+	stream           *tls.Conn
+	acceptsRawBodies bool
+	isEstablished    atomic.Bool
 
 	// isRetired is set, with mutex held, when the connection takes no more requests or one-way messages.
 	isRetired atomic.Bool

@@ -23,6 +23,8 @@ const (
 	// maxFrameMemory bounds the memory that the header and the bodies of one frame occupy.
 	maxFrameMemory = 1 << 30
 	nilBodySize    = math.MaxUint32
+	// rawBodyFlag is set in the size of a body that is outside TLS.
+	rawBodyFlag = 1 << 31
 	// headerGrowthSize is how much of a header is allocated before any of it has arrived.
 	headerGrowthSize = 64 << 10
 )
@@ -52,6 +54,12 @@ type frame struct {
 	id     uint64
 	method string
 	Message
+	// allowsRawBodies means that the receiver knows rawBodyFlag.
+	allowsRawBodies bool
+}
+
+func (f *frame) isRaw(body *buffer.Buffer) bool {
+	return f.allowsRawBodies && body.IsCiphertext() && body.Len() > maxCopiedBodySize
 }
 
 // getBodyMemory returns the memory that a body of size bytes is charged.
@@ -82,7 +90,9 @@ func (f *frame) appendTo(output []byte) []byte {
 	for _, body := range f.Bodies {
 		size := uint32(nilBodySize)
 		if body != nil {
-			size = uint32(body.Len())
+			if size = uint32(body.Len()); f.isRaw(body) {
+				size |= rawBodyFlag
+			}
 		}
 		output = binary.LittleEndian.AppendUint32(output, size)
 	}
@@ -91,7 +101,7 @@ func (f *frame) appendTo(output []byte) []byte {
 
 // frameReader parses frames. After readPrefix, the caller consumes the frame with readMessage or discardMessage.
 type frameReader struct {
-	source io.Reader
+	source, rawSource io.Reader
 	// scratch holds the prefix, the method and the body sizes of typical frames.
 	scratch [128]byte
 
@@ -123,7 +133,7 @@ func (r *frameReader) readPrefix() error {
 	r.method, r.bodySizes = extension[:methodSize], extension[methodSize:]
 	r.payloadBytes, r.memoryBytes = int64(headerSize), int64(headerSize)
 	for index := range bodyCount {
-		size := r.getBodySize(index)
+		size, _ := r.locateBody(index)
 		if size == nilBodySize {
 			continue
 		}
@@ -139,8 +149,11 @@ func (r *frameReader) readPrefix() error {
 	return nil
 }
 
-func (r *frameReader) getBodySize(index int) uint32 {
-	return binary.LittleEndian.Uint32(r.bodySizes[4*index:])
+func (r *frameReader) locateBody(index int) (size uint32, source io.Reader) {
+	if size = binary.LittleEndian.Uint32(r.bodySizes[4*index:]); size != nilBodySize && size&rawBodyFlag != 0 {
+		return size &^ rawBodyFlag, r.rawSource
+	}
+	return size, r.source
 }
 
 // readMessage reads the header, into headerMemory if it fits, and the bodies, which the caller owns.
@@ -151,12 +164,12 @@ func (r *frameReader) readMessage(headerMemory []byte) (Message, error) {
 	}
 	bodies := make([]*buffer.Buffer, len(r.bodySizes)/4)
 	for index := range bodies {
-		size := r.getBodySize(index)
+		size, source := r.locateBody(index)
 		if size == nilBodySize {
 			continue
 		}
 		bodies[index] = buffer.Get(int(size))
-		if _, err := io.ReadFull(r.source, bodies[index].Bytes()); err != nil {
+		if _, err := io.ReadFull(source, bodies[index].Bytes()); err != nil {
 			buffer.ReleaseAll(bodies)
 			return Message{}, err
 		}

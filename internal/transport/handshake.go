@@ -142,7 +142,7 @@ func (c *connection) accept() error {
 // recordHello notes that the sender of h is reachable at its advertised address. An unspecified host in that address
 // stands for the host at the other end of this connection.
 func (c *connection) recordHello(h *hello) {
-	c.node = h.Node
+	c.node, c.acceptsRawBodies = h.Node, h.SupportedVersion >= cluster.Version2
 	address := h.Address
 	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())

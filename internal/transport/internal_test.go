@@ -33,7 +33,7 @@ func FuzzFrameReader(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, 40))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := bytes.NewReader(data)
-		reader := frameReader{source: source}
+		reader := frameReader{source: source, rawSource: source}
 		if reader.readPrefix() != nil {
 			return
 		}

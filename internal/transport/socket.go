@@ -53,6 +53,9 @@ type socket struct {
 	readBuffer   *socketBuffer
 	unread       []byte
 	readError    error
+	// readSize bounds the next read into readBuffer.
+	readSize int
+	records  recordTracker
 
 	// writeMutex is needed because TLS also writes alerts from the reading goroutine.
 	writeMutex  sync.Mutex
@@ -61,7 +64,7 @@ type socket struct {
 }
 
 func (s *socket) attach(raw net.Conn) {
-	s.Conn = raw
+	s.Conn, s.readSize = raw, socketBufferSize
 	if system, isSystem := raw.(syscall.Conn); isSystem {
 		// On an error the descriptor stays nil, and Read reports the state of the connection.
 		s.descriptor, _ = system.SyscallConn()
@@ -81,10 +84,10 @@ func (s *socket) finishHandshake(class Class) {
 
 func (s *socket) Read(output []byte) (int, error) {
 	if s.permit.semaphore == nil || len(s.unread) > 0 {
-		return s.read(output)
+		return s.readRecord(output)
 	}
 	s.permit.release()
-	count, err := s.read(output)
+	count, err := s.readRecord(output)
 	if err == nil {
 		err = s.permit.acquire()
 	}
@@ -117,12 +120,15 @@ func (s *socket) read(output []byte) (int, error) {
 // fillReadBuffer makes one non-blocking read. It returns false, holding no buffer, if the caller has to wait.
 func (s *socket) fillReadBuffer(descriptor uintptr) bool {
 	memory := socketBuffers.Get().(*socketBuffer)
-	count, err := syscall.Read(int(descriptor), memory[:])
+	count, err := syscall.Read(int(descriptor), memory[:s.readSize])
 	for errors.Is(err, syscall.EINTR) {
-		count, err = syscall.Read(int(descriptor), memory[:])
+		count, err = syscall.Read(int(descriptor), memory[:s.readSize])
 	}
 	if count > 0 {
 		s.readBuffer, s.unread = memory, memory[:count]
+		if count == s.readSize {
+			s.readSize = min(readSizeFactor*count, socketBufferSize)
+		}
 		return true
 	}
 	socketBuffers.Put(memory)
@@ -153,17 +159,21 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// flush writes the buffered bytes. Only one goroutine calls it at a time.
-func (s *socket) flush(ctx context.Context) error {
+// flush writes the buffered bytes, and then raw. Only one goroutine calls it at a time.
+func (s *socket) flush(ctx context.Context, raw []byte) error {
 	s.writeMutex.Lock()
 	memory, size := s.writeBuffer, s.writeSize
 	s.writeBuffer, s.writeSize = nil, 0
 	s.writeMutex.Unlock()
 	if memory == nil {
-		return nil
+		return s.writePaced(ctx, raw)
 	}
 	defer socketBuffers.Put(memory)
-	for data := memory[:size]; len(data) > 0; {
+	return s.writeVectors(ctx, memory[:size], raw)
+}
+
+func (s *socket) writePaced(ctx context.Context, data []byte) error {
+	for len(data) > 0 {
 		sliceSize, err := s.waitForTokens(ctx, len(data))
 		if err != nil {
 			return err

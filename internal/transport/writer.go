@@ -2,6 +2,7 @@ package transport
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -20,6 +21,7 @@ const (
 type queuedBody struct {
 	offset int
 	body   *buffer.Buffer
+	isRaw  bool
 }
 
 // frameBatch is a sequence of encoded frames that are flushed together.
@@ -38,6 +40,7 @@ func (c *connection) enqueueLocked(f *frame) {
 	}
 	batch := c.queue
 	size := -len(batch.bytes)
+	f.allowsRawBodies = c.isEstablished.Load() && c.acceptsRawBodies
 	batch.bytes = f.appendTo(batch.bytes)
 	for _, body := range f.Bodies {
 		switch {
@@ -45,7 +48,7 @@ func (c *connection) enqueueLocked(f *frame) {
 		case body.Len() <= maxCopiedBodySize:
 			batch.bytes = append(batch.bytes, body.Bytes()...)
 		default:
-			batch.bodies = append(batch.bodies, queuedBody{len(batch.bytes), body.Retain()})
+			batch.bodies = append(batch.bodies, queuedBody{len(batch.bytes), body.Retain(), f.isRaw(body)})
 			size += body.Len()
 		}
 	}
@@ -128,7 +131,7 @@ func (c *connection) writeBatch(batch *frameBatch) error {
 			return err
 		}
 		offset = queued.offset
-		if err := c.writeBytes(queued.body.Bytes()); err != nil {
+		if err := c.writeBody(queued); err != nil {
 			return err
 		}
 		// Releasing immediately keeps the queue size accurate while a long batch is paced.
@@ -141,7 +144,20 @@ func (c *connection) writeBatch(batch *frameBatch) error {
 	if err := c.writeBytes(batch.bytes[offset:]); err != nil {
 		return err
 	}
-	return c.flush()
+	return c.flush(nil)
+}
+
+func (c *connection) writeBody(queued queuedBody) error {
+	if !queued.isRaw {
+		return c.writeBytes(queued.body.Bytes())
+	}
+	// The monitor sees progress after each write.
+	for data := range slices.Chunk(queued.body.Bytes(), flushSize) {
+		if err := c.flush(data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeBytes encrypts data into the socket's buffer and flushes after every flushSize bytes.
@@ -150,7 +166,7 @@ func (c *connection) writeBytes(data []byte) error {
 		count, err := c.stream.Write(data[:min(len(data), flushSize-c.unflushedBytes)])
 		data = data[count:]
 		if c.unflushedBytes += count; err == nil && c.unflushedBytes == flushSize {
-			err = c.flush()
+			err = c.flush(nil)
 		}
 		if err != nil {
 			return err
@@ -159,7 +175,7 @@ func (c *connection) writeBytes(data []byte) error {
 	return nil
 }
 
-func (c *connection) flush() error {
+func (c *connection) flush(raw []byte) error {
 	c.unflushedBytes = 0
-	return c.socket.flush(c.ctx)
+	return c.socket.flush(c.ctx, raw)
 }
