@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/iosched"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
 
@@ -27,27 +28,23 @@ var (
 )
 
 // Class is the priority of I/O. A lower value is served first.
-type Class uint8
+type Class = iosched.Class
 
 // I/O classes.
 const (
-	ClassClient Class = iota
+	ClassClient = iosched.Client
 	// ClassUrgentRepair restores a chunk that a reader waits for, or that has one copy.
-	ClassUrgentRepair
+	ClassUrgentRepair = iosched.UrgentRepair
 	// ClassRepair restores a chunk that has two copies.
-	ClassRepair
+	ClassRepair = iosched.Repair
 	// ClassMove relocates a chunk that has all its copies.
-	ClassMove
+	ClassMove = iosched.Move
 	// ClassScrub rereads a stored body to verify it.
-	ClassScrub
+	ClassScrub = iosched.Scrub
 	// classMaintenance is recovery, checks, sealing and the freeing of space.
-	classMaintenance
-	classCount
+	classMaintenance = iosched.Maintenance
+	classCount       = iosched.ClassCount
 )
-
-func (c Class) String() string {
-	return [classCount]string{"client", "urgent_repair", "repair", "move", "scrub", "maintenance"}[c]
-}
 
 // Body is a verified body to be stored.
 type Body struct {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/iosched"
 )
 
 const (
@@ -61,9 +62,11 @@ const (
 	// operationInspect opens a file or queries the file system. All later kinds modify the disk.
 	operationInspect
 	operationWrite
+	// operationSync may write before it syncs.
 	operationSync
-	operationPunch
-	// operationAlter creates, resizes, renames or removes a file.
+	// operationFree punches a hole or removes a file.
+	operationFree
+	// operationAlter creates, resizes or renames a file.
 	operationAlter
 )
 
@@ -71,11 +74,32 @@ const (
 type operation struct {
 	class Class
 	kind  operationKind
-	// size is the number of bytes that are read, written or punched.
+	// size is the number of bytes that are read or written.
 	size int64
 	// file, which may be nil, and buffers stay referenced until the call returns, even if its caller has left.
 	file    *deviceFile
 	buffers []*buffer.Buffer
+}
+
+// makeRequest returns nil for the kinds that the kernel usually serves from memory, which are not scheduled.
+func (o operation) makeRequest() *iosched.Request {
+	// A sync writes the inode and the extent tree, or the journal, and then flushes.
+	const metadataIOCount, flushIOCount = 2, 1
+	request := &iosched.Request{Class: o.class, Size: o.size, IOCount: int((o.size + iosched.MaxPieceSize - 1) / iosched.MaxPieceSize)}
+	switch o.kind {
+	case operationRead:
+		request.Kind = iosched.Read
+	case operationWrite:
+		request.Kind = iosched.Write
+	case operationSync:
+		request.Kind = iosched.DurableWrite
+		request.IOCount += metadataIOCount + flushIOCount
+	case operationFree:
+		request.Kind, request.IOCount = iosched.Free, 1
+	default:
+		return nil
+	}
+	return request
 }
 
 // device is the only user of the file system of one body directory. Every call passes through runOperation.
@@ -83,8 +107,7 @@ type device struct {
 	fileSystem disk.FileSystem
 	directory  string
 	metrics    *metrics
-	// readSlots bounds the concurrent reads of each class.
-	readSlots [classCount]chan struct{}
+	admission  admission
 
 	mutex        sync.Mutex
 	runningCount int
@@ -100,16 +123,14 @@ type device struct {
 }
 
 func newDevice(fileSystem disk.FileSystem, directory string, metrics *metrics) *device {
-	d := &device{fileSystem: fileSystem, directory: directory, metrics: metrics, hung: make(chan struct{})}
-	for class := range classCount {
-		d.readSlots[class] = make(chan struct{}, getPolicy(class).readConcurrency)
-	}
-	return d
+	return &device{fileSystem: fileSystem, directory: directory, metrics: metrics, hung: make(chan struct{})}
 }
 
 // runningOperation is an admitted operation. Its flags are guarded by device.mutex.
 type runningOperation struct {
 	operation
+	// request is nil unless the operation is scheduled.
+	request               *iosched.Request
 	hung                  <-chan struct{}
 	stallTimer            *time.Timer
 	isStalled, isFinished bool
@@ -118,13 +139,9 @@ type runningOperation struct {
 // runOperation admits o and runs call on another goroutine, because a system call cannot be interrupted.
 // It returns without the result if ctx ends or the device hangs. The call may then still take effect.
 func runOperation[Value any](ctx context.Context, d *device, o operation, call func() (Value, error)) (value Value, err error) {
-	if err := d.admit(ctx, o); err != nil {
+	running, err := d.admit(ctx, o)
+	if err != nil {
 		return value, err
-	}
-	running := d.beginCall(o)
-	if running == nil {
-		d.releaseAdmission(o)
-		return value, deviceError{errHung}
 	}
 	var result struct {
 		value Value
@@ -136,7 +153,6 @@ func runOperation[Value any](ctx context.Context, d *device, o operation, call f
 			result.err = deviceError{result.err}
 		}
 		d.finishCall(running, result.err)
-		d.releaseAdmission(running.operation)
 		close(done)
 	}()
 	select {
@@ -155,33 +171,31 @@ func (d *device) runAction(ctx context.Context, o operation, call func() error) 
 	return err
 }
 
-// admit waits until o may start. Together with releaseAdmission it decides the order of all I/O of the disk.
-func (d *device) admit(ctx context.Context, o operation) error {
-	if err := ctx.Err(); err != nil || o.kind != operationRead {
-		return err
+// admit waits until the scheduler starts o.
+func (d *device) admit(ctx context.Context, o operation) (*runningOperation, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
-	d.mutex.Lock()
-	hung := d.hung
-	d.mutex.Unlock()
-	select {
-	case d.readSlots[o.class] <- struct{}{}:
-		d.metrics.readBytes[o.class].Add(float64(o.size))
-		return nil
-	case <-hung:
-		return deviceError{errHung}
-	case <-ctx.Done():
-		return ctx.Err()
+	request := o.makeRequest()
+	if request != nil {
+		d.mutex.Lock()
+		hung := d.hung
+		d.mutex.Unlock()
+		if err := d.admission.waitForTurn(ctx, request, hung); err != nil {
+			return nil, err
+		}
 	}
-}
-
-func (d *device) releaseAdmission(o operation) {
-	if o.kind == operationRead {
-		<-d.readSlots[o.class]
+	if running := d.beginCall(o, request); running != nil {
+		return running, nil
 	}
+	if request != nil {
+		d.admission.cancelRequest(request)
+	}
+	return nil, deviceError{errHung}
 }
 
 // beginCall returns nil if the device hangs.
-func (d *device) beginCall(o operation) *runningOperation {
+func (d *device) beginCall(o operation, request *iosched.Request) *runningOperation {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isHung {
@@ -194,13 +208,18 @@ func (d *device) beginCall(o operation) *runningOperation {
 	for _, data := range o.buffers {
 		data.Retain()
 	}
-	running := &runningOperation{operation: o, hung: d.hung}
+	running := &runningOperation{operation: o, request: request, hung: d.hung}
 	running.stallTimer = time.AfterFunc(stallTimeout, func() { d.markStalled(running) })
 	return running
 }
 
 func (d *device) finishCall(running *runningOperation, err error) {
 	running.stallTimer.Stop()
+	if running.request != nil && err == nil {
+		d.admission.finishRequest(running.request)
+	} else if running.request != nil {
+		d.admission.cancelRequest(running.request)
+	}
 	buffer.ReleaseAll(running.buffers)
 	if running.file != nil {
 		running.file.release()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/iosched"
 )
 
 // The methods in this file are those of disk.FileSystem and disk.File, as operations of a device.
@@ -45,7 +46,7 @@ func (d *device) renameFile(class Class, oldName, newName string) error {
 }
 
 func (d *device) removeFile(class Class, name string) error {
-	return d.runAction(context.Background(), operation{class: class, kind: operationAlter},
+	return d.runAction(context.Background(), operation{class: class, kind: operationFree},
 		func() error { return d.fileSystem.Remove(d.getPath(name)) })
 }
 
@@ -107,23 +108,63 @@ func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buff
 	for index, data := range buffers {
 		vectors[index] = data.AlignedBytes()
 	}
-	o := f.describeOperation(operationRead, sumLengths(vectors), buffers...)
-	o.class = class
-	return f.device.runAction(ctx, o, func() error { return f.file.ReadAt(offset, vectors...) })
-}
-
-// writeAt writes vectors, which are parts of owners. After an error the caller must not modify either slice.
-func (f *deviceFile) writeAt(offset int64, vectors [][]byte, owners ...*buffer.Buffer) error {
-	return f.device.runAction(context.Background(), f.describeOperation(operationWrite, sumLengths(vectors), owners...),
-		func() error { return f.file.WriteAt(offset, vectors...) })
-}
-
-// writeDurably writes data, including its padding, and syncs the file.
-func (f *deviceFile) writeDurably(offset int64, data *buffer.Buffer) error {
-	if err := f.writeAt(offset, [][]byte{data.AlignedBytes()}, data); err != nil {
-		return err
+	for len(vectors) > 0 {
+		piece, rest := f.cutPiece(class, iosched.Read, vectors)
+		o, pieceOffset := f.describeOperation(operationRead, sumLengths(piece), buffers...), offset
+		o.class = class
+		if err := f.device.runAction(ctx, o, func() error { return f.file.ReadAt(pieceOffset, piece...) }); err != nil {
+			return err
+		}
+		f.device.metrics.readBytes[class].Add(float64(o.size))
+		vectors, offset = rest, offset+o.size
 	}
-	return f.sync()
+	return nil
+}
+
+// writeDurably writes vectors, which are parts of owners, syncs the file and returns the result of getSize.
+// After an error the caller must not modify either slice.
+func (f *deviceFile) writeDurably(offset int64, vectors [][]byte, owners ...*buffer.Buffer) (int64, error) {
+	for {
+		piece, rest := f.cutPiece(f.class, iosched.Write, vectors)
+		o, pieceOffset := f.describeOperation(operationWrite, sumLengths(piece), owners...), offset
+		if len(rest) == 0 {
+			o.kind = operationSync
+		}
+		fileSize, err := runOperation(context.Background(), f.device, o, func() (int64, error) {
+			if err := f.file.WriteAt(pieceOffset, piece...); err != nil || len(rest) > 0 {
+				return 0, err
+			}
+			if err := f.file.Sync(); err != nil {
+				return 0, err
+			}
+			return f.file.GetSize()
+		})
+		if err != nil || len(rest) == 0 {
+			return fileSize, err
+		}
+		vectors, offset = rest, offset+o.size
+	}
+}
+
+// writeBufferDurably writes data, including its padding, and syncs the file.
+func (f *deviceFile) writeBufferDurably(offset int64, data *buffer.Buffer) error {
+	_, err := f.writeDurably(offset, [][]byte{data.AlignedBytes()}, data)
+	return err
+}
+
+// cutPiece splits off the vectors of one operation. The transfer of a client is not split.
+func (f *deviceFile) cutPiece(class Class, kind iosched.Kind, vectors [][]byte) (piece, rest [][]byte) {
+	if class == ClassClient {
+		return vectors, nil
+	}
+	size := int(f.device.admission.getPieceSize(kind))
+	for index, vector := range vectors {
+		if len(vector) > size {
+			return append(vectors[:index:index], vector[:size]), append([][]byte{vector[size:]}, vectors[index+1:]...)
+		}
+		size -= len(vector)
+	}
+	return vectors, nil
 }
 
 func sumLengths(vectors [][]byte) (size int64) {
@@ -148,7 +189,7 @@ func (f *deviceFile) truncate(size int64) error {
 }
 
 func (f *deviceFile) punchHole(offset, length int64) error {
-	return f.device.runAction(context.Background(), f.describeOperation(operationPunch, length),
+	return f.device.runAction(context.Background(), f.describeOperation(operationFree, 0),
 		func() error { return f.file.PunchHole(offset, length) })
 }
 

@@ -108,7 +108,7 @@ func (v *volume) writeLabel(id DiskID) error {
 		return err
 	}
 	defer file.release()
-	if err := file.writeDurably(0, block); err != nil {
+	if err := file.writeBufferDurably(0, block); err != nil {
 		return err
 	}
 	if err := v.device.renameFile(classMaintenance, temporaryName, labelName); err != nil {

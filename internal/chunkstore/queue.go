@@ -3,35 +3,50 @@ package chunkstore
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync/atomic"
+
+	"github.com/kavrel/kavrel/internal/iosched"
 )
 
-// policy holds the I/O limits of one class on one disk. journal/segment-io.md has the measurements.
-type policy struct {
-	// writerCount is the number of batches in flight, each in its own segment.
-	writerCount int
-	// maxBatchBytes bounds the bytes per sync. A larger body is a batch by itself.
-	maxBatchBytes int64
-	// maxWriteBytes bounds the bytes per system call.
-	maxWriteBytes   int
-	readConcurrency int
+// journal/segment-io.md and journal/disk-scheduler.md have the measurements.
+const (
+	// maxClientBatchBytes bounds the bytes per sync. A larger body is a batch by itself.
+	maxClientBatchBytes = 8 << 20
+	// piecesPerBatch bounds a background batch, because a client's sync also flushes it from the disk's cache.
+	piecesPerBatch = 8
+)
+
+// A disk has one queue for clients and one for all background classes, which share their syncs.
+const (
+	clientQueue = iota
+	backgroundQueue
+	queueCount
+)
+
+// writerCounts holds the number of batches in flight, each in its own segment.
+var writerCounts = [queueCount]int{clientQueue: 2, backgroundQueue: 1}
+
+func (v *volume) getQueue(class Class) *writeQueue {
+	if class == ClassClient {
+		return &v.queues[clientQueue]
+	}
+	return &v.queues[backgroundQueue]
 }
 
-func getPolicy(class Class) policy {
-	switch class {
-	case classMaintenance:
-		return policy{readConcurrency: 1}
-	case ClassScrub:
-		return policy{readConcurrency: 4}
-	case ClassUrgentRepair, ClassRepair, ClassMove:
-		return policy{writerCount: 1, maxBatchBytes: 2 << 20, maxWriteBytes: 512 << 10, readConcurrency: 4}
+// getMaxBatchBytes requires v.mutex.
+func (v *volume) getMaxBatchBytes(class Class) int64 {
+	if class == ClassClient {
+		return maxClientBatchBytes
 	}
-	return policy{writerCount: 2, maxBatchBytes: 8 << 20, maxWriteBytes: 32 << 20, readConcurrency: 128}
+	// A batch that does not fit fails as a whole.
+	return min(piecesPerBatch*v.device.admission.getPieceSize(iosched.Write), v.getAvailableBytes(v.usage, class)/2)
 }
 
 // writeQueue holds the bodies that wait for a writer. Its length is bounded by the callers of Put,
 // which block and withdraw their bodies when cancelled.
 type writeQueue struct {
+	// pending is ordered by class, then by age.
 	pending []pendingBody
 	// unfinishedBytes counts the pending bodies and those being written.
 	unfinishedBytes int64
@@ -60,13 +75,13 @@ type putCall struct {
 	isSuperseded atomic.Bool
 }
 
-// getWriteLoad returns the unfinished work of class per free byte, and whether it exceeds one batch per writer.
+// getWriteLoad returns the unfinished work of class per free byte, and whether it exceeds two client batches.
 func (v *volume) getWriteLoad(class Class) (cost float64, hasBacklog bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	unfinishedBytes, policy := v.queues[class].unfinishedBytes, getPolicy(class)
+	unfinishedBytes := v.getQueue(class).unfinishedBytes
 	return float64(unfinishedBytes+blockSize) / float64(max(v.getAvailableBytes(v.usage, class), 1)),
-		unfinishedBytes > int64(policy.writerCount)*policy.maxBatchBytes
+		unfinishedBytes > 2*maxClientBatchBytes
 }
 
 // enqueue queues bodies. sources is nil or holds the moved copy of each body.
@@ -79,14 +94,15 @@ func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finis
 		finished <- call
 		return call
 	}
-	queue := &v.queues[class]
+	queue := v.getQueue(class)
+	position := sort.Search(len(queue.pending), func(index int) bool { return queue.pending[index].call.class > class })
 	for index, body := range bodies {
 		body.Data.Retain()
 		pending := pendingBody{Body: body, call: call}
 		if sources != nil {
 			pending.source = &sources[index]
 		}
-		queue.pending = append(queue.pending, pending)
+		queue.pending = slices.Insert(queue.pending, position+index, pending)
 		queue.unfinishedBytes += int64(body.Reference.Size)
 	}
 	if last := len(queue.idleWriters) - 1; last >= 0 {
@@ -100,7 +116,7 @@ func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finis
 func (v *volume) withdraw(call *putCall) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	queue := &v.queues[call.class]
+	queue := v.getQueue(call.class)
 	queue.pending = slices.DeleteFunc(queue.pending, func(body pendingBody) bool {
 		if body.call == call {
 			queue.finish(body, context.Canceled)
@@ -121,7 +137,7 @@ func (q *writeQueue) finish(body pendingBody, err error) {
 	}
 }
 
-// takeBatch moves the oldest pending bodies to batch. The caller holds volume.mutex.
+// takeBatch moves the first pending bodies to batch. The caller holds volume.mutex.
 func (q *writeQueue) takeBatch(batch []pendingBody, maxBytes int64) []pendingBody {
 	const maxBodyCount = 8 * maxEntriesPerBlock
 	for _, body := range q.pending {

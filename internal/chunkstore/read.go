@@ -9,11 +9,12 @@ import (
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/iosched"
 )
 
 const (
 	// maxMergedReadBytes bounds one read of several bodies.
-	maxMergedReadBytes = 1 << 20
+	maxMergedReadBytes = iosched.MaxPieceSize
 	// maxReadGapBytes is the most that a merged read discards between two bodies.
 	maxReadGapBytes = 32 << 10
 )

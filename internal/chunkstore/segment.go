@@ -168,5 +168,5 @@ func (s *segment) writeFooter(file *deviceFile, offset int64, entries []blockEnt
 	if err := file.truncate(size); err != nil {
 		return 0, err
 	}
-	return size, file.writeDurably(offset, footer)
+	return size, file.writeBufferDurably(offset, footer)
 }

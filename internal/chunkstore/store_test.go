@@ -166,7 +166,7 @@ func TestPutReturnsWhenCancelledOnStalledDisk(t *testing.T) {
 		f.bodyFiles.SetLatency(0)
 		time.Sleep(time.Minute)
 		f.restart()
-		require.EqualValues(f.t, getPolicy(ClassClient).writerCount, f.ListDisks()[0].BodyCount)
+		require.EqualValues(f.t, writerCounts[clientQueue], f.ListDisks()[0].BodyCount)
 	})
 }
 

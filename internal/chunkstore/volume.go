@@ -27,7 +27,7 @@ type volume struct {
 	hasGarbage atomic.Bool
 
 	mutex  sync.Mutex
-	queues [classCount]writeQueue
+	queues [queueCount]writeQueue
 	usage  disk.Usage
 	// failure says why the volume is out of service.
 	failure error
@@ -50,9 +50,9 @@ func newVolume(catalog *catalog, directory string) *volume {
 		},
 		wakeup: make(chan struct{}, 1), damagedSegments: map[*segment]struct{}{},
 	}
-	for class := range classCount {
-		for range getPolicy(class).writerCount {
-			v.queues[class].idleWriters = append(v.queues[class].idleWriters, &writer{volume: v, class: class})
+	for index, class := range [queueCount]Class{clientQueue: ClassClient, backgroundQueue: ClassRepair} {
+		for range writerCounts[index] {
+			v.queues[index].idleWriters = append(v.queues[index].idleWriters, &writer{volume: v, class: class})
 		}
 	}
 	return v

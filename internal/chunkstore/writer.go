@@ -26,7 +26,8 @@ var errSegmentDamaged = errors.New("segment was removed or truncated during a wr
 // writer appends batches to its own segment, one at a time. It has a goroutine only while its queue has work.
 type writer struct {
 	volume *volume
-	class  Class
+	// class is that of the current batch.
+	class Class
 
 	// segment is nil before the first batch and after retireSegment.
 	segment       *segment
@@ -39,7 +40,7 @@ type writer struct {
 
 // run writes batches until the queue is empty.
 func (w *writer) run() {
-	v, queue := w.volume, &w.volume.queues[w.class]
+	v, queue := w.volume, w.volume.getQueue(w.class)
 	var err error
 	// Handlers that are ready to run may add their bodies to the first batch.
 	runtime.Gosched()
@@ -49,13 +50,22 @@ func (w *writer) run() {
 			queue.finish(body, err)
 		}
 		clear(w.batch)
-		w.batch = queue.takeBatch(w.batch[:0], getPolicy(w.class).maxBatchBytes)
+		if w.class == ClassClient && len(queue.pending) > 0 {
+			if delay := v.device.admission.getBatchDelay(); delay > 0 {
+				v.mutex.Unlock()
+				time.Sleep(delay)
+				v.mutex.Lock()
+			}
+		}
+		w.batch = queue.takeBatch(w.batch[:0], v.getMaxBatchBytes(w.class))
 		if len(w.batch) == 0 {
 			queue.idleWriters = append(queue.idleWriters, w)
 			v.mutex.Unlock()
 			return
 		}
 		v.mutex.Unlock()
+		// A few urgent bodies do not raise the priority of a whole batch.
+		w.class = w.batch[len(w.batch)/2].call.class
 		if err = w.storeBatch(); errors.Is(err, errSegmentDamaged) {
 			err = w.storeBatch()
 		}
@@ -73,18 +83,12 @@ func (w *writer) storeBatch() error {
 	}
 	startTime := time.Now()
 	entries, newestRecord, err := w.writeRecords()
-	if err == nil {
-		err = w.file.sync()
-	}
-	if err == nil {
-		w.volume.metrics.syncDuration[w.class].Observe(time.Since(startTime).Seconds())
-		err = w.checkFile()
-	}
 	if err != nil {
 		// Part of the batch may be in the file, and a location is never written twice.
 		defer w.retireSegment()
 		return w.handleError(err)
 	}
+	w.volume.metrics.syncDuration[w.class].Observe(time.Since(startTime).Seconds())
 	if err := w.indexBatch(entries[len(w.entries):], newestRecord, w.end+size); err != nil {
 		w.retireSegment()
 		return err
@@ -114,9 +118,8 @@ func getHeaderCount(bodyCount int) int {
 	return (bodyCount + maxEntriesPerBlock - 1) / maxEntriesPerBlock
 }
 
-// checkFile returns errSegmentDamaged if the file was removed, replaced or truncated.
-func (w *writer) checkFile() error {
-	size, err := w.file.getSize()
+// checkFile returns errSegmentDamaged if the file was removed, replaced or truncated, given the result of getSize.
+func (w *writer) checkFile(size int64, err error) error {
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && size != w.fileSize) {
 		return fmt.Errorf("%s: %w", w.volume.device.getPath(w.segment.getName()), errSegmentDamaged)
 	}
@@ -158,7 +161,7 @@ func (w *writer) prepareSegment(size int64) error {
 	if w.segment == nil {
 		err = w.createSegment()
 	} else {
-		err = w.checkFile()
+		err = w.checkFile(w.file.getSize())
 	}
 	if err != nil {
 		return err
@@ -199,7 +202,7 @@ func (w *writer) retireSegment() {
 	w.segment, w.file, w.end, w.fileSize, w.entries = nil, nil, 0, 0, nil
 }
 
-// writeRecords writes w.batch at w.end without copying it. It returns w.entries followed by
+// writeRecords durably writes w.batch at w.end without copying it. It returns w.entries followed by
 // the batch's entries, and the offset of the last header.
 func (w *writer) writeRecords() (entries []blockEntry, newestRecord int64, err error) {
 	headers := buffer.Get(getHeaderCount(len(w.batch)) * blockSize)
@@ -219,28 +222,8 @@ func (w *writer) writeRecords() (entries []blockEntry, newestRecord int64, err e
 		indexBlock{kindHeader, w.segment.id, newestRecord, offset, entries[len(entries)-len(bodies):]}.encode(unusedHeaders)
 		unusedHeaders = unusedHeaders[blockSize:]
 	}
-	return entries, newestRecord, writeInPieces(w.file, w.end, vectors, owners, getPolicy(w.class).maxWriteBytes)
-}
-
-// writeInPieces writes vectors, which it modifies, with at most maxBytes per call.
-func writeInPieces(file *deviceFile, offset int64, vectors [][]byte, owners []*buffer.Buffer, maxBytes int) error {
-	for len(vectors) > 0 {
-		count, size := 0, 0
-		for ; count < len(vectors) && size < maxBytes; count++ {
-			size += len(vectors[count])
-		}
-		last, excess := vectors[count-1], max(size-maxBytes, 0)
-		vectors[count-1] = last[:len(last)-excess]
-		if err := file.writeAt(offset, vectors[:count], owners...); err != nil {
-			return err
-		}
-		if excess > 0 {
-			count--
-			vectors[count] = last[len(last)-excess:]
-		}
-		vectors, offset = vectors[count:], offset+int64(size-excess)
-	}
-	return nil
+	w.file.class = w.class
+	return entries, newestRecord, w.checkFile(w.file.writeDurably(w.end, vectors, owners...))
 }
 
 // indexBatch commits the rows of w.batch together with the segment's new end, from which recovery scans.
@@ -270,8 +253,8 @@ func (w *writer) indexBatch(entries []blockEntry, newestRecord, end int64) error
 func (v *volume) retireIdleWriters(isMatch func(*segment) bool) {
 	var retired []writer
 	v.mutex.Lock()
-	for class := range v.queues {
-		for _, w := range v.queues[class].idleWriters {
+	for _, queue := range v.queues {
+		for _, w := range queue.idleWriters {
 			if w.segment != nil && (!w.isAppendable() || isMatch(w.segment)) {
 				retired = append(retired, *w)
 				*w = writer{volume: v, class: w.class}
@@ -287,8 +270,8 @@ func (v *volume) retireIdleWriters(isMatch func(*segment) bool) {
 func (v *volume) areWritersIdle() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for class := range classCount {
-		if len(v.queues[class].idleWriters) < getPolicy(class).writerCount {
+	for index, queue := range v.queues {
+		if len(queue.idleWriters) < writerCounts[index] {
 			return false
 		}
 	}

@@ -44,7 +44,7 @@ func listWriteGuards() []guard {
 			"internal/cluster/membership.go", "count > len(voters)/2", "count > 0",
 			nameScenario("TestWriteIsRefusedWhileOnlyOneReplicaStoresBodies")},
 		{"I1", "a body is synced before its receipt",
-			"internal/chunkstore/writer.go", "err = w.file.sync()", "", powerLoss},
+			"internal/chunkstore/devicefile.go", "f.file.Sync()", "error(nil)", powerLoss},
 		{"P1", "a start finishes an interrupted snapshot installation",
 			"internal/multiraft/group.go", "finishInstall(host.config.Metadata, id)", "error(nil)",
 			namePackageTest("multiraft", "TestPowerLossAfterTheIngestionKeepsTheSnapshot")},

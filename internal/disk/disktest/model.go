@@ -1,0 +1,101 @@
+package disktest
+
+import "time"
+
+// Access is one device request: an OpRead, an OpWrite or an OpSync.
+type Access struct {
+	Operation    Operation
+	Path         string
+	Offset, Size int64
+}
+
+// Model is the timing of a device. It is not safe for concurrent use.
+type Model interface {
+	// Serve returns when an access that arrives at now ends. Calls are in the order of now.
+	Serve(now time.Time, access Access) time.Time
+}
+
+func getLater(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
+func getTransferTime(size, bytesPerSecond int64) time.Duration {
+	return time.Duration(size * int64(time.Second) / bytesPerSecond)
+}
+
+// SeekingDisk is a hard disk without a cache that serves accesses in order of arrival.
+type SeekingDisk struct {
+	// SeekTime precedes each read or write that does not continue the previous one.
+	SeekTime       time.Duration
+	BytesPerSecond int64
+
+	previous Access
+	idleTime time.Time
+}
+
+// NewSeekingDisk returns a disk with seeks of 8 ms and 200 MiB/s.
+func NewSeekingDisk() *SeekingDisk {
+	return &SeekingDisk{SeekTime: 8 * time.Millisecond, BytesPerSecond: 200 << 20}
+}
+
+// Serve implements Model.
+func (d *SeekingDisk) Serve(now time.Time, access Access) time.Time {
+	d.idleTime = getLater(now, d.idleTime).Add(getTransferTime(access.Size, d.BytesPerSecond))
+	if access.Operation != OpSync {
+		if access.Path != d.previous.Path || access.Offset != d.previous.Offset+d.previous.Size {
+			d.idleTime = d.idleTime.Add(d.SeekTime)
+		}
+		d.previous = access
+	}
+	return d.idleTime
+}
+
+// ParallelDisk is an SSD: accesses share its bandwidth, and their latencies overlap.
+type ParallelDisk struct {
+	Latency        time.Duration
+	BytesPerSecond int64
+
+	idleTime time.Time
+}
+
+// Serve implements Model.
+func (d *ParallelDisk) Serve(now time.Time, access Access) time.Time {
+	d.idleTime = getLater(now, d.idleTime).Add(getTransferTime(access.Size, d.BytesPerSecond))
+	return d.idleTime.Add(d.Latency)
+}
+
+// CappedDisk is a fast disk behind two token buckets that fill in RefillTime.
+// An access that finds too few tokens stops the whole disk for RefillTime.
+type CappedDisk struct {
+	IOPS, BytesPerSecond int64
+	RefillTime           time.Duration
+	Backend              Model
+
+	// ioDeficit and byteDeficit are the times that the buckets need, from admitTime on, to be full.
+	ioDeficit, byteDeficit time.Duration
+	admitTime              time.Time
+}
+
+// NewCappedDisk returns the virtual disk of the hard-disk profile: 400 IOPS and 200 MiB/s.
+func NewCappedDisk() *CappedDisk {
+	return &CappedDisk{
+		IOPS: 400, BytesPerSecond: 200 << 20, RefillTime: 100 * time.Millisecond,
+		Backend: &ParallelDisk{Latency: 100 * time.Microsecond, BytesPerSecond: 3 << 30},
+	}
+}
+
+// Serve implements Model.
+func (d *CappedDisk) Serve(now time.Time, access Access) time.Time {
+	ioCost, byteCost := getTransferTime(1, d.IOPS), getTransferTime(access.Size, d.BytesPerSecond)
+	now = getLater(now, d.admitTime)
+	elapsed := now.Sub(d.admitTime)
+	d.ioDeficit, d.byteDeficit = max(d.ioDeficit-elapsed, 0)+ioCost, max(d.byteDeficit-elapsed, 0)+byteCost
+	if max(d.ioDeficit, d.byteDeficit) > d.RefillTime {
+		now, d.ioDeficit, d.byteDeficit = now.Add(max(d.RefillTime, byteCost)), ioCost, byteCost
+	}
+	d.admitTime = now
+	return d.Backend.Serve(now, access)
+}
