@@ -42,6 +42,9 @@ func NewID(epoch Epoch, sequence, randomBits uint64) (id ID) {
 // Epoch returns the epoch in which the chunk was uploaded.
 func (id ID) Epoch() Epoch { return Epoch(binary.BigEndian.Uint32(id[:])) }
 
+// Sequence returns the sequence that NewID was given.
+func (id ID) Sequence() uint64 { return binary.BigEndian.Uint64(id[4:]) }
+
 // Compare orders IDs as their storage keys are ordered.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -54,11 +53,7 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key)}
 	defer d.releaseWindows()
 	query.BucketRevision = bucket.Revision
-	startTime := time.Now()
 	result, err := g.lookUpVersion(ctx, d.shard, query, d)
-	if err == nil && g.onLookupFinished != nil {
-		g.onLookupFinished(startTime)
-	}
 	if result, err = g.checkBucketState(ctx, bucket, result, err); err != nil {
 		return err
 	}

@@ -38,18 +38,12 @@ type Config struct {
 	// MemoryBytes is divided among uploads (3/8), downloads and their cache (7/16), listings (1/16) and
 	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
 	MemoryBytes int64
-	// OnUploadCommitted, unless nil, is told when the last byte of each committed upload arrived.
-	OnUploadCommitted func(receivedTime time.Time)
-	// OnLookupFinished, unless nil, is told when the version lookup of each download began.
-	OnLookupFinished func(startTime time.Time)
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Gateway implements s3api.Backend. Its methods are safe for concurrent use.
 type Gateway struct {
-	onUploadCommitted, onLookupFinished func(time.Time)
-
 	endpoint  *peer.Endpoint
 	control   Control
 	clock     cluster.Clock
@@ -78,15 +72,13 @@ func New(config Config) *Gateway {
 	metrics, tasks, eighth := newMetrics(config.Registerer), newTaskGroup(), config.MemoryBytes/8
 	prefixMemoryBytes := eighth * 3 / 4
 	g := &Gateway{
-		endpoint:          config.Endpoint,
-		control:           config.Control,
-		clock:             config.Clock,
-		onUploadCommitted: config.OnUploadCommitted,
-		onLookupFinished:  config.OnLookupFinished,
-		logger:            config.Logger,
-		metrics:           metrics,
-		tasks:             tasks,
-		startTime:         time.Now(),
+		endpoint:  config.Endpoint,
+		control:   config.Control,
+		clock:     config.Clock,
+		logger:    config.Logger,
+		metrics:   metrics,
+		tasks:     tasks,
+		startTime: time.Now(),
 		// Eviction fails an upload, but only makes a download fetch its chunk again.
 		writes:       newAdmission(metrics, "write", 3*eighth-prefixMemoryBytes, 2*time.Second, 250*time.Millisecond),
 		reads:        newAdmission(metrics, "read", eighth/2, 100*time.Millisecond, evictionInterval),

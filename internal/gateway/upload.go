@@ -74,9 +74,6 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	result, err := u.commitContent(ctx, u.command, last)
 	if getResultError(result, err) == nil {
 		u.gateway.metrics.commitDuration.Observe(time.Since(receivedTime).Seconds())
-		if u.gateway.onUploadCommitted != nil {
-			u.gateway.onUploadCommitted(receivedTime)
-		}
 	}
 	return result, err
 }

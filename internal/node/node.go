@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -228,10 +227,6 @@ func (n *Node) startServices() error {
 	gatewayConfig := gateway.Config{
 		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent), Clock: n.config.Clock,
 		Logger: n.config.Logger, Registerer: n.Registry,
-	}
-	if n.Repair != nil {
-		gatewayConfig.OnUploadCommitted = func(start time.Time) { n.Repair.Foreground.Observe(repair.OperationUpload, start) }
-		gatewayConfig.OnLookupFinished = func(start time.Time) { n.Repair.Foreground.Observe(repair.OperationDownload, start) }
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)

@@ -41,23 +41,12 @@ func (s *Service) deleteMovedQuarantine() error {
 	return err
 }
 
-func (s *Service) listShardsWithRows() (shards []cluster.GroupID, err error) {
-	for _, space := range []metastore.Space{metastore.SpaceBodyIndex, metastore.SpaceMissing} {
-		iterator, err := metastore.NewPrefixIterator(s.config.Metadata, []byte{byte(space)})
-		if err != nil {
-			return nil, err
-		}
-		for iterator.First(); iterator.Valid(); {
-			shardID := metastore.ParseGroup(iterator.Key())
-			shards = append(shards, shardID)
-			iterator.SeekGE(metastore.GetPrefixEnd(space.MakeGroupKey(shardID)))
-		}
-		if err := iterator.Close(); err != nil {
-			return nil, err
-		}
-	}
+func (s *Service) listShardsWithRows() ([]cluster.GroupID, error) {
+	shards, err := s.bodies.ListShards()
+	incompleteShards, missingErr := metastore.SpaceMissing.ListGroups(s.config.Metadata)
+	shards = append(shards, incompleteShards...)
 	slices.Sort(shards)
-	return slices.Compact(shards), nil
+	return slices.Compact(shards), errors.Join(err, missingErr)
 }
 
 // isHeldElsewhere reports whether the control log has recorded the shard as settled, and so complete,
@@ -98,12 +87,12 @@ func (s *Service) deleteMovedShard(shardID cluster.GroupID) (err error) {
 }
 
 func (s *Service) listBodies(shardID cluster.GroupID, after chunk.ID) (ids []chunk.ID, err error) {
-	view, err := openShardView(s.config.Metadata, shardID, after)
+	view, err := s.openShardView(shardID, after)
 	if err != nil {
 		return nil, err
 	}
-	for bodies := view.getBodies(); bodies.isValid() && len(ids) < cleanupPageSize; bodies.next() {
-		ids = append(ids, bodies.getID())
+	for bodies := view.getBodies(); bodies.IsValid() && len(ids) < cleanupPageSize; bodies.Next() {
+		ids = append(ids, bodies.GetID())
 	}
 	return ids, errors.Join(view.getError(), view.close())
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -24,18 +23,17 @@ const (
 	inspectPageSize  = 4096
 	inspectPageBytes = 128 << 20
 	rehashReadCount  = 4
-	// inFlightPollInterval and inFlightPollCount bound the wait for a body that may be in flight.
-	inFlightPollInterval = 25 * time.Millisecond
-	inFlightPollCount    = 24
-	inFlightFetchPoll    = 4
+	// A body that may be in flight is fetched after inFlightFetchDelay, and waited for until inFlightTimeout.
+	// Most arrive within milliseconds, so the polls start at minPollInterval.
+	inFlightFetchDelay = 50 * time.Millisecond
+	inFlightTimeout    = 600 * time.Millisecond
+	minPollInterval    = 2 * time.Millisecond
 )
 
 // GetBacklog returns the missing work of the node's replica of a shard.
 func (s *Service) GetBacklog(group *multiraft.Group) (backlog Backlog) {
 	if w := s.getWorker(group.ID()); w != nil {
-		w.mutex.Lock()
-		backlog = w.failures
-		w.mutex.Unlock()
+		backlog = w.getFailures()
 		backlog.BodyCount, backlog.ByteCount = max(w.missingBodies.Load(), 0), max(w.missingBytes.Load(), 0)
 	}
 	_, backlog.IsScanRequired, _ = s.readScanBasis(group)
@@ -56,6 +54,9 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 	err := s.walkMissing(ctx, group.ID(), logIndex, func(chunks []shard.ChunkRow) (err error) {
 		if len(chunks) <= urgentQueueLength {
 			chunks, err = s.waitForBodies(ctx, group.ID(), chunks, true)
+		} else if w := s.getWorker(group.ID()); w != nil {
+			// So many bodies are not in flight: the replica has caught up on entries whose uploads skipped it.
+			w.endGracePeriod(logIndex)
 		}
 		if hasAll = len(chunks) == 0; !hasAll && err == nil {
 			return errStopWalk
@@ -66,17 +67,21 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 }
 
 // waitForBodies returns those of chunks that are still missing after a short wait.
-// If shouldFetch is true, it asks for those that have not arrived after inFlightFetchPoll polls.
+// If shouldFetch is true, it asks for those that have not arrived after inFlightFetchDelay.
 func (s *Service) waitForBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow, shouldFetch bool) (_ []shard.ChunkRow, err error) {
-	for poll := 0; len(chunks) > 0 && poll < inFlightPollCount && err == nil; poll++ {
-		if !async.Sleep(ctx, inFlightPollInterval) {
+	for start := time.Now(); len(chunks) > 0 && time.Since(start) < inFlightTimeout && err == nil; {
+		if shouldFetch && time.Since(start) >= inFlightFetchDelay {
+			for _, row := range chunks {
+				s.Prioritize(shardID, row.ID)
+			}
+			shouldFetch = false
+		}
+		if !async.Sleep(ctx, max(time.Since(start)/4, minPollInterval)) {
 			return chunks, ctx.Err()
 		}
 		chunks = slices.DeleteFunc(chunks, func(row shard.ChunkRow) bool {
 			_, isMissing, readErr := s.findMissingChunk(shardID, row.ID)
-			if err = errors.Join(err, readErr); isMissing && shouldFetch && poll == inFlightFetchPoll {
-				s.Prioritize(shardID, row.ID)
-			}
+			err = errors.Join(err, readErr)
 			return !isMissing && readErr == nil
 		})
 	}
@@ -114,7 +119,7 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 	for _, row := range absent {
 		cause := chunk.ErrMissing
 		if request.IsRehash {
-			err = errors.Join(err, setMissing(s.config.Metadata, request.Shard, row.ID, 0))
+			err = errors.Join(err, s.recordMissing(request.Shard, row.ID))
 		} else if s.bodies.MayHaveIntactCopy(ctx, request.Shard, row.ID) {
 			cause = chunk.ErrUnreadable
 		}
@@ -149,18 +154,18 @@ func (s *Service) prioritizeNewReferences(shardID cluster.GroupID, chunks []shar
 
 // readReferencePage returns the next references, whether or not they have a body.
 func (s *Service) readReferencePage(request *InspectRequest) (page missingPage, err error) {
-	view, err := openShardView(s.config.Metadata, request.Shard, request.After)
+	view, err := s.openShardView(request.Shard, request.After)
 	if err != nil {
 		return page, err
 	}
 	references := view.getReferences()
-	for byteCount := 0; references.isValid() && len(page.chunks) < inspectPageSize && byteCount < inspectPageBytes; references.next() {
-		page.last = references.getID()
-		row, parseErr := shard.ParseChunkRow(page.last, references.getValue())
+	for byteCount := 0; references.IsValid() && len(page.chunks) < inspectPageSize && byteCount < inspectPageBytes; references.Next() {
+		page.last = references.GetID()
+		row, parseErr := shard.ParseChunkRow(page.last, references.GetValue())
 		err = errors.Join(err, parseErr)
 		page.chunks, byteCount = append(page.chunks, row), byteCount+int(row.Size)
 	}
-	page.isDone = !references.isValid()
+	page.isDone = !references.IsValid()
 	return page, errors.Join(err, view.getError(), view.close())
 }
 
@@ -202,22 +207,9 @@ func (s *Service) rehashBody(ctx context.Context, shardID cluster.GroupID, refer
 	if err := s.bodies.Verify(ctx, shardID, reference.ID); err != nil {
 		return err
 	}
-	entry, err := s.readIndexEntry(shardID, reference.ID)
+	entry, err := chunkstore.GetIndexEntry(s.config.Metadata, shardID, reference.ID)
 	if err != nil || entry.Size == reference.Size && entry.Hash == reference.Hash {
 		return err
 	}
-	return errors.Join(chunk.ErrCorrupt, s.bodies.DeleteNow(ctx, shardID, reference.ID), setMissing(s.config.Metadata, shardID, reference.ID, 0))
-}
-
-// readIndexEntry returns chunk.ErrMissing if the body is not stored.
-func (s *Service) readIndexEntry(shardID cluster.GroupID, id chunk.ID) (chunkstore.IndexEntry, error) {
-	value, closer, err := s.config.Metadata.Get(metastore.SpaceBodyIndex.MakeChunkKey(shardID, id))
-	if errors.Is(err, pebble.ErrNotFound) {
-		err = chunk.ErrMissing
-	}
-	if err != nil {
-		return chunkstore.IndexEntry{}, err
-	}
-	defer closer.Close()
-	return chunkstore.ParseIndexValue(value)
+	return errors.Join(chunk.ErrCorrupt, s.bodies.DeleteNow(ctx, shardID, reference.ID), s.recordMissing(shardID, reference.ID))
 }

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	fetchedBodies, fetchedBytes, rejectedBodies, lostBodies, orphans, scrubbedBytes prometheus.Counter
+	probeDuration                                                                   prometheus.Histogram
 }
 
 func newMetrics(s *Service) *metrics {
@@ -17,18 +18,13 @@ func newMetrics(s *Service) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "kavrel_repair_" + name + "_total", Help: help})
 	}
-	newGauge("missing_bodies", "Referenced bodies that this node's replicas lack.", func() int64 {
-		bodyCount, _ := s.sumBacklogs()
-		return bodyCount
-	})
-	newGauge("missing_bytes", "Size of the referenced bodies that this node's replicas lack.", func() int64 {
-		_, byteCount := s.sumBacklogs()
-		return byteCount
-	})
-	newGauge("pace_bytes_per_second", "Rate to which this node limits its own backfill.", func() int64 {
-		return int64(s.pacer.limiter.Limit())
-	})
+	newGauge("missing_bodies", "Referenced bodies that this node's replicas lack.", s.missingBodies.Load)
+	newGauge("missing_bytes", "Size of the referenced bodies that this node's replicas lack.", s.missingBytes.Load)
 	return &metrics{
+		probeDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "kavrel_repair_probe_duration_seconds", Help: "Round trips to the sources of running fetches, which set their pace.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 12),
+		}),
 		fetchedBodies:  newCounter("fetched_bodies", "Bodies that backfill verified and stored."),
 		fetchedBytes:   newCounter("fetched_bytes", "Size of the bodies that backfill verified and stored."),
 		rejectedBodies: newCounter("rejected_bodies", "Fetched bodies that did not match their reference."),

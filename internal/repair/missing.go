@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
@@ -24,12 +25,21 @@ func setMissing(writer pebble.Writer, shardID cluster.GroupID, id chunk.ID, logI
 	return writer.Set(metastore.SpaceMissing.MakeChunkKey(shardID, id), binary.AppendUvarint(nil, logIndex), pebble.NoSync)
 }
 
+// recordMissing adds a body that is not in flight to the missing set, and wakes its replica.
+func (s *Service) recordMissing(shardID cluster.GroupID, id chunk.ID) error {
+	defer s.Wake(shardID)
+	return setMissing(s.config.Metadata, shardID, id, 0)
+}
+
 // RecordReferences adds the references that lack a body to the missing set, in the batch that applies them.
 func (s *Service) RecordReferences(batch *pebble.Batch, shardID cluster.GroupID, logIndex uint64, references []chunk.Reference) error {
 	for _, reference := range references {
 		hasBody, err := s.bodies.HasCountedBody(shardID, reference.ID)
 		if err == nil && !hasBody {
 			err = setMissing(batch, shardID, reference.ID, logIndex)
+			if w := s.getWorker(shardID); w != nil {
+				w.beginGracePeriod(logIndex)
+			}
 		}
 		if err != nil {
 			return err
@@ -42,11 +52,15 @@ func (s *Service) RecordReferences(batch *pebble.Batch, shardID cluster.GroupID,
 func (s *Service) RecordLostBody(batch *pebble.Batch, shardID cluster.GroupID, id chunk.ID) {
 	s.metrics.lostBodies.Inc()
 	s.logError("record a bad body", errors.Join(setMissing(batch, shardID, id, 0), s.scrubber.suspectDiskOf(shardID, id)))
+	s.Wake(shardID)
 }
 
 // RecordLostBodies is the chunk store's OnBodiesLost hook. It makes every replica require a scan.
 func (s *Service) RecordLostBodies(batch *pebble.Batch) {
 	s.logError("record lost bodies", batch.Set(makeLossTokenKey(), codec.Marshal(rand.Uint64()), nil))
+	for _, w := range s.listWorkers() {
+		async.Signal(w.wakeup)
+	}
 }
 
 // clearMissing deletes the rows of bodies that were seen to be stored.
@@ -58,7 +72,7 @@ func (s *Service) clearMissing(shardID cluster.GroupID, ids []chunk.ID) error {
 	for _, id := range ids {
 		hasBody, err := s.bodies.HasCountedBody(shardID, id)
 		if err == nil && !hasBody {
-			err = setMissing(s.config.Metadata, shardID, id, 0)
+			err = s.recordMissing(shardID, id)
 		}
 		if err != nil {
 			return err
@@ -92,22 +106,22 @@ type missingPage struct {
 // readMissingPage checks the rows after the given ID that were referenced at or before maxLogIndex,
 // and deletes those that are no longer needed.
 func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, maxLogIndex uint64) (page missingPage, err error) {
-	view, err := openShardView(s.config.Metadata, shardID, after)
+	view, err := s.openShardView(shardID, after)
 	if err != nil {
 		return page, err
 	}
 	defer func() { err = errors.Join(err, view.close()) }()
 	var storedIDs, obsoleteIDs []chunk.ID
 	rows := view.openCursor(metastore.SpaceMissing.MakeGroupKey(shardID))
-	for count := 0; rows.isValid() && count < missingPageSize; count++ {
-		id := rows.getID()
-		logIndex, _ := binary.Uvarint(rows.getValue())
+	for count := 0; rows.IsValid() && count < missingPageSize; count++ {
+		id := rows.GetID()
+		logIndex, _ := binary.Uvarint(rows.GetValue())
 		switch {
 		case logIndex > maxLogIndex:
-		case view.getBodies().seek(id) && s.isCounted(view.getBodies()):
+		case view.getBodies().AdvanceTo(id) && view.getBodies().IsCounted():
 			storedIDs = append(storedIDs, id)
-		case view.getReferences().seek(id):
-			row, err := shard.ParseChunkRow(id, view.getReferences().getValue())
+		case view.getReferences().AdvanceTo(id):
+			row, err := shard.ParseChunkRow(id, view.getReferences().GetValue())
 			if err != nil {
 				return page, err
 			}
@@ -117,9 +131,9 @@ func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, maxLo
 			obsoleteIDs = append(obsoleteIDs, id)
 		}
 		page.last = id
-		rows.next()
+		rows.Next()
 	}
-	page.isDone = !rows.isValid()
+	page.isDone = !rows.IsValid()
 	if err := view.getError(); err != nil {
 		return page, err
 	}

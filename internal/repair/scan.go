@@ -3,10 +3,12 @@ package repair
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
@@ -16,9 +18,12 @@ import (
 
 const (
 	scanPageSize = 4096
-	// minScanInterval and scanIdleFactor space the periodic scans, so that they take at most 1% of the time.
+	// minScanInterval is the least time between the starts of two rounds of periodic scans.
 	minScanInterval = time.Minute
-	scanIdleFactor  = 100
+	// A periodic scan pauses scanIdleFactor times as long as each page took, so a node spends 3% of a core on them.
+	// maxScanPause keeps a page that has waited for a disk from stopping the scan.
+	scanIdleFactor = 32
+	maxScanPause   = time.Second
 )
 
 // scanBasis is everything whose change can make bodies missing without a row in the missing set.
@@ -42,32 +47,45 @@ func (s *Service) readScanBasis(group *multiraft.Group) (basis scanBasis, isScan
 	return basis, err != nil || basis != scanned, err
 }
 
-// scanIfDue runs the reference scan if it is required or its interval has passed.
-func (w *worker) scanIfDue(ctx context.Context) error {
+// scanIfRequired runs the reference scan if bodies may be missing without a row in the missing set.
+func (w *worker) scanIfRequired() error {
 	s := w.service
 	basis, isRequired, err := s.readScanBasis(w.group)
-	if err != nil || !isRequired && time.Now().Before(w.nextScan) {
+	if err != nil || !isRequired {
 		return err
 	}
-	if err := s.scans.Acquire(ctx, 1); err != nil {
+	if err := s.scans.Acquire(w.ctx, 1); err != nil {
 		return err
 	}
 	defer s.scans.Release(1)
-	start := time.Now()
-	for after, isDone := (chunk.ID{}), false; !isDone; {
-		pageStart := time.Now()
-		if after, isDone, err = s.scanPage(ctx, w.group.ID(), after); err != nil {
-			return err
-		}
-		if !isDone && (!isRequired || s.Foreground.HasClientLoad()) {
-			yieldAfter(pageStart)
-		}
-	}
-	w.nextScan = time.Now().Add(max(minScanInterval, scanIdleFactor*time.Since(start)))
-	if !isRequired {
-		return nil
+	if err := w.scan(0); err != nil {
+		return err
 	}
 	return s.config.Metadata.Set(metastore.SpaceRepair.MakeGroupKey(w.group.ID()), codec.Marshal(basis), pebble.NoSync)
+}
+
+// runPeriodicScans scans one replica after another. They delete orphans, and find a missing body that no event announced.
+func (s *Service) runPeriodicScans() {
+	for delay := minScanInterval/2 + rand.N(minScanInterval); async.Sleep(s.ctx, delay); {
+		start := time.Now()
+		for _, w := range s.listWorkers() {
+			if w.isBodyTarget() {
+				s.logError("scan shard "+w.group.ID().String(), w.scan(scanIdleFactor))
+				async.Signal(w.wakeup)
+			}
+		}
+		delay = minScanInterval - time.Since(start)
+	}
+}
+
+// scan pauses after each page for idleFactor times as long as the page took.
+func (w *worker) scan(idleFactor time.Duration) (err error) {
+	for after, isDone := (chunk.ID{}), false; !isDone && err == nil; {
+		start := time.Now()
+		after, isDone, err = w.service.scanPage(w.ctx, w.group.ID(), after)
+		async.Sleep(w.ctx, min(idleFactor*time.Since(start), maxScanPause))
+	}
+	return err
 }
 
 // scanPage merge-joins a page of the chunk table with the body index. A reference without a counted body enters the
@@ -76,7 +94,7 @@ func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after c
 	if err := ctx.Err(); err != nil {
 		return last, false, err
 	}
-	view, err := openShardView(s.config.Metadata, shardID, after)
+	view, err := s.openShardView(shardID, after)
 	if err != nil {
 		return last, false, err
 	}
@@ -85,23 +103,23 @@ func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after c
 	defer batch.Close()
 	var orphans []chunk.ID
 	references, bodies := view.getReferences(), view.getBodies()
-	for count := 0; count < scanPageSize && (references.isValid() || bodies.isValid()); count++ {
+	for count := 0; count < scanPageSize && (references.IsValid() || bodies.IsValid()); count++ {
 		switch {
-		case !bodies.isValid() || references.isValid() && references.getID().Compare(bodies.getID()) < 0:
-			last = references.getID()
+		case !bodies.IsValid() || references.IsValid() && references.GetID().Compare(bodies.GetID()) < 0:
+			last = references.GetID()
 			err = errors.Join(err, setMissing(batch, shardID, last, 0))
-			references.next()
-		case references.isValid() && references.getID() == bodies.getID():
-			if last = references.getID(); !s.isCounted(bodies) {
+			references.Next()
+		case references.IsValid() && references.GetID() == bodies.GetID():
+			if last = references.GetID(); !bodies.IsCounted() {
 				err = errors.Join(err, setMissing(batch, shardID, last, 0))
 			}
-			references.next()
-			bodies.next()
+			references.Next()
+			bodies.Next()
 		default:
-			if last = bodies.getID(); view.isEpochClosed(last) {
+			if last = bodies.GetID(); view.isEpochClosed(last) {
 				orphans = append(orphans, last)
 			}
-			bodies.next()
+			bodies.Next()
 		}
 	}
 	if err = errors.Join(err, view.getError()); err != nil {
@@ -111,5 +129,5 @@ func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after c
 		s.metrics.orphans.Add(float64(len(orphans)))
 		err = s.bodies.DeleteNow(ctx, shardID, orphans...)
 	}
-	return last, !references.isValid() && !bodies.isValid(), errors.Join(err, batch.Commit(pebble.NoSync))
+	return last, !references.IsValid() && !bodies.IsValid(), errors.Join(err, batch.Commit(pebble.NoSync))
 }

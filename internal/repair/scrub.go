@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -103,7 +102,7 @@ func (c *scrubber) runPeriodicPass(ctx context.Context) error {
 
 // suspectDiskOf schedules a fast pass over the disk that holds a body, whose index row still exists.
 func (c *scrubber) suspectDiskOf(shard cluster.GroupID, id chunk.ID) error {
-	entry, err := c.service.readIndexEntry(shard, id)
+	entry, err := chunkstore.GetIndexEntry(c.service.config.Metadata, shard, id)
 	if err != nil {
 		return err
 	}
@@ -146,11 +145,6 @@ type scrubPass struct {
 	limiters   map[chunkstore.DiskID]*rate.Limiter
 }
 
-type indexedBody struct {
-	BodyRequest
-	entry chunkstore.IndexEntry
-}
-
 // scrubPage verifies the next bodies, all disks at once and each at its own rate.
 func (p *scrubPass) scrubPage(ctx context.Context) (isDone bool, err error) {
 	for p.scrubber.getRate() == 0 {
@@ -178,42 +172,33 @@ func (p *scrubPass) scrubPage(ctx context.Context) (isDone bool, err error) {
 	return isDone, ctx.Err()
 }
 
-func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bodies []indexedBody) {
+func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bodies []chunkstore.IndexedBody) {
 	s := p.scrubber.service
 	for _, body := range bodies {
 		if bytesPerSecond := p.scrubber.getRate(); bytesPerSecond > 0 {
 			limiter.SetLimit(rate.Limit(bytesPerSecond * p.rateFactor))
 		}
-		if limiter.WaitN(ctx, min(max(int(body.entry.Size), minScrubCost), chunk.MaxSize)) != nil {
+		if limiter.WaitN(ctx, min(max(int(body.Size), minScrubCost), chunk.MaxSize)) != nil {
 			return
 		}
 		// The chunk store drops a bad copy and records it as missing. It reports an unreadable disk in its status.
 		if err := s.bodies.Verify(ctx, body.Shard, body.ID); !chunkstore.IsAbsentOrCorrupt(err) && !errors.Is(err, chunk.ErrUnreadable) {
 			s.logError("scrub a body", err)
 		}
-		s.metrics.scrubbedBytes.Add(float64(body.entry.Size))
+		s.metrics.scrubbedBytes.Add(float64(body.Size))
 	}
 }
 
-func (p *scrubPass) readPage() (bodiesByDisk map[chunkstore.DiskID][]indexedBody, isDone bool, err error) {
-	iterator, err := metastore.NewPrefixIterator(p.scrubber.service.config.Metadata, []byte{byte(metastore.SpaceBodyIndex)})
+func (p *scrubPass) readPage() (bodiesByDisk map[chunkstore.DiskID][]chunkstore.IndexedBody, isDone bool, err error) {
+	bodies, position, err := p.scrubber.service.bodies.ListBodies(p.after, scrubPageSize)
 	if err != nil {
 		return nil, false, err
 	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	bodiesByDisk = map[chunkstore.DiskID][]indexedBody{}
-	iterator.SeekGE(append(p.after, 0))
-	for count := 0; iterator.Valid() && count < scrubPageSize; count++ {
-		entry, err := chunkstore.ParseIndexValue(iterator.Value())
-		if err != nil {
-			return nil, false, err
+	p.after, bodiesByDisk = position, map[chunkstore.DiskID][]chunkstore.IndexedBody{}
+	for _, body := range bodies {
+		if p.disks == nil || p.disks[body.DiskID] {
+			bodiesByDisk[body.DiskID] = append(bodiesByDisk[body.DiskID], body)
 		}
-		p.after = bytes.Clone(iterator.Key())
-		if p.disks == nil || p.disks[entry.DiskID] {
-			body := BodyRequest{Shard: metastore.ParseGroup(p.after), ID: metastore.ParseChunkID(p.after)}
-			bodiesByDisk[entry.DiskID] = append(bodiesByDisk[entry.DiskID], indexedBody{body, entry})
-		}
-		iterator.Next()
 	}
-	return bodiesByDisk, !iterator.Valid(), nil
+	return bodiesByDisk, position == nil, nil
 }

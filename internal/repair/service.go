@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,7 @@ import (
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/repair/schedule"
 )
 
 const (
@@ -28,8 +30,6 @@ const (
 	urgentQueueLength = 64
 	urgentWorkerCount = 4
 	maxScanCount      = 2
-	// readsPerDisk bounds the fetches that a source reads at once from each of its disks.
-	readsPerDisk = 4
 	// minUploadBurst is the smallest burst that the transport accepts.
 	minUploadBurst = 64 << 10
 )
@@ -59,29 +59,30 @@ type Service struct {
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
 
-	// Foreground receives the latencies of client work, which steer the pace of repair.
-	Foreground LatencyMonitor
-	pacer      *pacer
+	dispatcher *dispatcher
 	scrubber   *scrubber
-	// memory, scans and reads bound the bytes being fetched, the running scans and the fetches being served.
-	memory, scans, reads *semaphore.Weighted
-	urgent               chan BodyRequest
+	// scans bounds the required scans that run, and reads the fetches of each class that are being served.
+	scans  *semaphore.Weighted
+	reads  map[chunkstore.Class]*semaphore.Weighted
+	urgent chan BodyRequest
+	// workers maps a cluster.GroupID to its *worker.
+	workers sync.Map
+	// missingBodies and missingBytes are the sums over the workers.
+	missingBodies, missingBytes atomic.Int64
+	load                        *loadMonitor
 
-	mutex   sync.Mutex
-	workers map[cluster.GroupID]*worker
+	uploadMutex sync.Mutex
+	uploads     schedule.UploadAllocator
 }
 
 // New returns a service whose loss hooks can be given to the chunk store. It does nothing until Start.
 func New(config Config) *Service {
 	config.MemoryBytes = max(config.MemoryBytes, maxBatchBytes)
 	s := &Service{
-		config:  config,
-		memory:  semaphore.NewWeighted(config.MemoryBytes),
-		scans:   semaphore.NewWeighted(maxScanCount),
-		urgent:  make(chan BodyRequest, urgentQueueLength),
-		workers: map[cluster.GroupID]*worker{},
+		config: config, load: &loadMonitor{startTime: time.Now(), clientLoadBegan: make(chan struct{}, 1)},
+		scans: semaphore.NewWeighted(maxScanCount), urgent: make(chan BodyRequest, urgentQueueLength),
 	}
-	s.pacer = newPacer()
+	s.dispatcher = newDispatcher(s)
 	s.scrubber = newScrubber(s)
 	s.metrics = newMetrics(s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -91,15 +92,23 @@ func New(config Config) *Service {
 
 // SetBodies must precede the first call of RecordReferences.
 func (s *Service) SetBodies(bodies *chunkstore.Store) {
-	s.bodies, s.reads = bodies, semaphore.NewWeighted(int64(readsPerDisk*len(bodies.ListDisks())))
+	s.bodies, s.reads = bodies, map[chunkstore.Class]*semaphore.Weighted{}
+	for _, class := range []chunkstore.Class{chunkstore.ClassUrgentRepair, chunkstore.ClassRepair, chunkstore.ClassMove} {
+		s.reads[class] = semaphore.NewWeighted(int64(readsPerDisk * len(bodies.ListDisks())))
+	}
 }
 
 // Start registers the peer methods and starts the background work.
 func (s *Service) Start(host *multiraft.Host) {
 	s.host = host
 	fetchMethod.HandleWithBodies(s.config.Endpoint, s.handleFetch)
+	locateMethod.Handle(s.config.Endpoint, s.handleLocate)
+	probeMethod.Handle(s.config.Endpoint, s.handleProbe)
+	pingMethod.Handle(s.config.Endpoint, s.handlePing)
 	RecheckBody.Handle(s.config.Endpoint, s.handleRecheck)
 	s.tasks.Go(func() { host.RunForEachGroup(s.ctx, s.runWorker) })
+	s.tasks.Go(s.runPeriodicScans)
+	s.tasks.Go(s.runAmbientMeter)
 	s.tasks.Go(s.followSettings)
 	s.tasks.Go(s.runShardCleanup)
 	s.tasks.Go(func() { s.scrubber.runPeriodicPasses(s.ctx) })
@@ -120,28 +129,36 @@ func (s *Service) Prioritize(shard cluster.GroupID, id chunk.ID) {
 	async.TrySend(s.urgent, BodyRequest{Shard: shard, ID: id})
 }
 
+// Wake makes the replica of a shard check whether it lacks bodies, as it must after a snapshot. It never blocks.
+func (s *Service) Wake(shard cluster.GroupID) {
+	if w := s.getWorker(shard); w != nil {
+		async.Signal(w.wakeup)
+	}
+}
+
 // GetStatus returns the node's repair activity.
 func (s *Service) GetStatus() Status {
-	status := s.pacer.getStatus()
-	status.UploadLimitBytesPerSecond = s.getUploadLimit()
+	progress := s.dispatcher.getProgress()
+	status := Status{
+		BytesPerSecond: progress.BytesPerSecond, BodiesPerSecond: progress.BodiesPerSecond, IsThrottled: progress.IsThrottled,
+		MeasuredBytesPerSecond: progress.MeasuredBytesPerSecond, UploadLimitBytesPerSecond: s.getUploadLimit(),
+	}
 	status.LastScrubUnixMilli, status.ScrubPassDuration = s.scrubber.getProgress()
 	return status
 }
 
+// getWorker returns nil if the node has no replica of the shard.
 func (s *Service) getWorker(shard cluster.GroupID) *worker {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.workers[shard]
+	value, _ := s.workers.Load(shard)
+	w, _ := value.(*worker)
+	return w
 }
 
-// sumBacklogs returns the missing bodies and bytes of all replicas.
-func (s *Service) sumBacklogs() (bodyCount, byteCount int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, w := range s.workers {
-		bodyCount, byteCount = bodyCount+w.missingBodies.Load(), byteCount+w.missingBytes.Load()
+func (s *Service) listWorkers() (workers []*worker) {
+	for _, value := range s.workers.Range {
+		workers = append(workers, value.(*worker))
 	}
-	return bodyCount, byteCount
+	return workers
 }
 
 func (s *Service) runUrgentFetches() {
@@ -151,7 +168,7 @@ func (s *Service) runUrgentFetches() {
 			return
 		case request := <-s.urgent:
 			if w := s.getWorker(request.Shard); w != nil {
-				s.logError("fetch a body", w.fetchOne(s.ctx, request.ID))
+				s.logError("fetch a body", w.fetchOne(request.ID))
 			}
 		}
 	}

@@ -57,6 +57,8 @@ type Status struct {
 	LastScrubUnixMilli int64 `cbor:"5,keyasint,omitempty"`
 	// ScrubPassDuration estimates one scrub pass at the configured rate.
 	ScrubPassDuration time.Duration `cbor:"6,keyasint,omitempty"`
+	// MeasuredBytesPerSecond is BytesPerSecond in the node's latest backfill of a second or more. It is zero before the first.
+	MeasuredBytesPerSecond float64 `cbor:"7,keyasint,omitempty"`
 }
 
 // InspectRequest selects a page of one replica's references for Service.Inspect.

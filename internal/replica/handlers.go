@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -15,7 +14,6 @@ import (
 	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/object"
-	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
@@ -51,7 +49,6 @@ func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *Ro
 }
 
 func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*StoreResponse, []*buffer.Buffer, error) {
-	start := time.Now()
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
@@ -72,7 +69,7 @@ func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request
 	} else if err != nil {
 		return nil, nil, err
 	}
-	s.config.Repair.Foreground.Observe(repair.OperationStore, start)
+	s.config.Repair.RecordClientRequest()
 	return &StoreResponse{Receipt: status.ID}, nil, nil
 }
 
@@ -88,7 +85,6 @@ func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request 
 
 // readBody returns the body or its ranges, or none and an error. It moves a missing body to the front of the backfill.
 func (s *Service) readBody(ctx context.Context, request *ReadRequest) (bodies []*buffer.Buffer, err error) {
-	start := time.Now()
 	if len(request.Ranges) > 0 {
 		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, request.Shard, request.ID, request.Ranges)
 	} else {
@@ -104,12 +100,11 @@ func (s *Service) readBody(ctx context.Context, request *ReadRequest) (bodies []
 			body.MarkCiphertext()
 		}
 	}
-	s.config.Repair.Foreground.Observe(repair.OperationRead, start)
+	s.config.Repair.RecordClientRequest()
 	return bodies, nil
 }
 
 func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *ProposeRequest) (*ProposeResponse, error) {
-	start := time.Now()
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
@@ -127,12 +122,11 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 	} else if err != nil {
 		return nil, err
 	}
-	s.config.Repair.Foreground.Observe(repair.OperationCommit, start)
+	s.config.Repair.RecordClientRequest()
 	return &ProposeResponse{Route: buildRoute(group), Result: result.(*object.Result)}, nil
 }
 
 func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *QueryRequest) (*QueryResponse, error) {
-	start := time.Now()
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
@@ -161,7 +155,7 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 		return &QueryResponse{Refusal: RefusalNoReplica}, nil
 	}
 	if request.Query.Get != nil {
-		s.config.Repair.Foreground.Observe(repair.OperationLookup, start)
+		s.config.Repair.RecordClientRequest()
 	}
 	return &QueryResponse{Route: route, Result: result, UnconfirmedTerm: unconfirmedTerm}, nil
 }

@@ -28,6 +28,12 @@ func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *
 	return &stateMachine{Machine: shard.NewMachine(id), shard: id, repair: repairService, bodies: bodies}
 }
 
+// Load wakes repair, because a snapshot brings references without their bodies.
+func (m *stateMachine) Load(reader pebble.Reader) error {
+	defer m.repair.Wake(m.shard)
+	return m.Machine.Load(reader)
+}
+
 func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
 	command, err := object.DecodeEntry(entry.Data)
 	if err == nil && command.Version > m.GetState().Version {

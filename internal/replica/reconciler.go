@@ -65,7 +65,7 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 // shouldDelayMove reports whether placement needs a new replica of a shard while this node serves clients.
 func (s *Service) shouldDelayMove(group cluster.GroupID, membership cluster.Membership, placement *cluster.Placement) bool {
 	needsReplica := slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool { return membership.FindMember(node) == 0 })
-	return needsReplica && group != cluster.ControlGroup && s.config.Repair.Foreground.HasClientLoad()
+	return needsReplica && group != cluster.ControlGroup && s.config.Repair.HasClientLoad()
 }
 
 // reconcileMembership takes at most one step. It reports whether the placement is settled and needs none.

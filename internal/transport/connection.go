@@ -104,6 +104,9 @@ func (c *connection) run(establish func() error) {
 		return
 	}
 	c.socket.finishHandshake(c.class)
+	if c.isInbound && c.class == ClassRepair {
+		c.socket.pacer = c.transport.GetRepairPacer(c.node)
+	}
 	connectionGauge := c.transport.metrics.classes[c.class].connections
 	connectionGauge.Inc()
 	defer connectionGauge.Dec()

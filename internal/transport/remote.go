@@ -34,6 +34,7 @@ type remoteNode struct {
 	// unusedTicks counts monitor ticks since a caller last received the suspicion error.
 	unusedTicks   atomic.Int32
 	roundTripTime atomic.Int64
+	repairPacer   Pacer
 
 	mutex       sync.Mutex
 	connections [classCount][]*connection

@@ -44,6 +44,8 @@ type socket struct {
 	isBuffering    bool
 	handshakeBytes int
 	permit         handshakePermit
+	// pacer is nil unless the socket carries the responses of ClassRepair.
+	pacer *Pacer
 	// hasRead and hasWritten are set by I/O and cleared by the monitor.
 	hasRead, hasWritten atomic.Bool
 
@@ -174,12 +176,14 @@ func (s *socket) flush(ctx context.Context, raw []byte) error {
 
 func (s *socket) writePaced(ctx context.Context, data []byte) error {
 	for len(data) > 0 {
-		sliceSize, err := s.waitForTokens(ctx, len(data))
+		sliceSize, err := s.waitForTokens(ctx, s.pacer.limitSlice(len(data)))
 		if err != nil {
 			return err
 		}
 		count, err := s.Conn.Write(data[:sliceSize])
-		s.countWritten(count)
+		if s.countWritten(count); err == nil {
+			err = s.pacer.waitAfter(ctx, count)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,122 @@
+package repair
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/repair/schedule"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+const (
+	// locateTimeout is how long a page waits for a peer's answer before it is fetched from the other peers.
+	locateTimeout = time.Second
+	// maxBatchBytes and maxBatchBodyCount bound one fetch, unless it has a single body.
+	maxBatchBytes     = 4 << 20
+	maxBatchBodyCount = 128
+	// minBatchCount is the number of batches that fit in the service's memory.
+	minBatchCount = 8
+	// fullCopyCount is the number of copies from which a fetch is a move.
+	fullCopyCount = 3
+	// maxLocatedPeerCount is the width of chunkLocation.holders.
+	maxLocatedPeerCount = 64
+)
+
+// peerList holds the nodes that may have bodies of a shard.
+type peerList struct {
+	// peers are the other members and hosts. lastResorts are later incarnations of gone nodes, and then this node,
+	// which may have a copy in quarantine or on a disk that is out of service.
+	peers, lastResorts []cluster.NodeID
+}
+
+func (w *worker) listPeers() (list peerList) {
+	s := w.service
+	self, clusterMap := s.config.Endpoint.Node(), s.config.Maps.GetMap()
+	nodes := s.host.ListPeers(w.group.ID(), w.group.GetStatus().Membership)
+	for _, node := range nodes {
+		if clusterMap == nil || !clusterMap.IsGone(node) {
+			list.peers = append(list.peers, node)
+		} else if record := clusterMap.Nodes[node]; record != nil {
+			// A node that lost only its metadata still has the bodies, even if it has no replica of their shard.
+			later := clusterMap.FindNode(record.Name)
+			if later != nil && later.ID != self && !slices.Contains(nodes, later.ID) && !slices.Contains(list.lastResorts, later.ID) {
+				list.lastResorts = append(list.lastResorts, later.ID)
+			}
+		}
+	}
+	list.lastResorts = append(list.lastResorts, self)
+	return list
+}
+
+// chunkLocation is equal for the chunks that can share a batch. It is a hint: a batch asks every node if it has to.
+type chunkLocation struct {
+	priority schedule.Priority
+	// holders has a bit for each of peerList.peers that has the body.
+	holders uint64
+}
+
+// planBatches asks the peers which of chunks they have, and groups the chunks by their risk and their holders.
+func (w *worker) planBatches(ctx context.Context, chunks []shard.ChunkRow) (batches []*batch) {
+	s, list := w.service, w.listPeers()
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	request := &locateRequest{Shard: w.group.ID(), IDs: listIDs(chunks)}
+	responses := async.Map(list.peers[:min(len(list.peers), maxLocatedPeerCount)], func(node cluster.NodeID) *locateResponse {
+		response, err := locateMethod.Call(ctx, s.config.Endpoint, node, request)
+		if err != nil || len(response.HasBody) != len(chunks) {
+			return &locateResponse{HasBody: make([]bool, len(chunks))}
+		}
+		return response
+	})
+	maxBytes := min(maxBatchBytes, s.config.MemoryBytes/minBatchCount)
+	openBatches := map[chunkLocation]*batch{}
+	for index, row := range chunks {
+		location := list.locateChunk(s.config.Endpoint.Node(), row.ID, index, responses)
+		b := openBatches[location]
+		if b == nil || len(b.chunks) == maxBatchBodyCount || b.job.MemoryBytes+getMemoryBytes(row) > maxBytes {
+			b = w.newBatch(list, location)
+			openBatches[location], batches = b, append(batches, b)
+		}
+		b.addChunk(row)
+	}
+	return batches
+}
+
+// locateChunk evaluates the element at index of each peer's response.
+//
+// A chunk with one copy needs a second soon, but not a third. So the replicas that lack such chunks divide them,
+// in runs of about a second of uploads, and each gives PriorityOneCopy to its own part.
+func (l peerList) locateChunk(self cluster.NodeID, id chunk.ID, index int, responses []*locateResponse) (location chunkLocation) {
+	fetcherCount, ownRank := uint64(1), uint64(0)
+	for peerIndex, response := range responses {
+		if response.HasBody[index] {
+			location.holders |= 1 << peerIndex
+		} else if response.CanFetch {
+			if fetcherCount++; l.peers[peerIndex] < self {
+				ownRank++
+			}
+		}
+	}
+	switch copyCount := bits.OnesCount64(location.holders); {
+	case copyCount >= fullCopyCount:
+		location.priority = schedule.PriorityMove
+	case copyCount == 1 && id.Sequence()/uint64(time.Second)%fetcherCount == ownRank:
+		location.priority = schedule.PriorityOneCopy
+	default:
+		location.priority = schedule.PriorityTwoCopies
+	}
+	return location
+}
+
+func listIDs(chunks []shard.ChunkRow) []chunk.ID {
+	ids := make([]chunk.ID, len(chunks))
+	for index, row := range chunks {
+		ids[index] = row.ID
+	}
+	return ids
+}

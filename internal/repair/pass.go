@@ -1,0 +1,152 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/repair/schedule"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+type passResult uint8
+
+const (
+	// passFinished leaves no body missing, passAdvanced has obtained some, and passStalled none.
+	passFinished passResult = iota
+	passAdvanced
+	passStalled
+)
+
+// pass asks once for each body that a replica lacks.
+type pass struct {
+	worker      *worker
+	maxLogIndex uint64
+	isAborted   atomic.Bool
+
+	mutex    sync.Mutex
+	failures Backlog
+}
+
+func (w *worker) runPass() (passResult, error) {
+	p := &pass{worker: w, maxLogIndex: w.settledIndex.Load()}
+	var bodyCount, byteCount int64
+	err := w.service.walkMissing(w.ctx, w.group.ID(), p.maxLogIndex, func(chunks []shard.ChunkRow) error {
+		bodyCount, byteCount = bodyCount+int64(len(chunks)), byteCount+sumSizes(chunks)
+		return nil
+	})
+	if err != nil {
+		return passStalled, err
+	}
+	w.setBacklog(bodyCount, byteCount)
+	if bodyCount > missingPageSize {
+		// The chunks with one copy have a walk of their own, which finds them however far behind the others they are.
+		err = errors.Join(async.Map([]bool{true, false}, func(hasOneCopy bool) error {
+			return p.fetchMissing(func(priority schedule.Priority) bool { return (priority == schedule.PriorityOneCopy) == hasOneCopy })
+		})...)
+	} else if bodyCount > 0 {
+		err = p.fetchMissing(func(schedule.Priority) bool { return true })
+	}
+	result := passAdvanced
+	switch remainingCount := w.missingBodies.Load(); {
+	case err != nil || remainingCount > 0 && remainingCount == bodyCount:
+		result = passStalled
+	case bodyCount == 0:
+		result = passFinished
+	case p.failures.UnavailableCount == 0 && !p.isAborted.Load():
+		// Both walks skip a chunk whose priority changes between them, so only a count of zero ends the backfill.
+		async.Signal(w.wakeup)
+	}
+	if result != passStalled {
+		p.failures.StallReason = ""
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.failures = p.failures
+	return result, err
+}
+
+// fetchMissing walks the missing set and runs the batches whose priority is selected.
+func (p *pass) fetchMissing(isSelected func(schedule.Priority) bool) error {
+	w := p.worker
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	queued := make(chan struct{}, maxQueuedBatchCount)
+	return w.service.walkMissing(w.ctx, w.group.ID(), p.maxLogIndex, func(chunks []shard.ChunkRow) error {
+		for _, b := range w.planBatches(w.ctx, chunks) {
+			if !isSelected(b.job.Priority) {
+				continue
+			}
+			if queued <- struct{}{}; p.isAborted.Load() {
+				return errStopWalk
+			}
+			batches.Go(func() {
+				dequeue := sync.OnceFunc(func() { <-queued })
+				defer dequeue()
+				p.runBatch(b, dequeue)
+			})
+		}
+		return nil
+	})
+}
+
+func (p *pass) runBatch(b *batch, onStart func()) {
+	w := p.worker
+	bodyCount, byteCount := len(b.chunks), sumSizes(b.chunks)
+	if b.run(w.ctx, onStart); b.shouldAbortPass() {
+		p.isAborted.Store(true)
+	}
+	// A source that has applied more of the log may have collected a chunk that this replica has dropped since.
+	b.chunks = slices.DeleteFunc(b.chunks, func(row shard.ChunkRow) bool {
+		_, isMissing, err := w.service.findMissingChunk(b.shard, row.ID)
+		return !isMissing && err == nil
+	})
+	if b.storeError != nil {
+		w.addBacklog(-b.storedCount, -b.storedBytes)
+	} else {
+		w.addBacklog(int64(len(b.chunks)-bodyCount), sumSizes(b.chunks)-byteCount)
+	}
+	if b.storeError != nil || len(b.chunks) > 0 {
+		p.recordFailure(b)
+	}
+}
+
+func (p *pass) recordFailure(b *batch) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.failures.StallReason = cmp.Or(b.storeError, b.fetchError, errors.New("no node can supply a good copy")).Error()
+	if b.storeError != nil {
+		return
+	}
+	p.failures.HasSilentSource = p.failures.HasSilentSource || b.hasSilentSource
+	p.failures.UnavailableCount += int64(len(b.chunks))
+	for _, row := range b.chunks {
+		damage := describeDamage(row, chunk.ErrMissing)
+		if failure := b.readFailures[row.ID]; failure != nil {
+			damage.IsUnreadable, p.failures.ReadFailure = true, failure
+			p.failures.UnreadableCount++
+		}
+		if len(p.failures.Unavailable) < maxSampleCount {
+			p.failures.Unavailable = append(p.failures.Unavailable, damage)
+		}
+	}
+}
+
+func sumSizes(chunks []shard.ChunkRow) (byteCount int64) {
+	for _, row := range chunks {
+		byteCount += int64(row.Size)
+	}
+	return byteCount
+}
+
+// describeDamage takes the error of a read of the chunk.
+func describeDamage(row shard.ChunkRow, cause error) Damage {
+	return Damage{
+		ID: row.ID, Bucket: row.Bucket, Key: row.Key,
+		IsCorrupt: errors.Is(cause, chunk.ErrCorrupt), IsUnreadable: errors.Is(cause, chunk.ErrUnreadable),
+	}
+}

@@ -1,0 +1,75 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Rates are averaged over half of the rebuild so far, within these bounds.
+	minAveragingTime = time.Second
+	maxAveragingTime = 30 * time.Second
+	// rateLifetime is how long the rates outlast the last job, so that they bridge the pause between two passes.
+	rateLifetime = 2 * time.Second
+)
+
+// Progress is the speed of a node's backfill.
+type Progress struct {
+	// BytesPerSecond and BodiesPerSecond are zero while the node is idle.
+	BytesPerSecond, BodiesPerSecond float64
+	// MeasuredBytesPerSecond is the rate of the latest rebuild that lasted minAveragingTime, or zero.
+	MeasuredBytesPerSecond float64
+	// IsThrottled means that a link is being paced for the sake of clients.
+	IsThrottled bool
+}
+
+// meter measures a rebuild: a period in which the node is never without a job for activityTimeout.
+type meter struct {
+	jobCount              int
+	startTime, updateTime time.Time
+	// bodies, bytes and seconds are sums up to updateTime that decay exponentially.
+	bodies, bytes, seconds float64
+	measuredBytesPerSecond float64
+}
+
+// beginJob reports whether the job begins a rebuild.
+func (m *meter) beginJob(now time.Time) (isFirst bool) {
+	if isFirst = m.jobCount == 0 && now.Sub(m.updateTime) > activityTimeout; isFirst {
+		*m = meter{startTime: now, updateTime: now, measuredBytesPerSecond: m.measuredBytesPerSecond}
+	}
+	m.jobCount++
+	return isFirst
+}
+
+func (m *meter) endJob(now time.Time, bodyCount, byteCount int64) {
+	m.advance(now)
+	m.jobCount, m.bodies, m.bytes = m.jobCount-1, m.bodies+float64(bodyCount), m.bytes+float64(byteCount)
+	if byteCount > 0 && now.Sub(m.startTime) >= minAveragingTime {
+		m.measuredBytesPerSecond = m.bytes / m.seconds
+	}
+}
+
+func (m *meter) advance(now time.Time) {
+	averagingSeconds := min(max(now.Sub(m.startTime)/2, minAveragingTime), maxAveragingTime).Seconds()
+	elapsedSeconds := now.Sub(m.updateTime).Seconds()
+	decay := math.Exp(-elapsedSeconds / averagingSeconds)
+	m.updateTime, m.bodies, m.bytes, m.seconds = now, m.bodies*decay, m.bytes*decay, m.seconds*decay+elapsedSeconds
+}
+
+// GetProgress returns the rates at now.
+func (s *Scheduler) GetProgress(now time.Time) Progress {
+	m := s.meter
+	progress := Progress{MeasuredBytesPerSecond: m.measuredBytesPerSecond}
+	if m.jobCount == 0 && now.Sub(m.updateTime) > rateLifetime {
+		return progress
+	}
+	if m.jobCount > 0 {
+		m.advance(now)
+	}
+	if m.seconds > 0 {
+		progress.BytesPerSecond, progress.BodiesPerSecond = m.bytes/m.seconds, m.bodies/m.seconds
+	}
+	progress.IsThrottled = slices.ContainsFunc(s.activeLinks, func(l *link) bool { return now.Sub(l.lastThrottledTime) < rateLifetime })
+	return progress
+}

@@ -1,0 +1,203 @@
+package schedule
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func (m *model) addHosts(count int, h hardware) (hosts []*host) {
+	for range count {
+		hosts = append(hosts, m.addHost(h))
+	}
+	return hosts
+}
+
+// loseNode makes the host fetch batchCount batches, of shards that each have two neighbors in sources.
+func (h *host) loseNode(batchCount int, sources []*host) {
+	for index, source := range sources {
+		h.loseShard(PriorityTwoCopies, batchCount/len(sources), source, sources[(index+1)%len(sources)])
+	}
+}
+
+func getRate(batchCount int, duration time.Duration) float64 {
+	return float64(batchCount) * batchBytes / duration.Seconds()
+}
+
+func TestRepairTakesMostOfALinkWithinTwiceTheClientLatency(t *testing.T) {
+	const batchCount, clientShare = 480, 0.25
+	for _, peerCount := range []int{2, 5, 24} {
+		for _, isReceiver := range []bool{true, false} {
+			t.Run(fmt.Sprintf("peers=%d/isReceiver=%t", peerCount, isReceiver), func(t *testing.T) {
+				m := newModel()
+				contended, peers := m.addHost(hardware{linkBytesPerSecond: gigabit}), m.addHosts(peerCount, hardware{})
+				contended.startClients(clientShare)
+				m.run(30 * time.Second)
+				idleLatencies := contended.takePercentiles()
+				if isReceiver {
+					contended.loseNode(batchCount, peers)
+				} else {
+					for _, receiver := range peers {
+						receiver.loseShard(PriorityTwoCopies, batchCount/peerCount, contended)
+					}
+				}
+				share := getRate(batchCount, m.run(time.Hour)) / (gigabit * (1 - clientShare))
+				latencies := contended.takePercentiles()
+				t.Logf("%.2f of what clients leave; p50 and p99 from %v to %v", share, idleLatencies, latencies)
+				assert.Greater(t, share, 0.6)
+				assert.Less(t, latencies[0], 2*idleLatencies[0])
+				assert.Less(t, latencies[1], 2*idleLatencies[1])
+			})
+		}
+	}
+}
+
+func TestRebuildReachesTheLimitOfItsHardware(t *testing.T) {
+	hardDisk := hardware{diskBytesPerSecond: 200 << 20, seekTime: 2500 * time.Microsecond}
+	for name, test := range map[string]struct {
+		receiver, source    hardware
+		sourceCount         int
+		limitBytesPerSecond float64
+	}{
+		"receiver's disk": {hardDisk, hardDisk, 5, 160 << 20},
+		"sources' seeks":  {hardDisk, hardDisk, 2, 96 << 20},
+		"receiver's link": {hardware{}, hardware{}, 5, 10 * gigabit},
+		"upload cap":      {hardware{}, hardware{repairBytesPerSecond: 20 << 20}, 5, 100 << 20},
+		"distant sources": {hardware{linkBytesPerSecond: 2 * gigabit}, hardware{delay: 50 * time.Millisecond}, 2, 2 * gigabit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const batchCount = 2000
+			m := newModel()
+			receiver := m.addHost(test.receiver)
+			receiver.loseNode(batchCount, m.addHosts(test.sourceCount, test.source))
+			assert.InEpsilon(t, test.limitBytesPerSecond, getRate(batchCount, m.run(time.Hour)), 0.1)
+			assert.InEpsilon(t, batchCount*batchBytes, receiver.receivedBytes, 0.01, "hedges waste bytes")
+		})
+	}
+}
+
+func TestSlowSourceLeavesNoTail(t *testing.T) {
+	for name, slow := range map[string]hardware{"link": {linkBytesPerSecond: 1e5}, "disk": {seekTime: time.Minute}} {
+		for _, memoryBytes := range []int64{2 * batchBytes, 64 * batchBytes} {
+			t.Run(fmt.Sprint(name, memoryBytes), func(t *testing.T) {
+				const batchCount = 250
+				m := newModel()
+				fast := m.addHost(hardware{repairBytesPerSecond: 100 << 20})
+				m.addHost(hardware{memoryBytes: memoryBytes}).loseShard(PriorityTwoCopies, batchCount, m.addHost(slow), fast)
+				require.Less(t, m.run(time.Hour), 11*time.Second)
+			})
+		}
+	}
+}
+
+func TestRebuildStartsAtTheRateOfThePreviousOne(t *testing.T) {
+	m := newModel()
+	receiver, sources := m.addHost(hardware{}), m.addHosts(5, hardware{})
+	receiver.startClients(0.1)
+	receiver.loseNode(1000, sources)
+	sustainedRate := getRate(1000, m.run(time.Hour))
+	m.run(time.Minute)
+	progress := receiver.scheduler.GetProgress(m.getTime())
+	require.Zero(t, progress.BytesPerSecond)
+	require.InEpsilon(t, sustainedRate, progress.MeasuredBytesPerSecond, 0.15)
+	receiver.loseNode(250, sources)
+	require.InEpsilon(t, sustainedRate, getRate(250, m.run(time.Hour)), 0.15)
+}
+
+func TestChunksAtRiskComeFirstAtEveryBottleneck(t *testing.T) {
+	const batchCount = 200
+	for name, test := range map[string]struct{ receiver, source hardware }{
+		"receiver's link": {receiver: hardware{linkBytesPerSecond: gigabit}},
+		"receiver's disk": {receiver: hardware{diskBytesPerSecond: 100e6, memoryBytes: 8 * batchBytes}},
+		"source's link":   {source: hardware{linkBytesPerSecond: gigabit}},
+		"upload cap":      {source: hardware{repairBytesPerSecond: 50e6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel()
+			receiver, source := m.addHost(test.receiver), m.addHost(test.source)
+			var receivers [priorityCount]*host
+			for _, priority := range []Priority{PriorityMove, PriorityTwoCopies, PriorityOneCopy} {
+				// Only the host with the bottleneck is shared.
+				if test.source == (hardware{}) {
+					source = m.addHost(hardware{})
+				} else {
+					receiver = m.addHost(hardware{})
+				}
+				receivers[priority] = receiver
+				receiver.loseShard(priority, batchCount, source)
+			}
+			totalSeconds := m.run(time.Hour).Seconds()
+			assert.Less(t, receivers[PriorityOneCopy].finishTimes[PriorityOneCopy].Seconds()/totalSeconds, 0.42)
+			assert.Less(t, receivers[PriorityTwoCopies].finishTimes[PriorityTwoCopies].Seconds()/totalSeconds, 0.75)
+		})
+	}
+}
+
+func TestFloorHealsWithinTenMinutesOnASaturatedLink(t *testing.T) {
+	m := newModel()
+	receiver := m.addHost(hardware{linkBytesPerSecond: gigabit})
+	receiver.startClients(0.97)
+	// The backlog needs more than the 3% that clients leave.
+	receiver.loseNode(600, m.addHosts(24, hardware{}))
+	require.Less(t, m.run(time.Hour), 10*time.Minute)
+}
+
+func TestEstimateIsWithinAQuarterAfterTheFirstQuarter(t *testing.T) {
+	m := newModel()
+	receiver := m.addHost(hardware{linkBytesPerSecond: gigabit})
+	receiver.startClients(0.3)
+	receiver.loseNode(400, m.addHosts(5, hardware{}))
+	var estimatedSeconds []float64
+	for m.run(time.Second); m.remainingCount > 0; m.run(time.Second) {
+		progress := receiver.scheduler.GetProgress(m.getTime())
+		require.True(t, progress.IsThrottled)
+		estimatedSeconds = append(estimatedSeconds, float64(receiver.backlogBytes)/progress.BytesPerSecond)
+	}
+	require.Greater(t, len(estimatedSeconds), 15)
+	// The last two seconds are only a few batches.
+	for index := len(estimatedSeconds) / 4; index < len(estimatedSeconds)-2; index++ {
+		require.InEpsilon(t, m.now.Seconds()-float64(index+1), estimatedSeconds[index], 0.25)
+	}
+}
+
+func TestBatchesInProgressFitInTheMemoryLimit(t *testing.T) {
+	m := newModel()
+	receiver := m.addHost(hardware{diskBytesPerSecond: 20e6, memoryBytes: 5 * batchBytes})
+	receiver.loseNode(100, m.addHosts(10, hardware{}))
+	m.run(time.Hour)
+	require.Equal(t, 100, receiver.storedCount)
+	require.Equal(t, 5, receiver.peakActiveCount)
+}
+
+func TestJobAsksEachSourceOnceAndThenItsFallbacksInOrder(t *testing.T) {
+	now, scheduler := time.Unix(1e9, 0), New(batchBytes)
+	job := &Job{Priority: PriorityTwoCopies, MemoryBytes: batchBytes, Sources: []cluster.NodeID{1, 2}, Fallbacks: []cluster.NodeID{4, 3}}
+	scheduler.Submit(now, job)
+	for _, expected := range []cluster.NodeID{1, 2, 4, 3} {
+		fetches := scheduler.Advance(now, Conditions{}).Fetches
+		require.Len(t, fetches, 1)
+		require.Equal(t, expected, fetches[0].Source)
+		scheduler.EndFetch(now, job, expected, SuppliedNone)
+	}
+	require.Empty(t, scheduler.Advance(now, Conditions{}).Fetches)
+	scheduler.Finish(now, job, 0, 0)
+	require.Zero(t, scheduler.Advance(now, Conditions{}), "an idle scheduler needs no timer")
+}
+
+func TestReaderWaitsNeitherForMemoryNorForTheWindow(t *testing.T) {
+	now, scheduler := time.Unix(1e9, 0), New(minWindow*batchBytes)
+	for range minWindow + 1 {
+		scheduler.Submit(now, &Job{Priority: PriorityOneCopy, MemoryBytes: batchBytes, Sources: []cluster.NodeID{1}})
+	}
+	require.Len(t, scheduler.Advance(now, Conditions{}).Fetches, minWindow)
+	job := &Job{Priority: PriorityReader, MemoryBytes: bodyBytes, Sources: []cluster.NodeID{1}}
+	scheduler.Submit(now, job)
+	fetches := scheduler.Advance(now, Conditions{}).Fetches
+	require.Len(t, fetches, 1)
+	require.Same(t, job, fetches[0].Job)
+}

@@ -1,0 +1,161 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/repair/schedule"
+	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	// readsPerDisk bounds the fetches of each class that a source reads at once from each of its disks.
+	readsPerDisk = 4
+	// sourceReadTimeout bounds a fetch's wait for its turn at the source's disks, and then its reads.
+	sourceReadTimeout = 15 * time.Second
+)
+
+var (
+	fetchMethod  = peer.Method[fetchRequest, fetchResponse]{Name: "repair.fetch", Class: transport.ClassRepair}
+	locateMethod = peer.Method[locateRequest, locateResponse]{Name: "repair.locate", Class: transport.ClassMetadata}
+	probeMethod  = peer.Method[schedule.Pace, schedule.ProbeResponse]{Name: "repair.probe", Class: transport.ClassMetadata}
+	// RecheckBody makes the holder of a body verify its copy and replace it if it is bad.
+	RecheckBody = peer.Method[BodyRequest, peer.Empty]{Name: "repair.recheck", Class: transport.ClassMetadata}
+)
+
+// BodyRequest names one body.
+type BodyRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	ID    chunk.ID        `cbor:"2,keyasint"`
+}
+
+// Field 3 of fetchRequest and fields 1 and 2 of fetchResponse are reserved: cluster version 1 sends latencies in them.
+type fetchRequest struct {
+	Shard    cluster.GroupID   `cbor:"1,keyasint,omitempty"`
+	IDs      []chunk.ID        `cbor:"2,keyasint,omitempty"`
+	Priority schedule.Priority `cbor:"4,keyasint,omitempty"`
+	Pace     schedule.Pace     `cbor:"5,keyasint"`
+	// IsCiphertext means that every body is sealed, so that the link need not encrypt them.
+	IsCiphertext bool `cbor:"6,keyasint,omitempty"`
+}
+
+// fetchResponse comes with one body per requested ID, which is empty if the source lacks it or cannot read it.
+type fetchResponse struct {
+	// UnreadableIDs are the bodies that the source may have but could not read. ReadError is one of the errors.
+	UnreadableIDs []chunk.ID `cbor:"3,keyasint,omitempty"`
+	ReadError     string     `cbor:"4,keyasint,omitempty"`
+}
+
+type locateRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	// IDs are in ascending order.
+	IDs []chunk.ID `cbor:"2,keyasint,omitempty"`
+}
+
+type locateResponse struct {
+	// HasBody has one element per requested ID.
+	HasBody []bool `cbor:"1,keyasint,omitempty"`
+	// CanFetch means that the node will fetch the bodies that it lacks.
+	CanFetch bool `cbor:"2,keyasint,omitempty"`
+}
+
+// getDiskClass returns the class of a job's reads at the source and of its writes at the receiver.
+func getDiskClass(priority schedule.Priority) chunkstore.Class {
+	switch priority {
+	case schedule.PriorityReader, schedule.PriorityOneCopy:
+		return chunkstore.ClassUrgentRepair
+	case schedule.PriorityTwoCopies:
+		return chunkstore.ClassRepair
+	default:
+		return chunkstore.ClassMove
+	}
+}
+
+func (s *Service) handleLocate(_ context.Context, _ cluster.NodeID, request *locateRequest) (*locateResponse, error) {
+	if len(request.IDs) > missingPageSize {
+		return nil, fmt.Errorf("locate request of %d bodies exceeds the limit of %d", len(request.IDs), missingPageSize)
+	}
+	hasBody, err := s.bodies.HasCountedBodies(request.Shard, request.IDs)
+	w := s.getWorker(request.Shard)
+	return &locateResponse{HasBody: hasBody, CanFetch: w != nil && w.canFetch()}, err
+}
+
+func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, pace *schedule.Pace) (*schedule.ProbeResponse, error) {
+	s.load.recordProbe()
+	return &schedule.ProbeResponse{
+		Share: s.applyPace(receiver, *pace), SentBytes: s.config.Endpoint.GetRepairPacer(receiver).TakeSentBytes(),
+		HasClientLoad: s.HasClientLoad(), AmbientDelay: time.Duration(s.load.ambientDelay.Load()),
+	}, nil
+}
+
+// applyPace returns the receiver's share of this node's upload.
+func (s *Service) applyPace(receiver cluster.NodeID, pace schedule.Pace) float64 {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	bytesPerSecond, share := s.uploads.Allocate(time.Now(), receiver, pace, s.getUploadLimit())
+	s.config.Endpoint.GetRepairPacer(receiver).SetRate(bytesPerSecond)
+	return share
+}
+
+// handleFetch serves any body that the node has, with or without a replica. The transport paces the response.
+func (s *Service) handleFetch(ctx context.Context, receiver cluster.NodeID, request *fetchRequest, _ []*buffer.Buffer) (*fetchResponse, []*buffer.Buffer, error) {
+	if len(request.IDs) > maxBatchBodyCount {
+		return nil, nil, fmt.Errorf("fetch of %d bodies exceeds the limit of %d", len(request.IDs), maxBatchBodyCount)
+	}
+	s.applyPace(receiver, request.Pace)
+	response, bodies, err := s.readForFetch(ctx, request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: the body disks did not answer within %s: %w", transport.ErrOverloaded, sourceReadTimeout, err)
+	}
+	return response, bodies, nil
+}
+
+// readForFetch returns even if a disk hangs, so that the source continues to serve from its other disks.
+func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fetchResponse, []*buffer.Buffer, error) {
+	class := getDiskClass(request.Priority)
+	waitCtx, cancelWait := context.WithTimeout(ctx, sourceReadTimeout)
+	defer cancelWait()
+	if err := s.reads[class].Acquire(waitCtx, 1); err != nil {
+		return nil, nil, err
+	}
+	defer s.reads[class].Release(1)
+	ctx, cancel := context.WithTimeout(ctx, sourceReadTimeout)
+	defer cancel()
+	bodies, errs := s.bodies.GetMany(ctx, class, request.Shard, request.IDs)
+	if err := ctx.Err(); err != nil {
+		buffer.ReleaseAll(bodies)
+		return nil, nil, err
+	}
+	response := &fetchResponse{}
+	for index, err := range errs {
+		if err == nil && request.IsCiphertext {
+			bodies[index].MarkCiphertext()
+		} else if err != nil && !chunkstore.IsAbsentOrCorrupt(err) {
+			response.UnreadableIDs, response.ReadError = append(response.UnreadableIDs, request.IDs[index]), err.Error()
+		}
+	}
+	return response, bodies, nil
+}
+
+// handleRecheck trusts only its own verification, against its committed reference if it has one.
+func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *BodyRequest) (*peer.Empty, error) {
+	row, isReferenced, err := shard.GetChunk(s.config.Metadata, request.Shard, request.ID)
+	if isReferenced && err == nil {
+		err = s.rehashBody(ctx, request.Shard, row.Reference)
+	} else if err == nil {
+		err = s.bodies.Verify(ctx, request.Shard, request.ID)
+	}
+	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) {
+		s.Prioritize(request.Shard, request.ID)
+		err = nil
+	}
+	return &peer.Empty{}, err
+}
