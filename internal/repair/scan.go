@@ -58,7 +58,7 @@ func (w *worker) scanIfRequired() error {
 		return err
 	}
 	defer s.scans.Release(1)
-	if err := w.scan(0); err != nil {
+	if err := w.scan(true); err != nil {
 		return err
 	}
 	return s.config.Metadata.Set(metastore.SpaceRepair.MakeGroupKey(w.group.ID()), codec.Marshal(basis), pebble.NoSync)
@@ -70,7 +70,7 @@ func (s *Service) runPeriodicScans() {
 		start := time.Now()
 		for _, w := range s.listWorkers() {
 			if w.isBodyTarget() {
-				s.logError("scan shard "+w.group.ID().String(), w.scan(scanIdleFactor))
+				s.logError("scan shard "+w.group.ID().String(), w.scan(false))
 				async.Signal(w.wakeup)
 			}
 		}
@@ -78,12 +78,15 @@ func (s *Service) runPeriodicScans() {
 	}
 }
 
-// scan pauses after each page for idleFactor times as long as the page took.
-func (w *worker) scan(idleFactor time.Duration) (err error) {
+func (w *worker) scan(isRequired bool) (err error) {
 	for after, isDone := (chunk.ID{}), false; !isDone && err == nil; {
 		start := time.Now()
 		after, isDone, err = w.service.scanPage(w.ctx, w.group.ID(), after)
-		async.Sleep(w.ctx, min(idleFactor*time.Since(start), maxScanPause))
+		if !isRequired {
+			async.Sleep(w.ctx, min(scanIdleFactor*time.Since(start), maxScanPause))
+		} else if !isDone && w.service.HasClientLoad() {
+			yieldAfter(start)
+		}
 	}
 	return err
 }

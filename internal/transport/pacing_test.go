@@ -76,3 +76,23 @@ func TestWaitingForTheLimiterIsNotSilence(t *testing.T) {
 		require.NoError(t, <-result)
 	}, limitServer(limiter))
 }
+
+func TestPacerSpreadsTheResponsesToOneNode(t *testing.T) {
+	runSimulation(t, 3, func(t *testing.T, f *fixture) {
+		pacer := f.Endpoints[serverIndex].GetRepairPacer(f.client.Node())
+		pacer.SetRate(1 << 20)
+		result := f.startCall(transport.ClassRepair, "download", 0)
+		for range 4 {
+			time.Sleep(time.Second / 8)
+			require.InDelta(t, 128<<10, pacer.TakeSentBytes(), 48<<10)
+		}
+		require.Zero(t, measureDuration(func() {
+			response, err := f.Endpoints[2].Call(t.Context(), serverID, transport.ClassRepair, "download", transport.Message{})
+			require.NoError(t, err)
+			buffer.ReleaseAll(response.Bodies)
+		}))
+		// A new rate applies to the rest of the response.
+		pacer.SetRate(0)
+		require.Less(t, measureDuration(func() { require.NoError(t, <-result) }), 50*time.Millisecond)
+	})
+}

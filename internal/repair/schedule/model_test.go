@@ -69,7 +69,7 @@ func (m *model) occupy(busyUntil *time.Duration, duration time.Duration, done fu
 // hardware describes a host. A zero field selects a fast default.
 type hardware struct {
 	linkBytesPerSecond, diskBytesPerSecond, repairBytesPerSecond float64
-	delay, seekTime                                              time.Duration
+	delay, jitter, seekTime                                      time.Duration
 	memoryBytes                                                  int64
 }
 
@@ -82,6 +82,7 @@ type host struct {
 	clientLatencies                []time.Duration
 
 	uploads     UploadAllocator
+	ambient     AmbientMeter
 	connections map[*host]*connection
 
 	scheduler *Scheduler
@@ -109,8 +110,12 @@ func (m *model) addHost(h hardware) *host {
 func (h *host) send(to *host, byteCount float64, delivered func()) {
 	m := h.model
 	m.occupy(&h.egress, getDuration(byteCount, h.linkBytesPerSecond), func() {
-		m.runAfter(h.delay+to.delay, func() { m.occupy(&to.ingress, getDuration(byteCount, to.linkBytesPerSecond), delivered) })
+		m.runAfter(h.delay+to.delay+h.drawJitter(), func() { m.occupy(&to.ingress, getDuration(byteCount, to.linkBytesPerSecond), delivered) })
 	})
+}
+
+func (h *host) drawJitter() time.Duration {
+	return time.Duration(h.model.random.Float64() * float64(h.jitter))
 }
 
 // startClients takes the given share of both directions of the host's link, with requests that arrive at random.
@@ -180,7 +185,7 @@ func (h *host) sendProbe(probe Probe) {
 	m, source, start := h.model, h.model.hosts[probe.Source], h.model.now
 	h.send(source, 0, func() {
 		c, share := source.applyPace(h, probe.Pace)
-		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients}
+		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientDelay: source.ambient.GetDelay()}
 		c.sentBytes = 0
 		source.send(h, 0, func() {
 			h.scheduler.EndProbe(m.getTime(), source.id, m.now-start, response)

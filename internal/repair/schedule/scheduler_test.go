@@ -57,6 +57,54 @@ func TestRepairTakesMostOfALinkWithinTwiceTheClientLatency(t *testing.T) {
 	}
 }
 
+// measureAmbientDelay gives the host two series of round trips.
+func (h *host) measureAmbientDelay() {
+	for range 2 * ambientSampleCount {
+		h.ambient.AddRoundTrip(2*h.delay + h.drawJitter())
+	}
+}
+
+// measureRate returns the rate at which the host receives during the next duration.
+func (h *host) measureRate(duration time.Duration) float64 {
+	startBytes := h.receivedBytes
+	h.model.run(duration)
+	return float64(h.receivedBytes-startBytes) / duration.Seconds()
+}
+
+func TestDelayThatRepairDoesNotCauseDoesNotSlowIt(t *testing.T) {
+	m := newModel()
+	receiver, sources := m.addHost(hardware{linkBytesPerSecond: gigabit}), m.addHosts(2, hardware{delay: time.Millisecond, jitter: 6 * time.Millisecond})
+	receiver.startClients(0.1)
+	for _, source := range sources {
+		source.measureAmbientDelay()
+	}
+	receiver.loseNode(10000, sources)
+	require.Greater(t, receiver.measureRate(2*time.Second), 0.7*gigabit, "jitter from the start")
+	for _, source := range sources {
+		source.delay = 20 * time.Millisecond
+	}
+	m.run(3 * calibrationPeriod)
+	require.Greater(t, receiver.measureRate(2*time.Second), 0.7*gigabit, "a longer route")
+}
+
+func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
+	m := newModel()
+	receiver, sources := m.addHost(hardware{linkBytesPerSecond: gigabit}), m.addHosts(2, hardware{jitter: 4 * time.Millisecond})
+	// So few clients never let the queue empty, and the ambient delay dates from a burst that has ended.
+	receiver.startClients(0.01)
+	for _, source := range sources {
+		source.measureAmbientDelay()
+		source.jitter = 0
+	}
+	m.run(time.Minute)
+	idleLatency := receiver.takePercentiles()[0]
+	receiver.loseNode(10000, sources)
+	m.run(time.Minute)
+	receiver.takePercentiles()
+	m.run(time.Minute)
+	require.Less(t, receiver.takePercentiles()[0]-idleLatency, 2*getDuration(queueBytes, gigabit))
+}
+
 func TestRebuildReachesTheLimitOfItsHardware(t *testing.T) {
 	hardDisk := hardware{diskBytesPerSecond: 200 << 20, seekTime: 2500 * time.Microsecond}
 	for name, test := range map[string]struct {
