@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -15,6 +16,9 @@ const (
 	openerOverhead     = 1536
 	// openerShareDivisor gives the openers their part of the capacity.
 	openerShareDivisor = 32
+	// A piece of a chunk above maxEagerChunkSize is cached only when it is read a second time. Content that is read once
+	// then returns its buffers to the pool while they are still in the processor's cache.
+	maxEagerChunkSize = 1 << 20
 )
 
 // chunkCache holds verified content, and the openers of chunks that were read in part. Bodies are immutable, so it
@@ -23,6 +27,8 @@ type chunkCache struct {
 	// entries is keyed by the start of a piece. No piece crosses a multiple of chunk.MaxPieceSize.
 	entries *otter.Cache[contentPosition, *cacheEntry]
 	openers *otter.Cache[chunk.ID, *chunk.Opener]
+	// recentReads is a direct-mapped table of the fingerprints of pieces that were read but not cached.
+	recentReads []atomic.Uint64
 }
 
 // contentPosition is the start of a block.
@@ -66,6 +72,7 @@ func newChunkCache(capacityBytes int64) *chunkCache {
 	// Maintenance runs on the calling goroutine, which keeps the size bound tight and leaves nothing to stop.
 	runInline := func(task func()) { task() }
 	c := &chunkCache{
+		recentReads: make([]atomic.Uint64, capacityBytes/chunk.BlockSize+1),
 		entries: otter.Must(&otter.Options[contentPosition, *cacheEntry]{
 			MaximumWeight:    uint64(capacityBytes),
 			Weigher:          func(_ contentPosition, entry *cacheEntry) uint32 { return entry.weight },
@@ -127,11 +134,19 @@ func (c *chunkCache) addPiece(start contentPosition, piece *buffer.Buffer) {
 	}
 }
 
+// recordRead reports whether the piece at start was read recently.
+func (c *chunkCache) recordRead(start contentPosition) bool {
+	fingerprint := xxh3.Hash(start.id[:]) + uint64(start.offset/chunk.BlockSize)
+	return c.recentReads[fingerprint%uint64(len(c.recentReads))].Swap(fingerprint) == fingerprint
+}
+
 // addWindow offers the result of reading window, which it borrows, to the cache.
 func (c *chunkCache) addWindow(window *chunk.Window, result readResult) {
 	position := getStartPosition(window)
 	for _, piece := range result.pieces {
-		c.addPiece(position, piece)
+		if window.Reference.GetContentSize() <= maxEagerChunkSize || c.recordRead(position) {
+			c.addPiece(position, piece)
+		}
 		position.offset += int32(piece.Len())
 	}
 	if result.opener != nil && (window.Start > chunk.BlockSize || window.End < window.Reference.GetContentSize()) {

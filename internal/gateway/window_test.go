@@ -117,9 +117,11 @@ func TestLargeChunkTakesItsFirstBlockAndOneMoreRead(t *testing.T) {
 		var writeSizes []int
 		require.NoError(t, c.downloadAndCompare("key", data, 0, len(data), func(size int) { writeSizes = append(writeSizes, size) }))
 		require.Equal(t, chunk.BlockSize, writeSizes[0])
-		require.NoError(t, c.downloadAndCompare("key", data, 0, len(data), ignoreWrite))
 		require.Equal(t, 2, c.getCallCount(replica.ReadBody.Name))
-		require.Equal(t, chunk.GetSealedSize(len(data)), c.getCallCount(readBytesName))
+		for range 3 {
+			require.NoError(t, c.downloadAndCompare("key", data, 0, len(data), ignoreWrite))
+		}
+		require.Equal(t, 2*chunk.GetSealedSize(len(data)), c.getCallCount(readBytesName), "the second read fills the cache")
 	})
 }
 
