@@ -110,8 +110,8 @@ type frameReader struct {
 	method     []byte
 	bodySizes  []byte
 	headerSize int
-	// payloadBytes is the size of the header and the bodies, and memoryBytes is what they would occupy.
-	payloadBytes, memoryBytes int64
+	// memoryBytes is what the header and the bodies would occupy.
+	memoryBytes int64
 }
 
 func (r *frameReader) readPrefix() error {
@@ -131,7 +131,7 @@ func (r *frameReader) readPrefix() error {
 		return err
 	}
 	r.method, r.bodySizes = extension[:methodSize], extension[methodSize:]
-	r.payloadBytes, r.memoryBytes = int64(headerSize), int64(headerSize)
+	r.memoryBytes = int64(headerSize)
 	for index := range bodyCount {
 		size, _ := r.locateBody(index)
 		if size == nilBodySize {
@@ -140,7 +140,6 @@ func (r *frameReader) readPrefix() error {
 		if size > buffer.MaxSize {
 			return fmt.Errorf("%w: body size %d exceeds %d", errMalformedFrame, size, buffer.MaxSize)
 		}
-		r.payloadBytes += int64(size)
 		r.memoryBytes += getBodyMemory(int(size))
 	}
 	if r.memoryBytes > maxFrameMemory {
@@ -178,10 +177,19 @@ func (r *frameReader) readMessage(headerMemory []byte) (Message, error) {
 }
 
 func (r *frameReader) discardMessage() error {
-	if r.payloadBytes == 0 {
-		return nil
+	err := discardBytes(r.source, int64(r.headerSize))
+	for index := 0; err == nil && index < len(r.bodySizes)/4; index++ {
+		if size, source := r.locateBody(index); size != nilBodySize {
+			err = discardBytes(source, int64(size))
+		}
 	}
-	_, err := io.CopyN(io.Discard, r.source, r.payloadBytes)
+	return err
+}
+
+func discardBytes(source io.Reader, size int64) (err error) {
+	if size > 0 {
+		_, err = io.CopyN(io.Discard, source, size)
+	}
 	return err
 }
 

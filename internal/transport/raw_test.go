@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +78,17 @@ func TestOnlyCiphertextBodiesAppearOnTheWire(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRefusedRequestWithCiphertextLeavesTheConnectionUsable(t *testing.T) {
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		blockedCall := f.startCall(transport.ClassMetadata, "block", 0)
+		request := transport.Message{Header: []byte("header"), Bodies: []*buffer.Buffer{buffer.Get(100_000), nil, buffer.Get(100_000)}}
+		request.Bodies[0].MarkCiphertext()
+		_, err := f.client.Call(t.Context(), serverID, transport.ClassMetadata, "unknown", request)
+		require.ErrorContains(t, err, "no handler")
+		require.NoError(t, f.pingServer())
+		synctest.Wait()
+		require.Empty(t, blockedCall)
+	})
 }
