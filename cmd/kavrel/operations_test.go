@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/localcluster"
 	"github.com/kavrel/kavrel/internal/sigv4"
 )
@@ -139,17 +142,21 @@ func (c testCluster) requireAllObjects() {
 	}
 }
 
-func (c testCluster) corruptObject(node *localcluster.Node, index int) {
+func (c testCluster) corruptChunk(node *localcluster.Node, chunkIDText string) {
+	chunkID, err := hex.DecodeString(chunkIDText)
+	require.NoError(c.t, err)
 	require.NoError(c.t, filepath.WalkDir(filepath.Join(node.DataDirectory, "bodies"), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
 		content, err := os.ReadFile(path)
-		if offset := bytes.Index(content, makeObjectBody(index)); offset >= 0 {
+		if _, headerEntry, isFound := bytes.Cut(content, chunkID); isFound {
+			// In a record header, the ID is followed by the size and the block number of the body.
+			offset := binary.BigEndian.Uint32(headerEntry[4:]) * buffer.Alignment
 			file, err := os.OpenFile(path, os.O_WRONLY, 0)
 			require.NoError(c.t, err)
 			defer file.Close()
-			_, err = file.WriteAt([]byte("X"), int64(offset))
+			_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
 			require.NoError(c.t, err)
 			return file.Sync()
 		}
@@ -191,8 +198,9 @@ func TestVerifyResumesAndLostObjectIsWrittenOff(t *testing.T) {
 	c.waitHealed()
 	require.Contains(t, c.runCommand(command), fmt.Sprintf("Verified %d copies", 3*objectCount))
 
+	chunkID := readDocument[adminapi.Location](c, "object locate photos key7").Chunks[0].ChunkID
 	for _, node := range c.ListNodes() {
-		c.corruptObject(node, 7)
+		c.corruptChunk(node, chunkID)
 	}
 	verification := readDocument[adminapi.Verification](c, "verify --bucket photos")
 	require.Len(t, verification.BadCopies, 3)

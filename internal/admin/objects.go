@@ -109,7 +109,7 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 	for index, states := range shard.checkCopies(ctx, shard.ListNodes(), ids) {
 		extent := result.Extents[index]
 		location.Chunks = append(location.Chunks, adminapi.ChunkLocation{
-			ChunkID: ids[index].String(), Offset: extent.Offset, Size: int64(extent.Reference.Size), Copies: states,
+			ChunkID: ids[index].String(), Offset: extent.Offset, Size: int64(extent.Reference.GetContentSize()), Copies: states,
 		})
 		if index == len(ids)-1 && extent.GetEnd() < location.Size {
 			location.NextOffset = extent.GetEnd()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admission"
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -20,11 +21,11 @@ import (
 )
 
 // watchMemory fails the test if a exceeds its budget by more than one chunk before the test ends.
-func watchMemory(t *testing.T, a *admission, chunkSize int) {
+func watchMemory(t *testing.T, a *admission.Limiter, chunkSize int) {
 	go func() {
 		for async.Sleep(t.Context(), time.Millisecond) {
-			if usedBytes := a.memory.getUsedBytes(); usedBytes > a.memory.capacity+int64(chunkSize) {
-				t.Errorf("%d bytes in use, capacity %d", usedBytes, a.memory.capacity)
+			if usedBytes := a.Memory.GetUsedBytes(); usedBytes > a.Memory.GetCapacity()+int64(chunkSize) {
+				t.Errorf("%d bytes in use, capacity %d", usedBytes, a.Memory.GetCapacity())
 				return
 			}
 		}
@@ -60,7 +61,7 @@ func TestWaitingUploadsLeaveTheBudgetToRunningOnes(t *testing.T) {
 				return c.uploadStream("key", newPausingReader(data, 8<<10, func() { time.Sleep(time.Millisecond) }), size)
 			})...))
 		})
-		roundCount := clientCount*size/c.gateway.writes.memory.capacity + 2
+		roundCount := clientCount*size/c.gateway.writes.Memory.GetCapacity() + 2
 		require.LessOrEqual(t, elapsed, time.Duration(roundCount)*storeTime)
 	})
 }
@@ -70,7 +71,7 @@ func TestWriteOverloadIsRefusedImmediatelyWhileReadsSucceed(t *testing.T) {
 		require.NoError(t, c.putObject("key", []byte("data")))
 		c.setDelay(replica.Propose.Name, 100*time.Millisecond, 1)
 		admitted := make(chan error)
-		for range maxActiveRequestCount {
+		for range admission.MaxActiveRequestCount {
 			go func() { admitted <- c.putObject("other", nil) }()
 		}
 		synctest.Wait()
@@ -78,7 +79,7 @@ func TestWriteOverloadIsRefusedImmediatelyWhileReadsSucceed(t *testing.T) {
 			require.ErrorIs(t, c.putObject("refused", nil), object.ErrSlowDown)
 			c.requireObject("key", []byte("data"))
 		}))
-		for range maxActiveRequestCount {
+		for range admission.MaxActiveRequestCount {
 			require.NoError(t, <-admitted)
 		}
 	})
@@ -90,7 +91,7 @@ func TestRequestsThatWaitForASilentLeaderRaiseTheLimitByABoundedCount(t *testing
 		c.setDelay(replica.Propose.Name, 5*time.Second, 1)
 		admitted := make(chan error)
 		c.gateway.leaderWaits.maxCount = 100
-		counts := []int{maxActiveRequestCount, 100}
+		counts := []int{admission.MaxActiveRequestCount, 100}
 		for _, count := range counts {
 			for range count {
 				go func() { admitted <- c.putObject("other", nil) }()
@@ -135,29 +136,9 @@ func TestStalledUploadsStarveNoOtherRequest(t *testing.T) {
 			time.Sleep(time.Second)
 			require.Less(t, measureTime(func() { require.NoError(t, c.putObject("large", data)) }), 3*time.Second)
 			c.requireObject("large", data)
-			require.Equal(t, sentBytes > 0, getCounterValue(t, c.gateway.writes.memory.evictions) > 0)
+			require.Equal(t, sentBytes > 0, getCounterValue(t, c.gateway.metrics.spooledChunks) > 0)
 		})
 	}
-}
-
-func TestEvictedUploadFails(t *testing.T) {
-	runCluster(t, 1, 4<<20, func(t *testing.T, c *fakeCluster) {
-		data := generateData(4 << 20)
-		resume := startStalledClients(8, func(index int, stall func()) error {
-			return c.uploadStream(fmt.Sprint(index), newPausingReader(data, len(data)/2, stall), len(data))
-		})
-		time.Sleep(5 * time.Second)
-		errs := resume()
-		require.ErrorIs(t, errors.Join(errs...), errEvicted)
-		for index, err := range errs {
-			if err == nil {
-				c.requireObject(fmt.Sprint(index), data)
-			} else {
-				_, err = c.getObject(fmt.Sprint(index))
-				require.ErrorIs(t, err, object.ErrNoSuchKey)
-			}
-		}
-	})
 }
 
 func TestStalledDownloadsStarveNoOtherRequestAndResume(t *testing.T) {

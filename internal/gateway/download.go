@@ -46,10 +46,10 @@ type heldWindow struct {
 
 // Download runs a Get query and writes the selected bytes of that version. It implements s3api.Backend.
 func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *object.Query, start object.StartDownload) error {
-	if err := g.reads.admitRequest(); err != nil {
+	if err := g.reads.AdmitRequest(); err != nil {
 		return err
 	}
-	defer g.reads.finishRequest()
+	defer g.reads.FinishRequest()
 	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key)}
 	defer d.releaseWindows()
 	query.BucketRevision = bucket.Revision
@@ -230,7 +230,7 @@ func (d *download) sendWindow(w *heldWindow) error {
 	for len(w.pieces) > 0 {
 		piece, size := w.pieces[0], w.pieces[0].Len()
 		data := piece.Bytes()[d.offset-w.start : min(int64(size), d.end-w.start)]
-		count, err := d.gateway.reads.waitForClient(func() (int, error) { return d.writer.Write(data) })
+		count, err := d.gateway.reads.WaitForClient(func() (int, error) { return d.writer.Write(data) })
 		if d.offset += int64(count); err != nil {
 			return err
 		}

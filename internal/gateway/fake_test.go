@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,16 +17,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admission"
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/spool"
 	"github.com/kavrel/kavrel/internal/transport"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
@@ -39,14 +43,17 @@ const (
 	readIndexName = "read-index"
 	// readBytesName is the key of callCounts for the bytes of bodies in responses.
 	readBytesName = "read-bytes"
+	// storeBytesName is the key of callCounts for the bytes of bodies in StoreBody requests.
+	storeBytesName = "store-bytes"
 )
 
 // fakeCluster serves the replica methods from one real state machine per shard, without Raft.
 type fakeCluster struct {
 	*transporttest.Cluster
-	t       *testing.T
-	gateway *Gateway
-	bucket  *cluster.Bucket
+	t           *testing.T
+	gateway     *Gateway
+	bucket      *cluster.Bucket
+	spoolVolume *disktest.FileSystem
 
 	mu       sync.Mutex
 	database *pebble.DB
@@ -71,6 +78,7 @@ type fakeNode struct {
 	bodies map[chunk.ID][]byte
 	// delays is keyed by method name.
 	delays map[string]time.Duration
+	stager atomic.Pointer[replica.Stager]
 	isFull bool
 	term   uint64
 }
@@ -84,7 +92,7 @@ func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *
 		c := &fakeCluster{
 			Cluster: transporttest.NewCluster(t, storageNodeCount+1, func(_ int, config *transport.Config) { config.MemoryBytes = 256 << 20 }),
 			t:       t, database: store.DB, nodes: map[cluster.NodeID]*fakeNode{}, callCounts: map[string]int{},
-			bucket: &cluster.Bucket{ID: 7, Name: "photos", Revision: 1},
+			bucket: &cluster.Bucket{ID: 7, Name: "photos", Revision: 1}, spoolVolume: disktest.New(),
 		}
 		clusterMap := *c.Maps.GetMap()
 		clusterMap.ChunkSize, clusterMap.Buckets = chunkSize, map[string]*cluster.Bucket{c.bucket.Name: c.bucket}
@@ -101,17 +109,23 @@ func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *
 		}
 		c.gateway = New(Config{
 			Endpoint: c.Endpoints[storageNodeCount], Control: &fakeControl{maps: c.Maps},
+			Spool:       spool.Open(spool.Config{FileSystem: c.spoolVolume, Directory: "/spool", Logger: logger}),
 			MemoryBytes: testMemoryBytes, Logger: logger, Registerer: prometheus.NewRegistry(),
 		})
 		t.Cleanup(func() {
 			c.gateway.Close()
-			for _, a := range []*admission{c.gateway.reads, c.gateway.writes} {
-				require.Zero(t, a.memory.getUsedBytes())
-				require.Zero(t, a.activeCount.Load())
+			for _, a := range []*admission.Limiter{c.gateway.reads, c.gateway.writes} {
+				require.Zero(t, a.Memory.GetUsedBytes())
+				require.Zero(t, a.GetActiveCount())
 			}
-			require.Zero(t, c.gateway.prefixMemory.getUsedBytes())
+			require.Zero(t, c.gateway.transferMemory.GetUsedBytes())
+			require.True(t, c.gateway.forwardedBytes.TryAcquire(testMemoryBytes/32))
+			if c.gateway.spool.GetFileBytes() > 0 {
+				time.Sleep(time.Minute)
+				require.Zero(t, c.gateway.spool.GetFileBytes())
+			}
 			require.Zero(t, c.gateway.windowMemory.usedBytes.Load())
-			require.Zero(t, c.gateway.backlog.getTotalBytes())
+			require.Zero(t, c.gateway.backlog.GetUsedBytes())
 		})
 		test(t, c)
 	})
@@ -190,7 +204,14 @@ func serveMethod[Request, Response any](
 	c *fakeCluster, endpoint *peer.Endpoint, method peer.Method[Request, Response],
 	handler func(request *Request, bodies []*buffer.Buffer) (response *Response, parts [][]byte, err error),
 ) {
-	method.HandleWithBodies(endpoint, func(ctx context.Context, _ cluster.NodeID, request *Request, bodies []*buffer.Buffer) (*Response, []*buffer.Buffer, error) {
+	method.HandleWithBodies(endpoint, wrapHandler(c, endpoint, method, handler))
+}
+
+func wrapHandler[Request, Response any](
+	c *fakeCluster, endpoint *peer.Endpoint, method peer.Method[Request, Response],
+	handler func(request *Request, bodies []*buffer.Buffer) (response *Response, parts [][]byte, err error),
+) peer.BodyHandler[Request, Response] {
+	return func(ctx context.Context, _ cluster.NodeID, request *Request, bodies []*buffer.Buffer) (*Response, []*buffer.Buffer, error) {
 		c.mu.Lock()
 		c.callCounts[method.Name]++
 		delay := c.nodes[endpoint.Node()].delays[method.Name]
@@ -205,7 +226,7 @@ func serveMethod[Request, Response any](
 			err = errors.Join(err, ctx.Err())
 		}
 		return response, responseBodies, err
-	})
+	}
 }
 
 func (n *fakeNode) readRanges(id chunk.ID, ranges []chunk.Range) (parts [][]byte) {
@@ -274,7 +295,7 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		return response, nil, err
 	})
-	serveMethod(c, endpoint, replica.StoreBody, func(request *replica.StoreRequest, bodies []*buffer.Buffer) (*replica.StoreResponse, [][]byte, error) {
+	storeBody := wrapHandler(c, endpoint, replica.StoreBody, func(request *replica.StoreRequest, bodies []*buffer.Buffer) (*replica.StoreResponse, [][]byte, error) {
 		member := c.shards[request.Shard].membership.FindMember(id)
 		switch {
 		case member == 0:
@@ -284,6 +305,18 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		node.bodies[request.Reference.ID] = append([]byte{}, bodies[0].Bytes()...)
 		return &replica.StoreResponse{Receipt: member}, nil, request.Reference.Verify(bodies[0].Bytes())
+	})
+	node.stager.Store(replica.StartStager(endpoint, testMemoryBytes))
+	replica.StoreBody.HandleWithBodies(endpoint, func(ctx context.Context, from cluster.NodeID, request *replica.StoreRequest, bodies []*buffer.Buffer) (response *replica.StoreResponse, _ []*buffer.Buffer, err error) {
+		c.modify(func() { c.callCounts[storeBytesName] += bodies[0].Len() })
+		if request.Reference.IsSealed() {
+			c.t.Error("a store request has the key of its body")
+		}
+		err = node.stager.Load().StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
+			response, _, err = storeBody(ctx, from, request, []*buffer.Buffer{body})
+			return err
+		})
+		return response, nil, err
 	})
 	serveMethod(c, endpoint, replica.ReadBody, func(request *replica.ReadRequest, _ []*buffer.Buffer) (*replica.BodyResponse, [][]byte, error) {
 		if body := node.readRanges(request.ID, request.Ranges); body != nil {

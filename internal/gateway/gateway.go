@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/kavrel/kavrel/internal/admission"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/spool"
 )
 
 // Control is the part of *control.Agent that a gateway uses.
@@ -34,6 +37,7 @@ type Control interface {
 type Config struct {
 	Endpoint *peer.Endpoint
 	Control  Control
+	Spool    *spool.Spool
 	Clock    cluster.Clock
 	// MemoryBytes is divided among uploads (3/8), downloads and their cache (7/16), listings (1/16) and
 	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
@@ -52,14 +56,16 @@ type Gateway struct {
 	tasks     *taskGroup
 	startTime time.Time
 
-	reads, writes *admission
-	leaderWaits   leaderWaits
-	prefixMemory  *budget
-	backlog       *backlog
-	windowMemory  *windowMemory
-	cache         *chunkCache
-	hints         *lookupHints
-	fetchLatency  smoothedDuration
+	reads, writes  *admission.Limiter
+	leaderWaits    leaderWaits
+	transferMemory *admission.TransferBudget
+	spool          *spool.Spool
+	forwardedBytes *semaphore.Weighted
+	backlog        *admission.Backlog
+	windowMemory   *windowMemory
+	cache          *chunkCache
+	hints          *lookupHints
+	fetchLatency   smoothedDuration
 
 	// routers maps a cluster.GroupID to its *shardRouter.
 	routers      sync.Map
@@ -70,32 +76,38 @@ type Gateway struct {
 // New returns a gateway. It starts no goroutine and needs no map until the first request.
 func New(config Config) *Gateway {
 	metrics, tasks, eighth := newMetrics(config.Registerer), newTaskGroup(), config.MemoryBytes/8
-	prefixMemoryBytes := eighth * 3 / 4
 	g := &Gateway{
-		endpoint:  config.Endpoint,
-		control:   config.Control,
-		clock:     config.Clock,
-		logger:    config.Logger,
-		metrics:   metrics,
-		tasks:     tasks,
-		startTime: time.Now(),
-		// Eviction fails an upload, but only makes a download fetch its chunk again.
-		writes:       newAdmission(metrics, "write", 3*eighth-prefixMemoryBytes, 2*time.Second, 250*time.Millisecond),
-		reads:        newAdmission(metrics, "read", eighth/2, 100*time.Millisecond, evictionInterval),
-		backlog:      newBacklog(eighth),
-		windowMemory: newWindowMemory(4*eighth - eighth/2),
-		hints:        newLookupHints(),
-		routeFetches: newCoalescer[cluster.GroupID, struct{}](tasks),
-		lookups:      newCoalescer[lookupKey, *object.QueryResult](tasks),
+		endpoint:       config.Endpoint,
+		control:        config.Control,
+		clock:          config.Clock,
+		logger:         config.Logger,
+		metrics:        metrics,
+		tasks:          tasks,
+		startTime:      time.Now(),
+		transferMemory: admission.NewTransferBudget(3 * eighth / 2),
+		spool:          config.Spool,
+		forwardedBytes: semaphore.NewWeighted(eighth / 4),
+		backlog:        admission.NewBacklog(eighth),
+		windowMemory:   newWindowMemory(4*eighth - eighth/2),
+		hints:          newLookupHints(),
+		routeFetches:   newCoalescer[cluster.GroupID, struct{}](tasks),
+		lookups:        newCoalescer[lookupKey, *object.QueryResult](tasks),
 	}
 	g.cache = g.windowMemory.cache
 	metrics.registerGauge("kavrel_gateway_download_window_bytes", "Content that downloads hold for their clients.", nil, g.windowMemory.usedBytes.Load)
 	g.leaderWaits.maxCount = config.MemoryBytes / leaderWaitBytes
-	g.reads.leaderWaits, g.writes.leaderWaits = &g.leaderWaits, &g.leaderWaits
-	g.prefixMemory = newBudget(prefixMemoryBytes, g.writes.memory.evictionPolicy)
+	g.reads, g.writes = g.newLimiter("read", eighth/2), g.newLimiter("write", 3*eighth/2)
+	metrics.registerGauge("kavrel_gateway_transfer_buffer_bytes", "Memory into which uploads read from their clients.", nil, g.transferMemory.GetUsedBytes)
+	metrics.registerGauge("kavrel_gateway_spool_bytes", "Size of the files that hold the incomplete chunks of slow uploads.", nil, g.spool.GetFileBytes)
 	metrics.registerGauge("kavrel_gateway_background_copy_bytes", "Bytes of acknowledged chunks that are still on their way to a replica.",
-		nil, g.backlog.getTotalBytes)
+		nil, g.backlog.GetUsedBytes)
 	return g
+}
+
+func (g *Gateway) newLimiter(direction string, memoryBytes int64) *admission.Limiter {
+	limiter := admission.NewLimiter(memoryBytes, g.leaderWaits.getExemptCount, g.metrics.rejections.WithLabelValues(direction))
+	g.metrics.registerAdmission(direction, limiter)
+	return limiter
 }
 
 // Close drops the background copies and waits for all background work. Requests should have ended before.

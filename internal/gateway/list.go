@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kavrel/kavrel/internal/admission"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
@@ -48,7 +49,7 @@ type listing struct {
 	gateway *Gateway
 	bucket  *cluster.Bucket
 	query   object.ListQuery
-	memory  *reservation
+	memory  *admission.Reservation
 	cursors cursorHeap
 	entries []object.ListEntry
 }
@@ -56,8 +57,8 @@ type listing struct {
 // listEntries returns a complete page or an error: it never skips a shard that does not answer.
 func (g *Gateway) listEntries(ctx context.Context, bucket *cluster.Bucket, query object.ListQuery) (*object.QueryResult, error) {
 	query.Limit = min(max(query.Limit, 0), object.MaxPageSize)
-	l := &listing{gateway: g, bucket: bucket, query: query, memory: g.reads.memory.newReservation()}
-	defer l.memory.release()
+	l := &listing{gateway: g, bucket: bucket, query: query, memory: g.reads.Memory.NewReservation()}
+	defer l.memory.Release()
 	shards := g.GetMap().ListShardsForPrefix(bucket, query.Prefix)
 	// A shard's share of a page is about Poisson distributed. With this margin few shards need a second round.
 	mean := float64(query.Limit+1) / float64(len(shards))
@@ -118,7 +119,7 @@ func (l *listing) refillCursors(ctx context.Context) error {
 		query := &object.Query{Bucket: l.bucket.ID, BucketRevision: l.bucket.Revision, List: &page}
 		queries = append(queries, shardQuery{shard: cursor.shard, query: query})
 	}
-	if err := l.memory.grow(ctx, bufferedCount*listEntryBytes); err != nil {
+	if err := l.memory.Grow(ctx, bufferedCount*listEntryBytes); err != nil {
 		return err
 	}
 	if err := l.gateway.queryShards(ctx, queries); err != nil {

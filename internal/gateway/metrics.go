@@ -3,12 +3,15 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kavrel/kavrel/internal/admission"
 )
 
 type metrics struct {
 	factory                             promauto.Factory
 	commitDuration                      prometheus.Histogram
-	evictions, rejections               *prometheus.CounterVec
+	spooledChunks, resentBodies         prometheus.Counter
+	rejections                          *prometheus.CounterVec
 	retries, timeouts, restores         prometheus.Counter
 	droppedCopies, delayedWrites        prometheus.Counter
 	unconfirmedReads                    prometheus.Counter
@@ -31,7 +34,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help:    "Time from the last byte of an object or part to its acknowledged commit.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 1.25, 46),
 		}),
-		evictions:        newDirectionCounter("kavrel_gateway_evictions_total", "Buffers taken from stalled clients under memory pressure."),
+		spooledChunks:    newCounter("kavrel_gateway_spooled_chunks_total", "Chunks of slow uploads that waited in the spool."),
+		resentBodies:     newCounter("kavrel_gateway_resent_bodies_total", "Copies sent whole because a replica had not staged their fragments."),
 		rejections:       newDirectionCounter("kavrel_gateway_rejected_requests_total", "Requests refused because too many were in progress."),
 		retries:          newCounter("kavrel_gateway_retries_total", "Shard requests repeated after a failure or a refusal."),
 		timeouts:         newCounter("kavrel_gateway_shard_timeouts_total", "Shard requests that failed after their retries."),
@@ -51,8 +55,8 @@ func (m *metrics) registerGauge(name, help string, labels prometheus.Labels, get
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
 }
 
-func (m *metrics) registerAdmission(direction string, a *admission) {
+func (m *metrics) registerAdmission(direction string, a *admission.Limiter) {
 	labels := prometheus.Labels{"direction": direction}
-	m.registerGauge("kavrel_gateway_buffer_bytes", "Memory of the chunks that requests hold.", labels, a.memory.getUsedBytes)
-	m.registerGauge("kavrel_gateway_active_requests", "Requests that wait for memory or for the cluster.", labels, a.activeCount.Load)
+	m.registerGauge("kavrel_gateway_buffer_bytes", "Memory of the chunks that requests hold.", labels, a.Memory.GetUsedBytes)
+	m.registerGauge("kavrel_gateway_active_requests", "Requests that wait for memory or for the cluster.", labels, a.GetActiveCount)
 }

@@ -108,10 +108,10 @@ func (g *Gateway) ProposeCommand(ctx context.Context, shard cluster.GroupID, com
 
 // Mutate commits a command that has no body. It implements s3api.Backend.
 func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
-	if err := g.writes.admitRequest(); err != nil {
+	if err := g.writes.AdmitRequest(); err != nil {
 		return nil, err
 	}
-	defer g.writes.finishRequest()
+	defer g.writes.FinishRequest()
 	if command.RenewCall != nil || command.FailCall != nil {
 		return g.commitCallCommand(ctx, bucket, command)
 	}

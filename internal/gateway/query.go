@@ -27,10 +27,10 @@ const (
 
 // Query runs a linearizable Get, Parts or List query. It implements s3api.Backend.
 func (g *Gateway) Query(ctx context.Context, bucket *cluster.Bucket, query *object.Query) (*object.QueryResult, error) {
-	if err := g.reads.admitRequest(); err != nil {
+	if err := g.reads.AdmitRequest(); err != nil {
 		return nil, err
 	}
-	defer g.reads.finishRequest()
+	defer g.reads.FinishRequest()
 	if query.List != nil {
 		return g.listEntries(ctx, bucket, *query.List)
 	}

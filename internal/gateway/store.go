@@ -29,10 +29,11 @@ var errNoQuorum = errors.New("too few replicas have stored the chunk")
 // bodyStore sends one chunk to the replicas of its shard. Exactly one of waitForQuorum and abandon must be called.
 type bodyStore struct {
 	shard *shardRouter
-	// body is borrowed until the store ends. Each copy has a reference of its own.
-	body   *buffer.Buffer
-	stored chunk.Stored
-	retry  retry
+	// body and forwarder are borrowed until the store ends. Each copy has a reference of its own to body.
+	body      *buffer.Buffer
+	forwarder *forwarder
+	stored    chunk.Stored
+	retry     retry
 	// copies are those whose outcome has not been collected. finished signals that one has an outcome.
 	copies   []*bodyCopy
 	finished chan struct{}
@@ -61,22 +62,27 @@ type bodyCopy struct {
 	err      error
 }
 
-// startStore names body and starts its copies. A failure is reported by waitForQuorum.
-func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buffer.Buffer) *bodyStore {
+// startStore gives reference a new ID and starts its copies. A failure is reported by waitForQuorum.
+func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buffer.Buffer, reference chunk.Reference, forwarded *forwarder) *bodyStore {
 	route, err := shard.getFreshRoute(ctx)
 	if err != nil {
 		return &bodyStore{body: body, err: err}
 	}
-	id := chunk.NewID(route.Epoch, uint64(time.Now().UnixNano()), rand.Uint64())
-	return g.resumeStore(shard, body, chunk.Stored{Reference: chunk.NewReference(id, body.Bytes())})
+	reference.ID = chunk.NewID(route.Epoch, uint64(time.Now().UnixNano()), rand.Uint64())
+	return g.resumeStore(shard, body, chunk.Stored{Reference: reference}, forwarded)
 }
 
-// resumeStore starts the copies that stored has no receipt for.
-func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored) *bodyStore {
+// resumeStore starts the copies that stored has no receipt for. forwarded may be nil.
+func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored, forwarded *forwarder) *bodyStore {
 	stored.Receipts = append(make([]cluster.ReplicaID, 0, 4), stored.Receipts...)
-	s := &bodyStore{shard: shard, body: body, stored: stored, retry: shard.newRetry(), finished: make(chan struct{}, 1), err: errNoQuorum}
-	s.startCopies(func(node cluster.NodeID) bool { return !g.isSuspected(node) && !g.backlog.isSaturated(node) })
+	s := &bodyStore{shard: shard, body: body, forwarder: forwarded, stored: stored, retry: shard.newRetry(), finished: make(chan struct{}, 1), err: errNoQuorum}
+	s.startCopies(g.isResponsive)
 	return s
+}
+
+// isResponsive reports whether node gets a copy before the quorum turns out to need it.
+func (g *Gateway) isResponsive(node cluster.NodeID) bool {
+	return !g.isSuspected(node) && !g.backlog.IsSaturated(node)
 }
 
 // startCopies sends the body to each target that isEligible accepts and that neither has it nor is receiving it.
@@ -94,18 +100,19 @@ func (s *bodyStore) startCopy(target cluster.ReplicaID) {
 	ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
 	c := &bodyCopy{target: target, cancel: cancel}
 	s.copies = append(s.copies, c)
-	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference}
+	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal()}
+	stream := s.forwarder.takeStream(target.Node())
 	g.tasks.start(func() {
 		defer cancel()
 		defer body.Release()
-		c.response, _, c.err = replica.StoreBody.CallWithBodies(ctx, g.endpoint, target.Node(), request, body)
+		c.response, c.err = g.sendBody(ctx, target.Node(), request, body, stream)
 		isStored := c.err == nil && c.response.Refusal == replica.RefusalNone
 		isDetached := c.state.Swap(copyFinished) == copyDetached
 		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.getUptime() <= dueTime) {
-			g.backlog.recordTimelyCopy(target.Node())
+			g.backlog.RecordTimelyCopy(target.Node())
 		}
 		if isDetached {
-			g.backlog.removeCopy(target.Node(), body.Cap())
+			g.backlog.RemoveCopy(target.Node(), body.Cap())
 			if !isStored {
 				g.metrics.droppedCopies.Inc()
 			}
@@ -218,13 +225,13 @@ func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetC
 func (s *bodyStore) detachCopy(ctx context.Context, c *bodyCopy, timer *time.Timer, deadline time.Duration) bool {
 	g, node := s.shard.gateway, c.target.Node()
 	for isDelayed := false; c.state.Load() != copyFinished; isDelayed = true {
-		if g.backlog.tryAddCopy(node, s.body.Cap()) {
+		if g.backlog.TryAddCopy(node, s.body.Cap()) {
 			if !c.state.CompareAndSwap(copyRunning, copyDetached) {
-				g.backlog.removeCopy(node, s.body.Cap())
+				g.backlog.RemoveCopy(node, s.body.Cap())
 			}
 			return true
 		}
-		if g.backlog.isSaturated(node) || g.getUptime() >= deadline || ctx.Err() != nil {
+		if g.backlog.IsSaturated(node) || g.getUptime() >= deadline || ctx.Err() != nil {
 			return false
 		}
 		if !isDelayed {

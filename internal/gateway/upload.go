@@ -6,10 +6,10 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
-	"hash"
 	"sync/atomic"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -30,7 +30,6 @@ type upload struct {
 	bucket  *cluster.Bucket
 	command *object.Command
 	shard   *shardRouter
-	digest  hash.Hash
 	// content holds the chunks that have a quorum but no committed reference.
 	content object.Content
 	// callExpiryGeneration is the result of the latest renewal of command.Call.
@@ -39,12 +38,13 @@ type upload struct {
 
 // Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
 func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (*object.Result, error) {
-	if err := g.writes.admitRequest(); err != nil {
+	if err := g.writes.AdmitRequest(); err != nil {
 		return nil, err
 	}
-	defer g.writes.finishRequest()
-	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key), digest: md5.New()}
-	source := &chunker{admission: g.writes, prefixMemory: g.prefixMemory, body: body, chunkSize: g.GetMap().ChunkSize}
+	defer g.writes.FinishRequest()
+	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key)}
+	source := &chunker{shard: u.shard, body: body, chunkSize: g.GetMap().ChunkSize, digest: md5.New()}
+	defer source.finishHashing()
 	defer u.startCallRenewal(ctx)()
 	result, err := u.run(ctx, source)
 	if u.content.Attempt != 0 && getResultError(result, err) != nil {
@@ -63,15 +63,21 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	}
 	defer last.release()
 	receivedTime := time.Now()
-	if last.body.Len() > 0 {
-		if err := u.finishChunk(ctx, u.gateway.startStore(ctx, u.shard, last.body)); err != nil {
+	var store *bodyStore
+	if last.body != nil {
+		store = last.startStore(ctx)
+	}
+	// The MD5 of the last piece overlaps with the copies.
+	source.finishHashing()
+	if store != nil {
+		if err := u.finishChunk(ctx, store); err != nil {
 			return nil, err
 		}
 	}
-	if err := u.setDigests(source.body); err != nil {
+	if err := u.setDigests(source.body, source.digest.Sum(nil)); err != nil {
 		return nil, err
 	}
-	result, err := u.commitContent(ctx, u.command, last)
+	result, err := u.commitContent(ctx, u.command, last.body)
 	if getResultError(result, err) == nil {
 		u.gateway.metrics.commitDuration.Observe(time.Since(receivedTime).Seconds())
 	}
@@ -80,12 +86,12 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 
 // pendingChunk is a chunk in flight from the reader to the committer.
 type pendingChunk struct {
-	memory *reservation
-	store  *bodyStore
+	incoming *incomingChunk
+	store    *bodyStore
 }
 
 // streamChunks stores first and every later chunk but the last, which it returns.
-func (u *upload) streamChunks(ctx context.Context, source *chunker, first *reservation) (*reservation, error) {
+func (u *upload) streamChunks(ctx context.Context, source *chunker, first *incomingChunk) (*incomingChunk, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	pending, finished := make(chan pendingChunk, pipelineDepth), make(chan struct{})
@@ -96,26 +102,26 @@ func (u *upload) streamChunks(ctx context.Context, source *chunker, first *reser
 		}
 		for next := range pending {
 			next.store.abandon()
-			next.memory.release()
+			next.incoming.release()
 		}
 	}()
-	memory := first
+	incoming := first
 	for ctx.Err() == nil && !source.isFinished {
-		pending <- pendingChunk{memory, u.gateway.startStore(ctx, u.shard, memory.body)}
+		pending <- pendingChunk{incoming, incoming.startStore(ctx)}
 		var err error
-		if memory, err = source.readChunk(ctx); err != nil {
+		if incoming, err = source.readChunk(ctx); err != nil {
 			cancel(err)
 		}
 	}
 	close(pending)
 	<-finished
 	if err := context.Cause(ctx); err != nil {
-		if memory != nil {
-			memory.release()
+		if incoming != nil {
+			incoming.release()
 		}
 		return nil, err
 	}
-	return memory, nil
+	return incoming, nil
 }
 
 // commitBatches consumes pending until it is closed. It leaves capacity in u.content for the last chunk.
@@ -128,7 +134,7 @@ func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk)
 				return nil
 			}
 			err := u.finishChunk(ctx, next.store)
-			next.memory.release()
+			next.incoming.release()
 			if err != nil {
 				return err
 			}
@@ -147,9 +153,8 @@ func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk)
 	}
 }
 
-// finishChunk computes the MD5 while the copies are in flight, and then waits for their quorum.
+// finishChunk waits for the quorum of store and adds its chunk to u.content.
 func (u *upload) finishChunk(ctx context.Context, store *bodyStore) error {
-	u.digest.Write(store.body.Bytes())
 	stored, err := store.waitForQuorum(ctx)
 	if err == nil {
 		u.content.Chunks = append(u.content.Chunks, stored)
@@ -164,14 +169,13 @@ func (u *upload) appendChunks(ctx context.Context) error {
 	}
 	offset := u.content.Offset
 	for _, stored := range u.content.Chunks {
-		offset += int64(stored.Reference.Size)
+		offset += int64(stored.Reference.GetContentSize())
 	}
 	u.content = object.Content{Attempt: result.Attempt, Offset: offset}
 	return nil
 }
 
-func (u *upload) setDigests(body object.Body) error {
-	sum := u.digest.Sum(nil)
+func (u *upload) setDigests(body object.Body, sum []byte) error {
 	if body.ExpectedMD5 != nil && !bytes.Equal(sum, body.ExpectedMD5) {
 		return object.ErrBadDigest.WithMessage("The MD5 of the data is %x, but Content-MD5 is %x.", sum, body.ExpectedMD5)
 	}
@@ -186,8 +190,8 @@ func (u *upload) setDigests(body object.Body) error {
 }
 
 // commitContent commits command with u.content, and stores the chunks again if the shard refuses their receipts
-// or IDs. last, unless nil, holds the body of the final chunk; the other bodies are fetched from their holders.
-func (u *upload) commitContent(ctx context.Context, command *object.Command, last *reservation) (*object.Result, error) {
+// or IDs. lastBody, unless nil, is that of the final chunk; the other bodies are fetched from their holders.
+func (u *upload) commitContent(ctx context.Context, command *object.Command, lastBody *buffer.Buffer) (*object.Result, error) {
 	request := u.gateway.newMutation(u.shard, u.bucket, command)
 	for restoreCount := 0; ; restoreCount++ {
 		*command.GetContent() = u.content
@@ -203,11 +207,11 @@ func (u *upload) commitContent(ctx context.Context, command *object.Command, las
 		u.gateway.metrics.restores.Inc()
 		restored := make([]chunk.Stored, len(u.content.Chunks))
 		for index, stored := range u.content.Chunks {
-			var memory *reservation
-			if index == len(restored)-1 && last != nil && last.body.Len() > 0 {
-				memory = last
+			var body *buffer.Buffer
+			if index == len(restored)-1 {
+				body = lastBody
 			}
-			if restored[index], err = u.restoreChunk(ctx, stored, memory, needsNewIDs); err != nil {
+			if restored[index], err = u.restoreChunk(ctx, stored, body, needsNewIDs); err != nil {
 				return nil, err
 			}
 		}
@@ -215,26 +219,28 @@ func (u *upload) commitContent(ctx context.Context, command *object.Command, las
 	}
 }
 
-func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, memory *reservation, needsNewID bool) (chunk.Stored, error) {
+// restoreChunk sends the same sealed bytes again, so no nonce is used for other content.
+func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, body *buffer.Buffer, needsNewID bool) (chunk.Stored, error) {
 	if !needsNewID && u.shard.getRoute().Membership.HasQuorum(stored.Receipts) {
 		return stored, nil
 	}
-	if memory == nil {
+	if body == nil {
 		// The read budget, because this upload's own pipeline may hold the rest of the write budget.
-		memory = u.gateway.reads.memory.newReservation()
-		defer memory.release()
-		err := memory.grow(ctx, int(stored.Reference.Size))
+		memory := u.gateway.reads.Memory.NewReservation()
+		defer memory.Release()
+		err := memory.Grow(ctx, int(stored.Reference.Size))
 		if err == nil {
-			memory.body, err = u.gateway.fetchBody(ctx, u.shard, stored.Reference, stored.Receipts)
+			body, err = u.gateway.fetchBody(ctx, u.shard, stored.Reference, stored.Receipts)
 		}
 		if err != nil {
 			return chunk.Stored{}, err
 		}
+		defer body.Release()
 	}
 	if needsNewID {
-		return u.gateway.startStore(ctx, u.shard, memory.body).waitForQuorum(ctx)
+		return u.gateway.startStore(ctx, u.shard, body, stored.Reference, nil).waitForQuorum(ctx)
 	}
-	return u.gateway.resumeStore(u.shard, memory.body, stored).waitForQuorum(ctx)
+	return u.gateway.resumeStore(u.shard, body, stored, nil).waitForQuorum(ctx)
 }
 
 // abortAttempt releases the committed chunks of a failed upload in the background. If it fails, they expire.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admission"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/replica"
@@ -252,9 +253,9 @@ func TestThirdReplica(t *testing.T) {
 	})
 	t.Run("slow delays one round of writes", func(t *testing.T) {
 		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-			require.LessOrEqual(t, runWrites(t, c, time.Second), writeCount*quorumTime+maxLagDuration)
+			require.LessOrEqual(t, runWrites(t, c, time.Second), writeCount*quorumTime+admission.MaxLagDuration)
 			require.Equal(t, writeCount*quorumTime, runWrites(t, c, time.Second))
-			require.LessOrEqual(t, c.gateway.backlog.getTotalBytes(), c.gateway.backlog.capacity/2)
+			require.LessOrEqual(t, c.gateway.backlog.GetUsedBytes(), c.gateway.backlog.GetCapacity()/2)
 			// The skipped replica is still used when the quorum needs it.
 			c.Hosts[1].Crash()
 			require.NoError(t, c.putObject("key", []byte("data")))

@@ -99,9 +99,9 @@ func (g *Gateway) fetchWindow(ctx context.Context, shard *shardRouter, window ch
 	case g.windowMemory.tryReserve(unreservedSize, multiBlockLimit):
 		defer g.windowMemory.release(unreservedSize)
 	default:
-		memory := g.reads.memory.newReservation()
-		defer memory.release()
-		if err := memory.grow(ctx, unreservedSize); err != nil {
+		memory := g.reads.Memory.NewReservation()
+		defer memory.Release()
+		if err := memory.Grow(ctx, unreservedSize); err != nil {
 			return readResult{}, err
 		}
 	}

@@ -7,6 +7,7 @@ const (
 	gatewayMemoryPercent   = 45
 	metadataMemoryPercent  = 15
 	transportMemoryPercent = 15
+	stagingMemoryPercent   = 5
 	repairMemoryPercent    = 3
 )
 

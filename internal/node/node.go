@@ -25,6 +25,7 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/s3api"
 	"github.com/kavrel/kavrel/internal/scrub"
+	"github.com/kavrel/kavrel/internal/spool"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -209,7 +210,7 @@ func (n *Node) openStorage() (err error) {
 	n.deferClose(n.Repair.Close)
 	n.Replicas = replica.Start(replica.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair, Space: n.Space,
-		Control: n.Control, Clock: config.Clock, Logger: config.Logger,
+		Control: n.Control, Clock: config.Clock, Logger: config.Logger, StagingBytes: n.getMemoryShare(stagingMemoryPercent),
 	})
 	n.deferClose(n.Replicas.Close)
 	n.deferClose(scrub.Start(scrub.Config{Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Maps: n.Control, Logger: config.Logger}).Close)
@@ -224,9 +225,13 @@ func (n *Node) newStateMachine(group cluster.GroupID) multiraft.StateMachine {
 }
 
 func (n *Node) startServices() error {
+	uploadSpool := spool.Open(spool.Config{
+		FileSystem: n.environment.BodyFileSystem, Directory: n.getDataPath(spool.DirectoryName), Reserve: n.config.Reserve, Logger: n.config.Logger,
+	})
+	n.deferClose(uploadSpool.Close)
 	gatewayConfig := gateway.Config{
 		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent), Clock: n.config.Clock,
-		Logger: n.config.Logger, Registerer: n.Registry,
+		Spool: uploadSpool, Logger: n.config.Logger, Registerer: n.Registry,
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)

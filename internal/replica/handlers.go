@@ -48,7 +48,7 @@ func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *Ro
 	return &TermResponse{Replica: status.ID, Term: group.GetTermView().Term}, nil
 }
 
-func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*StoreResponse, []*buffer.Buffer, error) {
+func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*StoreResponse, []*buffer.Buffer, error) {
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
@@ -60,10 +60,12 @@ func (s *Service) handleStoreBody(ctx context.Context, _ cluster.NodeID, request
 	case len(bodies) != 1 || bodies[0] == nil:
 		return nil, nil, fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
-	if err := request.Reference.Verify(bodies[0].Bytes()); err != nil {
-		return nil, nil, err
+	err := s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
+		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: body})
+	})
+	if errors.Is(err, ErrNotStaged) {
+		return &StoreResponse{Refusal: RefusalNotStaged}, nil, nil
 	}
-	err := s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: bodies[0]})
 	if errors.Is(err, chunkstore.ErrFull) {
 		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
 	} else if err != nil {

@@ -50,6 +50,8 @@ const (
 	RefusalDiskFull
 	// RefusalUnreadableBody means that the replica may have the body but cannot read it.
 	RefusalUnreadableBody
+	// RefusalNotStaged means that the replica lacks fragments of the body, and needs all of it.
+	RefusalNotStaged
 )
 
 // Route is one replica's view of its shard. It is a hint: apply checks receipts and epochs again.
@@ -84,6 +86,8 @@ type TermResponse struct {
 type StoreRequest struct {
 	Shard     cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Reference chunk.Reference `cbor:"2,keyasint"`
+	// Staged, from cluster version 2 on, means that the request carries only what follows the staged fragments.
+	Staged *StagingPosition `cbor:"3,keyasint,omitempty"`
 }
 
 // StoreResponse is the result of StoreBody. Route is set only with RefusalNotTarget.

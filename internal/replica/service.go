@@ -35,6 +35,8 @@ type Config struct {
 	Control  Control
 	Clock    cluster.Clock
 	Logger   *slog.Logger
+	// StagingBytes bounds the memory of the bodies that are arriving in fragments.
+	StagingBytes int64
 }
 
 // Service is the node's set of replicas.
@@ -43,6 +45,7 @@ type Service struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	clocks *peerClocks
+	stager *Stager
 
 	spaceReports spaceReports
 	// isStopping makes the node transfer its leaderships and decline new ones.
@@ -52,7 +55,7 @@ type Service struct {
 // Start registers the peer methods and starts the leaders' duties.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks()}
+	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks(), stager: StartStager(config.Endpoint, config.StagingBytes)}
 	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	GetTerm.Handle(config.Endpoint, s.handleGetTerm)
 	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)

@@ -170,7 +170,7 @@ func listTimeGuards() []guard {
 func listBoundGuards() []guard {
 	return []guard{
 		{"I9", "the gateway bounds its active requests",
-			"internal/gateway/admission.go", "a.activeCount.Add(1) > maxActiveRequestCount", "a.activeCount.Add(1) < -1<<40",
+			"internal/admission/limiter.go", "l.activeCount.Add(1) > MaxActiveRequestCount", "l.activeCount.Add(1) < -1<<40",
 			namePackageTest("gateway", "TestWriteOverloadIsRefusedImmediatelyWhileReadsSucceed")},
 		{"I9", "the gateway bounds its retries",
 			"internal/gateway/retry.go", "elapsed < outageRetryTimeout ||", "elapsed < time.Hour ||",

@@ -11,5 +11,11 @@ func listUploadGuards() []guard {
 		{"P2", "spooled bytes are verified when they are read",
 			"internal/spool/entry.go", "checksum != e.checksum", "false",
 			namePackageTest("spool", "TestCorruptEntryIsDetected")},
+		{"I1", "a replica verifies a staged body before its receipt",
+			"internal/replica/staging.go", "err := body.hasher.Verify(reference, whole.Bytes()[position.Offset:])", "err := ctx.Err()",
+			namePackageTest("replica", "TestStagedBodyIsStoredOnlyIfItMatchesItsReference")},
+		{"I11", "cluster version 1 stores no sealed body",
+			"internal/gateway/incoming.go", "ClusterVersion >= cluster.Version2", "ClusterVersion <= cluster.Version2",
+			namePackageTest("gateway", "TestUploadsOfAnySizeAndRateAreExact")},
 	}
 }

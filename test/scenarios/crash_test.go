@@ -106,7 +106,7 @@ func TestCrashAtEachStepOfCollection(t *testing.T) {
 			target := f.waitForLeader(onlyShard)
 			// The live bodies share a segment with the garbage.
 			f.putObjects(target, 3)
-			garbage := [][]byte{f.objects[formatKey(0)], f.objects[formatKey(1)]}
+			garbage := [][]byte{f.getSealedBody(f.objects[formatKey(0)]), f.getSealedBody(f.objects[formatKey(1)])}
 			f.putObject(target, formatKey(0), objectSize)
 			f.deleteObject(target, formatKey(1))
 			f.closeOpenEpochs()

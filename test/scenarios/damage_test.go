@@ -2,6 +2,8 @@ package scenarios
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"slices"
 	"strings"
 	"sync"
@@ -13,12 +15,39 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
 const segmentSuffix = ".segment"
 
-// findCopies returns the offset of body in each segment file of m that contains it.
+// getSealedBody returns the stored form of content, which is one of f.objects and has one block.
+func (f *fixture) getSealedBody(content []byte) []byte {
+	query := &object.Query{Bucket: f.GetMap().Buckets[bucketName].ID, Get: &object.GetQuery{}}
+	for key, other := range f.objects {
+		if bytes.Equal(content, other) {
+			query.Key = key
+		}
+	}
+	for _, m := range f.ListRunningMachines() {
+		result, err := shard.Query(m.GetNode().Metadata, onlyShard, query)
+		require.NoError(f.t, err)
+		for _, extent := range result.Extents {
+			blockCipher, err := aes.NewCipher(extent.Reference.Seal.Key[:])
+			require.NoError(f.t, err)
+			aead, err := cipher.NewGCM(blockCipher)
+			require.NoError(f.t, err)
+			if body := aead.Seal(nil, make([]byte, aead.NonceSize()), content, nil)[:len(content)]; extent.Reference.Verify(body) == nil {
+				return body
+			}
+		}
+	}
+	require.FailNow(f.t, "no running machine has the reference", "key %q", query.Key)
+	return nil
+}
+
+// findCopies returns the offset of a sealed body in each segment file of m that contains it.
 func (f *fixture) findCopies(m *machine, body []byte) map[string]int64 {
 	offsets := map[string]int64{}
 	image := m.GetDisks().Bodies.Clone()
@@ -37,10 +66,10 @@ func (f *fixture) findCopies(m *machine, body []byte) map[string]int64 {
 	return offsets
 }
 
-// rotBody inverts the first byte of each copy of body on the disks of m.
-func (f *fixture) rotBody(m *machine, body []byte) {
+// rotBody inverts the first byte of each copy of content on the disks of m.
+func (f *fixture) rotBody(m *machine, content []byte) {
 	f.t.Helper()
-	offsets := f.findCopies(m, body)
+	offsets := f.findCopies(m, f.getSealedBody(content))
 	require.NotEmpty(f.t, offsets, "%s has no copy of the body", m)
 	for path, offset := range offsets {
 		require.True(f.t, m.GetDisks().Bodies.CorruptByte(path, offset))

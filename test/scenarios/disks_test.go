@@ -97,7 +97,7 @@ func TestLossOfOneOfThreeBodyDisksIsRefilled(t *testing.T) {
 				f.requireHealed()
 				lostCount := 0
 				for _, body := range f.objects {
-					for path := range f.findCopies(target, body) {
+					for path := range f.findCopies(target, f.getSealedBody(body)) {
 						if strings.HasPrefix(path, directory) {
 							lostCount++
 						}

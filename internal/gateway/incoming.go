@@ -1,0 +1,249 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/admission"
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/spool"
+)
+
+const (
+	// A client below minFastBytesPerSecond is slow. Its rate is measured over each rateInterval.
+	minFastBytesPerSecond = 2 << 20
+	rateInterval          = 100 * time.Millisecond
+	// spoolDelay is how long a client that seems fast waits for memory before it uses the spool. Without a delay
+	// overload would add disk writes, and without a limit a burst of slow clients would take one rateInterval each.
+	spoolDelay = 2 * time.Second
+)
+
+func isSlowTransfer(size int, duration time.Duration) bool {
+	return float64(size) < duration.Seconds()*minFastBytesPerSecond
+}
+
+// incomingChunk collects one chunk of an upload. In memory it is sealed and forwarded as it arrives. While memory is
+// under pressure, the chunk of a slow client is in the spool until it is complete.
+type incomingChunk struct {
+	shard *shardRouter
+	// maxSize bounds the size of the body.
+	maxSize int
+	// sealer is nil in cluster version 1.
+	sealer *chunk.Sealer
+
+	// lock guards the remaining fields against checkRate. It is a channel because it is held across disk operations.
+	lock chan struct{}
+	// Of the length bytes, the first sealedLength are ciphertext. checkedLength is the length at the last checkRate.
+	length, sealedLength, checkedLength int
+	memory                              *admission.Reservation
+	// The bytes are in body or in spooled.
+	body      *buffer.Buffer
+	spooled   *spool.Entry
+	forwarder *forwarder
+	// rateTimer is non-nil while the chunk is incomplete and in memory.
+	rateTimer *time.Timer
+	// err is why checkRate has dropped the bytes.
+	err error
+	// reference lacks the ID, which is drawn last because a slow chunk may outlast its epoch.
+	reference chunk.Reference
+}
+
+func newIncomingChunk(shard *shardRouter, maxContentSize int) *incomingChunk {
+	g := shard.gateway
+	c := &incomingChunk{shard: shard, maxSize: maxContentSize, lock: make(chan struct{}, 1), memory: g.writes.Memory.NewReservation()}
+	if g.GetMap().ClusterVersion >= cluster.Version2 {
+		c.sealer, c.maxSize = chunk.NewSealer(), chunk.GetSealedSize(maxContentSize)
+	}
+	return c
+}
+
+func (c *incomingChunk) acquireLock() { c.lock <- struct{}{} }
+
+func (c *incomingChunk) releaseLock() { <-c.lock }
+
+// appendPiece adds content that does not end the chunk, and that took duration to arrive.
+// Its size is a multiple of buffer.Alignment.
+func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration time.Duration) error {
+	c.acquireLock()
+	defer c.releaseLock()
+	if c.length == 0 {
+		c.err = c.allocateStorage(ctx, isSlowTransfer(len(piece), duration))
+	}
+	switch {
+	case c.err != nil:
+		return c.err
+	case c.spooled != nil:
+		c.length += len(piece)
+		return convertSpoolError(c.spooled.Append(ctx, piece))
+	}
+	c.length += copy(c.body.Bytes()[c.length:], piece)
+	c.sealPrefix(c.length &^ (chunk.BlockSize - 1))
+	if c.forwarder != nil {
+		c.forwarder.sendFragments(c.body.Bytes()[:c.sealedLength])
+	}
+	return nil
+}
+
+// appendLastPiece completes c.body and c.reference. An empty chunk has neither.
+func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error {
+	c.acquireLock()
+	defer c.releaseLock()
+	c.stopRateTimer()
+	if c.err != nil || c.length+len(piece) == 0 {
+		return c.err
+	}
+	if c.body == nil {
+		c.maxSize = min(c.maxSize, chunk.GetSealedSize(c.length+len(piece)))
+		if err := c.allocateBody(ctx); err != nil {
+			return err
+		}
+	}
+	if c.spooled != nil {
+		defer c.spooled.Release()
+		if err := c.spooled.ReadAll(ctx, c.body); err != nil {
+			return convertSpoolError(err)
+		}
+	}
+	c.length += copy(c.body.Bytes()[c.length:], piece)
+	c.sealPrefix(c.length)
+	if c.sealer == nil {
+		c.reference = chunk.NewReference(chunk.ID{}, c.body.Bytes()[:c.length])
+	} else {
+		var trailer []byte
+		c.reference, trailer = c.sealer.Finish(chunk.ID{})
+		copy(c.body.Bytes()[c.length:], trailer)
+		c.body.MarkCiphertext()
+	}
+	c.body.Truncate(int(c.reference.Size))
+	return nil
+}
+
+// startStore starts the copies of a complete chunk that is not empty.
+func (c *incomingChunk) startStore(ctx context.Context) *bodyStore {
+	return c.shard.gateway.startStore(ctx, c.shard, c.body, c.reference, c.forwarder)
+}
+
+func (c *incomingChunk) sealPrefix(length int) {
+	if blocks := c.body.Bytes()[c.sealedLength:length]; c.sealer != nil {
+		c.sealer.SealBlocks(blocks, blocks)
+		c.sealedLength = length
+	}
+}
+
+func (c *incomingChunk) allocateBody(ctx context.Context) error {
+	err := c.memory.Grow(ctx, buffer.AlignUp(c.maxSize))
+	if err == nil {
+		c.body = buffer.Get(c.maxSize)
+	}
+	return err
+}
+
+// allocateStorage sets c.body or c.spooled.
+func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error {
+	g := c.shard.gateway
+	switch {
+	case c.maxSize <= admission.MaxSmallBytes || isSlow && c.memory.TryReserve(buffer.AlignUp(c.maxSize)):
+		if err := c.allocateBody(ctx); err != nil {
+			return err
+		}
+	case !isSlow && c.waitForBodyMemory(ctx):
+		if c.sealer != nil {
+			c.forwarder = g.startForwarder(ctx, c.shard, c.maxSize)
+		}
+	default:
+		return c.moveToSpool(ctx)
+	}
+	c.rateTimer = time.AfterFunc(rateInterval, func() { c.checkRate(ctx) })
+	return nil
+}
+
+// waitForBodyMemory reports whether it has set c.body within spoolDelay. The request is not active meanwhile, because
+// its client may be slow.
+func (c *incomingChunk) waitForBodyMemory(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, spoolDelay)
+	defer cancel()
+	_, err := c.shard.gateway.writes.WaitForClient(func() (int, error) { return 0, c.allocateBody(ctx) })
+	return err == nil
+}
+
+// checkRate ends the forwarding for a slow client, and frees its memory if that is under pressure.
+func (c *incomingChunk) checkRate(ctx context.Context) {
+	c.acquireLock()
+	defer c.releaseLock()
+	if c.rateTimer == nil {
+		return
+	}
+	if budget := c.shard.gateway.writes.Memory; isSlowTransfer(c.length-c.checkedLength, rateInterval) {
+		c.stopForwarding()
+		if budget.IsUnderPressure() {
+			// Without a spool, the upload fails only for a request that cannot proceed otherwise.
+			if err := c.moveToSpool(ctx); err == nil || budget.HasWaiters() {
+				c.err = err
+				c.releaseMemory()
+				return
+			}
+		}
+	}
+	c.checkedLength = c.length
+	c.rateTimer.Reset(rateInterval)
+}
+
+// moveToSpool sets c.spooled to an entry with the bytes that have arrived.
+func (c *incomingChunk) moveToSpool(ctx context.Context) error {
+	g := c.shard.gateway
+	entry, err := g.spool.NewEntry(ctx, c.maxSize)
+	if err == nil && c.length > 0 {
+		err = entry.Append(ctx, c.body.Bytes()[:c.length])
+	}
+	if err != nil {
+		entry.Release()
+		return convertSpoolError(err)
+	}
+	c.spooled = entry
+	g.metrics.spooledChunks.Inc()
+	return nil
+}
+
+func convertSpoolError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, disk.ErrNoSpace):
+		return fmt.Errorf("%w: %w", object.ErrSlowDown.WithMessage("The node has neither memory nor spool space for another slow upload."), err)
+	}
+	return fmt.Errorf("spool: %w", err)
+}
+
+func (c *incomingChunk) stopRateTimer() {
+	if c.rateTimer != nil {
+		c.rateTimer.Stop()
+		c.rateTimer = nil
+	}
+}
+
+func (c *incomingChunk) stopForwarding() {
+	c.forwarder.close()
+	c.forwarder = nil
+}
+
+func (c *incomingChunk) releaseMemory() {
+	c.stopRateTimer()
+	c.stopForwarding()
+	c.body.Release()
+	c.body = nil
+	c.memory.Release()
+}
+
+// release frees all that the chunk holds.
+func (c *incomingChunk) release() {
+	c.acquireLock()
+	defer c.releaseLock()
+	c.releaseMemory()
+	c.spooled.Release()
+}

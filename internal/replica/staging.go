@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	// FragmentSize is the unit of staging. Each fragment of a body has one bit in a mask.
+	FragmentSize = chunk.MaxSize / 64
+	// stagingTimeout is how long a body is kept after its latest fragment.
+	stagingTimeout = 3 * time.Second
+)
+
+// StageFragment, from cluster version 2 on, puts a part of a body into memory for a later StoreBody. It promises nothing.
+var StageFragment = peer.Method[StagingPosition, peer.Empty]{Name: "shard.stage", Class: transport.ClassBody}
+
+// ErrNotStaged means that fragments have expired or did not fit in memory.
+var ErrNotStaged = errors.New("the fragments of the body are not staged")
+
+// StagingPosition locates the bytes of a request in a staged body.
+type StagingPosition struct {
+	// StreamID is unique among the bodies of its sender.
+	StreamID uint64 `cbor:"1,keyasint,omitempty"`
+	// MaxSize bounds the size of the body, and Offset is a multiple of FragmentSize.
+	MaxSize uint32 `cbor:"2,keyasint,omitempty"`
+	Offset  uint32 `cbor:"3,keyasint,omitempty"`
+	// ConfirmedMask, in a StoreRequest, has the fragments that were answered. The others are still in flight.
+	ConfirmedMask uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Stager assembles bodies from fragments in bounded memory. It is safe for concurrent use.
+type Stager struct {
+	memory *semaphore.Weighted
+	mutex  sync.Mutex
+	bodies map[streamKey]*stagedBody
+}
+
+type streamKey struct {
+	sender  cluster.NodeID
+	id      uint64
+	maxSize uint32
+}
+
+type stagedBody struct {
+	key     streamKey
+	changed chan struct{}
+
+	// mutex is taken before Stager.mutex. data is nil after removeBody.
+	mutex        sync.Mutex
+	data         *buffer.Buffer
+	hasher       chunk.PrefixHasher
+	fragmentMask uint64
+	expiry       *time.Timer
+	// isClaimed means that a StoreBody waits for the body, which then does not expire.
+	isClaimed bool
+}
+
+// StartStager serves StageFragment on endpoint.
+func StartStager(endpoint *peer.Endpoint, memoryBytes int64) *Stager {
+	s := newStager(memoryBytes)
+	StageFragment.HandleWithBodies(endpoint, func(_ context.Context, from cluster.NodeID, position *StagingPosition, bodies []*buffer.Buffer) (*peer.Empty, []*buffer.Buffer, error) {
+		if len(bodies) != 1 || bodies[0] == nil {
+			return nil, nil, fmt.Errorf("stage request has %d bodies, expected 1", len(bodies))
+		}
+		return nil, nil, s.addFragment(from, position, bodies[0].Bytes())
+	})
+	return s
+}
+
+func newStager(memoryBytes int64) *Stager {
+	return &Stager{memory: semaphore.NewWeighted(memoryBytes), bodies: map[streamKey]*stagedBody{}}
+}
+
+// findOrAddBody returns the body that size bytes at position belong to.
+func (s *Stager) findOrAddBody(sender cluster.NodeID, position *StagingPosition, size int) (*stagedBody, error) {
+	offset, maxSize := int(position.Offset), int(position.MaxSize)
+	if maxSize > chunk.MaxStoredSize || offset%FragmentSize != 0 || offset+size > maxSize {
+		return nil, fmt.Errorf("%d bytes at offset %d are no part of a body of at most %d bytes", size, offset, maxSize)
+	}
+	key := streamKey{sender, position.StreamID, position.MaxSize}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.bodies[key] == nil {
+		if !s.memory.TryAcquire(int64(maxSize)) {
+			return nil, ErrNotStaged
+		}
+		body := &stagedBody{key: key, changed: make(chan struct{}, 1), data: buffer.Get(maxSize), hasher: chunk.NewPrefixHasher(maxSize)}
+		body.expiry = time.AfterFunc(stagingTimeout, func() { s.removeBody(body) })
+		s.bodies[key] = body
+	}
+	return s.bodies[key], nil
+}
+
+func (s *Stager) removeBody(body *stagedBody) {
+	body.mutex.Lock()
+	defer body.mutex.Unlock()
+	if body.data == nil {
+		return
+	}
+	body.data.Release()
+	body.data = nil
+	async.Signal(body.changed)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.bodies, body.key)
+	s.memory.Release(int64(body.key.maxSize))
+}
+
+func (s *Stager) addFragment(sender cluster.NodeID, position *StagingPosition, fragment []byte) error {
+	if len(fragment) != FragmentSize {
+		return fmt.Errorf("fragment has %d bytes, expected %d", len(fragment), FragmentSize)
+	}
+	body, err := s.findOrAddBody(sender, position, FragmentSize)
+	if err != nil {
+		return err
+	}
+	body.mutex.Lock()
+	defer body.mutex.Unlock()
+	bit := uint64(1) << (position.Offset / FragmentSize)
+	if body.data == nil || body.fragmentMask&bit != 0 {
+		return ErrNotStaged
+	}
+	destination := body.data.Bytes()[position.Offset:][:FragmentSize]
+	copy(destination, fragment)
+	body.hasher.AddBlocks(destination, int(position.Offset))
+	body.fragmentMask |= bit
+	if !body.isClaimed {
+		body.expiry.Reset(stagingTimeout)
+	}
+	async.Signal(body.changed)
+	return nil
+}
+
+// StoreVerified lends the body of request to store if it matches the reference. data is the whole body or, with
+// request.Staged, what follows its fragments.
+func (s *Stager) StoreVerified(ctx context.Context, sender cluster.NodeID, request *StoreRequest, data *buffer.Buffer, store func(*buffer.Buffer) error) error {
+	position, reference := request.Staged, request.Reference
+	if position == nil {
+		if err := reference.Verify(data.Bytes()); err != nil {
+			return err
+		}
+		return store(data)
+	}
+	if position.Offset == 0 || data.Len() == 0 || int(position.Offset)+data.Len() != int(reference.Size) {
+		return fmt.Errorf("chunk %s: %d bytes at offset %d, expected the end of %d bytes", reference.ID, data.Len(), position.Offset, reference.Size)
+	}
+	body, err := s.findOrAddBody(sender, position, data.Len())
+	if err != nil {
+		return err
+	}
+	defer s.removeBody(body)
+	whole, err := body.addRemainder(ctx, position, data.Bytes())
+	if err != nil {
+		return err
+	}
+	defer whole.Release()
+	if err := body.hasher.Verify(reference, whole.Bytes()[position.Offset:]); err != nil {
+		return err
+	}
+	return store(whole)
+}
+
+// addRemainder waits for the fragments before position, and returns the whole body, which no longer changes.
+func (b *stagedBody) addRemainder(ctx context.Context, position *StagingPosition, remainder []byte) (*buffer.Buffer, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClaimed || position.ConfirmedMask&^b.fragmentMask != 0 {
+		return nil, ErrNotStaged
+	}
+	b.isClaimed = true
+	b.expiry.Stop()
+	for expectedMask := uint64(1)<<(position.Offset/FragmentSize) - 1; b.data != nil && expectedMask&^b.fragmentMask != 0; {
+		b.mutex.Unlock()
+		select {
+		case <-b.changed:
+		case <-ctx.Done():
+		}
+		b.mutex.Lock()
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	if b.data == nil {
+		return nil, ErrNotStaged
+	}
+	b.fragmentMask = ^uint64(0)
+	b.data.Truncate(int(position.Offset) + copy(b.data.Bytes()[position.Offset:], remainder))
+	return b.data.Retain(), nil
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+)
+
+// testStream sends one body to a Stager.
+type testStream struct {
+	stager    *Stager
+	id        uint64
+	body      []byte
+	reference chunk.Reference
+}
+
+func newTestStream(stager *Stager, id uint64, size int) *testStream {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(id)}).Read(body)
+	return &testStream{stager, id, body, chunk.NewReference(chunk.ID{}, body)}
+}
+
+func (s *testStream) getPosition(index int) *StagingPosition {
+	return &StagingPosition{StreamID: s.id, MaxSize: uint32(len(s.body)), Offset: uint32(index * FragmentSize)}
+}
+
+func (s *testStream) sendFragment(index int) error {
+	return s.stager.addFragment(1, s.getPosition(index), s.body[index*FragmentSize:][:FragmentSize])
+}
+
+func (s *testStream) sendRemainder(ctx context.Context, index int, confirmedMask uint64) (stored []byte, err error) {
+	request := &StoreRequest{Reference: s.reference, Staged: s.getPosition(index)}
+	request.Staged.ConfirmedMask = confirmedMask
+	err = s.stager.StoreVerified(ctx, 1, request, buffer.Copy(s.body[index*FragmentSize:]), func(body *buffer.Buffer) error {
+		// A late fragment must not change a verified body.
+		_ = s.stager.addFragment(1, s.getPosition(index), make([]byte, FragmentSize))
+		stored = bytes.Clone(body.Bytes())
+		return nil
+	})
+	return stored, err
+}
+
+func TestStagedBodyIsStoredOnlyIfItMatchesItsReference(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random, stager := rand.New(rand.NewPCG(1, 0)), newStager(chunk.MaxStoredSize)
+		for id := range uint64(40) {
+			fragmentCount, remainderSize := 1+random.IntN(8), 1+random.IntN(2<<random.IntN(20))
+			if id < 2 {
+				fragmentCount, remainderSize = chunk.MaxSize/FragmentSize, chunk.BlockSize
+			}
+			stream, isCorrupt := newTestStream(stager, id, fragmentCount*FragmentSize+remainderSize), id%2 == 1
+			if isCorrupt {
+				stream.body[random.IntN(len(stream.body))] ^= 1
+			}
+			var stored []byte
+			var err error
+			for _, index := range random.Perm(fragmentCount + 1) {
+				if index == fragmentCount {
+					go func() { stored, err = stream.sendRemainder(t.Context(), index, 0) }()
+					time.Sleep(2 * stagingTimeout)
+				} else {
+					require.NoError(t, stream.sendFragment(index))
+				}
+			}
+			if synctest.Wait(); isCorrupt {
+				require.ErrorIs(t, err, chunk.ErrCorrupt)
+				require.Nil(t, stored)
+			} else {
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(stream.body, stored))
+			}
+		}
+	})
+}
+
+func TestStagingMemoryIsBoundedAndAbandonedBodiesExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stager := newStager(3 * FragmentSize)
+		first, second := newTestStream(stager, 1, 2*FragmentSize), newTestStream(stager, 2, 2*FragmentSize)
+		require.NoError(t, first.sendFragment(0))
+		require.ErrorIs(t, second.sendFragment(0), ErrNotStaged)
+		time.Sleep(2 * stagingTimeout)
+		_, err := first.sendRemainder(t.Context(), 1, 1)
+		require.ErrorIs(t, err, ErrNotStaged)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = first.sendRemainder(ctx, 1, 0)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NoError(t, second.sendFragment(0))
+	})
+}
+
+func FuzzStagingPosition(f *testing.F) {
+	const size = FragmentSize + 1
+	f.Add(uint32(size), uint32(0), uint32(FragmentSize), uint32(size))
+	f.Add(uint32(size), uint32(FragmentSize), uint32(0), uint32(1))
+	f.Add(uint32(1<<31), uint32(1), uint32(1<<30), uint32(1<<30+1))
+	f.Fuzz(func(t *testing.T, maxSize, fragmentOffset, remainderOffset, declaredSize uint32) {
+		stream := newTestStream(newStager(4*FragmentSize), 1, size)
+		_ = stream.stager.addFragment(1, &StagingPosition{MaxSize: maxSize, Offset: fragmentOffset}, stream.body[:FragmentSize])
+		request := &StoreRequest{Reference: stream.reference, Staged: &StagingPosition{MaxSize: maxSize, Offset: remainderOffset}}
+		request.Reference.Size = declaredSize
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		err := stream.stager.StoreVerified(ctx, 1, request, buffer.Copy(stream.body[FragmentSize:]), func(*buffer.Buffer) error { return nil })
+		isValid := maxSize >= size && maxSize <= 4*FragmentSize && fragmentOffset == 0 && remainderOffset == FragmentSize && declaredSize == size
+		require.Equal(t, isValid, err == nil, "error: %v", err)
+	})
+}
