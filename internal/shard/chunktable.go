@@ -19,7 +19,7 @@ const (
 	chunkKeyOffset     = chunkAttemptOffset + numberSize
 )
 
-// chunkSealedFlag is set in the size field of the row of a sealed body.
+// chunkSealedFlag is set in the size field of the row of a sealed body. Its content size then precedes the key.
 const chunkSealedFlag = 1 << 31
 
 // ChunkRow is a committed reference, without its seal, and the object key that it was uploaded for.
@@ -31,10 +31,12 @@ type ChunkRow struct {
 	Key          string
 	// attempt is zero for a chunk that its version's row lists.
 	attempt object.AttemptID
+	// contentSize is zero unless IsCiphertext.
+	contentSize uint32
 }
 
 func newChunkRow(reference chunk.Reference, owner name, attempt object.AttemptID) *ChunkRow {
-	return &ChunkRow{reference.RemoveSeal(), reference.IsSealed(), owner.bucket, owner.key, attempt}
+	return &ChunkRow{reference.RemoveSeal(), reference.IsSealed(), owner.bucket, owner.key, attempt, reference.Seal.ContentSize}
 }
 
 // MakeChunkTablePrefix returns the prefix of the chunk table of shard. A row's key is the prefix and the chunk ID.
@@ -62,8 +64,15 @@ func (v *view) getChunk(id chunk.ID) (row ChunkRow, isFound bool) {
 
 // ParseChunkRow decodes the value of the chunk table row of id. The row does not alias value.
 func ParseChunkRow(id chunk.ID, value []byte) (ChunkRow, error) {
-	if len(value) < chunkKeyOffset {
-		return ChunkRow{}, fmt.Errorf("row of chunk %s has %d bytes, expected at least %d", id, len(value), chunkKeyOffset)
+	keyOffset, contentSize := chunkKeyOffset, uint32(0)
+	if len(value) >= keyOffset && binary.BigEndian.Uint32(value)&chunkSealedFlag != 0 {
+		keyOffset += 4
+	}
+	if len(value) < keyOffset {
+		return ChunkRow{}, fmt.Errorf("row of chunk %s has %d bytes, expected at least %d", id, len(value), keyOffset)
+	}
+	if keyOffset > chunkKeyOffset {
+		contentSize = binary.BigEndian.Uint32(value[chunkKeyOffset:])
 	}
 	sizeField := binary.BigEndian.Uint32(value)
 	return ChunkRow{
@@ -71,7 +80,8 @@ func ParseChunkRow(id chunk.ID, value []byte) (ChunkRow, error) {
 		IsCiphertext: sizeField&chunkSealedFlag != 0,
 		Bucket:       cluster.BucketID(binary.BigEndian.Uint64(value[chunkBucketOffset:])),
 		attempt:      object.AttemptID(binary.BigEndian.Uint64(value[chunkAttemptOffset:])),
-		Key:          string(value[chunkKeyOffset:]),
+		Key:          string(value[keyOffset:]),
+		contentSize:  contentSize,
 	}, nil
 }
 
@@ -80,8 +90,12 @@ func (r *ChunkRow) encodeValue() []byte {
 	if r.IsCiphertext {
 		sizeField |= chunkSealedFlag
 	}
-	value := binary.BigEndian.AppendUint32(make([]byte, 0, chunkKeyOffset+len(r.Key)), sizeField)
-	return append(appendNumbers(append(value, r.Hash[:]...), uint64(r.Bucket), uint64(r.attempt)), r.Key...)
+	value := binary.BigEndian.AppendUint32(make([]byte, 0, chunkKeyOffset+4+len(r.Key)), sizeField)
+	value = appendNumbers(append(value, r.Hash[:]...), uint64(r.Bucket), uint64(r.attempt))
+	if r.IsCiphertext {
+		value = binary.BigEndian.AppendUint32(value, r.contentSize)
+	}
+	return append(value, r.Key...)
 }
 
 // checkChunks returns the total size of chunks, or the reason why they must not be referenced.
@@ -126,13 +140,13 @@ func containsChunk(chunks []chunk.Stored, id chunk.ID) bool {
 func (t *transaction) addChunk(reference chunk.Reference, attempt object.AttemptID) {
 	t.setInEpoch(reference.ID.Epoch(), makeChunkKey(t.shard, reference.ID), newChunkRow(reference, t.name, attempt).encodeValue())
 	t.state.ChunkCount++
-	t.state.ChunkBytes += int64(reference.Size)
+	t.state.ChunkBytes += int64(reference.GetContentSize())
 	t.changes.Added = append(t.changes.Added, reference)
 }
 
 func (t *transaction) removeChunk(reference chunk.Reference) {
 	t.delete(makeChunkKey(t.shard, reference.ID))
 	t.state.ChunkCount--
-	t.state.ChunkBytes -= int64(reference.Size)
+	t.state.ChunkBytes -= int64(reference.GetContentSize())
 	t.changes.Removed = append(t.changes.Removed, reference.ID)
 }
