@@ -45,6 +45,8 @@ func (c *Client) sendExpectingRefusal(ctx context.Context, request *http.Request
 	client.roundTripper = &http.Transport{ExpectContinueTimeout: c.timeout, DisableKeepAlives: true}
 	content := &meteredReader{Reader: io.NewSectionReader(body, 0, body.Size())}
 	request.Body, request.ContentLength = io.NopCloser(content), body.Size()
+	// net/http waits for "100 Continue" only in a request that names HTTP/1.1.
+	request.ProtoMajor, request.ProtoMinor = 1, 1
 	request.Header.Set("Expect", "100-continue")
 	if err := client.send(ctx, request, nil); !HasCode(err, expectedCode) {
 		return 0, errors.Join(fmt.Errorf("PUT %s was not refused with %s", request.URL, expectedCode), err)
