@@ -120,7 +120,11 @@ func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group
 	if err != nil {
 		return nil, err
 	}
-	command.UnixMilli = now.latest.UnixMilli()
-	command.ClockUncertaintyMillis = command.UnixMilli - now.earliest.UnixMilli()
+	now.stampCommand(&command)
 	return s.proposeCommand(ctx, group, &command)
+}
+
+func (t shardTime) stampCommand(command *object.Command) {
+	command.UnixMilli = t.latest.UnixMilli()
+	command.ClockUncertaintyMillis = command.UnixMilli - t.earliest.UnixMilli()
 }

@@ -35,6 +35,10 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 		}
 		proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 		for index := 0; index < len(commands) && err == nil; index++ {
+			if commands[index].Expire != nil {
+				// Its delete markers start the periods of noncurrent versions.
+				now.stampCommand(commands[index])
+			}
 			// A lost command is planned again.
 			_, err = s.proposeCommand(proposalCtx, group, commands[index])
 		}

@@ -3,6 +3,9 @@ package main
 func listClockGuards() []guard {
 	retention := nameScenario("TestRetentionEndsOnlyByTheClocksOfAMajority")
 	return []guard{
+		{"I8", "a slow clock does not backdate the delete marker of an expiry",
+			"internal/replica/maintenance.go", "commands[index].Expire != nil", "false",
+			nameScenario("TestSlowClockDoesNotBackdateTheDeleteMarkerOfAnExpiry")},
 		{"I8", "expiry uses the time that a majority has reached",
 			"internal/replica/maintenance.go", "now.earliest", "now.latest",
 			nameScenario("TestLifecycleExpiryNeedsTheClocksOfAMajority")},
@@ -11,7 +14,7 @@ func listClockGuards() []guard {
 		{"I8", "an old clock sample ends no retention",
 			"internal/replica/shardtime.go", "now.Sub(sample.sendTime) <= clockSampleLifetime", "true", retention},
 		{"I8", "a slow clock backdates no version",
-			"internal/replica/clocks.go", "now.latest.UnixMilli()", "now.earliest.UnixMilli()",
+			"internal/replica/clocks.go", "t.latest.UnixMilli()", "t.earliest.UnixMilli()",
 			nameScenario("TestOneWrongClockDoesNotDateANewVersion")},
 	}
 }

@@ -204,3 +204,23 @@ func TestShardDecidesWhetherARetentionDateIsInThePast(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowClockDoesNotBackdateTheDeleteMarkerOfAnExpiry(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+		leader, slow, absent := f.getShardMachines()
+		f.configureBucket(leader, "versioning", enabledVersioningDocument)
+		version := f.putVersion(leader, "key")
+		setClockOffsets(year, leader, absent)
+		setClockOffsets(year-60*day, slow)
+		absent.Kill()
+		time.Sleep(time.Minute)
+		f.configureBucket(leader, "lifecycle", expiryDocument)
+		f.startLifecycleScan(leader)
+		f.requireStatus(http.StatusNotFound, leader, http.MethodGet, "key", nil)
+
+		// The version has been noncurrent for seconds, and the rule keeps it for 30 days.
+		f.startMachines(absent)
+		f.startLifecycleScan(leader)
+		f.requireStatus(http.StatusOK, leader, http.MethodGet, version, nil)
+	})
+}
