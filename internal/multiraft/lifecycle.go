@@ -23,7 +23,9 @@ func (h *Host) Bootstrap(group cluster.GroupID, membership cluster.Membership, w
 		return fmt.Errorf("bootstrap group %s: node %s is not among %v", group, h.node, membership.Voters)
 	}
 	return h.createReplica(group, replica, func(batch *pebble.Batch) error {
-		err := setInitialRows(batch, group, EntryID{Term: 1, Index: 1}, hardState{Term: 1}, membership)
+		// Each recovery raises the generation, so the log of a recreated group ranks above every earlier one.
+		term := 1 + uint64(membership.Generation-1)*skippedTermCount
+		err := setInitialRows(batch, group, EntryID{Term: term, Index: 1}, hardState{Term: term}, membership)
 		if err != nil || writeInitialState == nil {
 			return err
 		}

@@ -4,6 +4,9 @@ func listQuarantineGuards() []guard {
 	const cleanupPath = "internal/repair/cleanup.go"
 	suspension := nameScenario("TestOrphanDeletionStaysSuspendedOnLaterReplicasUntilItIsResumed")
 	return []guard{
+		{"P1", "a recreated group outranks older quarantined logs",
+			"internal/multiraft/lifecycle.go", "uint64(membership.Generation-1)*skippedTermCount", "uint64(0)",
+			nameScenario("TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica")},
 		{"I6", "a quarantined replica counts as rolled back",
 			"internal/multiraft/quarantine.go", "checkRow{IsRolledBack: true}", "checkRow{}",
 			nameScenario("TestQuarantinedReplicaElectsNoLeaderThatLacksItsEntries/state")},

@@ -362,3 +362,27 @@ func TestRecoveryAppliesTheRestOfAQuarantinedLog(t *testing.T) {
 		f.requireObjects(target)
 	})
 }
+
+func TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, survivor, other := f.getShardMachines()
+		f.putObjects(leader, 3)
+		for _, m := range f.ListMachines() {
+			require.NoError(t, m.GetNode().Host.QuarantineReplica(onlyShard, disktest.ErrInjected))
+			f.requireHealed()
+		}
+		for _, m := range f.ListMachines() {
+			require.NoError(t, m.GetNode().Host.QuarantineReplica(onlyShard, disktest.ErrInjected))
+		}
+		requireAdminCall(t, leader, adminapi.Recover, adminapi.RecoverRequest{ShouldRecreate: true, ShouldIgnoreQuarantined: true})
+		clear(f.objects)
+		f.requireHealed()
+		f.putNewObjects(leader, 5)
+		f.requireHealed()
+
+		leader.Kill()
+		other.Kill()
+		f.recoverLostMajority(survivor)
+		f.requireObjects(survivor)
+	})
+}
