@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -38,10 +39,16 @@ type Bucket struct {
 
 // sendRequest sends an idempotent request for key, or for the bucket if key is empty, and repeats it after a 503.
 // It wraps an S3 error as an *object.Error.
-func (b *Bucket) sendRequest(ctx context.Context, method, key, query, body string) (header http.Header, responseBody string, err error) {
+func (b *Bucket) sendRequest(ctx context.Context, method, key, query, body string) (http.Header, string, error) {
+	return b.sendWithHeader(ctx, method, key, query, body, nil)
+}
+
+func (b *Bucket) sendWithHeader(
+	ctx context.Context, method, key, query, body string, requestHeader http.Header,
+) (header http.Header, responseBody string, err error) {
 	target := strings.TrimSuffix(b.Endpoint, "/") + sigv4.EscapePath("/"+b.Name+"/"+key) + "?" + query
 	for attempt := 1; ; attempt++ {
-		if header, responseBody, err = b.sendAttempt(ctx, method, target, body); err == nil {
+		if header, responseBody, err = b.sendAttempt(ctx, method, target, body, requestHeader); err == nil {
 			return header, responseBody, nil
 		}
 		if !hasStatus(err, http.StatusServiceUnavailable) || attempt == maxAttemptCount || !async.Sleep(ctx, retryDelay) {
@@ -50,9 +57,10 @@ func (b *Bucket) sendRequest(ctx context.Context, method, key, query, body strin
 	}
 }
 
-func (b *Bucket) sendAttempt(ctx context.Context, method, target, body string) (http.Header, string, error) {
+func (b *Bucket) sendAttempt(ctx context.Context, method, target, body string, header http.Header) (http.Header, string, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
 	if err == nil {
+		maps.Copy(request.Header, header)
 		err = b.Signer.Sign(request, sigv4.HashPayload([]byte(body)), time.Now())
 	}
 	if err != nil {

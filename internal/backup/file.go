@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 )
 
@@ -40,17 +39,14 @@ type record struct {
 	Size int64  `json:"size,omitempty"`
 	ETag string `json:"etag,omitempty"`
 	ACL  string `json:"acl,omitempty"`
+	// PartSizes, which a multipart ETag depends on, omits the last part.
+	PartSizes []int64 `json:"part_sizes,omitempty"`
 	// Tagging is the XML document.
 	Tagging       string    `json:"tagging,omitempty"`
 	RetentionMode string    `json:"retention_mode,omitempty"`
 	RetainUntil   time.Time `json:"retain_until,omitzero"`
 	HasLegalHold  bool      `json:"legal_hold,omitempty"`
 	IsEnd         bool      `json:"end,omitempty"`
-}
-
-// hasSameData compares only the sizes if either ETag is that of a multipart upload, which depends on the part size.
-func (r *record) hasSameData(other *record) bool {
-	return r.Size == other.Size && (r.ETag == other.ETag || strings.Contains(r.ETag+other.ETag, "-"))
 }
 
 // fileReader joins the records of a file with keys that arrive in ascending order.

@@ -61,8 +61,11 @@ func (b *Bucket) restoreObjects(ctx context.Context, file *fileReader) (*Restore
 			}
 		}
 		return runConcurrently(ctx, len(page), func(ctx context.Context, index int) error {
-			if saved := records[index]; saved != nil && saved.hasSameData(&page[index]) {
-				return b.restoreObject(ctx, saved, &keptRetentionCount)
+			switch isSame, err := b.hasSavedData(ctx, &page[index], records[index]); {
+			case err != nil:
+				return err
+			case isSame:
+				return b.restoreObject(ctx, records[index], &keptRetentionCount)
 			}
 			unknownCount.Add(1)
 			return b.putACL(ctx, page[index].Key, privateACL)

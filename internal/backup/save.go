@@ -24,8 +24,10 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (objectCount int, e
 	objectCount, err = b.walkPages(ctx, func(page []record) error {
 		records := make([]*record, len(page))
 		err := runConcurrently(ctx, len(page), func(ctx context.Context, index int) (err error) {
-			records[index], err = b.readRecord(ctx, page[index].Key)
-			return err
+			if records[index], err = b.readRecord(ctx, page[index].Key); err != nil || records[index] == nil {
+				return err
+			}
+			return b.addPartSizes(ctx, records[index])
 		})
 		for _, saved := range records {
 			if err == nil && saved != nil {

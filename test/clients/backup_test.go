@@ -129,3 +129,40 @@ func TestSaveFailsIfANodeOmitsTheACL(t *testing.T) {
 	s.requireFailure("kavrel bucket save-attributes photos saved --endpoint "+proxy.URL, "unknown ACL")
 	require.NoFileExists(t, filepath.Join(s.directory, "saved"))
 }
+
+// storeParts stores key by a multipart upload.
+func (s site) storeParts(key string, parts ...string) {
+	_, created := s.requireStatus(200, "POST", "/"+key+"?uploads", "")
+	target, document := "/"+key+"?uploadId="+regexp.MustCompile("<UploadId>(.*)</UploadId>").FindStringSubmatch(created)[1], ""
+	for index, part := range parts {
+		header, _ := s.requireStatus(200, "PUT", fmt.Sprint(target, "&partNumber=", index+1), part)
+		document += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, header.Get("ETag"))
+	}
+	s.requireStatus(200, "POST", target, "<CompleteMultipartUpload>"+document+"</CompleteMultipartUpload>")
+}
+
+func TestRestorePublishesAMultipartObjectOnlyWithItsSavedData(t *testing.T) {
+	t.Parallel()
+	s, prefix := startSite(t, t.TempDir()), strings.Repeat("x", 5<<20)
+	layouts := []func(key, suffix string){
+		func(key, suffix string) { s.requireStatus(200, "PUT", "/"+key, prefix+suffix) },
+		func(key, suffix string) { s.storeParts(key, prefix+suffix) },
+		func(key, suffix string) { s.storeParts(key, prefix, suffix) },
+		func(key, suffix string) { s.storeParts(key, prefix+suffix, "") },
+	}
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	var keys, expectedKeys []string
+	for index, store := range layouts {
+		keys, expectedKeys = append(keys, fmt.Sprint("public", index), fmt.Sprint("secret", index)), append(expectedKeys, fmt.Sprint("public", index))
+		store(keys[2*index], "public")
+		store(keys[2*index+1], "public")
+	}
+	s.runCommands("kavrel bucket save-attributes photos saved")
+	s.requireStatus(200, "PUT", "?acl&x-amz-acl=private", "")
+	// The copy has other parts than the original, and half of the objects were replaced with data of the same size.
+	for index, key := range keys {
+		layouts[(index/2+1)%len(layouts)](key, key[:len(key)-1])
+	}
+	s.runCommands("kavrel bucket restore-attributes photos saved")
+	require.Equal(t, expectedKeys, s.selectPublicKeys(keys))
+}

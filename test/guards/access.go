@@ -4,6 +4,8 @@ func listAccessGuards() []guard {
 	nameS3Test := func(name string) testName { return namePackageTest("s3api", name) }
 	lifecycleFilter := nameS3Test("TestMistypedLifecycleFilterDoesNotSelectTheWholeBucket")
 	return []guard{
+		{"P2", "a restore compares the data of a multipart object", "internal/backup/etag.go", "etag == saved.ETag", "etag != \"\"",
+			testName{"test/clients", "TestRestorePublishesAMultipartObjectOnlyWithItsSavedData"}},
 		{"P1", "stray text in an XML element is refused",
 			"internal/s3api/schema.go", "element.valueType.Kind() == reflect.Struct", "false", lifecycleFilter},
 		{"P1", "a repeated XML element is refused",
