@@ -79,6 +79,8 @@ func (v *volume) reattachDisk() {
 	if v.closeFiles(); !isIdle {
 		return
 	}
+	// Another directory may have the path by now.
+	v.device.unlockDirectory()
 	found, err := v.identifyDisk()
 	if err == nil {
 		err = v.attachDisk(found)
@@ -89,6 +91,7 @@ func (v *volume) reattachDisk() {
 }
 
 func (v *volume) recordAttachFailure(cause error) {
+	v.device.unlockDirectory()
 	v.mutex.Lock()
 	isRepeated := v.failure != nil && v.failure.Error() == cause.Error()
 	v.failure = cause
@@ -101,6 +104,9 @@ func (v *volume) recordAttachFailure(cause error) {
 // identifyDisk claims the disk that the directory's label names. It returns nil if there is no intact label.
 func (v *volume) identifyDisk() (*label, error) {
 	if _, err := v.refreshUsage(classMaintenance); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := v.device.lockDirectory(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	found, err := v.readLabel()

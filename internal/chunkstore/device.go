@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -108,6 +109,8 @@ type device struct {
 	directory  string
 	metrics    *metrics
 	admission  admission
+	// lock is the open directory while this process has locked it.
+	lock atomic.Pointer[os.File]
 
 	mutex        sync.Mutex
 	runningCount int

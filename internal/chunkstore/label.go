@@ -100,6 +100,9 @@ func (v *volume) writeLabel(id DiskID) error {
 	if err := v.device.makeDirectory(classMaintenance); err != nil {
 		return err
 	}
+	if err := v.device.lockDirectory(); err != nil {
+		return err
+	}
 	if err := v.device.removeFile(classMaintenance, temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

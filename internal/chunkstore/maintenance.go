@@ -115,7 +115,7 @@ func (m *maintenance) checkDisk() error {
 	if found == nil || found.Disk != m.getDiskID() {
 		return fmt.Errorf("%s is absent or does not name disk %s", m.device.getPath(labelName), m.getDiskID())
 	}
-	return m.checkWritable()
+	return errors.Join(m.updateLock(), m.checkWritable())
 }
 
 // checkSegments checks the sizes of the next few files, and of all files if one of those is wrong.

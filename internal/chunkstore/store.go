@@ -72,6 +72,7 @@ func (s *Store) Close() error {
 	s.tasks.Wait()
 	for _, v := range s.volumes {
 		v.closeFiles()
+		v.device.unlockDirectory()
 	}
 	return s.catalog.sync()
 }

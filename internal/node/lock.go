@@ -1,16 +1,15 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"syscall"
+	"path/filepath"
 
 	"github.com/kavrel/kavrel/internal/disk"
 )
 
 // lockDataDirectory excludes other servers until the result is closed. It must precede every change to the node's
-// directories. The lock is on the directory itself, so it needs no free space and outlasts a rename of the metadata.
+// directories, and it outlasts a rename of the metadata.
 func lockDataDirectory(directory, fstabPath string) (*os.File, error) {
 	if err := (&expectedMounts{fstab: readFstab(fstabPath)}).checkDirectory(directory); err != nil {
 		return nil, err
@@ -18,15 +17,17 @@ func lockDataDirectory(directory, fstabPath string) (*os.File, error) {
 	if err := (disk.OS{}).MakeDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create --data-dir: %w", err)
 	}
-	file, err := os.Open(directory)
+	file, err := disk.OS{}.LockDirectory(directory)
 	if err != nil {
-		return nil, fmt.Errorf("open --data-dir: %w", err)
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = errors.New("another kavrel server uses it; stop that one, or choose another directory")
-		}
-		return nil, errors.Join(fmt.Errorf("lock --data-dir %s: %w", directory, err), file.Close())
+		return nil, fmt.Errorf("lock --data-dir %w", err)
 	}
 	return file, nil
+}
+
+// LockDirectory implements disk.Locker. A body directory may be the data directory, which the process has locked already.
+func (g mountGuard) LockDirectory(directory string) (*os.File, error) {
+	if isSameFile(directory, filepath.Dir(g.mounts.recordPath)) {
+		return os.Open(directory)
+	}
+	return disk.OS{}.LockDirectory(directory)
 }

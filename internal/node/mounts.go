@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/disk"
 )
@@ -22,6 +25,8 @@ const (
 	mountRecordName = "mounts.json"
 	// defaultBodyDirectoryName is the directory in the data directory that a node without --body-dir uses.
 	defaultBodyDirectoryName = "bodies"
+	// inspectionTimeout lets a disk spin up.
+	inspectionTimeout = 15 * time.Second
 )
 
 // expectedMounts tells an unmounted disk from a replaced one, although both leave an empty directory.
@@ -40,22 +45,24 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	if err := mounts.checkDirectory(config.DataDirectory); err != nil || len(config.BodyDirectories) == 0 {
 		return mounts, err
 	}
-	if err := checkDefaultBodyDirectory(config); err != nil {
-		return nil, err
-	}
 	// The record only adds a check, so a damaged one is written again.
 	storedContent, _ := os.ReadFile(mounts.recordPath)
 	_ = json.Unmarshal(storedContent, &mounts.recorded)
-	current := map[string]string{}
-	for _, directory := range config.BodyDirectories {
-		if mounts.checkDirectory(directory) != nil {
-			current[directory] = mounts.recorded[directory]
-			continue
+	current, isDefaultListed := map[string]string{}, false
+	// An inspection that hangs keeps its copy.
+	previous := *mounts
+	for index, found := range inspectWithTimeout(config.BodyDirectories, func(directory string) inspection {
+		return previous.inspectDirectory(directory, config.DataDirectory)
+	}) {
+		if found.err != nil {
+			return nil, found.err
 		}
-		current[directory] = findMountPoint(directory)
-		_, err := os.Stat(directory)
-		if errors.Is(err, fs.ErrNotExist) && current[directory] == "/" && getTopDirectory(directory) != getTopDirectory(config.DataDirectory) {
-			return nil, fmt.Errorf("--body-dir %s does not exist and would be on the root file system; mount its disk, or create the directory if that is intended", directory)
+		directory := config.BodyDirectories[index]
+		current[directory], isDefaultListed = cmp.Or(found.mountPoint, mounts.recorded[directory]), isDefaultListed || found.isDefault
+	}
+	if !isDefaultListed {
+		if err := checkDefaultBodyDirectory(config); err != nil {
+			return nil, err
 		}
 	}
 	mounts.recorded = current
@@ -70,15 +77,50 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	return mounts, nil
 }
 
+// inspection describes a body directory. It is zero if the disk is not mounted or does not answer.
+type inspection struct {
+	mountPoint string
+	isDefault  bool
+	err        error
+}
+
+// inspectWithTimeout leaves a disk that hangs to the chunk store, which starts without it.
+func inspectWithTimeout(directories []string, inspect func(string) inspection) []inspection {
+	return async.Map(directories, func(directory string) (found inspection) {
+		results := make(chan inspection, 1)
+		go func() { results <- inspect(directory) }()
+		select {
+		case found = <-results:
+		case <-time.After(inspectionTimeout):
+		}
+		return found
+	})
+}
+
+func (m *expectedMounts) inspectDirectory(directory, dataDirectory string) inspection {
+	if m.checkDirectory(directory) != nil {
+		return inspection{}
+	}
+	found := inspection{mountPoint: findMountPoint(directory), isDefault: isSameFile(directory, filepath.Join(dataDirectory, defaultBodyDirectoryName))}
+	_, err := os.Stat(directory)
+	if errors.Is(err, fs.ErrNotExist) && found.mountPoint == "/" && getTopDirectory(directory) != getTopDirectory(dataDirectory) {
+		found.err = fmt.Errorf("--body-dir %s does not exist and would be on the root file system; mount its disk, or create the directory if that is intended", directory)
+	}
+	return found
+}
+
+// isSameFile is false if either path is absent or unreadable.
+func isSameFile(firstPath, secondPath string) bool {
+	first, _ := os.Stat(firstPath)
+	second, _ := os.Stat(secondPath)
+	return os.SameFile(first, second)
+}
+
 // checkDefaultBodyDirectory refuses a first --body-dir that would replace the default directory while that has bodies.
 func checkDefaultBodyDirectory(config Config) error {
 	defaultDirectory := filepath.Join(config.DataDirectory, defaultBodyDirectoryName)
-	defaultInfo, _ := os.Stat(defaultDirectory) // An absent or unreadable directory has no usable body.
-	isListed := slices.ContainsFunc(config.BodyDirectories, func(directory string) bool {
-		info, _ := os.Stat(directory)
-		return os.SameFile(info, defaultInfo)
-	})
-	if names, _ := (disk.OS{}).List(defaultDirectory); isListed || !slices.ContainsFunc(names, chunkstore.IsSegmentName) {
+	// An absent or unreadable directory has no usable body.
+	if names, _ := (disk.OS{}).List(defaultDirectory); !slices.ContainsFunc(names, chunkstore.IsSegmentName) {
 		return nil
 	}
 	return fmt.Errorf("%[1]s has bodies, but --body-dir does not list it; add --body-dir %[1]s, or rename the directory to run without those bodies", defaultDirectory)

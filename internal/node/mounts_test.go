@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -87,4 +89,31 @@ func TestFindMountPoint(t *testing.T) {
 	require.Equal(t, "/dev", findMountPoint("/dev/absent/bodies"))
 	require.Equal(t, link, findMountPoint(filepath.Join(link, "absent")))
 	require.Equal(t, "/", findMountPoint("/kavrel-absent-mount-point"))
+}
+
+func TestHungDisksDelayTheMountCheckByOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		found := inspectWithTimeout([]string{"/hung", "/good", "/hung"}, func(directory string) inspection {
+			if directory == "/hung" {
+				<-t.Context().Done()
+			}
+			return inspection{mountPoint: directory}
+		})
+		require.Equal(t, []inspection{{}, {mountPoint: "/good"}, {}}, found)
+		require.Equal(t, inspectionTimeout, time.Since(startTime))
+	})
+}
+
+func TestBodyDirectoryIsLockedUnlessItIsTheDataDirectory(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir()}
+	mounts, err := checkMounts(config, os.DevNull)
+	require.NoError(t, err)
+	for directory, expected := range map[string]error{config.DataDirectory: nil, t.TempDir(): disk.ErrLocked} {
+		lock, err := lockDataDirectory(directory, os.DevNull)
+		require.NoError(t, err)
+		_, err = disk.Locker(mountGuard{disk.OS{}, mounts}).LockDirectory(directory)
+		require.ErrorIs(t, err, expected)
+		require.NoError(t, lock.Close())
+	}
 }

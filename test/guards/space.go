@@ -12,7 +12,10 @@ func listSpaceGuards() []guard {
 			"internal/freespace/filesystem.go", "g.ballast.releaseFile(isDeferrable)", "false",
 			nameScenario("TestNodesStartAndServeReadsAndDeletesOnVolumesThatAnotherProgramFilled")},
 		{"P1", "a second server changes no file of the first",
-			"internal/node/lock.go", "syscall.LOCK_EX", "syscall.LOCK_SH",
+			"internal/disk/lock.go", "syscall.LOCK_EX", "syscall.LOCK_SH",
 			testName{"test/operations", "TestRepeatedServerCommandChangesNoFile"}},
+		{"P1", "a second server adopts no body disk of the first",
+			"internal/chunkstore/lock.go", "!isShared ||", "isShared ||",
+			namePackageTest("chunkstore", "TestSecondStoreDoesNotAdoptADirectoryThatIsInUse")},
 	}
 }
