@@ -75,22 +75,6 @@ func (s *Server) buildRoutes() http.Handler {
 	return mux
 }
 
-// serveReadiness does not depend on other nodes, so that an outage of some shards empties no load balancer.
-func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	if s.config.Control.GetMap() == nil {
-		http.Error(w, "not a member of a cluster yet", http.StatusServiceUnavailable)
-		return
-	}
-	for _, group := range s.listLocalGroups() {
-		// Every new learner runs the check too, which must not take its node out of a load balancer.
-		if status := group.GetStatus(); status.IsChecking && status.Membership.IsVoter(status.ID) {
-			http.Error(w, fmt.Sprintf("the replica of group %s waits in the start-up check; see `kavrel status`", group.ID()), http.StatusServiceUnavailable)
-			return
-		}
-	}
-	fmt.Fprintln(w, "ok")
-}
-
 func (s *Server) addProfileRoutes(mux *http.ServeMux) {
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.HandleFunc(adminapi.ProfilePathPrefix+name, func(w http.ResponseWriter, r *http.Request) {
@@ -227,6 +211,8 @@ func writeError(w http.ResponseWriter, err error) {
 		statusCode, advice = http.StatusServiceUnavailable, "; run `kavrel cluster init`, or ask another node"
 	case errors.Is(err, control.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		statusCode, advice = http.StatusServiceUnavailable, "; a change may still take effect, so check `kavrel status` and repeat the command"
+	case errors.Is(err, control.ErrNoSpace):
+		statusCode, advice = http.StatusInsufficientStorage, "; delete objects or add capacity"
 	case errors.As(err, &code):
 		statusCode, advice = http.StatusConflict, map[control.Code]string{
 			control.ErrNoSuchNode:   "; `kavrel node list` shows the names",

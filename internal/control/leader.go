@@ -41,9 +41,8 @@ func (l *leader) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, requ
 		return response, nil
 	case request.Command == nil:
 		_, err = group.ReadIndex(ctx)
-	case request.Command.CreateBucket != nil && history.getMap().Buckets[request.Command.CreateBucket.Name] == nil &&
-		l.services.HasSpace != nil && !l.services.HasSpace():
-		err = newRefusal(ErrNoSpace, "node %q has no space for another bucket", l.self.Name)
+	case l.services.HasSpace != nil && !l.services.HasSpace() && request.Command.addsData(history.getMap()):
+		err = newRefusal(ErrNoSpace, "node %q has no space for more buckets, keys or settings", l.self.Name)
 	case request.Command.Register != nil:
 		err = l.admitNode(ctx, group, *request.Command)
 	case request.Command.RemoveNode != nil:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/node"
@@ -35,6 +36,8 @@ func TestEveryRequestThatAddsMetadataIsRefusedBeforeTheVolumeIsFull(t *testing.T
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		m := f.GetMachine(0)
 		f.putObjects(m, 3)
+		f.requireStatus(http.StatusNoContent, m, http.MethodPut, "?tagging", []byte(tagging))
+		key := requireAdminCall(t, m, adminapi.CreateKey, adminapi.Key{})
 		for _, full := range f.ListMachines() {
 			full.FillMetadataVolume(3 << 20)
 		}
@@ -54,6 +57,17 @@ func TestEveryRequestThatAddsMetadataIsRefusedBeforeTheVolumeIsFull(t *testing.T
 		require.Equal(t, http.StatusInsufficientStorage, f.sendWithHeader(m, http.MethodPut, "/"+bucketName+"/key0",
 			http.Header{"X-Amz-Copy-Source": {bucketName + "/key0"}, "X-Amz-Metadata-Directive": {"REPLACE"}}))
 		require.Equal(t, http.StatusInsufficientStorage, f.sendWithHeader(m, http.MethodPut, "/other", nil))
+		f.requireStatus(http.StatusInsufficientStorage, m, http.MethodPut, "?cors",
+			[]byte("<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"))
+		_, err := simcluster.CallAdmin(t.Context(), m, adminapi.CreateKey, &adminapi.Key{})
+		var refusal *adminapi.Error
+		require.ErrorAs(t, err, &refusal)
+		require.Equal(t, http.StatusInsufficientStorage, refusal.StatusCode)
+		// These settings free or protect data.
+		f.configureBucket(m, "lifecycle", expiryDocument)
+		f.setBucketACL(m, "private")
+		requireAdminCall(t, m, adminapi.RevokeKey, adminapi.RevokeRequest{AccessKey: key.AccessKey})
+		f.requireStatus(http.StatusNoContent, m, http.MethodDelete, "?tagging", nil)
 		f.requireStatus(http.StatusNoContent, m, http.MethodDelete, "key0?tagging", nil)
 		f.deleteObject(m, "key1")
 		f.requireObjects(f.ListMachines()...)

@@ -118,13 +118,14 @@ func TestStatusNamesTheRecoveryOfRestoredVoters(t *testing.T) {
 	}
 }
 
+func getReadiness(m *machine) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	m.GetNode().Admin.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/readyz", nil))
+	return recorder
+}
+
 func TestNodeIsNotReadyWhileItsVotersWait(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		getReadiness := func(m *machine) *httptest.ResponseRecorder {
-			recorder := httptest.NewRecorder()
-			m.GetNode().Admin.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/readyz", nil))
-			return recorder
-		}
 		a, b, c := f.getShardMachines()
 		c.Kill()
 		b.CutPower(0)
@@ -137,6 +138,23 @@ func TestNodeIsNotReadyWhileItsVotersWait(t *testing.T) {
 		f.requireHealed()
 		for _, m := range f.ListMachines() {
 			require.Equal(t, http.StatusOK, getReadiness(m).Code)
+		}
+	})
+}
+
+func TestNodesThatCanServeAreReadyAfterAPowerCutThatOneNodeDoesNotSurvive(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 6, ShardCount: 24}, func(t *testing.T, f *fixture) {
+		for _, m := range f.ListMachines() {
+			m.CutPower(0)
+		}
+		survivors := f.ListMachines()[1:]
+		f.startMachines(survivors...)
+		for range 100 {
+			time.Sleep(4321 * time.Millisecond)
+			for _, m := range survivors {
+				require.Equal(t, http.StatusOK, getReadiness(m).Code)
+				require.Contains(t, getReadiness(m).Body.String(), "start-up check")
+			}
 		}
 	})
 }

@@ -114,6 +114,9 @@ func (m *Machine) sendRequest(ctx context.Context, address string, request Reque
 // CallAdmin runs operation on machine over the simulated network. A refusal is an *adminapi.Error.
 func CallAdmin[Input, Output any](ctx context.Context, machine *Machine, operation adminapi.Operation[Input, Output], input *Input) (*Output, error) {
 	body, err := json.Marshal(input)
+	if err == nil {
+		body, err = operation.Encrypt(SecretKey, body)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -131,8 +134,11 @@ func CallAdmin[Input, Output any](ctx context.Context, machine *Machine, operati
 	if response.Status != http.StatusOK {
 		return nil, &adminapi.Error{StatusCode: response.Status, Message: string(bytes.TrimSpace(response.Body))}
 	}
+	if body, err = operation.Decrypt(SecretKey, response.Body); err != nil {
+		return nil, err
+	}
 	output := new(Output)
-	return output, json.Unmarshal(response.Body, output)
+	return output, json.Unmarshal(body, output)
 }
 
 // SelectRunningMachine returns a random machine whose node is running, or ErrNoNode.

@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// serveReadiness fails during the start-up check. A check that cannot end without an absent node or an operator counts
+// only if every shard of the node waits, so that an outage of some shards empties no load balancer.
+func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	if s.config.Control.GetMap() == nil {
+		http.Error(w, "not a member of a cluster yet", http.StatusServiceUnavailable)
+		return
+	}
+	waitingCount, isStarting, hasCheckedShard := 0, false, false
+	for _, group := range s.listLocalGroups() {
+		switch status := group.GetStatus(); {
+		case !status.Membership.IsVoter(status.ID):
+			// Every new learner runs the check too, which must not take its node out of a load balancer.
+		case status.IsChecking:
+			waitingCount++
+			isStarting = isStarting || !status.IsRolledBack && !slices.ContainsFunc(status.AwaitedNodes, s.config.Endpoint.IsSuspected)
+		case group.ID() != cluster.ControlGroup:
+			hasCheckedShard = true
+		}
+	}
+	waiting := fmt.Sprintf("the start-up check delays %d of the node's voters; see `kavrel status`", waitingCount)
+	switch {
+	case waitingCount == 0:
+		fmt.Fprintln(w, "ok")
+	case hasCheckedShard && !isStarting:
+		fmt.Fprintln(w, "degraded:", waiting)
+	default:
+		http.Error(w, waiting, http.StatusServiceUnavailable)
+	}
+}
