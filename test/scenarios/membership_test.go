@@ -156,6 +156,46 @@ func TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete(t *testing.T) {
 	})
 }
 
+func TestDrainedNodeWhoseDiskHangsKeepsTheLastCopy(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, holder, _ := f.getShardMachines()
+		f.keepOnlyCopyOn(holder)
+		reads := f.stallSegments(disktest.OpRead, holder)
+		request := adminapi.NodeRequest{Node: holder.Name}
+		requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: holder.Name, IsSet: true})
+		for range 60 {
+			time.Sleep(10 * time.Second)
+			require.Len(t, f.listBodies(holder), 3)
+			require.False(t, requireAdminCall(t, leader, adminapi.GetDrainProgress, request).IsSafeToRemove)
+		}
+		reads.release()
+		f.waitUntil("the drained node has no body", healTimeout, func() bool { return len(f.listBodies(holder)) == 0 })
+		holder.Kill()
+		f.requireHealed()
+	})
+}
+
+func TestEmptyNodeAtANewAddressJoinsOnceItsPredecessorIsRemoved(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, moved, rebooted := f.getShardMachines()
+		f.putObjects(leader, 3)
+		f.requireHealed()
+		moved.Wipe()
+		moved.ChangePeerAddress()
+		rebooted.CutPower(0)
+		f.startMachines(moved, rebooted)
+		f.requireNotHealed(leader, time.Minute)
+		requireAdminCall(t, leader, adminapi.SkipNode, adminapi.NodeRequest{Node: moved.Name})
+		time.Sleep(time.Minute)
+		f.requireObjects(leader, rebooted)
+		requireAdminCall(t, leader, adminapi.RemoveNode, adminapi.RemoveRequest{Node: moved.Name})
+		moved.Kill()
+		f.startMachines(moved)
+		f.waitUntil("the new node is a voter", healTimeout, func() bool { return slices.Contains(f.listVoters(onlyShard), moved) })
+		f.requireHealed()
+	})
+}
+
 func TestNodeWithoutTheSecretOrFromAnotherClusterIsRefused(t *testing.T) {
 	const wrongSecretIndex, foreignIndex = 3, 4
 	isForeignClusterReady := false

@@ -31,14 +31,16 @@ type damageRecord struct {
 }
 
 // beginDamage reports whether the target may lose data now. It may change the target to the damaged machine.
-func (f *fault) beginDamage() bool {
+func (f *fault) beginDamage() bool { return f.beginVolumeDamage(simcluster.VolumeMetadata) }
+
+func (f *fault) beginVolumeDamage(volume simcluster.Volume) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.damage.host != nil {
 		f.target = f.damage.host
 	}
 	// An empty node at another address is no successor, but a replacement that needs the operator.
-	if f.target.isRetired.Load() || f.target.hasChangedAddress.Load() {
+	if f.target.isRetired.Load() || volume == simcluster.VolumeMetadata && f.target.hasChangedAddress.Load() {
 		return false
 	}
 	f.damage = damageRecord{host: f.target, time: time.Now()}
@@ -123,7 +125,7 @@ func (f *fault) rollBackWhileHostLags() {
 
 // failBodyReads counts as damage, because an unreadable body leaves the index until it is repaired or read again.
 func (f *fault) failBodyReads() {
-	if !f.beginDamage() {
+	if !f.beginVolumeDamage(simcluster.VolumeBodies) {
 		return
 	}
 	defer increment(&f.target.bodyFaultCount)()
@@ -182,7 +184,7 @@ func (f *fault) damageMetadataFile(pattern *regexp.Regexp) {
 
 // damageSegments corrupts, truncates or deletes body files under the running node.
 func (f *fault) damageSegments() {
-	if !f.beginDamage() {
+	if !f.beginVolumeDamage(simcluster.VolumeBodies) {
 		return
 	}
 	bodies := f.target.GetDisks().Bodies

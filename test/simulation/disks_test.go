@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -48,6 +49,26 @@ func (f *fault) waitForBodyDisks() {
 			return status.State == chunkstore.DiskFailed
 		})
 	})
+}
+
+// waitForAllDisks is needed because a node with two disks heals although one of them stays out of service.
+func (r *run) waitForAllDisks() (err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, reattachTimeout)
+	defer cancel()
+	simcluster.WaitUntil(ctx, restartInterval, func() bool {
+		err = nil
+		for _, h := range r.listHosts() {
+			if n := h.GetNode(); n != nil {
+				for _, status := range n.Bodies.ListDisks() {
+					if status.State == chunkstore.DiskFailed {
+						err = fmt.Errorf("a disk of %s is out of service: %s", h, status.Error)
+					}
+				}
+			}
+		}
+		return err == nil
+	})
+	return err
 }
 
 func (f *fault) makeBodyDiskReadOnly() { f.impairBodyDisks(disktest.RefuseWrites("/"), f.wait) }

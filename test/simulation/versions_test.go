@@ -44,6 +44,9 @@ type versionedKey struct {
 	// isUncertain means that the key has either versions or possibleVersions. It is not written again.
 	isUncertain      bool
 	possibleVersions []version
+	// copySource is that of a copy with an unknown outcome. A late attempt may store any of lateCopies instead.
+	copySource *versionedKey
+	lateCopies []version
 }
 
 // versionWorkload writes to a bucket with versioning and object lock. A retry that takes effect twice
@@ -74,6 +77,7 @@ func (w *versionWorkload) runClient(ctx context.Context) {
 		}
 		key.mutationCount++
 		err := w.mutateKey(key)
+		w.recordLateCopies()
 		if checked := choose(w.random, w.keys...); err == nil && !checked.isUncertain && w.random.IntN(6) == 0 {
 			err = w.checkKey(checked)
 		}
@@ -82,6 +86,22 @@ func (w *versionWorkload) runClient(ctx context.Context) {
 		}
 	}
 }
+
+// recordLateCopies adds the current version of each copySource to lateCopies.
+func (w *versionWorkload) recordLateCopies() {
+	for _, key := range w.keys {
+		if key.copySource == nil {
+			continue
+		}
+		for _, versions := range [][]version{key.copySource.versions, key.copySource.possibleVersions} {
+			if len(versions) > 0 && versions[0].content != "" {
+				key.lateCopies = append(key.lateCopies, versions[0].makeCopy())
+			}
+		}
+	}
+}
+
+func (v version) makeCopy() version { return version{content: v.content, tag: v.tag} }
 
 // commit sends the request that changes key to the versions next. A new version is the first one and has no ID yet.
 func (w *versionWorkload) commit(key *versionedKey, next []version, method, query string, header http.Header, body []byte) error {
@@ -119,7 +139,11 @@ func (w *versionWorkload) mutateKey(key *versionedKey) error {
 		return w.mutateVersion(key, w.random.IntN(len(key.versions)), tag)
 	case percentile < 62 && source != key && !source.isUncertain && len(source.versions) > 0 && source.versions[0].content != "":
 		header := http.Header{"X-Amz-Copy-Source": {versionBucket + "/" + source.name}}
-		return w.commit(key, key.prepend(version{content: source.versions[0].content, tag: source.versions[0].tag}), http.MethodPut, "", header, nil)
+		err := w.commit(key, key.prepend(source.versions[0].makeCopy()), http.MethodPut, "", header, nil)
+		if err != nil {
+			key.copySource = source
+		}
+		return err
 	case percentile >= 62 && percentile < 80:
 		return w.runUpload(key)
 	}
@@ -248,7 +272,8 @@ func (w *versionWorkload) checkKey(key *versionedKey) error {
 				expected.lock == actual.lock
 		})
 	}
-	if err == nil && !isMatch(key.versions) && (!key.isUncertain || !isMatch(key.possibleVersions)) {
+	isLateCopy := slices.ContainsFunc(key.lateCopies, func(copied version) bool { return isMatch(key.prepend(copied)) })
+	if err == nil && !isMatch(key.versions) && (!key.isUncertain || !isMatch(key.possibleVersions)) && !isLateCopy {
 		return fmt.Errorf("key has versions %+v, expected %+v", actual, *key)
 	}
 	return err

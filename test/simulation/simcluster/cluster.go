@@ -65,7 +65,7 @@ func NormalConditions() transporttest.Conditions {
 }
 
 // Run starts and initializes a cluster in a new bubble, calls test, and kills the nodes. The test fails if a
-// goroutine is left, and a failed test prints the end of the nodes' log.
+// request handler panics or a goroutine is left, and a failed test prints the end of the nodes' log.
 // Calls must not overlap, because Pebble keeps channels in process-wide pools and a channel belongs to one bubble.
 func Run(t *testing.T, config Config, test func(t *testing.T, c *Cluster)) {
 	t.Helper()
@@ -95,6 +95,10 @@ func Run(t *testing.T, config Config, test func(t *testing.T, c *Cluster)) {
 }
 
 func (c *Cluster) close() {
+	// A client sees only a broken connection, which many faults cause too.
+	if report := c.log.firstPanic.Load(); report != nil {
+		c.t.Error("FAILURE:", *report)
+	}
 	if c.t.Failed() {
 		c.t.Logf("end of the nodes' log:\n%s", c.log.String())
 	}

@@ -5,12 +5,16 @@ import (
 	"flag"
 	"log/slog"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
 )
 
 const logTailLineCount = 300
+
+// panicPattern matches the reports of the S3 server and of net/http, which recover from the panic of a handler.
+var panicPattern = regexp.MustCompile(`^S3 request panicked|^http: panic serving`)
 
 var shouldStreamLog = flag.Bool("simulation.log", false, "write the nodes' whole log to standard error")
 
@@ -19,6 +23,8 @@ type logTail struct {
 	handler slog.Handler
 	mutex   sync.Mutex
 	lines   []string
+	// firstPanic is the first record that matches panicPattern, at any level.
+	firstPanic atomic.Pointer[string]
 }
 
 func newLogTail() *logTail {
@@ -50,18 +56,33 @@ func (l *logTail) String() string {
 
 // newLogger returns a logger that is disabled once isMuted, which may be nil, is set.
 func (l *logTail) newLogger(hostName string, isMuted *atomic.Bool) *slog.Logger {
-	return slog.New(mutableHandler{l.handler, isMuted}).With("host", hostName)
+	return slog.New(mutableHandler{l.handler, l, isMuted}).With("host", hostName)
 }
 
 type mutableHandler struct {
 	slog.Handler
+	tail    *logTail
 	isMuted *atomic.Bool
 }
 
-func (h mutableHandler) Enabled(ctx context.Context, level slog.Level) bool {
-	return (h.isMuted == nil || !h.isMuted.Load()) && h.Handler.Enabled(ctx, level)
+func (h mutableHandler) Enabled(context.Context, slog.Level) bool {
+	return h.isMuted == nil || !h.isMuted.Load()
+}
+
+func (h mutableHandler) Handle(ctx context.Context, record slog.Record) error {
+	if panicPattern.MatchString(record.Message) {
+		report := record.Message
+		for attribute := range record.Attrs {
+			report += " " + attribute.String()
+		}
+		h.tail.firstPanic.CompareAndSwap(nil, &report)
+	}
+	if !h.Handler.Enabled(ctx, record.Level) {
+		return nil
+	}
+	return h.Handler.Handle(ctx, record)
 }
 
 func (h mutableHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
-	return mutableHandler{h.Handler.WithAttrs(attributes), h.isMuted}
+	return mutableHandler{h.Handler.WithAttrs(attributes), h.tail, h.isMuted}
 }
