@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -231,8 +232,11 @@ func (a *archive) check(node *localcluster.Node) error {
 		if !bytes.Equal(actual.body, read.expected.body) {
 			return fmt.Errorf("GET %s on %s: body %.2000q, expected %.2000q", read.target, node.Name, actual.body, read.expected.body)
 		}
-		for name, expected := range read.expected.header {
-			if !slices.Contains([]string{"Date", "X-Amz-Request-Id"}, name) && !slices.Equal(actual.header[name], expected) {
+		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(actual.header)), maps.Keys(read.expected.header)) {
+			expected := read.expected.header[name]
+			// The release omits Vary from some responses.
+			mayDiffer := name == "Date" || name == "X-Amz-Request-Id" || name == "Vary" && expected == nil
+			if !mayDiffer && !slices.Equal(actual.header[name], expected) {
 				return fmt.Errorf("GET %s on %s: header %s is %q, expected %q", read.target, node.Name, name, actual.header[name], expected)
 			}
 		}
