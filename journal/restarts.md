@@ -19,8 +19,8 @@ either moves a machine or damages it.
 ## The lock
 
 Pebble's lock came after the removal of the manifest checksums. An `flock` on the data directory itself precedes every
-change, needs no space, and outlasts a rename of the metadata. Body directories are not locked, because an open descriptor
-would keep a drained disk from being unmounted.
+change, needs no space, and outlasts a rename of the metadata. Body directories were first left unlocked, because an open descriptor
+would keep a drained disk from being unmounted; see [version-2-review](version-2-review.md).
 
 ## nginx
 

@@ -59,5 +59,5 @@ With the confirmation removed from the real code, 3 of 100 simulated schedules f
 
 `/readyz` fails while a voter of the node is in its check. A learner does not count, or every rebalancing would take nodes
 out of a load balancer. Nor does a missing leader, which would take out all of them. Peers do not connect through
-readiness, so a cluster that starts cannot wait for itself. The cost: after a power cut that one node does not survive,
-every node that shares a shard with it is not ready, although its gateway could serve the other shards.
+readiness, so a cluster that starts cannot wait for itself. At first, after a power cut that one node did not survive,
+no node that shared a shard with it was ready; see [version-2-review](version-2-review.md).
