@@ -13,12 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-const (
-	defaultInitTimeout = 10 * time.Minute
-	pollInterval       = 25 * time.Millisecond
-	// roundIntervalPerNode spaces out the rounds that ask every node, so their cost does not grow with the cluster.
-	roundIntervalPerNode = 2 * time.Millisecond
-)
+const defaultInitTimeout = 10 * time.Minute
 
 // GetStatus asks every node and describes the cluster. It gives each reportTimeout to answer, and never fails.
 func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.Status, error) {
@@ -44,41 +39,6 @@ func (s *Server) buildStatus(ctx context.Context) (*adminapi.Status, *health.Obs
 	return o.BuildStatus(s.config.Name), o
 }
 
-// WaitHealed returns as soon as a round finds the cluster healed, or with the latest summary after MaxWaitMillis.
-// Between rounds it polls only the group with the largest backlog, so it sends few requests and returns promptly.
-func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) (*adminapi.Summary, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.MaxWaitMillis)*time.Millisecond)
-	defer cancel()
-	for {
-		status, o := s.buildStatus(ctx)
-		if request.IsSatisfiedBy(&status.Summary) {
-			return &status.Summary, nil
-		}
-		async.Sleep(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode))
-		if o != nil {
-			s.waitForSlowestGroup(waitCtx, o)
-		}
-		if waitCtx.Err() != nil {
-			return &status.Summary, nil
-		}
-	}
-}
-
-func (s *Server) waitForSlowestGroup(ctx context.Context, o *health.Observation) {
-	var slowest *health.Group
-	var slowestByteCount int64
-	for _, group := range o.ListGroups() {
-		if _, byteCount := group.GetBacklog(); group.FindDefect() != "" && (slowest == nil || byteCount > slowestByteCount) {
-			slowest, slowestByteCount = group, byteCount
-		}
-	}
-	for slowest != nil && s.observeGroup(ctx, s.config.Control.GetMap(), slowest.ID).FindDefect() != "" {
-		if !async.Sleep(ctx, pollInterval) {
-			return
-		}
-	}
-}
-
 // ListWaitingNodes names the nodes from which InitCluster would create a cluster now.
 func (s *Server) ListWaitingNodes(ctx context.Context, _ *adminapi.Empty) (*adminapi.WaitingNodes, error) {
 	names, err := s.config.Control.ListWaitingNodes(ctx)
@@ -102,7 +62,7 @@ func (s *Server) InitCluster(ctx context.Context, request *adminapi.InitRequest)
 		if status.IsHealed && hasMapOnAnsweringNodes(o) {
 			return &status.Summary, nil
 		}
-		if !async.Sleep(ctx, max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode)) {
+		if !async.Sleep(ctx, getRoundInterval(status)) {
 			return nil, fmt.Errorf("the cluster was created, but not every shard serves yet: %w", ctx.Err())
 		}
 	}

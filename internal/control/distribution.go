@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
@@ -15,7 +17,9 @@ const (
 	// treeFanOut is the number of children per node in the distribution and confirmation trees.
 	treeFanOut  = 16
 	pollTimeout = 5 * time.Second
-	// pollInterval is the least time between polls. It merges a burst of updates into few deltas and syncs.
+	// Polls start pollInterval apart, which merges a series of updates into few deltas and syncs. The first
+	// updateBurstCount do not wait, because a rebuild begins with a few updates in a row.
+	updateBurstCount = 4
 	pollInterval     = 25 * time.Millisecond
 	maxPollRetryWait = 2 * time.Second
 )
@@ -79,14 +83,15 @@ func (d *distributor) followMachine() {
 
 // followUpstream long-polls for newer maps while this node's own control replica does not supply them.
 func (d *distributor) followUpstream() {
-	for delay := pollInterval; async.Sleep(d.ctx, delay); {
+	polls := rate.NewLimiter(rate.Every(pollInterval), updateBurstCount)
+	for delay := time.Duration(0); async.Sleep(d.ctx, delay) && polls.Wait(d.ctx) == nil; {
 		if d.isFedByReplica() {
 			d.setConnected(true)
 			delay = maxRetryDelay
 		} else if d.pollUpstreams() {
-			delay = pollInterval
+			delay = 0
 		} else {
-			delay = min(2*delay, maxPollRetryWait)
+			delay = min(2*max(delay, pollInterval), maxPollRetryWait)
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
-	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/placement"
@@ -19,7 +19,7 @@ import (
 const (
 	// reconcileInterval is the period of the timeouts below. A map change starts a round immediately.
 	reconcileInterval = time.Second
-	// reconcilePause merges a burst of map changes into one round.
+	// reconcilePause merges a long series of map changes into few rounds.
 	reconcilePause = 10 * time.Millisecond
 	// retargetAfter is how long the target of a move may be down. It allows for a restart.
 	retargetAfter = 30 * time.Second
@@ -46,7 +46,8 @@ type reconciler struct {
 
 func (l *leader) runReconciler() {
 	var current *reconciler
-	for async.Sleep(l.ctx, reconcilePause) {
+	rounds := rate.NewLimiter(rate.Every(reconcilePause), updateBurstCount)
+	for rounds.Wait(l.ctx) == nil {
 		// Until there is a replica, it is a change of the node's map that announces one.
 		_, mapChanged := l.WatchMap()
 		var statusChanged <-chan struct{}

@@ -34,6 +34,8 @@ type Status struct {
 	AwaitedNodes []cluster.NodeID
 	// IsChecking means that the start-up check has not ended. IsRolledBack means that it has found forgotten writes.
 	IsChecking, IsRolledBack bool
+	// SentSnapshotCount counts the snapshots that this replica has delivered since its start.
+	SentSnapshotCount int
 	// Changed is closed when a field other than AppliedIndex changes.
 	Changed chan struct{}
 }

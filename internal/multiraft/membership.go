@@ -28,6 +28,10 @@ type membershipChange struct {
 // ChangeMembership commits next, whose generation follows the current one. Voters change only by entering
 // a joint configuration and then leaving it. Raft ignores a change while another is pending, so ctx needs a deadline.
 func (g *Group) ChangeMembership(ctx context.Context, next cluster.Membership) error {
+	// Raft treats every entry that a new leader has not applied yet as a pending change.
+	if _, err := g.ReadIndex(ctx); err != nil {
+		return err
+	}
 	change := membershipChange{ProposalID: rand.Uint64(), Next: next}
 	entry, err := change.makeEntry(g.status.Load().Membership.IsJoint())
 	if err == nil {

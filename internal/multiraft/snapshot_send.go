@@ -71,6 +71,9 @@ func (g *Group) startSnapshotTransfer(message *raftpb.Message) {
 		g.post(func() {
 			delete(g.snapshotTargets, target)
 			g.raft.ReportSnapshot(uint64(target), status)
+			if status == raft.SnapshotFinish {
+				g.updateStatus(func(status *Status) { status.SentSnapshotCount++ })
+			}
 		})
 	})
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,21 +12,17 @@ import (
 
 const (
 	// minStepInterval and maxStepInterval bound the backoff while a membership step is not possible yet.
-	minStepInterval = 20 * time.Millisecond
+	minStepInterval = 4 * time.Millisecond
 	maxStepInterval = 500 * time.Millisecond
 	// leaderCheckInterval is how often a leader considers a transfer to a better voter.
 	leaderCheckInterval = 5 * time.Second
 	// maxLeaderBacklog is the number of missing bodies above which a leader transfers leadership to a complete voter.
 	maxLeaderBacklog = 256
-	// maxMoveDelay bounds the random wait before a move under client load. A lost node starts all its shards' moves
-	// at once, and their snapshots and scans together would delay clients.
-	maxMoveDelay = 3 * time.Second
 )
 
 // runReconciler moves the membership and the leadership of group to its placement while this replica leads it.
 func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 	interval, lastLeaderCheck := minStepInterval, time.Now()
-	var delayedVersion uint64
 	for {
 		status := waitForLeadership(ctx, group)
 		if status == nil {
@@ -37,13 +32,8 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 		delay := leaderCheckInterval
 		if clusterMap != nil && clusterMap.GetPlacement(group.ID()) != nil {
 			placement := clusterMap.GetPlacement(group.ID())
-			if placement.Version != delayedVersion && s.shouldDelayMove(group.ID(), status.Membership, placement) {
-				delayedVersion = placement.Version
-				async.Sleep(ctx, rand.N(maxMoveDelay))
-				continue
-			}
 			if !s.reconcileMembership(ctx, group, status, clusterMap) {
-				delay, interval = interval, min(interval*3/2, maxStepInterval)
+				delay, interval = interval, min(2*interval, maxStepInterval)
 			} else {
 				interval = minStepInterval
 			}
@@ -60,12 +50,6 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 		case <-time.After(delay):
 		}
 	}
-}
-
-// shouldDelayMove reports whether placement needs a new replica of a shard while this node serves clients.
-func (s *Service) shouldDelayMove(group cluster.GroupID, membership cluster.Membership, placement *cluster.Placement) bool {
-	needsReplica := slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool { return membership.FindMember(node) == 0 })
-	return needsReplica && group != cluster.ControlGroup && s.config.Repair.HasClientLoad()
 }
 
 // reconcileMembership takes at most one step. It reports whether the placement is settled and needs none.

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/async"
+)
+
+const (
+	pollInterval = 25 * time.Millisecond
+	// roundIntervalPerNode spaces out the rounds that ask every node, so their cost does not grow with the cluster.
+	roundIntervalPerNode = 2 * time.Millisecond
+	// maxWatchedGroupCount bounds the groups that are polled between two rounds.
+	maxWatchedGroupCount = 32
+)
+
+func getRoundInterval(status *adminapi.Status) time.Duration {
+	return max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode)
+}
+
+// WaitHealed returns as soon as a round finds the cluster healed, or with the latest summary after MaxWaitMillis.
+// Between rounds it polls only groups with a defect, so it sends few requests and returns promptly.
+func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) (*adminapi.Summary, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.MaxWaitMillis)*time.Millisecond)
+	defer cancel()
+	status, o := s.buildStatus(ctx)
+	rounds := rate.NewLimiter(rate.Every(getRoundInterval(status)), 1)
+	for !request.IsSatisfiedBy(&status.Summary) {
+		if o != nil {
+			s.waitForGroups(waitCtx, o.ListGroups())
+		}
+		if waitCtx.Err() != nil || !async.Sleep(waitCtx, rounds.Reserve().Delay()) {
+			break
+		}
+		status, o = s.buildStatus(ctx)
+	}
+	return &status.Summary, nil
+}
+
+// waitForGroups returns when ctx ends, or when those of groups with the largest backlogs have no defect.
+// It polls the slowest one, and asks the others again each time that one has healed.
+func (s *Server) waitForGroups(ctx context.Context, groups []*health.Group) {
+	refreshGroup := func(group *health.Group) *health.Group {
+		return s.observeGroup(ctx, s.config.Control.GetMap(), group.ID)
+	}
+	isHealed := func(group *health.Group) bool { return group.FindDefect() == "" }
+	for ctx.Err() == nil {
+		if groups = slices.DeleteFunc(groups, isHealed); len(groups) == 0 {
+			return
+		}
+		slices.SortFunc(groups, func(a, b *health.Group) int {
+			_, firstBytes := a.GetBacklog()
+			_, secondBytes := b.GetBacklog()
+			return cmp.Compare(secondBytes, firstBytes)
+		})
+		for !isHealed(refreshGroup(groups[0])) {
+			if !async.Sleep(ctx, pollInterval) {
+				return
+			}
+		}
+		groups = async.Map(groups[1:min(len(groups), maxWatchedGroupCount)], refreshGroup)
+	}
+}
