@@ -31,7 +31,6 @@ func listSettings(s *adminapi.Settings) []setting {
 		newRateSetting("repair-rate", "Cap on each node's repair upload; 0 selects each node's --repair-rate.", &s.RepairBytesPerSecond),
 		newRateSetting("scrub-rate", "Cap on the background scrub of each disk; 0 pauses it.", &s.ScrubBytesPerSecond),
 		newDurationSetting("replace-after", "Absence after which a node's replicas are rebuilt elsewhere.", &s.ReplaceAfterMillis),
-		newDurationSetting("spread-after", "Longest rebuild that a wiped node performs alone.", &s.SpreadAfterMillis),
 		newSwitchSetting("pause-rebalance", "Stops the moves that even out the nodes.", &s.IsRebalancePaused),
 		newSwitchSetting("hold-upgrade", "Keeps the cluster version, so that nodes can be downgraded.", &s.IsUpgradeHeld),
 	}

@@ -84,6 +84,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 	if s.config.Bodies == nil {
 		return report, nil
 	}
+	report.Usage = s.config.Control.GetUsage()
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
 	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx), s.config.Repair.GetStatus()

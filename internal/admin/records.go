@@ -70,9 +70,6 @@ func (s *Server) UpdateSettings(ctx context.Context, request *adminapi.Settings)
 		if millis := request.ReplaceAfterMillis; millis != nil {
 			settings.ReplaceAfter = time.Duration(*millis) * time.Millisecond
 		}
-		if millis := request.SpreadAfterMillis; millis != nil {
-			settings.SpreadAfter = time.Duration(*millis) * time.Millisecond
-		}
 		return nil
 	})
 	return describeSettings(settings), err
@@ -87,8 +84,8 @@ func assignIfSet[Value any](target, value *Value) {
 func describeSettings(settings cluster.Settings) *adminapi.Settings {
 	return &adminapi.Settings{
 		RepairBytesPerSecond: &settings.RepairBytesPerSecond, ScrubBytesPerSecond: &settings.ScrubBytesPerSecond,
-		ReplaceAfterMillis: new(settings.ReplaceAfter.Milliseconds()), SpreadAfterMillis: new(settings.SpreadAfter.Milliseconds()),
-		IsRebalancePaused: &settings.IsRebalancePaused, IsUpgradeHeld: &settings.IsUpgradeHeld,
+		ReplaceAfterMillis: new(settings.ReplaceAfter.Milliseconds()),
+		IsRebalancePaused:  &settings.IsRebalancePaused, IsUpgradeHeld: &settings.IsUpgradeHeld,
 	}
 }
 

@@ -87,6 +87,9 @@ func (s *Store) beginDrain(directory string) (*volume, error) {
 	if !slices.ContainsFunc(s.volumes, func(v *volume) bool { return v != drained && v.isWritable() }) {
 		return nil, fmt.Errorf("no other disk can take its bodies: %w", ErrNoDisk)
 	}
+	if err := s.checkDrainSpace(drained); err != nil {
+		return nil, err
+	}
 	drained.isDraining.Store(true)
 	return drained, nil
 }

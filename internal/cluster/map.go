@@ -43,7 +43,7 @@ type Settings struct {
 	ScrubBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
 	// ReplaceAfter is how long a node may be down before its replicas are rebuilt elsewhere.
 	ReplaceAfter time.Duration `cbor:"3,keyasint,omitempty"`
-	// SpreadAfter is the longest estimated rebuild that a wiped node of a small cluster performs alone.
+	// SpreadAfter is read only by a control leader whose release implements just Version1.
 	SpreadAfter time.Duration `cbor:"4,keyasint,omitempty"`
 	// IsRebalancePaused stops the moves that even out the load and reverts those in progress.
 	IsRebalancePaused bool `cbor:"5,keyasint,omitempty"`
@@ -95,6 +95,9 @@ type Node struct {
 	GoneUnixMilli int64 `cbor:"13,keyasint,omitempty"`
 	// DownUnixMilli is when the failure detector set IsDown. It is only displayed, and is zero below Version2.
 	DownUnixMilli int64 `cbor:"30,keyasint,omitempty"`
+	// CapacityBytes is the size, above their reserves, of the body disks that take writes. It determines the node's
+	// share of the replicas. It is zero until the control leader has measured it, and below Version2.
+	CapacityBytes int64 `cbor:"35,keyasint,omitempty"`
 }
 
 // MoveReason says why a placement is not settled.
@@ -108,7 +111,7 @@ const (
 	MoveRebuild
 	// MoveDrain takes a voter off a draining node.
 	MoveDrain
-	// MoveRebalance evens out the replica counts of nodes.
+	// MoveRebalance evens out the replicas per byte of capacity.
 	MoveRebalance
 	// MoveRedundancy adjusts the voter count or separates voters that share a zone.
 	MoveRedundancy

@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/placement"
 )
 
 // Config configures NewAgent.
@@ -24,9 +25,7 @@ type Config struct {
 	Clock         cluster.Clock
 	// JoinAddresses are the peer addresses of the seeds. They may include this node's own.
 	JoinAddresses []string
-	// RepairBytesPerSecond is this node's --repair-rate, which estimates how long a rebuild takes.
-	RepairBytesPerSecond int64
-	Logger               *slog.Logger
+	Logger        *slog.Logger
 }
 
 // Services are the parts of the node that exist only after the agent.
@@ -38,8 +37,8 @@ type Services struct {
 	HasUsableDisk func() bool
 	// HasSpace reports whether the metadata may grow. Nil means yes.
 	HasSpace func() bool
-	// GetShardBytes returns the total size of a shard's chunks.
-	GetShardBytes func(ctx context.Context, shard cluster.GroupID) (int64, error)
+	// GetUsage describes the body disks and, with includesReplicas, the replicas. It is nil on a gateway-only node.
+	GetUsage func(includesReplicas bool) *placement.Usage
 	// ResumeBucketOperation finishes or undoes the deletion attempt or change of settings that bucket records.
 	// The control leader calls it for those left pending, until they are gone.
 	ResumeBucketOperation func(ctx context.Context, bucket *cluster.Bucket) error
@@ -83,6 +82,10 @@ func (a *Agent) NewStateMachine() multiraft.StateMachine {
 func (a *Agent) Start(services Services) {
 	a.services = services
 	a.self.PeerAddress = services.Endpoint.Address()
+	if services.GetUsage != nil {
+		// Only cluster init reads this value.
+		a.self.CapacityBytes = services.GetUsage(false).CapacityBytes
+	}
 	a.leader.detector = liveness.NewDetector(liveness.Config{
 		Endpoint: services.Endpoint, Maps: a, HasUsableDisk: services.HasUsableDisk,
 		Report: a.reportLiveness, OnReplaced: a.inviteSuccessor,
@@ -99,6 +102,9 @@ func (a *Agent) Start(services Services) {
 		}
 		a.goroutines.Go(a.distributor.followUpstream)
 		a.goroutines.Go(func() { a.leader.detector.Run(a.ctx) })
+		if services.GetUsage != nil {
+			a.goroutines.Go(a.requestUsageRounds)
+		}
 		if services.Host != nil {
 			a.goroutines.Go(a.distributor.followMachine)
 			a.goroutines.Go(a.leader.runReconciler)

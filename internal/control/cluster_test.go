@@ -20,6 +20,7 @@ import (
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/placement"
 	"github.com/kavrel/kavrel/internal/transport"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
@@ -30,7 +31,6 @@ type testCluster struct {
 	network    *transporttest.Network
 	nodes      []*testNode
 	lastNodeID cluster.NodeID
-	shardBytes atomic.Int64
 	resumed    chan *cluster.Bucket
 }
 
@@ -40,6 +40,7 @@ type testNode struct {
 	hostName     string
 	fileSystem   *vfs.MemFS
 	isDiskBroken atomic.Bool
+	storedBytes  atomic.Int64
 	stop         func()
 }
 
@@ -87,7 +88,7 @@ func (c *testCluster) initialize(shardCount int) {
 func (c *testCluster) addNode(seedCount int) *testNode {
 	name := transporttest.GetHostName(len(c.nodes))
 	node := &testNode{hostName: name, stop: func() {}}
-	node.config = Config{Name: name, Zone: name, RepairBytesPerSecond: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+	node.config = Config{Name: name, Zone: name, Logger: slog.New(slog.DiscardHandler)}
 	for index := range seedCount {
 		node.config.JoinAddresses = append(node.config.JoinAddresses, transporttest.GetAddress(index))
 	}
@@ -118,7 +119,9 @@ func (c *testCluster) start(node *testNode) {
 	services := Services{
 		Endpoint:      peer.NewEndpoint(connections),
 		HasUsableDisk: func() bool { return !node.isDiskBroken.Load() },
-		GetShardBytes: func(context.Context, cluster.GroupID) (int64, error) { return c.shardBytes.Load(), nil },
+		GetUsage: func(bool) *placement.Usage {
+			return &placement.Usage{CapacityBytes: 1 << 30, StoredBytes: node.storedBytes.Load(), AvailableBytes: 1<<30 - node.storedBytes.Load()}
+		},
 		ResumeBucketOperation: func(_ context.Context, bucket *cluster.Bucket) error {
 			async.TrySend(c.resumed, bucket)
 			return nil

@@ -37,8 +37,9 @@ type command struct {
 	RaiseVersion    *uint32            `cbor:"20,keyasint,omitempty"`
 	Import          *cluster.Map       `cbor:"21,keyasint,omitempty"`
 
-	SetOrphanDeletion *orphanDeletionChange `cbor:"40,keyasint,omitempty"`
-	RecordCall        *CallResult           `cbor:"61,keyasint,omitzero"`
+	SetOrphanDeletion *orphanDeletionChange    `cbor:"40,keyasint,omitempty"`
+	SetCapacities     map[cluster.NodeID]int64 `cbor:"45,keyasint,omitempty"`
+	RecordCall        *CallResult              `cbor:"61,keyasint,omitzero"`
 }
 
 // registration adds a node or updates what it says about itself.
@@ -128,6 +129,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).raiseVersion, *c.RaiseVersion)
 	case c.SetOrphanDeletion != nil:
 		return bindAction((*update).setOrphanDeletion, c.SetOrphanDeletion)
+	case c.SetCapacities != nil:
+		return bindAction((*update).setCapacities, c.SetCapacities)
 	case c.Import != nil:
 		return bindAction((*update).importMap, c.Import)
 	case c.RecordCall != nil:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -18,6 +19,8 @@ import (
 type leader struct {
 	*localNode
 	detector *liveness.Detector
+	// isUsageRoundRequested asks the reconciler to measure the nodes.
+	isUsageRoundRequested atomic.Bool
 
 	mu sync.Mutex
 	// probedNodes are the nodes whose liveness is being confirmed.
@@ -38,6 +41,9 @@ func (l *leader) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, requ
 	switch {
 	case request.ReportedNodes != nil:
 		l.confirmLiveness(ctx, group, request.ReportedNodes, false)
+		return response, nil
+	case request.NeedsUsageRound:
+		l.isUsageRoundRequested.Store(true)
 		return response, nil
 	case request.Command == nil:
 		_, err = group.ReadIndex(ctx)

@@ -36,21 +36,20 @@ func setReplaceAfter(c *testCluster, replaceAfter time.Duration) {
 	require.NoError(c.t, err)
 }
 
-func TestWipedControlLeaderGetsItsSmallShardsBack(t *testing.T) {
+func TestWipedControlLeaderThatKeptItsBodiesGetsItsShardsBack(t *testing.T) {
 	runWithCluster(t, 6, func(t *testing.T, c *testCluster) {
 		voters, _ := c.splitByControlRole()
 		leader := voters[slices.IndexFunc(voters, func(node *testNode) bool { return node.getControlGroup().GetStatus().IsLeader })]
-		c.shardBytes.Store(1 << 20)
+		leader.storedBytes.Store(1 << 20)
 		m := wipeAndWait(c, leader)
 		require.Equal(t, 12, countShards(m, leader.config.Node))
 		require.Equal(t, cluster.MoveRebuild, m.Control.Reason)
 	})
 }
 
-func TestLargeRebuildIsSpreadAndRefilledAfterwards(t *testing.T) {
+func TestRebuildIsSpreadAndRefilledAfterwards(t *testing.T) {
 	runWithCluster(t, 6, func(t *testing.T, c *testCluster) {
 		_, others := c.splitByControlRole()
-		c.shardBytes.Store(2 << 20)
 		node := others[0]
 		require.LessOrEqual(t, countShards(wipeAndWait(c, node), node.config.Node), 3)
 		settleAll(c, node)

@@ -26,6 +26,9 @@ func (a *Agent) registerHandlers() {
 	fetchMethod.Handle(endpoint, a.distributor.handleFetch)
 	confirmMethod.Handle(endpoint, a.handleConfirm)
 	offerMethod.Handle(endpoint, a.handleOffer)
+	if a.services.GetUsage != nil {
+		usageMethod.Handle(endpoint, a.handleUsage)
+	}
 	inviteMethod.Handle(endpoint, a.handleInvitation)
 	inspectMethod.Handle(endpoint, a.handleInspect)
 	voteMethod.Handle(endpoint, a.handleVote)
@@ -34,13 +37,15 @@ func (a *Agent) registerHandlers() {
 	})
 }
 
-// leaderRequest carries a command or a liveness report. With neither, it is a linearizable read of the map.
+// leaderRequest carries a command or a report. With neither, it is a linearizable read of the map.
 type leaderRequest struct {
 	// MapVersion is the version that the caller has.
 	MapVersion uint64   `cbor:"1,keyasint,omitempty"`
 	Command    *command `cbor:"2,keyasint,omitempty"`
 	// ReportedNodes appear to be up although the map says down, or the reverse.
 	ReportedNodes []cluster.NodeID `cbor:"3,keyasint,omitempty"`
+	// NeedsUsageRound means that the caller is short of space, or that its disks differ from its record.
+	NeedsUsageRound bool `cbor:"10,keyasint,omitempty"`
 }
 
 type leaderResponse struct {

@@ -40,12 +40,19 @@ func (c *Client) PreviewDrain(ctx context.Context, name string) ([]placement.Tra
 	if refused != nil {
 		return nil, refused
 	}
-	return placement.PreviewDrain(m, node.ID), nil
+	usages := c.fetchUsages(ctx, m, callTimeout)
+	if err := placement.CheckDrainSpace(m, node.ID, usages); err != nil {
+		return nil, newRefusal(ErrUnsafe, "drain %q: %v", name, err)
+	}
+	return placement.PreviewDrain(m, node.ID, usages), nil
 }
 
 // DrainNode starts to move all replicas off a node; placement.GetDrainProgress tells when it is safe to remove.
-// It returns ErrNoSuchNode, or ErrUnsafe if too few nodes or zones would remain.
+// It returns ErrNoSuchNode, or ErrUnsafe if too few nodes or zones, or too little space, would remain.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
+	if _, err := c.PreviewDrain(ctx, name); err != nil {
+		return err
+	}
 	return c.execute(ctx, &command{SetDraining: &nodeFlag{Name: name, IsSet: true}})
 }
 

@@ -5,10 +5,8 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -27,10 +25,6 @@ const (
 	rebalanceDelay = 30 * time.Second
 	// pruneAfter is how long the record of a gone node is kept at least.
 	pruneAfter = 30 * 24 * time.Hour
-	// A cluster with spreadNodeCount storage nodes spreads even the smallest rebuild.
-	spreadNodeCount   = 12
-	shardBytesTimeout = 300 * time.Millisecond
-	shardSampleCount  = 32
 )
 
 // reconciler is the state of one term of control leadership. Its timeouts restart with each term.
@@ -42,6 +36,11 @@ type reconciler struct {
 	// idleMap and idleOptions are the latest inputs for which the planner had nothing to do.
 	idleMap     *cluster.Map
 	idleOptions placement.Options
+	// usages is the round of reports that ended at usageTime.
+	usages    map[cluster.NodeID]*placement.Usage
+	usageTime time.Time
+	// receiveRates were measured in the latest rebuild.
+	receiveRates map[cluster.NodeID]float64
 }
 
 func (l *leader) runReconciler() {
@@ -58,7 +57,7 @@ func (l *leader) runReconciler() {
 				current = nil
 			} else {
 				if current == nil || current.group != group {
-					current = &reconciler{leader: l, group: group}
+					current = &reconciler{leader: l, group: group, receiveRates: map[cluster.NodeID]float64{}}
 				}
 				var m *cluster.Map
 				m, mapChanged = getMachineHistory(group).watch()
@@ -131,63 +130,34 @@ func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 		options.StalledNodes[id] = true
 	}
 	if m == r.idleMap && options.IsRebalanceDeferred == r.idleOptions.IsRebalanceDeferred &&
-		maps.Equal(options.StalledNodes, r.idleOptions.StalledNodes) {
+		maps.Equal(options.StalledNodes, r.idleOptions.StalledNodes) && !r.isUsageRoundRequested.Load() {
 		return nil
 	}
-	options.Successors = r.chooseSuccessors(ctx, m)
-	moves := placement.Plan(m, options)
-	if len(moves) == 0 {
+	options.Successors, options.ReceiveRates = r.findSuccessors(ctx, m), r.receiveRates
+	// A rebuild does not wait for reports. The next round corrects a target that lacks space.
+	if moves := placement.PlanRepairs(m, options); len(moves) > 0 {
+		// A node that was too slow to get a shard would otherwise never be measured again.
+		clear(r.receiveRates)
+		return r.startMoves(ctx, moves)
+	}
+	if !r.needsUsages(m) && len(placement.Plan(m, options)) == 0 {
 		r.idleMap, r.idleOptions = m, options
+		return nil
+	}
+	if capacities := r.refreshUsages(ctx, m); len(capacities) > 0 {
+		r.config.Logger.Info("recording capacities", "node_count", len(capacities))
+		return propose(ctx, r.group, command{SetCapacities: capacities, RequiredVersion: cluster.Version2})
+	}
+	options.Usages = r.usages
+	return r.startMoves(ctx, placement.Plan(m, options))
+}
+
+func (r *reconciler) startMoves(ctx context.Context, moves []placement.Move) error {
+	if len(moves) == 0 {
 		return nil
 	}
 	r.config.Logger.Info("changing placements", "count", len(moves), "reason", moves[0].Reason)
 	return propose(ctx, r.group, command{Moves: moves})
-}
-
-// chooseSuccessors returns the wiped nodes whose new incarnation should rebuild all of their replicas alone.
-func (r *reconciler) chooseSuccessors(ctx context.Context, m *cluster.Map) map[cluster.NodeID]cluster.NodeID {
-	if len(listNodes(m, func(node *cluster.Node) bool { return !node.IsGatewayOnly })) >= spreadNodeCount {
-		return nil
-	}
-	lostShards := map[cluster.NodeID][]cluster.GroupID{}
-	for index, shard := range m.Shards {
-		for _, id := range shard.Nodes {
-			if m.IsGone(id) {
-				lostShards[id] = append(lostShards[id], cluster.GroupID(index))
-			}
-		}
-	}
-	maxBytes := float64(cmp.Or(m.Settings.RepairBytesPerSecond, r.config.RepairBytesPerSecond)) * m.Settings.SpreadAfter.Seconds()
-	successors := map[cluster.NodeID]cluster.NodeID{}
-	for id, shards := range lostShards {
-		if successor := m.FindNode(m.Nodes[id].Name); successor != nil && r.estimateBytes(ctx, shards) < maxBytes {
-			successors[id] = successor.ID
-		}
-	}
-	return successors
-}
-
-// estimateBytes extrapolates the total size of shards from those that answer in time. It is zero if none does.
-func (r *reconciler) estimateBytes(ctx context.Context, shards []cluster.GroupID) float64 {
-	ctx, cancel := context.WithTimeout(ctx, shardBytesTimeout)
-	defer cancel()
-	var byteCount, answerCount atomic.Int64
-	var calls errgroup.Group
-	// Shards have similar sizes, so a sample that can be queried concurrently is enough.
-	for _, shard := range shards[:min(len(shards), shardSampleCount)] {
-		calls.Go(func() error {
-			size, err := r.services.GetShardBytes(ctx, shard)
-			if err == nil {
-				byteCount.Add(size)
-				answerCount.Add(1)
-			}
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		r.config.Logger.Debug("estimate the size of a rebuild", "answer_count", answerCount.Load(), "error", err)
-	}
-	return float64(byteCount.Load()) / float64(max(answerCount.Load(), 1)) * float64(len(shards))
 }
 
 // listPrunableNodes returns the nodes that have been gone for pruneAfter and that no placement names.

@@ -2,9 +2,7 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -152,7 +150,7 @@ func (n *Node) openTransport() error {
 	n.writeIdentityFile(id)
 	n.Control, err = control.NewAgent(control.Config{
 		Metadata: n.Metadata, Clock: config.Clock, Node: id, Name: config.Name, Zone: config.Zone, IsGatewayOnly: config.IsGatewayOnly,
-		JoinAddresses: config.JoinAddresses, RepairBytesPerSecond: config.RepairBytesPerSecond, Logger: config.Logger,
+		JoinAddresses: config.JoinAddresses, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
@@ -236,10 +234,10 @@ func (n *Node) startServices() error {
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
 	services := control.Services{
-		Endpoint: n.Endpoint, Host: n.Host, GetShardBytes: n.fetchShardBytes, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
+		Endpoint: n.Endpoint, Host: n.Host, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
 	}
 	if n.Bodies != nil {
-		services.HasUsableDisk, services.HasSpace = n.Bodies.IsUsable, n.Space.HasSpace
+		services.HasUsableDisk, services.HasSpace, services.GetUsage = n.Bodies.IsUsable, n.Space.HasSpace, n.getUsage
 	}
 	n.Control.Start(services)
 	n.deferClose(n.Control.Close)
@@ -251,19 +249,4 @@ func (n *Node) startServices() error {
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()
 	return nil
-}
-
-// fetchShardBytes returns the size of a shard as its first reachable replica reports it.
-func (n *Node) fetchShardBytes(ctx context.Context, shard cluster.GroupID) (int64, error) {
-	clusterMap := n.Control.GetMap()
-	for _, host := range clusterMap.GetPlacement(shard).ListHosts() {
-		if clusterMap.IsGone(host) || n.Endpoint.IsSuspected(host) {
-			continue
-		}
-		response, err := replica.GetRoute.Call(ctx, n.Endpoint, host, &replica.RouteRequest{Shard: shard})
-		if err == nil && response.Refusal == replica.RefusalNone {
-			return response.ByteCount, nil
-		}
-	}
-	return 0, fmt.Errorf("no replica of shard %s answered", shard)
 }

@@ -5,6 +5,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 )
@@ -41,13 +44,48 @@ func CheckDrain(m *cluster.Map, node cluster.NodeID) error {
 	return nil
 }
 
-// PreviewDrain returns where each replica of node would go if all were moved now.
-func PreviewDrain(m *cluster.Map, node cluster.NodeID) []Transfer {
+func newDrainPlanner(m *cluster.Map, node cluster.NodeID, usages map[cluster.NodeID]*Usage) *planner {
 	draining, preview := *m.Nodes[node], *m
 	draining.State, draining.IsDrainRequested = cluster.NodeDraining, true
 	preview.Nodes = maps.Clone(m.Nodes)
 	preview.Nodes[node] = &draining
-	p := newPlanner(&preview, Options{}, math.MaxInt)
+	return newPlanner(&preview, Options{Usages: usages}, math.MaxInt)
+}
+
+// CheckDrainSpace returns an error that names the missing space unless every shard of node fits on a node that
+// the zone rule allows.
+func CheckDrainSpace(m *cluster.Map, node cluster.NodeID, usages map[cluster.NodeID]*Usage) error {
+	const maxNameCount = 5
+	p := newDrainPlanner(m, node, usages)
+	var overfull []*nodeLoad
+	for _, group := range p.nodes[node].groups {
+		peers := subtract(m.Shards[group].Nodes, []cluster.NodeID{node})
+		if target := p.chooseTarget(group, peers, p.eligible, cluster.MoveDrain); target != nil && p.shardBytes[group] > 0 {
+			p.addMove(group, append(peers, target.ID), cluster.MoveDrain)
+			if target.getSpaceLevel(0) == spaceExceeded && !slices.Contains(overfull, target) {
+				overfull = append(overfull, target)
+			}
+		}
+	}
+	if len(overfull) == 0 {
+		return nil
+	}
+	var totalBytes uint64
+	var descriptions []string
+	for _, target := range overfull {
+		missingBytes := uint64(target.assignedBytes - target.usage.getUsableBytes())
+		totalBytes += missingBytes
+		descriptions = append(descriptions, fmt.Sprintf("%s on %q in zone %q", humanize.IBytes(missingBytes), target.Name, target.Zone))
+	}
+	if len(descriptions) > maxNameCount {
+		descriptions = append(descriptions[:maxNameCount], "and the rest on other nodes")
+	}
+	return fmt.Errorf("%s of space is missing: %s; add disks or nodes there, or delete objects", humanize.IBytes(totalBytes), strings.Join(descriptions, ", "))
+}
+
+// PreviewDrain returns where each replica of node would go if all were moved now.
+func PreviewDrain(m *cluster.Map, node cluster.NodeID, usages map[cluster.NodeID]*Usage) []Transfer {
+	p := newDrainPlanner(m, node, usages)
 	var transfers []Transfer
 	for group, placement := range m.IteratePlacements {
 		slot := slices.Index(placement.Nodes, node)

@@ -7,7 +7,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-func (p *planner) hasMoveCapacity(node *nodeLoad) bool { return node.moveCount < p.moveLimit }
+func (p *planner) hasMoveSlot(node *nodeLoad) bool { return node.moveCount < p.moveLimit }
 
 func (p *planner) areAllUp(voters []cluster.NodeID) bool {
 	return !slices.ContainsFunc(voters, func(id cluster.NodeID) bool { return !p.nodes[id].isUp() })
@@ -31,11 +31,11 @@ func (p *planner) adjustGroup(group cluster.GroupID, placement *cluster.Placemen
 		p.addVoter(group, voters, cluster.MoveRedundancy)
 		return
 	}
-	// Of the voters whose zone has most voters, this is the one with most replicas.
+	// Of the voters whose zone has most voters, this is the one with the highest load.
 	surplus := p.nodes[slices.MaxFunc(voters, func(a, b cluster.NodeID) int {
 		return cmp.Or(
 			cmp.Compare(p.countZonePeers(p.nodes[a], voters), p.countZonePeers(p.nodes[b], voters)),
-			cmp.Compare(p.nodes[a].replicaCount, p.nodes[b].replicaCount))
+			cmp.Compare(p.nodes[a].getLoad(), p.nodes[b].getLoad()))
 	})]
 	if len(voters) > max(p.getVoterCount(group), ShardVoterCount) {
 		p.addMove(group, subtract(voters, []cluster.NodeID{surplus.ID}), cluster.MoveRedundancy)
@@ -45,7 +45,7 @@ func (p *planner) adjustGroup(group cluster.GroupID, placement *cluster.Placemen
 }
 
 func (p *planner) addVoter(group cluster.GroupID, voters []cluster.NodeID, reason cluster.MoveReason) {
-	if target := p.chooseTarget(group, voters, p.eligible); target != nil && (reason == cluster.MoveRebuild || p.hasMoveCapacity(target)) {
+	if target := p.chooseTarget(group, voters, p.eligible, reason); target != nil && (reason == cluster.MoveRebuild || p.hasMoveSlot(target)) {
 		p.addMove(group, append(slices.Clip(voters), target.ID), reason)
 	}
 }
@@ -54,15 +54,16 @@ func (p *planner) addVoter(group cluster.GroupID, voters []cluster.NodeID, reaso
 // best target that is busy, because a worse one would cost a second move later.
 func (p *planner) moveVoter(group cluster.GroupID, source *nodeLoad, reason cluster.MoveReason, candidates []*nodeLoad) bool {
 	placement := p.m.GetPlacement(group)
-	if !placement.IsSettled() || p.movedGroups[group] || !p.hasMoveCapacity(source) {
+	if !placement.IsSettled() || p.movedGroups[group] || !p.hasMoveSlot(source) {
 		return false
 	}
 	peers := subtract(placement.Nodes, []cluster.NodeID{source.ID})
 	if !p.areAllUp(peers) {
 		return false
 	}
-	target := p.chooseTarget(group, peers, candidates)
-	if target == nil || target == source || !p.hasMoveCapacity(target) {
+	target := p.chooseTarget(group, peers, candidates, reason)
+	if target == nil || target == source || !p.hasMoveSlot(target) ||
+		group != cluster.ControlGroup && !hasSpaceForMove(target, source, p.shardBytes[group], reason) {
 		return false
 	}
 	zoneGain := p.countZonePeers(source, peers) - p.countZonePeers(target, peers)
@@ -73,18 +74,15 @@ func (p *planner) moveVoter(group cluster.GroupID, source *nodeLoad, reason clus
 	return true
 }
 
-// balanceReplicas moves replicas from the fullest nodes to nodes that have at least two fewer.
+// balanceReplicas moves replicas from the nodes with most replicas per byte of capacity to nodes with fewer.
 func (p *planner) balanceReplicas() {
 	sources := slices.Clone(p.eligible)
 	for len(sources) > 0 {
-		source := slices.MaxFunc(sources, func(a, b *nodeLoad) int { return cmp.Compare(a.replicaCount, b.replicaCount) })
+		source := slices.MaxFunc(sources, func(a, b *nodeLoad) int { return cmp.Compare(a.getLoad(), b.getLoad()) })
 		candidates := filter(p.eligible, func(node *nodeLoad) bool {
-			return node.replicaCount < source.replicaCount-1 && p.hasMoveCapacity(node)
+			return p.hasMoveSlot(node) && isLessLoaded(node, source)
 		})
-		if len(candidates) == 0 {
-			return
-		}
-		isMoved := slices.ContainsFunc(source.groups, func(group cluster.GroupID) bool {
+		isMoved := len(candidates) > 0 && slices.ContainsFunc(source.groups, func(group cluster.GroupID) bool {
 			return p.moveVoter(group, source, cluster.MoveRebalance, candidates)
 		})
 		if !isMoved {

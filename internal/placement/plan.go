@@ -1,11 +1,12 @@
 // Package placement decides which nodes host which groups. Its functions are pure and deterministic.
 //
-// Shards own equal ranges of a hash, so balancing replica counts also balances bytes.
+// Shards own equal ranges of a hash, so a number of replicas in proportion to its capacity usually fills each node equally.
 package placement
 
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 )
@@ -32,13 +33,17 @@ type Move struct {
 
 // Options are the inputs of Plan that the map does not hold.
 type Options struct {
-	// Successors maps a wiped node to the incarnation that rebuilds all of its replicas.
+	// Successors maps a wiped node to an incarnation that has its bodies, and so rebuilds all of its replicas.
 	// The replicas of other lost nodes are spread over the cluster.
 	Successors map[cluster.NodeID]cluster.NodeID
 	// StalledNodes have been down for so long that moves to them get another target.
 	StalledNodes map[cluster.NodeID]bool
 	// IsRebalanceDeferred starts no move whose only purpose is balance.
 	IsRebalanceDeferred bool
+	// ReceiveRates has the bytes per second at which some nodes rebuild. Each is positive.
+	ReceiveRates map[cluster.NodeID]float64
+	// Usages has the reports of some nodes. The others are assumed to have space.
+	Usages map[cluster.NodeID]*Usage
 }
 
 // Plan returns the moves to start now, at most one per group, that of the control group first.
@@ -49,23 +54,38 @@ func Plan(m *cluster.Map, options Options) []Move {
 	return p.moves
 }
 
-func (p *planner) plan() {
+// PlanRepairs returns what Plan does if a voter has failed or a move is obsolete, and otherwise nothing.
+func PlanRepairs(m *cluster.Map, options Options) []Move {
+	p := newPlanner(m, options, MaxMovesPerNode)
+	p.repairGroups()
+	return p.moves
+}
+
+func (p *planner) repairGroups() {
 	for group, placement := range p.m.IteratePlacements {
 		p.repairGroup(group, placement)
 	}
-	if len(p.moves) > 0 {
+}
+
+func (p *planner) plan() {
+	if p.repairGroups(); len(p.moves) > 0 {
 		return
 	}
+	// No shard of an overfull node can settle, so the moves that relieve it do not wait for a rebuild.
+	hasOverfullNode := slices.ContainsFunc(p.eligible, func(node *nodeLoad) bool { return node.getSpaceLevel(0) == spaceExceeded })
 	if p.isRebuildRunning() {
 		p.growShortGroups()
-		return
+		if p.retargetRebuilds(); len(p.moves) > 0 || !hasOverfullNode {
+			return
+		}
 	}
 	for group, placement := range p.m.IteratePlacements {
 		p.adjustGroup(group, placement)
 	}
-	if p.options.IsRebalanceDeferred || p.m.Settings.IsRebalancePaused {
+	if p.options.IsRebalanceDeferred && !hasOverfullNode || p.m.Settings.IsRebalancePaused || p.isCapacityMissing {
 		return
 	}
+	p.relieveFullNodes()
 	p.balanceReplicas()
 	if len(p.moves) == 0 && p.unsettledCount == 0 {
 		p.balanceLeaders()
@@ -83,7 +103,7 @@ func BuildInitial(nodes map[cluster.NodeID]*cluster.Node, shardCount int) (*clus
 	for group, placement := range m.IteratePlacements {
 		var voters []cluster.NodeID
 		for range p.getVoterCount(group) {
-			voters = append(voters, p.chooseTarget(group, voters, p.eligible).ID)
+			voters = append(voters, p.chooseTarget(group, voters, p.eligible, cluster.MoveNone).ID)
 		}
 		p.addMove(group, voters, cluster.MoveNone)
 		placement.Nodes = voters

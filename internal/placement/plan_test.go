@@ -24,7 +24,7 @@ func newTestMap(nodeCount, zoneCount, shardCount int) *cluster.Map {
 
 func addNode(m *cluster.Map, zone string) cluster.NodeID {
 	id := cluster.NodeID(len(m.Nodes) + 1)
-	m.Nodes[id] = &cluster.Node{ID: id, Zone: zone}
+	m.Nodes[id] = &cluster.Node{ID: id, Name: fmt.Sprint("node", int(id)), Zone: zone}
 	return id
 }
 
@@ -271,7 +271,7 @@ func TestDrainAndRemovalChecks(t *testing.T) {
 	m := newTestMap(4, 3, 12)
 	require.ErrorContains(t, CheckDrain(m, 2), "2 zones would remain")
 	require.NoError(t, CheckDrain(m, 1))
-	for _, transfer := range PreviewDrain(m, 1) {
+	for _, transfer := range PreviewDrain(m, 1, nil) {
 		require.Equal(t, cluster.NodeID(4), transfer.Target)
 	}
 	require.ErrorContains(t, CheckRemoval(m, 1), "drain it first")

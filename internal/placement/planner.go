@@ -14,8 +14,18 @@ type nodeLoad struct {
 	// groups are the shards that named the node when planning began.
 	groups                    []cluster.GroupID
 	replicaCount, leaderCount int
-	// moveCount counts unsettled moves from or to the node, and rebuildCount the rebuilds to it.
+	// moveCount counts unsettled moves from or to the node, and rebuildCount the shards that it rebuilds.
 	moveCount, rebuildCount int
+	// weight is the capacity. Similar nodes have one roundedWeight, so that other costs decide between them.
+	weight, roundedWeight float64
+	receiveRate           float64
+	// usage may be nil. assignedBytes is the size of the node's shards, and backlogBytes what its rebuilds lack.
+	usage                       *Usage
+	assignedBytes, backlogBytes int64
+	// leavingBytes are stored bodies of no assigned shard. They occupy space until their moves have ended.
+	leavingBytes int64
+	// isSuccessor means that the node has the name of a gone node whose shards have no new target yet.
+	isSuccessor bool
 }
 
 func (n *nodeLoad) isLost() bool { return n.State == cluster.NodeLost || n.State == cluster.NodeGone }
@@ -41,6 +51,9 @@ type planner struct {
 	// stayingCount counts the nodes that are neither gone nor being drained.
 	stayingCount   int
 	unsettledCount int
+	// isCapacityMissing means that only some of the eligible nodes have a recorded capacity.
+	isCapacityMissing bool
+	shardBytes        map[cluster.GroupID]int64
 	// sharedCounts is the matrix of how many shards two nodes share. It is built on first use.
 	sharedCounts []uint16
 	moves        []Move
@@ -52,14 +65,18 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		m: m, options: options, moveLimit: moveLimit,
 		nodes:       make(map[cluster.NodeID]*nodeLoad, len(m.Nodes)),
 		movedGroups: map[cluster.GroupID]bool{},
+		shardBytes:  collectShardBytes(options.Usages),
 	}
 	zoneIndexes := map[string]int{}
 	for id, node := range m.Nodes {
 		if node.IsGatewayOnly {
 			continue
 		}
-		load := &nodeLoad{Node: node, index: len(p.nodes), zoneIndex: -1}
+		load := &nodeLoad{Node: node, index: len(p.nodes), zoneIndex: -1, usage: options.Usages[id]}
 		p.nodes[id] = load
+		if load.usage != nil {
+			load.leavingBytes = load.usage.StoredBytes
+		}
 		if node.State == cluster.NodeGone {
 			continue
 		}
@@ -81,13 +98,28 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 	for group, placement := range m.IteratePlacements {
 		p.addPlacement(group, placement)
 	}
+	p.assignWeights()
+	p.assignRates()
+	p.markSuccessors()
 	return p
+}
+
+func (p *planner) markSuccessors() {
+	wipedNames := map[string]bool{}
+	for _, node := range p.nodes {
+		if node.State == cluster.NodeGone && (node.replicaCount > 0 || slices.Contains(p.m.Control.Nodes, node.ID)) {
+			wipedNames[node.Name] = true
+		}
+	}
+	for _, node := range p.eligible {
+		node.isSuccessor = wipedNames[node.Name]
+	}
 }
 
 func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placement) {
 	if !placement.IsSettled() {
 		p.unsettledCount++
-		p.countMove(placement.SourceNodes, placement.Nodes, placement.Reason)
+		p.countMove(group, placement.SourceNodes, placement.Nodes, placement.Reason)
 	}
 	if group == cluster.ControlGroup {
 		return
@@ -96,19 +128,23 @@ func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placeme
 		node := p.nodes[id]
 		node.groups = append(node.groups, group)
 		node.replicaCount++
+		node.assignedBytes += p.shardBytes[group]
+		if node.usage != nil {
+			node.leavingBytes -= p.shardBytes[group] - p.getMissingBytes(node, group)
+		}
 		if slot == 0 {
 			node.leaderCount++
 		}
 	}
 }
 
-func (p *planner) countMove(from, to []cluster.NodeID, reason cluster.MoveReason) {
+func (p *planner) countMove(group cluster.GroupID, from, to []cluster.NodeID, reason cluster.MoveReason) {
 	for _, id := range subtract(from, to) {
 		p.nodes[id].moveCount++
 	}
 	for _, id := range subtract(to, from) {
 		p.nodes[id].moveCount++
-		if reason == cluster.MoveRebuild {
+		if reason == cluster.MoveRebuild && group != cluster.ControlGroup {
 			p.nodes[id].rebuildCount++
 		}
 	}
@@ -116,14 +152,19 @@ func (p *planner) countMove(from, to []cluster.NodeID, reason cluster.MoveReason
 
 func (p *planner) addMove(group cluster.GroupID, voters []cluster.NodeID, reason cluster.MoveReason) {
 	placement := p.m.GetPlacement(group)
-	p.countMove(placement.Nodes, voters, reason)
+	p.countMove(group, placement.Nodes, voters, reason)
 	if group != cluster.ControlGroup {
 		p.buildSharedCounts()
 		for _, id := range placement.Nodes {
 			p.nodes[id].replicaCount--
+			p.nodes[id].assignedBytes -= p.shardBytes[group]
 		}
 		for _, id := range voters {
 			p.nodes[id].replicaCount++
+			p.nodes[id].assignedBytes += p.shardBytes[group]
+		}
+		for _, id := range subtract(placement.Nodes, voters) {
+			p.nodes[id].leavingBytes += p.shardBytes[group]
 		}
 		p.addSharedCounts(placement.Nodes, -1)
 		p.addSharedCounts(voters, 1)
@@ -180,16 +221,17 @@ func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster
 }
 
 // chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
-// in the same zone, fewer incoming rebuilds, fewer replicas, and fewer shards shared with the peers.
-func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad) *nodeLoad {
+// in the same zone, more space, an earlier end of its rebuilds, the wiped node itself, a lower load, and fewer shards
+// shared with the peers.
+func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad, reason cluster.MoveReason) *nodeLoad {
 	p.buildSharedCounts()
 	peerLoads := make([]*nodeLoad, len(peers))
 	for index, id := range peers {
 		peerLoads[index] = p.nodes[id]
 	}
-	isStrict := p.isZoneRuleStrict(group)
+	isStrict, size := p.isZoneRuleStrict(group), p.shardBytes[group]
 	var best *nodeLoad
-	var bestCost [5]int
+	var bestCost [7]float64
 	for _, candidate := range candidates {
 		zonePeerCount, sharedCount := 0, 0
 		for _, peer := range peerLoads {
@@ -201,7 +243,17 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) {
 			continue
 		}
-		cost := [...]int{zonePeerCount, candidate.rebuildCount, candidate.replicaCount, sharedCount, hashPair(group, candidate.ID)}
+		var rebuildDuration, refillCount float64
+		if reason == cluster.MoveRebuild && group != cluster.ControlGroup {
+			rebuildDuration = float64(candidate.rebuildCount+1) / candidate.receiveRate
+		}
+		if !candidate.isSuccessor {
+			refillCount = 1
+		}
+		cost := [...]float64{
+			float64(zonePeerCount), float64(candidate.getSpaceLevel(size)), rebuildDuration, refillCount,
+			float64(candidate.replicaCount+1) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
+		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = candidate, cost
 		}

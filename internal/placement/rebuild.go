@@ -57,11 +57,11 @@ func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placemen
 		}
 	}
 	for range voterCount - len(voters) {
-		addVoter(p.chooseTarget(group, voters, p.eligible))
+		addVoter(p.chooseTarget(group, voters, p.eligible, cluster.MoveRebuild))
 	}
 	if p.stayingCount < ShardVoterCount {
 		// Too few nodes remain for a drain to finish, so a draining node is better than a missing voter.
-		addVoter(p.chooseTarget(group, voters, p.draining))
+		addVoter(p.chooseTarget(group, voters, p.draining, cluster.MoveRebuild))
 	}
 	// Without a target, a failed voter keeps its slot: a smaller group would tolerate no more failures.
 	// One that may return has precedence.

@@ -72,7 +72,7 @@ type RouteRequest struct {
 type RouteResponse struct {
 	Refusal Refusal `cbor:"1,keyasint,omitempty"`
 	Route   *Route  `cbor:"2,keyasint,omitempty"`
-	// ByteCount is the total size of the shard's chunks.
+	// ByteCount is the total size of the shard's chunks. Only a release of cluster.Version1 reads it.
 	ByteCount int64 `cbor:"3,keyasint,omitempty"`
 }
 

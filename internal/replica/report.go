@@ -9,6 +9,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/placement"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/transport"
@@ -57,6 +58,19 @@ func (s *Service) GetReplicaReports(ctx context.Context) []Report {
 	return async.Map(s.config.Host.ListGroups(), func(group *multiraft.Group) Report {
 		return s.buildReport(ctx, group)
 	})
+}
+
+// GetReplicaUsages returns the size and the backlog of each replica that knows which bodies it lacks. It asks no peer.
+func (s *Service) GetReplicaUsages() map[cluster.GroupID]placement.ReplicaUsage {
+	usages := map[cluster.GroupID]placement.ReplicaUsage{}
+	for _, group := range s.config.Host.ListGroups() {
+		if byteCount := getShardState(group).ChunkBytes; byteCount > 0 {
+			if backlog := s.config.Repair.GetBacklog(group); !backlog.IsScanRequired {
+				usages[group.ID()] = placement.ReplicaUsage{ByteCount: byteCount, MissingBytes: backlog.ByteCount}
+			}
+		}
+	}
+	return usages
 }
 
 func (s *Service) handleGetReport(ctx context.Context, _ cluster.NodeID, request *RouteRequest) (*Report, error) {

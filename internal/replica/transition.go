@@ -33,6 +33,13 @@ func (t transition) isLost(replica cluster.ReplicaID) bool {
 	return node != nil && (node.State == cluster.NodeLost || node.State == cluster.NodeGone)
 }
 
+// isAbandonedTarget reports whether an outgoing voter joined in the running rebuild and has not finished it.
+// It would go on fetching until it retires, at the expense of its node's other rebuilds.
+func (t transition) isAbandonedTarget(voter cluster.ReplicaID) bool {
+	return t.placement.Reason == cluster.MoveRebuild && slices.Contains(t.placement.PreviousNodes, voter.Node()) &&
+		!slices.Contains(t.placement.SourceNodes, voter.Node()) && !t.areComplete(voter)
+}
+
 // hasTargetVoters reports whether the voters are exactly the placement's nodes.
 func (t transition) hasTargetVoters() bool {
 	return !t.current.IsJoint() && len(t.current.Voters) == len(t.placement.Nodes) && len(t.listOutgoingVoters()) == 0
@@ -85,7 +92,7 @@ func (t transition) swapVoters(next *cluster.Membership) bool {
 	outgoing = slices.Concat(subtract(t.current.Voters, present), subtract(removeMatching(outgoing, t.isGone), healthy), healthy)
 	var promoted []cluster.ReplicaID
 	for _, learner := range t.current.Learners {
-		replacesHealthyVoter := len(promoted) < len(outgoing) && !t.isLost(outgoing[len(promoted)])
+		replacesHealthyVoter := len(promoted) < len(outgoing) && !t.isLost(outgoing[len(promoted)]) && !t.isAbandonedTarget(outgoing[len(promoted)])
 		if slices.Contains(t.caughtUp, learner) && (!replacesHealthyVoter || t.areComplete(learner)) {
 			promoted = append(promoted, learner)
 		}

@@ -114,3 +114,16 @@ func TestGoneVoterLeavesBeforeOneThatMayReturn(t *testing.T) {
 		require.Equal(t, []cluster.NodeID{1, 2, 4}, listNodes(step.current.Voters), "targets %v", targets)
 	}
 }
+
+func TestAbandonedRebuildTargetRetiresUnlessItIsComplete(t *testing.T) {
+	for _, isComplete := range []bool{false, true} {
+		step := newTransition([]cluster.NodeID{1, 2, 4}, []cluster.NodeID{1, 2, 3}, nil)
+		step.placement = step.placement.Retarget([]cluster.NodeID{1, 2, 4}, cluster.MoveRebuild).Retarget([]cluster.NodeID{1, 2, 5}, cluster.MoveRebuild)
+		step.areComplete = func(replicas ...cluster.ReplicaID) bool {
+			return isComplete && !slices.Contains(listNodes(replicas), 5)
+		}
+		step.runSteps()
+		require.Equal(t, isComplete, slices.Contains(listNodes(step.current.Voters), 4))
+		require.Equal(t, !isComplete, slices.Contains(listNodes(step.current.Retiring), 4))
+	}
+}

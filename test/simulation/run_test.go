@@ -93,7 +93,7 @@ func (r *run) execute() (operations history.History) {
 	defer r.cancel()
 	s := r.schedule
 	_, err := runCommand(r.ctx, r, adminapi.UpdateSettings, adminapi.Settings{
-		ReplaceAfterMillis: new(s.replaceAfter.Milliseconds()), SpreadAfterMillis: new(s.spreadAfter.Milliseconds()),
+		ReplaceAfterMillis: new(s.replaceAfter.Milliseconds()),
 	})
 	require.NoError(r.t, err)
 	r.registerClient = r.cluster.NewS3Client(registerBucket)

@@ -26,7 +26,6 @@ type schedule struct {
 	isLong       bool
 	duration     time.Duration
 	replaceAfter time.Duration
-	spreadAfter  time.Duration
 	// diskLatency is the longest time that a sync takes without a fault.
 	diskLatency time.Duration
 	steps       []step
@@ -59,7 +58,6 @@ func generateSchedule(seed uint64) *schedule {
 		isLong:       random.IntN(longScheduleRatio) == 0,
 		duration:     drawDuration(random, 15*time.Second, 60*time.Second),
 		replaceAfter: choose(random, time.Second, 3*time.Second, 10*time.Second, 5*time.Minute),
-		spreadAfter:  choose(random, 0, 20*time.Second),
 		diskLatency:  drawDuration(random, 100*time.Microsecond, 10*time.Millisecond),
 	}
 	maxFaultDuration := 20 * time.Second
@@ -94,9 +92,9 @@ func generateSchedule(seed uint64) *schedule {
 
 func (s *schedule) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "seed %d: %d nodes, %d shards, %d body disks, %d retained entries, replace after %s, spread after %s, disk latency %s, faults for %s",
+	fmt.Fprintf(&text, "seed %d: %d nodes, %d shards, %d body disks, %d retained entries, replace after %s, disk latency %s, faults for %s",
 		s.cluster.Seed, s.cluster.NodeCount, s.cluster.ShardCount, s.cluster.BodyDirectoryCount, s.cluster.RetainedEntryCount,
-		s.replaceAfter, s.spreadAfter, s.diskLatency, s.duration)
+		s.replaceAfter, s.diskLatency, s.duration)
 	for _, step := range s.steps {
 		fmt.Fprintf(&text, "\n  at %8.3f s for %8.3f s: %s", step.start.Seconds(), step.duration.Seconds(), step.kind.name)
 		if step.isDeferred {

@@ -45,7 +45,6 @@ type Settings struct {
 	RepairBytesPerSecond *int64 `json:"repair_bytes_per_second,omitempty"`
 	ScrubBytesPerSecond  *int64 `json:"scrub_bytes_per_second,omitempty"`
 	ReplaceAfterMillis   *int64 `json:"replace_after_millis,omitempty"`
-	SpreadAfterMillis    *int64 `json:"spread_after_millis,omitempty"`
 	IsRebalancePaused    *bool  `json:"pause_rebalance,omitempty"`
 	IsUpgradeHeld        *bool  `json:"hold_upgrade,omitempty"`
 }

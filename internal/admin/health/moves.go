@@ -32,13 +32,24 @@ func (o *Observation) summarizeMoves(groups []*Group, isHealed bool) (summary ad
 	}
 	// The control leader starts further moves after those in progress, and not soon after a rebuild.
 	if isHealed && summary.IsIdle() {
-		for _, move := range placement.Plan(o.Map, placement.Options{}) {
+		for _, move := range placement.Plan(o.Map, o.getPlanOptions()) {
 			if move.Reason != cluster.MoveNone {
 				summary.WaitingCount++
 			}
 		}
 	}
 	return summary
+}
+
+// getPlanOptions gives placement.Plan the reports that the control leader gives it.
+func (o *Observation) getPlanOptions() placement.Options {
+	options := placement.Options{Usages: map[cluster.NodeID]*placement.Usage{}}
+	for id, report := range o.Reports {
+		if report.Usage != nil && o.Map.ClusterVersion >= cluster.Version2 {
+			options.Usages[id] = report.Usage
+		}
+	}
+	return options
 }
 
 func (g *Group) addMoveProgress(summary *adminapi.MoveSummary) {

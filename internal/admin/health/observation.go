@@ -8,6 +8,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/placement"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/transport"
@@ -26,6 +27,8 @@ type NodeReport struct {
 	Disks      []adminapi.DiskStatus `cbor:"5,keyasint,omitempty"`
 
 	MetadataVolume *adminapi.MetadataVolume `cbor:"20,keyasint,omitempty"`
+	// Usage is nil on a gateway-only node and on a release of cluster.Version1.
+	Usage *placement.Usage `cbor:"35,keyasint,omitempty"`
 	// LatestSalvage changes whenever the node has replaced damaged metadata.
 	LatestSalvage string `cbor:"15,keyasint,omitempty"`
 	// QuarantineFileCount is the number of quarantined replicas whose rows the node keeps.

@@ -94,7 +94,7 @@ func (o *Observation) findReplaceableGroups() map[cluster.GroupID]bool {
 			future.Nodes[id] = &lost
 		}
 	}
-	for _, move := range placement.Plan(&future, placement.Options{}) {
+	for _, move := range placement.PlanRepairs(&future, placement.Options{}) {
 		groups[move.Group] = move.Reason != cluster.MoveNone
 	}
 	return groups

@@ -19,7 +19,7 @@ func (f *FileSystem) CrashClone(seed uint64, unsyncedPercent int) *FileSystem {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	clone := New()
-	clone.directories, clone.capacityBytes = maps.Clone(f.directories), f.capacityBytes
+	clone.directories, clone.capacityBytes, clone.hasVolumePerDirectory = maps.Clone(f.directories), f.capacityBytes, f.hasVolumePerDirectory
 	paths := maps.Clone(f.files)
 	maps.Copy(paths, f.durableFiles)
 	for _, path := range slices.Sorted(maps.Keys(paths)) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"path/filepath"
 	"unsafe"
 
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -110,7 +111,7 @@ func (f *file) allocate(offset, length int64) error {
 			holes = append(holes, index)
 		}
 	}
-	if len(holes) > 0 && int64(len(holes))*blockSize > f.fileSystem.getFreeBytes() {
+	if len(holes) > 0 && int64(len(holes))*blockSize > f.fileSystem.getFreeBytes(filepath.Dir(f.path)) {
 		return disk.ErrNoSpace
 	}
 	for _, index := range holes {

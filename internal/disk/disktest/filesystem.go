@@ -64,11 +64,12 @@ type FileSystem struct {
 	mutex       sync.Mutex
 	directories map[string]bool
 	// files is the visible namespace, and durableFiles the one that SyncDirectory has saved.
-	files, durableFiles map[string]*inode
-	capacityBytes       int64
-	injector            Injector
-	latency             time.Duration
-	openFileCount       int
+	files, durableFiles   map[string]*inode
+	capacityBytes         int64
+	hasVolumePerDirectory bool
+	injector              Injector
+	latency               time.Duration
+	openFileCount         int
 }
 
 // New returns an empty volume of 8 GiB.
@@ -87,6 +88,11 @@ func (f *FileSystem) SetLatency(latency time.Duration) { f.withLock(func() { f.l
 
 // SetCapacity resizes the volume. Writes and allocations beyond it fail with disk.ErrNoSpace.
 func (f *FileSystem) SetCapacity(bytes int64) { f.withLock(func() { f.capacityBytes = bytes }) }
+
+// SetDirectoryCapacity makes each directory a separate volume of that size.
+func (f *FileSystem) SetDirectoryCapacity(bytes int64) {
+	f.withLock(func() { f.capacityBytes, f.hasVolumePerDirectory = bytes, true })
+}
 
 // GetOpenFileCount returns the number of files that are not yet closed.
 func (f *FileSystem) GetOpenFileCount() (count int) {
@@ -139,10 +145,12 @@ func (f *FileSystem) runOnFile(operation Operation, path string, action func(*in
 	})
 }
 
-func (f *FileSystem) getFreeBytes() int64 {
+func (f *FileSystem) getFreeBytes(directory string) int64 {
 	freeBytes := f.capacityBytes
-	for _, node := range f.files {
-		freeBytes -= node.getUsedBytes()
+	for path, node := range f.files {
+		if !f.hasVolumePerDirectory || filepath.Dir(path) == directory {
+			freeBytes -= node.getUsedBytes()
+		}
 	}
 	return max(freeBytes, 0)
 }
@@ -186,7 +194,7 @@ func (f *FileSystem) SyncDirectory(directory string) error {
 // GetUsage implements disk.FileSystem.
 func (f *FileSystem) GetUsage(directory string) (usage disk.Usage, err error) {
 	err = f.runOnDirectory(OpInspect, directory, func(string) error {
-		usage = disk.Usage{CapacityBytes: f.capacityBytes, FreeBytes: f.getFreeBytes()}
+		usage = disk.Usage{CapacityBytes: f.capacityBytes, FreeBytes: f.getFreeBytes(filepath.Clean(directory))}
 		return nil
 	})
 	return usage, err

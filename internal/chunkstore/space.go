@@ -1,0 +1,49 @@
+package chunkstore
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Space sums the disks that are neither failed nor draining, without the reserves that client writes leave.
+type Space struct {
+	CapacityBytes, LiveBytes, AvailableBytes int64
+}
+
+func (d *DiskStatus) isWritable() bool { return d.State != DiskFailed && d.State != DiskDraining }
+
+func (d *DiskStatus) getAvailableBytes() int64 { return max(d.FreeBytes-d.ReservedBytes, 0) }
+
+// GetSpace returns the space that the node has for bodies.
+func (s *Store) GetSpace() (space Space) {
+	for _, status := range s.ListDisks() {
+		if status.isWritable() {
+			space.CapacityBytes += max(status.CapacityBytes-status.ReservedBytes, 0)
+			// Repair may have written into the reserve.
+			space.LiveBytes += max(status.LiveBytes+min(status.FreeBytes-status.ReservedBytes, 0), 0)
+			space.AvailableBytes += status.getAvailableBytes()
+		}
+	}
+	return space
+}
+
+// checkDrainSpace returns ErrFull unless the bodies of drained fit on the other disks.
+func (s *Store) checkDrainSpace(drained *volume) error {
+	var requiredBytes, availableBytes int64
+	var descriptions []string
+	for _, status := range s.ListDisks() {
+		if status.State == DiskDraining || status.Directory == drained.device.directory {
+			requiredBytes += status.LiveBytes
+		} else if status.isWritable() {
+			availableBytes += status.getAvailableBytes()
+			descriptions = append(descriptions, humanize.IBytes(uint64(status.getAvailableBytes()))+" on "+status.Directory)
+		}
+	}
+	if requiredBytes <= availableBytes {
+		return nil
+	}
+	return fmt.Errorf("%s of space is missing: %s of bodies must move, and the free space above the reserve is %s; add a disk or drain the node: %w",
+		humanize.IBytes(uint64(requiredBytes-availableBytes)), humanize.IBytes(uint64(requiredBytes)), strings.Join(descriptions, ", "), ErrFull)
+}

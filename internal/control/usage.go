@@ -1,0 +1,130 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+const (
+	// usageCheckInterval is how often a node checks its own disks. That sends no message.
+	usageCheckInterval = 5 * time.Second
+	// usageTimeout bounds how long a silent node delays the reconciler.
+	usageTimeout = 500 * time.Millisecond
+	// usageIntervalPerNode spaces out the rounds that ask every node, so their cost does not grow with the cluster.
+	usageIntervalPerNode = 10 * time.Millisecond
+)
+
+var usageMethod = peer.Method[peer.Empty, placement.Usage]{Name: "control.usage", Class: transport.ClassMetadata}
+
+func (n *localNode) handleUsage(context.Context, cluster.NodeID, *peer.Empty) (*placement.Usage, error) {
+	return n.GetUsage(), nil
+}
+
+// GetUsage returns what this storage node reports to the control leader.
+func (n *localNode) GetUsage() *placement.Usage { return n.services.GetUsage(true) }
+
+func isStorageNodeUp(node *cluster.Node) bool { return !node.IsGatewayOnly && !node.IsDown }
+
+// fetchUsages returns the usage of each storage node that answers within timeout.
+func (n *localNode) fetchUsages(ctx context.Context, m *cluster.Map, timeout time.Duration) map[cluster.NodeID]*placement.Usage {
+	if m.ClusterVersion < cluster.Version2 {
+		return nil
+	}
+	nodes := slices.DeleteFunc(listNodes(m, isStorageNodeUp), n.services.Endpoint.IsSuspected)
+	usages := map[cluster.NodeID]*placement.Usage{}
+	for index, usage := range async.Map(nodes, func(node cluster.NodeID) *placement.Usage {
+		usage, _ := callNode(ctx, n, usageMethod, node, timeout, &peer.Empty{})
+		return usage
+	}) {
+		if usage != nil {
+			usages[nodes[index]] = usage
+		}
+	}
+	return usages
+}
+
+// requestUsageRounds asks the control leader to measure the nodes while this one is short of space or its capacity
+// differs from its record.
+func (c *Client) requestUsageRounds() {
+	for async.Sleep(c.ctx, usageCheckInterval) {
+		m, usage := c.GetMap(), c.services.GetUsage(false)
+		record := m.Nodes[c.self.ID]
+		if m.ClusterVersion < cluster.Version2 || record.IsDown || !usage.IsShortOfSpace() && !usage.IsCapacityOutdated(record) {
+			continue
+		}
+		if _, err := c.tryControlNodes(c.ctx, leaderRequest{NeedsUsageRound: true}); err != nil {
+			c.config.Logger.Debug("request a round of usage reports", "error", err)
+		}
+	}
+}
+
+func (u *update) setCapacities(capacities map[cluster.NodeID]int64) *refusal {
+	for id, capacity := range capacities {
+		if record := u.m.Nodes[id]; record != nil {
+			node := *record
+			node.CapacityBytes = capacity
+			u.putNode(node)
+		}
+	}
+	return nil
+}
+
+// needsUsages reports whether a shard is moving, a capacity is missing or a node has asked for a round.
+func (r *reconciler) needsUsages(m *cluster.Map) bool {
+	lacksCapacity := func(node *cluster.Node) bool { return isStorageNodeUp(node) && node.CapacityBytes == 0 }
+	return m.ClusterVersion >= cluster.Version2 && (r.isUsageRoundRequested.Load() || len(listNodes(m, lacksCapacity)) > 0 ||
+		slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() }))
+}
+
+// refreshUsages asks every node unless the last round is recent. It returns the capacities to record.
+func (r *reconciler) refreshUsages(ctx context.Context, m *cluster.Map) map[cluster.NodeID]int64 {
+	if time.Since(r.usageTime) < max(reconcileInterval, time.Duration(len(r.usages))*usageIntervalPerNode) {
+		return nil
+	}
+	r.isUsageRoundRequested.Store(false)
+	usages := r.fetchUsages(ctx, m, usageTimeout)
+	capacities := map[cluster.NodeID]int64{}
+	for id, usage := range usages {
+		if usage.IsCapacityOutdated(m.Nodes[id]) {
+			capacities[id] = usage.CapacityBytes
+		}
+		// The rate of a node that was idle for part of the time says nothing about its limit.
+		if usage.ReceiveBytesPerSecond > 0 && usage.HasRebuildBacklog(m, id) && r.usages[id].HasRebuildBacklog(m, id) {
+			r.receiveRates[id] = usage.ReceiveBytesPerSecond
+		}
+	}
+	r.usages, r.usageTime = usages, time.Now()
+	return capacities
+}
+
+// findSuccessors returns the wiped nodes whose new incarnation has adopted their bodies, and so needs no transfer.
+func (r *reconciler) findSuccessors(ctx context.Context, m *cluster.Map) map[cluster.NodeID]cluster.NodeID {
+	var wiped []cluster.NodeID
+	for _, shard := range m.Shards {
+		for _, id := range shard.Nodes {
+			if m.IsGone(id) && !slices.Contains(wiped, id) {
+				wiped = append(wiped, id)
+			}
+		}
+	}
+	successors := map[cluster.NodeID]cluster.NodeID{}
+	for index, successor := range async.Map(wiped, func(id cluster.NodeID) cluster.NodeID {
+		if node := m.FindNode(m.Nodes[id].Name); node != nil && isStorageNodeUp(node) {
+			// This node's transport may not know the successor's address yet.
+			if usage, err := callAddress(ctx, r.localNode, usageMethod, node.PeerAddress, usageTimeout, &peer.Empty{}); err == nil && usage.StoredBytes > 0 {
+				return node.ID
+			}
+		}
+		return 0
+	}) {
+		successors[wiped[index]] = successor
+	}
+	return successors
+}

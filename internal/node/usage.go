@@ -1,0 +1,17 @@
+package node
+
+import "github.com/kavrel/kavrel/internal/placement"
+
+// getUsage implements control.Services.GetUsage.
+func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
+	space := n.Bodies.GetSpace()
+	usage := &placement.Usage{CapacityBytes: max(space.CapacityBytes, 1), StoredBytes: space.LiveBytes, AvailableBytes: space.AvailableBytes}
+	if !includesReplicas {
+		return usage
+	}
+	usage.Replicas = n.Replicas.GetReplicaUsages()
+	if status := n.Repair.GetStatus(); status.BytesPerSecond > 0 {
+		usage.ReceiveBytesPerSecond = status.MeasuredBytesPerSecond
+	}
+	return usage
+}
