@@ -80,7 +80,7 @@ func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration 
 		return c.err
 	case c.spooled != nil:
 		c.length += len(piece)
-		return convertSpoolError(c.spooled.Append(ctx, piece))
+		return c.runInactive(func() error { return convertSpoolError(c.spooled.Append(ctx, piece)) })
 	}
 	c.length += copy(c.body.Bytes()[c.length:], piece)
 	c.sealPrefix(c.length &^ (chunk.BlockSize - 1))
@@ -157,19 +157,24 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 			c.forwarder = g.startForwarder(ctx, c.shard, c.maxSize)
 		}
 	default:
-		return c.moveToSpool(ctx)
+		return c.runInactive(func() error { return c.moveToSpool(ctx) })
 	}
 	c.rateTimer = time.AfterFunc(rateInterval, func() { c.checkRate(ctx) })
 	return nil
 }
 
-// waitForBodyMemory reports whether it has set c.body within spoolDelay. The request is not active meanwhile, because
-// its client may be slow.
+// runInactive runs wait while the request does not count as active. Thousands of slow clients wait together after a
+// burst or a short delay of the spool, which is no overload of the cluster.
+func (c *incomingChunk) runInactive(wait func() error) error {
+	_, err := c.shard.gateway.writes.WaitForClient(func() (int, error) { return 0, wait() })
+	return err
+}
+
+// waitForBodyMemory reports whether it has set c.body within spoolDelay.
 func (c *incomingChunk) waitForBodyMemory(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, spoolDelay)
 	defer cancel()
-	_, err := c.shard.gateway.writes.WaitForClient(func() (int, error) { return 0, c.allocateBody(ctx) })
-	return err == nil
+	return c.runInactive(func() error { return c.allocateBody(ctx) }) == nil
 }
 
 // checkRate ends the forwarding for a slow client, and frees its memory if that is under pressure.

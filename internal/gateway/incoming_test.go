@@ -114,6 +114,26 @@ func TestSlowUploadsAllSucceedAndDelayNoFastOne(t *testing.T) {
 	})
 }
 
+func TestDelayedSpoolRefusesNoRequest(t *testing.T) {
+	runCluster(t, 1, forwardedChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.applyMemoryPressure()
+		c.spoolVolume.SetInjector(func(disktest.Operation, string) error {
+			time.Sleep(time.Second)
+			return nil
+		})
+		finished := make(chan []error, 1)
+		go func() {
+			finished <- runConcurrently(admission.MaxActiveRequestCount+100, func(int) error {
+				return c.uploadStream("slow", newRateLimitedReader(make([]byte, 64<<10), 100_000), admission.MaxSmallBytes+1)
+			})
+		}()
+		for len(finished) == 0 {
+			require.NoError(t, c.putObject("fast", []byte("data")))
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestSpooledChunkOutlastsItsEpoch(t *testing.T) {
 	runCluster(t, 1, forwardedChunkSize, func(t *testing.T, c *fakeCluster) {
 		c.setClusterVersion(cluster.Version2)
