@@ -3,7 +3,6 @@
 package control
 
 import (
-	"context"
 	"log/slog"
 	"sync"
 
@@ -39,9 +38,6 @@ type Services struct {
 	HasSpace func() bool
 	// GetUsage describes the body disks and, with includesReplicas, the replicas. It is nil on a gateway-only node.
 	GetUsage func(includesReplicas bool) *placement.Usage
-	// ResumeBucketOperation finishes or undoes the deletion attempt or change of settings that bucket records.
-	// The control leader calls it for those left pending, until they are gone.
-	ResumeBucketOperation func(ctx context.Context, bucket *cluster.Bucket) error
 }
 
 // Agent starts and stops the parts of a node that maintain the cluster map. Each part uses only those before it.
@@ -108,7 +104,6 @@ func (a *Agent) Start(services Services) {
 		if services.Host != nil {
 			a.goroutines.Go(a.distributor.followMachine)
 			a.goroutines.Go(a.leader.runReconciler)
-			a.goroutines.Go(a.leader.resumeBucketOperations)
 			a.bootstrapGroups()
 		}
 	})

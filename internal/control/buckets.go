@@ -155,7 +155,3 @@ func (c *Client) FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucke
 func isDeletionActive(bucket *cluster.Bucket, attempt uint64) bool {
 	return attempt != 0 && bucket.DeletionAttempt == attempt && !bucket.IsDeletionCanceled
 }
-
-func hasPendingOperation(bucket *cluster.Bucket) bool {
-	return bucket.DeletionAttempt != 0 || bucket.NeedsDelivery()
-}

@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -31,7 +30,6 @@ type testCluster struct {
 	network    *transporttest.Network
 	nodes      []*testNode
 	lastNodeID cluster.NodeID
-	resumed    chan *cluster.Bucket
 }
 
 type testNode struct {
@@ -54,7 +52,7 @@ func (emptyMachine) NotifyCommitted()                                  {}
 func runWithNodes(t *testing.T, nodeCount, seedCount int, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: transporttest.NewNetwork(1), resumed: make(chan *cluster.Bucket, 1)}
+		c := &testCluster{t: t, network: transporttest.NewNetwork(1)}
 		c.network.SetConditions(transporttest.Conditions{Delay: time.Millisecond})
 		defer func() {
 			for _, node := range c.nodes {
@@ -121,10 +119,6 @@ func (c *testCluster) start(node *testNode) {
 		HasUsableDisk: func() bool { return !node.isDiskBroken.Load() },
 		GetUsage: func(bool) *placement.Usage {
 			return &placement.Usage{CapacityBytes: 1 << 30, StoredBytes: node.storedBytes.Load(), AvailableBytes: 1<<30 - node.storedBytes.Load()}
-		},
-		ResumeBucketOperation: func(_ context.Context, bucket *cluster.Bucket) error {
-			async.TrySend(c.resumed, bucket)
-			return nil
 		},
 	}
 	if !config.IsGatewayOnly {

@@ -132,6 +132,12 @@ func (n *localNode) persist(change *delta) error {
 	return nil
 }
 
+// IsLeader reports whether this node believes that it leads the control group.
+func (n *localNode) IsLeader() bool {
+	group := n.getControlGroup()
+	return group != nil && group.GetStatus().IsLeader
+}
+
 // getControlGroup returns this node's replica of the control group, or nil.
 func (n *localNode) getControlGroup() *multiraft.Group {
 	if n.services.Host == nil {

@@ -233,14 +233,13 @@ func (n *Node) startServices() error {
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
-	services := control.Services{
-		Endpoint: n.Endpoint, Host: n.Host, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
-	}
+	services := control.Services{Endpoint: n.Endpoint, Host: n.Host}
 	if n.Bodies != nil {
 		services.HasUsableDisk, services.HasSpace, services.GetUsage = n.Bodies.IsUsable, n.Space.HasSpace, n.getUsage
 	}
 	n.Control.Start(services)
 	n.deferClose(n.Control.Close)
+	n.Gateway.StartResumer(n.Control)
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys,
