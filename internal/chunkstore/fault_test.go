@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -239,5 +240,40 @@ func TestNewIncarnationAdoptsAFullDisk(t *testing.T) {
 		f.bodyFiles.SetCapacity(1 << 30)
 		waitForMaintenance()
 		f.requireStored(f.putBodies(1, 5000)...)
+	})
+}
+
+func TestStartDefersTheCheckOfSealedSegments(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		const segmentCount, statTime = 8 * segmentsPerCheck, 10 * time.Millisecond
+		bodies := f.putSealedSegments(segmentCount)
+		lost, kept := bodies[:20], bodies[20:]
+		var lostPaths []string
+		for _, body := range lost {
+			path, _ := f.locate(body)
+			lostPaths = append(lostPaths, path)
+		}
+		f.close()
+		for _, path := range lostPaths {
+			f.bodyFiles.DeleteAll(path)
+		}
+		f.bodyFiles.SetInjector(func(_ disktest.Operation, path string) error {
+			if strings.HasSuffix(path, segmentSuffix) {
+				time.Sleep(statTime)
+			}
+			return nil
+		})
+		startTime := time.Now()
+		require.NoError(f.t, f.open())
+		require.Less(f.t, time.Since(startTime), 2*segmentsPerCheck*statTime)
+		f.requireStored(append(f.putBodies(1, 10), kept[0])...)
+		for f.HasUnresolvedDamage() {
+			require.Less(f.t, time.Since(startTime), time.Minute)
+			time.Sleep(statTime)
+		}
+		f.requireAbsent(lost...)
+		f.bodyFiles.SetInjector(nil)
+		waitForMaintenance()
+		f.requireStored(kept...)
 	})
 }

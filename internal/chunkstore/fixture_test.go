@@ -115,6 +115,17 @@ func (f *fixture) putBodies(count, size int) (bodies []Body) {
 	return bodies
 }
 
+// putSealedSegments stores each body in a segment of its own.
+func (f *fixture) putSealedSegments(count int) (bodies []Body) {
+	for range count {
+		bodies = append(bodies, f.putBodies(1, 10)...)
+		synctest.Wait()
+		f.volumes[0].retireIdleWriters(func(*segment) bool { return true })
+	}
+	waitForMaintenance()
+	return bodies
+}
+
 func (f *fixture) deleteBodies(bodies ...Body) {
 	require.NoError(f.t, f.DeleteNow(f.t.Context(), testShard, listIDs(bodies)...))
 }

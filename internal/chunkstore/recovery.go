@@ -7,13 +7,18 @@ import (
 )
 
 // recoverSegments makes the index agree with the disk. Unless the disk lost data or the metadata is new,
-// it reads one file size per segment, and the records that the index lacks. No writer may own a segment.
+// it lists the directory and reads the records that the index lacks. It leaves all but a sample of the sealed
+// segments to checkDeferredSegments. No writer may own a segment.
 func (v *volume) recoverSegments(isWritable bool) error {
-	for _, segment := range v.catalog.listSegments(v.getDiskID()) {
-		if err := v.checkSegmentAge(segment); err != nil && !isFileDamage(err) {
+	var deferred []*segment
+	for index, segment := range v.catalog.listSegments(v.getDiskID()) {
+		if row := segment.getRow(); index >= segmentsPerCheck && row.IsSealed && row.End >= 0 {
+			deferred = append(deferred, segment)
+		} else if err := v.checkSegmentAge(segment); err != nil && !isFileDamage(err) {
 			return err
 		}
 	}
+	v.deferredSegments.Store(&deferred)
 	if err := v.resolveDamage(); err != nil {
 		return err
 	}
@@ -21,6 +26,24 @@ func (v *volume) recoverSegments(isWritable bool) error {
 		return err
 	}
 	return v.resolveDamage()
+}
+
+// checkDeferredSegments ends the check that recoverSegments began. After an error it can be repeated.
+func (v *volume) checkDeferredSegments() error {
+	for _, segment := range v.getDeferredSegments() {
+		if err := v.checkSize(segment); err != nil && !isFileDamage(err) {
+			return err
+		}
+	}
+	v.deferredSegments.Store(nil)
+	return nil
+}
+
+func (v *volume) getDeferredSegments() []*segment {
+	if segments := v.deferredSegments.Load(); segments != nil {
+		return *segments
+	}
+	return nil
 }
 
 // checkSegmentAge reports damage if segment is absent, short or older than its row.

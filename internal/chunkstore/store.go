@@ -110,7 +110,7 @@ func (s *Store) HasCountedBody(shard cluster.GroupID, id chunk.ID) (bool, error)
 	return isFound && s.IsDiskInService(entry.DiskID), err
 }
 
-// HasUnresolvedDamage reports whether bodies of a damaged file may still count as copies.
+// HasUnresolvedDamage reports whether bodies of a damaged or unchecked file may still count as copies.
 // Once it is false, OnBodiesLost has been called for every such body.
 func (s *Store) HasUnresolvedDamage() bool {
 	return slices.ContainsFunc(s.volumes, (*volume).hasUnresolvedDamage)

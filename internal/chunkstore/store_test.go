@@ -261,13 +261,7 @@ func TestQuarantinedChunksAreListedUntilDeleted(t *testing.T) {
 
 func TestOpenFilesAreBounded(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
-		var bodies []Body
-		for range maxCachedFileCount + 20 {
-			bodies = append(bodies, f.putBodies(1, 10)...)
-			synctest.Wait()
-			f.volumes[0].retireIdleWriters(func(*segment) bool { return true })
-		}
-		f.requireStored(bodies...)
+		f.requireStored(f.putSealedSegments(maxCachedFileCount + 20)...)
 		waitForMaintenance()
 		require.Equal(f.t, maxCachedFileCount, f.bodyFiles.GetOpenFileCount())
 	})

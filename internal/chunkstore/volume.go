@@ -25,6 +25,8 @@ type volume struct {
 	isIndexed atomic.Bool
 	// hasGarbage means that garbage rows were added since the current pass over them began.
 	hasGarbage atomic.Bool
+	// deferredSegments were not yet checked after the disk was attached.
+	deferredSegments atomic.Pointer[[]*segment]
 
 	mutex  sync.Mutex
 	queues [queueCount]writeQueue
@@ -131,7 +133,7 @@ func (v *volume) logFailure(cause error) {
 func (v *volume) hasUnresolvedDamage() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.pendingLossCount > 0 || (v.isInService.Load() && len(v.damagedSegments) > 0)
+	return v.pendingLossCount > 0 || (v.isInService.Load() && len(v.damagedSegments)+len(v.getDeferredSegments()) > 0)
 }
 
 // isIntact reports whether no damage to segment is known. The caller holds v.mutex.
