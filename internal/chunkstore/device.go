@@ -77,6 +77,8 @@ type operation struct {
 	kind  operationKind
 	// size is the number of bytes that are read or written.
 	size int64
+	// isOverwrite means that the blocks were written and synced before.
+	isOverwrite bool
 	// file, which may be nil, and buffers stay referenced until the call returns, even if its caller has left.
 	file    *deviceFile
 	buffers []*buffer.Buffer
@@ -84,7 +86,7 @@ type operation struct {
 
 // makeRequest returns nil for the kinds that the kernel usually serves from memory, which are not scheduled.
 func (o operation) makeRequest() *iosched.Request {
-	// A sync writes the inode and the extent tree, or the journal, and then flushes.
+	// A sync of new blocks writes the inode and the extent tree, or the journal, and then flushes.
 	const metadataIOCount, flushIOCount = 2, 1
 	request := &iosched.Request{Class: o.class, Size: o.size, IOCount: int((o.size + iosched.MaxPieceSize - 1) / iosched.MaxPieceSize)}
 	switch o.kind {
@@ -94,7 +96,9 @@ func (o operation) makeRequest() *iosched.Request {
 		request.Kind = iosched.Write
 	case operationSync:
 		request.Kind = iosched.DurableWrite
-		request.IOCount += metadataIOCount + flushIOCount
+		if request.IOCount += flushIOCount; !o.isOverwrite {
+			request.IOCount += metadataIOCount
+		}
 	case operationFree:
 		request.Kind, request.IOCount = iosched.Free, 1
 	default:

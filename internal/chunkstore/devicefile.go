@@ -123,12 +123,12 @@ func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buff
 
 // writeDurably writes vectors, which are parts of owners, syncs the file and returns the result of getSize.
 // After an error the caller must not modify either slice.
-func (f *deviceFile) writeDurably(offset int64, vectors [][]byte, owners ...*buffer.Buffer) (int64, error) {
+func (f *deviceFile) writeDurably(offset int64, vectors [][]byte, isOverwrite bool, owners ...*buffer.Buffer) (int64, error) {
 	for {
 		piece, rest := f.cutPiece(f.class, iosched.Write, vectors)
 		o, pieceOffset := f.describeOperation(operationWrite, sumLengths(piece), owners...), offset
 		if len(rest) == 0 {
-			o.kind = operationSync
+			o.kind, o.isOverwrite = operationSync, isOverwrite
 		}
 		fileSize, err := runOperation(context.Background(), f.device, o, func() (int64, error) {
 			if err := f.file.WriteAt(pieceOffset, piece...); err != nil || len(rest) > 0 {
@@ -148,7 +148,7 @@ func (f *deviceFile) writeDurably(offset int64, vectors [][]byte, owners ...*buf
 
 // writeBufferDurably writes data, including its padding, and syncs the file.
 func (f *deviceFile) writeBufferDurably(offset int64, data *buffer.Buffer) error {
-	_, err := f.writeDurably(offset, [][]byte{data.AlignedBytes()}, data)
+	_, err := f.writeDurably(offset, [][]byte{data.AlignedBytes()}, false, data)
 	return err
 }
 

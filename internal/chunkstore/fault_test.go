@@ -246,6 +246,7 @@ func TestNewIncarnationAdoptsAFullDisk(t *testing.T) {
 func TestStartDefersTheCheckOfSealedSegments(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
 		const segmentCount, statTime = 8 * segmentsPerCheck, 10 * time.Millisecond
+		f.bodyFiles.SetCapacity(2 * segmentCount * minAllocationSize)
 		bodies := f.putSealedSegments(segmentCount)
 		lost, kept := bodies[:20], bodies[20:]
 		var lostPaths []string

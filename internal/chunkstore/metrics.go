@@ -1,6 +1,10 @@
 package chunkstore
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kavrel/kavrel/internal/iosched"
+)
 
 type metrics struct {
 	writtenBytes, readBytes                  [classCount]prometheus.Counter
@@ -13,7 +17,12 @@ type metrics struct {
 // diskGauge has one series per configured directory.
 type diskGauge struct {
 	description *prometheus.Desc
-	getValue    func(DiskStatus) int64
+	getValue    func(diskSample) int64
+}
+
+type diskSample struct {
+	DiskStatus
+	iosched.Estimates
 }
 
 func newMetrics() *metrics {
@@ -39,18 +48,22 @@ func newMetrics() *metrics {
 		m.readBytes[class] = readBytes.WithLabelValues(class.String())
 		m.syncDuration[class] = syncDuration.WithLabelValues(class.String())
 	}
-	addGauge := func(name, help string, getValue func(DiskStatus) int64) {
+	addGauge := func(name, help string, getValue func(diskSample) int64) {
 		description := prometheus.NewDesc(prefix+"disk_"+name, help, []string{"directory"}, nil)
 		m.diskGauges = append(m.diskGauges, diskGauge{description, getValue})
 	}
-	addGauge("capacity_bytes", "Size of the volume.", func(d DiskStatus) int64 { return d.CapacityBytes })
-	addGauge("free_bytes", "Free space of the volume.", func(d DiskStatus) int64 { return d.FreeBytes })
-	addGauge("inodes", "Inodes of the volume, or 0 if it has no limit.", func(d DiskStatus) int64 { return d.InodeCount })
-	addGauge("free_inodes", "Free inodes of the volume.", func(d DiskStatus) int64 { return d.FreeInodeCount })
-	addGauge("live_bytes", "Total size of the indexed bodies.", func(d DiskStatus) int64 { return d.LiveBytes })
-	addGauge("bodies", "Indexed bodies.", func(d DiskStatus) int64 { return d.BodyCount })
-	addGauge("quarantined_bodies", "Bad copies that await a good one.", func(d DiskStatus) int64 { return d.QuarantinedCount })
-	addGauge("failed", "1 if the disk is out of service.", func(d DiskStatus) int64 {
+	addGauge("capacity_bytes", "Size of the volume.", func(d diskSample) int64 { return d.CapacityBytes })
+	addGauge("free_bytes", "Free space of the volume.", func(d diskSample) int64 { return d.FreeBytes })
+	addGauge("inodes", "Inodes of the volume, or 0 if it has no limit.", func(d diskSample) int64 { return d.InodeCount })
+	addGauge("free_inodes", "Free inodes of the volume.", func(d diskSample) int64 { return d.FreeInodeCount })
+	addGauge("live_bytes", "Total size of the indexed bodies.", func(d diskSample) int64 { return d.LiveBytes })
+	addGauge("bodies", "Indexed bodies.", func(d diskSample) int64 { return d.BodyCount })
+	addGauge("quarantined_bodies", "Bad copies that await a good one.", func(d diskSample) int64 { return d.QuarantinedCount })
+	addGauge("iops_limit", "Requests per second at which the disk pauses, or 0.", func(d diskSample) int64 { return int64(d.IOPSLimit) })
+	addGauge("bandwidth_limit_bytes", "Bytes per second at which the disk pauses, or 0.",
+		func(d diskSample) int64 { return int64(d.BytesPerSecondLimit) })
+	addGauge("pauses", "Times since the start that the disk paused for over 50 ms.", func(d diskSample) int64 { return d.PauseCount })
+	addGauge("failed", "1 if the disk is out of service.", func(d diskSample) int64 {
 		if d.State == DiskFailed {
 			return 1
 		}
@@ -70,7 +83,8 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	for _, child := range c.store.metrics.collectors {
 		child.Collect(samples)
 	}
-	for _, status := range c.store.ListDisks() {
+	for _, v := range c.store.volumes {
+		status := diskSample{v.getStatus(), v.device.admission.getEstimates()}
 		for _, gauge := range c.store.metrics.diskGauges {
 			value := float64(gauge.getValue(status))
 			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, value, status.Directory)

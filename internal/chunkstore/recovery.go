@@ -1,7 +1,9 @@
 package chunkstore
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/kavrel/kavrel/internal/chunk"
 )
@@ -215,8 +217,23 @@ func (v *volume) examineCopy(file *deviceFile, row indexRow, isFromFooter bool) 
 	case isMediaError(err):
 	case !errors.Is(err, chunk.ErrCorrupt) && !isFileDamage(err):
 		return copyBad, err
-	case hasHole:
+	case hasHole, !isFromFooter && v.hasZeroBlock(file, row.entry):
 		return copyIncomplete, nil
 	}
 	return copyBad, nil
+}
+
+// hasZeroBlock reports whether a body may have been written in part over the zeros of writer.getPrefillEnd.
+func (v *volume) hasZeroBlock(file *deviceFile, entry IndexEntry) bool {
+	body, err := readWithRetry(v.lifetime, classMaintenance, file, entry.offset, int(entry.Size))
+	if err != nil {
+		return false
+	}
+	defer body.Release()
+	for block := range slices.Chunk(body.AlignedBytes(), blockSize) {
+		if bytes.Equal(block, getZeros()[:blockSize]) {
+			return true
+		}
+	}
+	return false
 }

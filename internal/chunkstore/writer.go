@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/iosched"
 )
 
 const (
@@ -18,7 +20,14 @@ const (
 	maxAllocationSize = 64 << 20
 	minSegmentSize    = 1 << 20
 	maxSegmentSize    = 1 << 30
+
+	// A sync of blocks that were written before needs no update of the file's metadata. So a writer whose
+	// mean batch has at most maxPrefilledBatchSize bytes extends a write with zeros, to at most prefillSize.
+	maxPrefilledBatchSize = 256 << 10
+	prefillSize           = iosched.MaxPieceSize
 )
+
+var getZeros = sync.OnceValue(func() []byte { return buffer.Copy(make([]byte, prefillSize)).Bytes() })
 
 // errSegmentDamaged means that a batch must be repeated in a new segment.
 var errSegmentDamaged = errors.New("segment was removed or truncated during a write")
@@ -33,6 +42,9 @@ type writer struct {
 	segment       *segment
 	file          *deviceFile
 	end, fileSize int64
+	// writtenEnd is the end of the records and of the zeros that follow them.
+	writtenEnd    int64
+	meanBatchSize int64
 	// entries becomes the footer.
 	entries []blockEntry
 	batch   []pendingBody
@@ -199,7 +211,7 @@ func (w *writer) retireSegment() {
 	}
 	w.file.release()
 	w.volume.retireSegment(w.segment, w.entries)
-	w.segment, w.file, w.end, w.fileSize, w.entries = nil, nil, 0, 0, nil
+	w.segment, w.file, w.end, w.writtenEnd, w.fileSize, w.entries = nil, nil, 0, 0, 0, nil
 }
 
 // writeRecords durably writes w.batch at w.end without copying it. It returns w.entries followed by
@@ -222,8 +234,22 @@ func (w *writer) writeRecords() (entries []blockEntry, newestRecord int64, err e
 		indexBlock{kindHeader, w.segment.id, newestRecord, offset, entries[len(entries)-len(bodies):]}.encode(unusedHeaders)
 		unusedHeaders = unusedHeaders[blockSize:]
 	}
+	w.meanBatchSize += (offset - w.end - w.meanBatchSize) / 16
+	isOverwrite := offset <= w.writtenEnd
+	if !isOverwrite {
+		w.writtenEnd = max(offset, w.getPrefillEnd())
+		vectors = append(vectors, getZeros()[:w.writtenEnd-offset])
+	}
 	w.file.class = w.class
-	return entries, newestRecord, w.checkFile(w.file.writeDurably(w.end, vectors, owners...))
+	return entries, newestRecord, w.checkFile(w.file.writeDurably(w.end, vectors, isOverwrite, owners...))
+}
+
+// getPrefillEnd returns the offset up to which a write at w.end is extended with zeros.
+func (w *writer) getPrefillEnd() int64 {
+	if w.class != ClassClient || w.meanBatchSize > maxPrefilledBatchSize {
+		return 0
+	}
+	return min(2*w.end, w.end+prefillSize, w.fileSize-blockSize)
 }
 
 // indexBatch commits the rows of w.batch together with the segment's new end, from which recovery scans.

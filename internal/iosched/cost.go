@@ -38,7 +38,7 @@ func (m *costModel) getTransferSize(duration time.Duration) float64 {
 // that keeps both terms positive and stable when all requests have the same size.
 func (m *costModel) addSample(size int64, serviceTime time.Duration) {
 	// The size at which both terms are equal lies between these on every disk.
-	const minBreakEvenSize, maxBreakEvenSize = 16 << 10, 16 << 20
+	const minBreakEvenSize, maxBreakEvenSize = 16 << 10, 4 << 20
 	fixedTime, byteTime := m.getTerms()
 	estimate := fixedTime + float64(size)*byteTime
 	m.sampleCount = min(m.sampleCount+1, sampleWindow)

@@ -94,7 +94,8 @@ type Scheduler struct {
 	histories           [kindCount]clientHistory
 	models              [kindCount]costModel
 	throttle            throttle
-	lastFinishTime      time.Time
+	// busyStartTime is when a request last started on the idle disk.
+	busyStartTime, lastFinishTime time.Time
 }
 
 // Submit queues request.
@@ -124,15 +125,15 @@ func (s *Scheduler) Cancel(request *Request) {
 
 // Finish records the end of a started request.
 func (s *Scheduler) Finish(now time.Time, request *Request) {
-	s.addLoad(request, -1)
-	// Concurrent requests share the elapsed time, so a disk that serves them in parallel has lower costs.
-	serviceTime := min(now.Sub(request.startTime), now.Sub(s.lastFinishTime))
-	s.lastFinishTime = now
-	if serviceTime > max(minPause, 2*outlierFactor*request.cost) {
-		s.throttle.recordPause(now, serviceTime)
+	expectedTime := 2 * max(outlierFactor*request.cost, s.clients.cost+s.background.cost)
+	if pause := min(now.Sub(s.busyStartTime), now.Sub(s.lastFinishTime)); pause > max(minPause, expectedTime) {
+		s.throttle.recordPause(now, pause, request)
 	}
 	s.throttle.recordFinish(now, request)
-	s.models[request.Kind].addSample(request.Size, serviceTime)
+	// Concurrent requests share the elapsed time, so a disk that serves them in parallel has lower costs.
+	s.models[request.Kind].addSample(request.Size, min(now.Sub(request.startTime), now.Sub(s.lastFinishTime)))
+	s.addLoad(request, -1)
+	s.lastFinishTime = now
 }
 
 // Dispatch starts the requests whose turn it is. If it returns a positive delay, it must be called again after that.
@@ -159,7 +160,7 @@ func (s *Scheduler) chooseClass(now time.Time) (_ Class, delay time.Duration) {
 			continue
 		}
 		request := s.waiting[class][0]
-		floorDelay := max(s.floorTimes[class].Sub(now), request.submitTime.Sub(now)+s.getFloorInterval(request))
+		floorDelay := max(s.floorTimes[class].Sub(now), request.submitTime.Sub(now)+s.getFloorInterval(now, request))
 		if floorDelay <= 0 {
 			return class, 0
 		}
@@ -182,8 +183,8 @@ func (s *Scheduler) chooseClass(now time.Time) (_ Class, delay time.Duration) {
 }
 
 // getFloorInterval returns the time for which request uses up the floor of its class.
-func (s *Scheduler) getFloorInterval(request *Request) time.Duration {
-	return floorDivisors[request.Class] * max(s.models[request.Kind].getCost(request.Size), s.throttle.getCost(request))
+func (s *Scheduler) getFloorInterval(now time.Time, request *Request) time.Duration {
+	return floorDivisors[request.Class] * max(s.models[request.Kind].getCost(request.Size), s.throttle.getCost(now, request))
 }
 
 func (s *Scheduler) start(now time.Time, request *Request) {
@@ -191,9 +192,12 @@ func (s *Scheduler) start(now time.Time, request *Request) {
 		// Service above the floor counts for this long, so that the floor does not interrupt a burst of clients.
 		const maxFloorCredit = 250 * time.Millisecond
 		credit := min(max(s.floorTimes[request.Class].Sub(now), 0), maxFloorCredit)
-		s.floorTimes[request.Class] = now.Add(credit + s.getFloorInterval(request))
+		s.floorTimes[request.Class] = now.Add(credit + s.getFloorInterval(now, request))
 	}
 	request.startTime, request.cost = now, s.models[request.Kind].getCost(request.Size)
+	if s.clients.count+s.background.count == 0 {
+		s.busyStartTime = now
+	}
 	s.addLoad(request, 1)
 	s.throttle.charge(now, request)
 	request.OnStart()
@@ -233,8 +237,6 @@ func (s *Scheduler) GetBatchDelay(now time.Time) time.Duration { return s.thrott
 
 // Estimates is what a Scheduler has learned.
 type Estimates struct {
-	// ReadTime is the fixed cost of a read.
-	ReadTime time.Duration
 	// IOPSLimit and BytesPerSecondLimit are zero unless the disk was found to enforce them.
 	IOPSLimit, BytesPerSecondLimit float64
 	PauseCount                     int64
@@ -243,5 +245,5 @@ type Estimates struct {
 // GetEstimates returns the current estimates.
 func (s *Scheduler) GetEstimates() Estimates {
 	limits := &s.throttle.limits
-	return Estimates{s.models[Read].getCost(0), limits[unitIO].getConfirmedRate(), limits[unitByte].getConfirmedRate(), s.throttle.pauseCount}
+	return Estimates{limits[unitIO].getConfirmedRate(), limits[unitByte].getConfirmedRate(), s.throttle.pauseCount}
 }

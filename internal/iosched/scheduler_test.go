@@ -1,6 +1,7 @@
 package iosched
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 		{"SSD source", newSSD, smallSize, 500, 500, true, 1500},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			const seedCount = 5
+			const seedCount = 10
 			duration := convertSeconds(min(60, 2400/test.writesPerSecond))
 			var idleLatencies, loadedLatencies latencies
 			for seed := range uint64(seedCount) {
@@ -69,4 +70,95 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdleDiskRunsAtItsLimit(t *testing.T) {
+	for _, newDisk := range []func() disktest.Model{newCappedDisk, newSeekingDisk} {
+		s := newSimulation(newDisk(), 1)
+		s.startRepairWriter(0)
+		s.runFor(time.Minute)
+		// A sync costs the seeking disk two seeks per 16 MiB.
+		assert.Greater(t, s.getMiBPerSecond(Repair, time.Minute), 165.0)
+	}
+}
+
+func TestLowerClassesGetOnlyTheirFloor(t *testing.T) {
+	// The seeking disk reads 17.8 MiB/s of small bodies.
+	const totalMiBPerSecond = 17.8
+	for _, first := range []Class{Client, UrgentRepair, Repair, Move} {
+		s := newSimulation(newSeekingDisk(), 1)
+		for class := first; class < ClassCount; class++ {
+			s.startReaders(class, 8, smallSize)
+		}
+		s.runFor(time.Minute)
+		for class := first + 1; class < ClassCount; class++ {
+			assert.InEpsilon(t, totalMiBPerSecond/float64(floorDivisors[class]), s.getMiBPerSecond(class, time.Minute), 0.1,
+				"%s beside %s", class, first)
+		}
+	}
+}
+
+// pausingDisk has no limit, and stops at random times.
+type pausingDisk struct {
+	disktest.Model
+	random             *rand.Rand
+	meanInterval       time.Duration
+	startTime, endTime time.Time
+}
+
+func (d *pausingDisk) Serve(now time.Time, access disktest.Access) time.Time {
+	if now.After(d.endTime) {
+		d.startTime = now.Add(convertSeconds(d.random.ExpFloat64() * d.meanInterval.Seconds()))
+		d.endTime = d.startTime.Add(time.Duration(50+d.random.IntN(100)) * time.Millisecond)
+	}
+	if now.After(d.startTime) {
+		now = d.endTime
+	}
+	return d.Model.Serve(now, access)
+}
+
+func TestRandomPausesAreNotTakenForALimit(t *testing.T) {
+	for _, meanInterval := range []time.Duration{300 * time.Millisecond, time.Second, 5 * time.Second} {
+		for seed := range uint64(20) {
+			s := newSimulation(&pausingDisk{Model: newSSD(), random: rand.New(rand.NewPCG(seed, 1)), meanInterval: meanInterval}, seed)
+			s.startClients(DurableWrite, 100, smallSize)
+			s.runFor(30 * time.Second)
+			s.startRepairWriter(0)
+			s.runFor(5 * time.Second)
+			// Without pauses, the rate is 1,400 MiB/s. Each pause stops repair for 1.5 times its duration.
+			runningShare := meanInterval.Seconds() / (meanInterval.Seconds() + 0.15)
+			assert.Greater(t, s.getMiBPerSecond(Repair, 5*time.Second), 0.7*1400*runningShare, "every %s, seed %d", meanInterval, seed)
+		}
+	}
+}
+
+func TestChangedLimitIsLearned(t *testing.T) {
+	disk := disktest.NewCappedDisk()
+	s := newSimulation(disk, 1)
+	s.startClients(Read, 50, smallSize)
+	s.startReaders(Repair, 12, smallSize)
+	for _, disk.IOPS = range []int64{400, 200, 1000} {
+		s.runFor(maxHold + 20*time.Second)
+		pauseCount := s.GetEstimates().PauseCount
+		s.runFor(time.Minute)
+		assert.InEpsilon(t, targetUtilization*float64(disk.IOPS)-50, s.finishedBytes[Repair]/smallSize/60, 0.05)
+		assert.LessOrEqual(t, s.GetEstimates().PauseCount, pauseCount+1)
+	}
+}
+
+func TestCanceledRequestsFreeTheirSlots(t *testing.T) {
+	var s Scheduler
+	now, startCount := time.Unix(1e9, 0), 0
+	requests := make([]Request, maxClientCount+2)
+	for index := range requests {
+		requests[index].OnStart = func() { startCount++ }
+		s.Submit(now, &requests[index])
+	}
+	s.Dispatch(now)
+	assert.Equal(t, maxClientCount, startCount)
+	for _, index := range []int{maxClientCount, 0, 1} {
+		s.Cancel(&requests[index])
+	}
+	s.Dispatch(now)
+	assert.Equal(t, maxClientCount+1, startCount)
 }

@@ -7,18 +7,17 @@ import (
 
 const (
 	// minPause is the shortest time without a completion that can count as a pause.
-	minPause = 50 * time.Millisecond
-	// rateTolerance is the relative difference up to which two pauses show the same rate.
-	rateTolerance = 0.12
+	// One of over maxPause is a fault, and must not lengthen the delays that are derived from it.
+	minPause, maxPause = 50 * time.Millisecond, 250 * time.Millisecond
+	// Two pauses match if their rates and their durations differ by less than these fractions.
+	rateTolerance, pauseTolerance = 0.12, 0.2
 	// targetUtilization is the part of a measured rate that is used.
 	targetUtilization = 0.95
-	// A confirmed rate is not exceeded for minHold, and for maxHold after a second confirmation.
+	// A rate is enforced for minHold after its first confirmation, and for maxHold after a later one.
 	minHold, maxHold = 4 * time.Second, 2 * time.Minute
-	// doublingTime is how fast an allowed rate grows while it is fully used and not held.
-	doublingTime = 500 * time.Millisecond
 
-	checkpointInterval = 10 * time.Millisecond
-	checkpointCount    = 256
+	historyDuration = 2 * time.Second
+	checkpointCount = 200
 )
 
 // The units in which a disk may be limited.
@@ -35,147 +34,194 @@ func (r *Request) getAmounts() amounts { return amounts{float64(r.IOCount), floa
 // throttle keeps a disk below the limits that a hypervisor enforces with token buckets. Such a disk is fast until
 // a bucket is empty and then pauses for all requests, so its service times give no warning.
 //
-// Each pause yields the rates that led to it. A disk also pauses for other reasons, so a rate is held only
-// once a second burst has ended in a pause at the same rate.
+// Each pause yields the rates that led to it. A disk also pauses for other reasons, so a rate is enforced only
+// once a second burst has ended in a matching pause. When the hold ends, the next burst tests the rate again.
 type throttle struct {
-	limits [unitCount]rateLimit
-	// pause is the duration of the last pause. It approximates the time in which a bucket fills.
-	pause      time.Duration
+	limits     [unitCount]rateLimit
 	pauseCount int64
+	// drainTime is when the clients that queued during the last pause should be served.
+	drainTime time.Time
 	// totals sums the finished requests, and checkpoints is a ring of its earlier values.
-	totals      amounts
+	totals      checkpoint
 	checkpoints [checkpointCount]checkpoint
 	newestIndex int
 }
 
 type checkpoint struct {
-	time   time.Time
-	totals amounts
+	time            time.Time
+	all, background amounts
 }
 
-// rateLimit is the state of one unit. Rates are per second, and zero before the first pause.
+// rateLimit is the state of one unit.
 type rateLimit struct {
-	measuredRate, allowedRate float64
+	// rate is per second. pause approximates the time in which the bucket fills.
+	rate  float64
+	pause time.Duration
 	// confirmationCount is 0, 1 or 2.
 	confirmationCount int
 	holdEndTime       time.Time
-	// drainTime is when the started requests would end at allowedRate.
-	drainTime time.Time
+	// restrictsBackground is false if the clients alone caused the pauses. Background work then tests the rate first.
+	restrictsBackground bool
+	// refillTime is when the bucket is full again after the started requests.
+	refillTime time.Time
 }
 
 func (l *rateLimit) getConfirmedRate() float64 {
 	if l.confirmationCount == 0 {
 		return 0
 	}
-	return l.measuredRate
+	return l.rate
 }
 
-func (l *rateLimit) getCost(amount float64) time.Duration {
-	if l.allowedRate == 0 {
+func (l *rateLimit) isEnforced(now time.Time) bool { return now.Before(l.holdEndTime) }
+
+func (l *rateLimit) endHold(now time.Time) { l.holdEndTime, l.refillTime = now, now }
+
+func (l *rateLimit) getCost(now time.Time, amount float64) time.Duration {
+	if !l.isEnforced(now) {
 		return 0
 	}
-	return convertSeconds(min(amount/l.allowedRate, doublingTime.Seconds()))
+	return convertSeconds(amount / (targetUtilization * l.rate))
 }
 
-func (l *rateLimit) getBacklog(now time.Time) time.Duration { return max(l.drainTime.Sub(now), 0) }
+func (l *rateLimit) getDeficit(now time.Time) time.Duration { return max(l.refillTime.Sub(now), 0) }
 
-func (t *throttle) getCost(request *Request) (cost time.Duration) {
+func (t *throttle) getCost(now time.Time, request *Request) (cost time.Duration) {
 	for unit, amount := range request.getAmounts() {
-		cost = max(cost, t.limits[unit].getCost(amount))
+		cost = max(cost, t.limits[unit].getCost(now, amount))
 	}
 	return cost
 }
 
 // getBackgroundDelay leaves most of each bucket to the bursts of clients.
 func (t *throttle) getBackgroundDelay(now time.Time) time.Duration {
-	return max(t.limits[unitIO].getBacklog(now), t.limits[unitByte].getBacklog(now)) - t.pause/8
+	delay := t.drainTime.Sub(now)
+	for unit := range t.limits {
+		if limit := &t.limits[unit]; limit.restrictsBackground && limit.isEnforced(now) {
+			delay = max(delay, limit.getDeficit(now)-limit.pause/8)
+		}
+	}
+	return delay
 }
 
 func (t *throttle) getBatchDelay(now time.Time) time.Duration {
-	if t.limits[unitIO].confirmationCount == 0 {
-		return 0
-	}
-	return max(t.limits[unitIO].getBacklog(now)-t.pause/2, 0)
+	limit := &t.limits[unitIO]
+	return max(min(limit.getDeficit(now), limit.pause)-limit.pause/2, 0)
 }
 
 // charge records the start of request.
 func (t *throttle) charge(now time.Time, request *Request) {
 	for unit, amount := range request.getAmounts() {
 		limit := &t.limits[unit]
-		backlog, cost := limit.getBacklog(now), limit.getCost(amount)
-		limit.drainTime = now.Add(min(backlog+cost, t.pause))
-		if backlog > t.pause/16 && !now.Before(limit.holdEndTime) {
-			limit.allowedRate *= math.Exp2(cost.Seconds() / doublingTime.Seconds())
+		limit.refillTime = now.Add(limit.getDeficit(now) + limit.getCost(now, amount))
+		// The disk should have paused by now.
+		if limit.getDeficit(now) > 2*limit.pause {
+			limit.endHold(now)
 		}
 	}
 }
 
 func (t *throttle) recordFinish(now time.Time, request *Request) {
-	if now.Sub(t.checkpoints[t.newestIndex].time) >= checkpointInterval {
+	if t.totals.time = now; now.Sub(t.checkpoints[t.newestIndex].time) >= historyDuration/checkpointCount {
 		t.newestIndex = (t.newestIndex + 1) % checkpointCount
-		t.checkpoints[t.newestIndex] = checkpoint{now, t.totals}
+		t.checkpoints[t.newestIndex] = t.totals
 	}
 	for unit, amount := range request.getAmounts() {
-		t.totals[unit] += amount
+		if t.totals.all[unit] += amount; request.Class != Client {
+			t.totals.background[unit] += amount
+		}
 	}
 }
 
-// measureRate returns the highest mean rate over the intervals that end with a pause at now. If a bucket caused
-// the pause, that is its rate: it was full at the start of one interval, and is full again.
-// isBurst is false if the load before the pause was steady.
-func (t *throttle) measureRate(now time.Time, unit int) (rate float64, isBurst bool) {
+// measurement describes the load that preceded a pause.
+type measurement struct {
+	// rate is the highest mean over the intervals that end with the pause. If a bucket caused the pause,
+	// that is its rate: it was full at the start of one interval, and is full again.
+	rate float64
+	// isBurst is false if the load was steady, so that any pause would give about the same rate.
+	isBurst       bool
+	hasBackground bool
+}
+
+func (t *throttle) measureLoad(now time.Time, pause time.Duration, unit int, remainder float64) (result measurement) {
+	const maxPausesPerBurst, minBackgroundShare = 4, 1.0 / 8
 	burstRate := 0.0
 	for _, start := range t.checkpoints {
-		if start.time.IsZero() {
-			continue
+		interval, amount := now.Sub(start.time), t.totals.all[unit]-start.all[unit]+remainder
+		rate := amount / interval.Seconds()
+		if rate > result.rate && interval <= historyDuration {
+			result.rate, result.hasBackground = rate, t.totals.background[unit]-start.background[unit] > minBackgroundShare*amount
 		}
-		interval := now.Sub(start.time)
-		meanRate := (t.totals[unit] - start.totals[unit]) / interval.Seconds()
-		if rate = max(rate, meanRate); interval <= 6*t.pause {
-			burstRate = max(burstRate, meanRate)
+		if interval <= maxPausesPerBurst*pause {
+			burstRate = max(burstRate, rate)
 		}
 	}
-	return rate, burstRate > targetUtilization*rate
+	result.isBurst = burstRate > (1-rateTolerance)*result.rate
+	return result
 }
 
-// recordPause updates the limits after a pause that ends at now.
-func (t *throttle) recordPause(now time.Time, pause time.Duration) {
-	// A longer pause is a fault, and must not lengthen the delays that are derived from t.pause.
-	const maxPause = 200 * time.Millisecond
-	t.pause = min(pause, maxPause)
-	t.pauseCount++
-	var rates amounts
-	cause, smallestDifference := unitCount, rateTolerance
-	for unit, limit := range t.limits {
-		rate, isBurst := t.measureRate(now, unit)
-		if difference := math.Abs(rate/limit.measuredRate - 1); isBurst && difference < smallestDifference {
-			cause, smallestDifference = unit, difference
-		}
-		rates[unit] = rate
+// recordPause updates the limits after a pause that ends with request at now.
+func (t *throttle) recordPause(now time.Time, pause time.Duration, request *Request) {
+	if t.pauseCount++; pause > maxPause {
+		return
 	}
-	for unit, rate := range rates {
+	var loads [unitCount]measurement
+	// On average, the bucket held half of what the stopped device request needed.
+	remainders := amounts{0.5, float64(min(request.Size, MaxPieceSize)) / 2}
+	for unit := range loads {
+		loads[unit] = t.measureLoad(now, pause, unit, remainders[unit])
+	}
+	cause := t.findCause(now, pause, loads)
+	t.drainTime = now.Add(pause / 2)
+	for unit, load := range loads {
 		limit := &t.limits[unit]
-		if cause == unitCount {
+		if unit == cause {
+			limit.confirm(now, load)
+		} else if cause == unitCount || limit.confirmationCount == 1 {
 			limit.confirmationCount = max(limit.confirmationCount-1, 0)
+			limit.endHold(now)
 		}
-		switch {
-		case unit == cause:
-			limit.confirm(now, rate)
-		case limit.confirmationCount > 0:
-		case cause == unitCount:
-			limit.measuredRate, limit.allowedRate, limit.holdEndTime = rate, targetUtilization*rate, now
-		default:
-			limit.measuredRate, limit.allowedRate = rate, 0
+		if limit.confirmationCount == 0 {
+			limit.rate, limit.pause = load.rate, pause
+		} else if limit.isEnforced(now) {
+			limit.refillTime = t.drainTime
 		}
 	}
 }
 
-func (l *rateLimit) confirm(now time.Time, rate float64) {
+// findCause returns the unit whose earlier pause matches this one, or unitCount.
+func (t *throttle) findCause(now time.Time, pause time.Duration, loads [unitCount]measurement) int {
+	var matches []int
+	for unit, limit := range t.limits {
+		// Enforcing one unit makes the load steady in the other.
+		if (loads[unit].isBurst || t.limits[1-unit].isEnforced(now)) && math.Abs(loads[unit].rate/limit.rate-1) < rateTolerance &&
+			math.Abs(limit.pause.Seconds()/pause.Seconds()-1) < pauseTolerance {
+			matches = append(matches, unit)
+		}
+	}
+	if len(matches) < unitCount {
+		return append(matches, unitCount)[0]
+	}
+	// Both units match if the requests keep their mean size. A wrong choice leads to a pause during its hold.
+	const typicalBytesPerIO = 256 << 10
+	ioLimit, byteLimit := &t.limits[unitIO], &t.limits[unitByte]
+	isByteCause := loads[unitByte].rate > typicalBytesPerIO*loads[unitIO].rate
+	if ioLimit.isEnforced(now) != byteLimit.isEnforced(now) {
+		isByteCause = ioLimit.isEnforced(now)
+	} else if ioLimit.confirmationCount != byteLimit.confirmationCount {
+		isByteCause = byteLimit.confirmationCount > ioLimit.confirmationCount
+	}
+	if isByteCause {
+		return unitByte
+	}
+	return unitIO
+}
+
+func (l *rateLimit) confirm(now time.Time, load measurement) {
+	l.restrictsBackground = load.hasBackground || (l.restrictsBackground && l.isEnforced(now))
+	l.rate = (l.rate + load.rate) / 2
 	l.holdEndTime = now.Add(maxHold)
 	if l.confirmationCount = min(l.confirmationCount+1, 2); l.confirmationCount == 1 {
 		l.holdEndTime = now.Add(minHold)
 	}
-	// A measurement is a lower bound, because a request may find a bucket too low that is not empty.
-	l.measuredRate = max(l.measuredRate, rate)
-	l.allowedRate = targetUtilization * l.measuredRate
 }

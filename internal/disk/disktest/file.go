@@ -91,6 +91,7 @@ func splitBlocks(offset int64, buffers [][]byte) (blocks [][]byte) {
 }
 
 func (f *file) ReadAt(offset int64, buffers ...[]byte) error {
+	f.fileSystem.waitForDevice(OpRead, f.path, offset, buffers...)
 	return f.run(OpRead, func() error {
 		for index, target := range splitBlocks(offset, buffers) {
 			position := offset + int64(index)*blockSize
@@ -122,6 +123,7 @@ func (f *file) allocate(offset, length int64) error {
 }
 
 func (f *file) WriteAt(offset int64, buffers ...[]byte) error {
+	f.fileSystem.waitForDevice(OpWrite, f.path, offset, buffers...)
 	return f.run(OpWrite, func() error {
 		blocks := splitBlocks(offset, buffers)
 		if err := f.allocate(offset, int64(len(blocks))*blockSize); err != nil {
@@ -134,7 +136,21 @@ func (f *file) WriteAt(offset int64, buffers ...[]byte) error {
 	})
 }
 
-func (f *file) Sync() error { return f.run(OpSync, func() error { f.node.sync(); return nil }) }
+// Sync, like that of ext4, also writes the extent tree and the inode unless only written blocks were overwritten.
+func (f *file) Sync() error {
+	hasNewExtents := false
+	f.fileSystem.withLock(func() {
+		for index, synced := range f.node.syncedBlocks {
+			hasNewExtents = hasNewExtents || synced.isWritten != f.node.blocks[index].isWritten
+		}
+	})
+	if hasNewExtents {
+		f.fileSystem.waitForDevice(OpWrite, "extents", 0)
+		f.fileSystem.waitForDevice(OpWrite, "inodes", 0)
+	}
+	f.fileSystem.waitForDevice(OpSync, f.path, 0)
+	return f.run(OpSync, func() error { f.node.sync(); return nil })
+}
 
 func (f *file) Allocate(offset, length int64) error {
 	return f.run(OpWrite, func() error { return f.allocate(offset, length) })

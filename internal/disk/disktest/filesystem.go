@@ -70,6 +70,7 @@ type FileSystem struct {
 	injector              Injector
 	latency               time.Duration
 	openFileCount         int
+	model                 Model
 }
 
 // New returns an empty volume of 8 GiB.
@@ -85,6 +86,22 @@ func (f *FileSystem) SetInjector(injector Injector) { f.withLock(func() { f.inje
 
 // SetLatency makes each read and each sync sleep for latency.
 func (f *FileSystem) SetLatency(latency time.Duration) { f.withLock(func() { f.latency = latency }) }
+
+// SetModel makes the reads, writes and syncs of files take the time that model gives them.
+func (f *FileSystem) SetModel(model Model) { f.withLock(func() { f.model = model }) }
+
+func (f *FileSystem) waitForDevice(operation Operation, path string, offset int64, buffers ...[]byte) {
+	access, delay := Access{Operation: operation, Path: path, Offset: offset}, time.Duration(0)
+	for _, data := range buffers {
+		access.Size += int64(len(data))
+	}
+	f.withLock(func() {
+		if f.model != nil {
+			delay = time.Until(f.model.Serve(time.Now(), access))
+		}
+	})
+	time.Sleep(delay)
+}
 
 // SetCapacity resizes the volume. Writes and allocations beyond it fail with disk.ErrNoSpace.
 func (f *FileSystem) SetCapacity(bytes int64) { f.withLock(func() { f.capacityBytes = bytes }) }
