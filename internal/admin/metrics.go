@@ -10,6 +10,7 @@ import (
 type collector struct {
 	server                                                          *Server
 	build, nodes, unsettledGroups, localReplicas, unavailableChunks *prometheus.Desc
+	isSlow, elections                                               *prometheus.Desc
 }
 
 func newCollector(server *Server) *collector {
@@ -22,12 +23,14 @@ func newCollector(server *Server) *collector {
 			"Groups whose voters are moving in this node's map, to rebuild a lost voter or as planned.", []string{"reason"}, nil),
 		localReplicas: prometheus.NewDesc("kavrel_node_replicas",
 			"Replicas on this node: leader, follower, leaderless, or waiting in the start-up check.", []string{"state"}, nil),
+		isSlow:            prometheus.NewDesc("kavrel_node_slow", "1 while this node's peers consider it slow.", nil, nil),
+		elections:         prometheus.NewDesc("kavrel_node_elections_won_total", "Times that a replica on this node became a leader.", nil, nil),
 		unavailableChunks: prometheus.NewDesc("kavrel_node_unavailable_chunks", "Chunks that this node lacks and no peer supplied in the latest pass.", nil, nil),
 	}
 }
 
 func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{c.build, c.nodes, c.unsettledGroups, c.localReplicas, c.unavailableChunks} {
+	for _, description := range []*prometheus.Desc{c.build, c.nodes, c.unsettledGroups, c.localReplicas, c.unavailableChunks, c.isSlow, c.elections} {
 		descriptions <- description
 	}
 }
@@ -41,6 +44,15 @@ func (c *collector) Collect(samples chan<- prometheus.Metric) {
 	samples <- prometheus.MustNewConstMetric(c.build, prometheus.GaugeValue, 1)
 	sendCounts(c.localReplicas, c.countLocalReplicas())
 	samples <- prometheus.MustNewConstMetric(c.unavailableChunks, prometheus.GaugeValue, float64(c.countUnavailableChunks()))
+	var isSlow, electionCount float64
+	if endpoint := c.server.config.Endpoint; endpoint.IsSlow(endpoint.Node()) {
+		isSlow = 1
+	}
+	if host := c.server.config.Host; host != nil {
+		electionCount = float64(host.CountWonElections())
+	}
+	samples <- prometheus.MustNewConstMetric(c.isSlow, prometheus.GaugeValue, isSlow)
+	samples <- prometheus.MustNewConstMetric(c.elections, prometheus.CounterValue, electionCount)
 	if m := c.server.config.Control.GetMap(); m != nil {
 		sendCounts(c.nodes, countNodes(m))
 		sendCounts(c.unsettledGroups, countUnsettledGroups(m))

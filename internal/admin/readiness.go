@@ -8,8 +8,8 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// serveReadiness fails during the start-up check. A check that cannot end without an absent node or an operator counts
-// only if every shard of the node waits, so that an outage of some shards empties no load balancer.
+// serveReadiness fails on a slow node and during the start-up check. A check that cannot end without an absent node or an
+// operator counts only if every shard of the node waits, so that an outage of some shards empties no load balancer.
 func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	if s.config.Control.GetMap() == nil {
 		http.Error(w, "not a member of a cluster yet", http.StatusServiceUnavailable)
@@ -29,6 +29,8 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	}
 	waiting := fmt.Sprintf("the start-up check delays %d of the node's voters; see `kavrel status`", waitingCount)
 	switch {
+	case s.config.Endpoint.IsSlow(s.config.Endpoint.Node()):
+		http.Error(w, "the node is much slower than its peers; see `kavrel status`", http.StatusServiceUnavailable)
 	case waitingCount == 0:
 		fmt.Fprintln(w, "ok")
 	case hasCheckedShard && !isStarting:

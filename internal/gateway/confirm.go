@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -14,9 +15,10 @@ const minWitnessTimeout = 10 * time.Millisecond
 // confirmation asks other voters for their terms while the leader runs a query. That replaces the leader's
 // ReadIndex round, so a read takes one round trip. multiraft.TermView has the argument.
 type confirmation struct {
-	answers      chan replica.TermResponse
-	pendingCount int
-	timeout      time.Duration
+	answers   chan replica.TermResponse
+	witnesses []cluster.ReplicaID
+	endpoint  *peer.Endpoint
+	timeout   time.Duration
 }
 
 // startConfirmation asks the nearest voters that make a quorum with leader. It returns nil if there are too few.
@@ -34,7 +36,7 @@ func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.Node
 		return nil
 	}
 	witnesses := quorum[1:]
-	c := &confirmation{answers: make(chan replica.TermResponse, len(witnesses)), pendingCount: len(witnesses)}
+	c := &confirmation{answers: make(chan replica.TermResponse, len(witnesses)), witnesses: witnesses, endpoint: g.endpoint}
 	for _, witness := range witnesses {
 		node := witness.Node()
 		fetchTerm := func() {
@@ -59,7 +61,7 @@ func (c *confirmation) isConfirmed(leader cluster.NodeID, response *replica.Quer
 	membership := response.Route.Membership
 	quorum := append(make([]cluster.ReplicaID, 0, 4), membership.FindMember(leader))
 	var timeout <-chan time.Time
-	for range c.pendingCount {
+	for range c.witnesses {
 		if timeout == nil && len(c.answers) == 0 {
 			timeout = time.After(c.timeout)
 		}
@@ -69,6 +71,11 @@ func (c *confirmation) isConfirmed(leader cluster.NodeID, response *replica.Quer
 				quorum = append(quorum, answer.Replica)
 			}
 		case <-timeout:
+			for _, witness := range c.witnesses {
+				if node := witness.Node(); node != c.endpoint.Node() {
+					c.endpoint.ExamineNode(node)
+				}
+			}
 			return false
 		}
 	}

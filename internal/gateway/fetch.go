@@ -108,7 +108,7 @@ func isBodyRefusal(err error) bool {
 	return errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrUnreadable)
 }
 
-// rankSources orders the hosts: this node, voters by distance, other hosts, suspected nodes. preferredSource
+// rankSources orders the hosts: this node, voters by distance, other hosts, avoided nodes. preferredSource
 // wins a tie, and other ties are random.
 func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID, preferredSource cluster.NodeID) []cluster.NodeID {
 	membership := shard.getRoute().Membership
@@ -116,7 +116,7 @@ func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID, p
 		switch member := membership.FindMember(node); {
 		case member != 0 && node == g.endpoint.Node():
 			return -1
-		case g.isSuspected(node):
+		case g.isAvoided(node):
 			return 2 * retryTimeout
 		case !membership.IsVoter(member):
 			return retryTimeout
@@ -132,6 +132,11 @@ func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID, p
 	return sources
 }
 
+// getHedgeDelay returns how long a read of size bytes waits for one source before it asks another.
+func (g *Gateway) getHedgeDelay(size int) time.Duration {
+	return minHedgeDelay + hedgeFactor*g.fetchLatency.getValue() + time.Duration(size)*time.Second/hedgeBytesPerSecond
+}
+
 // fetchFromSources asks the sources in order, continuing with the next when one fails or is slow. Its error satisfies isBodyRefusal
 // only if that of every source does, and is then chunk.ErrUnreadable if any of them is.
 func (g *Gateway) fetchFromSources(
@@ -144,7 +149,7 @@ func (g *Gateway) fetchFromSources(
 		err error
 	}
 	outcomes := make(chan outcome)
-	hedgeDelay := minHedgeDelay + hedgeFactor*g.fetchLatency.getValue() + time.Duration(read.getSize())*time.Second/hedgeBytesPerSecond
+	hedgeDelay := g.getHedgeDelay(read.getSize())
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	failure := chunk.ErrMissing

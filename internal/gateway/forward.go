@@ -40,7 +40,7 @@ func (g *Gateway) startForwarder(ctx context.Context, shard *shardRouter, maxSiz
 	}
 	f := &forwarder{g, replica.StagingPosition{StreamID: rand.Uint64(), MaxSize: uint32(maxSize)}, map[cluster.NodeID]*fragmentStream{}}
 	for _, target := range shard.getRoute().Membership.ListBodyTargets() {
-		if node := target.Node(); node != g.endpoint.Node() && g.isResponsive(node) {
+		if node := target.Node(); node != g.endpoint.Node() && g.isResponsive(node) && !g.isAvoided(node) {
 			stream := &fragmentStream{}
 			stream.ctx, stream.cancel = context.WithCancel(g.tasks.ctx)
 			f.streams[node] = stream

@@ -11,6 +11,8 @@ const leaderWaitBytes = 128 << 10
 type leaderWaits struct {
 	count    atomic.Int64
 	maxCount int64
+	// latency is that of the calls which a leader answered.
+	latency smoothedDuration
 }
 
 func (w *leaderWaits) getExemptCount() int64 { return min(w.count.Load(), w.maxCount) }

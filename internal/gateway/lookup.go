@@ -4,7 +4,6 @@ import (
 	"context"
 	"hash/maphash"
 	"sync/atomic"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -14,11 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
-const (
-	hintSlotCount = 32 << 10
-	// queryWithBodyTimeout bounds the wait for a leader whose body disk hangs while its Raft group works.
-	queryWithBodyTimeout = time.Second
-)
+const hintSlotCount = 32 << 10
 
 // lookupKey is equal for Get queries that have the same answer.
 type lookupKey struct {
@@ -124,7 +119,8 @@ func (s *shardRouter) queryLeaderOrOmitBody(
 	ctx context.Context, method peer.Method[replica.QueryRequest, replica.QueryResponse], request *replica.QueryRequest,
 ) (queryAnswer, error) {
 	if method == replica.QueryWithBody {
-		bodyContext, cancel := context.WithTimeout(ctx, queryWithBodyTimeout)
+		g := s.gateway
+		bodyContext, cancel := context.WithTimeout(ctx, g.getHedgeDelay(int(g.hints.readSize.Load()))+hedgeFactor*g.leaderWaits.latency.getValue())
 		defer cancel()
 		if answer, err := s.queryLeader(bodyContext, method, request); err == nil || bodyContext.Err() == nil {
 			return answer, err

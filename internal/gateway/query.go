@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,8 @@ const (
 	maxParallelNodeCount = 128
 	// batchTimeout bounds a QueryMany. Its shards are then queried one by one, each following its own leader.
 	batchTimeout = 2 * time.Second
+	// All batches of a large listing may be late, so only the nodes of the last maxStragglerCount are examined.
+	maxStragglerCount = 2
 )
 
 // Query runs a linearizable Get, Parts or List query. It implements s3api.Backend.
@@ -109,17 +112,20 @@ type shardQuery struct {
 func (g *Gateway) queryShards(ctx context.Context, queries []shardQuery) error {
 	queriesByNode := map[cluster.NodeID][]*shardQuery{}
 	for index := range queries {
-		node := g.getRouter(queries[index].shard).getLeader()
+		node, _ := g.getRouter(queries[index].shard).selectPath()
 		queriesByNode[node] = append(queriesByNode[node], &queries[index])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelNodeCount)
+	var pendingCount atomic.Int32
 	for node, nodeQueries := range queriesByNode {
 		for batch := range slices.Chunk(nodeQueries, maxBatchQueryCount) {
+			pendingCount.Add(1)
 			group.Go(func() error {
-				if node != 0 {
-					g.queryNode(ctx, node, batch)
+				if node != 0 && !g.isAvoided(node) {
+					g.queryNode(ctx, node, batch, &pendingCount)
 				}
+				pendingCount.Add(-1)
 				return g.queryUnanswered(ctx, batch)
 			})
 		}
@@ -127,14 +133,23 @@ func (g *Gateway) queryShards(ctx context.Context, queries []shardQuery) error {
 	return group.Wait()
 }
 
-// queryNode sets the results of those queries that node answers.
-func (g *Gateway) queryNode(ctx context.Context, node cluster.NodeID, queries []*shardQuery) {
+// queryNode sets the results of those queries that node answers. pendingCount counts the unanswered batches.
+func (g *Gateway) queryNode(ctx context.Context, node cluster.NodeID, queries []*shardQuery, pendingCount *atomic.Int32) {
 	request := &replica.QueryManyRequest{Requests: make([]replica.QueryRequest, len(queries))}
 	for index, q := range queries {
 		request.Requests[index] = replica.QueryRequest{Shard: q.shard, Query: q.query}
 	}
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
+	ctx, stopWatch := g.watchCall(ctx, node, func(context.Context) bool {
+		if pendingCount.Load() <= maxStragglerCount {
+			for _, q := range queries {
+				g.getRouter(q.shard).examineNode(node)
+			}
+		}
+		return false
+	})
+	defer stopWatch()
 	batch, err := replica.QueryMany.Call(ctx, g.endpoint, node, request)
 	if err != nil || len(batch.Responses) != len(queries) {
 		return

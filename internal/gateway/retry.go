@@ -8,6 +8,7 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -79,13 +80,17 @@ type leaderCall func(ctx context.Context, node cluster.NodeID) (replica.Refusal,
 func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
 	retry, wait := s.newRetry(), &leaderWait{shard: s}
 	defer wait.end()
+	if leader := s.getRoute().Leader; leader != 0 && s.gateway.isAvoided(leader.Node()) {
+		// Its members have probably replaced it.
+		s.refreshRoute(ctx)
+	}
 	for {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		cause := errNoLeader
-		if node := s.getLeader(); node != 0 {
-			if cause = s.attemptCall(ctx, node, retry.startTime+retryTimeout, wait, call); cause == nil {
+		if node, relay := s.selectPath(); node != 0 {
+			if cause = s.attemptCall(ctx, node, relay, retry.startTime+retryTimeout, wait, call); cause == nil {
 				s.lastAnswerTime.Store(int64(s.gateway.getUptime()))
 				s.recordSuccess()
 				return nil
@@ -101,21 +106,27 @@ func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
 	}
 }
 
-func (s *shardRouter) attemptCall(ctx context.Context, node cluster.NodeID, deadline time.Duration, wait *leaderWait, call leaderCall) error {
-	attemptContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(watchInterval, func() {
-		wait.countIfSilent()
-		s.gateway.tasks.start(func() {
-			defer cancel()
-			s.watchLeader(attemptContext, node, deadline)
-		})
+func (s *shardRouter) attemptCall(ctx context.Context, node, relay cluster.NodeID, deadline time.Duration, wait *leaderWait, call leaderCall) error {
+	g, startTime := s.gateway, s.gateway.getUptime()
+	ctx, stopWatch := g.watchCall(ctx, node, func(ctx context.Context) bool {
+		s.examineNode(node)
+		if g.getUptime()-startTime >= watchInterval {
+			wait.countIfSilent()
+		}
+		return g.getUptime() >= deadline || s.hasOtherLeader(ctx, node)
 	})
-	defer watchdog.Stop()
-	refusal, route, err := call(attemptContext, node)
+	defer stopWatch()
+	if relay != 0 {
+		ctx = peer.WithRelay(ctx, node, relay)
+	}
+	refusal, route, err := call(ctx, node)
 	if err != nil {
+		if relay != 0 {
+			s.forgetLeader(node)
+		}
 		return err
 	}
+	g.leaderWaits.latency.addSample(min(g.getUptime()-startTime, watchInterval))
 	return s.recordResponse(node, refusal, route)
 }
 
@@ -127,20 +138,4 @@ func (s *shardRouter) recordResponse(node cluster.NodeID, refusal replica.Refusa
 	}
 	s.forgetLeader(node)
 	return fmt.Errorf("node %s does not lead the shard", node)
-}
-
-// watchLeader returns when a call to node should be canceled: a silent leader is replaced before its connection
-// fails, and one with a stalled disk keeps its connection.
-func (s *shardRouter) watchLeader(ctx context.Context, node cluster.NodeID, deadline time.Duration) {
-	for s.gateway.getUptime() < deadline && s.gateway.tasks.ctx.Err() == nil {
-		if s.getRouteAge() >= watchInterval/2 {
-			s.refreshRoute(ctx)
-		}
-		if leader := s.getRoute().Leader; leader != 0 && leader.Node() != node {
-			return
-		}
-		if !async.Sleep(ctx, watchInterval/2) {
-			return
-		}
-	}
 }

@@ -33,6 +33,8 @@ type shardRouter struct {
 	updateTime, firstFailureTime, lastFailureTime atomic.Int64
 	// lastAnswerTime is the value of Gateway.getUptime when a leader last served a call.
 	lastAnswerTime atomic.Int64
+	// examinationTime is the value of Gateway.getUptime at the latest examineNode.
+	examinationTime atomic.Int64
 }
 
 func (g *Gateway) getRouter(shard cluster.GroupID) *shardRouter {
@@ -153,11 +155,13 @@ func (s *shardRouter) fetchRoute(ctx context.Context) {
 	}
 	var answers []routeAnswer
 	var graceEnd <-chan time.Time
-	for pendingCount := len(hosts); pendingCount > 0; pendingCount-- {
+	isAwaited := func(node cluster.NodeID) bool { return len(answers) == 0 || !s.gateway.isAvoided(node) }
+	for slices.ContainsFunc(hosts, isAwaited) {
 		select {
 		case <-graceEnd:
-			pendingCount = 0
+			hosts = nil
 		case answer := <-arrivals:
+			hosts = slices.DeleteFunc(hosts, func(node cluster.NodeID) bool { return node == answer.node })
 			if answer.route == nil {
 				continue
 			}
@@ -194,11 +198,15 @@ func findConfirmedLeader(answers []routeAnswer) *routeAnswer {
 // write finds its route stale, and asking the followers too would cost it two more connections.
 func (s *shardRouter) fetchRouteFromLeader(ctx context.Context) bool {
 	node := s.getLeader()
-	if node == 0 {
+	if node == 0 || s.gateway.isAvoided(node) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, watchInterval)
-	defer cancel()
+	deadline := s.gateway.getUptime() + watchInterval
+	ctx, stopWatch := s.gateway.watchCall(ctx, node, func(context.Context) bool {
+		s.examineNode(node)
+		return s.gateway.getUptime() >= deadline
+	})
+	defer stopWatch()
 	response, err := replica.GetRoute.Call(ctx, s.gateway.endpoint, node, &replica.RouteRequest{Shard: s.id})
 	if err != nil || response.Route == nil || response.Route.Leader.Node() != node {
 		return false

@@ -82,7 +82,7 @@ func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored ch
 
 // isResponsive reports whether node gets a copy before the quorum turns out to need it.
 func (g *Gateway) isResponsive(node cluster.NodeID) bool {
-	return !g.isSuspected(node) && !g.backlog.IsSaturated(node)
+	return !g.isSuspected(node) && !g.endpoint.IsCongested(node) && !g.backlog.IsSaturated(node)
 }
 
 // startCopies sends the body to each target that isEligible accepts and that neither has it nor is receiving it.
@@ -110,6 +110,8 @@ func (s *bodyStore) startCopy(target cluster.ReplicaID) {
 		isDetached := c.state.Swap(copyFinished) == copyDetached
 		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.getUptime() <= dueTime) {
 			g.backlog.RecordTimelyCopy(target.Node())
+		} else if dueTime != 0 && g.getUptime() > dueTime+g.getLateThreshold() {
+			g.endpoint.ExamineNode(target.Node())
 		}
 		if isDetached {
 			g.backlog.RemoveCopy(target.Node(), body.Cap())

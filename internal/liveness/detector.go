@@ -92,7 +92,11 @@ func (d *Detector) Run(ctx context.Context) {
 // runRound probes targets and returns their counts of consecutive failures.
 func (d *Detector) runRound(ctx context.Context, targets []*cluster.Node, previousCounts map[cluster.NodeID]int) map[cluster.NodeID]int {
 	results := async.Map(targets, func(target *cluster.Node) error {
+		startTime := time.Now()
 		err := d.Probe(ctx, target.ID)
+		if err == nil && time.Since(startTime) > transport.MinSlowDelay {
+			d.config.Endpoint.ExamineNode(target.ID)
+		}
 		if errors.Is(err, transport.ErrReplaced) {
 			d.config.OnReplaced(ctx, target)
 		}

@@ -34,7 +34,11 @@ type election struct {
 	// campaignCount is the number of campaigns since a leader was last known.
 	campaignCount int
 	// lastLeader is the replica that this one followed last. The others do not wait for its campaign delay.
-	lastLeader cluster.ReplicaID
+	lastLeader   cluster.ReplicaID
+	campaignTime time.Time
+	// The messages of the slow leader of rejectedTerm are dropped for voteTimeout after rejectionTime.
+	rejectedTerm  uint64
+	rejectionTime time.Time
 }
 
 // TransferLeadership asks target to become the leader. It does nothing unless this replica leads.
@@ -47,7 +51,7 @@ func (g *Group) TransferLeadership(target cluster.ReplicaID) {
 }
 
 // ListCaughtUpMembers returns the other members that are receiving the log and lack few committed entries.
-// It is empty unless this replica leads.
+// Slow ones come last. It is empty unless this replica leads.
 func (g *Group) ListCaughtUpMembers(ctx context.Context) ([]cluster.ReplicaID, error) {
 	return callInGroup(ctx, g, g.listCaughtUpMembers)
 }
@@ -60,7 +64,12 @@ func (g *Group) listCaughtUpMembers() (members []cluster.ReplicaID) {
 			members = append(members, member)
 		}
 	})
-	return members
+	timely := slices.DeleteFunc(slices.Clone(members), g.isSlow)
+	return append(timely, slices.DeleteFunc(members, func(member cluster.ReplicaID) bool { return slices.Contains(timely, member) })...)
+}
+
+func (g *Group) isSlow(member cluster.ReplicaID) bool {
+	return g.host.config.Endpoint.IsSlow(member.Node())
 }
 
 func (g *Group) tickLeader() {
@@ -68,9 +77,9 @@ func (g *Group) tickLeader() {
 		return
 	}
 	g.raft.Tick()
-	if g.host.writer.isStalled() {
+	if g.isSlow(g.replica) || g.host.writer.isStalled() {
 		candidates := g.listCaughtUpMembers()
-		if index := slices.IndexFunc(candidates, g.storage.membership.IsVoter); index >= 0 {
+		if index := slices.IndexFunc(candidates, g.storage.membership.IsVoter); index >= 0 && !g.isSlow(candidates[index]) {
 			g.raft.TransferLeader(uint64(candidates[index]))
 		}
 	}
@@ -91,17 +100,21 @@ func (g *Group) resetElectionTimer(state *raft.SoftState) {
 	case state.RaftState == raft.StateLeader:
 		g.election.campaignCount = 0
 		g.election.timer.Stop()
+		g.host.wonElectionCount.Add(1)
 	case state.Lead != raft.None:
 		g.election.campaignCount, g.election.lastLeader = 0, cluster.ReplicaID(state.Lead)
 		g.election.timer.Reset(leaderTimeout)
 	case state.RaftState == raft.StateFollower && g.election.campaignCount == 0 && !g.isAwaitingWinner():
-		candidates := slices.DeleteFunc(slices.Clone(g.storage.membership.Voters), func(voter cluster.ReplicaID) bool {
-			return voter == g.election.lastLeader && voter != g.replica
-		})
-		g.scheduleCampaign(campaignStagger * time.Duration(max(slices.Index(candidates, g.replica), 0)))
+		g.scheduleCampaign(getCampaignDelay(g.storage.membership, g.replica, g.election.lastLeader))
 	default:
 		g.scheduleCampaign(voteTimeout)
 	}
+}
+
+// getCampaignDelay returns how long self leaves the first campaign after lastLeader to other voters.
+func getCampaignDelay(membership cluster.Membership, self, lastLeader cluster.ReplicaID) time.Duration {
+	candidates := slices.DeleteFunc(slices.Clone(membership.Voters), func(voter cluster.ReplicaID) bool { return voter == lastLeader && voter != self })
+	return campaignStagger * time.Duration(max(slices.Index(candidates, self), 0))
 }
 
 // isAwaitingWinner reports whether this replica has voted for another one that has not appended in that term.
@@ -129,9 +142,14 @@ func (g *Group) handleElectionTimer() {
 		g.scheduleCampaign(0)
 	default:
 		g.election.campaignCount++
-		if g.mayCampaign() && g.storage.membership.IsVoter(g.replica) {
-			_ = g.raft.Campaign()
-		}
+		g.startCampaign()
 		g.scheduleCampaign(voteTimeout / 2)
+	}
+}
+
+func (g *Group) startCampaign() {
+	if g.mayCampaign() && g.storage.membership.IsVoter(g.replica) {
+		g.election.campaignTime = time.Now()
+		_ = g.raft.Campaign()
 	}
 }

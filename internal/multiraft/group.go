@@ -293,14 +293,8 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 	if !g.isAdmittedByCheck(message) {
 		return
 	}
-	switch message.GetType() {
-	case raftpb.MsgPreVote:
-		// A leader that asks for a vote has stepped down.
-		g.suspectLeader(cluster.ReplicaID(message.GetFrom()).Node())
-	case raftpb.MsgReadIndex:
-		if !g.canConfirmReads() {
-			return
-		}
+	if !g.isAdmittedByElection(message) || message.GetType() == raftpb.MsgReadIndex && !g.canConfirmReads() {
+		return
 	}
 	// Raft returns an error only for a response from a replica that is no longer a member.
 	_ = g.raft.Step(message)

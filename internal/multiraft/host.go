@@ -20,6 +20,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
 )
 
 const (
@@ -88,7 +89,8 @@ type Host struct {
 	hasLostReplicas bool
 
 	// isStopping is set by PrepareStop.
-	isStopping atomic.Bool
+	isStopping       atomic.Bool
+	wonElectionCount atomic.Int64
 	// creations holds leaders' messages for replicas that do not exist yet. On overflow they are dropped.
 	creations chan envelope
 	// lifecycle, a semaphore of one, serializes the creation and destruction of replicas.
@@ -123,6 +125,7 @@ func Open(config Config) (*Host, error) {
 	}
 	config.Endpoint.Receive(raftMethod, h.receiveMessage)
 	config.Endpoint.OnDisconnect(h.handleDisconnect)
+	config.Endpoint.SetLogHooks(transport.LogHooks{MeasureSync: h.writer.measureSync, OnSlowNode: h.handleSlowNode})
 	probeMethod.Handle(config.Endpoint, h.handleProbe)
 	quarantinedLogMethod.Handle(config.Endpoint, h.handleQuarantinedLog)
 	snapshotMethod.HandleWithBodies(config.Endpoint, h.handleSnapshotPage)
@@ -223,6 +226,9 @@ func (h *Host) RunForEachGroup(ctx context.Context, run func(context.Context, *G
 // IsDiskStalled reports whether a log sync has been running for diskStallTimeout.
 func (h *Host) IsDiskStalled() bool { return h.writer.isStalled() }
 
+// CountWonElections returns how often a replica has become a leader since Open.
+func (h *Host) CountWonElections() int64 { return h.wonElectionCount.Load() }
+
 // runTicker ticks all leaders together, so that their heartbeats to one node share a write.
 func (h *Host) runTicker() {
 	ticker := time.NewTicker(heartbeatInterval)
@@ -232,6 +238,9 @@ func (h *Host) runTicker() {
 		case <-h.ctx.Done():
 			return
 		case <-ticker.C:
+		}
+		if h.writer.getSyncAge() > transport.MinSlowDelay {
+			h.config.Endpoint.ExamineNode(h.node)
 		}
 		h.mutex.RLock()
 		for _, group := range h.groups {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,8 +15,13 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 )
 
-// diskStallTimeout is how long one sync may take before the node transfers its leaderships.
-const diskStallTimeout = 2 * time.Second
+const (
+	// diskStallTimeout is how long one sync may take before the node transfers its leaderships without a comparison
+	// with its peers, which finds a single slow disk sooner.
+	diskStallTimeout = 5 * time.Second
+	// maxSyncSampleAge is the time without a sync after which measureSync starts one.
+	maxSyncSampleAge = 100 * time.Millisecond
+)
 
 // logWrite is one group's append. Its responses are delivered once it and every earlier write is durable.
 type logWrite struct {
@@ -42,6 +48,11 @@ type logWriter struct {
 	queue []logWrite
 	// syncStart is zero unless a sync is running.
 	syncStart time.Time
+	// lastSyncEnd and lastSyncDuration describe the latest sync that ended.
+	lastSyncEnd      time.Time
+	lastSyncDuration time.Duration
+	// isSampleDue makes the writer sync even an empty batch.
+	isSampleDue atomic.Bool
 }
 
 func newLogWriter(host *Host, marker *marker) *logWriter {
@@ -85,7 +96,7 @@ func (w *logWriter) persist(writes []logWrite) error {
 			return err
 		}
 	}
-	if batch.Empty() {
+	if isSampleDue := w.isSampleDue.Swap(false); batch.Empty() && !isSampleDue {
 		return nil
 	}
 	w.mutex.Lock()
@@ -94,7 +105,7 @@ func (w *logWriter) persist(writes []logWrite) error {
 	err := w.marker.commit(batch)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.syncStart = time.Time{}
+	w.syncStart, w.lastSyncEnd, w.lastSyncDuration = time.Time{}, time.Now(), time.Since(w.syncStart)
 	return err
 }
 
@@ -139,8 +150,27 @@ func (w *logWriter) complete(write logWrite) {
 	}
 }
 
-func (w *logWriter) isStalled() bool {
+func (w *logWriter) isStalled() bool { return w.getSyncAge() > diskStallTimeout }
+
+// getSyncAge returns how long the running sync has taken, or zero if there is none.
+func (w *logWriter) getSyncAge() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return !w.syncStart.IsZero() && time.Since(w.syncStart) > diskStallTimeout
+	if w.syncStart.IsZero() {
+		return 0
+	}
+	return time.Since(w.syncStart)
+}
+
+// measureSync returns the duration of the latest sync or, if longer, of the running one. An idle writer then syncs,
+// so that the next call returns a new sample.
+func (w *logWriter) measureSync() time.Duration {
+	syncAge := w.getSyncAge()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.syncStart.IsZero() && time.Since(w.lastSyncEnd) > maxSyncSampleAge {
+		w.isSampleDue.Store(true)
+		async.Signal(w.wakeup)
+	}
+	return max(syncAge, w.lastSyncDuration)
 }

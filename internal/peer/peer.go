@@ -24,7 +24,12 @@ type Endpoint struct {
 }
 
 // NewEndpoint returns the endpoint of t. A transport has one endpoint.
-func NewEndpoint(t *transport.Transport) *Endpoint { return &Endpoint{Transport: t} }
+func NewEndpoint(t *transport.Transport) *Endpoint {
+	endpoint := &Endpoint{Transport: t}
+	endpoint.handleRelayedCalls(transport.ClassMetadata)
+	endpoint.handleRelayedCalls(transport.ClassBody)
+	return endpoint
+}
 
 // RemoteError is the error of a handler. Only its text and whether it is transport.ErrOverloaded are preserved.
 type RemoteError struct {
@@ -72,7 +77,7 @@ func (m Method[Request, Response]) CallWithBodies(ctx context.Context, endpoint 
 	if node == endpoint.Node() {
 		return m.callLocal(ctx, endpoint, request, bodies)
 	}
-	return m.decodeResponse(endpoint.Call(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request), Bodies: bodies}))
+	return m.decodeResponse(endpoint.callRemote(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request), Bodies: bodies}))
 }
 
 // CallAddress calls the method on whichever node serves address.

@@ -45,7 +45,7 @@ type Report struct {
 	ObjectCount  int64            `cbor:"11,keyasint,omitempty"`
 	ChunkCount   int64            `cbor:"12,keyasint,omitempty"`
 	ByteCount    int64            `cbor:"13,keyasint,omitempty"`
-	// CanLead is false while the node is stopping or its metadata disk is stalled or full.
+	// CanLead is false while the node is stopping or slow, or its metadata disk is stalled or full.
 	CanLead bool `cbor:"14,keyasint,omitempty"`
 	// IsRolledBack means that the replica has forgotten writes, and grants no vote until a leader has caught it up.
 	IsRolledBack bool `cbor:"20,keyasint,omitempty"`
@@ -89,7 +89,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 	readIndex, err := group.ReadIndex(ctx)
 	report := Report{
 		Group: group.ID(), LastEntry: lastEntry, IsCurrent: err == nil, IsComplete: err == nil,
-		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace(),
+		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace() && !s.config.Endpoint.IsSlow(s.config.Endpoint.Node()),
 	}
 	if group.ID() != cluster.ControlGroup {
 		report.IsComplete = report.IsCurrent && s.config.Repair.HasAllBodies(ctx, group, readIndex)
@@ -114,6 +114,7 @@ func (s *Service) fetchReports(ctx context.Context, group cluster.GroupID, repli
 		if err != nil || report.ID != replica {
 			return Report{}
 		}
+		report.CanLead = report.CanLead && !s.config.Endpoint.IsSlow(replica.Node())
 		return *report
 	})
 }

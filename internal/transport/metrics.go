@@ -13,6 +13,7 @@ type classMetrics struct {
 type metrics struct {
 	classes                                                         [classCount]classMetrics
 	repairUploadBytes, handshakeFailures, silences, droppedMessages prometheus.Counter
+	delayProbes, slowVerdicts                                       prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -24,6 +25,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		repairUploadBytes: newCounter("kavrel_repair_upload_bytes_total", "Bytes written to repair connections, with framing and encryption.", nil),
 		handshakeFailures: newCounter("kavrel_peer_handshake_failures_total", "Peer connections that ended before their handshake did.", nil),
 		silences:          newCounter("kavrel_peer_silence_timeouts_total", "Peer connections closed because the other side was silent.", nil),
+		delayProbes:       newCounter("kavrel_peer_delay_probes_total", "Probes that compared a peer with others after a late request.", nil),
+		slowVerdicts:      newCounter("kavrel_peer_slow_verdicts_total", "Times that this node began to avoid a peer as slow.", nil),
 		droppedMessages:   newCounter("kavrel_peer_dropped_messages_total", "One-way messages that could not be queued.", nil),
 	}
 	for class := range Class(classCount) {

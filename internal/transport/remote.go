@@ -29,6 +29,8 @@ var errNoAddress = fmt.Errorf("%w: address is unknown", ErrUnreachable)
 type remoteNode struct {
 	transport *Transport
 	id        cluster.NodeID
+	// isSlow mirrors the node's examination.
+	isSlow atomic.Bool
 	// isSuspected mirrors suspicion != nil.
 	isSuspected atomic.Bool
 	// unusedTicks counts monitor ticks since a caller last received the suspicion error.

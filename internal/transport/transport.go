@@ -41,6 +41,7 @@ type Transport struct {
 	metrics   *metrics
 	budgets   [classCount]budget
 	workers   async.Group
+	examiner  *examiner
 
 	handlers  registry[Handler]
 	receivers registry[Receiver]
@@ -86,7 +87,9 @@ func New(config Config) (*Transport, error) {
 		t.budgets[class].configure(class, config.MemoryBytes)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.examiner = newExaminer(t)
 	t.goroutines.Go(t.runMonitor)
+	t.goroutines.Go(t.examiner.run)
 	return t, nil
 }
 

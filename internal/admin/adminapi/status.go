@@ -147,6 +147,8 @@ type NodeStatus struct {
 	RepairBytesPerSecond float64 `json:"repair_bytes_per_second"`
 	// IncomingBodies is the backlog of planned moves to the node, which MissingBodies excludes.
 	IncomingBodies int64 `json:"incoming_bodies"`
+	// IsSlow means that at least two peers avoid the node as slow.
+	IsSlow bool `json:"slow,omitempty"`
 	// IsFull means that the node has no space for an upload.
 	IsFull bool `json:"full,omitempty"`
 	// LastScrubUnixMilli is when the latest scrub pass over the node's disks ended, or zero.

@@ -33,6 +33,8 @@ type NodeReport struct {
 	LatestSalvage string `cbor:"15,keyasint,omitempty"`
 	// QuarantineFileCount is the number of quarantined replicas whose rows the node keeps.
 	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
+	// SlowNodes are the peers that the node avoids as slow.
+	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 }
 
 // Observation is one round of reports.

@@ -18,7 +18,7 @@ export function getNodeState(node) {
 const getShardState = (shard) => (shard.health === "healed" && shard.moving ? "moving" : shard.health);
 
 export const describeNodeState = (node) =>
-  [node.state, !node.answering && "not answering", node.full && "full", node.in_maintenance && "maintenance", node.gateway_only && "gateway only"]
+  [node.state, !node.answering && "not answering", node.slow && "slow", node.full && "full", node.in_maintenance && "maintenance", node.gateway_only && "gateway only"]
     .filter(Boolean).join(", ");
 
 const describeNode = (node) =>

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// isAvoided reports whether node is another node that is unreachable or slow, and so the last choice for a request.
+func (g *Gateway) isAvoided(node cluster.NodeID) bool {
+	return node != g.endpoint.Node() && (g.endpoint.IsSuspected(node) || g.endpoint.IsSlow(node))
+}
+
+// selectPath returns the presumed leader, or zero. If this gateway avoids that node while the shard's voters still
+// follow it, the fault may be in the link to it, and relay is one of those voters.
+func (s *shardRouter) selectPath() (leader, relay cluster.NodeID) {
+	g, route := s.gateway, s.getRoute()
+	if leader = route.Leader.Node(); leader != 0 && g.isAvoided(leader) && g.GetMap().ClusterVersion >= cluster.Version2 {
+		for _, voter := range route.Membership.Voters {
+			if node := voter.Node(); node != leader && node != g.endpoint.Node() && !g.isAvoided(node) {
+				return leader, node
+			}
+		}
+	}
+	return s.getLeader(), 0
+}
+
+// watchCall returns the context for a call to node, after which the caller runs stop. Once the call is late, the
+// context ends if node becomes avoided, or if poll, which runs repeatedly, returns true.
+func (g *Gateway) watchCall(ctx context.Context, node cluster.NodeID, poll func(context.Context) (shouldCancel bool)) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	wasAvoided := g.isAvoided(node)
+	watchdog := time.AfterFunc(g.getLateThreshold(), func() {
+		g.tasks.start(func() {
+			defer cancel()
+			for g.tasks.ctx.Err() == nil && (wasAvoided || !g.isAvoided(node)) {
+				if poll(ctx) || !async.Sleep(ctx, maxBackoff) {
+					return
+				}
+			}
+		})
+	})
+	return ctx, func() {
+		watchdog.Stop()
+		cancel()
+	}
+}
+
+// getLateThreshold returns the duration from which a call to a leader is late. It rises with the load.
+func (g *Gateway) getLateThreshold() time.Duration {
+	return min(transport.MinSlowDelay+hedgeFactor*g.leaderWaits.latency.getValue(), watchInterval)
+}
+
+// examineNode makes this gateway and the shard's members find out whether node is slow, in which case they replace
+// it as their leader.
+func (s *shardRouter) examineNode(node cluster.NodeID) {
+	now, previous := s.gateway.getUptime(), s.examinationTime.Load()
+	if now-time.Duration(previous) >= watchInterval/2 && s.examinationTime.CompareAndSwap(previous, int64(now)) {
+		s.gateway.endpoint.ExamineNode(node, s.listHosts(nil)...)
+	}
+}
+
+// hasOtherLeader reports whether the members have replaced the leader on node, whose connection may stay open.
+func (s *shardRouter) hasOtherLeader(ctx context.Context, node cluster.NodeID) bool {
+	if s.getRouteAge() >= watchInterval/2 || s.gateway.isAvoided(node) {
+		s.refreshRoute(ctx)
+	}
+	leader := s.getRoute().Leader
+	return leader != 0 && leader.Node() != node
+}

@@ -1,0 +1,51 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// handleSlowNode makes this node's replicas campaign against a leader on node. They need the pre-votes of a
+// majority, each of which must consider that leader slow too, and nothing from the leader.
+func (h *Host) handleSlowNode(node cluster.NodeID) {
+	for _, group := range h.ListGroups() {
+		if status := group.status.Load(); status.Leader.Node() == node {
+			time.AfterFunc(getCampaignDelay(status.Membership, status.ID, status.Leader), func() {
+				group.post(func() {
+					if group.hasSlowLeader() {
+						group.startCampaign()
+					}
+				})
+			})
+		}
+	}
+}
+
+func (g *Group) hasSlowLeader() bool {
+	leader := cluster.ReplicaID(g.raft.BasicStatus().Lead)
+	return leader != 0 && leader != g.replica && g.isSlow(leader)
+}
+
+// isAdmittedByElection reports whether Raft should receive message, for which a refusal is a lost message.
+// Before a pre-vote it clears a leader that should be replaced.
+func (g *Group) isAdmittedByElection(message *raftpb.Message) bool {
+	e, sender := &g.election, cluster.ReplicaID(message.GetFrom())
+	if message.GetType() != raftpb.MsgPreVote {
+		return !isLeaderMessage(message) || message.GetTerm() != e.rejectedTerm || time.Since(e.rejectionTime) >= voteTimeout
+	}
+	// A leader that asks for a vote has stepped down.
+	g.suspectLeader(sender.Node())
+	if g.hasSlowLeader() && !g.isSlow(sender) && time.Since(e.rejectionTime) >= leaderTimeout {
+		// Each further message of that leader would end the election.
+		e.rejectedTerm, e.rejectionTime = g.raft.BasicStatus().GetTerm(), time.Now()
+		_ = g.raft.ForgetLeader()
+	}
+	// Of two simultaneous campaigns with equal logs, which would split the vote, only that of the lower ID continues.
+	isTie := g.raft.BasicStatus().RaftState == raft.StatePreCandidate && time.Since(e.campaignTime) < campaignStagger &&
+		g.storage.state.Last == EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	return !isTie || sender < g.replica
+}

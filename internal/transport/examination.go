@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A probe is late if its round trip, or the node's log sync, takes longer than MinSlowDelay plus slowFactor
+	// times the median of the reference nodes in the same round.
+	MinSlowDelay = 40 * time.Millisecond
+	slowFactor   = 5
+	// roundInterval separates the probes of a node until it is slow, and recheckInterval those after that.
+	roundInterval   = 50 * time.Millisecond
+	recheckInterval = time.Second
+	// verdictRoundCount late rounds make a node slow, and two timely rounds cancel a late one. It recovers after
+	// verdictRoundCount consecutive timely rechecks, so a node that flaps stays slow.
+	verdictRoundCount = 20
+	// silentRoundCount rounds without an answer make a late node slow immediately. Rounds are counted instead of
+	// time, so that a pause of this process is not attributed to the node.
+	silentRoundCount = 7
+)
+
+// Delays is what a probe measures.
+type Delays struct {
+	RoundTrip time.Duration `cbor:"1,keyasint,omitempty"`
+	LogSync   time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+func (d Delays) exceeds(usual Delays) bool {
+	return d.RoundTrip > MinSlowDelay+slowFactor*usual.RoundTrip || d.LogSync > MinSlowDelay+slowFactor*usual.LogSync
+}
+
+// computeMedianDelays returns the upper median of each field of samples, which is not empty.
+func computeMedianDelays(samples []Delays) Delays {
+	var roundTrips, logSyncs []time.Duration
+	for _, sample := range samples {
+		roundTrips, logSyncs = append(roundTrips, sample.RoundTrip), append(logSyncs, sample.LogSync)
+	}
+	slices.Sort(roundTrips)
+	slices.Sort(logSyncs)
+	return Delays{RoundTrip: roundTrips[len(samples)/2], LogSync: logSyncs[len(samples)/2]}
+}
+
+// SlowNode is the latest late probe of a slow node. Measured is zero if that probe failed.
+type SlowNode struct {
+	Measured Delays `cbor:"1,keyasint"`
+	Usual    Delays `cbor:"2,keyasint"`
+}
+
+// probeState tracks the probes of one node, of which at most one is in flight.
+type probeState struct {
+	// pendingRoundCount is the number of rounds begun since sendTime, or zero if no probe is in flight.
+	pendingRoundCount int
+	sendTime          time.Time
+	// The other fields describe the latest probe that ended. processStartTime is zero if it is unknown.
+	delays           Delays
+	hasFailed        bool
+	processStartTime time.Time
+}
+
+func (p *probeState) getDelays() Delays {
+	delays := p.delays
+	if p.pendingRoundCount > 0 {
+		delays.RoundTrip = max(delays.RoundTrip, time.Since(p.sendTime))
+	}
+	return delays
+}
+
+// examination decides from the rounds of probes whether one node is slow. It performs no I/O.
+type examination struct {
+	// score is the evidence against the node or, if isSlow, the number of timely rechecks that it still needs.
+	score              int
+	isSlow, isLate     bool
+	evidence           SlowNode
+	startTime, dueTime time.Time
+}
+
+// recordRound reports whether the examination continues.
+func (e *examination) recordRound(probe *probeState, usual Delays) bool {
+	if probe.processStartTime.After(e.startTime) {
+		*e = examination{}
+		return false
+	}
+	measured := probe.getDelays()
+	if e.isLate = probe.hasFailed || measured.exceeds(usual); e.isLate {
+		e.score += 2
+		e.evidence = SlowNode{Measured: measured, Usual: usual}
+		if e.isSlow || e.score >= 2*verdictRoundCount || probe.pendingRoundCount >= silentRoundCount {
+			e.isSlow, e.score = true, verdictRoundCount
+		}
+	} else {
+		e.score = max(e.score-1, 0)
+	}
+	if e.isSlow = e.isSlow && e.score > 0; e.isSlow {
+		e.dueTime = time.Now().Add(recheckInterval - roundInterval)
+	}
+	return e.score > 0 || probe.pendingRoundCount > 0
+}
