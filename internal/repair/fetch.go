@@ -178,6 +178,9 @@ func (b *batch) storeBodies(ctx context.Context, bodies []chunkstore.Body) error
 	b.storedCount, b.storedBytes = b.storedCount+int64(len(bodies)), b.storedBytes+byteCount
 	s.metrics.fetchedBodies.Add(float64(len(bodies)))
 	s.metrics.fetchedBytes.Add(float64(byteCount))
+	if b.job.Priority == schedule.PriorityOneCopy {
+		s.metrics.oneCopyBodies.Add(float64(len(bodies)))
+	}
 	return s.clearMissing(b.shard, ids)
 }
 
