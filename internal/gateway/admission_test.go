@@ -161,8 +161,9 @@ func TestStalledDownloadsStarveNoOtherRequestAndResume(t *testing.T) {
 			}))
 		})
 		c.requireObject(fmt.Sprint(objectCount), data)
-		freeBytes := c.gateway.windowMemory.getCapacity() - c.gateway.windowMemory.usedBytes.Load()
-		require.True(t, freeBytes >= 0 && freeBytes < chunk.BlockSize, "%d bytes of window memory are free", freeBytes)
+		memory := c.gateway.windowMemory
+		require.Greater(t, memory.downloadCount.Load()*chunk.BlockSize, memory.getCapacity())
+		require.LessOrEqual(t, memory.usedBytes.Load(), memory.getCapacity())
 		require.NoError(t, errors.Join(resume()...))
 	})
 }

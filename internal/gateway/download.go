@@ -26,6 +26,8 @@ type download struct {
 	shard              *shardRouter
 	writer             io.Writer
 	start, offset, end int64
+	// isAdmitted means that the download counts as an active read.
+	isAdmitted bool
 	// windows hold consecutive content, from the block at offset on. All but the first are prefetches.
 	windows []*heldWindow
 	// latestRead, which has no pieces, is the result of the latest read of latestChunk.
@@ -49,8 +51,8 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	if err := g.reads.AdmitRequest(); err != nil {
 		return err
 	}
-	defer g.reads.FinishRequest()
-	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key)}
+	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key), isAdmitted: true}
+	defer d.endAdmission()
 	defer d.releaseWindows()
 	query.BucketRevision = bucket.Revision
 	result, err := g.lookUpVersion(ctx, d.shard, query, d)
@@ -81,6 +83,15 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 			return fmt.Errorf("query extents of key %q at offset %d: %w", query.Key, d.offset, err)
 		}
 		extents = page.Extents
+	}
+}
+
+// endAdmission is called before the first byte is sent. The window memory bounds the download from then on: of
+// thousands of streams, many wait for a disk at any time without any overload.
+func (d *download) endAdmission() {
+	if d.isAdmitted {
+		d.isAdmitted = false
+		d.gateway.reads.FinishRequest()
 	}
 }
 
@@ -227,10 +238,11 @@ func (d *download) startPrefetches(ctx context.Context, extents []object.Extent)
 
 // sendWindow writes the selected bytes of w, and releases each piece once the client has taken it.
 func (d *download) sendWindow(w *heldWindow) error {
+	d.endAdmission()
 	for len(w.pieces) > 0 {
 		piece, size := w.pieces[0], w.pieces[0].Len()
 		data := piece.Bytes()[d.offset-w.start : min(int64(size), d.end-w.start)]
-		count, err := d.gateway.reads.WaitForClient(func() (int, error) { return d.writer.Write(data) })
+		count, err := d.writer.Write(data)
 		if d.offset += int64(count); err != nil {
 			return err
 		}

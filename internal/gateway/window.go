@@ -7,7 +7,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/cluster"
 )
 
 // windowRead is the plan for reading and verifying one window.
@@ -29,7 +28,8 @@ func planWindowRead(window chunk.Window, opener *chunk.Opener) *windowRead {
 
 // openBodies verifies a replica's answer, which it borrows and overwrites, and returns the content of the window.
 func (r *windowRead) openBodies(bodies []*buffer.Buffer) (result readResult, err error) {
-	if r.ranges == nil {
+	// A replica that supports only cluster version 1 ignores ranges.
+	if r.ranges == nil || !r.Reference.IsSealed() && bodies[0].Len() == int(r.Reference.Size) {
 		return r.splitWholeBody(bodies[0])
 	}
 	if !slices.EqualFunc(bodies, r.ranges, func(body *buffer.Buffer, expected chunk.Range) bool {
@@ -82,10 +82,6 @@ func (g *Gateway) fetchWindow(ctx context.Context, shard *shardRouter, window ch
 	opener := previous.opener
 	if opener == nil {
 		opener = g.cache.getOpener(window.Reference.ID)
-	}
-	if !window.Reference.IsSealed() && g.GetMap().ClusterVersion < cluster.Version2 {
-		// A replica of the previous release ignores ranges.
-		opener = nil
 	}
 	read := planWindowRead(window, opener)
 	unreservedSize := 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admission"
+	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -179,5 +182,43 @@ func TestBadBlockIsReportedAndReadElsewhereDuringADownload(t *testing.T) {
 		sentBytes, err := download("lost block", map[cluster.NodeID]int{1: 10, 2: 10, 3: 10})
 		require.ErrorIs(t, err, object.ErrServiceUnavailable)
 		require.Equal(t, 10*chunk.BlockSize, sentBytes)
+	})
+}
+
+func TestWholeBodyIsAcceptedInPlaceOfRangesOfFormat1(t *testing.T) {
+	data := generateData(3 * chunk.BlockSize)
+	reference := chunk.NewReference(chunk.ID{}, data)
+	opener, err := chunk.NewOpenerFromBody(reference, data)
+	require.NoError(t, err)
+	read := planWindowRead(chunk.NewWindow(reference, 2*chunk.BlockSize, len(data)), opener)
+	result, err := read.openBodies([]*buffer.Buffer{buffer.Copy(data)})
+	require.NoError(t, err)
+	require.Equal(t, data[2*chunk.BlockSize:], result.pieces[0].Bytes())
+}
+
+func TestStreamsThatWaitForAReplicaDoNotGetNewRequestsRefused(t *testing.T) {
+	runCluster(t, 1, largeChunkSize, func(t *testing.T, c *fakeCluster) {
+		data := generateData(2 << 20)
+		c.modify(func() { c.installObject("key", data, true) })
+		// Each window is then one block.
+		c.gateway.windowMemory.downloadCount.Add(1000)
+		resume := startStalledClients(admission.MaxActiveRequestCount, func(_ int, stall func()) error {
+			sentBytes := 0
+			return c.downloadStream("key", nil, writerFunc(func(part []byte) (int, error) {
+				stall()
+				if sentBytes += len(part); sentBytes > chunk.BlockSize {
+					return 0, io.ErrClosedPipe
+				}
+				return len(part), nil
+			}))
+		})
+		c.setDelay(replica.ReadBody.Name, time.Second, 1, 2, 3)
+		finished := make(chan []error)
+		go func() { finished <- resume() }()
+		synctest.Wait()
+		_, err := c.getObject("absent")
+		errs := <-finished
+		require.ErrorIs(t, err, object.ErrNoSuchKey)
+		require.ErrorIs(t, errs[0], io.ErrClosedPipe)
 	})
 }

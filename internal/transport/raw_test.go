@@ -60,7 +60,7 @@ func TestOnlyCiphertextBodiesAppearOnTheWire(t *testing.T) {
 				}
 				request.Bodies = append(request.Bodies, body)
 			}
-			f.server.Transport.Handle("mixed", func(ctx context.Context, from cluster.NodeID, _ transport.Message) transport.Message {
+			f.server.Handle("mixed", func(ctx context.Context, from cluster.NodeID, _ transport.Message) transport.Message {
 				return handleEcho(ctx, from, request)
 			})
 			for _, method := range []string{"mixed", "echo", "mixed"} {

@@ -22,6 +22,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
@@ -37,11 +38,12 @@ type row struct{ key, value []byte }
 // template holds the object row, the chunk table row and the body index row of one real object.
 type template struct {
 	chunk shard.ChunkRow
+	seal  chunk.Seal
 	rows  []row
 }
 
 // populate adds objectCount synthetic objects of one chunk to each shard of a stopped node, and makes each replica
-// require a reference scan. The rows are copies of a real object's with another key, chunk ID and hash.
+// require a reference scan. The rows are copies of a real object's with another key, chunk ID, hash and seal.
 // Their bodies do not exist, so the node must not scrub.
 func populate(ctx context.Context, dataDirectory string, shardCount, objectCount int) (metadataBytes int64, err error) {
 	store, err := metastore.Open(metastore.Config{
@@ -96,6 +98,11 @@ func readTemplate(store *metastore.Store, shardID cluster.GroupID) (*template, e
 	if t.chunk, err = shard.ParseChunkRow(metastore.ParseChunkID(references[0].key), references[0].value); err != nil {
 		return nil, err
 	}
+	result, err := shard.Query(store, shardID, &object.Query{Bucket: t.chunk.Bucket, Key: t.chunk.Key, Get: &object.GetQuery{}})
+	if err != nil || len(result.Extents) == 0 {
+		return nil, errors.Join(fmt.Errorf("key %q of shard %s has no chunk", t.chunk.Key, shardID), err)
+	}
+	t.seal = result.Extents[0].Reference.Seal
 	stateRows, stateErr := listRows(store, metastore.SpaceState.MakeGroupKey(shardID))
 	indexRows, indexErr := listRows(store, metastore.SpaceBodyIndex.MakeGroupKey(shardID))
 	t.rows = slices.DeleteFunc(append(stateRows, indexRows...), func(r row) bool {
@@ -137,6 +144,12 @@ func (t *template) writeTable(store *metastore.Store, path string, original row,
 			replaceInPlace(field, t.chunk.ID[:], id[:])
 			replaceInPlace(field, t.chunk.Hash[:], hash[:])
 			replaceInPlace(field, originalObjectKey, objectKey)
+		}
+		for _, secret := range [][]byte{t.seal.Key[:], t.seal.FirstTag[:]} {
+			_, _ = random.Read(hash[:])
+			if t.seal.ContentSize > 0 {
+				replaceInPlace(value, secret, hash[:len(secret)])
+			}
 		}
 		err = writer.Set(key, value)
 	}
