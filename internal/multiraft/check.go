@@ -72,6 +72,7 @@ func (g *Group) loadCheck(check *checkRow, lineage *lineageRow) {
 	}
 	if check != nil {
 		g.setCheck(&startupCheck{isRolledBack: check.IsRolledBack})
+		g.isQuarantined.Store(check.IsQuarantined && g.storage.membership.Generation == 0)
 	}
 	g.lineage.Store(state)
 }
@@ -127,7 +128,8 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 		g.confirmLineage()
 	case check.isUnconfirmed && result.hasEnoughAnswers():
 		g.startFullCheck(false, 0)
-	case result.isComplete:
+	case result.isComplete && !g.isAwaitingReplacement():
+		g.isQuarantined.Store(false)
 		g.acceptAnswers(check, result)
 	}
 	if message := check.leaderMessage; message != nil && !g.isUnchecked() {

@@ -30,6 +30,8 @@ type Status struct {
 	// Membership has generation zero until a new replica has installed its first snapshot.
 	Membership   cluster.Membership
 	AppliedIndex uint64
+	// QuarantinedMembers have asked to be replaced. Some may have left Membership since.
+	QuarantinedMembers []cluster.ReplicaID
 	// AwaitedNodes are the voters without whose answer or log the start-up check cannot finish.
 	AwaitedNodes []cluster.NodeID
 	// IsChecking means that the start-up check has not ended. IsRolledBack means that it has found forgotten writes.
@@ -68,6 +70,7 @@ type Group struct {
 	pendingWriteCount atomic.Int32
 	lineage           atomic.Pointer[lineageState]
 	plannedToken      atomic.Pointer[token]
+	isQuarantined     atomic.Bool
 	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.
 	lastLeaderNode atomic.Uint64
 	writesDone     chan struct{}

@@ -91,9 +91,11 @@ func (h *Host) createReplica(id cluster.GroupID, replica cluster.ReplicaID, writ
 		}
 		// Only a replica that an operator's recovery creates is known not to be one whose rows were lost.
 		isRolledBack := h.hasLostReplicas && (writeState == nil || replica.Generation() == 1)
+		// The first ID that a leader addresses is taken for the lost one, and the next for its replacement.
+		check := checkRow{IsRolledBack: isRolledBack, IsQuarantined: isRolledBack && destroyedGeneration == 0}
 		batch := h.config.Metadata.NewBatch()
 		defer batch.Close()
-		err = errors.Join(setRow(batch, id, rowReplica, replica), setRow(batch, id, rowCheck, checkRow{IsRolledBack: isRolledBack}))
+		err = errors.Join(setRow(batch, id, rowReplica, replica), setRow(batch, id, rowCheck, check))
 		if err == nil && writeState != nil && !isRolledBack {
 			err = writeState(batch)
 		}

@@ -97,6 +97,9 @@ func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fence
 		if _, isHolder := state.Token.Holders[node]; isHolder {
 			request.ExpectedRecord = state.Token.Lineage
 		}
+		if g.isAwaitingReplacement() {
+			request.QuarantinedReplica = g.replica
+		}
 		answer, err := g.host.probe(ctx, node, request)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -103,7 +104,9 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 		}
 		return setRow(batch, group, rowLineage, lineage)
 	}
-	return setRow(batch, group, rowCheck, checkRow{IsRolledBack: isRolledBack || check != nil && check.IsRolledBack})
+	check = cmp.Or(check, &checkRow{})
+	check.IsRolledBack = isRolledBack || check.IsRolledBack
+	return setRow(batch, group, rowCheck, check)
 }
 
 func (m *marker) read() (position syncPosition, isValid bool) {

@@ -21,6 +21,8 @@ type probeRequest struct {
 	// Lineage, unless zero, is the sender's. It replaces the receiver's record of the sender if that is ExpectedRecord.
 	Lineage        uint64 `cbor:"3,keyasint,omitempty"`
 	ExpectedRecord uint64 `cbor:"4,keyasint,omitempty"`
+	// QuarantinedReplica is the sender if it awaits its replacement, and otherwise zero.
+	QuarantinedReplica cluster.ReplicaID `cbor:"5,keyasint,omitempty"`
 }
 
 // probeAnswer is a node's state in one group. Without a replica, its term, log and membership are zero.
@@ -75,6 +77,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 	answer, err := callInGroup(ctx, group, func() *probeAnswer {
 		if request.Lineage != 0 {
 			group.recordLineage(from, request.ExpectedRecord, request.Lineage)
+			group.recordQuarantine(from, request.QuarantinedReplica)
 			lineage = group.lineage.Load()
 		}
 		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)

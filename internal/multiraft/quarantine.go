@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,8 +11,25 @@ import (
 	"github.com/kavrel/kavrel/internal/metastore"
 )
 
-// A quarantined replica is saved to a file and emptied. It is then a replica that is known to be rolled back, to
-// before its first snapshot: it supports no candidate until a leader has caught it up.
+// A quarantined replica is saved to a file and emptied. Its start-up check never ends: it only answers probes as
+// rolled back, and its own probes ask the leader to replace it with a replica of a new ID.
+// A leader of cluster version 1 cannot do that, so there it catches up like any other rolled-back replica.
+
+func (g *Group) isAwaitingReplacement() bool {
+	clusterMap := g.host.config.Maps.GetMap()
+	return g.isQuarantined.Load() && (clusterMap == nil || clusterMap.ClusterVersion >= cluster.Version2)
+}
+
+// recordQuarantine updates Status.QuarantinedMembers with the QuarantinedReplica of a probe from node.
+func (g *Group) recordQuarantine(node cluster.NodeID, replica cluster.ReplicaID) {
+	previous := g.status.Load().QuarantinedMembers
+	members := slices.DeleteFunc(g.storage.membership.ListMembers(), func(member cluster.ReplicaID) bool {
+		return member != replica && (member.Node() == node || !slices.Contains(previous, member))
+	})
+	if !slices.Equal(members, previous) {
+		g.updateStatus(func(status *Status) { status.QuarantinedMembers = members })
+	}
+}
 
 // makeLostReplicasKey names a row whose presence means that the node may have had a replica of which no row is left.
 func makeLostReplicasKey() []byte { return metastore.SpaceNode.MakeNamedKey("lost-replicas") }
@@ -72,7 +90,7 @@ func quarantineRows(store *metastore.Store, record QuarantinedReplica) error {
 	defer batch.Close()
 	err := deleteReplicaRows(batch, group)
 	if replica != 0 {
-		err = errors.Join(err, setRow(batch, group, rowReplica, replica), setRow(batch, group, rowCheck, checkRow{IsRolledBack: true}),
+		err = errors.Join(err, setRow(batch, group, rowReplica, replica), setRow(batch, group, rowCheck, checkRow{IsRolledBack: true, IsQuarantined: true}),
 			setRow(batch, group, rowHardState, hardState{Term: state.Term, Vote: state.Vote}))
 	}
 	if err != nil {

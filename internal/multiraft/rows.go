@@ -50,6 +50,8 @@ type hardState struct {
 type checkRow struct {
 	// IsRolledBack means that the replica is known to have forgotten synced writes.
 	IsRolledBack bool `cbor:"1,keyasint,omitempty"`
+	// IsQuarantined means that it has lost them to corrupt metadata, and must be replaced.
+	IsQuarantined bool `cbor:"2,keyasint,omitempty"`
 }
 
 func makeRowKey(group cluster.GroupID, row byte) []byte {

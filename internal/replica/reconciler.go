@@ -55,6 +55,7 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 // reconcileMembership takes at most one step. It reports whether the placement is settled and needs none.
 func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Group, status *multiraft.Status, clusterMap *cluster.Map) bool {
 	step := transition{current: status.Membership, placement: clusterMap.GetPlacement(group.ID()), clusterMap: clusterMap}
+	step.leader, step.quarantined = status.ID, status.QuarantinedMembers
 	if step.isFinished() && step.placement.IsSettled() {
 		return true
 	}

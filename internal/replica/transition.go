@@ -16,6 +16,9 @@ type transition struct {
 	clusterMap *cluster.Map
 	// caughtUp are the members that are receiving the log.
 	caughtUp []cluster.ReplicaID
+	leader   cluster.ReplicaID
+	// quarantined are replicas that will never take part again.
+	quarantined []cluster.ReplicaID
 	// areComplete asks replicas whether each has every body, in the current membership.
 	areComplete func(replicas ...cluster.ReplicaID) bool
 }
@@ -47,7 +50,7 @@ func (t transition) hasTargetVoters() bool {
 
 // isFinished reports whether the membership needs no further step.
 func (t transition) isFinished() bool {
-	return t.hasTargetVoters() && len(t.current.Learners)+len(t.current.Retiring) == 0
+	return t.hasTargetVoters() && len(t.current.Learners)+len(t.current.Retiring) == 0 && !t.hasQuarantinedMember()
 }
 
 func (t transition) listOutgoingVoters() []cluster.ReplicaID {
@@ -62,7 +65,7 @@ func (t transition) planStep() (next cluster.Membership, hasStep bool) {
 	}
 	next = t.current
 	next.Generation, next.PlacementVersion, next.OutgoingVoters = next.Generation+1, t.placement.Version, nil
-	return next, t.current.IsJoint() || t.adjustLearners(&next) || t.swapVoters(&next) || t.removeRetiring(&next)
+	return next, t.current.IsJoint() || t.removeQuarantined(&next) || t.adjustLearners(&next) || t.swapVoters(&next) || t.removeRetiring(&next)
 }
 
 // adjustLearners makes the learners those target nodes that have no voter. It reports whether that is a change.

@@ -19,15 +19,21 @@ func TestNodeSalvagesCorruptTablesWithoutExiting(t *testing.T) {
 	runCluster(t, 3, func(ctx context.Context, bed *testbed.Testbed) error {
 		generator, err := newGenerator(ctx, bed, bed.ListEndpoints(), load.DefaultMaxAttempts)
 		require.NoError(t, err)
-		node := bed.GetNode(1)
-		// The restart turns the write-ahead log into a table.
-		require.NoError(t, errors.Join(node.Stop(), node.Start(ctx), node.Stop(), rotTables(node)))
 		return runUnderLoad(ctx, generator, func() error {
-			return errors.Join(node.Start(ctx), waitUntil("the metadata is quarantined", func() (bool, error) {
-				paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "metadata.suspect-*"))
-				return len(paths) > 0, err
-			}), bed.VerifyHealed(ctx))
+			return errors.Join(restartWithRottenTables(ctx, bed.GetNode(1)), bed.VerifyHealed(ctx))
 		})
+	})
+}
+
+// restartWithRottenTables returns once node has quarantined its metadata directory.
+func restartWithRottenTables(ctx context.Context, node *localcluster.Node) error {
+	// The first restart turns the write-ahead log into a table.
+	if err := errors.Join(node.Stop(), node.Start(ctx), node.Stop(), rotTables(node), node.Start(ctx)); err != nil {
+		return err
+	}
+	return waitUntil("the metadata is quarantined", func() (bool, error) {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "metadata.suspect-*"))
+		return len(paths) > 0, err
 	})
 }
 

@@ -90,6 +90,9 @@ func TestReleasedClusterUpgradesAndReturnsUnderLoad(t *testing.T) {
 			}},
 			{"half-returned", restartNodes(released, nodes[:2])},
 			{"mixed-rebuilt", func() error { return errors.Join(wipeAndHeal(ctx, bed, nodes[1]), wipeAndHeal(ctx, bed, nodes[2])) }},
+			{"mixed-salvaged", func() error {
+				return errors.Join(restartWithRottenTables(ctx, nodes[3]), bed.WaitHealed(ctx, healTimeout))
+			}},
 			{"returned", restartNodes(released, nodes[2:])},
 			{"held-again", restartNodes(binaryPath, nodes)},
 			{"raised", raiseVersion},

@@ -16,6 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -385,4 +386,61 @@ func TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica(t *testing.T)
 		f.recoverLostMajority(survivor)
 		f.requireObjects(survivor)
 	})
+}
+
+func TestQuarantinedReplicaRejoinsUnderANewIDWithItsBodies(t *testing.T) {
+	for name, damage := range map[string]func(*fixture, *machine){
+		"state":     func(f *fixture, m *machine) { f.corruptAndSalvage(m, makeObjectTablePrefix(onlyShard)) },
+		"raft rows": func(f *fixture, m *machine) { f.corruptAndSalvage(m, []byte{byte(metastore.SpaceGroup)}) },
+		"mismatch": func(f *fixture, m *machine) {
+			require.NoError(f.t, m.GetNode().Host.QuarantineReplica(onlyShard, disktest.ErrInjected))
+		},
+		"mismatch and power loss": func(f *fixture, m *machine) {
+			require.NoError(f.t, m.GetNode().Host.QuarantineReplica(onlyShard, disktest.ErrInjected))
+			m.CutPower(0)
+			f.startMachines(m)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				leader, target, other := f.getShardMachines()
+				f.putObjects(leader, blockFillingCount)
+				f.requireHealed()
+				previous := target.GetNode().Host.GetGroup(onlyShard).GetStatus().ID
+				damage(f, target)
+				// The target now has the only copy of each body.
+				deleteSegments(leader)
+				deleteSegments(other)
+				time.Sleep(5 * time.Second)
+				f.requireHealed()
+				require.Greater(t, f.getMembership(onlyShard).FindMember(previous.Node()), previous)
+			})
+		})
+	}
+}
+
+func TestSalvageOnAFullVolumeLosesNothingAndResumesWithSpace(t *testing.T) {
+	for name, freeBytes := range map[string]int64{"with ballast": 0, "without ballast": -simcluster.MetadataCapacityBytes} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				leader, target, _ := f.getShardMachines()
+				f.putObjects(leader, blockFillingCount)
+				id := target.GetNode().Endpoint.Node()
+				f.corruptBlock(target, makeObjectTablePrefix(onlyShard))
+				f.flagCorruption(target)
+				target.FillMetadataVolume(freeBytes)
+				if err := target.Start(); freeBytes == 0 {
+					require.NoError(t, err)
+				} else {
+					require.ErrorIs(t, target.GetExitError(), freespace.ErrExhausted)
+				}
+				f.putNewObjects(leader, 3)
+				target.ClearMetadataVolume()
+				f.startMachines(target)
+				f.requireHealed()
+				require.Equal(t, id, target.GetNode().Endpoint.Node())
+				require.Contains(t, f.listQuarantinedGroups(target), onlyShard)
+			})
+		})
+	}
 }

@@ -142,8 +142,9 @@ func (f *fault) isolateHost() {
 	defer f.block(f.isTargetLink)()
 	async.Map([]string{http.MethodPut, http.MethodGet, http.MethodDelete}, func(method string) struct{} {
 		request := simcluster.Request{Method: method, Target: "/" + registerBucket + "/isolated"}
+		// The address of a retired host is redirected to another one.
 		if response, err := f.target.SendS3Request(f.ctx, request); err == nil && response.Status < http.StatusInternalServerError &&
-			!strings.Contains(string(response.Body), "RequestTimeout") {
+			!f.target.isRetired.Load() && !strings.Contains(string(response.Body), "RequestTimeout") {
 			f.fail("isolated %s answered %s with status %d: %s", f.target, method, response.Status, response.Body)
 		}
 		return struct{}{}
