@@ -35,11 +35,11 @@ boundaries of key spaces, groups and damaged tables, which reaches the rows betw
 
 | Option | Result |
 |---|---|
-| A new replica ID on the same node | Not built. A node hosts one member, so a group of three would pass through two voters, and a leader of the previous release would not take these steps. |
-| Keep the ID, empty the replica and mark it as rolled back | Chosen. It is the state of a disk that was restored to before the first snapshot, which the start-up check already handles. |
+| Keep the ID, empty the replica and mark it as rolled back | Built first, but it breaks the rule that no ID takes part again after corruption. It remains for cluster version 1, whose leaders cannot replace a replica. |
+| A new replica ID on the same node | Chosen. The emptied replica only answers probes, and its own ask the leader to remove it. A node hosts one member, so a group of three passes through two voters; it needed both of those anyway. |
 
-If Raft rows are unreadable, the node cannot know which replicas it had. From then on it creates every replica as rolled
-back, which costs one election each.
+If Raft rows are unreadable, the node cannot know which replicas it had. From then on it has the first replica of each group
+replaced and creates every replica as rolled back, which costs two membership changes and one election.
 
 ## Recovery
 
@@ -54,8 +54,11 @@ for collection, so an object would read correctly at first and fail later.
 The suspension of orphan deletion is in the cluster map, not in the shard's state, because a node that no longer hosts the
 shard deletes its bodies too. A replica deletes no orphan while its map is older than its membership.
 
+A damaged manifest or write-ahead log costs the node its identity, because any row may then be out of date. Its replicas are
+still saved, from a read-only view that ends at the first damaged record and replays no log after a gap. The new incarnation
+cannot join while the control group lacks a majority, so the recovery asks it by address and waits for it before the shards.
+
 ## Not done
 
-- A damaged manifest or write-ahead log still costs the whole node, because any row may then be out of date. A recovery
-  does not read that directory.
+- A cluster whose every node has manifest or log damage has no map, and so cannot run a recovery.
 - A recovery takes the state from one quarantined replica, and does not merge two.

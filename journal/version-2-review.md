@@ -43,3 +43,4 @@ The simulation and the scenarios now fail if an S3 or admin handler panics.
 | Seed | Failure | Cause |
 |---|---|---|
 | 500227 | A copy had unexpected content. | The model was wrong. No attempt had succeeded, and one ran ten minutes later, after its source had changed. Such a copy may now equal any later current version of its source, and must still add at most one version. |
+| not recorded | An isolated host answered a request. | The harness was wrong: the host had been retired, and its address was redirected to another. Only that case is exempt. |

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -37,7 +39,52 @@ func (s *Server) fetchQuarantinedReplicas(ctx context.Context, o *health.Observa
 	for _, list := range lists {
 		replicas = append(replicas, *list...)
 	}
-	return replicas, nil
+	return slices.DeleteFunc(append(replicas, s.fetchReplicasOfSuccessors(ctx, o)...), func(replica multiraft.QuarantinedReplica) bool {
+		return replica.FormerCluster != nil && *replica.FormerCluster != o.Map.ClusterID
+	}), nil
+}
+
+// fetchReplicasOfSuccessors asks the new incarnations that cannot join before the control group is recovered, and
+// so cannot supply that group.
+func (s *Server) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica) {
+	silentNodes := slices.DeleteFunc(listPresentNodes(o.Map), func(node cluster.NodeID) bool { return o.Reports[node] != nil })
+	fetchList := limitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
+		return listQuarantinedMethod.CallAddress(ctx, s.config.Endpoint, o.Map.Nodes[node].PeerAddress, &peer.Empty{})
+	})
+	replicas = slices.Concat(async.Map(silentNodes, func(node cluster.NodeID) []multiraft.QuarantinedReplica {
+		if list, err := fetchList(node); err == nil {
+			return *list
+		}
+		return nil
+	})...)
+	return slices.DeleteFunc(replicas, func(replica multiraft.QuarantinedReplica) bool {
+		return replica.Group == cluster.ControlGroup || o.Map.Nodes[replica.Node] != nil
+	})
+}
+
+// waitForSources returns once every answering node knows the nodes of recovery.Sources, which planned may lack.
+func (s *Server) waitForSources(ctx context.Context, planned *cluster.Map, recovery *health.Recovery) error {
+	var nodes []cluster.NodeID
+	for _, source := range recovery.Sources {
+		if planned.Nodes[source.Node] == nil && !slices.Contains(nodes, source.Node) {
+			nodes = append(nodes, source.Node)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	for joinedVersion := uint64(0); len(nodes) > 0; {
+		o, err := s.observe(ctx, reportTimeout)
+		if err == nil && !slices.ContainsFunc(nodes, func(node cluster.NodeID) bool { return o.Reports[node] == nil }) {
+			joinedVersion = cmp.Or(joinedVersion, o.Map.Version)
+			if !slices.ContainsFunc(slices.Collect(maps.Values(o.Reports)), func(report *health.NodeReport) bool { return report.MapVersion < joinedVersion }) {
+				break
+			}
+		}
+		if !async.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("nodes %v have quarantined replicas but have not joined; repeat the command, or pass --ignore-quarantined", nodes)
+		}
+	}
+	return nil
 }
 
 func (s *Server) handleListQuarantined(context.Context, cluster.NodeID, *peer.Empty) (*[]multiraft.QuarantinedReplica, error) {

@@ -66,6 +66,9 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 			return nil, fmt.Errorf("remove %s: %w", health.GetNodeName(o.Map, node), err)
 		}
 	}
+	if err := s.waitForSources(ctx, o.Map, recovery); err != nil {
+		return nil, err
+	}
 	var shards errgroup.Group
 	shards.SetLimit(maxConcurrentGroups)
 	for shard := range cluster.GroupID(len(o.Map.Shards)) {

@@ -95,6 +95,11 @@ func readRecords[Key comparable, Record any](reader pebble.Reader, prefix []byte
 	return errors.Join(err, iterator.Close())
 }
 
+// ReadLocalMap returns the node's copy of the map, or nil.
+func ReadLocalMap(store *metastore.Store) (*cluster.Map, error) {
+	return readMap(store, makeLocalMapPrefix())
+}
+
 // RestoreLocalMap replaces the node's copy of the map with that of its control replica, if it has one.
 // It is for a salvage that has lost the copy, because no seed may be able to supply another.
 func RestoreLocalMap(store *metastore.Store) error {

@@ -16,7 +16,8 @@ const (
 	// manifestMarkerPrefix starts the name of the empty file with which Pebble selects its current manifest.
 	manifestMarkerPrefix = "marker.manifest."
 	// checksumNameFormat names an empty file after the size and the CRC-32 of a manifest's synced bytes, and its name.
-	checksumNameFormat = "checksum.%d.%08x.%s"
+	checksumNameFormat = checksumNamePrefix + "%d.%08x.%s"
+	checksumNamePrefix = "checksum."
 )
 
 // guardedFileSystem closes two gaps in Pebble's handling of its manifest.

@@ -14,7 +14,8 @@ import (
 const (
 	logSuffix = ".log"
 	// logRecordFormat names an empty file after a log's minimum size and its name without logSuffix.
-	logRecordFormat = "wal.%d.%s"
+	logRecordFormat = logRecordPrefix + "%d.%s"
+	logRecordPrefix = "wal."
 )
 
 // logRecordingFileSystem makes Pebble fail to open if a write-ahead log that it must replay is absent or truncated.

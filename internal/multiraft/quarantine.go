@@ -75,6 +75,17 @@ func QuarantineDamagedReplicas(store *metastore.Store, node cluster.NodeID, resu
 	return groups, nil
 }
 
+// SaveFormerReplicas writes a quarantine file for each replica in store, the result of metastore.SalvageEarlierState.
+func SaveFormerReplicas(store *metastore.Store, clusterID cluster.ID, result *metastore.SalvageResult) (err error) {
+	for _, group := range result.Groups {
+		err = errors.Join(err, saveReplica(store, QuarantinedReplica{
+			Group: group, FormerCluster: &clusterID, Cause: "a damaged manifest or write-ahead log, whose later writes are lost",
+			Unreadable: result.Unreadable.Intersect(metastore.ListReplicaPrefixes(group)...),
+		}))
+	}
+	return err
+}
+
 // quarantineRows saves and empties a replica that is not running. It keeps the replica's ID, term and vote.
 func quarantineRows(store *metastore.Store, record QuarantinedReplica) error {
 	var replica cluster.ReplicaID

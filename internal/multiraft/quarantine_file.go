@@ -43,6 +43,8 @@ type QuarantinedReplica struct {
 	FirstIndex uint64  `cbor:"8,keyasint,omitempty"`
 	Last       EntryID `cbor:"9,keyasint"`
 	Term       uint64  `cbor:"10,keyasint,omitempty"`
+	// FormerCluster is set if the replica is that of an earlier incarnation of the node, and names its cluster.
+	FormerCluster *cluster.ID `cbor:"11,keyasint,omitempty"`
 }
 
 // getQuarantinePath returns a path beside the database, so that its files outlast a salvage.
@@ -92,6 +94,10 @@ func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
 	fileSystem, directory := store.Options.FS, getQuarantinePath(store, "")
 	if err := errors.Join(finishInstall(store, record.Group), record.readPositions(store), fileSystem.MkdirAll(directory, 0o700)); err != nil {
 		return err
+	}
+	if record.FormerCluster != nil && record.Last.Index == 0 {
+		// The replica was destroyed or never had state.
+		return nil
 	}
 	record.FileName = fmt.Sprintf("group-%s-%s%s", record.Group, GenerateQuarantineLabel(), quarantineFileSuffix)
 	temporaryPath := getQuarantinePath(store, "unfinished")
@@ -159,14 +165,15 @@ func (h *Host) ListQuarantineFiles() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, quarantineFileSuffix) }), err
 }
 
-// ListQuarantinedReplicas describes the quarantine files of this incarnation of the node.
+// ListQuarantinedReplicas describes the quarantine files of this incarnation of the node, and those of SaveFormerReplicas.
 func (h *Host) ListQuarantinedReplicas() (replicas []QuarantinedReplica, err error) {
 	names, err := h.ListQuarantineFiles()
 	for _, name := range names {
 		var record QuarantinedReplica
 		err = errors.Join(err, h.scanQuarantineFile(name, []byte(recordKey), metastore.GetPrefixEnd([]byte(recordKey)),
 			func(_, value []byte) error { return codec.Unmarshal(value, &record) }))
-		if record.FileName = name; record.Node == h.node {
+		if record.Node == h.node || record.FormerCluster != nil {
+			record.FileName, record.Node = name, h.node
 			replicas = append(replicas, record)
 		}
 	}

@@ -21,6 +21,9 @@ func listQuarantineGuards() []guard {
 			nameScenario("TestBadBlockInAnyKeySpaceKeepsTheNodeAndItsBodies/b")},
 		{"I5", "a shard that was restored from quarantine keeps its orphans",
 			cleanupPath, "placement != nil && !placement.IsOrphanDeletionSuspended", "placement != nil", suspension},
+		{"I5", "a map that may predate a suspension deletes no orphan",
+			cleanupPath, "placement.Version >= group.GetStatus().Membership.PlacementVersion", "true",
+			nameScenario("TestOrphanIsKeptWhileTheMapIsOlderThanTheMembership")},
 		{"I5", "such a shard also keeps the orphans on its former nodes",
 			cleanupPath, "placement.IsSettled() && !placement.IsOrphanDeletionSuspended", "placement.IsSettled()", suspension},
 	}

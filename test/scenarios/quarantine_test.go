@@ -444,3 +444,66 @@ func TestSalvageOnAFullVolumeLosesNothingAndResumesWithSpace(t *testing.T) {
 		})
 	}
 }
+
+// The damaged node returns as a new incarnation, and only its old directory has the new objects.
+func TestRecoveryUsesTheRowsBeforeADamagedManifestOrLogRecord(t *testing.T) {
+	for name, damage := range map[string]func(*fixture, *machine){
+		"deleted log": func(f *fixture, m *machine) { f.damageMetadata(m, ".log", func([]byte) []byte { return nil }) },
+		"rotted log": func(f *fixture, m *machine) {
+			f.damageMetadata(m, ".log", func(content []byte) []byte {
+				return bytes.Replace(content, []byte("padding"), []byte("PADDING"), 1)
+			})
+		},
+		"truncated manifest": func(f *fixture, m *machine) {
+			f.damageMetadata(m, "MANIFEST-", func(content []byte) []byte { return content[:max(len(content)-1, 0)] })
+		},
+	} {
+		for _, retainedCount := range []uint64{16, 1000} {
+			t.Run(fmt.Sprint(name, " ", retainedCount), func(t *testing.T) {
+				runScenario(t, simcluster.Config{RetainedEntryCount: retainedCount}, func(t *testing.T, f *fixture) {
+					leader, target, lagging := f.getShardMachines()
+					f.putObjects(leader, 5)
+					f.requireHealed()
+					lagging.Kill()
+					f.putNewObjects(leader, 60)
+					store, id := target.GetNode().Metadata, target.GetNode().Endpoint.Node()
+					// The damaged record must not be that of a compaction, whose inputs are deleted.
+					if name != "rotted log" {
+						require.NoError(t, store.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+					}
+					for range 8 {
+						require.NoError(t, store.Set(metastore.SpaceNode.MakeNamedKey("padding"), makeBody(8<<10), nil))
+					}
+					if name == "truncated manifest" {
+						require.NoError(t, store.Flush())
+					}
+					leader.Wipe()
+					target.Kill()
+					damage(f, target)
+					f.startMachines(target, lagging, leader)
+					require.NotEqual(t, id, target.GetNode().Endpoint.Node())
+					time.Sleep(time.Minute)
+					f.recoverLostMajority(lagging)
+					f.requireHealed()
+				})
+			})
+		}
+	}
+}
+
+func TestOrphanIsKeptWhileTheMapIsOlderThanTheMembership(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, next := f.waitForLeader(onlyShard), f.getMembership(onlyShard)
+		next.Generation, next.PlacementVersion = next.Generation+1, f.GetMap().GetPlacement(onlyShard).Version+2
+		require.NoError(t, leader.GetNode().Host.GetGroup(onlyShard).ChangeMembership(t.Context(), next))
+		f.storeBody("orphan", makeBody(objectSize), leader)
+		f.closeOpenEpochs()
+		time.Sleep(5 * time.Minute)
+		require.Len(t, f.listBodies(leader), 1)
+		for _, isSuspended := range []bool{true, false} {
+			require.NoError(t, leader.GetNode().Control.SetOrphanDeletion(t.Context(), onlyShard, isSuspended))
+		}
+		time.Sleep(5 * time.Minute)
+		require.Empty(t, f.listBodies(leader))
+	})
+}
