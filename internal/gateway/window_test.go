@@ -200,8 +200,9 @@ func TestStreamsThatWaitForAReplicaDoNotGetNewRequestsRefused(t *testing.T) {
 	runCluster(t, 1, largeChunkSize, func(t *testing.T, c *fakeCluster) {
 		data := generateData(2 << 20)
 		c.modify(func() { c.installObject("key", data, true) })
-		// Each window is then one block.
-		c.gateway.windowMemory.downloadCount.Add(1000)
+		// Each stream then has a window of one block.
+		c.gateway.windowMemory = newWindowMemory(2 * admission.MaxActiveRequestCount * chunk.BlockSize)
+		c.gateway.windowMemory.downloadCount.Add(admission.MaxActiveRequestCount)
 		resume := startStalledClients(admission.MaxActiveRequestCount, func(_ int, stall func()) error {
 			sentBytes := 0
 			return c.downloadStream("key", nil, writerFunc(func(part []byte) (int, error) {
@@ -219,6 +220,8 @@ func TestStreamsThatWaitForAReplicaDoNotGetNewRequestsRefused(t *testing.T) {
 		_, err := c.getObject("absent")
 		errs := <-finished
 		require.ErrorIs(t, err, object.ErrNoSuchKey)
-		require.ErrorIs(t, errs[0], io.ErrClosedPipe)
+		for _, err := range errs {
+			require.ErrorIs(t, err, io.ErrClosedPipe)
+		}
 	})
 }
