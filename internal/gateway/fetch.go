@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -17,25 +16,8 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
-const (
-	// A read is hedged after minHedgeDelay plus hedgeFactor times the usual latency, so overload adds few hedges.
-	minHedgeDelay = 5 * time.Millisecond
-	hedgeFactor   = 3
-	// hedgeBytesPerSecond adds the transfer time of a large chunk to that delay.
-	hedgeBytesPerSecond = 200 << 20
-	// roundTripResolution is the difference in round-trip time below which sources count as equally near.
-	roundTripResolution = 5 * time.Millisecond
-)
-
-// smoothedDuration is an exponentially weighted moving average. Concurrent samples may be lost.
-type smoothedDuration struct{ nanoseconds atomic.Int64 }
-
-func (s *smoothedDuration) getValue() time.Duration { return time.Duration(s.nanoseconds.Load()) }
-
-func (s *smoothedDuration) addSample(sample time.Duration) {
-	current := s.getValue()
-	s.nanoseconds.Store(int64(current + (sample-current)/16))
-}
+// roundTripResolution is the difference in round-trip time below which sources count as equally near.
+const roundTripResolution = 5 * time.Millisecond
 
 // bodyRead describes a read from any replica.
 type bodyRead struct {
@@ -132,11 +114,6 @@ func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID, p
 	return sources
 }
 
-// getHedgeDelay returns how long a read of size bytes waits for one source before it asks another.
-func (g *Gateway) getHedgeDelay(size int) time.Duration {
-	return minHedgeDelay + hedgeFactor*g.fetchLatency.getValue() + time.Duration(size)*time.Second/hedgeBytesPerSecond
-}
-
 // fetchFromSources asks the sources in order, continuing with the next when one fails or is slow. Its error satisfies isBodyRefusal
 // only if that of every source does, and is then chunk.ErrUnreadable if any of them is.
 func (g *Gateway) fetchFromSources(
@@ -146,21 +123,24 @@ func (g *Gateway) fetchFromSources(
 	defer cancel()
 	type outcome struct {
 		readResult
-		err error
+		err     error
+		latency time.Duration
 	}
 	outcomes := make(chan outcome)
-	hedgeDelay := g.getHedgeDelay(read.getSize())
+	hedgeDelay := g.hedges.getDelay(read.getSize())
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	failure := chunk.ErrMissing
+	var lastSource cluster.NodeID
 	for pendingCount := 0; len(sources) > 0 || pendingCount > 0; {
 		if len(sources) > 0 {
 			node := sources[0]
-			sources, pendingCount = sources[1:], pendingCount+1
+			sources, lastSource, pendingCount = sources[1:], node, pendingCount+1
 			g.tasks.start(func() {
+				startTime := time.Now()
 				result, err := g.readBody(ctx, shard, node, read)
 				select {
-				case outcomes <- outcome{result, err}:
+				case outcomes <- outcome{result, err, time.Since(startTime)}:
 				case <-ctx.Done():
 					buffer.ReleaseAll(result.pieces)
 				}
@@ -174,6 +154,7 @@ func (g *Gateway) fetchFromSources(
 		select {
 		case result := <-outcomes:
 			if pendingCount--; result.err == nil {
+				g.hedges.recordRead(result.latency, result.source != lastSource)
 				return result.readResult, nil
 			}
 			if isBodyRefusal(failure) && (!errors.Is(failure, chunk.ErrUnreadable) || !isBodyRefusal(result.err)) {
@@ -192,7 +173,6 @@ func (g *Gateway) fetchFromSources(
 }
 
 func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node cluster.NodeID, read *bodyRead) (readResult, error) {
-	startTime := time.Now()
 	response, bodies, err := replica.ReadBody.CallWithBodies(ctx, g.endpoint, node, &replica.ReadRequest{
 		Shard: shard, ID: read.reference.ID, Ranges: read.ranges, IsSealed: read.reference.IsSealed(),
 	})
@@ -211,8 +191,6 @@ func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node clus
 		g.reportBadBody(shard, node, read.reference.ID, err)
 		return readResult{}, err
 	}
-	// The sample excludes the wait before a hedge, which would otherwise lengthen every later wait.
-	g.fetchLatency.addSample(time.Since(startTime))
 	result.source = node
 	return result, nil
 }

@@ -65,7 +65,7 @@ type Gateway struct {
 	windowMemory   *windowMemory
 	cache          *chunkCache
 	hints          *lookupHints
-	fetchLatency   smoothedDuration
+	hedges         hedgePolicy
 
 	// routers maps a cluster.GroupID to its *shardRouter.
 	routers      sync.Map

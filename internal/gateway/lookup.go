@@ -120,7 +120,7 @@ func (s *shardRouter) queryLeaderOrOmitBody(
 ) (queryAnswer, error) {
 	if method == replica.QueryWithBody {
 		g := s.gateway
-		bodyContext, cancel := context.WithTimeout(ctx, g.getHedgeDelay(int(g.hints.readSize.Load()))+hedgeFactor*g.leaderWaits.latency.getValue())
+		bodyContext, cancel := context.WithTimeout(ctx, g.hedges.getDelay(int(g.hints.readSize.Load()))+hedgeFactor*g.leaderWaits.latency.getValue())
 		defer cancel()
 		if answer, err := s.queryLeader(bodyContext, method, request); err == nil || bodyContext.Err() == nil {
 			return answer, err
