@@ -104,9 +104,17 @@ func (n *nodeLoad) getSpaceLevel(addedBytes int64) spaceLevel {
 	return spaceSufficient
 }
 
+// lacksReport reports whether node missed a round of reports, and so may be full.
+func (p *planner) lacksReport(node *nodeLoad) bool {
+	return node.usage == nil && len(p.options.Usages) > 0
+}
+
 // hasSpaceForMove reports whether target may take byteCount from source. A move for balance makes a node short of
 // space only to relieve a fuller one, so it never undoes a move of relieveFullNodes.
-func hasSpaceForMove(target, source *nodeLoad, byteCount int64, reason cluster.MoveReason) bool {
+func (p *planner) hasSpaceForMove(target, source *nodeLoad, byteCount int64, reason cluster.MoveReason) bool {
+	if p.lacksReport(target) {
+		return false
+	}
 	byteCount += max(target.leavingBytes, 0)
 	level := target.getSpaceLevel(byteCount)
 	return level == spaceSufficient ||
@@ -121,11 +129,11 @@ func (p *planner) relieveFullNodes() {
 	for _, source := range sources {
 		groups := filter(source.groups, func(group cluster.GroupID) bool { return p.shardBytes[group] > 0 })
 		slices.SortStableFunc(groups, func(a, b cluster.GroupID) int { return cmp.Compare(p.shardBytes[b], p.shardBytes[a]) })
-		emptier := filter(p.eligible, func(node *nodeLoad) bool { return hasSpaceForMove(node, source, 0, cluster.MoveRebalance) })
+		emptier := filter(p.eligible, func(node *nodeLoad) bool { return p.hasSpaceForMove(node, source, 0, cluster.MoveRebalance) })
 		for _, group := range groups {
 			if source.getSpaceLevel(0) != spaceSufficient && p.hasMoveSlot(source) {
 				p.moveVoter(group, source, cluster.MoveRebalance, filter(emptier, func(node *nodeLoad) bool {
-					return p.hasMoveSlot(node) && hasSpaceForMove(node, source, p.shardBytes[group], cluster.MoveRebalance)
+					return p.hasMoveSlot(node) && p.hasSpaceForMove(node, source, p.shardBytes[group], cluster.MoveRebalance)
 				}))
 			}
 		}

@@ -90,6 +90,9 @@ func TestUnequalShardsAndForeignFilesCauseNoOscillation(t *testing.T) {
 		}
 		for roundCount := 0; len(applyPlan(m, options)) > 0; roundCount++ {
 			require.Less(t, roundCount, 100)
+			for planCount := 0; len(applyPlan(m, options)) > 0; planCount++ {
+				require.Less(t, planCount, 100)
+			}
 			settleAll(m)
 		}
 		p := newPlanner(m, options, MaxMovesPerNode)
@@ -101,6 +104,27 @@ func TestUnequalShardsAndForeignFilesCauseNoOscillation(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestMovesAreRevertedWhenAFailedDiskReturns(t *testing.T) {
+	m := newTestMap(6, 6, 48)
+	setCapacities(m, func(cluster.NodeID) int64 { return 1000 })
+	m.Nodes[1].CapacityBytes = 750
+	moves := applyPlan(m, Options{})
+	require.Len(t, moves, 5)
+	require.Empty(t, Plan(m, Options{}))
+	m.Nodes[1].CapacityBytes = 1000
+	require.Len(t, filter(applyPlan(m, Options{}), func(move Move) bool { return move.Reason == cluster.MoveRevert }), len(moves))
+	require.Zero(t, converge(t, m))
+}
+
+func TestSilentNodeReceivesNoPlannedMove(t *testing.T) {
+	m := newTestMap(4, 4, 16)
+	setCapacities(m, func(cluster.NodeID) int64 { return 130 })
+	usages := makeUsages(m, 10)
+	m.Nodes[addNode(m, "zone4")].CapacityBytes = 130
+	require.Empty(t, filter(Plan(m, Options{Usages: usages}), func(move Move) bool { return move.Reason != cluster.MoveNone }))
+	require.Len(t, Plan(m, Options{Usages: makeUsages(m, 10)}), MaxMovesPerNode)
 }
 
 func TestDrainNeedsSpaceInTheZoneOfItsNode(t *testing.T) {

@@ -63,7 +63,7 @@ func (p *planner) moveVoter(group cluster.GroupID, source *nodeLoad, reason clus
 	}
 	target := p.chooseTarget(group, peers, candidates, reason)
 	if target == nil || target == source || !p.hasMoveSlot(target) ||
-		group != cluster.ControlGroup && !hasSpaceForMove(target, source, p.shardBytes[group], reason) {
+		group != cluster.ControlGroup && !p.hasSpaceForMove(target, source, p.shardBytes[group], reason) {
 		return false
 	}
 	zoneGain := p.countZonePeers(source, peers) - p.countZonePeers(target, peers)
@@ -72,6 +72,24 @@ func (p *planner) moveVoter(group cluster.GroupID, source *nodeLoad, reason clus
 	}
 	p.addMove(group, keepSlots(placement.Nodes, append(peers, target.ID)), reason)
 	return true
+}
+
+// revertNeedlessMoves ends each move for balance that balanceReplicas would undo, as it would once a failed disk returns.
+func (p *planner) revertNeedlessMoves() {
+	for index, placement := range p.m.Shards {
+		if placement.Reason != cluster.MoveRebalance {
+			continue
+		}
+		group := cluster.GroupID(index)
+		outgoing, incoming := subtract(placement.SourceNodes, placement.Nodes), subtract(placement.Nodes, placement.SourceNodes)
+		if len(outgoing) != 1 || len(incoming) != 1 {
+			continue
+		}
+		if source := p.nodes[outgoing[0]]; source.isEligible() && isLessLoaded(source, p.nodes[incoming[0]]) &&
+			!p.lacksReport(source) && source.getSpaceLevel(p.shardBytes[group]) == spaceSufficient {
+			p.addMove(group, placement.SourceNodes, cluster.MoveRevert)
+		}
+	}
 }
 
 // balanceReplicas moves replicas from the nodes with most replicas per byte of capacity to nodes with fewer.

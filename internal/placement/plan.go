@@ -42,7 +42,7 @@ type Options struct {
 	IsRebalanceDeferred bool
 	// ReceiveRates has the bytes per second at which some nodes rebuild. Each is positive.
 	ReceiveRates map[cluster.NodeID]float64
-	// Usages has the reports of some nodes. The others are assumed to have space.
+	// Usages has the reports of some nodes. Unless it is empty, the others are the target of no planned move of a replica.
 	Usages map[cluster.NodeID]*Usage
 }
 
@@ -85,6 +85,7 @@ func (p *planner) plan() {
 	if p.options.IsRebalanceDeferred && !hasOverfullNode || p.m.Settings.IsRebalancePaused || p.isCapacityMissing {
 		return
 	}
+	p.revertNeedlessMoves()
 	p.relieveFullNodes()
 	p.balanceReplicas()
 	if len(p.moves) == 0 && p.unsettledCount == 0 {

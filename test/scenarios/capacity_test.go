@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -137,6 +138,19 @@ func TestUploadsDoNotChangeTheMap(t *testing.T) {
 	})
 }
 
+func (f *fixture) getWrittenBytes(m *machine, class chunkstore.Class) (byteCount int) {
+	families, err := m.GetNode().Registry.Gather()
+	require.NoError(f.t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "kavrel_chunkstore_written_bytes_total" && metric.GetLabel()[0].GetValue() == class.String() {
+				byteCount += int(metric.GetCounter().GetValue())
+			}
+		}
+	}
+	return byteCount
+}
+
 func TestWipedNodeRebuildsAloneOnlyIfItKeptItsBodies(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 6, ShardCount: 24}, func(t *testing.T, f *fixture) {
 		target := f.GetMachine(5)
@@ -147,8 +161,11 @@ func TestWipedNodeRebuildsAloneOnlyIfItKeptItsBodies(t *testing.T) {
 		require.Equal(t, 12, f.countShards(target))
 		f.wipeAndHeal(target, f.GetMachine(0))
 		require.LessOrEqual(t, f.countShards(target), 4)
+		repairedBytes := f.getWrittenBytes(target, chunkstore.ClassRepair)
 		f.waitForBalance()
 		require.Equal(t, 12, f.countShards(target))
+		require.Positive(t, f.getWrittenBytes(target, chunkstore.ClassMove))
+		require.Equal(t, repairedBytes, f.getWrittenBytes(target, chunkstore.ClassRepair))
 	})
 }
 
