@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: Uploads are refused for lack of space.
           action: "`kavrel status` names the full nodes. Add disks or nodes, or delete objects."
+      - alert: KavrelNodeSlow
+        expr: kavrel_node_slow > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers."
+          action: "`kavrel status` says whether its round trips or its log syncs are slow."
       - alert: KavrelNodeDown
         expr: sum(max by (state) (kavrel_cluster_nodes{state=~"down|lost"})) > 0
         for: 3m

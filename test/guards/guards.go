@@ -27,7 +27,7 @@ func listGuards() []guard {
 		listUpgradeGuards(),
 		listUploadGuards(),
 		listWriteGuards(),
-		listSpaceGuards(),
+		listSpaceGuards(), listRelayGuards(),
 	)
 }
 
