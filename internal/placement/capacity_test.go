@@ -159,8 +159,9 @@ func TestRebuildIsSpreadInProportionToTheRates(t *testing.T) {
 		require.InDelta(t, 4, countRebuilds(m, id), 1)
 	}
 	m, _ = newWipedMap()
-	applyPlan(m, Options{ReceiveRates: map[cluster.NodeID]float64{2: 25, 3: 100, 4: 100}})
+	applyPlan(m, Options{ReceiveRates: map[cluster.NodeID]float64{2: 30, 3: 100, 4: 200}})
 	require.Equal(t, 1, countRebuilds(m, 2))
+	require.InDelta(t, 7, countRebuilds(m, successor), 1)
 }
 
 func TestSlowTargetIsReplacedOnlyOnce(t *testing.T) {

@@ -99,8 +99,8 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		p.addPlacement(group, placement)
 	}
 	p.assignWeights()
-	p.assignRates()
 	p.markSuccessors()
+	p.assignRates()
 	return p
 }
 

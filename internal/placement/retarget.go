@@ -12,14 +12,17 @@ import (
 // Rates are noisy, and the new target starts from zero.
 const minRetargetSpeedup = 2
 
-// assignRates gives a node that has not been measured the median rate of the others.
+// assignRates gives a node that has not been measured the median rate of the others. A wiped node gets the highest,
+// because it is no source and leads no shard.
 func (p *planner) assignRates() {
-	median := 1.0
+	median, highest := 1.0, 1.0
 	if rates := slices.Sorted(maps.Values(p.options.ReceiveRates)); len(rates) > 0 {
-		median = rates[len(rates)/2]
+		median, highest = rates[len(rates)/2], rates[len(rates)-1]
 	}
 	for id, node := range p.nodes {
-		node.receiveRate = cmp.Or(p.options.ReceiveRates[id], median)
+		if node.receiveRate = cmp.Or(p.options.ReceiveRates[id], median); node.isSuccessor {
+			node.receiveRate = highest
+		}
 	}
 }
 
