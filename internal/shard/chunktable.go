@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -38,6 +39,9 @@ type ChunkRow struct {
 func newChunkRow(reference chunk.Reference, owner name, attempt object.AttemptID) *ChunkRow {
 	return &ChunkRow{reference.RemoveSeal(), reference.IsSealed(), owner.bucket, owner.key, attempt, reference.Seal.ContentSize}
 }
+
+// GetContentSize replaces the method of the reference, which lacks its seal.
+func (r *ChunkRow) GetContentSize() int { return int(cmp.Or(r.contentSize, r.Size)) }
 
 // MakeChunkTablePrefix returns the prefix of the chunk table of shard. A row's key is the prefix and the chunk ID.
 func MakeChunkTablePrefix(shard cluster.GroupID) []byte { return tableChunk.makeKey(shard) }

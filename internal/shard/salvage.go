@@ -51,7 +51,7 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 	for key, value := range v.scan(MakeChunkTablePrefix(shard), nil) {
 		row, err := ParseChunkRow(metastore.ParseChunkID(key), value)
 		v.check(err)
-		state.ChunkCount, state.ChunkBytes = state.ChunkCount+1, state.ChunkBytes+int64(cmp.Or(row.contentSize, row.Size))
+		state.ChunkCount, state.ChunkBytes = state.ChunkCount+1, state.ChunkBytes+int64(row.GetContentSize())
 		state.Epoch = max(state.Epoch, row.ID.Epoch())
 	}
 	state.OldestOpenEpoch = max(state.OldestOpenEpoch, state.Epoch-min(state.Epoch, OpenEpochCount-1))

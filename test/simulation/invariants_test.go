@@ -214,6 +214,14 @@ func findGarbage(h *host, n *node.Node) error {
 			return fmt.Errorf("shard %s on %s has %d bytes of chunks and %d bytes of objects", group.ID(), h, state.ChunkBytes, state.ObjectBytes)
 		}
 		referencedBytes += state.ChunkBytes
+		// ChunkBytes counts content, without the block tables.
+		if err := metastore.ScanPrefix(n.Metadata, shard.MakeChunkTablePrefix(group.ID()), func(key, value []byte) error {
+			row, err := shard.ParseChunkRow(metastore.ParseChunkID(key), value)
+			referencedBytes += int64(row.Size) - int64(row.GetContentSize())
+			return err
+		}); err != nil {
+			return err
+		}
 	}
 	for _, disk := range n.Bodies.ListDisks() {
 		storedBytes += disk.LiveBytes

@@ -48,6 +48,9 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 
 func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
+// One of largeChunkRatio schedules has chunks of several blocks, which also travel outside TLS.
+const largeChunkRatio = 10
+
 func generateSchedule(seed uint64) *schedule {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &schedule{
@@ -59,6 +62,9 @@ func generateSchedule(seed uint64) *schedule {
 		duration:     drawDuration(random, 15*time.Second, 60*time.Second),
 		replaceAfter: choose(random, time.Second, 3*time.Second, 10*time.Second, 5*time.Minute),
 		diskLatency:  drawDuration(random, 100*time.Microsecond, 10*time.Millisecond),
+	}
+	if seed%largeChunkRatio == 0 {
+		s.cluster.ChunkSize = 160 << 10
 	}
 	maxFaultDuration := 20 * time.Second
 	if s.isLong {
