@@ -57,6 +57,7 @@ func listFaultKinds() []*faultKind {
 		{"hung body disk", (*fault).hangBodyDisk},
 		{"metadata rot", (*fault).damageMetadata},
 		{"metadata table rot", (*fault).damageTable},
+		{"quarantine replicas", (*fault).quarantineReplicas},
 		{"replace a machine", (*fault).replaceMachine},
 		{"change addresses", (*fault).changeAddresses},
 		{"add a node", (*fault).addNode},
