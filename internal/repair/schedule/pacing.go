@@ -52,15 +52,16 @@ func (p Priority) getWeight() uint8 {
 // Pace is a receiver's instruction to a source.
 type Pace struct {
 	BytesPerSecond int64 `cbor:"1,keyasint,omitempty"`
-	// Weight is the link's claim on the source's upload, relative to the source's other links.
-	Weight uint8 `cbor:"2,keyasint,omitempty"`
+	// Weight stands for the link's most urgent fetch, and Share is its part of the receiver's queueBytes.
+	Weight uint8   `cbor:"2,keyasint,omitempty"`
+	Share  float64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ProbeResponse is a source's answer to a Probe.
 type ProbeResponse struct {
 	// SentBytes counts the bytes that the source has sent on the link since the previous probe.
 	SentBytes int64 `cbor:"1,keyasint,omitempty"`
-	// Share is the link's weight as a part of those of all the source's links.
+	// Share is the link's part of the source's queueBytes.
 	Share         float64 `cbor:"2,keyasint,omitempty"`
 	HasClientLoad bool    `cbor:"3,keyasint,omitempty"`
 	// AmbientDelay is the result of the source's AmbientMeter.
@@ -151,8 +152,8 @@ func (s *Scheduler) updatePaces(now time.Time, conditions Conditions) {
 	totalWeight := s.updateWeights(now)
 	floor := min(float64(s.peakBacklogBytes)/healDeadline.Seconds(), maxFloorShare*float64(conditions.RepairBytesPerSecond))
 	for _, l := range s.activeLinks {
-		ownShare := float64(l.pace.Weight) / totalWeight
-		share, budget := ownShare, float64(queueBytes)
+		l.pace.Share = float64(l.pace.Weight) / totalWeight
+		share, budget := l.pace.Share, float64(queueBytes)
 		if l.response != nil {
 			share = min(share, l.response.Share)
 		}
@@ -164,7 +165,7 @@ func (s *Scheduler) updatePaces(now time.Time, conditions Conditions) {
 		}
 		drainDuration := drainProbeCount * (getProbeInterval(len(s.activeLinks)) + l.getBaseRoundTrip())
 		damping := float64(drainDuration) / float64(drainDuration+l.latestDelay)
-		l.pace.BytesPerSecond = int64(max(damping*share*budget/l.queueingDelay.Seconds(), ownShare*floor, 1))
+		l.pace.BytesPerSecond = int64(max(damping*share*budget/l.queueingDelay.Seconds(), l.pace.Share*floor, 1))
 	}
 }
 

@@ -249,3 +249,15 @@ func TestReaderWaitsNeitherForMemoryNorForTheWindow(t *testing.T) {
 	require.Len(t, fetches, 1)
 	require.Same(t, job, fetches[0].Job)
 }
+
+func TestSourceFavorsTheReceiverThatHasFewerSources(t *testing.T) {
+	var uploads UploadAllocator
+	now := time.Unix(1e9, 0)
+	uploads.Allocate(now, 1, Pace{BytesPerSecond: 1000, Weight: 8, Share: 1.0 / 6}, 2000)
+	_, share := uploads.Allocate(now, 2, Pace{BytesPerSecond: 1000, Weight: 8, Share: 1.0 / 2}, 2000)
+	require.InDelta(t, 0.75, share, 1e-9)
+	_, share = uploads.Allocate(now.Add(2*activityTimeout), 2, Pace{BytesPerSecond: 1000, Weight: 8, Share: 1.0 / 2}, 2000)
+	require.InDelta(t, 1, share, 1e-9, "the other receiver has finished")
+	bytesPerSecond, _ := uploads.Allocate(now, 3, Pace{}, 2000)
+	require.Zero(t, bytesPerSecond, "a receiver of cluster version 1 paces itself")
+}

@@ -13,26 +13,29 @@ type UploadAllocator struct {
 }
 
 type claim struct {
-	weight uint8
-	time   time.Time
+	Pace
+	time time.Time
 }
+
+// getDemand includes the share, so that a receiver with few sources gets as much in total as one with many.
+func (p Pace) getDemand() float64 { return float64(p.Weight) * p.Share }
 
 // Allocate records the pace that receiver asks for. It returns the rate at which to send to it, which is zero if
 // unlimited, and its ProbeResponse.Share. While a more urgent receiver is active, it gets only that share of the limit.
 func (a *UploadAllocator) Allocate(now time.Time, receiver cluster.NodeID, pace Pace, limitBytesPerSecond int64) (bytesPerSecond int64, share float64) {
-	if pace.Weight == 0 {
+	if isValid := pace.getDemand() > 0 && pace.Share <= 1; !isValid {
 		return 0, 1
 	}
 	if a.claims == nil {
 		a.claims = map[cluster.NodeID]claim{}
 	}
-	a.claims[receiver] = claim{pace.Weight, now}
+	a.claims[receiver] = claim{pace, now}
 	maps.DeleteFunc(a.claims, func(_ cluster.NodeID, c claim) bool { return now.Sub(c.time) > activityTimeout })
-	totalWeight, isMostUrgent := 0, true
+	totalDemand, isMostUrgent := 0.0, true
 	for _, other := range a.claims {
-		totalWeight, isMostUrgent = totalWeight+int(other.weight), isMostUrgent && other.weight <= pace.Weight
+		totalDemand, isMostUrgent = totalDemand+other.getDemand(), isMostUrgent && other.Weight <= pace.Weight
 	}
-	if share = float64(pace.Weight) / float64(totalWeight); isMostUrgent {
+	if share = pace.getDemand() / totalDemand; isMostUrgent {
 		return pace.BytesPerSecond, share
 	}
 	return min(pace.BytesPerSecond, int64(share*float64(limitBytesPerSecond))+1), share
