@@ -67,6 +67,6 @@ func (a *admission) getBatchDelay() (delay time.Duration) {
 }
 
 func (a *admission) getEstimates() (estimates iosched.Estimates) {
-	a.update(func(time.Time) { estimates = a.scheduler.GetEstimates() })
+	a.update(func(now time.Time) { estimates = a.scheduler.GetEstimates(now) })
 	return estimates
 }

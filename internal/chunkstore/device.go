@@ -86,8 +86,6 @@ type operation struct {
 
 // makeRequest returns nil for the kinds that the kernel usually serves from memory, which are not scheduled.
 func (o operation) makeRequest() *iosched.Request {
-	// A sync of new blocks writes the inode and the extent tree, or the journal, and then flushes.
-	const metadataIOCount, flushIOCount = 2, 1
 	request := &iosched.Request{Class: o.class, Size: o.size, IOCount: int((o.size + iosched.MaxPieceSize - 1) / iosched.MaxPieceSize)}
 	switch o.kind {
 	case operationRead:
@@ -96,8 +94,9 @@ func (o operation) makeRequest() *iosched.Request {
 		request.Kind = iosched.Write
 	case operationSync:
 		request.Kind = iosched.DurableWrite
-		if request.IOCount += flushIOCount; !o.isOverwrite {
-			request.IOCount += metadataIOCount
+		// A sync writes the inode and flushes. After new blocks it also writes the extent tree or the journal.
+		if request.IOCount += 2; !o.isOverwrite {
+			request.IOCount++
 		}
 	case operationFree:
 		request.Kind, request.IOCount = iosched.Free, 1

@@ -62,7 +62,7 @@ func newMetrics() *metrics {
 	addGauge("iops_limit", "Requests per second at which the disk pauses, or 0.", func(d diskSample) int64 { return int64(d.IOPSLimit) })
 	addGauge("bandwidth_limit_bytes", "Bytes per second at which the disk pauses, or 0.",
 		func(d diskSample) int64 { return int64(d.BytesPerSecondLimit) })
-	addGauge("pauses", "Times since the start that the disk paused for over 50 ms.", func(d diskSample) int64 { return d.PauseCount })
+	addGauge("pauses", "Times since the start that the disk paused for over 25 ms.", func(d diskSample) int64 { return d.PauseCount })
 	addGauge("failed", "1 if the disk is out of service.", func(d diskSample) int64 {
 		if d.State == DiskFailed {
 			return 1

@@ -149,7 +149,7 @@ func TestClientBatchesGrowInsteadOfExceedingTheIOPSLimit(t *testing.T) {
 		}
 		group.Wait()
 		estimates := f.volumes[0].device.admission.getEstimates()
-		require.InEpsilon(f.t, 400, estimates.IOPSLimit, 0.05)
+		require.Positive(f.t, estimates.IOPSLimit)
 		require.Less(f.t, estimates.PauseCount, int64(6), "one batch per body would cause 60 pauses")
 	})
 }

@@ -7,6 +7,8 @@ const (
 	sampleWindow = 32
 	// outlierFactor bounds a sample relative to its estimate, so that one pause barely changes a model.
 	outlierFactor = 4
+	// At the break-even size, a request costs as much as its bytes.
+	minBreakEvenSize, typicalBreakEvenSize, maxBreakEvenSize = 16 << 10, 512 << 10, 4 << 20
 )
 
 // costModel estimates the disk time of a request, in seconds, as fixedTime + size * byteTime.
@@ -18,7 +20,7 @@ type costModel struct {
 // getTerms returns those of a slow hard disk before the first sample.
 func (m *costModel) getTerms() (fixedTime, byteTime float64) {
 	if m.sampleCount == 0 {
-		return 0.008, 0.008 / (512 << 10)
+		return 0.008, 0.008 / typicalBreakEvenSize
 	}
 	return m.fixedTime, m.byteTime
 }
@@ -37,8 +39,6 @@ func (m *costModel) getTransferSize(duration time.Duration) float64 {
 // addSample corrects each term by its share of the estimate. Unlike least squares,
 // that keeps both terms positive and stable when all requests have the same size.
 func (m *costModel) addSample(size int64, serviceTime time.Duration) {
-	// The size at which both terms are equal lies between these on every disk.
-	const minBreakEvenSize, maxBreakEvenSize = 16 << 10, 4 << 20
 	fixedTime, byteTime := m.getTerms()
 	estimate := fixedTime + float64(size)*byteTime
 	m.sampleCount = min(m.sampleCount+1, sampleWindow)

@@ -127,9 +127,9 @@ func (s *Scheduler) Cancel(request *Request) {
 func (s *Scheduler) Finish(now time.Time, request *Request) {
 	expectedTime := 2 * max(outlierFactor*request.cost, s.clients.cost+s.background.cost)
 	if pause := min(now.Sub(s.busyStartTime), now.Sub(s.lastFinishTime)); pause > max(minPause, expectedTime) {
-		s.throttle.recordPause(now, pause, request)
+		s.throttle.recordPause(now, pause)
 	}
-	s.throttle.recordFinish(now, request)
+	s.throttle.recordFinish(request)
 	// Concurrent requests share the elapsed time, so a disk that serves them in parallel has lower costs.
 	s.models[request.Kind].addSample(request.Size, min(now.Sub(request.startTime), now.Sub(s.lastFinishTime)))
 	s.addLoad(request, -1)
@@ -173,8 +173,10 @@ func (s *Scheduler) chooseClass(now time.Time) (_ Class, delay time.Duration) {
 	if _, hasClients := s.getClientCost(now); hasClients {
 		maxBacklog, throttleDelay = minClientWait, s.throttle.getBackgroundDelay(now)
 	}
+	// The clients that a pause has delayed must finish before the next one.
+	hasDelayedClients := s.clients.count > 0 && now.Sub(s.throttle.lastPauseTime) < minPause
 	switch {
-	case s.clients.cost >= maxClientBacklog || s.background.cost >= maxBacklog:
+	case hasDelayedClients || s.clients.cost >= maxClientBacklog || s.background.cost >= maxBacklog:
 		return ClassCount, delay
 	case throttleDelay > 0:
 		return ClassCount, min(delay, throttleDelay)
@@ -184,7 +186,7 @@ func (s *Scheduler) chooseClass(now time.Time) (_ Class, delay time.Duration) {
 
 // getFloorInterval returns the time for which request uses up the floor of its class.
 func (s *Scheduler) getFloorInterval(now time.Time, request *Request) time.Duration {
-	return floorDivisors[request.Class] * max(s.models[request.Kind].getCost(request.Size), s.throttle.getCost(now, request))
+	return floorDivisors[request.Class] * max(s.models[request.Kind].getCost(request.Size), s.throttle.getBackgroundCost(now, request))
 }
 
 func (s *Scheduler) start(now time.Time, request *Request) {
@@ -226,6 +228,10 @@ func (s *Scheduler) getClientCost(now time.Time) (cost time.Duration, hasClients
 // GetPieceSize returns the most bytes for a background request: those that the disk transfers in the time of
 // one client request. A client waits for half a piece on average. The result is a multiple of 256 KiB.
 func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
+	// A capped disk transfers faster than its limit, and smaller pieces would only use up its IOPS.
+	if s.throttle.isRestricting(now, unitIO) || s.throttle.isRestricting(now, unitByte) {
+		return MaxPieceSize
+	}
 	clientCost, _ := s.getClientCost(now)
 	size := min(s.models[kind].getTransferSize(max(clientCost, minClientWait)), MaxPieceSize)
 	return max(int64(size)/minPieceSize, 1) * minPieceSize
@@ -237,13 +243,13 @@ func (s *Scheduler) GetBatchDelay(now time.Time) time.Duration { return s.thrott
 
 // Estimates is what a Scheduler has learned.
 type Estimates struct {
-	// IOPSLimit and BytesPerSecondLimit are zero unless the disk was found to enforce them.
+	// IOPSLimit and BytesPerSecondLimit are zero unless they are being enforced.
 	IOPSLimit, BytesPerSecondLimit float64
 	PauseCount                     int64
 }
 
 // GetEstimates returns the current estimates.
-func (s *Scheduler) GetEstimates() Estimates {
+func (s *Scheduler) GetEstimates(now time.Time) Estimates {
 	limits := &s.throttle.limits
-	return Estimates{limits[unitIO].getConfirmedRate(), limits[unitByte].getConfirmedRate(), s.throttle.pauseCount}
+	return Estimates{limits[unitIO].getEnforcedRate(now), limits[unitByte].getEnforcedRate(now), s.throttle.pauseCount}
 }

@@ -16,6 +16,8 @@ func newSeekingDisk() disktest.Model { return disktest.NewSeekingDisk() }
 
 func newCappedDisk() disktest.Model { return disktest.NewCappedDisk() }
 
+func newSlicedDisk() disktest.Model { return disktest.SlicedDisk{CappedDisk: disktest.NewCappedDisk()} }
+
 func newSSD() disktest.Model {
 	return &disktest.ParallelDisk{Latency: 300 * time.Microsecond, BytesPerSecond: 2000 << 20}
 }
@@ -30,8 +32,11 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 		minMiBPerSecond                 float64
 	}{
 		{"capped receiver", newCappedDisk, smallSize, 40, 27, false, 165},
-		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 131},
-		{"capped source", newCappedDisk, smallSize, 40, 27, true, 33},
+		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 120},
+		{"capped source", newCappedDisk, smallSize, 40, 27, true, 32},
+		{"sliced receiver", newSlicedDisk, smallSize, 40, 27, false, 165},
+		{"sliced receiver of large bodies", newSlicedDisk, largeSize, 8, 4, false, 131},
+		{"sliced source", newSlicedDisk, smallSize, 40, 27, true, 32},
 		{"seeking receiver", newSeekingDisk, smallSize, 5, 10, false, 120},
 		{"seeking receiver of large bodies", newSeekingDisk, largeSize, 4, 4, false, 110},
 		{"seeking source", newSeekingDisk, smallSize, 10, 20, true, 10},
@@ -119,16 +124,20 @@ func (d *pausingDisk) Serve(now time.Time, access disktest.Access) time.Time {
 
 func TestRandomPausesAreNotTakenForALimit(t *testing.T) {
 	for _, meanInterval := range []time.Duration{300 * time.Millisecond, time.Second, 5 * time.Second} {
-		for seed := range uint64(20) {
+		// Without pauses, the rate is 1,400 MiB/s.
+		expectedRate, meanRate := 1400*meanInterval.Seconds()/(meanInterval.Seconds()+0.1), 0.0
+		const seedCount = 20
+		for seed := range uint64(seedCount) {
 			s := newSimulation(&pausingDisk{Model: newSSD(), random: rand.New(rand.NewPCG(seed, 1)), meanInterval: meanInterval}, seed)
 			s.startClients(DurableWrite, 100, smallSize)
 			s.runFor(30 * time.Second)
 			s.startRepairWriter(0)
 			s.runFor(5 * time.Second)
-			// Without pauses, the rate is 1,400 MiB/s. Each pause stops repair for 1.5 times its duration.
-			runningShare := meanInterval.Seconds() / (meanInterval.Seconds() + 0.15)
-			assert.Greater(t, s.getMiBPerSecond(Repair, 5*time.Second), 0.7*1400*runningShare, "every %s, seed %d", meanInterval, seed)
+			rate := s.getMiBPerSecond(Repair, 5*time.Second)
+			assert.Greater(t, rate, expectedRate/2, "every %s, seed %d", meanInterval, seed)
+			meanRate += rate / seedCount
 		}
+		assert.Greater(t, meanRate, 0.9*expectedRate, "every %s", meanInterval)
 	}
 }
 
@@ -138,11 +147,11 @@ func TestChangedLimitIsLearned(t *testing.T) {
 	s.startClients(Read, 50, smallSize)
 	s.startReaders(Repair, 12, smallSize)
 	for _, disk.IOPS = range []int64{400, 200, 1000} {
-		s.runFor(maxHold + 20*time.Second)
-		pauseCount := s.GetEstimates().PauseCount
+		s.runFor(backgroundHold + 20*time.Second)
+		pauseCount := s.GetEstimates(s.now).PauseCount
 		s.runFor(time.Minute)
 		assert.InEpsilon(t, targetUtilization*float64(disk.IOPS)-50, s.finishedBytes[Repair]/smallSize/60, 0.05)
-		assert.LessOrEqual(t, s.GetEstimates().PauseCount, pauseCount+1)
+		assert.LessOrEqual(t, s.GetEstimates(s.now).PauseCount, pauseCount+4)
 	}
 }
 

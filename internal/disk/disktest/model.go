@@ -68,7 +68,7 @@ func (d *ParallelDisk) Serve(now time.Time, access Access) time.Time {
 }
 
 // CappedDisk is a fast disk behind two token buckets that fill in RefillTime.
-// An access that finds too few tokens stops the whole disk for RefillTime.
+// An access that finds too few tokens stops the whole disk for RefillTime, as in Firecracker.
 type CappedDisk struct {
 	IOPS, BytesPerSecond int64
 	RefillTime           time.Duration
@@ -79,7 +79,7 @@ type CappedDisk struct {
 	admitTime              time.Time
 }
 
-// NewCappedDisk returns the virtual disk of the hard-disk profile: 400 IOPS and 200 MiB/s.
+// NewCappedDisk returns a disk with 400 IOPS and 200 MiB/s.
 func NewCappedDisk() *CappedDisk {
 	return &CappedDisk{
 		IOPS: 400, BytesPerSecond: 200 << 20, RefillTime: 100 * time.Millisecond,
@@ -98,4 +98,21 @@ func (d *CappedDisk) Serve(now time.Time, access Access) time.Time {
 	}
 	d.admitTime = now
 	return d.Backend.Serve(now, access)
+}
+
+// SlicedDisk is a CappedDisk as Linux's io.max makes it: tokens arrive in one step per RefillTime,
+// those of two steps are kept, and an access that finds too few waits for the next step.
+type SlicedDisk struct{ *CappedDisk }
+
+// Serve implements Model.
+func (d SlicedDisk) Serve(now time.Time, access Access) time.Time {
+	ioCost, byteCost := getTransferTime(1, d.IOPS), getTransferTime(access.Size, d.BytesPerSecond)
+	for now = getLater(now, d.admitTime); ; now = now.Truncate(d.RefillTime).Add(d.RefillTime) {
+		elapsed := now.Truncate(d.RefillTime).Sub(d.admitTime.Truncate(d.RefillTime))
+		d.ioDeficit, d.byteDeficit, d.admitTime = max(d.ioDeficit-elapsed, 0), max(d.byteDeficit-elapsed, 0), now
+		if max(d.ioDeficit+ioCost, d.byteDeficit+min(byteCost, d.RefillTime)) <= 2*d.RefillTime {
+			d.ioDeficit, d.byteDeficit = d.ioDeficit+ioCost, d.byteDeficit+byteCost
+			return d.Backend.Serve(now, access)
+		}
+	}
 }
