@@ -16,9 +16,9 @@ const (
 	// minProcessorCount leaves processors for requests while others hash chunks or block in system calls.
 	minProcessorCount   = 4
 	processorsPerCore   = 1.5
-	usageSampleInterval = 200 * time.Millisecond
+	usageSampleInterval = 250 * time.Millisecond
 	// usageSampleCount is the number of samples for which a demand keeps its processors.
-	usageSampleCount = 50
+	usageSampleCount = 40
 )
 
 // processorGovernor chooses GOMAXPROCS from the recent CPU use of the process. With many idle processors, each
@@ -48,7 +48,7 @@ func adjustProcessorCount(ctx context.Context) {
 	if governor.limit <= minProcessorCount {
 		return
 	}
-	for sampleTime, cpuTime := time.Now(), getCPUTime(); async.Sleep(ctx, usageSampleInterval); {
+	for sampleTime, cpuTime := time.Now(), getCPUTime(); async.WaitForTick(ctx, usageSampleInterval); {
 		previousSampleTime, previousCPUTime := sampleTime, cpuTime
 		sampleTime, cpuTime = time.Now(), getCPUTime()
 		usedCores := float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousSampleTime))

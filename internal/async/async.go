@@ -17,6 +17,18 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
+// GetTickDelay returns the time until a multiple of interval on the wall clock, at least an eighth of interval from now.
+// Periodic work that waits for it shares one wake-up of the process with other such work and with its peers' messages.
+func GetTickDelay(interval time.Duration) time.Duration {
+	now := time.Now()
+	return now.Add(interval + interval/8).Truncate(interval).Sub(now)
+}
+
+// WaitForTick sleeps for GetTickDelay(interval) and reports whether that passed before ctx ended.
+func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, GetTickDelay(interval))
+}
+
 // Signal leaves one token in a channel of capacity one, without blocking.
 func Signal(channel chan<- struct{}) { TrySend(channel, struct{}{}) }
 

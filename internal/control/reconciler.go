@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/placement"
@@ -70,7 +71,7 @@ func (l *leader) runReconciler() {
 		case <-l.ctx.Done():
 		case <-mapChanged:
 		case <-statusChanged:
-		case <-time.After(reconcileInterval):
+		case <-time.After(async.GetTickDelay(reconcileInterval)):
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (n *localNode) fetchUsages(ctx context.Context, m *cluster.Map, timeout tim
 // requestUsageRounds asks the control leader to measure the nodes while this one is short of space or its capacity
 // differs from its record.
 func (c *Client) requestUsageRounds() {
-	for async.Sleep(c.ctx, usageCheckInterval) {
+	for async.WaitForTick(c.ctx, usageCheckInterval) {
 		m, usage := c.GetMap(), c.services.GetUsage(false)
 		record := m.Nodes[c.self.ID]
 		if m.ClusterVersion < cluster.Version2 || record.IsDown || !usage.IsShortOfSpace() && !usage.IsCapacityOutdated(record) {

@@ -97,7 +97,7 @@ func (g *Guard) Start(store *metastore.Store) (stop func()) {
 			case <-ctx.Done():
 				return
 			case <-g.wakeup:
-			case <-time.After(checkInterval):
+			case <-time.After(async.GetTickDelay(checkInterval)):
 			}
 			if err := g.checkVolume(store); err != nil {
 				g.config.Logger.Debug("check the metadata volume", "error", err)

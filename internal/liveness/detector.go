@@ -78,7 +78,7 @@ func (d *Detector) Run(ctx context.Context) {
 	var ringMap *cluster.Map
 	var upNodes, downNodes []*cluster.Node
 	var failureCounts map[cluster.NodeID]int
-	for async.Sleep(ctx, probeInterval) {
+	for async.WaitForTick(ctx, probeInterval) {
 		if m := d.config.Maps.GetMap(); m != ringMap {
 			ringMap = m
 			upNodes, downNodes = listSuccessors(m, d.config.Endpoint.Node())

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/peer"
@@ -231,14 +232,7 @@ func (h *Host) CountWonElections() int64 { return h.wonElectionCount.Load() }
 
 // runTicker ticks all leaders together, so that their heartbeats to one node share a write.
 func (h *Host) runTicker() {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for async.WaitForTick(h.ctx, heartbeatInterval) {
 		if h.writer.getSyncAge() > transport.MinSlowDelay {
 			h.config.Endpoint.ExamineNode(h.node)
 		}

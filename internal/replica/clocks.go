@@ -49,7 +49,7 @@ func (s *Service) runClockSampler(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-s.clocks.demand:
-		case <-time.After(clockSampleInterval):
+		case <-time.After(async.GetTickDelay(clockSampleInterval)):
 		}
 	}
 }

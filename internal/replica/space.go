@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -76,7 +77,7 @@ func (s *Service) runSpaceReports(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-s.config.Space.LevelChanged():
-		case <-time.After(spaceReportInterval):
+		case <-time.After(async.GetTickDelay(spaceReportInterval)):
 		}
 	}
 }
