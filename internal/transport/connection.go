@@ -51,9 +51,10 @@ type connection struct {
 	callCount   atomic.Int32
 	queuedBytes atomic.Int64
 	// wasUsed is set by requests and one-way messages and cleared by the monitor.
-	wasUsed      atomic.Bool
-	isProbing    atomic.Bool
-	monitorState monitorState
+	wasUsed          atomic.Bool
+	isProbing        atomic.Bool
+	isCheckScheduled atomic.Bool
+	monitorState     monitorState
 
 	// hasCarriedOneWay belongs to the reading goroutine, and unflushedBytes to the writing one.
 	hasCarriedOneWay bool
@@ -76,7 +77,7 @@ func (t *Transport) newConnection(class Class, remote *remoteNode) *connection {
 		transport: t, class: class, remote: remote, startTime: time.Now(),
 		calls: map[uint64]chan<- callResult{}, handlerCancels: map[uint64]context.CancelFunc{},
 	}
-	c.socket.transport, c.writeFunction = t, c.writeQueue
+	c.socket.transport, c.socket.onRead, c.writeFunction = t, c.scheduleCheck, c.writeQueue
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }

@@ -101,6 +101,7 @@ func (c *connection) dial(address string) error {
 		return err
 	}
 	c.attach(raw)
+	c.transport.metrics.handshakes.Inc()
 	if err := c.startTLS(tls.Client); err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}

@@ -90,6 +90,7 @@ func TestLateTicksAreNotSilence(t *testing.T) {
 	node := &Transport{metrics: newMetrics(nil)}
 	c := node.newConnection(ClassMetadata, nil)
 	node.connections = map[*connection]struct{}{c: {}}
+	c.scheduleCheck()
 	for range 2 * silenceTicks {
 		node.checkConnections(false)
 	}

@@ -13,6 +13,7 @@ type classMetrics struct {
 type metrics struct {
 	classes                                                         [classCount]classMetrics
 	repairUploadBytes, handshakeFailures, silences, droppedMessages prometheus.Counter
+	handshakes, sentFrames                                          prometheus.Counter
 	delayProbes, slowVerdicts                                       prometheus.Counter
 }
 
@@ -23,6 +24,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	m := &metrics{
 		repairUploadBytes: newCounter("kavrel_repair_upload_bytes_total", "Bytes written to repair connections, with framing and encryption.", nil),
+		handshakes:        newCounter("kavrel_peer_handshakes_total", "TLS handshakes that this node began as the dialer.", nil),
+		sentFrames:        newCounter("kavrel_peer_sent_frames_total", "Requests, responses, one-way messages and pings queued for peers.", nil),
 		handshakeFailures: newCounter("kavrel_peer_handshake_failures_total", "Peer connections that ended before their handshake did.", nil),
 		silences:          newCounter("kavrel_peer_silence_timeouts_total", "Peer connections closed because the other side was silent.", nil),
 		delayProbes:       newCounter("kavrel_peer_delay_probes_total", "Probes that compared a peer with others after a late request.", nil),

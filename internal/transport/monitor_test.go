@@ -90,11 +90,11 @@ func TestIdleConnectionIsQuietAndClosesWithoutDisconnectEvent(t *testing.T) {
 		f.client.Send(serverID, "note", nil)
 		time.Sleep(2 * time.Second)
 		sentBytes := f.getMetric(0, "kavrel_peer_sent_bytes_total")
-		time.Sleep(50 * time.Second)
+		time.Sleep(20*time.Minute - 10*time.Second)
 		require.Equal(t, sentBytes, f.getMetric(0, "kavrel_peer_sent_bytes_total"))
 		require.Equal(t, 1, f.getMetric(serverIndex, "kavrel_peer_connections"))
 
-		time.Sleep(10 * time.Second)
+		time.Sleep(15 * time.Second)
 		require.Zero(t, f.getMetric(0, "kavrel_peer_connections")+f.getMetric(serverIndex, "kavrel_peer_connections"))
 		require.Zero(t, f.disconnectCount.Load())
 		require.False(t, f.client.IsSuspected(serverID))
@@ -117,8 +117,36 @@ func TestIdleConnectionsAreCapped(t *testing.T) {
 			}
 		}
 		require.Equal(t, 3*179, f.getMetric(0, "kavrel_peer_connections"))
-		time.Sleep(6 * time.Second)
+		time.Sleep(11 * time.Second)
 		require.Equal(t, 512, f.getMetric(0, "kavrel_peer_connections"))
+	}, func(_ int, config *transport.Config) { config.MemoryBytes = 32 << 20 })
+}
+
+func TestHeartbeatsNeedFewPingsAndStillDetectSilence(t *testing.T) {
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		exchangeHeartbeats := func(count int) {
+			for range count {
+				f.client.Send(serverID, "note", nil)
+				f.server.Send(clientID, "note", nil)
+				time.Sleep(500 * time.Millisecond)
+			}
+		}
+		time.Sleep(time.Millisecond)
+		exchangeHeartbeats(100)
+		require.Less(t, f.getMetric(0, "kavrel_peer_sent_frames_total"), 125)
+		f.Network.Block(clientHost, serverHost)
+		exchangeHeartbeats(12)
+		require.True(t, f.client.IsSuspected(serverID))
+		require.True(t, f.server.IsSuspected(clientID))
+	})
+}
+
+func TestProbesOfAnUnqueriedNodeBackOff(t *testing.T) {
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		f.Hosts[serverIndex].Crash()
+		require.ErrorIs(t, f.pingServer(), transport.ErrUnreachable)
+		time.Sleep(2 * time.Minute)
+		require.InDelta(t, 11, f.getMetric(0, "kavrel_peer_handshake_failures_total"), 2)
 	})
 }
 

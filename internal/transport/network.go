@@ -4,7 +4,11 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 )
+
+// keepAliveDelay keeps an idle connection in the state tables of firewalls. The transport detects silence itself.
+const keepAliveDelay = 3 * time.Minute
 
 // OSNetwork is the operating system's TCP network. If it listens on one IP address, it dials from that address,
 // so that firewall rules see one address per node. Use one OSNetwork per Transport.
@@ -12,7 +16,7 @@ type OSNetwork struct {
 	sourceAddress atomic.Pointer[net.TCPAddr]
 }
 
-// Listen binds address. TCP keep-alives are off because the transport detects silence itself.
+// Listen binds address. Only the dialer sends TCP keep-alives.
 func (n *OSNetwork) Listen(address string) (net.Listener, error) {
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 	if err != nil {
@@ -26,7 +30,7 @@ func (n *OSNetwork) Listen(address string) (net.Listener, error) {
 
 // Dial connects to address.
 func (n *OSNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: keepAliveDelay}
 	if source := n.sourceAddress.Load(); source != nil {
 		dialer.LocalAddr = source
 	}

@@ -37,6 +37,8 @@ type remoteNode struct {
 	unusedTicks   atomic.Int32
 	roundTripTime atomic.Int64
 	repairPacer   Pacer
+	// lastInboundTick is the Transport.tickCount of the latest byte on a connection from the node.
+	lastInboundTick int
 
 	mutex       sync.Mutex
 	connections [classCount][]*connection
@@ -134,6 +136,7 @@ func (r *remoteNode) suspect(reason error) {
 	isFirstFailure := r.suspicion == nil
 	r.suspicion = wrapUnreachable(reason)
 	r.isSuspected.Store(true)
+	r.transport.hasSuspectedNode.Store(true)
 	r.retryTime = time.Now().Add(min(minDialBackoff<<min(r.failureCount, 8), maxDialBackoff))
 	r.failureCount++
 	r.mutex.Unlock()

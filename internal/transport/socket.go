@@ -48,6 +48,7 @@ type socket struct {
 	pacer *Pacer
 	// hasRead and hasWritten are set by I/O and cleared by the monitor.
 	hasRead, hasWritten atomic.Bool
+	onRead              func()
 
 	// descriptor is nil if the connection is not an operating system socket.
 	descriptor   syscall.RawConn
@@ -220,6 +221,7 @@ func (s *socket) countRead(count int) {
 		return
 	}
 	s.hasRead.Store(true)
+	s.onRead()
 	if s.isBuffering {
 		s.transport.metrics.classes[s.class].receivedBytes.Add(float64(count))
 	}

@@ -42,6 +42,12 @@ type Transport struct {
 	budgets   [classCount]budget
 	workers   async.Group
 	examiner  *examiner
+	// tickCount and the fields that hold one of its values belong to the monitor goroutine.
+	tickCount        int
+	hasSuspectedNode atomic.Bool
+	// scheduleMutex guards scheduledConnections. No other lock is taken while it is held.
+	scheduleMutex        sync.Mutex
+	scheduledConnections []*connection
 
 	handlers  registry[Handler]
 	receivers registry[Receiver]
@@ -166,6 +172,14 @@ func (t *Transport) Call(ctx context.Context, node cluster.NodeID, class Class, 
 	}
 }
 
+// PrepareConnection begins to dial node unless it has a connection of class, so that a later call waits less.
+func (t *Transport) PrepareConnection(node cluster.NodeID, class Class) {
+	if node != t.Node() {
+		// The call reports an error again.
+		_, _ = t.getRemoteNode(node).selectConnection(class)
+	}
+}
+
 // CallAddress is like Call for whichever node serves address. It uses a connection of its own.
 func (t *Transport) CallAddress(ctx context.Context, address string, class Class, method string, request Message) (Message, error) {
 	c := t.newConnection(class, nil)
@@ -250,6 +264,7 @@ func (t *Transport) startConnection(c *connection, establish func() error) {
 		return
 	}
 	t.connections[c] = struct{}{}
+	c.scheduleCheck()
 	t.goroutines.Go(func() {
 		c.run(establish)
 		t.mutex.Lock()

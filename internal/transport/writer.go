@@ -38,6 +38,8 @@ func (c *connection) enqueueLocked(f *frame) {
 	if c.queue == nil {
 		c.queue = frameBatches.Get().(*frameBatch)
 	}
+	c.transport.metrics.sentFrames.Inc()
+	defer c.scheduleCheck()
 	batch := c.queue
 	size := -len(batch.bytes)
 	f.allowsRawBodies = c.isEstablished.Load() && c.acceptsRawBodies

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
 // Conditions slow down what a host sends.
@@ -51,6 +53,12 @@ func NewNetwork(seed uint64) *Network {
 func (n *Network) update(change func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	// change may remove listeners. Their waiters run only after it.
+	for _, host := range n.hosts {
+		for _, l := range host.listeners {
+			l.changed.Broadcast()
+		}
+	}
 	change()
 	n.changed.Broadcast()
 	for _, host := range n.hosts {
@@ -188,7 +196,7 @@ func (h *Host) Listen(address string) (net.Listener, error) {
 	if h.listeners[port] != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, syscall.EADDRINUSE)
 	}
-	h.listeners[port] = &listener{host: h, port: port}
+	h.listeners[port] = &listener{changed: sync.Cond{L: &h.network.mutex}, host: h, port: port}
 	return h.listeners[port], nil
 }
 
@@ -202,7 +210,11 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	defer context.AfterFunc(ctx, func() { broadcast(&n.changed) })()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	connectTime := time.Now().Add(n.drawDelayLocked(h.name) + n.drawDelayLocked(name))
+	if delay := n.drawDelayLocked(h.name) + n.drawDelayLocked(name); delay > 0 {
+		n.mutex.Unlock()
+		async.Sleep(ctx, delay)
+		n.mutex.Lock()
+	}
 	for {
 		target := n.hosts[name]
 		switch {
@@ -210,8 +222,6 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 			return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
 		case h.isCrashed:
 			return nil, fmt.Errorf("dial %s: %w", address, syscall.ENETDOWN)
-		case time.Now().Before(connectTime):
-			waitUntil(&n.changed, connectTime)
 		case n.isBlockedLocked(h.name, name) || n.isBlockedLocked(name, h.name) || target != nil && target.isSilent:
 			n.changed.Wait()
 		case target == nil || target.isCrashed || target.listeners[port] == nil:
@@ -220,7 +230,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 			dialer, acceptor := newSocketLocked(h, "0"), newSocketLocked(target, port)
 			dialer.peer, acceptor.peer = acceptor, dialer
 			target.listeners[port].backlog = append(target.listeners[port].backlog, acceptor)
-			n.changed.Broadcast()
+			target.listeners[port].changed.Broadcast()
 			return dialer, nil
 		}
 	}
@@ -230,6 +240,7 @@ type listener struct {
 	host    *Host
 	port    string
 	backlog []*socket
+	changed sync.Cond
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -242,7 +253,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			l.backlog = l.backlog[1:]
 			return s, nil
 		}
-		n.changed.Wait()
+		l.changed.Wait()
 	}
 	return nil, net.ErrClosed
 }
