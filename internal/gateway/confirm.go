@@ -24,7 +24,7 @@ type confirmation struct {
 // startConfirmation asks the nearest voters that make a quorum with leader. It returns nil if there are too few.
 // The calls end with ctx.
 func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.NodeID) *confirmation {
-	g, membership := s.gateway, s.getRoute().Membership
+	g, membership := s.gateway, s.getLikelyMembership()
 	quorum := append(make([]cluster.ReplicaID, 0, 4), membership.FindMember(leader))
 	for _, node := range g.rankSources(s, nil, 0) {
 		member := membership.FindMember(node)

@@ -297,14 +297,20 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 	})
 	storeBody := wrapHandler(c, endpoint, replica.StoreBody, func(request *replica.StoreRequest, bodies []*buffer.Buffer) (*replica.StoreResponse, [][]byte, error) {
 		member := c.shards[request.Shard].membership.FindMember(id)
+		var route *replica.Route
+		if request.IsPredicted {
+			route, _ = c.shards[request.Shard].getRoute(id)
+		}
 		switch {
 		case member == 0:
 			return &replica.StoreResponse{Refusal: replica.RefusalNoReplica}, nil, nil
+		case request.IsPredicted && !route.IsEpochOpen(request.Reference.ID.Epoch()):
+			return &replica.StoreResponse{Refusal: replica.RefusalWrongEpoch, Route: route}, nil, nil
 		case node.isFull:
-			return &replica.StoreResponse{Refusal: replica.RefusalDiskFull}, nil, nil
+			return &replica.StoreResponse{Refusal: replica.RefusalDiskFull, Route: route}, nil, nil
 		}
 		node.bodies[request.Reference.ID] = append([]byte{}, bodies[0].Bytes()...)
-		return &replica.StoreResponse{Receipt: member}, nil, request.Reference.Verify(bodies[0].Bytes())
+		return &replica.StoreResponse{Receipt: member, Route: route}, nil, request.Reference.Verify(bodies[0].Bytes())
 	})
 	node.stager.Store(replica.StartStager(endpoint, testMemoryBytes))
 	replica.StoreBody.HandleWithBodies(endpoint, func(ctx context.Context, from cluster.NodeID, request *replica.StoreRequest, bodies []*buffer.Buffer) (response *replica.StoreResponse, _ []*buffer.Buffer, err error) {

@@ -93,7 +93,7 @@ func isBodyRefusal(err error) bool {
 // rankSources orders the hosts: this node, voters by distance, other hosts, avoided nodes. preferredSource
 // wins a tie, and other ties are random.
 func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID, preferredSource cluster.NodeID) []cluster.NodeID {
-	membership := shard.getRoute().Membership
+	membership := shard.getLikelyMembership()
 	getRank := func(node cluster.NodeID) time.Duration {
 		switch member := membership.FindMember(node); {
 		case member != 0 && node == g.endpoint.Node():

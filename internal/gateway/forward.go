@@ -31,15 +31,12 @@ type fragmentStream struct {
 
 // startForwarder returns nil if too many bodies are being forwarded. A busy gateway keeps its link full without
 // forwarding, and the limit keeps the staging memory of the replicas from overflowing.
-func (g *Gateway) startForwarder(ctx context.Context, shard *shardRouter, maxSize int) *forwarder {
-	if shard.getRoute().Membership.Generation == 0 {
-		shard.refreshRoute(ctx)
-	}
+func (g *Gateway) startForwarder(shard *shardRouter, maxSize int) *forwarder {
 	if !g.forwardedBytes.TryAcquire(int64(maxSize)) {
 		return nil
 	}
 	f := &forwarder{g, replica.StagingPosition{StreamID: rand.Uint64(), MaxSize: uint32(maxSize)}, map[cluster.NodeID]*fragmentStream{}}
-	for _, target := range shard.getRoute().Membership.ListBodyTargets() {
+	for _, target := range shard.getLikelyMembership().ListBodyTargets() {
 		if node := target.Node(); node != g.endpoint.Node() && g.isResponsive(node) && !g.isAvoided(node) {
 			stream := &fragmentStream{}
 			stream.ctx, stream.cancel = context.WithCancel(g.tasks.ctx)

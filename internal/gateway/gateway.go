@@ -69,6 +69,7 @@ type Gateway struct {
 
 	// routers maps a cluster.GroupID to its *shardRouter.
 	routers      sync.Map
+	epochSamples epochSamples
 	routeFetches *coalescer[cluster.GroupID, struct{}]
 	lookups      *coalescer[lookupKey, *object.QueryResult]
 }

@@ -154,7 +154,7 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 		}
 	case !isSlow && c.waitForBodyMemory(ctx):
 		if c.sealer != nil {
-			c.forwarder = g.startForwarder(ctx, c.shard, c.maxSize)
+			c.forwarder = g.startForwarder(c.shard, c.maxSize)
 		}
 	default:
 		return c.runInactive(func() error { return c.moveToSpool(ctx) })

@@ -75,7 +75,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *
 		method, request, slot := replica.Query, &replica.QueryRequest{Shard: shard.id, Query: query}, g.hints.getSlot(key)
 		expectedSize := int(g.hints.readSize.Load())
 		if !isShared && d != nil && !key.isHead && expectedSize > 0 &&
-			shard.getRoute().Membership.FindMember(g.endpoint.Node()) == 0 && g.windowMemory.tryReserve(expectedSize, prefetchLimit) {
+			shard.getLikelyMembership().FindMember(g.endpoint.Node()) == 0 && g.windowMemory.tryReserve(expectedSize, prefetchLimit) {
 			defer g.windowMemory.release(expectedSize)
 			method = replica.QueryWithBody
 			if position := slot.Load(); position != nil && g.cache.hasBlock(*position) {

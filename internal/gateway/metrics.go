@@ -14,7 +14,7 @@ type metrics struct {
 	rejections                          *prometheus.CounterVec
 	retries, timeouts, restores         prometheus.Counter
 	droppedCopies, delayedWrites        prometheus.Counter
-	unconfirmedReads                    prometheus.Counter
+	unconfirmedReads, wrongEpochs       prometheus.Counter
 	cacheHits, cacheMisses              prometheus.Counter
 	hedges, badBodies, unreadableChunks prometheus.Counter
 }
@@ -40,6 +40,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		retries:          newCounter("kavrel_gateway_retries_total", "Shard requests repeated after a failure or a refusal."),
 		timeouts:         newCounter("kavrel_gateway_shard_timeouts_total", "Shard requests that failed after their retries."),
 		restores:         newCounter("kavrel_gateway_restored_commits_total", "Commits whose chunks were stored again for new voters or a new epoch."),
+		wrongEpochs:      newCounter("kavrel_gateway_wrong_epochs_total", "Chunks sent again because their predicted epoch was not open."),
 		droppedCopies:    newCounter("kavrel_gateway_dropped_copies_total", "Copies beyond the quorum that were left to backfill."),
 		delayedWrites:    newCounter("kavrel_gateway_delayed_writes_total", "Chunks that waited for a lagging replica after their quorum."),
 		unconfirmedReads: newCounter("kavrel_gateway_unconfirmed_reads_total", "Queries repeated with ReadIndex because a voter did not confirm the leader in time."),

@@ -44,11 +44,11 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 	retry := m.shard.newRetry()
 	for {
 		if !m.hasUnknownOutcome {
-			route, err := m.shard.getFreshRoute(ctx)
+			epoch, _, err := m.shard.selectEpoch(ctx)
 			if err != nil {
 				return nil, err
 			}
-			m.command.Epoch = route.Epoch
+			m.command.Epoch = epoch
 		}
 		result, err := m.propose(ctx)
 		switch {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxRouteAge bounds the age of the epoch that a write uses, well within the open epochs.
+	// maxRouteAge is the age from which the map predicts a shard's members and leader better than its route does.
 	maxRouteAge       = time.Minute
 	routeFetchTimeout = 2 * time.Second
 	// routeFetchGracePeriod is how long a fetch that has one answer still waits for a confirmed leader.
@@ -57,8 +57,12 @@ func (s *shardRouter) getRouteAge() time.Duration {
 	return s.gateway.getUptime() - time.Duration(s.updateTime.Load())
 }
 
+func (s *shardRouter) isRouteStale() bool {
+	return s.getRoute().Membership.Generation == 0 || s.getRouteAge() >= maxRouteAge
+}
+
 // updateRoute merges the view of node, which may be nil. The generation and the epoch never decrease, and a
-// follower, whose view may be old, displaces no known leader.
+// follower, whose view may be old, displaces no recently known leader.
 func (s *shardRouter) updateRoute(node cluster.NodeID, reported *replica.Route) {
 	for reported != nil {
 		current := s.route.Load()
@@ -67,7 +71,7 @@ func (s *shardRouter) updateRoute(node cluster.NodeID, reported *replica.Route) 
 		}
 		merged := *reported
 		isSameGeneration := reported.Membership.Generation == current.Membership.Generation
-		if isSameGeneration && current.Leader != 0 && current.Leader.Node() != node && reported.Leader.Node() != node {
+		if isSameGeneration && current.Leader != 0 && current.Leader.Node() != node && reported.Leader.Node() != node && !s.isRouteStale() {
 			merged.Leader = current.Leader
 		}
 		if isSameGeneration && merged.Epoch < current.Epoch {
@@ -76,6 +80,9 @@ func (s *shardRouter) updateRoute(node cluster.NodeID, reported *replica.Route) 
 		isUnchanged := isSameGeneration && merged.Leader == current.Leader && merged.Epoch == current.Epoch
 		if isUnchanged || s.route.CompareAndSwap(current, new(merged)) {
 			s.updateTime.Store(int64(s.gateway.getUptime()))
+			if current.Membership.Generation == 0 {
+				s.gateway.epochSamples.addSample(epochSample{merged.Epoch, s.gateway.getUptime()})
+			}
 			return
 		}
 	}
@@ -90,12 +97,11 @@ func (s *shardRouter) forgetLeader(node cluster.NodeID) {
 	}
 }
 
-// getLeader returns the node to send a request to, or zero. Without a route it guesses the preferred leader.
+// getLeader returns the node to send a request to, or zero.
 func (s *shardRouter) getLeader() cluster.NodeID {
-	route := s.getRoute()
-	node := route.Leader.Node()
-	if route.Membership.Generation == 0 {
-		node = s.gateway.GetMap().GetPlacement(s.id).Nodes[0]
+	node := s.getRoute().Leader.Node()
+	if s.isRouteStale() {
+		node = s.predictLeader(node)
 	}
 	if node != 0 && s.gateway.isSuspected(node) {
 		s.forgetLeader(node)
@@ -194,8 +200,7 @@ func findConfirmedLeader(answers []routeAnswer) *routeAnswer {
 	return nil
 }
 
-// fetchRouteFromLeader asks the presumed leader alone, and reports whether it leads. In a large cluster nearly every
-// write finds its route stale, and asking the followers too would cost it two more connections.
+// fetchRouteFromLeader asks the presumed leader alone, and reports whether it leads.
 func (s *shardRouter) fetchRouteFromLeader(ctx context.Context) bool {
 	node := s.getLeader()
 	if node == 0 || s.gateway.isAvoided(node) {
@@ -218,11 +223,10 @@ func (s *shardRouter) fetchRouteFromLeader(ctx context.Context) bool {
 // getFreshRoute returns a route whose epoch is recent enough for a write.
 func (s *shardRouter) getFreshRoute(ctx context.Context) (*replica.Route, error) {
 	retry := s.newRetry()
-	isStale := func() bool { return s.getRoute().Membership.Generation == 0 || s.getRouteAge() >= maxRouteAge }
-	if isStale() && !s.fetchRouteFromLeader(ctx) {
+	if s.isRouteStale() && !s.fetchRouteFromLeader(ctx) {
 		s.refreshRoute(ctx)
 	}
-	for isStale() {
+	for s.isRouteStale() {
 		if err := retry.prepareAttempt(ctx, errNoLeader); err != nil {
 			return nil, err
 		}

@@ -34,6 +34,8 @@ type bodyStore struct {
 	forwarder *forwarder
 	stored    chunk.Stored
 	retry     retry
+	// isPredicted holds until a replica has reported its route. The epoch and the targets are a prediction until then.
+	isPredicted bool
 	// copies are those whose outcome has not been collected. finished signals that one has an outcome.
 	copies   []*bodyCopy
 	finished chan struct{}
@@ -53,7 +55,7 @@ const (
 
 // bodyCopy is one StoreBody call. Its response and err are valid in state copyFinished.
 type bodyCopy struct {
-	target cluster.ReplicaID
+	node   cluster.NodeID
 	cancel context.CancelFunc
 	state  atomic.Int32
 	// dueTime is the uptime until which the copy is timely, or zero before the quorum.
@@ -64,20 +66,50 @@ type bodyCopy struct {
 
 // startStore gives reference a new ID and starts its copies. A failure is reported by waitForQuorum.
 func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buffer.Buffer, reference chunk.Reference, forwarded *forwarder) *bodyStore {
-	route, err := shard.getFreshRoute(ctx)
+	epoch, isPredicted, err := shard.selectEpoch(ctx)
 	if err != nil {
 		return &bodyStore{body: body, err: err}
 	}
-	reference.ID = chunk.NewID(route.Epoch, uint64(time.Now().UnixNano()), rand.Uint64())
-	return g.resumeStore(shard, body, chunk.Stored{Reference: reference}, forwarded)
+	if leader := shard.getLeader(); isPredicted && leader != 0 {
+		g.endpoint.PrepareConnection(leader, replica.Propose.Class)
+	}
+	reference.ID = newChunkID(epoch)
+	return g.resumeStore(shard, body, chunk.Stored{Reference: reference}, forwarded, isPredicted)
+}
+
+func newChunkID(epoch chunk.Epoch) chunk.ID {
+	return chunk.NewID(epoch, uint64(time.Now().UnixNano()), rand.Uint64())
 }
 
 // resumeStore starts the copies that stored has no receipt for. forwarded may be nil.
-func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored, forwarded *forwarder) *bodyStore {
+func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored, forwarded *forwarder, isPredicted bool) *bodyStore {
 	stored.Receipts = append(make([]cluster.ReplicaID, 0, 4), stored.Receipts...)
 	s := &bodyStore{shard: shard, body: body, forwarder: forwarded, stored: stored, retry: shard.newRetry(), finished: make(chan struct{}, 1), err: errNoQuorum}
+	s.isPredicted = isPredicted
 	s.startCopies(g.isResponsive)
 	return s
+}
+
+func (s *bodyStore) getMembership() cluster.Membership {
+	if s.isPredicted {
+		return s.shard.predictMembership()
+	}
+	return s.shard.getRoute().Membership
+}
+
+// correctPrediction starts the copies that the prediction missed, once a route has arrived. After a wrong epoch those
+// are all of them.
+func (s *bodyStore) correctPrediction() {
+	if !s.isPredicted || s.shard.isRouteStale() || time.Duration(s.shard.updateTime.Load()) < s.retry.startTime {
+		return
+	}
+	s.isPredicted = false
+	if route := s.shard.getRoute(); !route.IsEpochOpen(s.stored.Reference.ID.Epoch()) {
+		s.shard.gateway.metrics.wrongEpochs.Inc()
+		s.abandon()
+		s.copies, s.stored.Receipts, s.stored.Reference.ID = nil, nil, newChunkID(route.Epoch)
+	}
+	s.startCopies(func(node cluster.NodeID) bool { return s.hasSpace(node) && s.shard.gateway.isResponsive(node) })
 }
 
 // isResponsive reports whether node gets a copy before the quorum turns out to need it.
@@ -87,34 +119,37 @@ func (g *Gateway) isResponsive(node cluster.NodeID) bool {
 
 // startCopies sends the body to each target that isEligible accepts and that neither has it nor is receiving it.
 func (s *bodyStore) startCopies(isEligible func(cluster.NodeID) bool) {
-	for _, target := range s.shard.getRoute().Membership.ListBodyTargets() {
-		isRunning := slices.ContainsFunc(s.copies, func(c *bodyCopy) bool { return c.target == target })
+	for _, target := range s.getMembership().ListBodyTargets() {
+		isRunning := slices.ContainsFunc(s.copies, func(c *bodyCopy) bool { return c.node == target.Node() })
 		if !isRunning && !slices.Contains(s.stored.Receipts, target) && isEligible(target.Node()) {
-			s.startCopy(target)
+			s.startCopy(target.Node())
 		}
 	}
 }
 
-func (s *bodyStore) startCopy(target cluster.ReplicaID) {
+func (s *bodyStore) startCopy(node cluster.NodeID) {
 	g, body := s.shard.gateway, s.body.Retain()
 	ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
-	c := &bodyCopy{target: target, cancel: cancel}
+	c := &bodyCopy{node: node, cancel: cancel}
 	s.copies = append(s.copies, c)
-	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal()}
-	stream := s.forwarder.takeStream(target.Node())
+	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal(), IsPredicted: s.isPredicted}
+	stream := s.forwarder.takeStream(node)
 	g.tasks.start(func() {
 		defer cancel()
 		defer body.Release()
-		c.response, c.err = g.sendBody(ctx, target.Node(), request, body, stream)
+		c.response, c.err = g.sendBody(ctx, node, request, body, stream)
+		if c.err == nil {
+			s.shard.updateRoute(node, c.response.Route)
+		}
 		isStored := c.err == nil && c.response.Refusal == replica.RefusalNone
 		isDetached := c.state.Swap(copyFinished) == copyDetached
 		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.getUptime() <= dueTime) {
-			g.backlog.RecordTimelyCopy(target.Node())
+			g.backlog.RecordTimelyCopy(node)
 		} else if dueTime != 0 && g.getUptime() > dueTime+g.getLateThreshold() {
-			g.endpoint.ExamineNode(target.Node())
+			g.endpoint.ExamineNode(node)
 		}
 		if isDetached {
-			g.backlog.RemoveCopy(target.Node(), body.Cap())
+			g.backlog.RemoveCopy(node, body.Cap())
 			if !isStored {
 				g.metrics.droppedCopies.Inc()
 			}
@@ -128,13 +163,12 @@ func (s *bodyStore) collectOutcomes() {
 		if c.state.Load() != copyFinished {
 			return false
 		}
-		switch node := c.target.Node(); {
+		switch node := c.node; {
 		case c.err != nil:
 			s.err = c.err
 		case c.response.Refusal == replica.RefusalDiskFull:
 			s.fullNodes = append(s.fullNodes, node)
 		case c.response.Refusal != replica.RefusalNone:
-			s.shard.updateRoute(node, c.response.Route)
 			s.err = fmt.Errorf("node %s takes no bodies of the shard", node)
 		case !slices.Contains(s.stored.Receipts, c.response.Receipt):
 			s.stored.Receipts = append(s.stored.Receipts, c.response.Receipt)
@@ -146,10 +180,10 @@ func (s *bodyStore) collectOutcomes() {
 func (s *bodyStore) hasSpace(node cluster.NodeID) bool { return !slices.Contains(s.fullNodes, node) }
 
 // listExpectedReceipts returns the receipts that the store has if all running copies succeed.
-func (s *bodyStore) listExpectedReceipts() []cluster.ReplicaID {
+func (s *bodyStore) listExpectedReceipts(membership cluster.Membership) []cluster.ReplicaID {
 	receipts := slices.Clone(s.stored.Receipts)
 	for _, c := range s.copies {
-		receipts = append(receipts, c.target)
+		receipts = append(receipts, membership.FindMember(c.node))
 	}
 	return receipts
 }
@@ -163,12 +197,13 @@ func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
 	defer timer.Stop()
 	for isRetryScheduled := false; ; {
 		s.collectOutcomes()
-		membership := s.shard.getRoute().Membership
+		s.correctPrediction()
+		membership := s.getMembership()
 		if membership.HasQuorum(s.stored.Receipts) {
 			s.detachCopies(ctx, timer, len(membership.ListBodyTargets()))
 			return s.stored, nil
 		}
-		if !isRetryScheduled && !membership.HasQuorum(s.listExpectedReceipts()) {
+		if !isRetryScheduled && !membership.HasQuorum(s.listExpectedReceipts(membership)) {
 			isRetryScheduled = true
 			timer.Reset(s.retry.advanceBackoff())
 		}
@@ -195,8 +230,9 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	membership := s.shard.getRoute().Membership
-	if !membership.HasQuorum(slices.DeleteFunc(membership.ListBodyTargets(), func(target cluster.ReplicaID) bool { return !s.hasSpace(target.Node()) })) {
+	s.correctPrediction()
+	membership := s.getMembership()
+	if len(s.fullNodes) > 0 && !membership.HasQuorum(slices.DeleteFunc(membership.ListBodyTargets(), func(target cluster.ReplicaID) bool { return !s.hasSpace(target.Node()) })) {
 		return object.ErrInsufficientStorage
 	}
 	if err := s.retry.recordFailure(s.err); err != nil {
@@ -225,7 +261,7 @@ func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetC
 
 // detachCopy reports whether c has finished or has entered the backlog.
 func (s *bodyStore) detachCopy(ctx context.Context, c *bodyCopy, timer *time.Timer, deadline time.Duration) bool {
-	g, node := s.shard.gateway, c.target.Node()
+	g, node := s.shard.gateway, c.node
 	for isDelayed := false; c.state.Load() != copyFinished; isDelayed = true {
 		if g.backlog.TryAddCopy(node, s.body.Cap()) {
 			if !c.state.CompareAndSwap(copyRunning, copyDetached) {

@@ -240,7 +240,7 @@ func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, body *bu
 	if needsNewID {
 		return u.gateway.startStore(ctx, u.shard, body, stored.Reference, nil).waitForQuorum(ctx)
 	}
-	return u.gateway.resumeStore(u.shard, body, stored, nil).waitForQuorum(ctx)
+	return u.gateway.resumeStore(u.shard, body, stored, nil, false).waitForQuorum(ctx)
 }
 
 // abortAttempt releases the committed chunks of a failed upload in the background. If it fails, they expire.

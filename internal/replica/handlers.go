@@ -48,11 +48,20 @@ func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *Ro
 	return &TermResponse{Replica: status.ID, Term: group.GetTermView().Term}, nil
 }
 
-func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*StoreResponse, []*buffer.Buffer, error) {
+func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (response *StoreResponse, _ []*buffer.Buffer, _ error) {
 	group, status := s.getShard(request.Shard)
-	switch {
-	case group == nil:
+	if group == nil {
 		return &StoreResponse{Refusal: RefusalNoReplica}, nil, nil
+	}
+	defer func() {
+		if response != nil && request.IsPredicted {
+			response.Route = buildRoute(group)
+		}
+	}()
+	switch {
+	case request.IsPredicted && !getShardState(group).IsEpochOpen(request.Reference.ID.Epoch()):
+		// An orphan of a future epoch would stay until that epoch has closed.
+		return &StoreResponse{Refusal: RefusalWrongEpoch}, nil, nil
 	case !status.Membership.IsVoter(status.ID) && !slices.Contains(status.Membership.Learners, status.ID):
 		return &StoreResponse{Refusal: RefusalNotTarget, Route: buildRoute(group)}, nil, nil
 	case s.config.Space.GetStatus().Level == freespace.LevelCritical:

@@ -2,10 +2,11 @@ package replica
 
 import (
 	"context"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/shard"
@@ -24,11 +25,12 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 		return
 	}
 	planner := shard.NewPlanner(group.ID())
-	for delay := rand.N(maintenanceInterval); async.Sleep(ctx, delay) && waitForLeadership(ctx, group) != nil; {
+	for delay := async.GetTickDelay(maintenanceInterval); async.Sleep(ctx, delay) && waitForLeadership(ctx, group) != nil; {
 		now, err := s.waitForShardTime(ctx, group)
 		if err != nil {
 			continue
 		}
+		planner.UsualEpoch = s.getMedianEpoch()
 		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.earliest)
 		if err != nil {
 			s.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
@@ -43,8 +45,23 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 			_, err = s.proposeCommand(proposalCtx, group, commands[index])
 		}
 		cancel()
-		if delay = maintenanceInterval; hasMore && err == nil {
+		if delay = async.GetTickDelay(maintenanceInterval); hasMore && err == nil {
 			delay = maintenancePause
 		}
 	}
+}
+
+// getMedianEpoch returns the lower median of the epochs of this node's shards, or zero.
+func (s *Service) getMedianEpoch() chunk.Epoch {
+	var epochs []chunk.Epoch
+	for _, group := range s.config.Host.ListGroups() {
+		if epoch := getShardState(group).Epoch; epoch > 0 {
+			epochs = append(epochs, epoch)
+		}
+	}
+	if len(epochs) == 0 {
+		return 0
+	}
+	slices.Sort(epochs)
+	return epochs[(len(epochs)-1)/2]
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -52,6 +53,8 @@ const (
 	RefusalUnreadableBody
 	// RefusalNotStaged means that the replica lacks fragments of the body, and needs all of it.
 	RefusalNotStaged
+	// RefusalWrongEpoch means that the predicted epoch of the chunk is not open.
+	RefusalWrongEpoch
 )
 
 // Route is one replica's view of its shard. It is a hint: apply checks receipts and epochs again.
@@ -61,6 +64,11 @@ type Route struct {
 	Leader          cluster.ReplicaID `cbor:"2,keyasint,omitempty"`
 	Epoch           chunk.Epoch       `cbor:"3,keyasint,omitempty"`
 	OldestOpenEpoch chunk.Epoch       `cbor:"4,keyasint,omitempty"`
+}
+
+// IsEpochOpen reports whether the replica accepted chunks of epoch.
+func (r *Route) IsEpochOpen(epoch chunk.Epoch) bool {
+	return shard.State{Epoch: r.Epoch, OldestOpenEpoch: r.OldestOpenEpoch}.IsEpochOpen(epoch)
 }
 
 // RouteRequest is the argument of GetRoute and GetTerm.
@@ -88,9 +96,11 @@ type StoreRequest struct {
 	Reference chunk.Reference `cbor:"2,keyasint"`
 	// Staged, from cluster version 2 on, means that the request carries only what follows the staged fragments.
 	Staged *StagingPosition `cbor:"3,keyasint,omitempty"`
+	// IsPredicted, from cluster version 2 on, means that the caller has guessed the epoch and needs the route.
+	IsPredicted bool `cbor:"10,keyasint,omitempty"`
 }
 
-// StoreResponse is the result of StoreBody. Route is set only with RefusalNotTarget.
+// StoreResponse is the result of StoreBody. Route is set with RefusalNotTarget or StoreRequest.IsPredicted.
 type StoreResponse struct {
 	Refusal Refusal `cbor:"1,keyasint,omitempty"`
 	Route   *Route  `cbor:"2,keyasint,omitempty"`

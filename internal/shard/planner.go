@@ -24,6 +24,10 @@ const (
 // checked again when it is applied, so a planner may work from old state, and its commands may be lost or repeated.
 // A Planner is not safe for concurrent use.
 type Planner struct {
+	// UsualEpoch is the epoch of most other shards. A shard that was unavailable catches up with it slowly, so that
+	// gateways can predict the epoch of one shard from others.
+	UsualEpoch chunk.Epoch
+
 	shard cluster.GroupID
 	scans []tableScan
 	// noncurrentCount is the number of noncurrent versions of historyName that the scan of tableHistory has visited.
@@ -105,7 +109,9 @@ func (p *plan) getLastCommand() *object.Command {
 func (p *plan) planEpoch() {
 	// An epoch that began in the future, by this clock, ends too. Otherwise one wrong clock would stop collection.
 	age := p.nowUnixMilli - p.state.EpochStartUnixMilli
-	if age >= epochDuration.Milliseconds() || age < -maxClockSkew.Milliseconds() {
+	isDue := p.nowUnixMilli/EpochDuration.Milliseconds() > p.state.EpochStartUnixMilli/EpochDuration.Milliseconds() ||
+		p.state.Epoch < p.planner.UsualEpoch
+	if isDue && age >= minEpochDuration.Milliseconds() || age < -maxClockSkew.Milliseconds() {
 		p.addCommand(&object.Command{AdvanceEpoch: &object.AdvanceEpoch{From: p.state.Epoch}})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
@@ -38,13 +39,31 @@ func (f *fixture) setTags(key string, tags ...object.Tag) {
 func TestPlannerAdvancesEpochOncePerDuration(t *testing.T) {
 	f := newFixture(t)
 	f.runMaintenance()
-	f.runMaintenanceAfter(epochDuration - time.Second)
+	f.runMaintenanceAfter(EpochDuration - time.Second)
 	require.EqualValues(t, 1, f.machine.GetState().Epoch)
 	f.runMaintenanceAfter(time.Second)
 	require.EqualValues(t, 2, f.machine.GetState().Epoch)
 	f.runMaintenanceAfter(-day)
 	f.runMaintenance()
 	require.EqualValues(t, 3, f.machine.GetState().Epoch)
+}
+
+func TestLateAndLaggingEpochsReturnToTheSchedule(t *testing.T) {
+	f := newFixture(t)
+	startTime, planner := f.now, NewPlanner(testShard)
+	// The other shards are in epoch 3 when this one opens epoch 1, late in a minute.
+	for f.now = f.now.Add(170 * time.Second); f.now.Sub(startTime) < time.Hour; f.now = f.now.Add(time.Second) {
+		planner.UsualEpoch = chunk.Epoch(1 + f.now.Sub(startTime)/EpochDuration)
+		commands, _, err := planner.Plan(f.store, nil, f.now)
+		require.NoError(t, err)
+		for _, command := range commands {
+			require.GreaterOrEqual(t, command.UnixMilli-f.machine.state.EpochStartUnixMilli, minEpochDuration.Milliseconds())
+			f.run("", *command)
+		}
+		if f.now.Sub(startTime) > 30*time.Minute {
+			require.Equal(t, planner.UsualEpoch, f.machine.GetState().Epoch)
+		}
+	}
 }
 
 func TestIdleAttemptExpiresUnlessItResumes(t *testing.T) {

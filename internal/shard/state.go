@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// epochDuration is how long the Planner leaves an epoch current. Safety does not depend on it.
-	epochDuration = time.Minute
+	// EpochDuration is the period of the wall clock in which the Planner opens one epoch. Safety does not depend on it.
+	EpochDuration = time.Minute
+	// minEpochDuration is the length of an epoch that began late, or in a shard that is behind the others.
+	minEpochDuration = EpochDuration * 9 / 10
 	// OpenEpochCount is the number of epochs, the current one included, whose chunks and requests are accepted.
 	OpenEpochCount = 5
 

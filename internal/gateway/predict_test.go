@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+func (c *fakeCluster) advanceAllEpochs(count int) {
+	c.modify(func() {
+		for index := range count * len(c.shards) {
+			id := cluster.GroupID(index % len(c.shards))
+			c.apply(id, &object.Command{AdvanceEpoch: &object.AdvanceEpoch{From: c.shards[id].machine.GetState().Epoch}})
+		}
+	})
+}
+
+func TestUnusedAndStaleShardsNeedNoRouteRequest(t *testing.T) {
+	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.setClusterVersion(cluster.Version2)
+		c.advanceAllEpochs(100)
+		for index := range 30 {
+			require.NoError(t, c.putObject(fmt.Sprint("key", index), []byte("x")))
+			time.Sleep(10 * time.Minute)
+			c.advanceAllEpochs(10)
+		}
+		require.Equal(t, 1, c.getCallCount(replica.GetRoute.Name))
+		require.Equal(t, 3*30, c.getCallCount(replica.StoreBody.Name))
+		require.Equal(t, 30, c.getCallCount(replica.Propose.Name))
+	})
+}
+
+func TestWronglyPredictedEpochIsCorrectedBeforeTheProposal(t *testing.T) {
+	for name, epochCount := range map[string]int{"future": 0, "closed": 30} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+				c.setClusterVersion(cluster.Version2)
+				require.NoError(t, c.putObject("first", []byte("x")))
+				time.Sleep(10 * time.Minute)
+				c.advanceAllEpochs(epochCount)
+				require.NoError(t, c.putObject("second", []byte("x")))
+				synctest.Wait()
+				require.Equal(t, 2, c.getCallCount(replica.Propose.Name))
+				for _, voter := range c.shards[0].membership.Voters {
+					require.Len(t, c.nodes[voter.Node()].bodies, 2)
+				}
+			})
+		})
+	}
+}
+
+func TestPredictedTargetsAreCorrectedByTheReplicas(t *testing.T) {
+	for _, isMapCurrent := range []bool{false, true} {
+		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+			c.setClusterVersion(cluster.Version2)
+			require.NoError(t, c.putObject("first", []byte("x")))
+			synctest.Wait()
+			voters := []cluster.ReplicaID{cluster.NewReplicaID(1, 1), cluster.NewReplicaID(2, 1), cluster.NewReplicaID(4, 2)}
+			c.modify(func() {
+				c.shards[0].membership = cluster.Membership{Generation: 5, PlacementVersion: 1, Voters: voters}
+			})
+			if isMapCurrent {
+				*c.gateway.GetMap().Shards[0] = cluster.Placement{Version: 1, Nodes: []cluster.NodeID{1, 2, 4}}
+			} else {
+				time.Sleep(maxRouteAge)
+			}
+			require.NoError(t, c.putObject("second", []byte("x")))
+			synctest.Wait()
+			require.Len(t, c.nodes[4].bodies, 1)
+			require.Equal(t, 1, c.getCallCount(replica.GetRoute.Name))
+			require.Equal(t, 2, c.getCallCount(replica.Propose.Name))
+		})
+	}
+}
