@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -86,7 +87,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 	defer cancel()
 	// The entry stays zero if the replica does not answer in time.
 	lastEntry, _ := group.GetLastEntry(ctx)
-	readIndex, err := group.ReadIndex(ctx)
+	readIndex, err := readIndexAcrossElection(ctx, group)
 	report := Report{
 		Group: group.ID(), LastEntry: lastEntry, IsCurrent: err == nil, IsComplete: err == nil,
 		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace() && !s.config.Endpoint.IsSlow(s.config.Endpoint.Node()),
@@ -103,6 +104,17 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 	report.AppliedIndex, report.AwaitedNodes, report.IsRolledBack = status.AppliedIndex, status.AwaitedNodes, status.IsRolledBack
 	report.ObjectCount, report.ChunkCount, report.ByteCount = state.ObjectCount, state.ChunkCount, state.ChunkBytes
 	return report
+}
+
+// readIndexAcrossElection waits for the end of an election that interrupts the read, as clients' requests do.
+// It fails immediately on a replica that knows no leader.
+func readIndexAcrossElection(ctx context.Context, group *multiraft.Group) (uint64, error) {
+	for hadLeader := group.GetStatus().Leader != 0; ; {
+		index, err := group.ReadIndex(ctx)
+		if !hadLeader || !errors.Is(err, multiraft.ErrNotLeader) || !async.Sleep(ctx, reportTimeout/10) {
+			return index, err
+		}
+	}
 }
 
 // fetchReports returns the report of each replica. That of one which does not answer as that replica is zero.

@@ -197,6 +197,13 @@ func TestSilentNodeDelaysRequestsBriefly(t *testing.T) {
 			runSlowNodeScenario(t, func(t *testing.T, f *fixture, victim *machine, others []*machine) {
 				f.runLoad(others, time.Second)
 				defer injectFault(victim)()
+				var statusCall sync.WaitGroup
+				defer statusCall.Wait()
+				statusCall.Go(func() {
+					if status, err := simcluster.CallAdmin(t.Context(), others[0], adminapi.GetStatus, &adminapi.Empty{}); assert.NoError(t, err) {
+						assert.Equal(t, adminapi.HealthHealing, status.Health, "health during the elections")
+					}
+				})
 				latency := f.runLoad(others, 6*time.Second)
 				t.Logf("highest latency: %s", latency)
 				require.Less(t, latency, maxPauseStall)
