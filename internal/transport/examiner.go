@@ -187,7 +187,9 @@ func (e *examiner) evaluateProbe(node cluster.NodeID, ownLogSync time.Duration) 
 	}
 	t, state, probe, usual := e.transport, e.examinations[node], e.probes[node], computeMedianDelays(samples)
 	usual.LogSync = max(usual.LogSync, ownLogSync)
-	if !state.recordRound(probe, usual) {
+	// A congested link loses packets, which stalls single connections for much longer than the median.
+	hasSlowLink := usual.RoundTrip > MinSlowDelay && e.isOwnNodeSlowLocked()
+	if hasSlowLink || !state.recordRound(probe, usual) {
 		e.endExaminationLocked(node)
 		return false
 	}

@@ -59,9 +59,12 @@ func (t *Transport) IsSlow(node cluster.NodeID) bool {
 	if node != t.Node() {
 		return t.getRemoteNode(node).isSlow.Load()
 	}
-	e := t.examiner
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+	t.examiner.mutex.Lock()
+	defer t.examiner.mutex.Unlock()
+	return t.examiner.isOwnNodeSlowLocked()
+}
+
+func (e *examiner) isOwnNodeSlowLocked() bool {
 	verdictCount := 0
 	for _, verdictTime := range e.verdictTimes {
 		if time.Since(verdictTime) < verdictLifetime {
