@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -19,6 +20,9 @@ const (
 	// silentRoundCount rounds without an answer make a late node slow immediately. Rounds are counted instead of
 	// time, so that a pause of this process is not attributed to the node.
 	silentRoundCount = 7
+	// maxTolerance leaves silent nodes detectable under any load.
+	maxTolerance      = (silentRoundCount - 1) * roundInterval
+	toleranceHalfLife = 10 * time.Second
 )
 
 // Delays is what a probe measures.
@@ -27,8 +31,24 @@ type Delays struct {
 	LogSync   time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
-func (d Delays) exceeds(usual Delays) bool {
-	return d.RoundTrip > MinSlowDelay+slowFactor*usual.RoundTrip || d.LogSync > MinSlowDelay+slowFactor*usual.LogSync
+func computeLimit(usual time.Duration) time.Duration { return MinSlowDelay + slowFactor*usual }
+
+func (d Delays) exceeds(usual Delays, tolerance time.Duration) bool {
+	return d.RoundTrip > max(computeLimit(usual.RoundTrip), tolerance) || d.LogSync > max(computeLimit(usual.LogSync), tolerance)
+}
+
+// delayTolerance is the delay up to which no probe is late. It follows the highest limits of recent rounds: in a
+// saturated cluster the queues move from node to node, and while they are on one the others look idle.
+type delayTolerance struct {
+	value      time.Duration
+	updateTime time.Time
+}
+
+func (t *delayTolerance) recordRound(usual Delays) {
+	t.value = time.Duration(float64(t.value) * math.Exp2(-float64(time.Since(t.updateTime))/float64(toleranceHalfLife)))
+	// A single round, such as one during a pause of this process, has little effect.
+	t.value += max(min(computeLimit(max(usual.RoundTrip, usual.LogSync)), maxTolerance)-t.value, 0) / 4
+	t.updateTime = time.Now()
 }
 
 // computeMedianDelays returns the upper median of each field of samples, which is not empty.
@@ -77,13 +97,13 @@ type examination struct {
 }
 
 // recordRound reports whether the examination continues.
-func (e *examination) recordRound(probe *probeState, usual Delays) bool {
+func (e *examination) recordRound(probe *probeState, usual Delays, tolerance time.Duration) bool {
 	if probe.processStartTime.After(e.startTime) {
 		*e = examination{}
 		return false
 	}
 	measured := probe.getDelays()
-	if e.isLate = probe.hasFailed || measured.exceeds(usual); e.isLate {
+	if e.isLate = probe.hasFailed || measured.exceeds(usual, tolerance); e.isLate {
 		e.score += 2
 		e.evidence = SlowNode{Measured: measured, Usual: usual}
 		if e.isSlow || e.score >= 2*verdictRoundCount || probe.pendingRoundCount >= silentRoundCount {

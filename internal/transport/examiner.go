@@ -38,6 +38,7 @@ type examiner struct {
 	references   []cluster.NodeID
 	referenceMap *cluster.Map
 	hooks        LogHooks
+	tolerance    delayTolerance
 	// verdictTimes has the time at which each reference last reported this node as slow.
 	verdictTimes map[cluster.NodeID]time.Time
 	// selfExaminationTime is when the references were last asked to examine this node.
@@ -186,17 +187,18 @@ func (e *examiner) evaluateProbe(node cluster.NodeID, ownLogSync time.Duration) 
 		return false
 	}
 	t, state, probe, usual := e.transport, e.examinations[node], e.probes[node], computeMedianDelays(samples)
+	e.tolerance.recordRound(usual)
 	usual.LogSync = max(usual.LogSync, ownLogSync)
 	// A congested link loses packets, which stalls single connections for much longer than the median.
 	hasSlowLink := usual.RoundTrip > MinSlowDelay && e.isOwnNodeSlowLocked()
-	if hasSlowLink || !state.recordRound(probe, usual) {
+	if hasSlowLink || !state.recordRound(probe, usual, e.tolerance.value) {
 		e.endExaminationLocked(node)
 		return false
 	}
 	if wasSlow := t.getRemoteNode(node).isSlow.Swap(state.isSlow); state.isSlow && !wasSlow {
 		t.metrics.slowVerdicts.Inc()
 		t.config.Logger.Info("peer is slow", "peer", node, "round_trip", state.evidence.Measured.RoundTrip, "usual_round_trip", usual.RoundTrip,
-			"log_sync", state.evidence.Measured.LogSync, "usual_log_sync", usual.LogSync)
+			"log_sync", state.evidence.Measured.LogSync, "usual_log_sync", usual.LogSync, "tolerance", e.tolerance.value)
 	}
 	// After a failed probe the report could reach a new process, to which it does not apply.
 	if state.isSlow && !probe.hasFailed {

@@ -48,6 +48,26 @@ func TestExaminationCostDoesNotGrowWithTheCluster(t *testing.T) {
 	})
 }
 
+func TestQueueThatMovesBetweenSaturatedNodesIsNotSlowness(t *testing.T) {
+	runSimulation(t, 5, func(t *testing.T, f *fixture) {
+		examineFor := func(duration time.Duration) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				f.client.ExamineNode(serverID)
+			}
+		}
+		const queueDelay = 25 * time.Millisecond
+		for range 5 {
+			f.setLogSyncs(queueDelay, queueDelay, queueDelay, queueDelay, queueDelay)
+			examineFor(time.Second)
+			f.setLogSyncs(0, 5*queueDelay, 0, 0, 0)
+			examineFor(2 * time.Second)
+		}
+		require.False(t, f.client.IsSlow(serverID))
+		examineFor(5 * time.Second)
+		require.True(t, f.client.IsSlow(serverID), "the queue stays on one node")
+	})
+}
+
 func TestShortPauseIsNotSlowness(t *testing.T) {
 	runSimulation(t, 5, func(t *testing.T, f *fixture) {
 		for range 10 {
