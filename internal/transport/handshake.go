@@ -91,7 +91,10 @@ func (c *connection) startTLS(newStream func(net.Conn, *tls.Config) *tls.Conn) e
 			return err
 		}
 	}
-	return c.stream.Handshake()
+	if err := c.stream.Handshake(); err != nil {
+		return err
+	}
+	return c.deriveRecordKeys()
 }
 
 // dial connects to address and checks that the expected node, if there is one, answers.
