@@ -43,8 +43,6 @@ type connection struct {
 	node             cluster.NodeID
 	stream           *tls.Conn
 	acceptsRawBodies bool
-	sendCipher       recordCipher
-	receiveCipher    recordCipher
 	isEstablished    atomic.Bool
 
 	// isRetired is set, with mutex held, when the connection takes no more requests or one-way messages.

@@ -59,7 +59,7 @@ type frame struct {
 }
 
 func (f *frame) isRaw(body *buffer.Buffer) bool {
-	return f.allowsRawBodies && body.Len() > maxCopiedBodySize
+	return f.allowsRawBodies && body.IsCiphertext() && body.Len() > maxCopiedBodySize
 }
 
 // getBodyMemory returns the memory that a body of size bytes is charged.
@@ -187,10 +187,8 @@ func (r *frameReader) discardMessage() error {
 }
 
 func discardBytes(source io.Reader, size int64) (err error) {
-	for ; size > 0 && err == nil; size -= flushSize {
-		memory := socketBuffers.Get().(*socketBuffer)
-		_, err = io.ReadFull(source, memory[:min(size, flushSize)])
-		socketBuffers.Put(memory)
+	if size > 0 {
+		_, err = io.CopyN(io.Discard, source, size)
 	}
 	return err
 }

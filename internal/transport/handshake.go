@@ -91,10 +91,7 @@ func (c *connection) startTLS(newStream func(net.Conn, *tls.Config) *tls.Conn) e
 			return err
 		}
 	}
-	if err := c.stream.Handshake(); err != nil {
-		return err
-	}
-	return c.deriveRecordKeys()
+	return c.stream.Handshake()
 }
 
 // dial connects to address and checks that the expected node, if there is one, answers.

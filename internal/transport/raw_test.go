@@ -69,7 +69,7 @@ func TestOnlyCiphertextBodiesAppearOnTheWire(t *testing.T) {
 				require.False(t, network.hasReceived(request.Header))
 				for index, body := range request.Bodies {
 					require.True(t, bytes.Equal(body.Bytes(), response.Bodies[index].Bytes()), "body %d", index)
-					require.False(t, network.hasReceived(body.Bytes()[:32]), "body %d", index)
+					require.Equal(t, body.IsCiphertext(), network.hasReceived(body.Bytes()[:32]), "body %d", index)
 				}
 			}
 		}, func(index int, config *transport.Config) {

@@ -11,7 +11,7 @@ import (
 
 // readFrames dispatches frames until the connection fails.
 func (c *connection) readFrames() error {
-	reader := &frameReader{source: c.stream, rawSource: recordReader{c}}
+	reader := &frameReader{source: c.stream, rawSource: rawReader{&c.socket}}
 	dispatch := c.dispatchAcceptorFrame
 	if c.isInbound {
 		dispatch = c.dispatchDialerFrame

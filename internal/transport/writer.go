@@ -155,7 +155,7 @@ func (c *connection) writeBody(queued queuedBody) error {
 	}
 	// The monitor sees progress after each write.
 	for data := range slices.Chunk(queued.body.Bytes(), flushSize) {
-		if err := c.writeRecord(data); err != nil {
+		if err := c.flush(data); err != nil {
 			return err
 		}
 	}

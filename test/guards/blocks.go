@@ -2,6 +2,9 @@ package main
 
 func listBlockGuards() []guard {
 	return []guard{
+		{"P2", "only a body that is marked as ciphertext leaves TLS",
+			"internal/transport/frame.go", " && body.IsCiphertext()", "",
+			namePackageTest("transport", "TestOnlyCiphertextBodiesAppearOnTheWire")},
 		{"P2", "the gateway verifies each block",
 			"internal/chunk/open.go", "!o.isBlockValid(block, offset)", "false",
 			namePackageTest("gateway", "TestBadBlockIsReportedAndReadElsewhereDuringADownload")},
