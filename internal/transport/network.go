@@ -25,7 +25,7 @@ func (n *OSNetwork) Listen(address string) (net.Listener, error) {
 	if bound := listener.Addr().(*net.TCPAddr); !bound.IP.IsUnspecified() {
 		n.sourceAddress.Store(&net.TCPAddr{IP: bound.IP, Zone: bound.Zone})
 	}
-	return listener, nil
+	return tcpListener{listener}, nil
 }
 
 // Dial connects to address.
@@ -34,5 +34,5 @@ func (n *OSNetwork) Dial(ctx context.Context, address string) (net.Conn, error) 
 	if source := n.sourceAddress.Load(); source != nil {
 		dialer.LocalAddr = source
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	return wrapConnection(dialer.DialContext(ctx, "tcp", address))
 }

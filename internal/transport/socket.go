@@ -1,12 +1,9 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -123,23 +120,17 @@ func (s *socket) read(output []byte) (int, error) {
 // fillReadBuffer makes one non-blocking read. It returns false, holding no buffer, if the caller has to wait.
 func (s *socket) fillReadBuffer(descriptor uintptr) bool {
 	memory := socketBuffers.Get().(*socketBuffer)
-	count, err := syscall.Read(int(descriptor), memory[:s.readSize])
-	for errors.Is(err, syscall.EINTR) {
-		count, err = syscall.Read(int(descriptor), memory[:s.readSize])
+	count, isDone, err := tryTransfer(readDescriptor, "read", descriptor, memory[:s.readSize])
+	if count == s.readSize {
+		s.readSize = min(readSizeFactor*count, socketBufferSize)
 	}
 	if count > 0 {
 		s.readBuffer, s.unread = memory, memory[:count]
-		if count == s.readSize {
-			s.readSize = min(readSizeFactor*count, socketBufferSize)
-		}
-		return true
+	} else {
+		socketBuffers.Put(memory)
 	}
-	socketBuffers.Put(memory)
-	if errors.Is(err, syscall.EAGAIN) {
-		return false
-	}
-	s.readError = cmp.Or(os.NewSyscallError("read", err), io.EOF)
-	return true
+	s.readError = err
+	return isDone
 }
 
 // Write buffers data until flush. After the handshake it never blocks, so TLS holds no lock across I/O.

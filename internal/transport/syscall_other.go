@@ -1,0 +1,13 @@
+//go:build !linux
+
+package transport
+
+import "syscall"
+
+func readDescriptor(descriptor uintptr, output []byte) (int, error) {
+	return syscall.Read(int(descriptor), output)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
