@@ -37,10 +37,13 @@ func (c *chunker) readChunk(ctx context.Context) (*incomingChunk, error) {
 	if c.body.Size != object.UnknownSize {
 		size = int(min(int64(size), c.body.Size-c.offset))
 	}
-	incoming := newIncomingChunk(c.shard, size)
+	incoming, startTime := newIncomingChunk(c.shard, size), time.Now()
 	if err := c.fillChunk(ctx, incoming, size); err != nil {
 		incoming.release()
 		return nil, fmt.Errorf("read upload at offset %d: %w", c.offset, err)
+	}
+	if isSlowTransfer(incoming.length, time.Since(startTime)) {
+		incoming.forwardGradually(ctx)
 	}
 	return incoming, nil
 }

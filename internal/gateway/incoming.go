@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admission"
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/spool"
 )
 
@@ -22,6 +24,8 @@ const (
 	// spoolDelay is how long a client that seems fast waits for memory before it uses the spool. Without a delay
 	// overload would add disk writes, and without a limit a burst of slow clients would take one rateInterval each.
 	spoolDelay = 2 * time.Second
+	// fragmentInterval paces the fragments of a slow chunk. It adds at most 8% to the time of its upload.
+	fragmentInterval = 10 * time.Millisecond
 )
 
 func isSlowTransfer(size int, duration time.Duration) bool {
@@ -122,6 +126,21 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 	}
 	c.body.Truncate(int(c.reference.Size))
 	return nil
+}
+
+// forwardGradually stages a complete chunk one fragment at a time, so that the bodies of fast clients do not queue
+// behind all of it.
+func (c *incomingChunk) forwardGradually(ctx context.Context) {
+	if c.sealedLength <= replica.FragmentSize || c.forwarder != nil {
+		return
+	}
+	c.forwarder = c.shard.gateway.startForwarder(ctx, c.shard, c.body.Len())
+	for end := replica.FragmentSize; c.forwarder != nil && end < c.sealedLength; end += replica.FragmentSize {
+		c.forwarder.sendFragments(c.body.Bytes()[:end])
+		if !async.Sleep(ctx, fragmentInterval) {
+			return
+		}
+	}
 }
 
 // startStore starts the copies of a complete chunk that is not empty.
