@@ -71,6 +71,7 @@ func NewSealer() *Sealer {
 
 // SealBlocks writes the ciphertext of the next bytes of content to the first len(content) bytes of output, which is
 // content itself or does not overlap it. Only the last call may pass a size that is not a multiple of BlockSize.
+// The remainder of an output that does not overlap content is undefined afterwards.
 func (s *Sealer) SealBlocks(output, content []byte) {
 	scratch := scratchBlocks.Get().(*scratchBlock)
 	defer scratchBlocks.Put(scratch)
@@ -79,7 +80,12 @@ func (s *Sealer) SealBlocks(output, content []byte) {
 		if offset%BlockSize != 0 {
 			panic(fmt.Sprintf("seal block at offset %d, expected a multiple of %d", offset, BlockSize))
 		}
-		sealed := s.aead.Seal(scratch[:0], makeNonce(offset), block, nil)
+		destination := scratch[:0]
+		if &output[0] != &block[0] && len(output) >= len(block)+tagSize {
+			// The tag overwrites no content, so the ciphertext needs no copy.
+			destination = output[:0]
+		}
+		sealed := s.aead.Seal(destination, makeNonce(offset), block, nil)
 		ciphertext := sealed[:len(block)]
 		if offset == 0 {
 			s.firstBlockRoot = compressSubtree(ciphertext, 0)

@@ -29,8 +29,8 @@ type fragmentStream struct {
 	end replica.StagingPosition
 }
 
-// startForwarder returns nil if too many bodies are being forwarded. A busy gateway keeps its link full without
-// forwarding, and the limit keeps the staging memory of the replicas from overflowing.
+// startForwarder returns nil if too many bodies are being forwarded. That keeps the staging memory of the replicas
+// from overflowing.
 func (g *Gateway) startForwarder(shard *shardRouter, maxSize int) *forwarder {
 	if !g.forwardedBytes.TryAcquire(int64(maxSize)) {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,16 +57,17 @@ type Gateway struct {
 	tasks     *taskGroup
 	startTime time.Time
 
-	reads, writes  *admission.Limiter
-	leaderWaits    leaderWaits
-	transferMemory *admission.TransferBudget
-	spool          *spool.Spool
-	forwardedBytes *semaphore.Weighted
-	backlog        *admission.Backlog
-	windowMemory   *windowMemory
-	cache          *chunkCache
-	hints          *lookupHints
-	hedges         hedgePolicy
+	reads, writes     *admission.Limiter
+	leaderWaits       leaderWaits
+	transferMemory    *admission.TransferBudget
+	spool             *spool.Spool
+	forwardedBytes    *semaphore.Weighted
+	storingChunkCount atomic.Int64
+	backlog           *admission.Backlog
+	windowMemory      *windowMemory
+	cache             *chunkCache
+	hints             *lookupHints
+	hedges            hedgePolicy
 
 	// routers maps a cluster.GroupID to its *shardRouter.
 	routers      sync.Map

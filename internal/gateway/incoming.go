@@ -24,6 +24,9 @@ const (
 	// spoolDelay is how long a client that seems fast waits for memory before it uses the spool. Without a delay
 	// overload would add disk writes, and without a limit a burst of slow clients would take one rateInterval each.
 	spoolDelay = 2 * time.Second
+	// maxStoringChunkCount is the number of complete large chunks above which the gateway's link or CPU is busy anyway.
+	// Forwarding the chunk of a fast client would then only add messages.
+	maxStoringChunkCount = 1
 	// fragmentInterval paces the fragments of a slow chunk. It adds at most 8% to the time of its upload.
 	fragmentInterval = 10 * time.Millisecond
 )
@@ -56,6 +59,8 @@ type incomingChunk struct {
 	err error
 	// reference lacks the ID, which is drawn last because a slow chunk may outlast its epoch.
 	reference chunk.Reference
+	// isStoring means that the chunk counts in Gateway.storingChunkCount.
+	isStoring bool
 }
 
 func newIncomingChunk(shard *shardRouter, maxContentSize int) *incomingChunk {
@@ -86,8 +91,7 @@ func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration 
 		c.length += len(piece)
 		return c.runInactive(func() error { return convertSpoolError(c.spooled.Append(ctx, piece)) })
 	}
-	c.length += copy(c.body.Bytes()[c.length:], piece)
-	c.sealPrefix(c.length &^ (chunk.BlockSize - 1))
+	c.appendToBody(piece)
 	if c.forwarder != nil {
 		c.forwarder.sendFragments(c.body.Bytes()[:c.sealedLength])
 	}
@@ -114,7 +118,7 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 			return convertSpoolError(err)
 		}
 	}
-	c.length += copy(c.body.Bytes()[c.length:], piece)
+	c.appendToBody(piece)
 	c.sealPrefix(c.length)
 	if c.sealer == nil {
 		c.reference = chunk.NewReference(chunk.ID{}, c.body.Bytes()[:c.length])
@@ -134,7 +138,7 @@ func (c *incomingChunk) forwardGradually(ctx context.Context) {
 	if c.sealedLength <= replica.FragmentSize || c.forwarder != nil {
 		return
 	}
-	c.forwarder = c.shard.gateway.startForwarder(ctx, c.shard, c.body.Len())
+	c.forwarder = c.shard.gateway.startForwarder(c.shard, c.body.Len())
 	for end := replica.FragmentSize; c.forwarder != nil && end < c.sealedLength; end += replica.FragmentSize {
 		c.forwarder.sendFragments(c.body.Bytes()[:end])
 		if !async.Sleep(ctx, fragmentInterval) {
@@ -145,7 +149,24 @@ func (c *incomingChunk) forwardGradually(ctx context.Context) {
 
 // startStore starts the copies of a complete chunk that is not empty.
 func (c *incomingChunk) startStore(ctx context.Context) *bodyStore {
+	if c.isStoring = c.maxSize > admission.MaxSmallBytes; c.isStoring {
+		c.shard.gateway.storingChunkCount.Add(1)
+	}
 	return c.shard.gateway.startStore(ctx, c.shard, c.body, c.reference, c.forwarder)
+}
+
+// appendToBody seals all whole blocks. It copies only the plaintext of blocks that piece has a part of.
+func (c *incomingChunk) appendToBody(piece []byte) {
+	body := c.body.Bytes()
+	if c.sealer != nil {
+		headSize := copy(body[c.length:], piece[:min(len(piece), -c.length&(chunk.BlockSize-1))])
+		c.length, piece = c.length+headSize, piece[headSize:]
+		c.sealPrefix(c.length &^ (chunk.BlockSize - 1))
+		blocksSize := len(piece) &^ (chunk.BlockSize - 1)
+		c.sealer.SealBlocks(body[c.length:], piece[:blocksSize])
+		c.length, c.sealedLength, piece = c.length+blocksSize, c.sealedLength+blocksSize, piece[blocksSize:]
+	}
+	c.length += copy(body[c.length:], piece)
 }
 
 func (c *incomingChunk) sealPrefix(length int) {
@@ -172,7 +193,7 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 			return err
 		}
 	case !isSlow && c.waitForBodyMemory(ctx):
-		if c.sealer != nil {
+		if c.sealer != nil && g.storingChunkCount.Load() <= maxStoringChunkCount {
 			c.forwarder = g.startForwarder(c.shard, c.maxSize)
 		}
 	default:
@@ -270,4 +291,7 @@ func (c *incomingChunk) release() {
 	defer c.releaseLock()
 	c.releaseMemory()
 	c.spooled.Release()
+	if c.isStoring {
+		c.shard.gateway.storingChunkCount.Add(-1)
+	}
 }
