@@ -175,10 +175,10 @@ func TestCacheIsBoundedAndNeverReturnsAReusedBuffer(t *testing.T) {
 		zipf := rand.NewZipf(rand.New(rand.NewPCG(uint64(index), 0)), 1.01, 1, 1000)
 		for range 20_000 {
 			id := chunk.NewID(0, zipf.Uint64(), 0)
-			body, _ := cache.getPiece(contentPosition{id: id})
+			body, _ := cache.getPiece(contentPosition{id: id}, true)
 			if body == nil {
 				body = buffer.Copy(id[:])
-				cache.addPiece(contentPosition{id: id}, body)
+				cache.addPieces(id, []cachedPiece{{0, int32(body.Len()), body}})
 			}
 			if !bytes.Equal(body.Bytes(), id[:]) {
 				return fmt.Errorf("chunk %s has body %x", id, body.Bytes())

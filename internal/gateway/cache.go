@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
@@ -24,8 +25,8 @@ const (
 // chunkCache holds verified content, and the openers of chunks that were read in part. Bodies are immutable, so it
 // needs no invalidation. Admission is W-TinyLFU, and a hit takes no global lock.
 type chunkCache struct {
-	// entries is keyed by the start of a piece. No piece crosses a multiple of chunk.MaxPieceSize.
-	entries *otter.Cache[contentPosition, *cacheEntry]
+	// entries admits and evicts the pieces of a chunk together, because a read does not skip scattered pieces.
+	entries *otter.Cache[chunk.ID, *cacheEntry]
 	openers *otter.Cache[chunk.ID, *chunk.Opener]
 	// recentReads is a direct-mapped table of the fingerprints of pieces that were read but not cached.
 	recentReads []atomic.Uint64
@@ -41,11 +42,21 @@ func getStartPosition(window *chunk.Window) contentPosition {
 	return contentPosition{window.Reference.ID, int32(window.Start)}
 }
 
-// cacheEntry guards one buffer reference. A reader can find an entry that is being evicted, and pooled buffers
+// cachedPiece is the content of a chunk from start to end.
+type cachedPiece struct {
+	start, end int32
+	content    *buffer.Buffer
+}
+
+func (p cachedPiece) isCoveredBy(pieces []cachedPiece) bool {
+	return slices.ContainsFunc(pieces, func(other cachedPiece) bool { return other.start <= p.start && p.end <= other.end })
+}
+
+// cacheEntry is immutable, and guards a reference to each piece.
+// A reader can find an entry that is being evicted, and pooled buffers
 // are reused, so the buffer's own count cannot tell the reader that it is too late. Entries are never reused.
 type cacheEntry struct {
-	body     *buffer.Buffer
-	size     int32
+	pieces   []cachedPiece
 	weight   uint32
 	pinCount atomic.Int32
 }
@@ -64,7 +75,9 @@ func (e *cacheEntry) tryPin() bool {
 
 func (e *cacheEntry) unpin() {
 	if e.pinCount.Add(-1) == 0 {
-		e.body.Release()
+		for _, piece := range e.pieces {
+			piece.content.Release()
+		}
 	}
 }
 
@@ -73,10 +86,10 @@ func newChunkCache(capacityBytes int64) *chunkCache {
 	runInline := func(task func()) { task() }
 	c := &chunkCache{
 		recentReads: make([]atomic.Uint64, capacityBytes/chunk.BlockSize+1),
-		entries: otter.Must(&otter.Options[contentPosition, *cacheEntry]{
+		entries: otter.Must(&otter.Options[chunk.ID, *cacheEntry]{
 			MaximumWeight:    uint64(capacityBytes),
-			Weigher:          func(_ contentPosition, entry *cacheEntry) uint32 { return entry.weight },
-			OnAtomicDeletion: func(event otter.DeletionEvent[contentPosition, *cacheEntry]) { event.Value.unpin() },
+			Weigher:          func(_ chunk.ID, entry *cacheEntry) uint32 { return entry.weight },
+			OnAtomicDeletion: func(event otter.DeletionEvent[chunk.ID, *cacheEntry]) { event.Value.unpin() },
 			Executor:         runInline,
 		}),
 		openers: otter.Must(&otter.Options[chunk.ID, *chunk.Opener]{
@@ -95,43 +108,60 @@ func (c *chunkCache) setCapacity(capacityBytes int64) {
 	c.openers.SetMaximum(uint64(openerBytes))
 }
 
-// findEntry returns the entry that contains the block at position and its start, or nil. It counts no access.
-func (c *chunkCache) findEntry(position contentPosition) (*cacheEntry, contentPosition) {
-	start := contentPosition{position.id, position.offset &^ (chunk.MaxPieceSize - 1)}
-	for ; start.offset <= position.offset; start.offset += chunk.BlockSize {
-		if found, isPresent := c.entries.GetEntryQuietly(start); isPresent && start.offset+found.Value.size > position.offset {
-			return found.Value, start
-		}
+// findPiece returns the entry of a chunk and the index of a piece that contains the block at position, or -1.
+// It counts no access.
+func (c *chunkCache) findPiece(position contentPosition) (entry *cacheEntry, index int) {
+	found, isPresent := c.entries.GetEntryQuietly(position.id)
+	if !isPresent {
+		return nil, -1
 	}
-	return nil, position
+	return found.Value, slices.IndexFunc(found.Value.pieces, func(piece cachedPiece) bool {
+		return piece.start <= position.offset && position.offset < piece.end
+	})
 }
 
 // getPiece returns a new reference to a piece that contains the block at position, and its offset, or nil.
-func (c *chunkCache) getPiece(position contentPosition) (piece *buffer.Buffer, offset int) {
-	entry, start := c.findEntry(position)
-	if entry == nil || !entry.tryPin() {
+// A download sets countsAccess once per chunk, so that large chunks do not seem more popular.
+func (c *chunkCache) getPiece(position contentPosition, countsAccess bool) (piece *buffer.Buffer, offset int) {
+	entry, index := c.findPiece(position)
+	if index < 0 || !entry.tryPin() {
 		return nil, 0
 	}
 	defer entry.unpin()
-	c.entries.GetIfPresent(start) // Counts the access.
-	return entry.body.Retain(), int(start.offset)
+	if countsAccess {
+		c.entries.GetIfPresent(position.id)
+	}
+	return entry.pieces[index].content.Retain(), int(entry.pieces[index].start)
 }
 
 // hasBlock reports whether the block at position is cached, without counting an access.
 func (c *chunkCache) hasBlock(position contentPosition) bool {
-	entry, _ := c.findEntry(position)
-	return entry != nil
+	_, index := c.findPiece(position)
+	return index >= 0
 }
 
-// addPiece offers a verified piece, which it borrows, to the cache. It replaces a shorter piece with the same start.
-func (c *chunkCache) addPiece(start contentPosition, piece *buffer.Buffer) {
-	entry := &cacheEntry{body: piece.Retain(), size: int32(piece.Len()), weight: uint32(piece.Cap() + cacheEntryOverhead)}
-	entry.pinCount.Store(1)
-	if existing, isInserted := c.entries.SetIfAbsent(start, entry); existing.size < entry.size {
-		c.entries.Set(start, entry)
-	} else if !isInserted {
-		entry.unpin()
-	}
+// addPieces offers verified pieces of chunk id to the cache. It takes over the slice and borrows the buffers.
+func (c *chunkCache) addPieces(id chunk.ID, pieces []cachedPiece) {
+	c.entries.Compute(id, func(previous *cacheEntry, isPresent bool) (*cacheEntry, otter.ComputeOp) {
+		if isPresent {
+			pieces = slices.DeleteFunc(pieces, func(piece cachedPiece) bool { return piece.isCoveredBy(previous.pieces) })
+			addedCount := len(pieces)
+			if addedCount == 0 {
+				return previous, otter.CancelOp
+			}
+			for _, piece := range previous.pieces {
+				if !piece.isCoveredBy(pieces[:addedCount]) {
+					pieces = append(pieces, piece)
+				}
+			}
+		}
+		entry := &cacheEntry{pieces: pieces}
+		entry.pinCount.Store(1)
+		for _, piece := range pieces {
+			entry.weight += uint32(piece.content.Retain().Cap() + cacheEntryOverhead)
+		}
+		return entry, otter.WriteOp
+	})
 }
 
 // recordRead reports whether the piece at start was read recently.
@@ -143,11 +173,15 @@ func (c *chunkCache) recordRead(start contentPosition) bool {
 // addWindow offers the result of reading window, which it borrows, to the cache.
 func (c *chunkCache) addWindow(window *chunk.Window, result readResult) {
 	position := getStartPosition(window)
+	var pieces []cachedPiece
 	for _, piece := range result.pieces {
 		if window.Reference.GetContentSize() <= maxEagerChunkSize || c.recordRead(position) {
-			c.addPiece(position, piece)
+			pieces = append(pieces, cachedPiece{position.offset, position.offset + int32(piece.Len()), piece})
 		}
 		position.offset += int32(piece.Len())
+	}
+	if len(pieces) > 0 {
+		c.addPieces(position.id, pieces)
 	}
 	if result.opener != nil && (window.Start > chunk.BlockSize || window.End < window.Reference.GetContentSize()) {
 		c.openers.SetIfAbsent(position.id, result.opener)

@@ -173,7 +173,7 @@ func (d *download) getLatestRead(id chunk.ID) readResult {
 // loadWindow adds the window at d.offset, from the cache or from a replica.
 func (d *download) loadWindow(ctx context.Context, extent *object.Extent) (err error) {
 	g, window := d.gateway, extent.GetWindow(d.offset, d.end)
-	if piece, offset := g.cache.getPiece(getStartPosition(&window)); piece != nil {
+	if piece, offset := g.cache.getPiece(getStartPosition(&window), d.offset == max(d.start, extent.Offset)); piece != nil {
 		g.metrics.cacheHits.Inc()
 		d.addCachedPiece(piece, extent.Offset+int64(offset))
 		return nil
