@@ -147,11 +147,11 @@ func (v *volume) indexSegment(segment *segment, file *deviceFile, offset int64, 
 			return err
 		}
 		if hasFooter {
-			return v.indexEntries(segment, file, entries, true, func(row *segmentRow) { row.IsSealed, row.End = true, size })
+			return v.indexEntries(segment, file, entries, true, isWritable, func(row *segmentRow) { row.IsSealed, row.End = true, size })
 		}
 	}
 	return segment.scanRecords(file, offset, size, func(header indexBlock) error {
-		return v.indexEntries(segment, file, header.entries, false, func(row *segmentRow) {
+		return v.indexEntries(segment, file, header.entries, false, isWritable, func(row *segmentRow) {
 			row.NewestRecord, row.End = header.offset, min(header.link, size-size%blockSize)
 		})
 	})
@@ -170,12 +170,17 @@ const (
 
 // indexEntries examines entries and commits their rows together with updateRow.
 func (v *volume) indexEntries(
-	segment *segment, file *deviceFile, entries []blockEntry, isFromFooter bool, updateRow func(*segmentRow),
+	segment *segment, file *deviceFile, entries []blockEntry, isFromFooter, isWritable bool, updateRow func(*segmentRow),
 ) error {
 	states := make([]copyState, len(entries))
 	for index, entry := range entries {
 		var err error
-		if states[index], err = v.examineCopy(file, segment.makeIndexRow(entry), isFromFooter); err != nil {
+		row := segment.makeIndexRow(entry)
+		states[index], err = v.examineCopy(file, row, isFromFooter)
+		if states[index] == copyIncomplete && !isFromFooter && isWritable {
+			err = eraseTornCopy(file, row.entry)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -193,6 +198,18 @@ func (v *volume) indexEntries(
 			}
 		}
 	})
+}
+
+// eraseTornCopy makes sure that a copy has a hole before a footer lists it. If its garbage row were lost with the
+// metadata, examineCopy would otherwise take it for a good one.
+func eraseTornCopy(file *deviceFile, entry IndexEntry) error {
+	if hole, err := file.findHole(entry.offset); err != nil || hole < entry.getEnd() {
+		return err
+	}
+	if err := file.punchHole(entry.offset, entry.getEnd()-entry.offset); err != nil {
+		return err
+	}
+	return file.sync()
 }
 
 // examineCopy hashes a body, unless a footer lists it, it has no hole, and it would replace no other copy.

@@ -121,12 +121,30 @@ func TestTornWriteOverZerosIsGarbage(t *testing.T) {
 			return nil
 		})
 		metadata := f.cloneSyncedMetadata()
-		f.putBodies(1, 20_000)
+		torn := f.putBodies(1, 20_000)[0]
 		require.NotEmpty(f.t, images)
 		for _, image := range images {
+			var mutex sync.Mutex
+			var laterImages []*disktest.FileSystem
+			image.SetInjector(func(operation disktest.Operation, _ string) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if operation == disktest.OpSync {
+					laterImages = append(laterImages, image.Clone())
+				}
+				return nil
+			})
 			f.restartFrom(image, metadata.CrashClone(vfs.CrashCloneCfg{}))
 			f.requireStored(acknowledged...)
 			f.requireNoLeak()
+			// A loss of the metadata at any step of that recovery must not turn the torn write into a copy.
+			image.SetInjector(nil)
+			synctest.Wait()
+			for _, later := range laterImages {
+				if f.restartFrom(later, vfs.NewCrashableMem()); f.hasBody(torn) {
+					f.requireStored(torn)
+				}
+			}
 		}
 	})
 }
