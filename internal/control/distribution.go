@@ -148,6 +148,10 @@ func (d *distributor) fetchFromAnyNode() {
 	if len(d.config.JoinAddresses) > 0 {
 		addresses = append(addresses, chooseRandom(d.config.JoinAddresses))
 	}
+	// Every member and seed that this node knows may have been replaced during its absence.
+	if unknown := d.services.Endpoint.ListUnknownNodes(); len(unknown) > 0 {
+		addresses = append(addresses, chooseRandom(unknown).Address)
+	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, address := range addresses {

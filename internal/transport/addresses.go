@@ -13,15 +13,27 @@ type NodeAddress struct {
 }
 
 // ListUnrecordedAddresses returns the addresses that this node knows from handshakes and that its map lacks.
-func (t *Transport) ListUnrecordedAddresses() (addresses []NodeAddress) {
+func (t *Transport) ListUnrecordedAddresses() []NodeAddress {
 	records := t.getMap().Nodes
+	return t.listAdvertisedAddresses(func(known NodeAddress) bool {
+		return len(records) == 0 || records[known.Node] != nil && records[known.Node].PeerAddress != known.Address
+	})
+}
+
+// ListUnknownNodes returns the nodes that this node knows from handshakes and that its map lacks.
+func (t *Transport) ListUnknownNodes() []NodeAddress {
+	records := t.getMap().Nodes
+	return t.listAdvertisedAddresses(func(known NodeAddress) bool { return records[known.Node] == nil })
+}
+
+func (t *Transport) listAdvertisedAddresses(isIncluded func(NodeAddress) bool) (addresses []NodeAddress) {
 	for _, value := range t.remoteNodes.Range {
 		remote := value.(*remoteNode)
 		remote.mutex.Lock()
-		address := remote.advertisedAddress
+		known := NodeAddress{remote.id, remote.advertisedAddress}
 		remote.mutex.Unlock()
-		if record := records[remote.id]; address != "" && (len(records) == 0 || record != nil && record.PeerAddress != address) {
-			addresses = append(addresses, NodeAddress{remote.id, address})
+		if known.Address != "" && isIncluded(known) {
+			addresses = append(addresses, known)
 		}
 	}
 	return addresses

@@ -229,3 +229,25 @@ func TestNodeWithoutTheSecretOrFromAnotherClusterIsRefused(t *testing.T) {
 		f.requireHealed()
 	})
 }
+
+func TestNodeThatKnowsNoPresentMemberLearnsTheMapFromThoseThatContactIt(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		original := f.ListMachines()
+		isolated := original[0]
+		f.putObjects(isolated, 3)
+		f.Network.Isolate(isolated.Name)
+		added := []*machine{f.AddMachine(), f.AddMachine(), f.AddMachine()}
+		f.startMachines(added...)
+		time.Sleep(10 * time.Minute)
+		for _, m := range original[1:] {
+			m.Kill()
+			time.Sleep(time.Minute)
+			requireAdminCall(t, added[0], adminapi.RemoveNode, adminapi.RemoveRequest{Node: m.Name})
+			time.Sleep(time.Minute)
+		}
+		f.Network.ResetConnections(isolated.Name)
+		f.Network.Reconnect(isolated.Name)
+		f.waitUntil("the map is current", time.Minute, func() bool { return isolated.GetNode().Control.GetMap().Version == f.GetMap().Version })
+		f.requireObjects(isolated)
+	})
+}
