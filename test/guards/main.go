@@ -86,7 +86,7 @@ func (g guard) check(ctx context.Context) error {
 	if err := g.test.requireOutcome(ctx, "PASS"); err != nil {
 		return fmt.Errorf("with the guard: %w", err)
 	}
-	if err := g.test.requireOutcome(ctx, "FAIL", "-count=1", "-vet=off", "-overlay", overlayPath); err != nil {
+	if err := g.test.requireOutcome(ctx, "FAIL", "-count=1", "-vet=off", "-overlay="+overlayPath); err != nil {
 		return fmt.Errorf("without the guard: %w", err)
 	}
 	return nil
@@ -110,15 +110,18 @@ func (g guard) writeOverlay(directory string) (overlayPath string, err error) {
 		return "", err
 	}
 	overlayPath, sourcePath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "modified.go")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {g.path: sourcePath}})
-	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+	replacedPath, pathErr := filepath.Abs(g.path)
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {replacedPath: sourcePath}})
+	return overlayPath, errors.Join(err, pathErr, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
 }
 
 // requireOutcome runs the test and requires its own result line, so a compile error or a timeout is neither outcome.
 func (n testName) requireOutcome(ctx context.Context, outcome string, flags ...string) error {
 	pattern := "^" + strings.ReplaceAll(n.name, "/", "$/^") + "$"
-	arguments := slices.Concat([]string{"test", "-v", "-timeout", testTimeout, "-run", pattern}, flags, []string{"./" + n.directory})
-	output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput()
+	command := exec.CommandContext(ctx, "go", "test", "-v", "-timeout", testTimeout, "-run", pattern, "./"+n.directory)
+	// GOFLAGS also reaches the builds with which a test makes its server.
+	command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+strings.Join(flags, " "))
+	output, err := command.CombinedOutput()
 	if !bytes.Contains(output, []byte("--- "+outcome+": "+n.name+" ")) {
 		return errors.Join(fmt.Errorf("expected %s of %s; the output ends with:\n%s", outcome, n.name, output[max(len(output)-1000, 0):]), err)
 	}

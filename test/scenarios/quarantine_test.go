@@ -368,10 +368,11 @@ func TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica(t *testing.T)
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, survivor, other := f.getShardMachines()
 		f.putObjects(leader, 3)
-		for _, m := range f.ListMachines() {
-			require.NoError(t, m.GetNode().Host.QuarantineReplica(onlyShard, disktest.ErrInjected))
-			f.requireHealed()
+		// The old log must end in a higher term than the elections of a new group reach.
+		for _, m := range slices.Repeat(f.ListMachines(), 10) {
+			f.moveLeadership(m)
 		}
+		f.requireHealed()
 		for _, m := range f.ListMachines() {
 			require.NoError(t, m.GetNode().Host.QuarantineReplica(onlyShard, disktest.ErrInjected))
 		}
