@@ -43,6 +43,7 @@ func (f *fault) beginVolumeDamage(volume simcluster.Volume) bool {
 	if f.target.isRetired.Load() || volume == simcluster.VolumeMetadata && f.target.hasChangedAddress.Load() {
 		return false
 	}
+	f.target.wasDamaged.Store(true)
 	f.damage = damageRecord{host: f.target, time: time.Now()}
 	return true
 }
@@ -81,6 +82,7 @@ func (f *fault) restoreVolumes(image simcluster.Disks) {
 	switch f.random.IntN(4) {
 	case 0:
 		image.Metadata = nil
+		f.target.hasOldBodies.Store(true)
 	case 1:
 		image.Bodies = nil
 	}

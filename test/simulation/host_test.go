@@ -37,8 +37,11 @@ type host struct {
 	// isRetired means that the machine never starts again.
 	isRetired atomic.Bool
 	// hasOldIndex means that a fault may have restored the index rows of deleted bodies.
-	hasOldIndex       atomic.Bool
+	hasOldIndex atomic.Bool
+	// hasOldBodies means that a fault has restored the body volume without the index.
+	hasOldBodies      atomic.Bool
 	hasChangedAddress atomic.Bool
+	wasDamaged        atomic.Bool
 
 	mutex         sync.Mutex
 	injectors     []*simcluster.Injector

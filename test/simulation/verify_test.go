@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"path"
@@ -110,7 +111,7 @@ func (h *host) listSilentlyDamagedCopies() (copies []bodyCopy, err error) {
 }
 
 // isSilentlyDamaged reports whether a body's bytes are wrong for a reason that the schedule accounts for:
-// a fault changed them, or the node deleted the body and a fault then restored its index row.
+// a fault changed them or restored the zeros before them, or the node deleted the body and a fault then restored its index row.
 func (h *host) isSilentlyDamaged(bodies *disktest.FileSystem, id chunk.ID, entry chunkstore.IndexEntry) bool {
 	fileName, start, end := entry.GetLocation()
 	h.mutex.Lock()
@@ -137,5 +138,6 @@ func (h *host) isSilentlyDamaged(bodies *disktest.FileSystem, id chunk.ID, entry
 		return false
 	}
 	holeOffset, err := file.FindHole(start)
-	return isInDamagedRange || err == nil && holeOffset < end
+	isUnwritten := h.hasOldBodies.Load() && len(bytes.Trim(body.Bytes(), "\x00")) == 0
+	return isInDamagedRange || isUnwritten || err == nil && holeOffset < end
 }
