@@ -24,8 +24,8 @@ const (
 	scrubPageSize    = 256
 	// fastScrubFactor multiplies the scrub rate on a disk that has produced a bad body.
 	fastScrubFactor = 10
-	// minScrubCost charges a small body for its seek.
-	minScrubCost = 32 << 10
+	// A small body is charged for its seek and, while the node serves clients, for the CPU time of its read.
+	minIdleScrubCost, minLoadedScrubCost = 32 << 10, 256 << 10
 )
 
 // scrubProgress is the durable position of the periodic scrub.
@@ -58,13 +58,20 @@ func (c *scrubber) getRate() int64 {
 	return 0
 }
 
+func (c *scrubber) getMinBodyCost() int64 {
+	if c.service.HasClientLoad() {
+		return minLoadedScrubCost
+	}
+	return minIdleScrubCost
+}
+
 func (c *scrubber) getProgress() (lastPassUnixMilli int64, passDuration time.Duration) {
 	var progress scrubProgress
 	_, err := metastore.GetRow(c.service.config.Metadata, makeScrubProgressKey(), &progress)
 	c.service.logError("read the scrub position", err)
 	if bytesPerSecond := c.getRate(); bytesPerSecond > 0 {
 		for _, disk := range c.service.bodies.ListDisks() {
-			cost := max(disk.LiveBytes, disk.BodyCount*minScrubCost)
+			cost := max(disk.LiveBytes, disk.BodyCount*c.getMinBodyCost())
 			passDuration = max(passDuration, time.Duration(cost/bytesPerSecond)*time.Second)
 		}
 	}
@@ -178,7 +185,7 @@ func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bod
 		if bytesPerSecond := p.scrubber.getRate(); bytesPerSecond > 0 {
 			limiter.SetLimit(rate.Limit(bytesPerSecond * p.rateFactor))
 		}
-		if limiter.WaitN(ctx, min(max(int(body.Size), minScrubCost), chunk.MaxSize)) != nil {
+		if limiter.WaitN(ctx, min(max(int(body.Size), int(p.scrubber.getMinBodyCost())), chunk.MaxSize)) != nil {
 			return
 		}
 		// The chunk store drops a bad copy and records it as missing. It reports an unreadable disk in its status.

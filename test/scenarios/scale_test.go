@@ -123,3 +123,24 @@ func TestRequestCostIsIndependentOfClusterSize(t *testing.T) {
 	require.Less(t, large.read.frames, 1.5*small.read.frames)
 	require.Less(t, large.idle.frames, 1.2*small.idle.frames)
 }
+
+// The first pass begins on all nodes of a new cluster simultaneously.
+func TestScrubOfSmallBodiesYieldsToClients(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		const objectCount, metricName = 300, "kavrel_repair_scrubbed_bytes_total"
+		m := f.GetMachine(0)
+		f.putObjects(m, objectCount)
+		writeForOneSecond := func() {
+			f.putObject(m, "load", objectSize)
+			time.Sleep(time.Second)
+		}
+		f.waitUntil("the scrub has begun", healTimeout, func() bool {
+			writeForOneSecond()
+			return f.getMetric(m, metricName) > 0
+		})
+		writeForOneSecond()
+		require.Less(t, f.getMetric(m, metricName), objectCount/2*objectSize)
+		time.Sleep(3 * time.Second)
+		require.Greater(t, f.getMetric(m, metricName), objectCount*objectSize)
+	})
+}
