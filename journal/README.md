@@ -10,8 +10,10 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [design-review](design-review.md) | duplicates, dead code and import direction |
 | Healing | [repair-pacing](repair-pacing.md) | how fast a receiver fetches; the fetch window; inline, unlimited and fixed-rate alternatives |
 | | [rebuild-start](rebuild-start.md) | snapshot ingestion and staggered moves |
+| | [rebuild-timeline](rebuild-timeline.md) | the waits from a wipe to `wait-healed`, and spreading by measured rates |
 | | [health-status](health-status.md) | when a cluster counts as healed |
 | | [placement](placement.md) | zones, balance and spread rebuilds |
+| | [capacity](capacity.md) | unequal nodes, full nodes and drains that do not fit |
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
 | Requests | [write-path](write-path.md), [read-path](read-path.md) | quorums, admission, hedging and caching |
 | | [upload-epochs](upload-epochs.md) | orphans and retries without clocks |

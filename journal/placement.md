@@ -45,5 +45,5 @@ therefore plans from scratch after each map change and keeps no incremental stat
 - **A failed voter without a replacement keeps its slot.** Two of two tolerates no more failures than two of three.
 - **Rebuilds that cannot progress do not block planned moves.** Otherwise one shard without a majority would stop every drain.
 - **Spreading doubles the bytes moved,** once for the rebuild and once for the refill. So in a small cluster a rebuild
-  estimated at under 20 seconds goes straight back to the wiped node. The threshold is a judgment; it was not tuned.
-- **Counts stand in for bytes.** Shards are equal hash ranges. Unequal disks are not handled.
+  estimated at under 20 seconds went straight back to the wiped node. [Every rebuild is now spread](rebuild-timeline.md#spreading).
+- **Counts stand in for bytes.** Shards are equal hash ranges. [Capacity](capacity.md) added unequal disks later.
