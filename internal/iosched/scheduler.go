@@ -84,18 +84,19 @@ type clientHistory struct {
 	lastTime time.Time
 }
 
+func (h clientHistory) isRecent(now time.Time) bool { return now.Before(h.lastTime.Add(idleTimeout)) }
+
 // Scheduler is the state of one disk. The zero value is ready. It is not safe for concurrent use.
 // The caller calls Dispatch after each Submit, Cancel and Finish.
 type Scheduler struct {
-	waiting [ClassCount][]*Request
+	waiting [ClassCount][directionCount][]*Request
 	// floorTimes holds the time up to which each class has received its floor.
 	floorTimes          [ClassCount]time.Time
 	clients, background load
 	histories           [kindCount]clientHistory
 	models              [kindCount]costModel
 	throttle            throttle
-	// busyStartTime is when a request last started on the idle disk.
-	busyStartTime, lastFinishTime time.Time
+	lastFinishTime      time.Time
 }
 
 // Submit queues request.
@@ -105,31 +106,36 @@ func (s *Scheduler) Submit(now time.Time, request *Request) {
 		history := &s.histories[request.Kind]
 		history.meanSize += (float64(request.Size) - history.meanSize) / sampleWindow
 		history.lastTime = now
-		// The writers are few, and must not wait behind queued reads.
-		if request.Kind != Read {
-			s.start(now, request)
-			return
-		}
 	}
-	s.waiting[request.Class] = append(s.waiting[request.Class], request)
+	queue := s.getQueue(request)
+	*queue = append(*queue, request)
+}
+
+func (s *Scheduler) getQueue(request *Request) *[]*Request {
+	return &s.waiting[request.Class][request.Kind.getDirection()]
+}
+
+// dequeue reports whether request was waiting.
+func (s *Scheduler) dequeue(request *Request) bool {
+	queue := s.getQueue(request)
+	index := slices.Index(*queue, request)
+	if index >= 0 {
+		*queue = slices.Delete(*queue, index, index+1)
+	}
+	return index >= 0
 }
 
 // Cancel forgets a request that waits, or that has started and failed.
 func (s *Scheduler) Cancel(request *Request) {
-	if index := slices.Index(s.waiting[request.Class], request); index >= 0 {
-		s.waiting[request.Class] = slices.Delete(s.waiting[request.Class], index, index+1)
-	} else {
+	if !s.dequeue(request) {
 		s.addLoad(request, -1)
+		s.throttle.recordFailure(request)
 	}
 }
 
 // Finish records the end of a started request.
 func (s *Scheduler) Finish(now time.Time, request *Request) {
-	expectedTime := 2 * max(outlierFactor*request.cost, s.clients.cost+s.background.cost)
-	if pause := min(now.Sub(s.busyStartTime), now.Sub(s.lastFinishTime)); pause > max(minPause, expectedTime) {
-		s.throttle.recordPause(now, pause)
-	}
-	s.throttle.recordFinish(request)
+	s.throttle.recordFinish(now, request, 2*max(outlierFactor*request.cost, s.clients.cost+s.background.cost))
 	// Concurrent requests share the elapsed time, so a disk that serves them in parallel has lower costs.
 	s.models[request.Kind].addSample(request.Size, min(now.Sub(request.startTime), now.Sub(s.lastFinishTime)))
 	s.addLoad(request, -1)
@@ -139,54 +145,67 @@ func (s *Scheduler) Finish(now time.Time, request *Request) {
 // Dispatch starts the requests whose turn it is. If it returns a positive delay, it must be called again after that.
 func (s *Scheduler) Dispatch(now time.Time) time.Duration {
 	for {
-		class, delay := s.chooseClass(now)
-		if class == ClassCount {
+		request, delay := s.chooseRequest(now)
+		if request == nil {
 			return delay
 		}
-		request := s.waiting[class][0]
-		s.waiting[class] = slices.Delete(s.waiting[class], 0, 1)
+		s.dequeue(request)
 		s.start(now, request)
 	}
 }
 
-// chooseClass returns the class whose first request may start, or else ClassCount and the result of Dispatch.
-func (s *Scheduler) chooseClass(now time.Time) (_ Class, delay time.Duration) {
-	if len(s.waiting[Client]) > 0 && s.clients.count < maxClientCount {
-		return Client, 0
+// chooseRequest returns the request that starts next, or else nil and the result of Dispatch.
+func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Duration) {
+	for direction, queue := range s.waiting[Client] {
+		// The writers are few, and must not wait for reads.
+		if len(queue) > 0 && (direction == directionWrite || s.clients.count < maxClientCount) {
+			return queue[0], 0
+		}
 	}
-	first := ClassCount
 	for class := UrgentRepair; class < ClassCount && s.background.count < maxBackgroundCount; class++ {
-		if len(s.waiting[class]) == 0 {
-			continue
+		for _, queue := range s.waiting[class] {
+			if len(queue) == 0 {
+				continue
+			}
+			request := queue[0]
+			wait := max(s.floorTimes[class].Sub(now), request.submitTime.Sub(now)+s.getFloorInterval(now, request))
+			if wait <= 0 {
+				return request, 0
+			}
+			if _, throttleDelay := s.throttle.getBackgroundCost(now, request); throttleDelay > 0 && !s.isIdle(now) {
+				wait = min(wait, throttleDelay)
+			} else if chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime)) {
+				chosen = request
+			}
+			if delay == 0 || wait < delay {
+				delay = wait
+			}
 		}
-		request := s.waiting[class][0]
-		floorDelay := max(s.floorTimes[class].Sub(now), request.submitTime.Sub(now)+s.getFloorInterval(now, request))
-		if floorDelay <= 0 {
-			return class, 0
-		}
-		if first == ClassCount {
-			first, delay = class, floorDelay
-		}
-		delay = min(delay, floorDelay)
 	}
-	maxBacklog, throttleDelay := idleBacklog, time.Duration(0)
-	if _, hasClients := s.getClientCost(now); hasClients {
-		maxBacklog, throttleDelay = minClientWait, s.throttle.getBackgroundDelay(now)
+	if chosen == nil || !s.hasSpareTime(now) {
+		return nil, delay
+	}
+	return chosen, 0
+}
+
+// hasSpareTime reports whether the running requests leave room for background work.
+func (s *Scheduler) hasSpareTime(now time.Time) bool {
+	if s.isIdle(now) {
+		return s.background.cost < idleBacklog
 	}
 	// The clients that a pause has delayed must finish before the next one.
-	hasDelayedClients := s.clients.count > 0 && now.Sub(s.throttle.lastPauseTime) < minPause
-	switch {
-	case hasDelayedClients || s.clients.cost >= maxClientBacklog || s.background.cost >= maxBacklog:
-		return ClassCount, delay
-	case throttleDelay > 0:
-		return ClassCount, min(delay, throttleDelay)
-	}
-	return first, 0
+	hasDelayedClients := s.clients.count > 0 && s.throttle.hasJustPaused(now)
+	return !hasDelayedClients && s.clients.cost < maxClientBacklog && s.background.cost < minClientWait
+}
+
+func (s *Scheduler) isIdle(now time.Time) bool {
+	return !slices.ContainsFunc(s.histories[:], func(history clientHistory) bool { return history.isRecent(now) })
 }
 
 // getFloorInterval returns the time for which request uses up the floor of its class.
 func (s *Scheduler) getFloorInterval(now time.Time, request *Request) time.Duration {
-	return floorDivisors[request.Class] * max(s.models[request.Kind].getCost(request.Size), s.throttle.getBackgroundCost(now, request))
+	cappedCost, _ := s.throttle.getBackgroundCost(now, request)
+	return floorDivisors[request.Class] * max(s.models[request.Kind].getCost(request.Size), cappedCost)
 }
 
 func (s *Scheduler) start(now time.Time, request *Request) {
@@ -197,11 +216,8 @@ func (s *Scheduler) start(now time.Time, request *Request) {
 		s.floorTimes[request.Class] = now.Add(credit + s.getFloorInterval(now, request))
 	}
 	request.startTime, request.cost = now, s.models[request.Kind].getCost(request.Size)
-	if s.clients.count+s.background.count == 0 {
-		s.busyStartTime = now
-	}
 	s.addLoad(request, 1)
-	s.throttle.charge(now, request)
+	s.throttle.recordStart(now, request)
 	request.OnStart()
 }
 
@@ -214,25 +230,19 @@ func (s *Scheduler) addLoad(request *Request, sign int) {
 	total.cost += time.Duration(sign) * request.cost
 }
 
-// getClientCost returns the mean cost of the cheapest kind of recent client request, and at most idleBacklog.
-func (s *Scheduler) getClientCost(now time.Time) (cost time.Duration, hasClients bool) {
-	cost = idleBacklog
-	for kind, history := range s.histories {
-		if now.Before(history.lastTime.Add(idleTimeout)) {
-			cost, hasClients = min(cost, s.models[kind].getCost(int64(history.meanSize))), true
-		}
-	}
-	return cost, hasClients
-}
-
 // GetPieceSize returns the most bytes for a background request: those that the disk transfers in the time of
 // one client request. A client waits for half a piece on average. The result is a multiple of 256 KiB.
 func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 	// A capped disk transfers faster than its limit, and smaller pieces would only use up its IOPS.
-	if s.throttle.isRestricting(now, unitIO) || s.throttle.isRestricting(now, unitByte) {
+	if cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: kind, Size: minPieceSize, IOCount: 1}); cappedCost > 0 {
 		return MaxPieceSize
 	}
-	clientCost, _ := s.getClientCost(now)
+	clientCost := idleBacklog
+	for clientKind, history := range s.histories {
+		if history.isRecent(now) {
+			clientCost = min(clientCost, s.models[clientKind].getCost(int64(history.meanSize)))
+		}
+	}
 	size := min(s.models[kind].getTransferSize(max(clientCost, minClientWait)), MaxPieceSize)
 	return max(int64(size)/minPieceSize, 1) * minPieceSize
 }
@@ -243,13 +253,18 @@ func (s *Scheduler) GetBatchDelay(now time.Time) time.Duration { return s.thrott
 
 // Estimates is what a Scheduler has learned.
 type Estimates struct {
-	// IOPSLimit and BytesPerSecondLimit are zero unless they are being enforced.
+	// IOPSLimit and BytesPerSecondLimit are the highest that are being enforced, on reads or on writes, or zero.
 	IOPSLimit, BytesPerSecondLimit float64
 	PauseCount                     int64
 }
 
 // GetEstimates returns the current estimates.
 func (s *Scheduler) GetEstimates(now time.Time) Estimates {
-	limits := &s.throttle.limits
-	return Estimates{limits[unitIO].getEnforcedRate(now), limits[unitByte].getEnforcedRate(now), s.throttle.pauseCount}
+	var rates amounts
+	for kind := range kindCount {
+		for unit, limit := range s.throttle.listLimits(now, kind) {
+			rates[unit] = max(rates[unit], limit.rate)
+		}
+	}
+	return Estimates{rates[unitIO], rates[unitByte], s.throttle.pauseCount}
 }

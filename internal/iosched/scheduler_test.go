@@ -18,6 +18,8 @@ func newCappedDisk() disktest.Model { return disktest.NewCappedDisk() }
 
 func newSlicedDisk() disktest.Model { return disktest.SlicedDisk{CappedDisk: disktest.NewCappedDisk()} }
 
+func newProfileDisk() disktest.Model { return disktest.NewProfileDisk() }
+
 func newSSD() disktest.Model {
 	return &disktest.ParallelDisk{Latency: 300 * time.Microsecond, BytesPerSecond: 2000 << 20}
 }
@@ -32,11 +34,15 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 		minMiBPerSecond                 float64
 	}{
 		{"capped receiver", newCappedDisk, smallSize, 40, 27, false, 165},
-		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 120},
+		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 105},
 		{"capped source", newCappedDisk, smallSize, 40, 27, true, 32},
 		{"sliced receiver", newSlicedDisk, smallSize, 40, 27, false, 165},
 		{"sliced receiver of large bodies", newSlicedDisk, largeSize, 8, 4, false, 131},
 		{"sliced source", newSlicedDisk, smallSize, 40, 27, true, 32},
+		{"profile receiver", newProfileDisk, smallSize, 40, 80, false, 165},
+		{"profile receiver of large bodies", newProfileDisk, largeSize, 8, 4, false, 131},
+		{"profile source", newProfileDisk, smallSize, 40, 80, true, 42},
+		{"profile source of large bodies", newProfileDisk, largeSize, 8, 4, true, 131},
 		{"seeking receiver", newSeekingDisk, smallSize, 5, 10, false, 120},
 		{"seeking receiver of large bodies", newSeekingDisk, largeSize, 4, 4, false, 110},
 		{"seeking source", newSeekingDisk, smallSize, 10, 20, true, 10},

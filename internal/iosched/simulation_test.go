@@ -54,11 +54,14 @@ func (s *simulation) runFor(duration time.Duration) {
 // submitRequest runs one request. A DurableWrite also writes the inode and flushes.
 func (s *simulation) submitRequest(class Class, kind Kind, offset, size int64, onFinish func()) {
 	var accesses []disktest.Access
+	operation := [directionCount]disktest.Operation{disktest.OpRead, disktest.OpWrite}[kind.getDirection()]
 	for position := int64(0); position < size; position += MaxPieceSize {
-		accesses = append(accesses, disktest.Access{Path: class.String(), Offset: offset + position, Size: min(size-position, MaxPieceSize)})
+		accesses = append(accesses, disktest.Access{
+			Operation: operation, Path: class.String(), Offset: offset + position, Size: min(size-position, MaxPieceSize),
+		})
 	}
 	if kind == DurableWrite {
-		accesses = append(accesses, disktest.Access{Path: "inode", Size: 4096}, disktest.Access{Operation: disktest.OpSync})
+		accesses = append(accesses, disktest.Access{Operation: operation, Path: "inode", Size: 4096}, disktest.Access{Operation: disktest.OpSync})
 	}
 	request := &Request{Class: class, Kind: kind, Size: size, IOCount: len(accesses)}
 	request.OnStart = func() {
@@ -87,7 +90,7 @@ func (s *simulation) startClients(kind Kind, perSecond float64, size int64) {
 // startReaders starts closed loops of random reads.
 func (s *simulation) startReaders(class Class, count int, size int64) {
 	for range count {
-		s.submitRequest(class, Read, 0, size, func() { s.startReaders(class, 1, size) })
+		s.submitRequest(class, Read, 0, min(size, s.GetPieceSize(s.now, Read)), func() { s.startReaders(class, 1, size) })
 	}
 }
 

@@ -1,6 +1,7 @@
 package iosched
 
 import (
+	"iter"
 	"math"
 	"time"
 )
@@ -31,32 +32,65 @@ const (
 	unitCount
 )
 
+// A disk may limit reads and writes separately.
+const (
+	directionRead = iota
+	directionWrite
+	directionCount
+)
+
+func (k Kind) getDirection() int {
+	if k == Read {
+		return directionRead
+	}
+	return directionWrite
+}
+
 type amounts [unitCount]float64
 
 func (r *Request) getAmounts() amounts { return amounts{float64(r.IOCount), float64(r.Size)} }
 
 // throttle keeps a disk below the limits of a hypervisor or a control group. Such a disk is fast until it has
-// used up its tokens and then pauses for all requests, so its service times give no warning.
+// used up its tokens and then pauses, so its service times give no warning.
 //
 // It has the same tokens at the end of every pause, so the work between two close pauses gives its rate.
 // A disk also pauses for other reasons, so a rate is enforced only if two successive intervals match.
 type throttle struct {
-	limits        [unitCount]rateLimit
-	pauseCount    int64
-	lastPauseTime time.Time
+	directions [directionCount]directionState
+	pauseCount int64
+}
+
+// directionState holds what the pauses of one direction have shown.
+type directionState struct {
+	limits       [unitCount]rateLimit
+	runningCount int
+	// progressTime is the start of the time that the running requests have waited without a known cause.
+	progressTime, lastPauseTime time.Time
+	// overtakeTime, unless zero, is when the other direction first finished a request during that wait.
+	overtakeTime time.Time
 	// current began at lastPauseTime. previous is zero unless it was saturated and is not yet used.
 	current, previous interval
 }
 
 // interval sums the requests that finished from the end of one pause to that of the next.
 type interval struct {
-	all, background amounts
-	duration        time.Duration
+	// background is a part of all.
+	all, background, otherDirection amounts
+	// isShared means that no request of the other direction finished during the pause.
+	isShared bool
+	duration time.Duration
 }
 
-func (i interval) matches(other interval, unit int) bool {
+func (i interval) getWork(unit int, isShared bool) float64 {
+	if isShared {
+		return i.all[unit] + i.otherDirection[unit]
+	}
+	return i.all[unit]
+}
+
+func (i interval) matches(other interval, unit int, isShared bool) bool {
 	return math.Abs(i.duration.Seconds()/other.duration.Seconds()-1) < durationTolerance &&
-		math.Abs(i.all[unit]/other.all[unit]-1) < workTolerance
+		math.Abs(i.getWork(unit, isShared)/other.getWork(unit, isShared)-1) < workTolerance
 }
 
 // rateLimit is the state of one unit.
@@ -65,6 +99,8 @@ type rateLimit struct {
 	rate           float64
 	holdEndTime    time.Time
 	holdPauseCount int
+	// isShared means that both directions count.
+	isShared bool
 	// restrictsBackground is false if the clients alone caused the pauses. Background work then tests the rate first.
 	restrictsBackground bool
 	// refillTime is when the disk has regained the tokens of the started requests.
@@ -73,61 +109,61 @@ type rateLimit struct {
 
 func (l *rateLimit) isEnforced(now time.Time) bool { return now.Before(l.holdEndTime) }
 
-func (l *rateLimit) getEnforcedRate(now time.Time) float64 {
-	if !l.isEnforced(now) {
-		return 0
-	}
-	return l.rate
-}
-
-func (l *rateLimit) getCost(now time.Time, amount float64) time.Duration {
-	if !l.isEnforced(now) {
-		return 0
-	}
+func (l *rateLimit) getCost(amount float64) time.Duration {
 	return convertSeconds(amount / (targetUtilization * l.rate))
 }
 
-func (l *rateLimit) getDeficit(now time.Time) time.Duration {
-	if !l.isEnforced(now) {
-		return 0
-	}
-	return max(l.refillTime.Sub(now), 0)
+func (l *rateLimit) getDeficit(now time.Time) time.Duration { return max(l.refillTime.Sub(now), 0) }
+
+func (l *rateLimit) isRestricting(now time.Time) bool {
+	return l.restrictsBackground && l.isEnforced(now)
 }
 
-// isRestricting reports whether background work is kept below a limit in unit.
-func (t *throttle) isRestricting(now time.Time, unit int) bool {
-	return t.limits[unit].restrictsBackground && t.limits[unit].isEnforced(now)
-}
-
-// getBackgroundCost returns the time that request takes at the limits.
-func (t *throttle) getBackgroundCost(now time.Time, request *Request) (cost time.Duration) {
-	for unit, amount := range request.getAmounts() {
-		if t.isRestricting(now, unit) {
-			cost = max(cost, t.limits[unit].getCost(now, amount))
+// listLimits yields the enforced limits that count requests of kind, with their units.
+func (t *throttle) listLimits(now time.Time, kind Kind) iter.Seq2[int, *rateLimit] {
+	return func(yield func(int, *rateLimit) bool) {
+		for direction := range directionCount {
+			for unit := range unitCount {
+				limit := &t.directions[direction].limits[unit]
+				if (limit.isShared || direction == kind.getDirection()) && limit.isEnforced(now) && !yield(unit, limit) {
+					return
+				}
+			}
 		}
 	}
-	return cost
 }
 
-// getBackgroundDelay leaves most of the tokens to the bursts of clients.
-func (t *throttle) getBackgroundDelay(now time.Time) (delay time.Duration) {
-	for unit := range t.limits {
-		if t.isRestricting(now, unit) {
-			delay = max(delay, t.limits[unit].getDeficit(now)-burstDuration/8)
+// getBackgroundCost returns the time that request takes at the limits, and the delay before it may start.
+// That leaves most of the tokens to the bursts of clients.
+func (t *throttle) getBackgroundCost(now time.Time, request *Request) (cost, delay time.Duration) {
+	for unit, limit := range t.listLimits(now, request.Kind) {
+		if limit.restrictsBackground {
+			cost, delay = max(cost, limit.getCost(request.getAmounts()[unit])), max(delay, limit.getDeficit(now)-burstDuration/8)
+		}
+	}
+	return cost, delay
+}
+
+func (t *throttle) getBatchDelay(now time.Time) (delay time.Duration) {
+	for unit, limit := range t.listLimits(now, DurableWrite) {
+		if unit == unitIO {
+			delay = max(delay, min(limit.getDeficit(now), burstDuration)-burstDuration/2)
 		}
 	}
 	return delay
 }
 
-func (t *throttle) getBatchDelay(now time.Time) time.Duration {
-	return max(min(t.limits[unitIO].getDeficit(now), burstDuration)-burstDuration/2, 0)
+func (t *throttle) hasJustPaused(now time.Time) bool {
+	return min(now.Sub(t.directions[directionRead].lastPauseTime), now.Sub(t.directions[directionWrite].lastPauseTime)) < minPause
 }
 
-// charge records the start of request.
-func (t *throttle) charge(now time.Time, request *Request) {
-	for unit, amount := range request.getAmounts() {
-		limit := &t.limits[unit]
-		limit.refillTime = now.Add(limit.getDeficit(now) + limit.getCost(now, amount))
+func (t *throttle) recordStart(now time.Time, request *Request) {
+	own := &t.directions[request.Kind.getDirection()]
+	if own.runningCount++; own.runningCount == 1 {
+		own.progressTime = now
+	}
+	for unit, limit := range t.listLimits(now, request.Kind) {
+		limit.refillTime = now.Add(limit.getDeficit(now) + limit.getCost(request.getAmounts()[unit]))
 		// A disk with this limit would have paused by now.
 		if limit.getDeficit(now) > 4*burstDuration {
 			limit.holdEndTime = now
@@ -135,18 +171,37 @@ func (t *throttle) charge(now time.Time, request *Request) {
 	}
 }
 
-func (t *throttle) recordFinish(request *Request) {
+func (t *throttle) recordFailure(request *Request) {
+	t.directions[request.Kind.getDirection()].runningCount--
+}
+
+// recordFinish counts a wait of over expectedTime as a pause.
+func (t *throttle) recordFinish(now time.Time, request *Request, expectedTime time.Duration) {
+	direction := request.Kind.getDirection()
+	own, other := &t.directions[direction], &t.directions[directionRead+directionWrite-direction]
+	if pause := now.Sub(own.progressTime); pause > max(minPause, expectedTime) {
+		own.current.isShared = own.overtakeTime.IsZero() || now.Sub(own.overtakeTime) < minPause/2
+		own.recordPause(now, pause)
+		t.pauseCount++
+	}
+	own.runningCount--
+	own.progressTime, own.overtakeTime = now, time.Time{}
+	if other.runningCount > 0 && other.overtakeTime.IsZero() && now.Sub(other.progressTime) > minPause/2 {
+		other.overtakeTime = now
+	}
+	other.progressTime = now.Add(min(other.progressTime.Sub(now)+request.cost, 0))
 	for unit, amount := range request.getAmounts() {
-		if t.current.all[unit] += amount; request.Class != Client {
-			t.current.background[unit] += amount
+		other.current.otherDirection[unit] += amount
+		if own.current.all[unit] += amount; request.Class != Client {
+			own.current.background[unit] += amount
 		}
 	}
 }
 
 // recordPause updates the limits after a pause that ends at now.
-func (t *throttle) recordPause(now time.Time, pause time.Duration) {
-	for unit := range t.limits {
-		if limit := &t.limits[unit]; limit.isEnforced(now) {
+func (d *directionState) recordPause(now time.Time, pause time.Duration) {
+	for unit := range d.limits {
+		if limit := &d.limits[unit]; limit.isEnforced(now) {
 			limit.rate *= 1 - pauseDecay
 			limit.refillTime = now.Add(pauseDeficit)
 			if limit.holdPauseCount++; limit.holdPauseCount == maxHoldPauseCount {
@@ -154,41 +209,38 @@ func (t *throttle) recordPause(now time.Time, pause time.Duration) {
 			}
 		}
 	}
-	first, second := t.previous, t.current
-	second.duration = now.Sub(t.lastPauseTime)
-	t.previous, t.current, t.lastPauseTime = interval{}, interval{}, now
-	t.pauseCount++
+	first, second := d.previous, d.current
+	second.duration = now.Sub(d.lastPauseTime)
+	d.previous, d.current, d.lastPauseTime = interval{}, interval{}, now
 	isSaturated := second.duration <= min(maxInterval, pause*(burstDuration/minPause))
-	if isSaturated && !t.enforceLimit(now, first, second) {
-		t.previous = second
+	if isSaturated && !d.enforceLimit(now, first, second) {
+		d.previous = second
 	}
 }
 
 // enforceLimit starts a hold if two saturated intervals match, and reports whether it did.
-func (t *throttle) enforceLimit(now time.Time, first, second interval) bool {
+func (d *directionState) enforceLimit(now time.Time, first, second interval) bool {
 	const minBackgroundShare = 1.0 / 8
 	hasBackground := second.background[unitByte] > minBackgroundShare*second.all[unitByte]
 	// Clients can only save requests, by larger batches.
-	unit, isKnown := unitIO, t.limits[unitIO].isEnforced(now)
+	unit, hold, isKnown := unitIO, clientHold, d.limits[unitIO].isEnforced(now)
 	if hasBackground {
 		// Either unit avoids pauses while the mix of requests stays the same. If they continue, the other is added.
 		if second.all[unitByte] > typicalBreakEvenSize*second.all[unitIO] {
 			unit = unitByte
 		}
-		if t.isRestricting(now, unit) && t.limits[unit].holdPauseCount > 2 {
+		if d.limits[unit].isRestricting(now) && d.limits[unit].holdPauseCount > 2 {
 			unit = unitIO + unitByte - unit
 		}
-		isKnown = t.isRestricting(now, unit)
+		hold, isKnown = backgroundHold, d.limits[unit].isRestricting(now)
 	}
-	if isKnown || !first.matches(second, unit) {
+	isShared := first.isShared && second.isShared
+	if isKnown || !first.matches(second, unit, isShared) {
 		return false
 	}
-	rate, hold := (first.all[unit]+second.all[unit])/(first.duration+second.duration).Seconds(), clientHold
-	if hasBackground {
-		hold = backgroundHold
-	}
-	t.limits[unit] = rateLimit{
-		rate: rate, holdEndTime: now.Add(hold), restrictsBackground: hasBackground, refillTime: now.Add(pauseDeficit),
+	d.limits[unit] = rateLimit{
+		rate:        (first.getWork(unit, isShared) + second.getWork(unit, isShared)) / (first.duration + second.duration).Seconds(),
+		holdEndTime: now.Add(hold), isShared: isShared, restrictsBackground: hasBackground, refillTime: now.Add(pauseDeficit),
 	}
 	return true
 }

@@ -116,3 +116,19 @@ func (d SlicedDisk) Serve(now time.Time, access Access) time.Time {
 		}
 	}
 }
+
+// SplitDisk serves reads apart from writes and syncs.
+type SplitDisk struct{ Reads, Writes Model }
+
+// NewProfileDisk returns the disk of the hard-disk profile: io.max with 400 IOPS and 200 MiB/s in each direction.
+func NewProfileDisk() SplitDisk {
+	return SplitDisk{SlicedDisk{NewCappedDisk()}, SlicedDisk{NewCappedDisk()}}
+}
+
+// Serve implements Model.
+func (d SplitDisk) Serve(now time.Time, access Access) time.Time {
+	if access.Operation == OpRead {
+		return d.Reads.Serve(now, access)
+	}
+	return d.Writes.Serve(now, access)
+}
