@@ -25,9 +25,10 @@ func (h *Host) handleSlowNode(node cluster.NodeID) {
 	}
 }
 
+// hasSlowLeader requires present evidence, so that unrelated stalls of two followers' connections do not add up.
 func (g *Group) hasSlowLeader() bool {
 	leader := cluster.ReplicaID(g.raft.BasicStatus().Lead)
-	return leader != 0 && leader != g.replica && g.isSlow(leader)
+	return leader != 0 && leader != g.replica && g.host.config.Endpoint.IsStillLate(leader.Node())
 }
 
 // isAdmittedByElection reports whether Raft should receive message, for which a refusal is a lost message.

@@ -74,6 +74,14 @@ func (e *examiner) isOwnNodeSlowLocked() bool {
 	return verdictCount > max(len(e.references)/2, 1)
 }
 
+// IsStillLate reports whether another node is slow and its latest probe was late.
+func (t *Transport) IsStillLate(node cluster.NodeID) bool {
+	t.examiner.mutex.Lock()
+	defer t.examiner.mutex.Unlock()
+	state := t.examiner.examinations[node]
+	return state != nil && state.isSlow && state.isLate
+}
+
 // IsCongested reports whether node is slow and has an unanswered call on ClassBody. It should get no optional body.
 func (t *Transport) IsCongested(node cluster.NodeID) bool {
 	remote := t.getRemoteNode(node)

@@ -265,6 +265,20 @@ func TestNothingMovesWhenAllNodesAreSlow(t *testing.T) {
 	})
 }
 
+func TestSeparateStallsOfBothFollowersLinksCauseNoElection(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		leader, first, second := f.getShardMachines()
+		for _, follower := range []*machine{first, second} {
+			f.Network.Block(leader.Name, follower.Name)
+			time.AfterFunc(600*time.Millisecond, f.Network.Heal)
+			f.runLoad([]*machine{follower}, 3*time.Second)
+			require.Equal(t, 1, f.getMetric(follower, "kavrel_peer_slow_verdicts_total"))
+		}
+		require.Equal(t, leader.Name, f.waitForLeader(onlyShard).Name)
+	})
+}
+
 func TestSlowGatewayBlamesNoPeer(t *testing.T) {
 	runSlowNodeScenario(t, func(t *testing.T, f *fixture, victim *machine, others []*machine) {
 		f.runLoad(others, time.Second)
