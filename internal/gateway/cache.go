@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
-	"github.com/zeebo/xxh3"
 
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
@@ -17,9 +16,6 @@ const (
 	openerOverhead     = 1536
 	// openerShareDivisor gives the openers their part of the capacity.
 	openerShareDivisor = 32
-	// A piece of a chunk above maxEagerChunkSize is cached only when it is read a second time. Content that is read once
-	// then returns its buffers to the pool while they are still in the processor's cache.
-	maxEagerChunkSize = 1 << 20
 )
 
 // chunkCache holds verified content, and the openers of chunks that were read in part. Bodies are immutable, so it
@@ -28,8 +24,6 @@ type chunkCache struct {
 	// entries admits and evicts the pieces of a chunk together, because a read does not skip scattered pieces.
 	entries *otter.Cache[chunk.ID, *cacheEntry]
 	openers *otter.Cache[chunk.ID, *chunk.Opener]
-	// recentReads is a direct-mapped table of the fingerprints of pieces that were read but not cached.
-	recentReads []atomic.Uint64
 }
 
 // contentPosition is the start of a block.
@@ -85,7 +79,6 @@ func newChunkCache(capacityBytes int64) *chunkCache {
 	// Maintenance runs on the calling goroutine, which keeps the size bound tight and leaves nothing to stop.
 	runInline := func(task func()) { task() }
 	c := &chunkCache{
-		recentReads: make([]atomic.Uint64, capacityBytes/chunk.BlockSize+1),
 		entries: otter.Must(&otter.Options[chunk.ID, *cacheEntry]{
 			MaximumWeight:    uint64(capacityBytes),
 			Weigher:          func(_ chunk.ID, entry *cacheEntry) uint32 { return entry.weight },
@@ -164,25 +157,15 @@ func (c *chunkCache) addPieces(id chunk.ID, pieces []cachedPiece) {
 	})
 }
 
-// recordRead reports whether the piece at start was read recently.
-func (c *chunkCache) recordRead(start contentPosition) bool {
-	fingerprint := xxh3.Hash(start.id[:]) + uint64(start.offset/chunk.BlockSize)
-	return c.recentReads[fingerprint%uint64(len(c.recentReads))].Swap(fingerprint) == fingerprint
-}
-
 // addWindow offers the result of reading window, which it borrows, to the cache.
 func (c *chunkCache) addWindow(window *chunk.Window, result readResult) {
 	position := getStartPosition(window)
-	var pieces []cachedPiece
-	for _, piece := range result.pieces {
-		if window.Reference.GetContentSize() <= maxEagerChunkSize || c.recordRead(position) {
-			pieces = append(pieces, cachedPiece{position.offset, position.offset + int32(piece.Len()), piece})
-		}
-		position.offset += int32(piece.Len())
+	pieces := make([]cachedPiece, len(result.pieces))
+	for index, piece := range result.pieces {
+		pieces[index] = cachedPiece{position.offset, position.offset + int32(piece.Len()), piece}
+		position.offset = pieces[index].end
 	}
-	if len(pieces) > 0 {
-		c.addPieces(position.id, pieces)
-	}
+	c.addPieces(position.id, pieces)
 	if result.opener != nil && (window.Start > chunk.BlockSize || window.End < window.Reference.GetContentSize()) {
 		c.openers.SetIfAbsent(position.id, result.opener)
 	}

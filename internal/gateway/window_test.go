@@ -124,7 +124,7 @@ func TestLargeChunkTakesItsFirstBlockAndOneMoreRead(t *testing.T) {
 		for range 3 {
 			require.NoError(t, c.downloadAndCompare("key", data, 0, len(data), ignoreWrite))
 		}
-		require.Equal(t, 2*chunk.GetSealedSize(len(data)), c.getCallCount(readBytesName), "the second read fills the cache")
+		require.Equal(t, chunk.GetSealedSize(len(data)), c.getCallCount(readBytesName))
 	})
 }
 
