@@ -12,7 +12,7 @@ import (
 type Opener struct {
 	reference Reference
 	// aead and tags are nil for format 1.
-	aead                 cipher.AEAD
+	aead                 *bodyCipher
 	chainingValues, tags []byte
 }
 
@@ -79,7 +79,7 @@ func (o *Opener) OpenBlocks(blocks []byte, offset int) error {
 		if !o.isBlockValid(block, offset) {
 			return fmt.Errorf("chunk %s: block at offset %d does not match the hash: %w", o.reference.ID, offset, ErrCorrupt)
 		}
-		if err := o.decryptBlock(block, offset); err != nil {
+		if err := o.decryptBlock(block, offset, offset+len(block) == end); err != nil {
 			return fmt.Errorf("chunk %s: decrypt block at offset %d: %w: %w", o.reference.ID, offset, err, ErrCorrupt)
 		}
 		offset += len(block)
@@ -104,8 +104,14 @@ func (o *Opener) isBlockValid(block []byte, offset int) bool {
 	return true
 }
 
-func (o *Opener) decryptBlock(block []byte, offset int) error {
+// decryptBlock decrypts a block that has matched the hash. Its tag can then reveal only a wrong key, so one tag per
+// OpenBlocks is checked. The other blocks take GCM's key stream, which starts at counter 2, at half the cost.
+func (o *Opener) decryptBlock(block []byte, offset int, checksTag bool) error {
 	if o.aead == nil {
+		return nil
+	}
+	if !checksTag {
+		cipher.NewCTR(o.aead.blockCipher, append(makeNonce(offset), 0, 0, 0, 2)).XORKeyStream(block, block)
 		return nil
 	}
 	scratch := scratchBlocks.Get().(*scratchBlock)

@@ -35,7 +35,13 @@ type scratchBlock [BlockSize + tagSize]byte
 
 var scratchBlocks = sync.Pool{New: func() any { return new(scratchBlock) }}
 
-func newAEAD(key *Key) cipher.AEAD {
+// bodyCipher is AES-GCM and the block cipher under it.
+type bodyCipher struct {
+	cipher.AEAD
+	blockCipher cipher.Block
+}
+
+func newAEAD(key *Key) *bodyCipher {
 	blockCipher, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(fmt.Sprintf("create AES cipher: %v", err))
@@ -44,7 +50,7 @@ func newAEAD(key *Key) cipher.AEAD {
 	if err != nil {
 		panic(fmt.Sprintf("create GCM cipher: %v", err))
 	}
-	return aead
+	return &bodyCipher{aead, blockCipher}
 }
 
 // makeNonce returns the nonce of the block at offset, which is its index.
