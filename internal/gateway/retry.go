@@ -22,6 +22,8 @@ const (
 	maxBackoff         = 40 * time.Millisecond
 	// watchInterval is how often a call without an answer looks for a new leader or new members.
 	watchInterval = 200 * time.Millisecond
+	// maxLateThreshold bounds Gateway.getLateThreshold, which replaces watchInterval while most calls are slow.
+	maxLateThreshold = 1500 * time.Millisecond
 )
 
 // retry paces and bounds the attempts of one step on one shard.
@@ -126,7 +128,7 @@ func (s *shardRouter) attemptCall(ctx context.Context, node, relay cluster.NodeI
 		}
 		return err
 	}
-	g.leaderWaits.latency.addSample(min(g.getUptime()-startTime, watchInterval))
+	g.leaderWaits.latency.addSample(min(g.getUptime()-startTime, max(watchInterval, g.getLateThreshold())))
 	return s.recordResponse(node, refusal, route)
 }
 

@@ -50,22 +50,23 @@ func (g *Gateway) watchCall(ctx context.Context, node cluster.NodeID, poll func(
 }
 
 // getLateThreshold returns the duration from which a call to a leader is late. It rises with the load.
+// It also spaces the checks of a late call. Each costs as many messages as a write, which would prolong an overload.
 func (g *Gateway) getLateThreshold() time.Duration {
-	return min(transport.MinSlowDelay+hedgeFactor*g.leaderWaits.latency.getValue(), watchInterval)
+	return min(transport.MinSlowDelay+hedgeFactor*g.leaderWaits.latency.getValue(), maxLateThreshold)
 }
 
 // examineNode makes this gateway and the shard's members find out whether node is slow, in which case they replace
 // it as their leader.
 func (s *shardRouter) examineNode(node cluster.NodeID) {
 	now, previous := s.gateway.getUptime(), s.examinationTime.Load()
-	if now-time.Duration(previous) >= watchInterval/2 && s.examinationTime.CompareAndSwap(previous, int64(now)) {
+	if now-time.Duration(previous) >= max(watchInterval/2, s.gateway.getLateThreshold()) && s.examinationTime.CompareAndSwap(previous, int64(now)) {
 		s.gateway.endpoint.ExamineNode(node, s.listHosts(nil)...)
 	}
 }
 
 // hasOtherLeader reports whether the members have replaced the leader on node, whose connection may stay open.
 func (s *shardRouter) hasOtherLeader(ctx context.Context, node cluster.NodeID) bool {
-	if s.getRouteAge() >= watchInterval/2 || s.gateway.isAvoided(node) {
+	if s.getRouteAge() >= max(watchInterval/2, s.gateway.getLateThreshold()) || s.gateway.isAvoided(node) {
 		s.refreshRoute(ctx)
 	}
 	leader := s.getRoute().Leader

@@ -193,7 +193,8 @@ func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
 	if s.shard == nil {
 		return chunk.Stored{}, s.err
 	}
-	timer := time.NewTimer(watchInterval)
+	interval := max(watchInterval, s.shard.gateway.getLateThreshold())
+	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for isRetryScheduled := false; ; {
 		s.collectOutcomes()
@@ -218,7 +219,7 @@ func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
 			return chunk.Stored{}, err
 		}
 		isRetryScheduled = false
-		timer.Reset(watchInterval)
+		timer.Reset(interval)
 	}
 }
 

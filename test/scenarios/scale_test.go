@@ -124,6 +124,20 @@ func TestRequestCostIsIndependentOfClusterSize(t *testing.T) {
 	require.Less(t, large.idle.frames, 1.2*small.idle.frames)
 }
 
+func TestUniformDelayDoesNotMultiplyTheMessagesOfAWrite(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 9, ShardCount: 3}, func(t *testing.T, f *fixture) {
+		const delay = 100 * time.Millisecond
+		content := makeBody(objectSize)
+		f.putObject(f.GetMachine(0), "creates-bucket", 1)
+		f.measureRequestCost(http.MethodPut, "fast", 16, content)
+		f.Network.SetConditions(transporttest.Conditions{Delay: delay})
+		f.measureRequestCost(http.MethodPut, "transition", 16, content)
+		// A write has 12 frames, and its node sends about 24 others meanwhile. Checks every 100 ms would add 34.
+		cost := f.measureRequestCost(http.MethodPut, "slow", 16, content)
+		require.Less(t, cost.frames, 45.0)
+	})
+}
+
 // The first pass begins on all nodes of a new cluster simultaneously.
 func TestScrubOfSmallBodiesYieldsToClients(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
