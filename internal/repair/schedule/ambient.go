@@ -21,7 +21,8 @@ func (m *AmbientMeter) AddRoundTrip(roundTrip time.Duration) (isLast bool) {
 		return false
 	}
 	slices.Sort(m.roundTrips)
-	m.delays, m.roundTrips = [2]time.Duration{m.roundTrips[ambientSampleCount/2] - m.roundTrips[0], m.delays[0]}, nil
+	// This quantile is the mean of an exponential distribution, but no stall moves it.
+	m.delays, m.roundTrips = [2]time.Duration{m.roundTrips[ambientSampleCount*5/8] - m.roundTrips[0], m.delays[0]}, nil
 	return true
 }
 

@@ -27,7 +27,7 @@ type link struct {
 }
 
 func newLink(source cluster.NodeID) *link {
-	return &link{source: source, window: minWindow, serviceTime: maxFetchDuration / minWindow, pacing: pacing{queueingDelay: initialQueueingDelay}}
+	return &link{source: source, window: minWindow, serviceTime: maxFetchDuration / minWindow, pacing: pacing{drainTime: initialDrainTime}}
 }
 
 func (l *link) isAvoided(now time.Time) bool { return now.Before(l.avoidedUntil) }

@@ -115,7 +115,7 @@ func (h *host) send(to *host, byteCount float64, delivered func()) {
 }
 
 func (h *host) drawJitter() time.Duration {
-	return time.Duration(h.model.random.Float64() * float64(h.jitter))
+	return time.Duration(h.model.random.ExpFloat64() * float64(h.jitter))
 }
 
 // startClients takes the given share of both directions of the host's link, with requests that arrive at random.

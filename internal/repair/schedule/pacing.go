@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,21 +17,26 @@ const (
 	// queueBytes is about one small client body, so that repair delays a client as much as one more client would.
 	queueBytes = 96 << 10
 	// idleQueueBytes applies while neither end of a link serves clients.
-	idleQueueBytes       = 4 << 20
-	initialQueueingDelay = 1500 * time.Microsecond
-	// delayWeight is the share of one probe in the smoothed delay. The first probes of a link have more,
-	// because initialQueueingDelay counts only as initialSampleCount of them.
-	delayWeight        = 1.0 / 32
-	initialSampleCount = 4
+	idleQueueBytes   = 4 << 20
+	initialDrainTime = 3 * time.Millisecond
+	// maxDrainTime bounds the time that a link needs to regain its rate after a long congestion.
+	maxDrainTime = 100 * time.Millisecond
+	// delayWeight is the share of one probe in the drain time.
+	delayWeight = 1.0 / 32
 	// drainProbeCount damps the control: the rate also falls at once, by enough to drain the latest probe's queue
 	// within this many probes.
 	drainProbeCount = 2
-	// maxDelayRatio bounds a sample relative to the smoothed delay, so that one stall costs a third of the rate.
+	// minDelayRatio and maxDelayRatio bound a sample relative to the target delay, so that one stall costs little of the rate.
+	// A round trip that is shorter than usual is a negative sample. Without those, jitter alone would read as a queue.
+	minDelayRatio = -2
 	maxDelayRatio = 9
 	// toleratedDelayShare is the share by which repair may lengthen a round trip before it counts as queueing.
-	toleratedDelayShare = 0.25
+	toleratedDelayShare = 0.125
+	// Above that share and minKneeDelay, the target delay grows only with the cube root of the drain time.
+	// Where clients leave little, queueBytes takes so long to drain that it would double their latency.
+	minKneeDelay = time.Millisecond
 	// maxAmbientRatio bounds the ambient delay relative to the base, and with it the harm of an outdated one.
-	maxAmbientRatio = 2
+	maxAmbientRatio = 4
 	// Each calibrationPeriod of the wall clock begins with calibrationDuration at 1/calibrationSlowdown of the pace, on all
 	// nodes. That empties repair's queues, which would otherwise become part of the base and of the ambient delay.
 	calibrationPeriod   = 10 * time.Second
@@ -71,9 +77,10 @@ type ProbeResponse struct {
 // pacing is the rate control of one link.
 type pacing struct {
 	pace Pace
-	// queueingDelay is smoothed, and latestDelay is that of the latest probe.
-	queueingDelay, latestDelay time.Duration
-	sampleCount                int
+	// drainTime is how long the link takes to send its share of queueBytes. It follows the queueing delay.
+	drainTime time.Duration
+	// latestDelay is the queueing delay of the latest probe.
+	latestDelay time.Duration
 	// minRoundTrips are the shortest round trips of the running period and of the one before it.
 	minRoundTrips [2]time.Duration
 	periodStart   time.Time
@@ -113,7 +120,8 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 	if p.response = response; response.SentBytes > 0 {
 		p.lastProgressTime = now
 	}
-	p.latestDelay = p.measureQueueingDelay(now, roundTrip)
+	delay := p.measureQueueingDelay(now, roundTrip)
+	p.latestDelay = max(delay, 0)
 	if elapsed := getCalibrationAge(now); elapsed < calibrationDuration {
 		if elapsed-roundTrip > calibrationDuration/4 {
 			base := p.getBaseRoundTrip()
@@ -123,10 +131,9 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 	}
 	// An unused rate is not raised, because nothing has shown that the path would take it.
 	isPaceUsed := float64(response.SentBytes) >= float64(p.pace.BytesPerSecond)*interval.Seconds()/2
-	if isPaceUsed || p.latestDelay > p.queueingDelay {
-		p.sampleCount++
-		weight := max(delayWeight, 1/float64(initialSampleCount+p.sampleCount))
-		p.queueingDelay += time.Duration(weight * float64(min(p.latestDelay, maxDelayRatio*p.queueingDelay)-p.queueingDelay))
+	if delayRatio := float64(delay) / p.getTargetDelay(); isPaceUsed || delayRatio > 1 {
+		p.drainTime += time.Duration(delayWeight * (min(max(delayRatio, minDelayRatio), maxDelayRatio) - 1) * float64(p.drainTime))
+		p.drainTime = min(p.drainTime, maxDrainTime)
 	}
 	if isPaceUsed && p.hasClientLoad {
 		p.lastThrottledTime = now
@@ -138,8 +145,22 @@ func (p *pacing) measureQueueingDelay(now time.Time, roundTrip time.Duration) ti
 		p.periodStart, p.minRoundTrips = now, [2]time.Duration{roundTrip, cmp.Or(p.minRoundTrips[0], roundTrip)}
 	}
 	p.minRoundTrips[0] = min(p.minRoundTrips[0], roundTrip)
+	return roundTrip - time.Duration((1+toleratedDelayShare)*float64(p.getUsualRoundTrip()))
+}
+
+// getUsualRoundTrip returns the round trip without repair.
+func (p *pacing) getUsualRoundTrip() time.Duration {
 	base := p.getBaseRoundTrip()
-	return max(roundTrip-time.Duration((1+toleratedDelayShare)*float64(base+min(p.ambientDelay, maxAmbientRatio*base))), 0)
+	return base + min(p.ambientDelay, maxAmbientRatio*base)
+}
+
+// getTargetDelay returns the queueing delay at which the rate is steady.
+func (p *pacing) getTargetDelay() float64 {
+	kneeDelay := max(toleratedDelayShare*float64(p.getUsualRoundTrip()), float64(minKneeDelay))
+	if !p.hasClientLoad || float64(p.drainTime) <= kneeDelay {
+		return float64(p.drainTime)
+	}
+	return kneeDelay * math.Cbrt(float64(p.drainTime)/kneeDelay)
 }
 
 // getCalibrationAge returns the time since the latest calibration began.
@@ -165,7 +186,7 @@ func (s *Scheduler) updatePaces(now time.Time, conditions Conditions) {
 		}
 		drainDuration := drainProbeCount * (getProbeInterval(len(s.activeLinks)) + l.getBaseRoundTrip())
 		damping := float64(drainDuration) / float64(drainDuration+l.latestDelay)
-		l.pace.BytesPerSecond = int64(max(damping*share*budget/l.queueingDelay.Seconds(), l.pace.Share*floor, 1))
+		l.pace.BytesPerSecond = int64(max(damping*share*budget/l.drainTime.Seconds(), l.pace.Share*floor, 1))
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// An idle source repeats a fetch that is hedgeFactor times older than its own fetches take, and minHedgeAge old.
-	hedgeFactor = 3
+	// An idle source repeats a fetch that has taken hedgeFactor times its own service time, and at least minHedgeAge.
+	hedgeFactor = 3 * minWindow
 	minHedgeAge = 100 * time.Millisecond
 	// healDeadline sets the floor of the node's rate: its largest backlog takes at most this long.
 	healDeadline = 8 * time.Minute

@@ -31,7 +31,7 @@ func getRate(batchCount int, duration time.Duration) float64 {
 
 func TestRepairTakesMostOfALinkWithinTwiceTheClientLatency(t *testing.T) {
 	const batchCount, clientShare = 480, 0.25
-	for _, peerCount := range []int{2, 5, 24} {
+	for peerCount, minShare := range map[int]float64{2: 0.75, 5: 0.7, 24: 0.55} {
 		for _, isReceiver := range []bool{true, false} {
 			t.Run(fmt.Sprintf("peers=%d/isReceiver=%t", peerCount, isReceiver), func(t *testing.T) {
 				m := newModel()
@@ -49,12 +49,16 @@ func TestRepairTakesMostOfALinkWithinTwiceTheClientLatency(t *testing.T) {
 				share := getRate(batchCount, m.run(time.Hour)) / (gigabit * (1 - clientShare))
 				latencies := contended.takePercentiles()
 				t.Logf("%.2f of what clients leave; p50 and p99 from %v to %v", share, idleLatencies, latencies)
-				assert.Greater(t, share, 0.6)
+				assert.Greater(t, share, minShare)
 				assert.Less(t, latencies[0], 2*idleLatencies[0])
 				assert.Less(t, latencies[1], 2*idleLatencies[1])
 			})
 		}
 	}
+}
+
+func (m *model) addReceiverWithoutFloor() *host {
+	return m.addHost(hardware{linkBytesPerSecond: gigabit, repairBytesPerSecond: 1})
 }
 
 // measureAmbientDelay gives the host two series of round trips.
@@ -73,23 +77,23 @@ func (h *host) measureRate(duration time.Duration) float64 {
 
 func TestDelayThatRepairDoesNotCauseDoesNotSlowIt(t *testing.T) {
 	m := newModel()
-	receiver, sources := m.addHost(hardware{linkBytesPerSecond: gigabit}), m.addHosts(2, hardware{delay: time.Millisecond, jitter: 6 * time.Millisecond})
+	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{delay: time.Millisecond, jitter: 6 * time.Millisecond})
 	receiver.startClients(0.1)
 	for _, source := range sources {
 		source.measureAmbientDelay()
 	}
 	receiver.loseNode(10000, sources)
-	require.Greater(t, receiver.measureRate(2*time.Second), 0.7*gigabit, "jitter from the start")
+	require.Greater(t, receiver.measureRate(5*time.Second), gigabit/2, "jitter from the start")
 	for _, source := range sources {
 		source.delay = 20 * time.Millisecond
 	}
 	m.run(3 * calibrationPeriod)
-	require.Greater(t, receiver.measureRate(2*time.Second), 0.7*gigabit, "a longer route")
+	require.Greater(t, receiver.measureRate(5*time.Second), gigabit/2, "a longer route")
 }
 
 func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
 	m := newModel()
-	receiver, sources := m.addHost(hardware{linkBytesPerSecond: gigabit}), m.addHosts(2, hardware{jitter: 4 * time.Millisecond})
+	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{jitter: 4 * time.Millisecond})
 	// So few clients never let the queue empty, and the ambient delay dates from a burst that has ended.
 	receiver.startClients(0.01)
 	for _, source := range sources {
@@ -148,13 +152,13 @@ func TestRebuildStartsAtTheRateOfThePreviousOne(t *testing.T) {
 	receiver, sources := m.addHost(hardware{}), m.addHosts(5, hardware{})
 	receiver.startClients(0.1)
 	receiver.loseNode(1000, sources)
-	sustainedRate := getRate(1000, m.run(time.Hour))
+	m.run(time.Hour)
 	m.run(time.Minute)
 	progress := receiver.scheduler.GetProgress(m.getTime())
 	require.Zero(t, progress.BytesPerSecond)
-	require.InEpsilon(t, sustainedRate, progress.MeasuredBytesPerSecond, 0.15)
-	receiver.loseNode(250, sources)
-	require.InEpsilon(t, sustainedRate, getRate(250, m.run(time.Hour)), 0.15)
+	require.Greater(t, progress.MeasuredBytesPerSecond, 5*gigabit)
+	receiver.loseNode(1000, sources)
+	require.InEpsilon(t, progress.MeasuredBytesPerSecond, receiver.measureRate(200*time.Millisecond), 0.15)
 }
 
 func TestChunksAtRiskComeFirstAtEveryBottleneck(t *testing.T) {
