@@ -29,12 +29,16 @@ planner the same reports, and so expects the same moves.
 
 ## Failures
 
-- **A node that had just shed a shard took another one.** Its assigned bytes had fallen, but the bodies stay for up to 30 s after the
-  move. One of six runs got 507 at 88%. A target's departing bodies now count, and 30 of 30 runs reached 90%.
+- **A node that had just shed a shard took another one.** Its assigned bytes had fallen, but the bodies were still
+  there. One of six runs got 507 at 88%. A target's departing bodies now count.
+- **Relief came too late.** After 30 good runs, one got 507 at 89%: two timers kept a moved shard's bodies for up to 25 s. The settled
+  placement now starts the replica's removal, and that starts the deletion.
 - **A rebuild could block the relief that it needed,** found by reading: a shard with an overfull voter never settles, and planned moves waited for
   all rebuilds. They no longer do while a node is overfull.
 
 ## Limits
 
+- Six processes with tmpfs body volumes of 200 and 800 MiB reached 90% in two runs. With the metadata on the same volumes, a fill that took
+  two seconds got its first 507 at 87%, before any relief.
 - Two body directories on one volume count twice, until the node is short of space.
 - A shard moves one replica at a time. If two of its voters are overfull, its move ends only after one of them has shed other shards.

@@ -14,7 +14,7 @@ import (
 
 const (
 	// usageCheckInterval is how often a node checks its own disks. That sends no message.
-	usageCheckInterval = 5 * time.Second
+	usageCheckInterval = 2 * time.Second
 	// usageTimeout bounds how long a silent node delays the reconciler.
 	usageTimeout = 500 * time.Millisecond
 	// usageIntervalPerNode spaces out the rounds that ask every node, so their cost does not grow with the cluster.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
@@ -143,9 +142,20 @@ func (h *Host) destroyReplica(group *Group) error {
 // runRemovalChecks destroys the replicas that a committed membership no longer contains.
 // A removed replica is usually not sent the entry that removes it, so it has to ask.
 func (h *Host) runRemovalChecks() {
-	for async.Sleep(h.ctx, removalCheckInterval) {
+	ticker := time.NewTicker(removalCheckInterval)
+	defer ticker.Stop()
+	for _, mapChanged := h.config.Maps.WatchMap(); ; {
+		isPeriodic := false
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-mapChanged:
+			_, mapChanged = h.config.Maps.WatchMap()
+		case <-ticker.C:
+			isPeriodic = true
+		}
 		for _, group := range h.ListGroups() {
-			if !h.isRemoved(group) {
+			if !isPeriodic && !h.isSettledElsewhere(group.id) || !h.isRemoved(group) {
 				continue
 			}
 			err := h.runLifecycleStep(func() error {
@@ -161,6 +171,12 @@ func (h *Host) runRemovalChecks() {
 	}
 }
 
+// isSettledElsewhere is only a reason to ask, because the node's map may be old.
+func (h *Host) isSettledElsewhere(group cluster.GroupID) bool {
+	placement := h.getPlacement(group)
+	return placement != nil && placement.IsSettled() && !slices.Contains(placement.Nodes, h.node)
+}
+
 func (h *Host) isRemoved(group *Group) bool {
 	isExcludedBy := func(membership cluster.Membership) bool {
 		return membership.Generation >= group.replica.Generation() && membership.FindMember(h.node) != group.replica
@@ -169,7 +185,7 @@ func (h *Host) isRemoved(group *Group) bool {
 	if isExcludedBy(status.Membership) {
 		return true
 	}
-	return status.Leader == 0 && slices.ContainsFunc(h.ListPeers(group.id, status.Membership), func(node cluster.NodeID) bool {
+	return (status.Leader == 0 || h.isSettledElsewhere(group.id)) && slices.ContainsFunc(h.ListPeers(group.id, status.Membership), func(node cluster.NodeID) bool {
 		answer, err := h.probe(h.ctx, node, probeRequest{Group: group.id})
 		return err == nil && isExcludedBy(answer.Membership)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
 )
 
 const (
@@ -21,7 +22,19 @@ const (
 
 // runShardCleanup deletes the bodies of the shards that have moved away from this node.
 func (s *Service) runShardCleanup() {
-	for async.Sleep(s.ctx, cleanupInterval) {
+	replicaStopped := make(chan struct{}, 1)
+	s.tasks.Go(func() {
+		s.host.RunForEachGroup(s.ctx, func(_ context.Context, group *multiraft.Group) {
+			context.AfterFunc(group.Context(), func() { async.Signal(replicaStopped) })
+		})
+	})
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-replicaStopped:
+		case <-time.After(cleanupInterval):
+		}
 		shards, err := s.listShardsWithRows()
 		for _, shardID := range shards {
 			err = errors.Join(err, s.deleteMovedShard(shardID))

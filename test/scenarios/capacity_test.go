@@ -118,7 +118,7 @@ func TestDrainsThatCannotFitAreRefused(t *testing.T) {
 		f.waitForBalance()
 		requireAdminCall(t, spare, adminapi.DrainDisk, diskRequest)
 		requireAdminCall(t, spare, adminapi.SetDraining, nodeRequest)
-		f.waitForBalance()
+		f.waitUntil("the space is free", 3*time.Second, func() bool { return drained.GetNode().Bodies.GetSpace().LiveBytes == 0 })
 		require.Zero(t, f.countShards(drained))
 		f.requireHealed()
 	})
