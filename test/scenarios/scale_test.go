@@ -46,12 +46,12 @@ func (f *fixture) formatNodeKey(prefix string, nodeIndex, index int) string {
 	return fmt.Sprintf("%s-%d-%d", prefix, nodeIndex%len(f.ListMachines()), index)
 }
 
-// connectReadersToVoters completes the steady state, because a read selects its witness and its source at random.
-func (f *fixture) connectReadersToVoters(keyPrefix string, requestCount int) {
+// connectToVoters completes the steady state: a leader may change, and a read selects its witness and source at random.
+func (f *fixture) connectToVoters(keyPrefix string, requestCount int) {
 	clusterMap := f.GetMap()
 	for _, m := range f.ListMachines() {
-		for index := range requestCount {
-			shard := clusterMap.LocateKey(clusterMap.Buckets[bucketName], f.formatNodeKey(keyPrefix, m.Index+1, index))
+		for index := range 2 * requestCount {
+			shard := clusterMap.LocateKey(clusterMap.Buckets[bucketName], f.formatNodeKey(keyPrefix, m.Index+index%2, index/2))
 			for _, voter := range clusterMap.Shards[shard].Nodes {
 				m.GetNode().Endpoint.PrepareConnection(voter, transport.ClassMetadata)
 				m.GetNode().Endpoint.PrepareConnection(voter, transport.ClassBody)
@@ -99,7 +99,7 @@ func measureClusterCosts(t *testing.T, nodeCount int) (costs clusterCosts) {
 		f.measureRequestCost(http.MethodPut, "warm-up", 1, content)
 		costs.firstWrite = f.measureRequestCost(http.MethodPut, "key", requestCount, content)
 		costs.firstRead = f.measureRequestCost(http.MethodGet, "key", requestCount, content)
-		f.connectReadersToVoters("key", requestCount)
+		f.connectToVoters("key", requestCount)
 		before := f.sumPeerCost()
 		time.Sleep(idleDuration)
 		costs.idle = f.sumPeerCost().computeMeanExcess(before, idleDuration.Seconds()*float64(nodeCount))
