@@ -18,8 +18,9 @@ const (
 
 // link is what a node knows of the path from one source. It outlasts a rebuild, so the next one starts at full speed.
 type link struct {
-	source             cluster.NodeID
-	fetchCount, window int
+	source                cluster.NodeID
+	fetchCount, window    int
+	fetchCountsByPriority [priorityCount]int
 	// serviceTime is the smoothed duration of a fetch, without its wait behind the link's other fetches.
 	serviceTime  time.Duration
 	avoidedUntil time.Time
@@ -28,6 +29,19 @@ type link struct {
 
 func newLink(source cluster.NodeID) *link {
 	return &link{source: source, window: minWindow, serviceTime: maxFetchDuration / minWindow, pacing: pacing{drainTime: initialDrainTime}}
+}
+
+func (l *link) addFetches(priority Priority, delta int) {
+	l.fetchCount += delta
+	l.fetchCountsByPriority[priority] += delta
+}
+
+// countFetches returns the number of fetches in flight that are at least as urgent as priority.
+func (l *link) countFetches(priority Priority) (total int) {
+	for _, count := range l.fetchCountsByPriority[:priority+1] {
+		total += count
+	}
+	return total
 }
 
 func (l *link) isAvoided(now time.Time) bool { return now.Before(l.avoidedUntil) }

@@ -52,7 +52,7 @@ const (
 
 // getWeight returns the share of a link that carries jobs of the priority. A reader's single body needs none of its own.
 func (p Priority) getWeight() uint8 {
-	return [priorityCount]uint8{PriorityReader: 1, PriorityOneCopy: 64, PriorityTwoCopies: 8, PriorityMove: 1}[p]
+	return [priorityCount]uint8{PriorityReader: 1, PriorityOneCopy: 255, PriorityTwoCopies: 8, PriorityMove: 1}[p]
 }
 
 // Pace is a receiver's instruction to a source.

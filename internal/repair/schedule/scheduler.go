@@ -129,7 +129,7 @@ func (s *Scheduler) EndFetch(now time.Time, job *Job, source cluster.NodeID, res
 	index := slices.IndexFunc(job.attempts, func(a attempt) bool { return a.link.source == source })
 	ended := job.attempts[index]
 	job.attempts = slices.Delete(job.attempts, index, index+1)
-	ended.link.fetchCount--
+	ended.link.addFetches(job.Priority, -1)
 	switch {
 	case job.Priority == PriorityReader:
 	case result == SuppliedNone:
@@ -148,7 +148,7 @@ func (s *Scheduler) EndFetch(now time.Time, job *Job, source cluster.NodeID, res
 
 func (j *Job) dropAttempts() {
 	for _, dropped := range j.attempts {
-		dropped.link.fetchCount--
+		dropped.link.addFetches(j.Priority, -1)
 	}
 	j.attempts = nil
 }
@@ -193,10 +193,14 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 }
 
 // startJobs gives each waiting job, in order, the least loaded of its sources. A job whose sources are all busy
-// holds up no other, but one that waits for memory holds up those after it.
+// holds up no other, but one that waits for memory holds up those after it. Less urgent jobs run slowly, so they
+// leave half of the memory to the most urgent ones, and take no room in their window.
 func (s *Scheduler) startJobs(now time.Time) (fetches []Fetch) {
-	isMemoryFull := false
-	for _, job := range s.jobs {
+	isMemoryFull, limitBytes := false, s.memoryLimitBytes
+	for index, job := range s.jobs {
+		if previous := s.jobs[max(index-1, 0)].Priority; previous != job.Priority && previous != PriorityReader {
+			limitBytes = s.memoryLimitBytes / 2
+		}
 		if job.isSupplied || len(job.attempts) > 0 || isMemoryFull && !job.hasMemory {
 			continue
 		}
@@ -205,8 +209,8 @@ func (s *Scheduler) startJobs(now time.Time) (fetches []Fetch) {
 		case l == nil:
 		case job.Priority == PriorityReader:
 			fetches = append(fetches, s.startFetch(now, job, l))
-		case l.fetchCount >= l.window:
-		case !job.hasMemory && s.usedMemoryBytes > 0 && s.usedMemoryBytes+job.MemoryBytes > s.memoryLimitBytes:
+		case l.countFetches(job.Priority) >= l.window:
+		case !job.hasMemory && s.usedMemoryBytes > 0 && s.usedMemoryBytes+job.MemoryBytes > limitBytes:
 			isMemoryFull = true
 		default:
 			fetches = append(fetches, s.startFetch(now, job, l))
@@ -255,7 +259,7 @@ func (s *Scheduler) startFetch(now time.Time, job *Job, l *link) Fetch {
 	if !slices.Contains(s.activeLinks, l) {
 		s.activeLinks = append(s.activeLinks, l)
 	}
-	l.fetchCount++
+	l.addFetches(job.Priority, 1)
 	l.lastProgressTime = now
 	job.attempts = append(job.attempts, attempt{l, now, l.fetchCount})
 	return Fetch{Job: job, Source: l.source}

@@ -190,6 +190,22 @@ func TestChunksAtRiskComeFirstAtEveryBottleneck(t *testing.T) {
 	}
 }
 
+func TestSlowJobsDoNotHoldTheMemoryOrTheWindowOfUrgentOnes(t *testing.T) {
+	const urgentCount = 100
+	m := newModel()
+	receiver, sources := m.addHost(hardware{linkBytesPerSecond: gigabit, memoryBytes: 15 * batchBytes}), m.addHosts(10, hardware{})
+	receiver.startClients(0.1)
+	receiver.loseNode(2000, sources)
+	m.run(2 * time.Second)
+	totalRate := receiver.measureRate(3 * time.Second)
+	start := m.now
+	receiver.loseShard(PriorityOneCopy, urgentCount, sources[0])
+	m.run(30 * time.Second)
+	share := getRate(urgentCount, receiver.finishTimes[PriorityOneCopy]-start) / totalRate
+	t.Logf("the urgent shard had %.2f of the rate", share)
+	require.Greater(t, share, 0.75)
+}
+
 func TestFloorHealsWithinTenMinutesOnASaturatedLink(t *testing.T) {
 	m := newModel()
 	receiver := m.addHost(hardware{linkBytesPerSecond: gigabit})
