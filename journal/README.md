@@ -23,6 +23,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [s3-front-end](s3-front-end.md), [s3-compatibility](s3-compatibility.md) | wire forms, and what real clients found |
 | | [access-control](access-control.md) | strict XML, key rights, public objects and restores |
 | Storage | [segment-io](segment-io.md), [huge-pages](huge-pages.md) | direct I/O and group commit |
+| | [disk-scheduler](disk-scheduler.md) | learned costs, capped disks, writes per sync, start-up |
 | | [disk-faults](disk-faults.md) | hung, read-only and unmounted disks |
 | | [space-reclamation](space-reclamation.md) | hole punching or recycled segments |
 | | [body-hash](body-hash.md) | the BLAKE3 implementation |
