@@ -19,6 +19,9 @@ type Key [32]byte
 // Format keeps the key out of logs and error messages.
 func (Key) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, "[redacted]") }
 
+// MarshalJSON keeps the key out of JSON logs and admin responses, which do not call Format.
+func (Key) MarshalJSON() ([]byte, error) { return []byte(`"[redacted]"`), nil }
+
 // Seal is what a reader needs, beyond the hash, to open a sealed body. It is never written to a body disk.
 type Seal struct {
 	_           struct{} `cbor:",toarray"`

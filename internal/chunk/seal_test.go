@@ -3,6 +3,7 @@ package chunk_test
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -64,6 +65,13 @@ func TestEqualBlocksHaveDifferentCiphertexts(t *testing.T) {
 	require.NotEqual(t, body[:32], body[chunk.BlockSize:][:32])
 	require.False(t, bytes.Contains(body, reference.Seal.Key[:]))
 	require.Contains(t, fmt.Sprintf("%+v", reference), "Key:[redacted]")
+}
+
+func TestKeyIsRedactedInAJSONLog(t *testing.T) {
+	reference, _, _ := sealRandomContent(100)
+	var output bytes.Buffer
+	slog.New(slog.NewJSONHandler(&output, nil)).Info("read chunk", "reference", reference)
+	require.Contains(t, output.String(), `"Key":"[redacted]"`)
 }
 
 func TestOpenerRefusesAnotherHashKeyOrOffset(t *testing.T) {
