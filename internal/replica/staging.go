@@ -22,6 +22,9 @@ const (
 	FragmentSize = chunk.MaxSize / 64
 	// stagingTimeout is how long a body is kept after its latest fragment.
 	stagingTimeout = 3 * time.Second
+	// tombstoneLifetime is how long the stream of an expired body is refused. It exceeds the timeout of a StoreBody
+	// call, which would otherwise wait for an expired fragment that its sender considered in flight.
+	tombstoneLifetime = 5 * stagingTimeout
 )
 
 // StageFragment, from cluster version 2 on, puts a part of a body into memory for a later StoreBody. It promises nothing.
@@ -45,6 +48,7 @@ type StagingPosition struct {
 type Stager struct {
 	memory *semaphore.Weighted
 	mutex  sync.Mutex
+	// bodies has nil, a tombstone, for a body that has expired.
 	bodies map[streamKey]*stagedBody
 }
 
@@ -93,18 +97,19 @@ func (s *Stager) findOrAddBody(sender cluster.NodeID, position *StagingPosition,
 	key := streamKey{sender, position.StreamID, position.MaxSize}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.bodies[key] == nil {
-		if !s.memory.TryAcquire(int64(maxSize)) {
+	body, isKnown := s.bodies[key]
+	if body == nil {
+		if isKnown || !s.memory.TryAcquire(int64(maxSize)) {
 			return nil, ErrNotStaged
 		}
-		body := &stagedBody{key: key, changed: make(chan struct{}, 1), data: buffer.Get(maxSize), hasher: chunk.NewPrefixHasher(maxSize)}
-		body.expiry = time.AfterFunc(stagingTimeout, func() { s.removeBody(body) })
+		body = &stagedBody{key: key, changed: make(chan struct{}, 1), data: buffer.Get(maxSize), hasher: chunk.NewPrefixHasher(maxSize)}
+		body.expiry = time.AfterFunc(stagingTimeout, func() { s.removeBody(body, true) })
 		s.bodies[key] = body
 	}
-	return s.bodies[key], nil
+	return body, nil
 }
 
-func (s *Stager) removeBody(body *stagedBody) {
+func (s *Stager) removeBody(body *stagedBody, isExpired bool) {
 	body.mutex.Lock()
 	defer body.mutex.Unlock()
 	if body.data == nil {
@@ -115,8 +120,17 @@ func (s *Stager) removeBody(body *stagedBody) {
 	async.Signal(body.changed)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.bodies, body.key)
 	s.memory.Release(int64(body.key.maxSize))
+	if !isExpired {
+		delete(s.bodies, body.key)
+		return
+	}
+	s.bodies[body.key] = nil
+	time.AfterFunc(tombstoneLifetime, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.bodies, body.key)
+	})
 }
 
 func (s *Stager) addFragment(sender cluster.NodeID, position *StagingPosition, fragment []byte) error {
@@ -161,7 +175,7 @@ func (s *Stager) StoreVerified(ctx context.Context, sender cluster.NodeID, reque
 	if err != nil {
 		return err
 	}
-	defer s.removeBody(body)
+	defer s.removeBody(body, false)
 	whole, err := body.addRemainder(ctx, position, data.Bytes())
 	if err != nil {
 		return err

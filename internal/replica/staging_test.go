@@ -93,9 +93,26 @@ func TestStagingMemoryIsBoundedAndAbandonedBodiesExpire(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err = first.sendRemainder(ctx, 1, 0)
+		_, err = newTestStream(stager, 3, 2*FragmentSize).sendRemainder(ctx, 1, 0)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NoError(t, second.sendFragment(0))
+	})
+}
+
+func TestExpiredFragmentIsReportedEvenIfItWasNotConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := newTestStream(newStager(3*FragmentSize), 1, 3*FragmentSize)
+		require.NoError(t, stream.sendFragment(0))
+		time.Sleep(stagingTimeout + time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := stream.sendRemainder(ctx, 2, 0)
+		require.ErrorIs(t, err, ErrNotStaged)
+		require.ErrorIs(t, stream.sendFragment(1), ErrNotStaged)
+
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Empty(t, stream.stager.bodies)
 	})
 }
 
