@@ -23,7 +23,7 @@ silent leader.
 
 | Part | Without it | With it |
 |---|---|---|
-| Examination and election by the followers | pause: 1.7-2.2 s | 0.45 s simulated, 0.54 s on machines |
+| Examination and election by the followers | pause: 1.7-2.2 s | 0.45 s simulated, 0.49-0.57 s on machines |
 | A route refresh before a relayed call | 52 ms on a gateway that still had the old leader, simulated | under twice the 8 ms of the baseline |
 | A report waits for an election that interrupts its ReadIndex | `status` said UNAVAILABLE while no request failed | HEALING |
 | A hedge delay that grows while hedges lose | 13% of the reads were hedged on a saturated gateway | under 3% in a model of it |
@@ -36,6 +36,9 @@ silent leader.
   with a half-life of 10 s and up to 300 ms. The price is that after a busy period a delay below that is found later.
 - **The median was expected to keep a slow observer from blaming others.** On the capped link one connection stalled for 609 ms
   against a median of 105, presumably after lost packets. A node that is slow itself, with long round trips, now judges nobody.
+- **Verdicts of single observers were expected to be harmless.** Under overload one connection sometimes stalls for 350 ms. Two
+  nodes saw that of one peer ten seconds apart, and a verdict lasts 20 s, so they could have replaced it as a leader. A follower now
+  needs a late latest probe too. That change is covered by simulated tests only; the figures in the manual precede it.
 - **Repeating ReadIndex as soon as the leader changed** gave AT RISK in one of two simulated runs. The likely cause is that a new
   leader drops the request until it has committed in its term. A pause of 100 ms ended that.
 
@@ -44,4 +47,6 @@ silent leader.
 - A node with only a slow body disk delays no request, but `status` does not name it.
 - The references are four nodes. If half of them are slow, an observer reaches no verdict.
 - A minority of nodes in a distant region counts as slow for good.
+- Such a single verdict still appears in `status` as a slow link for 20 s.
+- The relay and a silent power loss were measured only on the simulated clock.
 - Calls to the control leader are not relayed.
