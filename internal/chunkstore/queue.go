@@ -66,7 +66,7 @@ type pendingBody struct {
 type putCall struct {
 	volume *volume
 	class  Class
-	// finished receives the call once all its bodies have a result. It has room for that.
+	// finished receives the call once all its bodies have a result. It has capacity for that.
 	finished chan<- *putCall
 	// remainingCount and err are guarded by volume.mutex until then.
 	remainingCount int

@@ -131,6 +131,10 @@ func TestDelayedSpoolRefusesNoRequest(t *testing.T) {
 			require.NoError(t, c.putObject("fast", []byte("data")))
 			time.Sleep(time.Second)
 		}
+		// The bodies end early, which keeps the test short.
+		for _, err := range <-finished {
+			require.ErrorIs(t, err, object.ErrInvalidRequest)
+		}
 	})
 }
 

@@ -188,7 +188,7 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 	return chosen, 0
 }
 
-// hasSpareTime reports whether the running requests leave room for background work.
+// hasSpareTime reports whether the running requests leave capacity for background work.
 func (s *Scheduler) hasSpareTime(now time.Time) bool {
 	if s.isIdle(now) {
 		return s.background.cost < idleBacklog

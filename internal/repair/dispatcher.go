@@ -15,7 +15,7 @@ type dispatcher struct {
 
 	mutex     sync.Mutex
 	scheduler *schedule.Scheduler
-	// fetches holds the channel on which each job receives its fetches. It has room for one per source.
+	// fetches holds the channel on which each job receives its fetches. It has capacity for one per source.
 	fetches map[*schedule.Job]chan schedule.Fetch
 	timer   *time.Timer
 }

@@ -181,7 +181,7 @@ func (s *Service) getUploadLimit() int64 {
 	return s.config.UploadBytesPerSecond
 }
 
-// applyUploadLimit leaves room for a full burst, so that no one-second window exceeds the limit.
+// applyUploadLimit leaves capacity for a full burst, so that no one-second window exceeds the limit.
 func (s *Service) applyUploadLimit() {
 	limit := s.getUploadLimit()
 	burst := max(limit/64, minUploadBurst)

@@ -189,7 +189,7 @@ func (o *Observation) addRepairProblems(list *problemList, status *adminapi.Stat
 		list.add(adminapi.SeverityWarning, "repair_stalled", fmt.Sprintf("Repair of %s is stalled on %s.", describeShards(stalledShards[cause]), cause), "")
 	}
 	if seconds := status.Repair.EstimatedSeconds; seconds != nil && *seconds > healTarget.Seconds() {
-		action := "If the network has room, raise the cap with `kavrel config set repair-rate`."
+		action := "If the network has spare bandwidth, raise the cap with `kavrel config set repair-rate`."
 		for _, report := range o.Reports {
 			if report.Repair.IsThrottled {
 				action = "Repair is yielding to client requests. It speeds up when their load falls."

@@ -46,7 +46,7 @@ func (l *link) countFetches(priority Priority) (total int) {
 
 func (l *link) isAvoided(now time.Time) bool { return now.Before(l.avoidedUntil) }
 
-// getLoad ranks the sources of a job. It is below one exactly if the link has room and is not avoided.
+// getLoad ranks the sources of a job. It is below one exactly if the link has capacity and is not avoided.
 func (l *link) getLoad(now time.Time) float64 {
 	load := min(float64(l.fetchCount)/float64(l.window), 1)
 	if l.isAvoided(now) {
