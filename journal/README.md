@@ -28,6 +28,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [space-reclamation](space-reclamation.md) | hole punching or recycled segments |
 | | [body-hash](body-hash.md) | the BLAKE3 implementation |
 | Speed | [transport](transport.md) | framing, TLS and connection classes |
+| | [slow-uploads](slow-uploads.md) | the spool, forwarding and early refusals |
 | | [cpu-per-operation](cpu-per-operation.md) | where a write's CPU time goes |
 | | [performance-trade-offs](performance-trade-offs.md) | designs that were built both ways |
 | | [peers](peers.md) | four other stores in the same run |

@@ -120,6 +120,7 @@ func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *
 			}
 			require.Zero(t, c.gateway.transferMemory.GetUsedBytes())
 			require.True(t, c.gateway.forwardedBytes.TryAcquire(testMemoryBytes/32))
+			require.Zero(t, c.gateway.storingChunkCount.Load())
 			if c.gateway.spool.GetFileBytes() > 0 {
 				time.Sleep(time.Minute)
 				require.Zero(t, c.gateway.spool.GetFileBytes())
