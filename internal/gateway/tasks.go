@@ -12,7 +12,7 @@ type taskGroup struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	workers async.Group
+	workers async.Pool
 }
 
 func newTaskGroup() *taskGroup {

@@ -40,7 +40,7 @@ type Transport struct {
 	listener  net.Listener
 	metrics   *metrics
 	budgets   [classCount]budget
-	workers   async.Group
+	workers   async.Pool
 	examiner  *examiner
 	// tickCount and the fields that hold one of its values belong to the monitor goroutine.
 	tickCount        int
