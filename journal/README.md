@@ -27,6 +27,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [disk-faults](disk-faults.md) | hung, read-only and unmounted disks |
 | | [space-reclamation](space-reclamation.md) | hole punching or recycled segments |
 | | [body-hash](body-hash.md) | the BLAKE3 implementation |
+| | [sealed-blocks](sealed-blocks.md) | the body format, encrypting once, and windows for downloads |
 | Speed | [transport](transport.md) | framing, TLS and connection classes |
 | | [slow-uploads](slow-uploads.md) | the spool, forwarding and early refusals |
 | | [cpu-per-operation](cpu-per-operation.md) | where a write's CPU time goes |
