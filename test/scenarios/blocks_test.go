@@ -20,7 +20,8 @@ func runWithLargeChunk(t *testing.T, scenario func(f *fixture, holder *machine, 
 		holder, _, _ := f.getShardMachines()
 		requireAdminCall(t, holder, adminapi.UpdateSettings, adminapi.Settings{ScrubBytesPerSecond: new(int64(0))})
 		f.putObject(holder, "key", 1_500_000)
-		f.requireHealed()
+		// requireHealed would read the object into the caches.
+		require.NoError(t, f.WaitHealed(healTimeout))
 		query := &object.Query{Bucket: f.GetMap().Buckets[bucketName].ID, Key: "key", Get: &object.GetQuery{}}
 		result, err := shard.Query(holder.GetNode().Metadata, onlyShard, query)
 		require.NoError(t, err)
