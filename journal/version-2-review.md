@@ -47,6 +47,7 @@ The simulation and the scenarios now fail if an S3 or admin handler panics.
 | 504368 | A node kept the bodies of a moved shard. | A fault. Every node that it knew had been replaced during its pause, so it never got another map, although the cluster used it as a voter. It now also asks the nodes that have contacted it: `TestNodeThatKnowsNoPresentMemberLearnsTheMapFromThoseThatContactIt`. |
 | 504240 | A corrupt copy, without rot. | A fault. A torn write over prefilled zeros has no hole. A footer listed it, the metadata was lost before the punch, and the next start counted it. Recovery now punches it first: `chunkstore.TestTornWriteOverZerosIsGarbage`. |
 | 505159 | More corrupt copies than the faults explain. | The checker was wrong. It accepted the holes of a body volume that was restored alone, and those are now prefilled zeros. It accepts bodies of only zeros, and only on such a machine. |
+| 507999 | A shard lost its majority with one node. | A fault of the new replacement of quarantined replicas. During a move, the replacement displaced the outgoing voter, which left two. It now fills the vacancy first: `replica.TestLearnerFillsAVacancyBeforeItReplacesAVoter`. |
 | 504685 | A wiped node was refused at a new address. | The harness was wrong: the cluster had healed without it, and it was moved before it had rejoined. |
 
 `test/guards` passed its overlay only to `go test`, so a test that builds a server kept the guard. It now uses `GOFLAGS`.

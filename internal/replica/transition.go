@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/placement"
 )
 
 // transition decides the next step from a group's membership towards its placement. It performs no I/O.
@@ -102,7 +103,9 @@ func (t transition) swapVoters(next *cluster.Membership) bool {
 	}
 	// The voter count falls only to the placement's, once every target votes.
 	if len(t.current.Voters)-len(outgoing)+len(promoted) < len(t.placement.Nodes) {
-		outgoing = outgoing[:min(len(outgoing), len(promoted))]
+		// A learner first fills the vacancy of a quarantined voter, because a group of two tolerates no failure.
+		vacancyCount := max(min(len(t.placement.Nodes), placement.ShardVoterCount)-len(t.current.Voters), 0)
+		outgoing = outgoing[:min(len(outgoing), max(len(promoted)-vacancyCount, 0))]
 	}
 	if len(promoted)+len(outgoing) == 0 {
 		return false
