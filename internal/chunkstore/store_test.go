@@ -72,6 +72,11 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 }
 
 func TestCrashAtEachOperation(t *testing.T) {
+	t.Run("several segments", func(t *testing.T) { crashAtEachOperation(t, 8, 300_000) })
+	t.Run("prefilled zeros", func(t *testing.T) { crashAtEachOperation(t, 16, 20_000) })
+}
+
+func crashAtEachOperation(t *testing.T, bodyCount, bodySize int) {
 	type image struct {
 		bodyFiles     *disktest.FileSystem
 		metadataFiles *vfs.MemFS
@@ -94,8 +99,8 @@ func TestCrashAtEachOperation(t *testing.T) {
 			}
 			return nil
 		})
-		for index := range 8 {
-			bodies = append(bodies, f.putBodies(1, 300_000)...)
+		for index := range bodyCount {
+			bodies = append(bodies, f.putBodies(1, bodySize)...)
 			synctest.Wait()
 			mutex.Lock()
 			acknowledged[bodies[index].Reference.ID] = bodies[index]

@@ -58,7 +58,7 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 			return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: shard %s has become full.", m.shard.id)
 		case errors.Is(result.Error, object.ErrRequestEpoch):
 			if m.hasUnknownOutcome {
-				return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: shard %s has closed its epoch %d.", m.shard.id, m.command.Epoch)
+				return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: epoch %d of shard %s is not open.", m.command.Epoch, m.shard.id)
 			}
 		case errors.Is(result.Error, object.ErrBucketSealed) && m.bucket != nil:
 			if err := m.shard.gateway.checkBucketExists(ctx, m.bucket); err != nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -52,6 +53,39 @@ func TestWronglyPredictedEpochIsCorrectedBeforeTheProposal(t *testing.T) {
 					require.Len(t, c.nodes[voter.Node()].bodies, 2)
 				}
 			})
+		})
+	}
+}
+
+func TestRequestWithAPredictedEpochTakesEffectAtMostOnce(t *testing.T) {
+	for epochCount := range 20 {
+		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+			c.setClusterVersion(cluster.Version2)
+			c.bucket = &cluster.Bucket{ID: 8, Versioning: cluster.VersioningEnabled}
+			require.NoError(t, c.putObject("key", []byte("x")))
+			time.Sleep(10 * time.Minute)
+			c.advanceAllEpochs(epochCount)
+			var firstProposal object.Command
+			var isPredictionRight bool
+			c.modify(func() {
+				c.afterApply = func(command *object.Command) error {
+					firstProposal, c.afterApply = *command, nil
+					isPredictionRight = c.shards[0].machine.GetState().IsEpochOpen(command.Epoch)
+					return errors.New("leadership lost")
+				}
+			})
+			err := getResultError(c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: "key"}}}}))
+			for range 20 {
+				c.modify(func() { c.apply(0, &firstProposal) })
+				c.advanceAllEpochs(1)
+			}
+			require.LessOrEqual(t, c.getVersionCount(), 2, "%d epochs", epochCount)
+			if isPredictionRight {
+				require.NoError(t, err)
+				require.Equal(t, 2, c.getVersionCount())
+			} else {
+				require.ErrorIs(t, err, object.ErrServiceUnavailable)
+			}
 		})
 	}
 }

@@ -81,6 +81,20 @@ func TestStagedBodyIsStoredOnlyIfItMatchesItsReference(t *testing.T) {
 	})
 }
 
+func TestWholeBodyIsStoredOnlyIfItMatchesItsReference(t *testing.T) {
+	stream, storedCount := newTestStream(newStager(0), 1, 2*chunk.BlockSize), 0
+	sendBody := func() error {
+		return stream.stager.StoreVerified(t.Context(), 1, &StoreRequest{Reference: stream.reference}, buffer.Copy(stream.body), func(*buffer.Buffer) error {
+			storedCount++
+			return nil
+		})
+	}
+	require.NoError(t, sendBody())
+	stream.body[chunk.BlockSize] ^= 1
+	require.ErrorIs(t, sendBody(), chunk.ErrCorrupt)
+	require.Equal(t, 1, storedCount)
+}
+
 func TestStagingMemoryIsBoundedAndAbandonedBodiesExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stager := newStager(3 * FragmentSize)
