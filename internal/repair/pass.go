@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
@@ -24,9 +26,9 @@ const (
 
 // pass asks once for each body that a replica lacks.
 type pass struct {
-	worker      *worker
-	maxLogIndex uint64
-	isAborted   atomic.Bool
+	worker                         *worker
+	maxLogIndex                    uint64
+	isAborted, hasOneCopyWalkEnded atomic.Bool
 
 	mutex    sync.Mutex
 	failures Backlog
@@ -44,12 +46,9 @@ func (w *worker) runPass() (passResult, error) {
 	}
 	w.setBacklog(bodyCount, byteCount)
 	if bodyCount > missingPageSize {
-		// The chunks with one copy have a walk of their own, which finds them however far behind the others they are.
-		err = errors.Join(async.Map([]bool{true, false}, func(hasOneCopy bool) error {
-			return p.fetchMissing(func(priority schedule.Priority) bool { return (priority == schedule.PriorityOneCopy) == hasOneCopy })
-		})...)
+		err = p.fetchByRisk()
 	} else if bodyCount > 0 {
-		err = p.fetchMissing(func(schedule.Priority) bool { return true })
+		err = p.fetchMissing(func(*batch) bool { return true })
 	}
 	result := passAdvanced
 	switch remainingCount := w.missingBodies.Load(); {
@@ -70,15 +69,28 @@ func (w *worker) runPass() (passResult, error) {
 	return result, err
 }
 
-// fetchMissing walks the missing set and runs the batches whose priority is selected.
-func (p *pass) fetchMissing(isSelected func(schedule.Priority) bool) error {
+// fetchByRisk gives the chunks with one copy a walk of their own, which finds them however far behind the others they are.
+func (p *pass) fetchByRisk() error {
+	var walks errgroup.Group
+	walks.Go(func() error {
+		defer p.hasOneCopyWalkEnded.Store(true)
+		return p.fetchMissing((*batch).hasOneCopy)
+	})
+	err := p.fetchMissing(func(b *batch) bool { return !b.hasOneCopy() || p.hasOneCopyWalkEnded.Load() })
+	return errors.Join(err, walks.Wait())
+}
+
+func (b *batch) hasOneCopy() bool { return b.job.Priority == schedule.PriorityOneCopy }
+
+// fetchMissing walks the missing set and runs the selected batches.
+func (p *pass) fetchMissing(isSelected func(*batch) bool) error {
 	w := p.worker
 	var batches sync.WaitGroup
 	defer batches.Wait()
 	queued := make(chan struct{}, maxQueuedBatchCount)
 	return w.service.walkMissing(w.ctx, w.group.ID(), p.maxLogIndex, func(chunks []shard.ChunkRow) error {
 		for _, b := range w.planBatches(w.ctx, chunks) {
-			if !isSelected(b.job.Priority) {
+			if !isSelected(b) {
 				continue
 			}
 			if queued <- struct{}{}; p.isAborted.Load() {
@@ -97,7 +109,10 @@ func (p *pass) fetchMissing(isSelected func(schedule.Priority) bool) error {
 func (p *pass) runBatch(b *batch, onStart func()) {
 	w := p.worker
 	bodyCount, byteCount := len(b.chunks), sumSizes(b.chunks)
-	if b.run(w.ctx, onStart); b.shouldAbortPass() {
+	b.run(w.ctx, onStart)
+	// A peer has lost copies since their walk ended, so a new pass has to look for more of them.
+	isOrderOutdated := b.hasOneCopy() && b.storedCount > 0 && p.hasOneCopyWalkEnded.Load()
+	if isOrderOutdated || b.shouldAbortPass() {
 		p.isAborted.Store(true)
 	}
 	// A source that has applied more of the log may have collected a chunk that this replica has dropped since.

@@ -72,6 +72,24 @@ func TestReplicasDivideTheChunksThatHaveOneCopy(t *testing.T) {
 	})
 }
 
+func TestChunksThatLoseACopyDuringAPassOvertakeTheOthers(t *testing.T) {
+	runSlowBackfill(t, func(t *testing.T, f *fixture) {
+		_, damaged, wiped := f.getShardMachines()
+		ids := f.listBodies(damaged)
+		atRisk := ids[backfillChunkCount/2:]
+		wiped.WipeBodies()
+		reads := f.stallSegments(disktest.OpRead, excludeMachines(f.ListMachines(), wiped)...)
+		f.startMachines(wiped)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, damaged.GetNode().Bodies.DeleteNow(t.Context(), onlyShard, atRisk...))
+		reads.release()
+		f.waitUntil("a chunk with one copy is fetched", time.Minute, func() bool { return f.getMetric(wiped, "kavrel_repair_one_copy_bodies_total") > 0 })
+		// A pass that left them to the next one would have fetched three quarters first.
+		require.Less(t, len(f.listBodies(wiped)), backfillChunkCount*3/4)
+		f.waitUntil("the periodic scan has found the deleted copies", 3*time.Minute, func() bool { return len(f.listBodies(damaged)) == backfillChunkCount })
+	})
+}
+
 func TestLostBodyIsFetchedWithoutWaitingForATimer(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, _, target := f.getShardMachines()
