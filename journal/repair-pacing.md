@@ -159,3 +159,108 @@ peak was 505 MiB.
 
 - Priority for chunks with one known copy. A receiver would have to learn what its peers lack.
 - An estimate of the remaining time that anticipates the pacer. The 8 s average is within 25% only at a steady pace.
+
+## The last figures of the pacer
+
+[Scheduling](repair-scheduling.md) has replaced it. These are from one 32-core machine with one virtual SSD.
+
+### One replica lacks 300,000 bodies
+
+```sh
+kavrel-bench heal --scenario single-replica --delete-wiped --settle 15s --dir /mnt/disk
+```
+
+Three nodes on one disk, bodies of 64 KiB, 500 PUT/s and 500 GET/s. No request failed. The target is 60 s.
+
+The same code meets both goals on one machine and misses them on two others of the same kind.
+
+| | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| Healed, s | 45.5, 43.7, 45.4 | **84.2, 75.0, 83.4** | **79.0, 115.7, 87.1** |
+| MiB/s | 421, 439, 422 | 228, 255, 230 | 242, 166, 220 |
+| PUT p50 ratio | 1.28, 1.45, 1.17 | 1.17, 1.16, 1.30 | 1.46, 1.78, 1.20 |
+| PUT p99 before, ms | 5.6, 5.3, 6.5 | 59.0, 8.9, 4.3 | 4.4, 4.4, 12.1 |
+| PUT p99 during, ms | 7.5, 7.0, 7.2 | 11.9, 13.5, 12.4 | 13.4, 62.0, 13.0 |
+| PUT p99 ratio | 1.33, 1.32, 1.10 | 0.20, 1.52, **2.87** | **3.08**, **14.1**, 1.07 |
+| GET p99 ratio | 1.20, 1.30, 1.01 | 0.32, 0.86, **2.47** | **2.70**, **9.48**, 0.91 |
+| Median error of the status estimate; goal 25% | 4, 4, 3% | **59, 46, 46%** | **47, 114, 58%** |
+
+On machines 2 and 3, every ratio under 2 comes from a disturbed baseline, so the promise is broken there. The host withheld
+1.1 cores during the run of 115.7 s. What makes the machines differ is not known. On machine 1, the same disk I/O without
+Kavrel, at 312 MiB/s, raised the p99 of two consecutive synced writes from 1.3-1.4 ms to 2.1-5.2 ms. The baseline commit
+hardly yields to clients: on a fourth machine it healed in 42 to 45 s, at PUT p99 ratios of 3.1 to 4.6.
+
+The scenario needs about 90 GB free, because the load keeps writing. With 75 GB, the present build healed once in 78.5 s at a PUT
+p99 ratio of 1.23, with PUTs refused at the end, and did not finish twice; repair stops at the [reserve](../docs/storage.md).
+
+The table's runs predate the present sizing of the fetch window. With it, 35 rebuilds of 45,000 objects on twelve eight-core
+machines had a median of 309 MiB/s (99 to 452) and a median PUT p99 ratio of 1.56; seven exceeded 2, by up to 2.84.
+
+The plot shows a rebuild of 274,000 bodies by an earlier build. The spike before it is the benchmark deleting the wiped node's files.
+
+![PUT latency and backlog through a rebuild](../docs/images/rebuild.svg)
+
+![Write latency by heal rate](../docs/images/heal-rate.svg)
+
+The raw disk's points are from `fio`: three writers of 500 synced 64 KiB writes a second, beside one reader and one synced
+writer of 512 KiB. They omit the network and the log, so their idle latency is a quarter of a PUT's. The unpaced points are
+from an earlier build and another machine. Below 300 MiB/s, the disk's state matters more than the heal rate.
+
+On separate machines, no request failed in 24 rebuilds, and the upload cap always held. At the default repair rate, one of
+twelve exceeded the bound, with a p99 ratio of 2.90. At caps of 20 and 50 MiB/s three of twelve did, by up to 2.26. None
+exceeded it at p50. Those hosts withheld up to a quarter of the CPU time. `journal/promise-check.md` has each run.
+
+### Other scenarios
+
+Each is `kavrel-bench heal --scenario NAME` with the flags shown. No request failed in a completed run, unless noted.
+
+| Scenario | Result | Goal |
+|---|---|---|
+| `wiped-node --objects 15000 --put-rate 1000 --baseline 8s`, disk | 12,900 bodies in 18.7, 23.5 and 21.8 s; every ratio at most 1.35 | met |
+| `wiped-node --objects 10000 --baseline 5s`, disk: 1,800 to 2,100 PUT/s | The load alone exceeds the throttled disk. Healed in 31 s, 71 s and over 84 s, with PUT p99 of 8 to 19 s. The baseline fails likewise. | missed |
+| `wiped-node`, tmpfs: 4,800 PUT/s | 51,000 bodies in 12.0 and 12.7 s; p50 ratios up to 1.36, p99 ratios 2.33 and 1.68. A third run filled the tmpfs before it healed. | p99 missed once |
+| `overflow`, tmpfs: 15,000 PUT/s | 276,000 bodies in 24.4, 26.9 and 24.0 s (baseline: 39 to 69 s); PUT ratios up to 1.71 | met |
+| Its memory | Rises from 200 MiB to 750-1,060 MiB of the default 2 GiB. With `--memory 512MiB` the peak was 505 MiB. | bounded, not flat |
+| `rate-cap --objects 20000` | No second above 98% of a cap. Median use: 96 to 97% of 10 and of 50 MiB/s; 34%, 48% and 43% of 400 MiB/s, with two sources and the receiver on one disk. | use missed at 400 |
+| `bad-source --objects 20000` | Healed in 44, 48 and 21 s; uploads exceeded the loss by 11%, 7% and 5%, including missed writes. The paused source raises PUT p99 43 to 50 times. | 5% missed |
+| `saturation --objects 10000 --size 16KiB`, tmpfs | 19,200 and 19,800 writes/s during the rebuild, against 22,500 before it (baseline: 15,300 and 15,900); healed in 5 to 6 s | met |
+| `saturation`, tmpfs, on a busy machine | 1,300 to 1,500 writes/s during the rebuild, against 3,100 to 3,800; healed in 50 to 58 s | met |
+
+Only `rate-cap` and `bad-source` ran with the present pacer. No row includes the [delay of moves](rebuild-start.md) under load.
+
+One of six nodes is wiped, with 40,000 objects stored and 500 PUT/s, and regains 20,000 to 25,000 objects. The stores are
+[configured as for throughput](../docs/performance.md#throughput), and the 40,000 were read back afterwards.
+
+| | Kavrel | Baseline | Ceph | SeaweedFS |
+|---|---|---|---|---|
+| Healed, s | 18.5, 18.3, 59.6 | 20.0, 23.6, 15.1 | 48.6, 53.0, 68.5 | 58.7, 51.0, 53.3 |
+| PUT p99 meanwhile, ms | 17, 21, 42 | 87, 136, 48 | 327, 787, 592 | 174, 144, 116 |
+
+That is 2.4, 2.8 and 1.1 times Ceph's rate, so the goal of 4 is **missed**. Five further rebuilds in direct succession took 27 to 68 s.
+In two of them the disk itself slowed down, and PUT p99 reached 240 and 690 ms. A stall holds repair near its floor while
+it lasts, and for another 10 to 15 s.
+
+The estimate in `kavrel status` divides the backlog by the rate of the last eight seconds, so it is accurate only at a steady
+pace. It is wrong by a factor of two or more in many rebuilds under 20 s, and after a restart or a change of the rate.
+
+### One receiver on separate machines
+
+The last node is wiped and rebuilds alone; clients use the others. Its link was measured just before, with 16 TCP streams.
+
+| | Three nodes, one shard | Six nodes, 48 shards |
+|---|---|---|
+| Lost | 199,524 bodies of 64 KiB | 45,439 bodies of 64-256 KiB |
+| Load | 500 PUT/s, 500 GET/s | 600 PUT/s, 500 GET/s |
+| Healed after | 166 s | 30 s |
+| Rate | 1,200 bodies/s, 75 MiB/s | 1,510 bodies/s, 236 MiB/s |
+| Link, and the share that repair used | 181 MiB/s, 41% | 257 MiB/s, 92% |
+| PUT p50, p99 over the baseline | 1.08, 1.26 | 1.31, 1.38 |
+| GET p50, p99 over the baseline | 1.14, 1.52 | 1.27, 2.09 |
+| CPU before, during | 50%, 60% | 50%, 63% |
+
+By extrapolation, 300,000 bodies of 64 KiB would take 250 s in the first case. Client copies took another 17% of that link.
+Its latencies cover the first 100 s, because the sources' disks filled after 106 s and refused uploads from then on.
+
+Both runs predate the pacer's handling of followers and of reads. With that, on three eight-core machines and the same
+load, 89,500 bodies of 64 KiB healed in 38 s at 149 MiB/s, 34% of a 434 MiB/s link. Read latency on the sources' links
+sets that rate: without client load it was 330 MiB/s.

@@ -60,9 +60,11 @@ source and a copy at the receiver. Instead the source writes slices of 1 ms at a
    | Negative samples | 16.1 | 1.71, 3.50 | 1.60, 2.76 |
    | Those, with stalls clipped at 4 instead of 9 | 14.1 | 1.71, 4.40 | 1.61, 3.68 |
    | **Cube root above 1 ms, half the tolerance** (chosen) | 37.3 | 1.42, 2.55 | 1.46, 2.28 |
+   | That with step 6, at a baseline p50 of 21 ms instead of 12 to 15 | 67.9 | 1.40, 2.60 | 1.31, 2.24 |
 
-   At 35 MB/s, 96 KiB takes 2.8 ms, which doubles a round trip. The promise outranks the time. The faster design is the parent of "Tell jitter from a queue,
-   and yield more where clients leave little". In the last run the planner moved nearly every shard to the wiped node midway, so sources sent 1.7 times the loss.
+   At 35 MB/s, 96 KiB takes 2.8 ms, which doubles a round trip. The promise outranks the time, but no variant keeps it at p99 here.
+   Five nodes also carry the load of six, which the pacing takes for its own delay. The faster design is the parent of "Tell jitter from a queue,
+   and yield more where clients leave little". In the fourth run the planner moved nearly every shard to the wiped node midway, so sources sent 1.7 times the loss.
 6. **The start.** Giving a link's first probes more weight let its rate rise eightfold in three probes, before the base was known. It was removed,
    and the first rate was halved.
 
@@ -80,6 +82,13 @@ source and a copy at the receiver. Instead the source writes slices of 1 ms at a
 A receiver cannot know a chunk's copies from its own state, so it asks its peers for each page. That also tells moves from repairs, and avoids fetches from a peer
 that lacks the bodies. Two replicas that lack the same chunks would fetch them in the same order, so that the last chunk got its second copy with its third.
 They divide the chunks by the second of their upload.
+
+Two inversions showed only later:
+
+- Less urgent batches run slowly, so they held the node's memory and the links' windows. An urgent shard got 48% of the model's rate. With half of the memory
+  reserved, separate windows and a weight of 255 instead of 64, it gets 90%. The one run on machines with that change was no better than the two before it:
+  one receiver fetched no urgent batch for five seconds, for an unknown reason.
+- If a peer lost copies after the walk for one-copy chunks had ended, the other walk skipped them, and they came last. They now restart the pass.
 
 ## Not built
 

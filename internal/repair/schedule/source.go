@@ -1,7 +1,7 @@
 package schedule
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -9,12 +9,13 @@ import (
 
 // UploadAllocator divides a source's upload among its receivers. The zero value is ready.
 type UploadAllocator struct {
-	claims map[cluster.NodeID]claim
+	claims []claim
 }
 
 type claim struct {
 	Pace
-	time time.Time
+	receiver cluster.NodeID
+	time     time.Time
 }
 
 // getDemand includes the share, so that a receiver with few sources gets as much in total as one with many.
@@ -26,11 +27,8 @@ func (a *UploadAllocator) Allocate(now time.Time, receiver cluster.NodeID, pace 
 	if isValid := pace.getDemand() > 0 && pace.Share <= 1; !isValid {
 		return 0, 1
 	}
-	if a.claims == nil {
-		a.claims = map[cluster.NodeID]claim{}
-	}
-	a.claims[receiver] = claim{pace, now}
-	maps.DeleteFunc(a.claims, func(_ cluster.NodeID, c claim) bool { return now.Sub(c.time) > activityTimeout })
+	a.claims = slices.DeleteFunc(a.claims, func(c claim) bool { return c.receiver == receiver || now.Sub(c.time) > activityTimeout })
+	a.claims = append(a.claims, claim{pace, receiver, now})
 	totalDemand, isMostUrgent := 0.0, true
 	for _, other := range a.claims {
 		totalDemand, isMostUrgent = totalDemand+other.getDemand(), isMostUrgent && other.Weight <= pace.Weight
