@@ -31,8 +31,8 @@ func (a *admission) update(change func(now time.Time)) {
 	}
 }
 
-// waitForTurn returns nil once request may start. The caller must then call finishRequest or cancelRequest.
-func (a *admission) waitForTurn(ctx context.Context, request *iosched.Request, hung <-chan struct{}) (err error) {
+// waitForDispatch returns nil once request may start. The caller must then call finishRequest or cancelRequest.
+func (a *admission) waitForDispatch(ctx context.Context, request *iosched.Request, hung <-chan struct{}) (err error) {
 	started := make(chan struct{})
 	request.OnStart = func() { close(started) }
 	a.update(func(now time.Time) { a.scheduler.Submit(now, request) })

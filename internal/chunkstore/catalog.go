@@ -184,7 +184,7 @@ func (c *catalog) dropSegments(segments []*segment) error {
 		}
 	}
 	for _, segment := range lost {
-		if err := c.forgetSegment(segment); err != nil {
+		if err := c.deleteSegmentRows(segment); err != nil {
 			return err
 		}
 	}
@@ -211,8 +211,8 @@ func (c *catalog) dropRows(table table, rows []indexRow, shouldQuarantine bool) 
 	return errors.Join(err, c.lifetime.Err())
 }
 
-// forgetSegment deletes the row and the garbage rows of a segment that holds no bodies.
-func (c *catalog) forgetSegment(segment *segment) error {
+// deleteSegmentRows deletes the row and the garbage rows of a segment that holds no bodies.
+func (c *catalog) deleteSegmentRows(segment *segment) error {
 	return c.update(func(t *transaction) {
 		if c.getSegment(segment.id) != segment {
 			return

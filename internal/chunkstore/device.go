@@ -187,7 +187,7 @@ func (d *device) admit(ctx context.Context, o operation) (*runningOperation, err
 		d.mutex.Lock()
 		hung := d.hung
 		d.mutex.Unlock()
-		if err := d.admission.waitForTurn(ctx, request, hung); err != nil {
+		if err := d.admission.waitForDispatch(ctx, request, hung); err != nil {
 			return nil, err
 		}
 	}

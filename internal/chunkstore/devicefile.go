@@ -109,7 +109,7 @@ func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buff
 		vectors[index] = data.AlignedBytes()
 	}
 	for len(vectors) > 0 {
-		piece, rest := f.cutPiece(class, iosched.Read, vectors)
+		piece, rest := f.splitVectors(class, iosched.Read, vectors)
 		o, pieceOffset := f.describeOperation(operationRead, sumLengths(piece), buffers...), offset
 		o.class = class
 		if err := f.device.runAction(ctx, o, func() error { return f.file.ReadAt(pieceOffset, piece...) }); err != nil {
@@ -125,7 +125,7 @@ func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buff
 // After an error the caller must not modify either slice.
 func (f *deviceFile) writeDurably(offset int64, vectors [][]byte, isOverwrite bool, owners ...*buffer.Buffer) (int64, error) {
 	for {
-		piece, rest := f.cutPiece(f.class, iosched.Write, vectors)
+		piece, rest := f.splitVectors(f.class, iosched.Write, vectors)
 		o, pieceOffset := f.describeOperation(operationWrite, sumLengths(piece), owners...), offset
 		if len(rest) == 0 {
 			o.kind, o.isOverwrite = operationSync, isOverwrite
@@ -152,8 +152,8 @@ func (f *deviceFile) writeBufferDurably(offset int64, data *buffer.Buffer) error
 	return err
 }
 
-// cutPiece splits off the vectors of one operation. The transfer of a client is not split.
-func (f *deviceFile) cutPiece(class Class, kind iosched.Kind, vectors [][]byte) (piece, rest [][]byte) {
+// splitVectors splits off the vectors of one operation. The transfer of a client is not split.
+func (f *deviceFile) splitVectors(class Class, kind iosched.Kind, vectors [][]byte) (piece, rest [][]byte) {
 	if class == ClassClient {
 		return vectors, nil
 	}

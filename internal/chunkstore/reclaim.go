@@ -137,7 +137,7 @@ func (v *volume) removeSegment(segment *segment) error {
 		return err
 	}
 	defer v.files.evict(segment)
-	return v.catalog.forgetSegment(segment)
+	return v.catalog.deleteSegmentRows(segment)
 }
 
 // retiredSegment is a segment with the entries of its footer, or nil if they must be read from its headers.

@@ -102,7 +102,7 @@ func (a *Agent) Start(services Services) {
 			a.goroutines.Go(a.requestUsageRounds)
 		}
 		if services.Host != nil {
-			a.goroutines.Go(a.distributor.followMachine)
+			a.goroutines.Go(a.distributor.installCommittedMaps)
 			a.goroutines.Go(a.leader.runReconciler)
 			a.bootstrapGroups()
 		}

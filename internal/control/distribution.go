@@ -67,8 +67,8 @@ func listUpstreams(m *cluster.Map, self cluster.NodeID) []cluster.NodeID {
 	return upstreams
 }
 
-// followMachine installs the maps of this node's own control replica.
-func (d *distributor) followMachine() {
+// installCommittedMaps installs the maps of this node's own control replica.
+func (d *distributor) installCommittedMaps() {
 	for {
 		if group := d.getControlGroup(); group != nil {
 			d.installOrLog(getMachineHistory(group).getDeltaSince(d.GetMap().Version))
@@ -85,7 +85,7 @@ func (d *distributor) followMachine() {
 func (d *distributor) followUpstream() {
 	polls := rate.NewLimiter(rate.Every(pollInterval), updateBurstCount)
 	for delay := time.Duration(0); async.Sleep(d.ctx, delay) && polls.Wait(d.ctx) == nil; {
-		if d.isFedByReplica() {
+		if d.hasCurrentControlReplica() {
 			d.setConnected(true)
 			delay = maxRetryDelay
 		} else if d.pollUpstreams() {
@@ -96,8 +96,8 @@ func (d *distributor) followUpstream() {
 	}
 }
 
-// isFedByReplica reports whether this node is a control voter in contact with a leader.
-func (d *distributor) isFedByReplica() bool {
+// hasCurrentControlReplica reports whether this node is a control voter in contact with a leader.
+func (d *distributor) hasCurrentControlReplica() bool {
 	group := d.getControlGroup()
 	if group == nil {
 		return false

@@ -108,7 +108,7 @@ func (b *Bootstrap) failIfFinal(err error) bool {
 // that node for its first quorum.
 func (b *Bootstrap) handleOffer(ctx context.Context, _ cluster.NodeID, node *cluster.Node) (*offerResponse, error) {
 	if b.GetMap() == nil {
-		if !b.holdOffer(ctx, node) {
+		if !b.waitWithCandidate(ctx, node) {
 			return &offerResponse{}, nil
 		}
 		if parent := findInitParent(b.GetMap(), node.ID); parent != nil && parent.ID != b.self.ID {
@@ -135,8 +135,8 @@ func findInitParent(m *cluster.Map, node cluster.NodeID) *cluster.Node {
 	return m.Nodes[listUpstreams(m, node)[0]]
 }
 
-// holdOffer lists node as a candidate while it waits, and reports whether this seed got a map meanwhile.
-func (b *Bootstrap) holdOffer(ctx context.Context, node *cluster.Node) bool {
+// waitWithCandidate lists node as a candidate while it waits, and reports whether this seed got a map meanwhile.
+func (b *Bootstrap) waitWithCandidate(ctx context.Context, node *cluster.Node) bool {
 	entry := &candidate{node: *node, expiryTime: time.Now().Add(candidateLifetime)}
 	b.mu.Lock()
 	b.candidates[node.PeerAddress] = entry

@@ -43,7 +43,7 @@ func (c *chunker) readChunk(ctx context.Context) (*incomingChunk, error) {
 		return nil, fmt.Errorf("read upload at offset %d: %w", c.offset, err)
 	}
 	if isSlowTransfer(incoming.length, time.Since(startTime)) {
-		incoming.forwardGradually(ctx)
+		incoming.forwardPaced(ctx)
 	}
 	return incoming, nil
 }

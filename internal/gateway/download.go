@@ -210,7 +210,7 @@ func (d *download) addCachedPiece(piece *buffer.Buffer, start int64) {
 	}
 }
 
-// startPrefetches reads the remainders of the chunks that follow the held windows, while memory is plentiful.
+// startPrefetches reads the remainders of the chunks that follow the held windows, while the window budget allows.
 func (d *download) startPrefetches(ctx context.Context, extents []object.Extent) {
 	g := d.gateway
 	for index := 0; index < len(extents) && len(d.windows) <= readAheadCount; index++ {

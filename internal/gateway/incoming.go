@@ -132,9 +132,9 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 	return nil
 }
 
-// forwardGradually stages a complete chunk one fragment at a time, so that the bodies of fast clients do not queue
+// forwardPaced stages a complete chunk one fragment at a time, so that the bodies of fast clients do not queue
 // behind all of it.
-func (c *incomingChunk) forwardGradually(ctx context.Context) {
+func (c *incomingChunk) forwardPaced(ctx context.Context) {
 	if c.sealedLength <= replica.FragmentSize || c.forwarder != nil {
 		return
 	}

@@ -158,7 +158,7 @@ func (s *Stager) addFragment(sender cluster.NodeID, position *StagingPosition, f
 	return nil
 }
 
-// StoreVerified lends the body of request to store if it matches the reference. data is the whole body or, with
+// StoreVerified passes the body of request to store if it matches the reference. data is the whole body or, with
 // request.Staged, what follows its fragments.
 func (s *Stager) StoreVerified(ctx context.Context, sender cluster.NodeID, request *StoreRequest, data *buffer.Buffer, store func(*buffer.Buffer) error) error {
 	position, reference := request.Staged, request.Reference

@@ -33,7 +33,7 @@ type Delays struct {
 
 func computeLimit(usual time.Duration) time.Duration { return MinSlowDelay + slowFactor*usual }
 
-func (d Delays) exceeds(usual Delays, tolerance time.Duration) bool {
+func (d Delays) exceedsLimit(usual Delays, tolerance time.Duration) bool {
 	return d.RoundTrip > max(computeLimit(usual.RoundTrip), tolerance) || d.LogSync > max(computeLimit(usual.LogSync), tolerance)
 }
 
@@ -103,7 +103,7 @@ func (e *examination) recordRound(probe *probeState, usual Delays, tolerance tim
 		return false
 	}
 	measured := probe.getDelays()
-	if e.isLate = probe.hasFailed || measured.exceeds(usual, tolerance); e.isLate {
+	if e.isLate = probe.hasFailed || measured.exceedsLimit(usual, tolerance); e.isLate {
 		e.score += 2
 		e.evidence = SlowNode{Measured: measured, Usual: usual}
 		if e.isSlow || e.score >= 2*verdictRoundCount || probe.pendingRoundCount >= silentRoundCount {

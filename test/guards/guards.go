@@ -119,7 +119,7 @@ func listElectionGuards() []guard {
 		{"I6", "empty metadata gets a new node ID",
 			"internal/node/identity.go", "cluster.NewNodeID(rand.Uint64())", "cluster.NewNodeID(uint64(config.Name[len(config.Name)-1]) * 0x9e3779b97f4a7c15)",
 			nameScenario("TestWipedNodeRejoinsUnderANewReplicaID")},
-		{"I6", "damaged metadata is set aside",
+		{"I6", "damaged metadata is quarantined",
 			"internal/node/node.go", "errors.Is(err, metastore.ErrCorrupt) || ", "",
 			nameScenario("TestNodeWithDamagedMetadataRejoinsByItself/.sst_deleted")},
 	}

@@ -30,13 +30,13 @@ const (
 
 var slowLink = transporttest.Conditions{Delay: 100 * time.Millisecond, BytesPerSecond: 200_000}
 
-func runSlowNodeScenario(t *testing.T, scenario func(t *testing.T, f *fixture, victim *machine, others []*machine)) {
+func runSlowNodeScenario(t *testing.T, scenario func(t *testing.T, f *fixture, slowNode *machine, others []*machine)) {
 	runScenario(t, simcluster.Config{NodeCount: 6, ShardCount: 12}, func(t *testing.T, f *fixture) {
 		f.putObjects(f.GetMachine(0), loadKeyCount)
-		victim := f.GetMachine(5)
-		f.waitUntil("the victim leads two shards", time.Minute, func() bool { return countLeaderships(victim) >= 2 })
+		slowNode := f.GetMachine(5)
+		f.waitUntil("the slow node leads two shards", time.Minute, func() bool { return countLeaderships(slowNode) >= 2 })
 		time.Sleep(10 * time.Second)
-		scenario(t, f, victim, excludeMachines(f.ListMachines(), victim))
+		scenario(t, f, slowNode, excludeMachines(f.ListMachines(), slowNode))
 	})
 }
 
@@ -151,25 +151,25 @@ func TestSlowNodeIsAvoidedAndNamed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSlowNodeScenario(t, func(t *testing.T, f *fixture, victim *machine, others []*machine) {
+			runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
 				baseline := f.runLoad(others, 3*time.Second)
-				undo := injectFault(f, victim)
+				undo := injectFault(f, slowNode)
 				defer undo()
 				firstLatency := f.runLoad(others, detectionTime)
 				latency := f.runLoad(others, 25*time.Second)
 				t.Logf("highest latency: %s before, %s in the first %s, %s after that", baseline, firstLatency, detectionTime, latency)
 				require.Less(t, latency, 2*baseline)
-				require.Zero(t, countLeaderships(victim))
+				require.Zero(t, countLeaderships(slowNode))
 				require.Equal(t, others, slices.DeleteFunc(f.ListMachines(), func(m *machine) bool { return !isReady(m) }))
 				status := requireAdminCall(t, others[0], adminapi.GetStatus, adminapi.Empty{})
 				require.Contains(t, []adminapi.Health{adminapi.HealthHealed, adminapi.HealthHealing}, status.Health)
 				require.True(t, hasProblem("node_slow")(status), "problems: %v", status.Problems)
 				for _, node := range status.Nodes {
-					require.Equal(t, node.Name == victim.Name, node.IsSlow, node.Name)
+					require.Equal(t, node.Name == slowNode.Name, node.IsSlow, node.Name)
 				}
 
 				undo()
-				f.waitUntil("the victim is ready and leads again", time.Minute, func() bool { return isReady(victim) && countLeaderships(victim) >= 2 })
+				f.waitUntil("the slow node is ready and leads again", time.Minute, func() bool { return isReady(slowNode) && countLeaderships(slowNode) >= 2 })
 				require.NoError(t, f.WaitHealed(healTimeout))
 				require.NoError(t, f.Verify(t.Context()))
 			})
@@ -178,11 +178,11 @@ func TestSlowNodeIsAvoidedAndNamed(t *testing.T) {
 }
 
 func TestSlowBodyDiskDelaysNoRequest(t *testing.T) {
-	runSlowNodeScenario(t, func(t *testing.T, f *fixture, victim *machine, others []*machine) {
+	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
 		const delay = 500 * time.Millisecond
 		f.runLoad(others, time.Second)
 		terms := f.sumTerms()
-		defer slowDownVolumes(victim, delay, simcluster.VolumeBodies)()
+		defer slowDownVolumes(slowNode, delay, simcluster.VolumeBodies)()
 		require.Less(t, f.runLoad(others, 5*time.Second), delay/10)
 		require.Equal(t, terms, f.sumTerms())
 	})
@@ -194,9 +194,9 @@ func TestSilentNodeDelaysRequestsBriefly(t *testing.T) {
 		"power loss": func(m *machine) func() { m.CutPower(0); return func() {} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSlowNodeScenario(t, func(t *testing.T, f *fixture, victim *machine, others []*machine) {
+			runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
 				f.runLoad(others, time.Second)
-				defer injectFault(victim)()
+				defer injectFault(slowNode)()
 				var statusCall sync.WaitGroup
 				defer statusCall.Wait()
 				statusCall.Go(func() {
@@ -233,14 +233,14 @@ func TestSingleRequestOfIdleGatewayReplacesSilentLeader(t *testing.T) {
 }
 
 func TestGatewayReachesLeaderThroughFollower(t *testing.T) {
-	runSlowNodeScenario(t, func(t *testing.T, f *fixture, victim *machine, others []*machine) {
+	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
 		baseline, terms := f.runLoad(others, 3*time.Second), f.sumTerms()
-		// Some of these gateways are followers of the victim, and some host no replica of its shards.
+		// Some of these gateways are followers of the slow node, and some host no replica of its shards.
 		for _, gateway := range others {
-			f.Network.Partition([]string{gateway.Name}, []string{victim.Name})
+			f.Network.Partition([]string{gateway.Name}, []string{slowNode.Name})
 			require.Less(t, f.runLoad(others, detectionTime), maxPauseStall)
 			require.Less(t, f.runLoad(others, 4*time.Second), 2*baseline)
-			require.True(t, isReady(victim) && isReady(gateway))
+			require.True(t, isReady(slowNode) && isReady(gateway))
 			f.Network.Heal()
 			time.Sleep(30 * time.Second)
 		}
@@ -279,17 +279,17 @@ func TestSeparateStallsOfBothFollowersLinksCauseNoElection(t *testing.T) {
 	})
 }
 
-func TestSlowGatewayBlamesNoPeer(t *testing.T) {
-	runSlowNodeScenario(t, func(t *testing.T, f *fixture, victim *machine, others []*machine) {
+func TestSlowGatewayMarksNoPeerAsSlow(t *testing.T) {
+	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
 		f.runLoad(others, time.Second)
-		probeCount := f.getMetric(victim, "kavrel_peer_delay_probes_total")
-		f.Network.SetConditions(transporttest.Conditions{Delay: 400 * time.Millisecond}, victim.Name)
+		probeCount := f.getMetric(slowNode, "kavrel_peer_delay_probes_total")
+		f.Network.SetConditions(transporttest.Conditions{Delay: 400 * time.Millisecond}, slowNode.Name)
 		f.runLoad(f.ListMachines(), 6*time.Second)
-		f.Network.Block(others[0].Name, victim.Name)
+		f.Network.Block(others[0].Name, slowNode.Name)
 		time.AfterFunc(4*time.Second, f.Network.Heal)
 		f.runLoad(f.ListMachines(), 4*time.Second)
 		require.Zero(t, probeCount, "a healthy cluster needs no probe")
-		require.NotZero(t, f.getMetric(victim, "kavrel_peer_delay_probes_total"))
-		require.Zero(t, f.getMetric(victim, "kavrel_peer_slow_verdicts_total"))
+		require.NotZero(t, f.getMetric(slowNode, "kavrel_peer_delay_probes_total"))
+		require.Zero(t, f.getMetric(slowNode, "kavrel_peer_slow_verdicts_total"))
 	})
 }

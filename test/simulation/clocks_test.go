@@ -70,7 +70,7 @@ func newDeadlineWorkload(r *run) *deadlineWorkload {
 	_, err := w.send(http.MethodPut, "?versioning", nil, []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
 	require.NoError(r.t, err)
 	_, err = w.send(http.MethodPut, "?lifecycle", nil, []byte(oneDayExpiryDocument))
-	require.NoError(r.t, errors.Join(err, w.lengthenRetention()))
+	require.NoError(r.t, errors.Join(err, w.extendRetention()))
 	return w
 }
 
@@ -79,7 +79,7 @@ func (w *deadlineWorkload) runClient(ctx context.Context) {
 		var err error
 		switch percentile := w.random.IntN(100); {
 		case percentile < 20 && !w.hasUnansweredChange:
-			err = w.lengthenRetention()
+			err = w.extendRetention()
 		case percentile < 50 && len(w.versions) > 0:
 			target := choose(w.random, w.versions...)
 			_, err = w.send(http.MethodDelete, target.key+"?versionId="+target.id, nil, nil)
@@ -93,7 +93,7 @@ func (w *deadlineWorkload) runClient(ctx context.Context) {
 	}
 }
 
-func (w *deadlineWorkload) lengthenRetention() error {
+func (w *deadlineWorkload) extendRetention() error {
 	_, err := w.send(http.MethodPut, "?object-lock", nil, fmt.Appendf(nil, defaultRetentionFormat, w.dayCount+1))
 	if w.hasUnansweredChange = err != nil; err == nil {
 		w.dayCount++
