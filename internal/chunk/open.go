@@ -120,16 +120,3 @@ func (o *Opener) decryptBlock(block []byte, offset int, checksTag bool) error {
 	_, err := o.aead.Open(block[:0], makeNonce(offset), sealed, nil)
 	return err
 }
-
-// OpenBody verifies a whole body of either format, and replaces its first GetContentSize bytes with the content.
-// An error wraps ErrCorrupt.
-func (r Reference) OpenBody(body []byte) error {
-	if !r.IsSealed() || len(body) != int(r.Size) {
-		return r.Verify(body)
-	}
-	opener, err := NewOpener(r, body[r.GetTableOffset():])
-	if err != nil {
-		return err
-	}
-	return opener.OpenBlocks(body[:r.GetContentSize()], 0)
-}

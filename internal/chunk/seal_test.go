@@ -55,7 +55,7 @@ func TestSealerWorksIncrementallyAndInPlace(t *testing.T) {
 	body = append(body, trailer...)
 	require.NotEqual(t, other.Seal.Key, reference.Seal.Key)
 	require.NotEqual(t, otherBody[:32], body[:32])
-	require.NoError(t, reference.OpenBody(body))
+	require.NoError(t, openBody(reference, body))
 	require.Equal(t, content, body[:len(content)])
 }
 
@@ -80,9 +80,9 @@ func TestOpenerRefusesAnotherHashKeyOrOffset(t *testing.T) {
 		wrongHash, wrongKey := reference, reference
 		wrongHash.Hash[0]++
 		wrongKey.Seal.Key[0]++
-		require.ErrorIs(t, wrongHash.OpenBody(slices.Clone(body)), chunk.ErrCorrupt)
-		require.ErrorIs(t, wrongKey.OpenBody(slices.Clone(body)), chunk.ErrCorrupt)
-		require.ErrorIs(t, reference.OpenBody(body[1:]), chunk.ErrCorrupt)
+		require.ErrorIs(t, openBody(wrongHash, slices.Clone(body)), chunk.ErrCorrupt)
+		require.ErrorIs(t, openBody(wrongKey, slices.Clone(body)), chunk.ErrCorrupt)
+		require.ErrorIs(t, openBody(reference, body[1:]), chunk.ErrCorrupt)
 	}
 	reference, _, body := sealRandomContent(3 * chunk.BlockSize)
 	opener, err := chunk.NewOpener(reference, body[reference.GetTableOffset():])
@@ -103,7 +103,7 @@ func FuzzOpenBodyDetectsDamage(f *testing.F) {
 		damagedIndex := int(index) % len(body)
 		body[damagedIndex]++
 		require.ErrorIs(t, reference.Verify(body), chunk.ErrCorrupt)
-		if err := reference.OpenBody(body); damagedIndex >= len(content) && damagedIndex < reference.GetTableOffset() {
+		if err := openBody(reference, body); damagedIndex >= len(content) && damagedIndex < reference.GetTableOffset() {
 			require.NoError(t, err, "a reader does not need the padding")
 			require.Equal(t, content, body[:len(content)])
 		} else {
@@ -149,7 +149,7 @@ func BenchmarkSealAndOpen(b *testing.B) {
 			b.SetBytes(int64(size))
 			for b.Loop() {
 				copy(output, body)
-				require.NoError(b, reference.OpenBody(output))
+				require.NoError(b, openBody(reference, output))
 			}
 		})
 	}
@@ -167,4 +167,17 @@ func TestFormat1BodyYieldsAnOpenerOnlyIfItIsIntact(t *testing.T) {
 		_, err = chunk.NewOpenerFromBody(reference, body)
 		require.ErrorIs(t, err, chunk.ErrCorrupt)
 	}
+}
+
+// openBody verifies a whole body of either format, and replaces its first GetContentSize bytes with the content.
+// An error wraps chunk.ErrCorrupt.
+func openBody(r chunk.Reference, body []byte) error {
+	if !r.IsSealed() || len(body) != int(r.Size) {
+		return r.Verify(body)
+	}
+	opener, err := chunk.NewOpener(r, body[r.GetTableOffset():])
+	if err != nil {
+		return err
+	}
+	return opener.OpenBlocks(body[:r.GetContentSize()], 0)
 }
