@@ -1,6 +1,6 @@
 # Baseline
 
-The first working version is commit 9950832, "Hash bodies with single-threaded AVX-512 BLAKE3", tagged `baseline`. It has
+The first working version is commit 9950832, "Hash bodies with single-threaded AVX-512 BLAKE3". It has
 the final architecture: one process per node, Raft, direct I/O, peer TLS and a rebuild after a wipe. Later versions are
 measured against it with the current harness:
 
