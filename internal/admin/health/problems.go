@@ -151,7 +151,8 @@ func (o *Observation) addStartupProblems(list *problemList, groups []*Group) {
 
 func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatus) {
 	if !node.IsAnswering && node.State != cluster.NodeGone.String() {
-		action := fmt.Sprintf("Start it. Its replicas are rebuilt elsewhere after %s of absence, or immediately with `kavrel node remove %s`.", o.Map.Settings.ReplaceAfter, node.Name)
+		action := fmt.Sprintf("Start it. If other nodes can take its replicas, they are rebuilt after %s of absence, or immediately with `kavrel node remove %s`.",
+			o.Map.Settings.ReplaceAfter, node.Name)
 		switch {
 		case node.Error == goneNodeError:
 			action = "It rejoins by itself while the control group has a quorum."
