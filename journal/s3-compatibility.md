@@ -97,7 +97,7 @@ sent while the ID is undecided.
 
 ## Operation times
 
-`docs/s3.md` has the table. Nothing grew faster than its input. Load from other work dominated the large transfers: at
+The last section has the tables. Nothing grew faster than its input. Load from other work dominated the large transfers: at
 a load average of about 30 a 5 GiB PUT took 10.3 s, near the 0.59 GB/s of one core's MD5, and at about 200 it took 24 s.
 
 - A page of 1,000 keys took 10 ms, most of it in `encoding/xml`. Writing the entries directly took
@@ -112,3 +112,58 @@ Not fixed:
 - Until Pebble compacts, a listing steps over tombstones: 8 ms and 59 ms in two runs after deleting 100,000 versions.
 - With a delimiter, every shard returns the same common prefixes, so such a page costs three to seven times a plain one.
 - A range read fetches and verifies a whole chunk, 4 to 6 ms for 4 KiB.
+
+## Operation times at commit 7af89b7
+
+Three nodes with 24 shards and the client share 16 cores of an AMD EPYC, with all data on **tmpfs**. Other work kept the
+machine's load average between 100 and 220, so these figures show how operations scale, not what the hardware can do.
+Times under a second are medians of sequential requests, 21 for most rows; longer ones are single runs.
+
+| Size | PutObject | GetObject | CopyObject |
+|---|---|---|---|
+| 0 | 1.2 ms | 1.0 ms | 2.6 ms |
+| 4 KiB | 2.9 ms | 1.3 ms | 3.3 ms |
+| 160 KiB | 3.7 ms | 0.8 ms | 4.6 ms |
+| 4 MiB | 28 ms | 5.6 ms | 23 ms |
+| 64 MiB | 283 ms | 45 ms | 354 ms |
+| 5 GiB | 24 s | 5.9 s | 26 s |
+| 10 GiB in 2,048 parts, 10 at a time | 30 s, and 27 ms to complete | 13 s | |
+
+Up to 64 MiB, the repeated reads come from the gateway's cache.
+
+| Input | Operation | Time |
+|---|---|---|
+| Small object | HeadObject, GetObjectAttributes, GetObjectTagging, GetObjectAcl | 0.3 to 1.1 ms |
+| | DeleteObject, CreateMultipartUpload, a change of tags or ACL | 1.2 to 2.4 ms |
+| Small bucket | HeadBucket, reading a setting | 0.1 to 1.2 ms |
+| | CreateBucket | 4 ms |
+| | DeleteBucket, PutBucketVersioning | 17 to 19 ms |
+| | Any listing | 4 to 7 ms |
+| 10 GiB object | HeadObject, DeleteObject | 1.0 ms, 1.7 ms |
+| | GetObject of 4 KiB, uncached | 4.4 ms |
+| 10,000 parts of 1 byte | All UploadPart requests, 16 at a time | 6.3 s |
+| | ListParts, last page | 8.7 ms |
+| | CompleteMultipartUpload, up to its refusal of the small parts | 104 ms |
+| | AbortMultipartUpload | 38 ms |
+| A million empty objects | All PutObject requests, 256 at a time | 172 s |
+| | HeadObject | 1.0 ms |
+| | ListObjects, 2 keys under a prefix | 6.6 ms |
+| | ListObjectsV2, one page and all pages | 10 ms, 11 s |
+| | ListObjectsV2, 1,000 common prefixes | 74 ms |
+| | DeleteObjects of 1,000 keys | 42 ms |
+| | ListObjectsV2, first page after deleting the first half | 38 ms |
+| One key with 100,000 versions | All PutObject requests, 64 at a time | 28 s |
+| | GetObject of the newest and of the oldest | 1.4 ms, 2.0 ms |
+| | ListObjectsV2 | 13 ms |
+| | ListObjectVersions, one page and all pages | 38 ms, 4.1 s |
+| | Listing and deleting 1,000 versions | 97 ms |
+
+Completing 10,000 parts takes the state machine 55 ms (`go test ./internal/shard -run XXX -bench Complete`).
+
+One 5 GiB file with each client's default settings, against `kavrel dev --nodes 3` (512 MiB per node), on the same
+cores at a load average of 70 to 90:
+
+| Client | Upload | Download | Largest resident size of a node |
+|---|---|---|---|
+| `aws s3 cp` | 16 s | 18 s | 199 MiB |
+| `rclone copyto` | 33 s | 16 s | 233 MiB |

@@ -58,6 +58,21 @@ copies; the early first block adds a request. The result is 1.03 times f128536 o
 context switches take 13% of the profile; their cause was not isolated. With nearly all reads remote, as on 90 nodes, the
 ratio should be about a tenth lower, which was not measured.
 
+## 5,000 streams on a busy machine
+
+`kavrel-bench media --workloads video --duration 20s --dir /dev/shm`, while other work overloaded the 32 cores.
+
+| | f128536 | Blocks | Goal |
+|---|---|---|---|
+| 5,000 streams: errors | 63,791 | 0, 0, 0 | met |
+| Their disk bytes per byte sent | 3.95 | 1.03, 1.01, 1.01 | 1.2 met |
+| Their share of the offered rate | 23% | 69%, 77%, 82% | missed; no core was free |
+| Peak memory of 2,048 MiB | 1,456 | 1,568, 1,552, 1,675 | met |
+| p99 of small GETs beside them, s | 3.5 | 1.8, 1.6, 1.3 | |
+
+One run with `--rebuild` on tmpfs gave 5,000 streams 96% of their rate without an error, at 1.13 bytes per byte. Ranges
+then read 2.13 bytes per byte, and the first-byte ratio was 1.21.
+
 ## Left open
 
 - A saturated gateway delays small requests by a second or more, since nothing gives them priority over streams.

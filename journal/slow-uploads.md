@@ -44,6 +44,16 @@ Six four-core machines and a client, unless the row says otherwise.
 - Go's client waits for `100 Continue` only if the request names HTTP/1.1. The benchmark did not, and saw resets.
 - `--client-rate` has socket buffers of 32 KiB, so between machines it gave 25 MB/s whatever was asked.
 
+## 5,000 clients on a busy machine
+
+`kavrel-bench media --duration 36s` on tmpfs and 32 cores, at a load average of 24 to 62. The runs end before their slowest
+uploads do, and their spool reaches 17 GB.
+
+| Uploads of 2-4 MB at 50-200 KB/s | Failed, including 50 MB uploads | Gateway's memory | Fast PUTs' p99 over that alone; target 1.5 |
+|---|---|---|---|
+| 5,000, local, 467-527 MiB/s | 0 of 11,169 | at most 1,653 MiB | 2.3, 6.0, 24 |
+| The same during rebuilds | 0 of 7,949 | at most 1,712 MiB | 4.7, 9.6 |
+
 ## Misses
 
 **CPU.** Encrypting once was expected to remove 11 of 49 ms. It removes about 5. Most of the time of the TLS copies

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// The timing tests print the figures of docs/s3.md. Each needs up to 32 GiB in TMPDIR, so run one at a time.
+// The timing tests print the time of each operation. Each needs up to 32 GiB in TMPDIR, so run one at a time.
 var isTimingEnabled = flag.Bool("timing", false, "run the timing tests")
 
 const sampleCount = 21
