@@ -110,6 +110,11 @@ func (p *pass) runBatch(b *batch, onStart func()) {
 	w := p.worker
 	bodyCount, byteCount := len(b.chunks), sumSizes(b.chunks)
 	b.run(w.ctx, onStart)
+	if b.storedCount > 0 {
+		w.mutex.Lock()
+		w.failures.StallReason = ""
+		w.mutex.Unlock()
+	}
 	// A peer has lost copies since their walk ended, so a new pass has to look for more of them.
 	isOrderOutdated := b.hasOneCopy() && b.storedCount > 0 && p.hasOneCopyWalkEnded.Load()
 	if isOrderOutdated || b.shouldAbortPass() {

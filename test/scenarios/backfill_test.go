@@ -118,3 +118,21 @@ func TestIdleSourceTakesOverTheFetchesOfAHungOne(t *testing.T) {
 		})
 	}
 }
+
+func TestStallEndsWithTheFirstFetchedBody(t *testing.T) {
+	runSlowBackfill(t, func(t *testing.T, f *fixture) {
+		first, second, wiped := f.getShardMachines()
+		first.Stop()
+		second.Stop()
+		wiped.WipeBodies()
+		f.startMachines(wiped)
+		getStallReason := func() string {
+			return wiped.GetNode().Repair.GetBacklog(wiped.GetNode().Host.GetGroup(onlyShard)).StallReason
+		}
+		f.waitUntil("the backfill has stalled", time.Minute, func() bool { return getStallReason() != "" })
+		f.startMachines(first, second)
+		f.waitUntil("half of the bodies are fetched", time.Minute, func() bool { return len(f.listBodies(wiped)) > backfillChunkCount/2 })
+		require.Less(t, len(f.listBodies(wiped)), backfillChunkCount)
+		require.Empty(t, getStallReason())
+	})
+}
