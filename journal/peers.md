@@ -72,7 +72,8 @@ during both slowdowns, but they begin seconds later and continue after the laten
 
 ## The earlier comparison
 
-Runs of 4 s with `bench/compare.sh` and 20,000 objects, on a disk that wrote 2,400 to 2,900 MiB/s.
+Runs of 4 s with `bench/compare.sh` and 20,000 objects, on a disk that wrote 2,400 to 2,900 MiB/s. PUT reached 71 to 80% of
+its limit for three copies.
 
 | Workload | Kavrel | Baseline | Ceph | Over Ceph | Goal |
 |---|---|---|---|---|---|

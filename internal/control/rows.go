@@ -82,17 +82,13 @@ func readMap(reader pebble.Reader, prefix []byte) (*cluster.Map, error) {
 }
 
 func readRecords[Key comparable, Record any](reader pebble.Reader, prefix []byte, records map[Key]*Record) error {
-	iterator, err := metastore.NewPrefixIterator(reader, prefix)
-	if err != nil {
-		return err
-	}
-	for iterator.First(); err == nil && iterator.Valid(); iterator.Next() {
+	return metastore.ScanPrefix(reader, prefix, func(rowKey, value []byte) error {
 		var key Key
 		record := new(Record)
-		err = errors.Join(codec.Unmarshal(iterator.Key()[len(prefix):], &key), codec.Unmarshal(iterator.Value(), record))
+		err := errors.Join(codec.Unmarshal(rowKey[len(prefix):], &key), codec.Unmarshal(value, record))
 		records[key] = record
-	}
-	return errors.Join(err, iterator.Close())
+		return err
+	})
 }
 
 // ReadLocalMap returns the node's copy of the map, or nil.

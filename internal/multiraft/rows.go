@@ -91,14 +91,11 @@ func GetSnapshotIndex(reader pebble.Reader, group cluster.GroupID) (index uint64
 }
 
 func listStoredGroups(reader pebble.Reader) (groups []cluster.GroupID, err error) {
-	iterator, err := metastore.NewPrefixIterator(reader, []byte{byte(metastore.SpaceGroup)})
-	if err != nil {
-		return nil, err
-	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		if iterator.Key()[metastore.GroupPrefixSize] == rowReplica {
-			groups = append(groups, metastore.ParseGroup(iterator.Key()))
+	err = metastore.ScanPrefix(reader, []byte{byte(metastore.SpaceGroup)}, func(key, _ []byte) error {
+		if key[metastore.GroupPrefixSize] == rowReplica {
+			groups = append(groups, metastore.ParseGroup(key))
 		}
-	}
-	return groups, errors.Join(iterator.Error(), iterator.Close())
+		return nil
+	})
+	return groups, err
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -62,9 +61,7 @@ func (f *fixture) sumTerms() (sum uint64) {
 }
 
 func isReady(m *machine) bool {
-	response := httptest.NewRecorder()
-	m.GetNode().Admin.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/readyz", nil))
-	return response.Code == http.StatusOK
+	return getReadiness(m).Code == http.StatusOK
 }
 
 // runLoad sends open-loop requests for duration, and returns the highest latency. Each PUT is read back through

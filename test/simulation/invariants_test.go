@@ -9,8 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -105,24 +103,13 @@ func (c *invariantChecker) checkLeaders(replicas []replicaSample) error {
 	return nil
 }
 
-func forEachRow(reader pebble.Reader, prefix []byte, visit func(key, value []byte) error) error {
-	iterator, err := metastore.NewPrefixIterator(reader, prefix)
-	if err != nil {
-		return err
-	}
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		err = visit(iterator.Key(), iterator.Value())
-	}
-	return errors.Join(err, iterator.Close())
-}
-
 // checkRows checks that replicas at one applied index have the same rows and membership, now or at an earlier check.
 func (c *invariantChecker) checkRows(replicas []replicaSample) error {
 	for _, replica := range replicas {
 		var hash maphash.Hash
 		hash.SetSeed(c.hashSeed)
 		fmt.Fprint(&hash, replica.status.Membership)
-		err := forEachRow(replica.node.Metadata, metastore.SpaceState.MakeGroupKey(replica.group), func(key, value []byte) error {
+		err := metastore.ScanPrefix(replica.node.Metadata, metastore.SpaceState.MakeGroupKey(replica.group), func(key, value []byte) error {
 			hash.Write(key)
 			hash.Write(value)
 			return nil
@@ -164,7 +151,7 @@ func (c *invariantChecker) checkCopies(replicas []replicaSample) error {
 		if index < 0 || assumedCount >= requiredCopyCount {
 			continue
 		}
-		err := forEachRow(replicas[index].node.Metadata, shard.MakeChunkTablePrefix(group), func(key, _ []byte) error {
+		err := metastore.ScanPrefix(replicas[index].node.Metadata, shard.MakeChunkTablePrefix(group), func(key, _ []byte) error {
 			id, copyCount := metastore.ParseChunkID(key), assumedCount
 			for _, n := range nodes {
 				hasBody, err := chunkstore.HasBody(n.Metadata, group, id)

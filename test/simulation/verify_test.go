@@ -100,7 +100,7 @@ func (h *host) listSilentlyDamagedCopies() (copies []bodyCopy, err error) {
 		return nil, nil
 	}
 	bodies := h.GetDisks().Bodies.Clone()
-	err = forEachRow(n.Metadata, []byte{byte(metastore.SpaceBodyIndex)}, func(key, value []byte) error {
+	err = metastore.ScanPrefix(n.Metadata, []byte{byte(metastore.SpaceBodyIndex)}, func(key, value []byte) error {
 		entry, err := chunkstore.ParseIndexValue(value)
 		if id := metastore.ParseChunkID(key); err == nil && h.isSilentlyDamaged(bodies, id, entry) {
 			copies = append(copies, bodyCopy{h.Name, uint32(metastore.ParseGroup(key)), id.String()})

@@ -112,14 +112,11 @@ func readTemplate(store *metastore.Store, shardID cluster.GroupID) (*template, e
 }
 
 func listRows(store *metastore.Store, prefix []byte) (rows []row, err error) {
-	iterator, err := metastore.NewPrefixIterator(store, prefix)
-	if err != nil {
-		return nil, err
-	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		rows = append(rows, row{slices.Clone(iterator.Key()), slices.Clone(iterator.Value())})
-	}
-	return rows, iterator.Close()
+	err = metastore.ScanPrefix(store, prefix, func(key, value []byte) error {
+		rows = append(rows, row{slices.Clone(key), slices.Clone(value)})
+		return nil
+	})
+	return rows, err
 }
 
 // writeTable writes the copies of original with the indexes from start to end.
