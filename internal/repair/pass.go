@@ -26,9 +26,11 @@ const (
 
 // pass asks once for each body that a replica lacks.
 type pass struct {
-	worker                         *worker
-	maxLogIndex                    uint64
-	isAborted, hasOneCopyWalkEnded atomic.Bool
+	worker      *worker
+	maxLogIndex uint64
+	isAborted   atomic.Bool
+	// hasAddedSecondCopy means that a batch of PriorityOneCopy has stored a body.
+	hasAddedSecondCopy, hasOneCopyWalkEnded atomic.Bool
 
 	mutex    sync.Mutex
 	failures Backlog
@@ -74,7 +76,12 @@ func (p *pass) fetchByRisk() error {
 	var walks errgroup.Group
 	walks.Go(func() error {
 		defer p.hasOneCopyWalkEnded.Store(true)
-		return p.fetchMissing((*batch).hasOneCopy)
+		err := p.fetchMissing((*batch).hasOneCopy)
+		// The same loss may have affected the references after maxLogIndex, and the peers leave this replica its part of them.
+		if p.hasAddedSecondCopy.Load() && p.worker.settledIndex.Load() > p.maxLogIndex {
+			p.isAborted.Store(true)
+		}
+		return err
 	})
 	err := p.fetchMissing(func(b *batch) bool { return !b.hasOneCopy() || p.hasOneCopyWalkEnded.Load() })
 	return errors.Join(err, walks.Wait())
@@ -115,8 +122,10 @@ func (p *pass) runBatch(b *batch, onStart func()) {
 		w.failures.StallReason = ""
 		w.mutex.Unlock()
 	}
+	hasAddedSecondCopy := b.hasOneCopy() && b.storedCount > 0
+	p.hasAddedSecondCopy.CompareAndSwap(false, hasAddedSecondCopy)
 	// A peer has lost copies since their walk ended, so a new pass has to look for more of them.
-	isOrderOutdated := b.hasOneCopy() && b.storedCount > 0 && p.hasOneCopyWalkEnded.Load()
+	isOrderOutdated := hasAddedSecondCopy && p.hasOneCopyWalkEnded.Load()
 	if isOrderOutdated || b.shouldAbortPass() {
 		p.isAborted.Store(true)
 	}

@@ -30,11 +30,12 @@ func runSlowBackfill(t *testing.T, scenario func(t *testing.T, f *fixture)) {
 
 const backfillChunkCount = 3072
 
-// waitForSecondCopies waits until each chunk is on first or on second.
+// waitForSecondCopies waits until each chunk of the third machine is on first or on second.
 func (f *fixture) waitForSecondCopies(first, second *machine) {
+	chunkCount := len(f.listBodies(excludeMachines(f.ListMachines(), first, second)[0]))
 	f.waitUntil("every chunk has a second copy", time.Minute, func() bool {
 		ids := slices.SortedFunc(slices.Values(append(f.listBodies(first), f.listBodies(second)...)), chunk.ID.Compare)
-		return len(slices.Compact(ids)) == backfillChunkCount
+		return len(slices.Compact(ids)) == chunkCount
 	})
 }
 
@@ -69,6 +70,21 @@ func TestReplicasDivideTheChunksThatHaveOneCopy(t *testing.T) {
 		f.waitForSecondCopies(first, second)
 		// In the same order, both would have fetched nearly everything by now.
 		require.Less(t, len(f.listBodies(first))+len(f.listBodies(second)), backfillChunkCount*3/2)
+	})
+}
+
+func TestChunksWithOneCopyThatAreAppliedDuringAPassOvertakeTheOthers(t *testing.T) {
+	runSlowBackfill(t, func(t *testing.T, f *fixture) {
+		leader, lagging, other := f.getShardMachines()
+		lagging.WipeBodies()
+		for index := range 4 {
+			f.putObject(leader, formatKey(backfillChunkCount+index), 8<<10)
+			time.Sleep(time.Second)
+		}
+		other.WipeBodies()
+		f.startMachines(lagging, other)
+		f.waitForSecondCopies(lagging, other)
+		require.Less(t, len(f.listBodies(lagging))+len(f.listBodies(other)), backfillChunkCount*3/2)
 	})
 }
 
