@@ -24,7 +24,6 @@ const (
 	pageAttemptCount     = 3
 	pageRetryDelay       = 200 * time.Millisecond
 	verifyWorkersPerNode = 4
-	maxListedBadCopies   = 1000
 )
 
 // Verify runs a verification from its start to its end.
@@ -240,7 +239,7 @@ func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.Verif
 		} else {
 			v.MissingCount++
 		}
-		if len(v.BadCopies) < maxListedBadCopies {
+		if len(v.BadCopies) < adminapi.MaxListedBadCopies {
 			v.BadCopies = append(v.BadCopies, bad)
 		}
 	}

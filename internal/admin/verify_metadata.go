@@ -94,7 +94,7 @@ func (step *verifyStep) recordComparison(cursor *adminapi.VerifyCursor, page scr
 
 // addBadMetadata requires step.mutex.
 func (step *verifyStep) addBadMetadata(bad adminapi.BadMetadata) {
-	if v := step.verification; len(v.BadMetadata) < maxListedBadCopies && !slices.Contains(v.BadMetadata, bad) {
+	if v := step.verification; len(v.BadMetadata) < adminapi.MaxListedBadCopies && !slices.Contains(v.BadMetadata, bad) {
 		v.BadMetadata = append(v.BadMetadata, bad)
 	}
 }

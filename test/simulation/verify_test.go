@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing/synctest"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
@@ -86,7 +87,12 @@ func (r *run) verifyExceptSilentDamage() error {
 			expectedCount++
 		}
 	}
-	if len(verification.Failed) > 0 || verification.MissingCount+verification.CorruptCount+verification.UnreadableCount != expectedCount {
+	badCount := verification.MissingCount + verification.CorruptCount + verification.UnreadableCount
+	if expectedCount == adminapi.MaxListedBadCopies {
+		// The copies beyond the end of the list can only be counted.
+		expectedCount = min(badCount, int64(len(damagedCopies)))
+	}
+	if len(verification.Failed) > 0 || badCount != expectedCount {
 		return fmt.Errorf("verification reports more than the silently damaged copies %v: %+v", damagedCopies, verification)
 	}
 	return nil

@@ -1,5 +1,8 @@
 package adminapi
 
+// MaxListedBadCopies bounds Verification.BadCopies and Verification.BadMetadata.
+const MaxListedBadCopies = 1000
+
 // VerifyRequest selects the copies to verify. An empty field selects all.
 type VerifyRequest struct {
 	Node   string `json:"node,omitempty"`
