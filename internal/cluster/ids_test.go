@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "github.com/kavrel/kavrel/internal/testseed"
 )
 
 func TestReplicaIDKeepsNodeAndGeneration(t *testing.T) {

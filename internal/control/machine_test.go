@@ -16,6 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/placement"
+	_ "github.com/kavrel/kavrel/internal/testseed"
 )
 
 func newTestNode(id cluster.NodeID) cluster.Node {

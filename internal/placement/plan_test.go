@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	_ "github.com/kavrel/kavrel/internal/testseed"
 )
 
 // newTestMap returns a first map whose nodes have the IDs 1 to nodeCount and are assigned to the zones round-robin.

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	_ "github.com/kavrel/kavrel/internal/testseed"
 )
 
 func TestShardTimeContainsTheTrueTimeDespiteOneWrongClock(t *testing.T) {

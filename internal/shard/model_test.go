@@ -17,11 +17,12 @@ import (
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/object"
+	_ "github.com/kavrel/kavrel/internal/testseed"
 )
 
 func TestMain(m *testing.M) {
 	// The command line overrides these defaults.
-	for name, value := range map[string]string{"rapid.seed": "1", "rapid.checks": "20", "rapid.steps": "100"} {
+	for name, value := range map[string]string{"rapid.checks": "20", "rapid.steps": "100"} {
 		if err := flag.Set(name, value); err != nil {
 			panic(err)
 		}

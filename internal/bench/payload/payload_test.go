@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "github.com/kavrel/kavrel/internal/testseed"
 )
 
 func readBody(body *Body) []byte {

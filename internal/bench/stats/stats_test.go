@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "github.com/kavrel/kavrel/internal/testseed"
 )
 
 func TestMergedPercentilesAreWithinOnePercent(t *testing.T) {
