@@ -51,7 +51,7 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 		return false
 	}
 	hasAll := true
-	err := s.walkMissing(ctx, group.ID(), logIndex, func(chunks []shard.ChunkRow) (err error) {
+	err := s.walkMissing(ctx, group.ID(), logRange{last: logIndex}, func(chunks []shard.ChunkRow) (err error) {
 		if len(chunks) <= urgentQueueLength {
 			chunks, err = s.waitForBodies(ctx, group.ID(), chunks, true)
 		} else if w := s.getWorker(group.ID()); w != nil {
@@ -95,7 +95,7 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 	if request.IsRehash {
 		page, err = s.readReferencePage(request)
 	} else {
-		page, err = s.readMissingPage(request.Shard, request.After, math.MaxUint64)
+		page, err = s.readMissingPage(request.Shard, request.After, logRange{last: math.MaxUint64})
 	}
 	if err != nil {
 		return nil, err

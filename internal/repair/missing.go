@@ -103,9 +103,12 @@ type missingPage struct {
 	isDone bool
 }
 
-// readMissingPage checks the rows after the given ID that were referenced at or before maxLogIndex,
+// logRange is an inclusive range of log indexes.
+type logRange struct{ first, last uint64 }
+
+// readMissingPage checks the rows after the given ID that were referenced within indexes,
 // and deletes those that are no longer needed.
-func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, maxLogIndex uint64) (page missingPage, err error) {
+func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, indexes logRange) (page missingPage, err error) {
 	view, err := s.openShardView(shardID, after)
 	if err != nil {
 		return page, err
@@ -117,7 +120,7 @@ func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, maxLo
 		id := rows.GetID()
 		logIndex, _ := binary.Uvarint(rows.GetValue())
 		switch {
-		case logIndex > maxLogIndex:
+		case logIndex < indexes.first || logIndex > indexes.last:
 		case view.getBodies().AdvanceTo(id) && view.getBodies().IsCounted():
 			storedIDs = append(storedIDs, id)
 		case view.getReferences().AdvanceTo(id):
@@ -144,10 +147,10 @@ func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, maxLo
 var errStopWalk = errors.New("stop")
 
 // walkMissing passes the missing chunks of a shard to visit in ID order, a page at a time.
-func (s *Service) walkMissing(ctx context.Context, shardID cluster.GroupID, maxLogIndex uint64, visit func([]shard.ChunkRow) error) (err error) {
+func (s *Service) walkMissing(ctx context.Context, shardID cluster.GroupID, indexes logRange, visit func([]shard.ChunkRow) error) (err error) {
 	for page := (missingPage{}); !page.isDone && err == nil; {
 		if err = ctx.Err(); err == nil {
-			page, err = s.readMissingPage(shardID, page.last, maxLogIndex)
+			page, err = s.readMissingPage(shardID, page.last, indexes)
 		}
 		if err == nil && len(page.chunks) > 0 {
 			err = visit(page.chunks)

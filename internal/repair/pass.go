@@ -26,35 +26,39 @@ const (
 
 // pass asks once for each body that a replica lacks.
 type pass struct {
-	worker      *worker
-	maxLogIndex uint64
-	isAborted   atomic.Bool
-	// hasAddedSecondCopy means that a batch of PriorityOneCopy has stored a body.
-	hasAddedSecondCopy, hasOneCopyWalkEnded atomic.Bool
+	worker                         *worker
+	isAborted, hasOneCopyWalkEnded atomic.Bool
+	// bodyCount is the number of bodies that the pass has added to the backlog.
+	bodyCount int64
 
 	mutex    sync.Mutex
 	failures Backlog
 }
 
-func (w *worker) runPass() (passResult, error) {
-	p := &pass{worker: w, maxLogIndex: w.settledIndex.Load()}
-	var bodyCount, byteCount int64
-	err := w.service.walkMissing(w.ctx, w.group.ID(), p.maxLogIndex, func(chunks []shard.ChunkRow) error {
+func (w *worker) countMissing(indexes logRange) (bodyCount, byteCount int64, err error) {
+	err = w.service.walkMissing(w.ctx, w.group.ID(), indexes, func(chunks []shard.ChunkRow) error {
 		bodyCount, byteCount = bodyCount+int64(len(chunks)), byteCount+sumSizes(chunks)
 		return nil
 	})
+	return bodyCount, byteCount, err
+}
+
+func (w *worker) runPass() (passResult, error) {
+	indexes := logRange{last: w.settledIndex.Load()}
+	bodyCount, byteCount, err := w.countMissing(indexes)
 	if err != nil {
 		return passStalled, err
 	}
 	w.setBacklog(bodyCount, byteCount)
+	p := &pass{worker: w, bodyCount: bodyCount}
 	if bodyCount > missingPageSize {
-		err = p.fetchByRisk()
+		err = p.fetchByRisk(indexes)
 	} else if bodyCount > 0 {
-		err = p.fetchMissing(func(*batch) bool { return true })
+		err = p.fetchMissing(indexes, func(*batch) bool { return true })
 	}
 	result := passAdvanced
 	switch remainingCount := w.missingBodies.Load(); {
-	case err != nil || remainingCount > 0 && remainingCount == bodyCount:
+	case err != nil || remainingCount > 0 && remainingCount == p.bodyCount:
 		result = passStalled
 	case bodyCount == 0:
 		result = passFinished
@@ -72,30 +76,42 @@ func (w *worker) runPass() (passResult, error) {
 }
 
 // fetchByRisk gives the chunks with one copy a walk of their own, which finds them however far behind the others they are.
-func (p *pass) fetchByRisk() error {
+func (p *pass) fetchByRisk(indexes logRange) error {
 	var walks errgroup.Group
 	walks.Go(func() error {
 		defer p.hasOneCopyWalkEnded.Store(true)
-		err := p.fetchMissing((*batch).hasOneCopy)
-		// The same loss may have affected the references after maxLogIndex, and the peers leave this replica its part of them.
-		if p.hasAddedSecondCopy.Load() && p.worker.settledIndex.Load() > p.maxLogIndex {
-			p.isAborted.Store(true)
-		}
-		return err
+		return p.fetchOneCopyChunks(indexes)
 	})
-	err := p.fetchMissing(func(b *batch) bool { return !b.hasOneCopy() || p.hasOneCopyWalkEnded.Load() })
+	err := p.fetchMissing(indexes, func(b *batch) bool { return !b.hasOneCopy() || p.hasOneCopyWalkEnded.Load() })
 	return errors.Join(err, walks.Wait())
+}
+
+// fetchOneCopyChunks walks indexes, and then the references that have settled meanwhile.
+// The peers leave this replica its part of those too, so they cannot wait for the next pass.
+func (p *pass) fetchOneCopyChunks(indexes logRange) error {
+	err := p.fetchMissing(indexes, (*batch).hasOneCopy)
+	newIndexes := logRange{indexes.last + 1, p.worker.settledIndex.Load()}
+	if err != nil || p.isAborted.Load() || newIndexes.first > newIndexes.last {
+		return err
+	}
+	bodyCount, byteCount, err := p.worker.countMissing(newIndexes)
+	if err != nil || bodyCount == 0 {
+		return err
+	}
+	p.bodyCount += bodyCount
+	p.worker.addBacklog(bodyCount, byteCount)
+	return p.fetchMissing(newIndexes, (*batch).hasOneCopy)
 }
 
 func (b *batch) hasOneCopy() bool { return b.job.Priority == schedule.PriorityOneCopy }
 
 // fetchMissing walks the missing set and runs the selected batches.
-func (p *pass) fetchMissing(isSelected func(*batch) bool) error {
+func (p *pass) fetchMissing(indexes logRange, isSelected func(*batch) bool) error {
 	w := p.worker
 	var batches sync.WaitGroup
 	defer batches.Wait()
 	queued := make(chan struct{}, maxQueuedBatchCount)
-	return w.service.walkMissing(w.ctx, w.group.ID(), p.maxLogIndex, func(chunks []shard.ChunkRow) error {
+	return w.service.walkMissing(w.ctx, w.group.ID(), indexes, func(chunks []shard.ChunkRow) error {
 		for _, b := range w.planBatches(w.ctx, chunks) {
 			if !isSelected(b) {
 				continue
@@ -122,10 +138,8 @@ func (p *pass) runBatch(b *batch, onStart func()) {
 		w.failures.StallReason = ""
 		w.mutex.Unlock()
 	}
-	hasAddedSecondCopy := b.hasOneCopy() && b.storedCount > 0
-	p.hasAddedSecondCopy.CompareAndSwap(false, hasAddedSecondCopy)
 	// A peer has lost copies since their walk ended, so a new pass has to look for more of them.
-	isOrderOutdated := hasAddedSecondCopy && p.hasOneCopyWalkEnded.Load()
+	isOrderOutdated := b.hasOneCopy() && b.storedCount > 0 && p.hasOneCopyWalkEnded.Load()
 	if isOrderOutdated || b.shouldAbortPass() {
 		p.isAborted.Store(true)
 	}
