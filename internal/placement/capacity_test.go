@@ -190,6 +190,18 @@ func TestRebuildLeavesATargetThatLacksSpace(t *testing.T) {
 	require.Empty(t, Plan(m, Options{Usages: usages}))
 }
 
+func TestRebuildIsSpreadOverNodesThatAreShortOfSpace(t *testing.T) {
+	m, successor := newWipedMap()
+	usages := makeUsages(m, 10)
+	for id, usage := range usages {
+		if id != successor {
+			usage.AvailableBytes = 45
+		}
+	}
+	applyPlan(m, Options{Usages: usages})
+	require.InDelta(t, 4, countRebuilds(m, successor), 1)
+}
+
 func TestOverfullNodeIsRelievedDuringARebuild(t *testing.T) {
 	m, _ := newWipedMap()
 	m.Nodes[2].CapacityBytes = 100

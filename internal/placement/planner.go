@@ -221,8 +221,8 @@ func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster
 }
 
 // chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
-// in the same zone, more space, an earlier end of its rebuilds, the wiped node itself, a lower load, and fewer shards
-// shared with the peers.
+// in the same zone, enough space, an earlier end of its rebuilds, no shortage of space, the wiped node itself,
+// a lower load, and fewer shards shared with the peers.
 func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad, reason cluster.MoveReason) *nodeLoad {
 	p.buildSharedCounts()
 	peerLoads := make([]*nodeLoad, len(peers))
@@ -231,7 +231,7 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 	}
 	isStrict, size := p.isZoneRuleStrict(group), p.shardBytes[group]
 	var best *nodeLoad
-	var bestCost [7]float64
+	var bestCost [8]float64
 	for _, candidate := range candidates {
 		zonePeerCount, sharedCount := 0, 0
 		for _, peer := range peerLoads {
@@ -250,8 +250,9 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 		if !candidate.isSuccessor {
 			refillCount = 1
 		}
+		level := candidate.getSpaceLevel(size)
 		cost := [...]float64{
-			float64(zonePeerCount), float64(candidate.getSpaceLevel(size)), rebuildDuration, refillCount,
+			float64(zonePeerCount), float64(max(level, spaceLow)), rebuildDuration, float64(level), refillCount,
 			float64(candidate.replicaCount+1) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

@@ -87,11 +87,10 @@ func (p *planner) retargetRebuilds() {
 // may be what is slow. So a rebuild cannot restart forever.
 func (p *planner) isBetterTarget(group cluster.GroupID, current, candidate *nodeLoad) bool {
 	placement, size := p.m.Shards[group], p.shardBytes[group]
-	level, candidateLevel := current.getSpaceLevel(0), candidate.getSpaceLevel(size)
 	switch {
-	case candidateLevel > min(level, spaceLow) || slices.Contains(placement.PreviousNodes, candidate.ID):
+	case candidate.getSpaceLevel(size) == spaceExceeded || slices.Contains(placement.PreviousNodes, candidate.ID):
 		return false
-	case candidateLevel < level && (level == spaceExceeded || 2*p.getMissingBytes(current, group) > size):
+	case current.getSpaceLevel(0) == spaceExceeded:
 		return true
 	}
 	seconds := float64(current.backlogBytes) / current.receiveRate
