@@ -53,7 +53,10 @@ func (d *dispatcher) getProgress() schedule.Progress {
 
 func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	s := d.service
-	conditions := schedule.Conditions{BacklogBytes: s.missingBytes.Load(), RepairBytesPerSecond: s.getUploadLimit(), HasClientLoad: s.HasClientLoad()}
+	conditions := schedule.Conditions{
+		BacklogBytes: s.missingBytes.Load(), RepairBytesPerSecond: s.getUploadLimit(),
+		HasClientLoad: s.HasClientLoad(), AmbientDelay: time.Duration(s.load.ambientDelay.Load()),
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()

@@ -162,7 +162,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 
 func (h *host) advance() {
 	m := h.model
-	actions := h.scheduler.Advance(m.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients})
+	actions := h.scheduler.Advance(m.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients, h.ambient.GetDelay()})
 	for _, fetch := range actions.Fetches {
 		if onStart := h.onStart[fetch.Job]; onStart != nil {
 			delete(h.onStart, fetch.Job)

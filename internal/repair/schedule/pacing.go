@@ -84,7 +84,7 @@ type pacing struct {
 	// minRoundTrips are the shortest round trips of the running period and of the one before it.
 	minRoundTrips [2]time.Duration
 	periodStart   time.Time
-	// ambientDelay starts as the source's, which predates the rebuild, and then follows the calibrations.
+	// ambientDelay starts as the higher of both nodes', which predate the rebuild, and then follows the calibrations.
 	ambientDelay time.Duration
 	// response is the latest one, or nil if there is none since the link became active.
 	response  *ProbeResponse
@@ -115,7 +115,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		return
 	}
 	if p.response == nil {
-		p.ambientDelay = response.AmbientDelay
+		p.ambientDelay = max(response.AmbientDelay, s.ambientDelay)
 	}
 	if p.response = response; response.SentBytes > 0 {
 		p.lastProgressTime = now
@@ -154,9 +154,11 @@ func (p *pacing) getUsualRoundTrip() time.Duration {
 	return base + min(p.ambientDelay, maxAmbientRatio*base)
 }
 
-// getTargetDelay returns the queueing delay at which the rate is steady.
+// getTargetDelay returns the queueing delay at which the rate is steady. It grows with the ambient delay,
+// whose own variation would otherwise read as a queue.
 func (p *pacing) getTargetDelay() float64 {
-	kneeDelay := max(toleratedDelayShare*float64(p.getUsualRoundTrip()), float64(minKneeDelay))
+	usual := p.getUsualRoundTrip()
+	kneeDelay := max(toleratedDelayShare*float64(usual), float64(minKneeDelay)) + float64(usual-p.getBaseRoundTrip())
 	if !p.hasClientLoad || float64(p.drainTime) <= kneeDelay {
 		return float64(p.drainTime)
 	}

@@ -81,6 +81,8 @@ type Conditions struct {
 	BacklogBytes         int64
 	RepairBytesPerSecond int64
 	HasClientLoad        bool
+	// AmbientDelay is the result of the node's AmbientMeter.
+	AmbientDelay time.Duration
 }
 
 // Scheduler holds the backfill decisions of one node.
@@ -92,6 +94,7 @@ type Scheduler struct {
 	// activeLinks have had a fetch in flight within activityTimeout.
 	activeLinks      []*link
 	peakBacklogBytes int64
+	ambientDelay     time.Duration
 	meter            meter
 }
 
@@ -173,6 +176,7 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 	}
 	actions.Fetches = append(s.startJobs(now), s.startHedges(now)...)
 	s.peakBacklogBytes = max(s.peakBacklogBytes, conditions.BacklogBytes)
+	s.ambientDelay = conditions.AmbientDelay
 	s.updatePaces(now, conditions)
 	for index := range actions.Fetches {
 		actions.Fetches[index].Pace = s.links[actions.Fetches[index].Source].pace
