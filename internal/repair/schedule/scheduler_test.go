@@ -91,6 +91,16 @@ func TestDelayThatRepairDoesNotCauseDoesNotSlowIt(t *testing.T) {
 	require.Greater(t, receiver.measureRate(5*time.Second), gigabit/2, "a longer route")
 }
 
+func TestJitterOfTheReceiverDoesNotSlowItsRebuild(t *testing.T) {
+	m := newModel()
+	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{})
+	receiver.delay, receiver.jitter = time.Millisecond, 6*time.Millisecond
+	receiver.startClients(0.1)
+	receiver.measureAmbientDelay()
+	receiver.loseNode(10000, sources)
+	require.Greater(t, receiver.measureRate(5*time.Second), gigabit/2)
+}
+
 func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
 	m := newModel()
 	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{jitter: 4 * time.Millisecond})
