@@ -99,6 +99,26 @@ The zero-extended log (commit "Use the zero-extended write-ahead log") first see
 5.42 and 5.47. The linter then showed that its code was never called. So two identical builds differed by 8% in two
 alternating runs on disk, and the small gains above that rest on two runs are no better than that.
 
+## Whether the codec's plans and the processor adjuster stay
+
+Commit 88b9a01 ran beside a build without each, on 16 cores apiece including the generator, with
+`kavrel-bench throughput --workloads put-4k --dir /dev/shm`. Other work kept the load average at 50 to 130.
+
+| Removed | Case | CPU-ms per PUT with it | Without | PUT/s with it | Without |
+|---|---|---|---|---|---|
+| Plans | six nodes, 6 s | 1.20, 1.26, 1.17 | 1.38, 1.21, 1.32 | 1,850, 1,872, 2,073 | 1,543, 1,838, 1,794 |
+| | the same, with less other work | 1.12, 1.10, 1.06 | 1.19, 1.20, 1.11 | 5,143, 6,428, 6,024 | 5,319, 5,168, 6,130 |
+| Adjuster | one node, 128 writers, 7 s | 0.284, 0.298, 0.288 | 0.317, 0.313, 0.324 | 14,923, 10,860, 13,700 | 15,630, 12,457, 14,696 |
+| | the same, 15 s | 0.333, 0.320, 0.315 | 0.324, 0.324, 0.334 | 27,740, 20,223, 12,872 | 26,926, 19,926, 14,838 |
+| | one node, 8 writers, 10 s | 0.588, 0.434, 0.458 | 0.596, 0.564, 0.578 | 8,653, 4,983, 4,708 | 8,281, 4,269, 4,593 |
+| | one node, `put-latency` (64-256 KiB), 7 s | 2.18, 2.17, 2.26 | 2.23, 2.21, 2.29 | 500 | 500 |
+
+- **The plans stay.** Without their 495 lines a PUT costs 7% more on average, and more in five of six pairs. The build without
+  them still used plans for chunk references, whose optional last element the library cannot encode. Generated code was not tried.
+- **The adjuster stays, narrowly.** With one node and 8 writers it saves 1 to 23% and raises the rate by 3 to 17%. With 128 writers
+  it gains nothing: it saves 5% on average and lowers the rate by 6%. The two pairs with the highest rates of their rows, and so
+  probably the least other work, differ by 3% at most, so the gain on a dedicated machine is not established.
+
 ## What is left
 
 - **4 KiB writes on one shared disk** kept it 97% busy at 8,500 PUT/s with 24,000 requests a second, because each body
