@@ -31,6 +31,8 @@ planner the same reports, and so expects the same moves.
 
 - **A node that had just shed a shard took another one.** Its assigned bytes had fallen, but the bodies were still
   there. One of six runs got 507 at 88%. A target's departing bodies now count.
+- **One shard moved back and forth every 2 s,** in 17 of 52 runs of `TestReplicasLeaveANodeWhoseBodiesNoLongerFit`. Two body directories shared a
+  file system, whose free space counted twice, so the node's usable space grew with each shard that it shed. Each device now counts once.
 - **Relief came too late.** After 30 good runs, one got 507 at 89%: two timers kept a moved shard's bodies for up to 25 s. The settled
   placement now starts the replica's removal, and that starts the deletion.
 - **A rebuild could block the relief that it needed,** found by reading: a shard with an overfull voter never settles, and planned moves waited for

@@ -16,14 +16,20 @@ func (d *DiskStatus) isWritable() bool { return d.State != DiskFailed && d.State
 
 func (d *DiskStatus) getAvailableBytes() int64 { return max(d.FreeBytes-d.ReservedBytes, 0) }
 
-// GetSpace returns the space that the node has for bodies.
+// GetSpace returns the space that the node has for bodies. A file system with several body directories counts once.
 func (s *Store) GetSpace() (space Space) {
+	isCounted := map[uint64]bool{}
 	for _, status := range s.ListDisks() {
-		if status.isWritable() {
+		if !status.isWritable() {
+			continue
+		}
+		space.LiveBytes += status.LiveBytes
+		if !isCounted[status.DeviceNumber] {
+			isCounted[status.DeviceNumber] = true
 			space.CapacityBytes += max(status.CapacityBytes-status.ReservedBytes, 0)
-			// Repair may have written into the reserve.
-			space.LiveBytes += max(status.LiveBytes+min(status.FreeBytes-status.ReservedBytes, 0), 0)
 			space.AvailableBytes += status.getAvailableBytes()
+			// Repair may have written into the reserve.
+			space.LiveBytes -= min(max(status.ReservedBytes-status.FreeBytes, 0), status.LiveBytes)
 		}
 	}
 	return space

@@ -41,7 +41,8 @@ type DiskStatus struct {
 	CapacityBytes, FreeBytes, UsedBytes int64
 	// ReservedBytes is the free space that client writes leave.
 	ReservedBytes int64
-	// InodeCount and FreeInodeCount are those of disk.Usage.
+	// DeviceNumber, InodeCount and FreeInodeCount are those of disk.Usage.
+	DeviceNumber               uint64
 	InodeCount, FreeInodeCount int64
 	// LiveBytes is the total size of the BodyCount indexed bodies.
 	LiveBytes, BodyCount int64
@@ -55,7 +56,7 @@ func (v *volume) getStatus() DiskStatus {
 	totals := v.catalog.getTotals(v.getDiskID())
 	status := DiskStatus{
 		ID: v.getDiskID(), Directory: v.device.directory, State: DiskActive,
-		CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes,
+		CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes, DeviceNumber: v.usage.DeviceNumber,
 		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
 		InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
 		LiveBytes: totals.liveBytes, BodyCount: totals.bodyCount, QuarantinedCount: totals.quarantinedCount,

@@ -33,6 +33,8 @@ type FileSystem interface {
 
 // Usage describes a volume.
 type Usage struct {
+	// DeviceNumber is equal for the directories of one file system.
+	DeviceNumber  uint64
 	CapacityBytes int64
 	// FreeBytes is the space available to this process.
 	FreeBytes int64

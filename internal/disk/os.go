@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -55,11 +56,12 @@ func (OS) SyncDirectory(directory string) error {
 // GetUsage implements FileSystem.
 func (OS) GetUsage(directory string) (Usage, error) {
 	var status unix.Statfs_t
-	err := runSystemCall("statfs", directory, func() error { return unix.Statfs(directory, &status) })
+	var fileStatus unix.Stat_t
+	err := runSystemCall("statfs", directory, func() error { return cmp.Or(unix.Statfs(directory, &status), unix.Stat(directory, &fileStatus)) })
 	blockSize := uint64(status.Bsize)
 	return Usage{
 		CapacityBytes: int64(status.Blocks * blockSize), FreeBytes: int64(status.Bavail * blockSize),
-		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree),
+		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree), DeviceNumber: uint64(fileStatus.Dev),
 	}, err
 }
 

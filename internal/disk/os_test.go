@@ -21,3 +21,14 @@ func TestUsageReportsInodes(t *testing.T) {
 	require.Positive(t, usage.FreeInodeCount)
 	require.Less(t, usage.FreeInodeCount, usage.InodeCount)
 }
+
+func TestUsageIdentifiesTheFileSystem(t *testing.T) {
+	getDeviceNumber := func(directory string) uint64 {
+		usage, err := disk.OS{}.GetUsage(directory)
+		require.NoError(t, err)
+		return usage.DeviceNumber
+	}
+	expected := getDeviceNumber(t.TempDir())
+	require.Equal(t, expected, getDeviceNumber(t.TempDir()))
+	require.NotEqual(t, expected, getDeviceNumber("/dev"))
+}

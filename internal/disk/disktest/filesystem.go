@@ -4,6 +4,7 @@ package disktest
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -212,6 +213,9 @@ func (f *FileSystem) SyncDirectory(directory string) error {
 func (f *FileSystem) GetUsage(directory string) (usage disk.Usage, err error) {
 	err = f.runOnDirectory(OpInspect, directory, func(string) error {
 		usage = disk.Usage{CapacityBytes: f.capacityBytes, FreeBytes: f.getFreeBytes(filepath.Clean(directory))}
+		if f.hasVolumePerDirectory {
+			usage.DeviceNumber = uint64(crc32.ChecksumIEEE([]byte(filepath.Clean(directory))))
+		}
 		return nil
 	})
 	return usage, err
