@@ -163,6 +163,7 @@ func TestStalledDownloadsStarveNoOtherRequestAndResume(t *testing.T) {
 		c.requireObject(fmt.Sprint(objectCount), data)
 		memory := c.gateway.windowMemory
 		require.Greater(t, memory.downloadCount.Load()*chunk.BlockSize, memory.getCapacity())
+		require.Greater(t, memory.usedBytes.Load(), memory.getCapacity()/2)
 		require.LessOrEqual(t, memory.usedBytes.Load(), memory.getCapacity())
 		require.NoError(t, errors.Join(resume()...))
 	})

@@ -22,7 +22,7 @@ func (f *fault) changeAddresses() {
 // beginAddressChange reports whether h may move, which a damaged machine may not. See beginDamage.
 func (r *run) beginAddressChange(h *host) bool {
 	// A cluster can heal without a wiped machine, which must still rejoin at its old address.
-	if n := h.GetNode(); h.wasDamaged.Load() && (n == nil || n.Control.GetMap() == nil || n.Control.GetMap().Nodes[n.Endpoint.Node()] == nil) {
+	if n := h.GetNode(); h.hadMetadataDamage.Load() && (n == nil || n.Control.GetMap() == nil || n.Control.GetMap().Nodes[n.Endpoint.Node()] == nil) {
 		return false
 	}
 	r.mutex.Lock()

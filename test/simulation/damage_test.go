@@ -43,7 +43,9 @@ func (f *fault) beginVolumeDamage(volume simcluster.Volume) bool {
 	if f.target.isRetired.Load() || volume == simcluster.VolumeMetadata && f.target.hasChangedAddress.Load() {
 		return false
 	}
-	f.target.wasDamaged.Store(true)
+	if volume == simcluster.VolumeMetadata {
+		f.target.hadMetadataDamage.Store(true)
+	}
 	f.damage = damageRecord{host: f.target, time: time.Now()}
 	return true
 }

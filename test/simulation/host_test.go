@@ -41,7 +41,7 @@ type host struct {
 	// hasOldBodies means that a fault has restored the body volume without the index.
 	hasOldBodies      atomic.Bool
 	hasChangedAddress atomic.Bool
-	wasDamaged        atomic.Bool
+	hadMetadataDamage atomic.Bool
 
 	mutex         sync.Mutex
 	injectors     []*simcluster.Injector
