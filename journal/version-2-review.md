@@ -35,6 +35,7 @@ right. The case is `destroyed_replica` in `multiraft.TestRestoredVoterElectsNoLe
 | `TestBadCopyIsQuarantinedUntilReplaced`, `TestCopyReturnsAfterTransientReadErrors` | The tests were wrong: they expected "missing" for a corrupt or unreadable copy. Both still require that the copy does not count. |
 | `TestFailedSyncTakesDiskOutOfService` | As strict. It checks each body instead of a count, and also that the disk stays out until a restart. |
 | The upgrade test compares only the recorded headers | Looser: it would accept an added retention or version ID. It now compares both ways, and only `Vary` may be added. |
+| `TestIdleSourceTakesOverTheFetchesOfAHungOne` syncs the receiver's applied state before the wipe | The test was wrong, in about one run of 300. The takeover ended after 0.44 s, but two references were applied after the restart and waited for their grace period of 1 to 2 s. The limit of 1 s is unchanged. This change has had no second review. |
 
 ## Simulation
 

@@ -126,6 +126,9 @@ func TestIdleSourceTakesOverTheFetchesOfAHungOne(t *testing.T) {
 			leader, follower, receiver := f.getShardMachines()
 			f.putObjects(leader, keyCount)
 			require.NoError(t, f.WaitHealed(time.Minute))
+			// A reference that is applied after the restart would wait for its grace period, whatever the sources do.
+			f.waitUntil("the receiver has applied every reference", time.Second, func() bool { return len(f.listChunks(receiver)) == keyCount })
+			require.NoError(t, receiver.GetNode().Metadata.Sync())
 			reads := f.stallSegments(disktest.OpRead, []*machine{leader, follower}[index])
 			receiver.WipeBodies()
 			f.startMachines(receiver)
