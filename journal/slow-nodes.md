@@ -48,5 +48,7 @@ silent leader.
 - The references are four nodes. If half of them are slow, an observer reaches no verdict.
 - A minority of nodes in a distant region counts as slow for good.
 - Such a single verdict still appears in `status` as a slow link for 20 s.
+- Rechecks came exactly one second apart, which is a multiple of a CPU quota's period. In one run, all 20 of one observer fell between
+  the pauses, and it used the slow node again. The interval now varies by a tenth.
 - The relay and a silent power loss were measured only on the simulated clock.
 - Calls to the control leader are not relayed.

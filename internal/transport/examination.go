@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -14,6 +15,8 @@ const (
 	// roundInterval separates the probes of a node until it is slow, and recheckInterval those after that.
 	roundInterval   = 50 * time.Millisecond
 	recheckInterval = time.Second
+	// recheckJitter keeps the rechecks from all falling between the periodic pauses of a CPU quota.
+	recheckJitter = recheckInterval / 10
 	// verdictRoundCount late rounds make a node slow, and two timely rounds cancel a late one. It recovers after
 	// verdictRoundCount consecutive timely rechecks, so a node that flaps stays slow.
 	verdictRoundCount = 20
@@ -113,7 +116,7 @@ func (e *examination) recordRound(probe *probeState, usual Delays, tolerance tim
 		e.score = max(e.score-1, 0)
 	}
 	if e.isSlow = e.isSlow && e.score > 0; e.isSlow {
-		e.dueTime = time.Now().Add(recheckInterval - roundInterval)
+		e.dueTime = time.Now().Add(recheckInterval - roundInterval - recheckJitter + rand.N(2*recheckJitter))
 	}
 	return e.score > 0 || probe.pendingRoundCount > 0
 }
