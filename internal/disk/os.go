@@ -61,7 +61,8 @@ func (OS) GetUsage(directory string) (Usage, error) {
 	blockSize := uint64(status.Bsize)
 	return Usage{
 		CapacityBytes: int64(status.Blocks * blockSize), FreeBytes: int64(status.Bavail * blockSize),
-		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree), DeviceNumber: uint64(fileStatus.Dev),
+		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree),
+		DeviceNumber: uint64(fileStatus.Dev), //nolint:unconvert // Dev is an int32 on macOS.
 	}, err
 }
 
