@@ -89,7 +89,7 @@ Two inversions showed only later:
   reserved, separate windows and a weight of 255 instead of 64, it gets 90%. The one run on machines with that change was no better than the two before it:
   one receiver fetched no urgent batch for five seconds, for an unknown reason.
 - If a peer lost copies after the walk for one-copy chunks had ended, the other walk skipped them, and they came last. They now restart the pass.
-- A pass took only the references that had settled at its start. A restarted replica thus fetched its part of the newest one-copy chunks last, and `TestReplicasDivideTheChunksThatHaveOneCopy` failed in 12 of 32 runs. That walk now continues with the references that have settled meanwhile. Restarting the pass instead first drained the other walk, and 4,600 to 5,200 of 6,144 fetches still came first in the worst runs.
+- A pass took only the references that had settled at its start. A restarted replica thus fetched its part of the newest one-copy chunks last, and `TestReplicasDivideTheChunksThatHaveOneCopy` failed in 12 of 32 runs. That walk now adds the references that were applied since, at doubling intervals. Adding them only at its end, after their grace period, queued them behind other batches: over 1,000 bodies came first instead of 750, in 12 of 130 runs. Restarting the pass instead first drained the other walk, and 4,600 to 5,200 of 6,144 fetches still came first in the worst runs.
 
 ## Not built
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -86,21 +87,34 @@ func (p *pass) fetchByRisk(indexes logRange) error {
 	return errors.Join(err, walks.Wait())
 }
 
-// fetchOneCopyChunks walks indexes, and then the references that have settled meanwhile.
-// The peers leave this replica its part of those too, so they cannot wait for the next pass.
-func (p *pass) fetchOneCopyChunks(indexes logRange) error {
-	err := p.fetchMissing(indexes, (*batch).hasOneCopy)
-	newIndexes := logRange{indexes.last + 1, p.worker.settledIndex.Load()}
-	if err != nil || p.isAborted.Load() || newIndexes.first > newIndexes.last {
-		return err
+// fetchOneCopyChunks walks indexes. At doubling intervals and at the end, it adds the references that were applied since.
+// The peers leave this replica its part of those too, so they wait neither for the next pass nor for a grace period.
+func (p *pass) fetchOneCopyChunks(indexes logRange) (err error) {
+	walkCtx, cancel := context.WithCancel(p.worker.ctx)
+	var walk errgroup.Group
+	walk.Go(func() error {
+		defer cancel()
+		return p.fetchMissing(indexes, (*batch).hasOneCopy)
+	})
+	added := indexes
+	for delay, isWalking := inFlightGracePeriod, true; isWalking && err == nil; delay *= 2 {
+		isWalking = async.Sleep(walkCtx, delay)
+		if added = (logRange{added.last + 1, p.worker.group.GetStatus().AppliedIndex}); added.first <= added.last && !p.isAborted.Load() {
+			err = p.addReferences(added)
+		}
 	}
-	bodyCount, byteCount, err := p.worker.countMissing(newIndexes)
+	return errors.Join(err, walk.Wait())
+}
+
+// addReferences adds the missing bodies of indexes to the backlog, and fetches those of chunks with one copy.
+func (p *pass) addReferences(indexes logRange) error {
+	bodyCount, byteCount, err := p.worker.countMissing(indexes)
 	if err != nil || bodyCount == 0 {
 		return err
 	}
 	p.bodyCount += bodyCount
 	p.worker.addBacklog(bodyCount, byteCount)
-	return p.fetchMissing(newIndexes, (*batch).hasOneCopy)
+	return p.fetchMissing(indexes, (*batch).hasOneCopy)
 }
 
 func (b *batch) hasOneCopy() bool { return b.job.Priority == schedule.PriorityOneCopy }
