@@ -9,8 +9,8 @@ import (
 )
 
 // minRetargetSpeedup is how many times sooner another node must finish a running rebuild to take it over.
-// Rates are noisy, and the new target starts from zero.
-const minRetargetSpeedup = 2
+// Rates are noisy, and the new target starts from zero (journal/rebuild-on-90-machines.md).
+const minRetargetSpeedup = 4
 
 // assignRates gives a node that has not been measured the median rate of the others. A wiped node gets the highest,
 // because it is no source and leads no shard.
