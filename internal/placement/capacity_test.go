@@ -67,6 +67,13 @@ func TestRandomCapacitiesConvergeWithinTheZoneRule(t *testing.T) {
 	})
 }
 
+func TestMovesWaitForTheLargestNodeInsteadOfPassingThroughOthers(t *testing.T) {
+	capacities := []int64{1, 1, 1, 16, 1, 1, 1, 3, 1, 1000, 79, 2, 108, 2}
+	m := newTestMap(len(capacities), 5, 100)
+	setCapacities(m, func(id cluster.NodeID) int64 { return capacities[id-1] })
+	require.LessOrEqual(t, converge(t, m), ShardVoterCount*len(m.Shards))
+}
+
 func TestUpgradeMovesNothingBetweenSimilarNodesOrBeforeAllAreMeasured(t *testing.T) {
 	m := newTestMap(12, 4, 1000)
 	m.Nodes[1].CapacityBytes, m.Nodes[2].CapacityBytes = 1000, 4000

@@ -97,10 +97,8 @@ func (p *planner) balanceReplicas() {
 	sources := slices.Clone(p.eligible)
 	for len(sources) > 0 {
 		source := slices.MaxFunc(sources, func(a, b *nodeLoad) int { return cmp.Compare(a.getLoad(), b.getLoad()) })
-		candidates := filter(p.eligible, func(node *nodeLoad) bool {
-			return p.hasMoveSlot(node) && isLessLoaded(node, source)
-		})
-		isMoved := len(candidates) > 0 && slices.ContainsFunc(source.groups, func(group cluster.GroupID) bool {
+		candidates := filter(p.eligible, func(node *nodeLoad) bool { return isLessLoaded(node, source) })
+		isMoved := slices.ContainsFunc(candidates, p.hasMoveSlot) && slices.ContainsFunc(source.groups, func(group cluster.GroupID) bool {
 			return p.moveVoter(group, source, cluster.MoveRebalance, candidates)
 		})
 		if !isMoved {
