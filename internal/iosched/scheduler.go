@@ -3,6 +3,7 @@
 package iosched
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -74,8 +75,9 @@ type Request struct {
 
 // load sums running requests.
 type load struct {
-	count int
-	cost  time.Duration
+	// syncCount is the part of count that has the kind DurableWrite.
+	count, syncCount int
+	cost             time.Duration
 }
 
 // clientHistory describes the client requests of one kind.
@@ -174,7 +176,7 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 			}
 			if _, throttleDelay := s.throttle.getBackgroundCost(now, request); throttleDelay > 0 && !s.isIdle(now) {
 				wait = min(wait, throttleDelay)
-			} else if chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime)) {
+			} else if !s.wouldInterruptSync(request) && (chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime))) {
 				chosen = request
 			}
 			if delay == 0 || wait < delay {
@@ -196,6 +198,12 @@ func (s *Scheduler) hasSpareTime(now time.Time) bool {
 	// The clients that a pause has delayed must finish before the next one.
 	hasDelayedClients := s.clients.count > 0 && s.throttle.hasJustPaused(now)
 	return !hasDelayedClients && s.clients.cost < maxClientBacklog && s.background.cost < minClientWait
+}
+
+// wouldInterruptSync reports whether request is a full piece of a background write, and a client's sync is running.
+// A sync consists of consecutive device requests, each of which would wait for another piece.
+func (s *Scheduler) wouldInterruptSync(request *Request) bool {
+	return request.Kind == Write && s.clients.syncCount > 0
 }
 
 func (s *Scheduler) isIdle(now time.Time) bool {
@@ -227,6 +235,9 @@ func (s *Scheduler) addLoad(request *Request, sign int) {
 		total = &s.clients
 	}
 	total.count += sign
+	if request.Kind == DurableWrite {
+		total.syncCount += sign
+	}
 	total.cost += time.Duration(sign) * request.cost
 }
 
@@ -244,7 +255,7 @@ func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 		}
 	}
 	size := min(s.models[kind].getTransferSize(max(clientCost, minClientWait)), MaxPieceSize)
-	return max(int64(size)/minPieceSize, 1) * minPieceSize
+	return max(int64(math.Round(size/minPieceSize)), 1) * minPieceSize
 }
 
 // GetBatchDelay returns how long client writes should accumulate before the next sync.

@@ -35,7 +35,7 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 	}{
 		{"capped receiver", newCappedDisk, smallSize, 40, 27, false, 165},
 		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 105},
-		{"capped source", newCappedDisk, smallSize, 40, 27, true, 32},
+		{"capped source", newCappedDisk, smallSize, 40, 27, true, 33},
 		{"sliced receiver", newSlicedDisk, smallSize, 40, 27, false, 165},
 		{"sliced receiver of large bodies", newSlicedDisk, largeSize, 8, 4, false, 131},
 		{"sliced source", newSlicedDisk, smallSize, 40, 27, true, 32},
@@ -157,7 +157,7 @@ func TestChangedLimitIsLearned(t *testing.T) {
 		pauseCount := s.GetEstimates(s.now).PauseCount
 		s.runFor(time.Minute)
 		assert.InEpsilon(t, targetUtilization*float64(disk.IOPS)-50, s.finishedBytes[Repair]/smallSize/60, 0.05)
-		assert.LessOrEqual(t, s.GetEstimates(s.now).PauseCount, pauseCount+4)
+		assert.LessOrEqual(t, s.GetEstimates(s.now).PauseCount, pauseCount+3)
 	}
 }
 
@@ -176,4 +176,30 @@ func TestCanceledRequestsFreeTheirSlots(t *testing.T) {
 	}
 	s.Dispatch(now)
 	assert.Equal(t, maxClientCount+1, startCount)
+}
+
+// A write in the default layout ends with a sync of the log, which shares the disk and bypasses the scheduler.
+func TestWritesWithUnscheduledLogSyncsStayWithinTwiceTheirLatency(t *testing.T) {
+	const duration, bodySize, writesPerSecond = 10 * time.Second, 64 << 10, 500
+	for _, readsPerSecond := range []float64{0, 500} {
+		var results [2]latencies
+		for index, hasRepair := range []bool{false, true} {
+			s := newSimulation(newSSD(), 1)
+			s.startLoggedWriters(writesPerSecond, bodySize, &results[index])
+			if readsPerSecond > 0 {
+				s.startClients(Read, readsPerSecond, bodySize)
+			}
+			s.runFor(time.Second)
+			if results[index] = (latencies{}); hasRepair {
+				s.startRepairWriter(0)
+			}
+			if s.runFor(duration); hasRepair {
+				assert.Greater(t, s.getMiBPerSecond(Repair, duration), 800.0)
+			}
+		}
+		for _, percent := range []int{50, 99} {
+			assert.LessOrEqual(t, results[1].getPercentile(DurableWrite, percent), 2*results[0].getPercentile(DurableWrite, percent),
+				"p%d at %.0f reads per second", percent, readsPerSecond)
+		}
+	}
 }

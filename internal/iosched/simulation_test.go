@@ -51,9 +51,8 @@ func (s *simulation) runFor(duration time.Duration) {
 	}
 }
 
-// submitRequest runs one request. A DurableWrite also writes the inode and flushes.
-func (s *simulation) submitRequest(class Class, kind Kind, offset, size int64, onFinish func()) {
-	var accesses []disktest.Access
+// listAccesses returns the device requests of one request. A DurableWrite also writes the inode and flushes.
+func listAccesses(class Class, kind Kind, offset, size int64) (accesses []disktest.Access) {
 	operation := [directionCount]disktest.Operation{disktest.OpRead, disktest.OpWrite}[kind.getDirection()]
 	for position := int64(0); position < size; position += MaxPieceSize {
 		accesses = append(accesses, disktest.Access{
@@ -63,19 +62,29 @@ func (s *simulation) submitRequest(class Class, kind Kind, offset, size int64, o
 	if kind == DurableWrite {
 		accesses = append(accesses, disktest.Access{Operation: operation, Path: "inode", Size: 4096}, disktest.Access{Operation: disktest.OpSync})
 	}
+	return accesses
+}
+
+// serveAccesses runs accesses consecutively, without the scheduler.
+func (s *simulation) serveAccesses(accesses []disktest.Access, onFinish func()) {
+	if len(accesses) == 0 {
+		onFinish()
+		return
+	}
+	s.schedule(s.disk.Serve(s.now, accesses[0]), func() { s.serveAccesses(accesses[1:], onFinish) })
+}
+
+func (s *simulation) submitRequest(class Class, kind Kind, offset, size int64, onFinish func()) {
+	accesses := listAccesses(class, kind, offset, size)
 	request := &Request{Class: class, Kind: kind, Size: size, IOCount: len(accesses)}
-	request.OnStart = func() {
-		if len(accesses) > 0 {
-			s.schedule(s.disk.Serve(s.now, accesses[0]), request.OnStart)
-			accesses = accesses[1:]
-			return
-		}
+	finishRequest := func() {
 		s.Finish(s.now, request)
 		if s.finishedBytes[class] += size; class == Client {
 			s.latencies[kind] = append(s.latencies[kind], s.now.Sub(request.submitTime))
 		}
 		onFinish()
 	}
+	request.OnStart = func() { s.serveAccesses(accesses, finishRequest) }
 	s.Submit(s.now, request)
 }
 
@@ -84,6 +93,19 @@ func (s *simulation) startClients(kind Kind, perSecond float64, size int64) {
 	s.schedule(s.now.Add(convertSeconds(s.random.ExpFloat64()/perSecond)), func() {
 		s.submitRequest(Client, kind, 0, size, func() {})
 		s.startClients(kind, perSecond, size)
+	})
+}
+
+// startLoggedWriters starts Poisson arrivals of a durable write and a subsequent log sync, and adds their latencies to results.
+func (s *simulation) startLoggedWriters(perSecond float64, size int64, results *latencies) {
+	startTime := s.now.Add(convertSeconds(s.random.ExpFloat64() / perSecond))
+	s.schedule(startTime, func() {
+		s.submitRequest(Client, DurableWrite, 0, size, func() {
+			s.serveAccesses(listAccesses(Client, DurableWrite, 0, 4096), func() {
+				results[DurableWrite] = append(results[DurableWrite], s.now.Sub(startTime))
+			})
+		})
+		s.startLoggedWriters(perSecond, size, results)
 	})
 }
 
