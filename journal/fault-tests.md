@@ -79,3 +79,9 @@ As a control, a ballast file was written first and then truncated just ahead of 
 | Resident | SIGSTOP | 6,294; 5,037; 5,561 | 6,281; 5,038; 5,542 | 0; 0; 0 | 1,637; 1,730; 1,703 |
 
 The same limit was suspected in the tmpfs throughput, wrongly: with resident memory, 4 s runs gave 7,331 to 9,693 PUT/s, as before.
+
+## Process tests on starved cores
+
+On two cores that other programs also saturated (load average 70 to 145 on 32), two wipe tests of `test/process` exceeded their
+heal timeout of two minutes. In the upgrade test, repair ran at its floor, which allows a backlog eight minutes. The timeout is
+unchanged, so these tests need cores of their own.
