@@ -93,6 +93,13 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 			store.handleCorruptBlock(info)
 		}
 	}}
+	options.EventListener.BackgroundError = func(err error) {
+		logger.Errorf("background error: %v", err)
+		// Pebble's statistics job does not call DataCorruption.
+		if pebble.IsCorruptionError(err) && pebble.ExtractDataCorruptionInfo(err) == nil {
+			options.EventListener.DataCorruption(pebble.DataCorruptionInfo{Path: config.Directory, Details: err})
+		}
+	}
 	options.EventListener.WALCreated = func(info pebble.WALCreateInfo) {
 		if info.Err != nil {
 			return
