@@ -137,3 +137,12 @@ Looping both steps beside 4,000 new schedules found two more faults of the tests
 | A test of the load generator had four unsent listings | It allowed two seconds of real time for overdue operations, which an overloaded machine exceeded. | The timeout is a parameter, which those tests disable. A review showed that they then missed a default of zero and a dispatcher that oversleeps, so each has a test of its own. |
 
 Of those and 6,000 more schedules, 12 ended in that known panic and the rest passed.
+
+## 10,080 schedules at e093b63
+
+Seeds 1,000,000 to 1,010,079; one failed. In seed 1008797 the simulated clock stopped, and 15 of 16 repeating processes hung too. Pebble's table
+statistics job read a corrupt block, did not call `DataCorruption`, and started again at once: 300,000 log lines in 40 s. A real node would
+have done that until the metadata scrub reached the file. The store now reports a corruption error from `BackgroundError` too; 32 repeats pass.
+
+Two first tests passed without the fix: a corrupt properties block and a corrupt range deletion block are both reported. The unreported read is the
+estimate of how much of a lower table a range deletion covers. Left: by its source, the job also spins while a read fails with an I/O error.
