@@ -84,4 +84,4 @@ The same limit was suspected in the tmpfs throughput, wrongly: with resident mem
 
 On two cores that other programs also saturated (load average 70 to 145 on 32), two wipe tests of `test/process` exceeded their
 heal timeout of two minutes. In the upgrade test, repair ran at its floor, which allows a backlog eight minutes. The timeout is
-unchanged, so these tests need cores of their own.
+unchanged. The package now runs one cluster per two cores instead of one per core. On two cores, the upgrade test then took 92 s.

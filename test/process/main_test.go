@@ -4,8 +4,11 @@ package process
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -30,6 +33,10 @@ const (
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	// Each cluster gets two cores, because repair slows to its floor on saturated ones. The command line overrides this.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/2, 1))); err != nil {
+		panic(err)
+	}
 	localcluster.RunWithBinary(func(binary string) error {
 		binaryPath = binary
 		m.Run()
