@@ -85,3 +85,8 @@ The same limit was suspected in the tmpfs throughput, wrongly: with resident mem
 On two cores that other programs also saturated (load average 70 to 145 on 32), two wipe tests of `test/process` exceeded their
 heal timeout of two minutes. In the upgrade test, repair ran at its floor, which allows a backlog eight minutes. The timeout is
 unchanged. The package now runs one cluster per two cores instead of one per core. On two cores, the upgrade test then took 92 s.
+
+## A guard that was detected only by chance
+
+`TestStartDefersTheCheckOfSealedSegments` sometimes passed without the rule that unchecked segments count as unresolved damage, which failed a run of the guards.
+The rule now has a test without any damage, `TestUncheckedSegmentsCountAsUnresolvedDamage`.

@@ -27,7 +27,9 @@ too late after a restart, and for the others the cause was not traced (third cop
    Six machines never showed that. Now only a lack of space outranks speed, and planned moves relieve full nodes later.
 2. **Noisy receivers took their jitter for a queue.** In run 2, mean probe times were 3 to 4 ms on most receivers and up to 7 ms on the slow ones, which fell
    to 20-40 MiB/s. Only the source's ambient delay was used. In the model such a receiver got 3 MB/s of a 1 Gbit/s link, and now gets over half of it.
-   The six-machine rows of `docs/performance.md` were not measured again with this change, which makes repair faster on jittery paths.
+   On six machines with 1 Gbit/s links, this build healed 34,000 bodies in 26.8 s at a PUT p99 ratio of 2.05 (33 to 68 ms; 130 ms in the first second), and a rebuild of 69,000
+   ran at 1.76 (34 to 60 ms) for the 55 s observed. Without the larger target delay, 48,000 took 50 s at 1.32, from a disturbed baseline (50 to 66 ms); a second such run gave no report.
+   The latencies during the rebuilds are alike, so the change stays. The other rows of `docs/performance.md` were not measured again.
 3. **Changing a target gained nothing at a predicted factor of two.** It cost a tenth more bytes for the same time (runs 7 to 10).
 
 ## Rejected

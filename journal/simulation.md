@@ -146,3 +146,5 @@ have done that until the metadata scrub reached the file. The store now reports 
 
 Two first tests passed without the fix: a corrupt properties block and a corrupt range deletion block are both reported. The unreported read is the
 estimate of how much of a lower table a range deletion covers. Left: by its source, the job also spins while a read fails with an I/O error.
+
+At 74caebf, the same 10,080 seeds pass, and none is skipped.

@@ -258,12 +258,7 @@ func TestStartDefersTheCheckOfSealedSegments(t *testing.T) {
 		for _, path := range lostPaths {
 			f.bodyFiles.DeleteAll(path)
 		}
-		f.bodyFiles.SetInjector(func(_ disktest.Operation, path string) error {
-			if strings.HasSuffix(path, segmentSuffix) {
-				time.Sleep(statTime)
-			}
-			return nil
-		})
+		f.delaySegmentOperations(statTime)
 		startTime := time.Now()
 		require.NoError(f.t, f.open())
 		require.Less(f.t, time.Since(startTime), 2*segmentsPerCheck*statTime)
@@ -276,5 +271,29 @@ func TestStartDefersTheCheckOfSealedSegments(t *testing.T) {
 		f.bodyFiles.SetInjector(nil)
 		waitForMaintenance()
 		f.requireStored(kept...)
+	})
+}
+
+func TestUncheckedSegmentsCountAsUnresolvedDamage(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		const segmentCount = 2 * segmentsPerCheck
+		f.bodyFiles.SetCapacity(4 * segmentCount * minAllocationSize)
+		f.putSealedSegments(segmentCount)
+		f.close()
+		f.delaySegmentOperations(time.Millisecond)
+		require.NoError(f.t, f.open())
+		require.True(f.t, f.HasUnresolvedDamage())
+		f.bodyFiles.SetInjector(nil)
+		waitForMaintenance()
+		require.False(f.t, f.HasUnresolvedDamage())
+	})
+}
+
+func (f *fixture) delaySegmentOperations(delay time.Duration) {
+	f.bodyFiles.SetInjector(func(_ disktest.Operation, path string) error {
+		if strings.HasSuffix(path, segmentSuffix) {
+			time.Sleep(delay)
+		}
+		return nil
 	})
 }

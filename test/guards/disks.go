@@ -13,7 +13,7 @@ func listDiskGuards() []guard {
 			"internal/chunkstore/cursor.go", "c.store.IsDiskInService(entry.DiskID)", "entry.DiskID != 0", readOnlyDisk},
 		{"I3", "segments that a start did not check count as unresolved damage",
 			"internal/chunkstore/volume.go", "+len(v.getDeferredSegments())", "",
-			namePackageTest("chunkstore", "TestStartDefersTheCheckOfSealedSegments")},
+			namePackageTest("chunkstore", "TestUncheckedSegmentsCountAsUnresolvedDamage")},
 		{"P1", "an absent file is lost only if its disk is mounted",
 			"internal/chunkstore/verify.go", " && v.checkMounted(ctx, class) == nil", "",
 			namePackageTest("chunkstore", "TestBodiesOfAnUnreadableDiskAreNotLost")},
