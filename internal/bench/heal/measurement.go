@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ type StatusSample struct {
 	IsHealed         bool     `json:"healed"`
 	MovingShardCount int      `json:"moving_shards"`
 	EstimatedSeconds *float64 `json:"estimated_seconds,omitempty"`
+	// UnhealedShardCount shards have a defect. Reason is that of the first.
+	UnhealedShardCount int    `json:"unhealed_shards,omitempty"`
+	Reason             string `json:"reason,omitempty"`
 	// The remaining fields describe those of the fault's nodes that answered.
 	NodeIDs      []string `json:"node_ids"`
 	ReplicaCount int      `json:"replicas"`
@@ -44,6 +48,11 @@ type StatusSample struct {
 
 func extractStatus(status *adminapi.Status, nodeNames ...string) StatusSample {
 	sample := StatusSample{IsHealed: status.IsHealed, MovingShardCount: status.MovingShardCount, EstimatedSeconds: status.Repair.EstimatedSeconds}
+	for _, shard := range status.Shards {
+		if shard.Reason != "" {
+			sample.UnhealedShardCount, sample.Reason = sample.UnhealedShardCount+1, cmp.Or(sample.Reason, shard.Reason)
+		}
+	}
 	for _, node := range status.Nodes {
 		if node.IsAnswering && slices.Contains(nodeNames, node.Name) {
 			sample.NodeIDs, sample.ReplicaCount = append(sample.NodeIDs, node.ID), sample.ReplicaCount+node.ReplicaCount
@@ -197,10 +206,10 @@ func (m *measurement) waitForRefill(ctx context.Context) error {
 	})
 }
 
-// findStatusBefore returns the last healed status before second, or the zero value.
+// findStatusBefore returns the last status before second in which most of the fault's nodes answered, or the zero value.
 func findStatusBefore(samples []StatusSample, second int) (last StatusSample) {
 	for _, sample := range samples {
-		if sample.IsHealed && sample.Seconds < float64(second) {
+		if sample.Seconds < float64(second) && len(sample.NodeIDs) >= len(last.NodeIDs) {
 			last = sample
 		}
 	}

@@ -3,7 +3,6 @@ package heal
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -70,12 +69,10 @@ func Observe(ctx context.Context, generator *load.Generator, workload load.Workl
 // waitForRebuild waits until the status shows the fault, and then until the cluster is healed.
 func (m *measurement) waitForRebuild(ctx context.Context) error {
 	before, hasSeenFault := findStatusBefore(m.statuses.ListSamples(), m.result.FaultSecond), false
-	if !before.IsHealed && !m.result.IsSecondary {
-		return errors.New("no status showed a healed cluster before the fault")
-	}
 	m.result.LostBodies, m.result.LostBytes = before.BodyCount, before.LiveBytes
 	err := m.waitForStatus(ctx, func(sample StatusSample) bool {
-		hasSeenFault = hasSeenFault || !sample.IsHealed || !slices.Equal(sample.NodeIDs, before.NodeIDs)
+		hasSeenFault = hasSeenFault || !sample.IsHealed && (before.IsHealed || len(before.NodeIDs) == 0) ||
+			sample.BodyCount < before.BodyCount || !slices.Equal(sample.NodeIDs, before.NodeIDs)
 		return hasSeenFault && (sample.IsHealed || !m.result.IsSecondary)
 	})
 	for ; err == nil && !m.result.IsSecondary; err = s3client.Sleep(ctx, pollInterval) {

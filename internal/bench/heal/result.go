@@ -54,14 +54,23 @@ type Result struct {
 	Load       *load.Report     `json:"load"`
 }
 
-// Check returns an error if an operation failed, or if the load ended before the rebuild or the refill did.
+// Check returns an error if an operation failed, or if the load ended before the rebuild did.
 func (r *Result) Check() error {
 	err := r.Load.Check()
 	if r.HealSeconds == 0 && r.FaultDurationSeconds == 0 && !r.IsSecondary {
 		err = errors.Join(err, fmt.Errorf("no rebuild ended between the fault at second %d and the end of the load at second %.0f", r.FaultSecond, r.Load.Seconds))
 	}
-	if r.IsRefillUnfinished && !r.IsSecondary {
-		err = errors.Join(err, fmt.Errorf("the load ended at second %.0f, before the refill did", r.Load.Seconds))
-	}
 	return err
+}
+
+// listWarnings returns the conditions that limit what the figures mean without invalidating them.
+func (r *Result) listWarnings() (warnings []string) {
+	if before := findStatusBefore(r.Statuses, r.BaselineEndSecond); before.UnhealedShardCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("the baseline may include repair: %d shards were not healed at second %.0f, the first because %s",
+			before.UnhealedShardCount, before.Seconds, before.Reason))
+	}
+	if r.IsRefillUnfinished && !r.IsSecondary {
+		warnings = append(warnings, fmt.Sprintf("the load ended at second %.0f, before the refill did", r.Load.Seconds))
+	}
+	return warnings
 }

@@ -97,6 +97,15 @@ func TestUnfinishedRebuildFailsTheCheck(t *testing.T) {
 	require.NotContains(t, formatResult(t, result), "heal_seconds")
 }
 
+func TestUnhealedBaselineAndUnfinishedRefillAreWarnings(t *testing.T) {
+	result := buildResult()
+	require.NotContains(t, formatResult(t, result), "warning")
+	result.IsRefillUnfinished = true
+	result.Statuses[4].UnhealedShardCount, result.Statuses[4].Reason = 2, "n1 lacks 3 bodies"
+	require.NoError(t, result.Check())
+	require.Regexp(t, `warning: .* 2 shards .* n1 lacks 3 bodies\nwarning: .* refill(?s:.*)heal_seconds 10.50`, formatResult(t, result))
+}
+
 func TestPlotOfSavedResultIsValidXML(t *testing.T) {
 	encoded, err := json.Marshal(buildResult())
 	require.NoError(t, err)

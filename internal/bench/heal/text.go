@@ -31,6 +31,9 @@ func (r *Result) WriteText(output io.Writer, shouldPrintSeries bool) error {
 	for _, kind := range []load.Kind{load.KindPut, load.KindGet} {
 		r.writeP99BySecond(&text, kind)
 	}
+	for _, warning := range r.listWarnings() {
+		fmt.Fprintln(&text, "warning:", warning)
+	}
 	r.writeMetrics(&text)
 	_, err := text.WriteTo(output)
 	return err
