@@ -35,7 +35,7 @@ right. The case is `destroyed_replica` in `multiraft.TestRestoredVoterElectsNoLe
 | `TestBadCopyIsQuarantinedUntilReplaced`, `TestCopyReturnsAfterTransientReadErrors` | The tests were wrong: they expected "missing" for a corrupt or unreadable copy. Both still require that the copy does not count. |
 | `TestFailedSyncTakesDiskOutOfService` | As strict. It checks each body instead of a count, and also that the disk stays out until a restart. |
 | The upgrade test compares only the recorded headers | Looser: it would accept an added retention or version ID. It now compares both ways, and only `Vary` may be added. |
-| `TestIdleSourceTakesOverTheFetchesOfAHungOne` syncs the receiver's applied state before the wipe | The test was wrong, in about one run of 300. The takeover ended after 0.44 s, but two references were applied after the restart and waited for their grace period of 1 to 2 s. The limit of 1 s is unchanged. This change has had no second review. |
+| `TestIdleSourceTakesOverTheFetchesOfAHungOne` syncs the receiver's applied state before the wipe | The test was wrong, in about one run of 300. The takeover ended after 0.44 s, but two references were applied after the restart and waited for their grace period of 1 to 2 s. The limit of 1 s is unchanged. A second review confirmed it: the check is unchanged below 1,000 bad copies, and above that the verification gives no more detail. |
 
 ## Simulation
 
@@ -50,7 +50,7 @@ The simulation and the scenarios now fail if an S3 or admin handler panics.
 | 505159 | More corrupt copies than the faults explain. | The checker was wrong. It accepted the holes of a body volume that was restored alone, and those are now prefilled zeros. It accepts bodies of only zeros, and only on such a machine. |
 | 507999 | A shard lost its majority with one node. | A fault of the new replacement of quarantined replicas. During a move, the replacement displaced the outgoing voter, which left two. It now fills the vacancy first: `replica.TestLearnerFillsAVacancyBeforeItReplacesAVoter`. |
 | 504685 | A wiped node was refused at a new address. | The harness was wrong: the cluster had healed without it, and it was moved before it had rejoined. |
-| 269 | More bad copies than the faults explain. | The checker was wrong: rot had damaged 1,030 copies, and a verification lists only 1,000. Each listed copy must still be a damaged one, and the rest are bounded by their count. This change has had no second review. |
+| 269 | More bad copies than the faults explain. | The checker was wrong: rot had damaged 1,030 copies, and a verification lists only 1,000. Each listed copy must still be a damaged one, and the rest are bounded by their count. A second review confirmed it: the check is unchanged below 1,000 bad copies, and above that the verification gives no more detail. |
 
 `test/guards` passed its overlay only to `go test`, so a test that builds a server kept the guard. It now uses `GOFLAGS`.
 
