@@ -15,9 +15,6 @@ import (
 // corruptionFlagName names the file that keeps a database from opening again after a read found it corrupt.
 const corruptionFlagName = "CORRUPT"
 
-// corruptReadDelay paces Pebble, which repeats a failed compaction or statistics job immediately until it is closed.
-const corruptReadDelay = 100 * time.Millisecond
-
 // corruptionReport delivers the first corruption of a database.
 type corruptionReport struct {
 	isReported atomic.Bool
@@ -39,7 +36,7 @@ func (s *Store) ReportCorruption(cause error) {
 // handleCorruptBlock runs inside the failed read, which then returns its error.
 func (s *Store) handleCorruptBlock(info pebble.DataCorruptionInfo) {
 	if s.IsCorrupt() {
-		time.Sleep(corruptReadDelay)
+		time.Sleep(retryDelay)
 	} else {
 		s.ReportCorruption(fmt.Errorf("%s: %w", info.Path, info.Details))
 	}

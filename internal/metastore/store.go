@@ -86,7 +86,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
-	options.FS = guardedFileSystem{logs}
+	options.FS = guardedFileSystem{backoffFileSystem{logs}}
 	store := &Store{Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)}}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !isSalvage {

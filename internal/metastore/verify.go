@@ -28,7 +28,7 @@ func (s *Store) VerifyNextFile(ctx context.Context, cursor uint64) (next uint64,
 		return 0, 0, err
 	}
 	next = uint64(table.FileNum)
-	path := s.Options.FS.PathJoin(s.Directory, table.BackingSSTNum.String()+".sst")
+	path := s.Options.FS.PathJoin(s.Directory, table.BackingSSTNum.String()+tableSuffix)
 	if err := verifyTwice(path, func() error { return s.verifyTable(ctx, path) }); err != nil {
 		// A compaction may have removed the file.
 		if current, listErr := s.findTableBefore(next + 1); listErr != nil || current != nil && current.FileNum == table.FileNum {

@@ -105,7 +105,7 @@ func listElectionGuards() []guard {
 			"internal/multiraft/survey.go", "case !s.answers[node].IsRolledBack:", "default:",
 			namePackageTest("multiraft", "TestAnswerOfARolledBackVoterDoesNotCountAmongFive")},
 		{"I6", "a lost write-ahead log is corruption",
-			"internal/metastore/store.go", "guardedFileSystem{logs}", "guardedFileSystem{config.FileSystem}",
+			"internal/metastore/store.go", "backoffFileSystem{logs}", "backoffFileSystem{config.FileSystem}",
 			namePackageTest("metastore", "TestLostLogBeforeANewerOneIsCorruption")},
 		{"I6", "no vote for a log behind the best answer",
 			checkPath, "!g.check.isRolledBack && last.Compare(g.check.answers.best) >= 0", "!g.check.isRolledBack",
