@@ -95,7 +95,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 		report.Disks = append(report.Disks, adminapi.DiskStatus{
 			Directory: disk.Directory, State: string(disk.State), IsInService: disk.State != chunkstore.DiskFailed, Error: disk.Error,
 			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes,
-			LiveBytes: disk.LiveBytes, BodyCount: disk.BodyCount, ReservedBytes: disk.ReservedBytes,
+			LiveBytes: disk.LiveBytes, BodyCount: disk.BodyCount, ReservedBytes: disk.ReservedBytes, WriteDuration: disk.WriteDuration,
 		})
 	}
 	return report, nil

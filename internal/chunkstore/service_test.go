@@ -122,7 +122,7 @@ func TestDescriptorLimitIsNeitherAbsenceNorDamage(t *testing.T) {
 		f.bodyFiles.SetInjector(nil)
 		f.requireStored(bodies...)
 		require.Zero(f.t, f.bodyLossCount.Load()+f.bulkLossCount.Load())
-		time.Sleep(readErrorLifetime)
+		time.Sleep(statusLifetime)
 		require.Empty(f.t, f.ListDisks()[0].Error)
 	})
 }

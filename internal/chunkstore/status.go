@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// readErrorLifetime is how long DiskStatus shows a failed read.
-const readErrorLifetime = time.Minute
+// statusLifetime is how long DiskStatus shows a failed read or a write duration.
+const statusLifetime = time.Minute
 
 // DiskID identifies a body directory. It is drawn at random when an empty directory is first used.
 type DiskID uint64
@@ -35,7 +35,7 @@ type DiskStatus struct {
 	ID        DiskID
 	Directory string
 	State     DiskState
-	// Error is the cause of DiskFailed. In other states it is that of a read within readErrorLifetime, or empty.
+	// Error is the cause of DiskFailed. In other states it is that of a read within statusLifetime, or empty.
 	Error string
 	// CapacityBytes, FreeBytes and UsedBytes describe the whole volume, which other programs may share.
 	CapacityBytes, FreeBytes, UsedBytes int64
@@ -48,6 +48,8 @@ type DiskStatus struct {
 	LiveBytes, BodyCount int64
 	// QuarantinedCount is the number of copies that failed verification and are not yet replaced.
 	QuarantinedCount int64
+	// WriteDuration is the median time to write and sync a recent client batch, or zero if it is unknown.
+	WriteDuration time.Duration
 }
 
 func (v *volume) getStatus() DiskStatus {
@@ -55,13 +57,13 @@ func (v *volume) getStatus() DiskStatus {
 	defer v.mutex.Unlock()
 	totals := v.catalog.getTotals(v.getDiskID())
 	status := DiskStatus{
-		ID: v.getDiskID(), Directory: v.device.directory, State: DiskActive,
+		ID: v.getDiskID(), Directory: v.device.directory, State: DiskActive, WriteDuration: v.writeTimes.getMedian(),
 		CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes, DeviceNumber: v.usage.DeviceNumber,
 		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
 		InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
 		LiveBytes: totals.liveBytes, BodyCount: totals.bodyCount, QuarantinedCount: totals.quarantinedCount,
 	}
-	if v.readError != nil && time.Since(v.readErrorTime) < readErrorLifetime {
+	if v.readError != nil && time.Since(v.readErrorTime) < statusLifetime {
 		status.Error = v.readError.Error()
 	}
 	switch {

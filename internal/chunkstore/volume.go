@@ -27,6 +27,7 @@ type volume struct {
 	hasGarbage atomic.Bool
 	// deferredSegments were not yet checked after the disk was attached.
 	deferredSegments atomic.Pointer[[]*segment]
+	writeTimes       writeTimes
 
 	mutex  sync.Mutex
 	queues [queueCount]writeQueue

@@ -101,6 +101,7 @@ func (w *writer) storeBatch() error {
 		return w.handleError(err)
 	}
 	w.volume.metrics.syncDuration[w.class].Observe(time.Since(startTime).Seconds())
+	w.volume.writeTimes.recordBatch(w.class, time.Since(startTime))
 	if err := w.indexBatch(entries[len(w.entries):], newestRecord, w.end+size); err != nil {
 		w.retireSegment()
 		return err

@@ -34,10 +34,11 @@ type Delays struct {
 	LogSync   time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
-func computeLimit(usual time.Duration) time.Duration { return MinSlowDelay + slowFactor*usual }
+// ComputeDelayLimit returns the highest delay that is not slow if that of other nodes is usual.
+func ComputeDelayLimit(usual time.Duration) time.Duration { return MinSlowDelay + slowFactor*usual }
 
 func (d Delays) exceedsLimit(usual Delays, tolerance time.Duration) bool {
-	return d.RoundTrip > max(computeLimit(usual.RoundTrip), tolerance) || d.LogSync > max(computeLimit(usual.LogSync), tolerance)
+	return d.RoundTrip > max(ComputeDelayLimit(usual.RoundTrip), tolerance) || d.LogSync > max(ComputeDelayLimit(usual.LogSync), tolerance)
 }
 
 // delayTolerance is the delay up to which no probe is late. It follows the highest limits of recent rounds: in a
@@ -50,7 +51,7 @@ type delayTolerance struct {
 func (t *delayTolerance) recordRound(usual Delays) {
 	t.value = time.Duration(float64(t.value) * math.Exp2(-float64(time.Since(t.updateTime))/float64(toleranceHalfLife)))
 	// A single round, such as one during a pause of this process, has little effect.
-	t.value += max(min(computeLimit(max(usual.RoundTrip, usual.LogSync)), maxTolerance)-t.value, 0) / 4
+	t.value += max(min(ComputeDelayLimit(max(usual.RoundTrip, usual.LogSync)), maxTolerance)-t.value, 0) / 4
 	t.updateTime = time.Now()
 }
 

@@ -185,6 +185,29 @@ func TestSlowBodyDiskDelaysNoRequest(t *testing.T) {
 	})
 }
 
+func TestBodyDiskIsNamedWhileItIsSlowerThanTheOthers(t *testing.T) {
+	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
+		const delay = 100 * time.Millisecond
+		listSlowDisks := func() []adminapi.Problem {
+			f.runLoad(others, 4*time.Second)
+			status := requireAdminCall(t, others[0], adminapi.GetStatus, adminapi.Empty{})
+			return slices.DeleteFunc(status.Problems, func(problem adminapi.Problem) bool { return problem.Code != "disk_slow" })
+		}
+		undo := slowDownVolumes(slowNode, delay, simcluster.VolumeBodies)
+		problems := listSlowDisks()
+		require.NotEmpty(t, problems)
+		for _, problem := range problems {
+			require.Contains(t, problem.Message, " of "+slowNode.Name+" is slow: a write took")
+		}
+		undo()
+		require.Empty(t, listSlowDisks(), "after the fault")
+		for _, m := range f.ListMachines() {
+			defer slowDownVolumes(m, delay, simcluster.VolumeBodies)()
+		}
+		require.Empty(t, listSlowDisks(), "while all disks are slow")
+	})
+}
+
 func TestSilentNodeDelaysRequestsBriefly(t *testing.T) {
 	for name, injectFault := range map[string]func(*machine) (undo func()){
 		"pause":      (*machine).Pause,

@@ -2,7 +2,10 @@
 // The documents are also the output of the commands' --json flag, so fields are only ever added.
 package adminapi
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Health summarizes a cluster or a group.
 type Health string
@@ -182,6 +185,8 @@ type DiskStatus struct {
 	BodyCount int64 `json:"body_count"`
 	// ReservedBytes is the free space that uploads leave.
 	ReservedBytes int64 `json:"reserved_bytes"`
+	// WriteDuration is the median time to write and sync a recent batch of uploads, or zero if there is none.
+	WriteDuration time.Duration `json:"write_nanoseconds,omitempty"`
 }
 
 // GroupStatus describes a shard or the control group.

@@ -39,9 +39,6 @@ func (o *Observation) addSlowNodes(list *problemList, status *adminapi.Status) {
 
 func describeSlowness(evidence transport.SlowNode) string {
 	measured, usual := evidence.Measured, evidence.Usual
-	formatDelay := func(subject string, measured, usual time.Duration) string {
-		return fmt.Sprintf("%s took %s, against %s for other nodes", subject, measured.Round(time.Millisecond), usual.Round(100*time.Microsecond))
-	}
 	switch {
 	case measured == transport.Delays{}:
 		return "a probe failed"
@@ -49,4 +46,34 @@ func describeSlowness(evidence transport.SlowNode) string {
 		return formatDelay("a log sync", measured.LogSync, usual.LogSync)
 	}
 	return formatDelay("a round trip", measured.RoundTrip, usual.RoundTrip)
+}
+
+func formatDelay(subject string, measured, usual time.Duration) string {
+	return fmt.Sprintf("%s took %s, against %s for other nodes", subject, measured.Round(time.Millisecond), usual.Round(100*time.Microsecond))
+}
+
+// addSlowDisks compares each body disk with the median of all that take uploads.
+func addSlowDisks(list *problemList, nodes []adminapi.NodeStatus) {
+	var durations []time.Duration
+	for _, node := range nodes {
+		for _, disk := range node.Disks {
+			if disk.WriteDuration > 0 {
+				durations = append(durations, disk.WriteDuration)
+			}
+		}
+	}
+	if len(durations) == 0 {
+		return
+	}
+	slices.Sort(durations)
+	usual := durations[len(durations)/2]
+	for _, node := range nodes {
+		for _, disk := range node.Disks {
+			if disk.IsInService && disk.WriteDuration > transport.ComputeDelayLimit(usual) {
+				list.add(adminapi.SeverityWarning, "disk_slow",
+					fmt.Sprintf("Disk %s of %s is slow: %s.", disk.Directory, node.Name, formatDelay("a write", disk.WriteDuration, usual)),
+					"Check the disk and what else uses it. Requests use the other copies, and repair adds those that it misses.")
+			}
+		}
+	}
 }
