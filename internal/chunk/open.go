@@ -11,8 +11,8 @@ import (
 // Opener verifies blocks of one body, and decrypts them if it is sealed. It is safe for concurrent use.
 type Opener struct {
 	reference Reference
-	// aead and tags are nil for format 1.
-	aead                 *bodyCipher
+	// Format 1 has only chainingValues, and format 2 only aead and tags.
+	aead                 cipher.AEAD
 	chainingValues, tags []byte
 }
 
@@ -23,7 +23,7 @@ func (r Reference) GetTableOffset() int { return getTableOffset(r.GetContentSize
 func NewFirstBlockOpener(reference Reference) *Opener {
 	o := &Opener{reference: reference}
 	seal := &o.reference.Seal
-	o.aead, o.chainingValues, o.tags = newAEAD(&seal.Key), seal.FirstChainingValue[:], seal.FirstTag[:]
+	o.aead, o.tags = newAEAD(&seal.Key), seal.FirstTag[:]
 	return o
 }
 
@@ -40,8 +40,8 @@ func NewOpener(reference Reference, table []byte) (*Opener, error) {
 	if err := reference.checkHash(computeHashFromValues(table, tableOffset, table)); err != nil {
 		return nil, err
 	}
-	table, tagOffset := slices.Clone(table), countSubtrees(contentSize)*chainingValueSize
-	return &Opener{reference, newAEAD(&reference.Seal.Key), table[:tagOffset], table[tagOffset:]}, nil
+	tags := slices.Clone(table[countSubtrees(contentSize)*chainingValueSize:])
+	return &Opener{reference: reference, aead: newAEAD(&reference.Seal.Key), tags: tags}, nil
 }
 
 // NewOpenerFromBody verifies a whole body of format 1, which has no block table, and keeps the chaining values of
@@ -72,51 +72,31 @@ func (o *Opener) GetTableSize() int { return len(o.chainingValues) + len(o.tags)
 func (o *Opener) OpenBlocks(blocks []byte, offset int) error {
 	end, contentSize := offset+len(blocks), o.reference.GetContentSize()
 	if offset < 0 || offset%BlockSize != 0 || end > contentSize || end < contentSize && end%BlockSize != 0 ||
-		end > max(len(o.chainingValues)/chainingValueSize, 1)*BlockSize {
+		end > max(len(o.chainingValues)/chainingValueSize, len(o.tags)/tagSize, 1)*BlockSize {
 		return fmt.Errorf("chunk %s: range [%d, %d) of %d bytes, expected whole blocks of the block table: %w", o.reference.ID, offset, end, contentSize, ErrCorrupt)
 	}
 	for block := range slices.Chunk(blocks, BlockSize) {
-		if !o.isBlockValid(block, offset) {
-			return fmt.Errorf("chunk %s: block at offset %d does not match the hash: %w", o.reference.ID, offset, ErrCorrupt)
-		}
-		if err := o.decryptBlock(block, offset, offset+len(block) == end); err != nil {
-			return fmt.Errorf("chunk %s: decrypt block at offset %d: %w: %w", o.reference.ID, offset, err, ErrCorrupt)
+		if !o.openBlock(block, offset) {
+			return fmt.Errorf("chunk %s: block at offset %d does not match the reference: %w", o.reference.ID, offset, ErrCorrupt)
 		}
 		offset += len(block)
 	}
 	return nil
 }
 
-func (o *Opener) isBlockValid(block []byte, offset int) bool {
-	expected := o.chainingValues[offset/BlockSize*chainingValueSize:]
+// openBlock reports whether block matches the reference, and decrypts it if it is sealed. The reference commits to
+// each tag, so a sealed block needs no hash of its own (docs/body-format.md).
+func (o *Opener) openBlock(block []byte, offset int) bool {
 	switch {
-	case o.reference.Size <= BlockSize:
-		return ComputeHash(block) == o.reference.Hash
-	case o.aead == nil:
-		return guts.ChainingValue(compressSubtree(block, uint64(offset/guts.ChunkSize))) == parseChainingValue(expected)
+	case o.reference.Size <= BlockSize && ComputeHash(block) != o.reference.Hash:
+		return false
+	case o.aead != nil:
+		scratch := scratchBlocks.Get().(*scratchBlock)
+		defer scratchBlocks.Put(scratch)
+		sealed := append(append(scratch[:0], block...), o.tags[offset/BlockSize*tagSize:][:tagSize]...)
+		_, err := o.aead.Open(block[:0], makeNonce(offset), sealed, nil)
+		return err == nil
 	}
-	for root := range compressBlock(block, offset) {
-		if guts.ChainingValue(root) != parseChainingValue(expected) {
-			return false
-		}
-		expected = expected[chainingValueSize:]
-	}
-	return true
-}
-
-// decryptBlock decrypts a block that has matched the hash. Its tag can then reveal only a wrong key, so one tag per
-// OpenBlocks is checked. The other blocks take GCM's key stream, which starts at counter 2, at half the cost.
-func (o *Opener) decryptBlock(block []byte, offset int, checksTag bool) error {
-	if o.aead == nil {
-		return nil
-	}
-	if !checksTag {
-		cipher.NewCTR(o.aead.blockCipher, append(makeNonce(offset), 0, 0, 0, 2)).XORKeyStream(block, block)
-		return nil
-	}
-	scratch := scratchBlocks.Get().(*scratchBlock)
-	defer scratchBlocks.Put(scratch)
-	sealed := append(append(scratch[:0], block...), o.tags[offset/BlockSize*tagSize:][:tagSize]...)
-	_, err := o.aead.Open(block[:0], makeNonce(offset), sealed, nil)
-	return err
+	return o.reference.Size <= BlockSize ||
+		guts.ChainingValue(compressSubtree(block, uint64(offset/guts.ChunkSize))) == parseChainingValue(o.chainingValues[offset/BlockSize*chainingValueSize:])
 }

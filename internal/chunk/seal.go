@@ -38,13 +38,7 @@ type scratchBlock [BlockSize + tagSize]byte
 
 var scratchBlocks = sync.Pool{New: func() any { return new(scratchBlock) }}
 
-// bodyCipher is AES-GCM and the block cipher under it.
-type bodyCipher struct {
-	cipher.AEAD
-	blockCipher cipher.Block
-}
-
-func newAEAD(key *Key) *bodyCipher {
+func newAEAD(key *Key) cipher.AEAD {
 	blockCipher, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(fmt.Sprintf("create AES cipher: %v", err))
@@ -53,7 +47,7 @@ func newAEAD(key *Key) *bodyCipher {
 	if err != nil {
 		panic(fmt.Sprintf("create GCM cipher: %v", err))
 	}
-	return &bodyCipher{aead, blockCipher}
+	return aead
 }
 
 // makeNonce returns the nonce of the block at offset, which is its index.

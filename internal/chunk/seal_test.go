@@ -87,7 +87,7 @@ func TestOpenerRefusesAnotherHashKeyOrOffset(t *testing.T) {
 	reference, _, body := sealRandomContent(3 * chunk.BlockSize)
 	opener, err := chunk.NewOpener(reference, body[reference.GetTableOffset():])
 	require.NoError(t, err)
-	require.ErrorContains(t, opener.OpenBlocks(body[:chunk.BlockSize], chunk.BlockSize), "does not match the hash")
+	require.ErrorContains(t, opener.OpenBlocks(body[:chunk.BlockSize], chunk.BlockSize), "does not match the reference")
 	require.ErrorIs(t, opener.OpenBlocks(body[:chunk.BlockSize], 3*chunk.BlockSize), chunk.ErrCorrupt)
 	require.ErrorIs(t, opener.OpenBlocks(body[:1024], 0), chunk.ErrCorrupt)
 }

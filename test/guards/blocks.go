@@ -6,7 +6,7 @@ func listBlockGuards() []guard {
 			"internal/transport/frame.go", " && body.IsCiphertext()", "",
 			namePackageTest("transport", "TestOnlyCiphertextBodiesAppearOnTheWire")},
 		{"P2", "the gateway verifies each block",
-			"internal/chunk/open.go", "!o.isBlockValid(block, offset)", "false",
+			"internal/chunk/open.go", "!o.openBlock(block, offset)", "o.openBlock(block, offset); false",
 			namePackageTest("gateway", "TestBadBlockIsReportedAndReadElsewhereDuringADownload")},
 		{"P2", "a block table is verified against the committed hash",
 			"internal/chunk/open.go", "reference.checkHash(computeHashFromValues(table, tableOffset, table))", "error(nil)",
