@@ -58,7 +58,7 @@ func Get(size int) *Buffer {
 	class, capacity := getClass(size)
 	b, isPooled := pools[class].Get().(*Buffer)
 	if !isPooled {
-		b = &Buffer{memory: allocateAligned(capacity), class: class}
+		b = &Buffer{memory: makeContiguous(allocateAligned(capacity)), class: class}
 	}
 	b.size, b.isCiphertext = size, false
 	b.referenceCount.Store(1)

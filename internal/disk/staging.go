@@ -4,10 +4,12 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"github.com/kavrel/kavrel/internal/buffer"
 )
 
 const (
-	hugePageSize     = 2 << 20
+	hugePageSize     = buffer.HugePageSize
 	stagingSlotSize  = 256 << 10
 	stagingSlotCount = 64
 	// maxStagedSlotCount bounds the slots of one system call.
@@ -19,8 +21,8 @@ const (
 // vectorCall is preadv or pwritev.
 type vectorCall = func(descriptor int, buffers [][]byte, offset int64) (int, error)
 
-// stagingArea is memory on huge pages through which direct I/O passes. The Go heap is physically scattered, so
-// a transfer from it needs one DMA segment per 4 KiB, which halves the throughput of a virtual disk.
+// stagingArea is memory on huge pages through which direct I/O passes. Small buffers are physically scattered, so
+// a transfer from them needs one DMA segment per 4 KiB, which halves the throughput of a virtual disk.
 // journal/huge-pages.md has the measurements.
 type stagingArea struct {
 	memory []byte
@@ -59,11 +61,13 @@ func (s *stagingArea) wrapCall(call vectorCall, isWrite bool) vectorCall {
 		return call
 	}
 	return func(descriptor int, buffers [][]byte, offset int64) (int, error) {
-		size := 0
+		size, scatteredSize := 0, 0
 		for _, data := range buffers {
-			size += len(data)
+			if size += len(data); len(data) < buffer.MinContiguousSize || !buffer.UsesHugePages() {
+				scatteredSize += len(data)
+			}
 		}
-		if size < minStagedSize {
+		if scatteredSize < max(minStagedSize, size/2) {
 			return call(descriptor, buffers, offset)
 		}
 		staged, slots := s.acquireSlots(size)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package buffer
+
+import "errors"
+
+func collapsePages([]byte) error { return errors.ErrUnsupported }
