@@ -30,6 +30,7 @@ type Buffer struct {
 	size           int
 	class          int
 	isCiphertext   bool
+	hash           *[32]byte
 	referenceCount atomic.Int32
 }
 
@@ -97,7 +98,7 @@ func (b *Buffer) Cap() int { return len(b.memory) }
 
 // Truncate shortens the contents to size and zeroes the padding. The caller holds the only reference.
 func (b *Buffer) Truncate(size int) {
-	b.size = len(b.Bytes()[:size])
+	b.size, b.hash = len(b.Bytes()[:size]), nil
 	clear(b.memory[size:AlignUp(size)])
 }
 
@@ -110,6 +111,13 @@ func (b *Buffer) MarkPlaintext() { b.isCiphertext = false }
 
 // IsCiphertext reports whether MarkCiphertext is in effect.
 func (b *Buffer) IsCiphertext() bool { return b.isCiphertext }
+
+// SetHash records a hash that this process has computed from the contents, which no longer change.
+// The caller holds the only reference. Truncate discards the hash.
+func (b *Buffer) SetHash(hash [32]byte) { b.hash = &hash }
+
+// GetHash returns the value of SetHash, or nil.
+func (b *Buffer) GetHash() *[32]byte { return b.hash }
 
 // Retain adds a reference and returns b.
 func (b *Buffer) Retain() *Buffer {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 )
@@ -87,6 +88,14 @@ func (r Reference) Verify(body []byte) error {
 		return fmt.Errorf("chunk %s: size %d, expected %d: %w", r.ID, len(body), r.Size, ErrCorrupt)
 	}
 	return r.checkHash(ComputeHash(body))
+}
+
+// VerifyBuffer is Verify, but does not hash a body again that was hashed as it was sealed or received.
+func (r Reference) VerifyBuffer(body *buffer.Buffer) error {
+	if hash := body.GetHash(); hash != nil && body.Len() == int(r.Size) {
+		return r.checkHash(*hash)
+	}
+	return r.Verify(body.Bytes())
 }
 
 func (r Reference) checkHash(actual Hash) error {

@@ -2,9 +2,12 @@ package chunk
 
 import (
 	"encoding/binary"
+	"io"
 	"math/bits"
 
 	"lukechampine.com/blake3/guts"
+
+	"github.com/kavrel/kavrel/internal/buffer"
 )
 
 // leafSize is the input that one SIMD call compresses.
@@ -16,6 +19,31 @@ type Hash [32]byte
 // ComputeHash returns the digest of body. It runs on the calling goroutine, because the library's
 // parallel Sum256 costs more CPU (journal/body-hash.md).
 func ComputeHash(body []byte) Hash { return finishHash(compressSubtree(body, 0)) }
+
+// ReadAndHash fills body from source and records its hash for VerifyBuffer. It hashes each piece while that is still
+// in the processor's cache.
+func ReadAndHash(source io.Reader, body *buffer.Buffer) error {
+	root, err := readSubtree(source, body.Bytes(), 0)
+	if err == nil {
+		body.SetHash(finishHash(root))
+	}
+	return err
+}
+
+// readSubtree is compressSubtree for data that it reads from source.
+func readSubtree(source io.Reader, data []byte, firstChunk uint64) (guts.Node, error) {
+	if len(data) <= MaxPieceSize {
+		_, err := io.ReadFull(source, data)
+		return compressSubtree(data, firstChunk), err
+	}
+	leftSize := getLeftSize(len(data))
+	left, err := readSubtree(source, data[:leftSize], firstChunk)
+	if err != nil {
+		return left, err
+	}
+	right, err := readSubtree(source, data[leftSize:], firstChunk+uint64(leftSize/guts.ChunkSize))
+	return guts.ParentNode(guts.ChainingValue(left), guts.ChainingValue(right), &guts.IV, 0), err
+}
 
 func finishHash(root guts.Node) Hash {
 	root.Flags |= guts.FlagRoot

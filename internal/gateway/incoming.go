@@ -129,6 +129,7 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 		c.body.MarkCiphertext()
 	}
 	c.body.Truncate(int(c.reference.Size))
+	c.body.SetHash(c.reference.Hash)
 	return nil
 }
 

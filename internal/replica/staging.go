@@ -163,7 +163,7 @@ func (s *Stager) addFragment(sender cluster.NodeID, position *StagingPosition, f
 func (s *Stager) StoreVerified(ctx context.Context, sender cluster.NodeID, request *StoreRequest, data *buffer.Buffer, store func(*buffer.Buffer) error) error {
 	position, reference := request.Staged, request.Reference
 	if position == nil {
-		if err := reference.Verify(data.Bytes()); err != nil {
+		if err := reference.VerifyBuffer(data); err != nil {
 			return err
 		}
 		return store(data)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
 )
 
 // A frame is laid out as follows, with little-endian integers:
@@ -168,12 +169,21 @@ func (r *frameReader) readMessage(headerMemory []byte) (Message, error) {
 			continue
 		}
 		bodies[index] = buffer.Get(int(size))
-		if _, err := io.ReadFull(source, bodies[index].Bytes()); err != nil {
+		if err := r.readBody(source, bodies[index]); err != nil {
 			buffer.ReleaseAll(bodies)
 			return Message{}, err
 		}
 	}
 	return Message{Header: header, Bodies: bodies}, nil
+}
+
+// readBody fills body. A large body of a request is one to be stored, which its handler verifies as a whole.
+func (r *frameReader) readBody(source io.Reader, body *buffer.Buffer) error {
+	if r.kind == frameRequest && body.Len() > 2*chunk.MaxPieceSize {
+		return chunk.ReadAndHash(source, body)
+	}
+	_, err := io.ReadFull(source, body.Bytes())
+	return err
 }
 
 func (r *frameReader) discardMessage() error {

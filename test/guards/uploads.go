@@ -15,7 +15,7 @@ func listUploadGuards() []guard {
 			"internal/replica/staging.go", "err := body.hasher.Verify(reference, whole.Bytes()[position.Offset:])", "err := ctx.Err()",
 			namePackageTest("replica", "TestStagedBodyIsStoredOnlyIfItMatchesItsReference")},
 		{"I1", "a replica verifies a whole body, which may have arrived outside TLS, before its receipt",
-			"internal/replica/staging.go", "err := reference.Verify(data.Bytes())", "err := ctx.Err()",
+			"internal/replica/staging.go", "err := reference.VerifyBuffer(data)", "err := ctx.Err()",
 			namePackageTest("replica", "TestWholeBodyIsStoredOnlyIfItMatchesItsReference")},
 		{"I1", "a write over prefilled zeros is synced",
 			"internal/chunkstore/devicefile.go", "if err := f.file.Sync(); err != nil {", "if isOverwrite {\n} else if err := f.file.Sync(); err != nil {",
