@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/blake3"
 
+	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/codec"
 )
@@ -180,4 +182,40 @@ func openBody(r chunk.Reference, body []byte) error {
 		return err
 	}
 	return opener.OpenBlocks(body[:r.GetContentSize()], 0)
+}
+
+func TestDamageToAnyBlockOrTagIsDetected(t *testing.T) {
+	reference, content, body := sealRandomContent(5*chunk.BlockSize + 100)
+	for index := range body {
+		if index < reference.GetTableOffset() && (index >= len(content) || index%chunk.BlockSize != 77) {
+			continue
+		}
+		damaged := slices.Clone(body)
+		damaged[index] ^= 1
+		if index < chunk.BlockSize {
+			require.ErrorIs(t, chunk.NewFirstBlockOpener(reference).OpenBlocks(slices.Clone(damaged[:chunk.BlockSize]), 0), chunk.ErrCorrupt)
+		}
+		require.ErrorIs(t, openBody(reference, damaged), chunk.ErrCorrupt, "index %d", index)
+	}
+	_, _, otherBody := sealRandomContent(len(content))
+	require.ErrorIs(t, chunk.NewFirstBlockOpener(reference).OpenBlocks(otherBody[:chunk.BlockSize], 0), chunk.ErrCorrupt)
+}
+
+func TestBodyThatWasHashedOnArrivalIsVerifiedExactly(t *testing.T) {
+	for _, size := range []int{1, chunk.MaxPieceSize - 1, chunk.MaxPieceSize, 3 * chunk.MaxPieceSize, 4_000_000, 4 << 20} {
+		_, content, _ := sealRandomContent(size)
+		reference, received := chunk.Reference{Size: uint32(size), Hash: blake3.Sum256(content)}, buffer.Get(size)
+		require.Error(t, chunk.ReadAndHash(bytes.NewReader(content[:size/2]), received))
+		require.Nil(t, received.GetHash())
+		require.NoError(t, chunk.ReadAndHash(iotest.HalfReader(bytes.NewReader(content)), received))
+		require.NoError(t, reference.VerifyBuffer(received))
+		require.True(t, bytes.Equal(content, received.Bytes()))
+
+		received.Release()
+		received = buffer.Get(size)
+		require.Nil(t, received.GetHash(), "a reused buffer has the hash of its former contents")
+		content[size/2]++
+		require.NoError(t, chunk.ReadAndHash(bytes.NewReader(content), received))
+		require.ErrorIs(t, reference.VerifyBuffer(received), chunk.ErrCorrupt)
+	}
 }

@@ -27,7 +27,7 @@ func TestStagedTransfersKeepBytesWithAnyNumberOfFreeSlots(t *testing.T) {
 		staging := &stagingArea{memory: buffer.Get(stagingSlotCount * stagingSlotSize).Bytes()}
 		staging.usedSlots.Store(usedSlots)
 		file.(*osFile).staging = staging
-		written, read := makeVectors(1, 0, 70, 3, 1100), makeVectors(600, 0, 573, 1)
+		written, read := makeVectors(append(slices.Repeat([]int{55}, 20), 1, 0, 70, 3)...), makeVectors(append(slices.Repeat([]int{30}, 20), 0, 573, 1)...)
 		require.NoError(t, file.WriteAt(buffer.Alignment, written...))
 		require.NoError(t, file.ReadAt(buffer.Alignment, read...))
 		require.True(t, slices.Equal(slices.Concat(written...), slices.Concat(read...)))
