@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/iosched"
 )
 
@@ -54,6 +55,13 @@ func (a *admission) cancelRequest(request *iosched.Request) {
 
 func (a *admission) finishRequest(request *iosched.Request) {
 	a.update(func(now time.Time) { a.scheduler.Finish(now, request) })
+}
+
+func (a *admission) setDeclaredLimits(limits disk.RateLimits) {
+	a.update(func(time.Time) {
+		a.scheduler.SetDeclaredLimits(iosched.Read, limits.Read.IOPS, limits.Read.BytesPerSecond)
+		a.scheduler.SetDeclaredLimits(iosched.Write, limits.Write.IOPS, limits.Write.BytesPerSecond)
+	})
 }
 
 func (a *admission) getPieceSize(kind iosched.Kind) (size int64) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/iosched"
 )
@@ -169,5 +170,17 @@ func TestClientBatchesGrowInsteadOfExceedingTheIOPSLimit(t *testing.T) {
 		estimates := f.volumes[0].device.admission.getEstimates()
 		require.Positive(f.t, estimates.IOPSLimit)
 		require.Less(f.t, estimates.PauseCount, int64(6), "one batch per body would cause 60 pauses")
+	})
+}
+
+func TestLimitsThatAreDeclaredLaterPreventPauses(t *testing.T) {
+	runWithModel(t, disktest.NewProfileDisk(), func(f *fixture, _ *recordingDisk) {
+		limit := disk.RateLimit{IOPS: 400, BytesPerSecond: 200 << 20}
+		f.bodyFiles.SetRateLimits(disk.RateLimits{Read: limit, Write: limit})
+		time.Sleep(2 * checkInterval)
+		for _, body := range f.putBodies(500, 100) {
+			require.NoError(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID))
+		}
+		require.Equal(f.t, iosched.Estimates{IOPSLimit: 400, BytesPerSecondLimit: 200 << 20}, f.volumes[0].device.admission.getEstimates())
 	})
 }

@@ -93,7 +93,16 @@ func (v *volume) refreshUsage(class Class) (disk.Usage, error) {
 	return usage, err
 }
 
+// refreshRateLimits tells the scheduler the limits of the device that refreshUsage last found.
+func (v *volume) refreshRateLimits() {
+	v.mutex.Lock()
+	deviceNumber := v.usage.DeviceNumber
+	v.mutex.Unlock()
+	v.device.admission.setDeclaredLimits(v.device.fileSystem.GetRateLimits(deviceNumber))
+}
+
 func (v *volume) enterService() {
+	v.refreshRateLimits()
 	v.mutex.Lock()
 	hadFailed := v.failure != nil
 	v.failure, v.readError = nil, nil

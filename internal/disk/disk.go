@@ -19,6 +19,8 @@ type FileSystem interface {
 	SyncDirectory(directory string) error
 	// GetUsage describes the volume that holds directory.
 	GetUsage(directory string) (Usage, error)
+	// GetRateLimits describes the device of Usage.DeviceNumber. It does not access that device.
+	GetRateLimits(deviceNumber uint64) RateLimits
 	// Create opens a new file for reading and writing. It fails if path exists.
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.

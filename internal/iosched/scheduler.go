@@ -262,6 +262,14 @@ func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 // It is zero unless the disk is close to a known limit of requests per second.
 func (s *Scheduler) GetBatchDelay(now time.Time) time.Duration { return s.throttle.getBatchDelay(now) }
 
+// SetDeclaredLimits sets the limits that the operating system reports for the direction of kind. Zero means none.
+func (s *Scheduler) SetDeclaredLimits(kind Kind, iops, bytesPerSecond int64) {
+	for unit, rate := range (amounts{unitIO: float64(iops), unitByte: float64(bytesPerSecond)}) {
+		limit := &s.throttle.directions[kind.getDirection()].declaredLimits[unit]
+		limit.rate, limit.isDeclared, limit.restrictsBackground = rate, rate > 0, true
+	}
+}
+
 // Estimates is what a Scheduler has learned.
 type Estimates struct {
 	// IOPSLimit and BytesPerSecondLimit are the highest that are being enforced, on reads or on writes, or zero.

@@ -34,7 +34,7 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 		minMiBPerSecond                 float64
 	}{
 		{"capped receiver", newCappedDisk, smallSize, 40, 27, false, 165},
-		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 105},
+		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 131},
 		{"capped source", newCappedDisk, smallSize, 40, 27, true, 33},
 		{"sliced receiver", newSlicedDisk, smallSize, 40, 27, false, 165},
 		{"sliced receiver of large bodies", newSlicedDisk, largeSize, 8, 4, false, 131},
@@ -60,26 +60,52 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 					s.startClients(Read, test.readsPerSecond, test.size)
 					s.runFor(5 * time.Second)
 				}
-				if test.isSource {
-					loaded.startReaders(Repair, 12, test.size)
-				} else {
-					loaded.startRepairWriter(0)
-				}
+				loaded.startRepair(test.isSource, test.size)
 				control.runFor(duration)
 				loaded.runFor(duration)
 				assert.GreaterOrEqual(t, loaded.getMiBPerSecond(Repair, duration), test.minMiBPerSecond)
-				for kind := range kindCount {
-					idleLatencies[kind] = append(idleLatencies[kind], control.latencies[kind]...)
-					loadedLatencies[kind] = append(loadedLatencies[kind], loaded.latencies[kind]...)
-				}
+				idleLatencies.add(control.latencies)
+				loadedLatencies.add(loaded.latencies)
 			}
-			for _, kind := range []Kind{Read, DurableWrite} {
-				for _, percent := range []int{50, 99} {
-					assert.LessOrEqual(t, loadedLatencies.getPercentile(kind, percent), 2*idleLatencies.getPercentile(kind, percent),
-						"p%d of kind %d", percent, kind)
-				}
-			}
+			assertAtMostDoubled(t, idleLatencies, loadedLatencies, Read, DurableWrite)
 		})
+	}
+}
+
+func TestDeclaredLimitsHoldClientLatencyFromTheStart(t *testing.T) {
+	const duration, seedCount = 5 * time.Second, 20
+	for _, test := range []struct {
+		size                            int64
+		writesPerSecond, readsPerSecond float64
+		isSource                        bool
+		minMiBPerSecond                 float64
+	}{{smallSize, 40, 80, false, 180}, {smallSize, 40, 80, true, 45}, {largeSize, 8, 4, false, 155}, {largeSize, 8, 4, true, 170}} {
+		var results [2]latencies
+		meanRate := 0.0
+		for run := range uint64(2 * seedCount) {
+			s, hasRepair := newSimulation(newProfileDisk(), run/2), run%2 == 1
+			s.SetDeclaredLimits(Read, 400, 200<<20)
+			s.SetDeclaredLimits(Write, 400, 200<<20)
+			s.startClients(DurableWrite, test.writesPerSecond, test.size)
+			s.startClients(Read, test.readsPerSecond, test.size)
+			if s.runFor(duration); hasRepair {
+				s.startRepair(test.isSource, test.size)
+			}
+			s.runFor(duration)
+			meanRate += s.getMiBPerSecond(Repair, duration) / seedCount
+			results[run%2].add(s.latencies)
+		}
+		assert.GreaterOrEqual(t, meanRate, test.minMiBPerSecond, "%+v", test)
+		assertAtMostDoubled(t, results[0], results[1], Read, DurableWrite)
+	}
+}
+
+func assertAtMostDoubled(t *testing.T, idle, loaded latencies, kinds ...Kind) {
+	t.Helper()
+	for _, kind := range kinds {
+		for _, percent := range []int{50, 99} {
+			assert.LessOrEqual(t, loaded.getPercentile(kind, percent), 2*idle.getPercentile(kind, percent), "p%d of kind %d", percent, kind)
+		}
 	}
 }
 

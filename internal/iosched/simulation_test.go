@@ -125,11 +125,26 @@ func (s *simulation) startRepairWriter(offset int64) {
 	s.submitRequest(Repair, kind, offset, size, func() { s.startRepairWriter(offset + size) })
 }
 
+// startRepair starts the reads of a source with bodies of size, or else the writes of a receiver.
+func (s *simulation) startRepair(isSource bool, size int64) {
+	if isSource {
+		s.startReaders(Repair, 12, size)
+	} else {
+		s.startRepairWriter(0)
+	}
+}
+
 // latencies holds those of the client requests.
 type latencies [kindCount][]time.Duration
 
+func (l *latencies) add(other latencies) {
+	for kind := range kindCount {
+		l[kind] = append(l[kind], other[kind]...)
+	}
+}
+
 // getPercentile includes 2 ms for the network.
-func (l latencies) getPercentile(kind Kind, percent int) time.Duration {
+func (l *latencies) getPercentile(kind Kind, percent int) time.Duration {
 	slices.Sort(l[kind])
 	return 2*time.Millisecond + l[kind][len(l[kind])*percent/100]
 }

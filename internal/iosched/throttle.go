@@ -10,19 +10,8 @@ const (
 	// minPause is the shortest time without a completion that can count as a pause.
 	// A saturated disk pauses at least once per maxInterval.
 	minPause, maxInterval = 25 * time.Millisecond, 250 * time.Millisecond
-	// burstDuration is the work, as time at the limit, that a capped disk is assumed to take at once.
-	// It is the period of both Linux's and Firecracker's limiters.
-	burstDuration = 100 * time.Millisecond
-	// pauseDeficit accounts for the requests that queued during a pause.
-	pauseDeficit = burstDuration * 3 / 4
 	// Two intervals match if their durations and their work differ by less than these fractions.
 	durationTolerance, workTolerance = 0.15, 0.25
-	// targetUtilization is the part of a measured rate that is used.
-	targetUtilization = 0.95
-	// A rate is enforced for a hold. Measuring it again costs three pauses.
-	clientHold, backgroundHold = 30 * time.Second, 2 * time.Minute
-	// Each pause during a hold lowers the rate by pauseDecay. If maxHoldPauseCount of them do not help, the hold ends.
-	pauseDecay, maxHoldPauseCount = 0.02, 5
 )
 
 // The units in which a disk may be limited.
@@ -55,6 +44,7 @@ func (r *Request) getAmounts() amounts { return amounts{float64(r.IOCount), floa
 //
 // It has the same tokens at the end of every pause, so the work between two close pauses gives its rate.
 // A disk also pauses for other reasons, so a rate is enforced only if two successive intervals match.
+// A limit that the operating system reports needs no pauses.
 type throttle struct {
 	directions [directionCount]directionState
 	pauseCount int64
@@ -62,14 +52,18 @@ type throttle struct {
 
 // directionState holds what the pauses of one direction have shown.
 type directionState struct {
-	limits       [unitCount]rateLimit
-	runningCount int
+	// limits are measured, and declaredLimits are those that the operating system reports.
+	limits, declaredLimits [unitCount]rateLimit
+	runningCount           int
 	// progressTime is the start of the time that the running requests have waited without a known cause.
 	progressTime, lastPauseTime time.Time
 	// overtakeTime, unless zero, is when the other direction first finished a request during that wait.
 	overtakeTime time.Time
 	// current began at lastPauseTime. previous is zero unless it was saturated and is not yet used.
 	current, previous interval
+	// series sums the consecutive saturated intervals. A request that spans a pause is counted
+	// after it, which is an error in two intervals but not in their sum.
+	series interval
 }
 
 // interval sums the requests that finished from the end of one pause to that of the next.
@@ -81,42 +75,25 @@ type interval struct {
 	duration time.Duration
 }
 
-func (i interval) getWork(unit int, isShared bool) float64 {
+func (i *interval) add(other interval) {
+	for unit := range unitCount {
+		i.all[unit] += other.all[unit]
+		i.background[unit] += other.background[unit]
+		i.otherDirection[unit] += other.otherDirection[unit]
+	}
+	i.duration += other.duration
+}
+
+func (i *interval) getWork(unit int, isShared bool) float64 {
 	if isShared {
 		return i.all[unit] + i.otherDirection[unit]
 	}
 	return i.all[unit]
 }
 
-func (i interval) matches(other interval, unit int, isShared bool) bool {
+func (i *interval) matches(other interval, unit int, isShared bool) bool {
 	return math.Abs(i.duration.Seconds()/other.duration.Seconds()-1) < durationTolerance &&
 		math.Abs(i.getWork(unit, isShared)/other.getWork(unit, isShared)-1) < workTolerance
-}
-
-// rateLimit is the state of one unit.
-type rateLimit struct {
-	// rate is per second.
-	rate           float64
-	holdEndTime    time.Time
-	holdPauseCount int
-	// isShared means that both directions count.
-	isShared bool
-	// restrictsBackground is false if the clients alone caused the pauses. Background work then tests the rate first.
-	restrictsBackground bool
-	// refillTime is when the disk has regained the tokens of the started requests.
-	refillTime time.Time
-}
-
-func (l *rateLimit) isEnforced(now time.Time) bool { return now.Before(l.holdEndTime) }
-
-func (l *rateLimit) getCost(amount float64) time.Duration {
-	return convertSeconds(amount / (targetUtilization * l.rate))
-}
-
-func (l *rateLimit) getDeficit(now time.Time) time.Duration { return max(l.refillTime.Sub(now), 0) }
-
-func (l *rateLimit) isRestricting(now time.Time) bool {
-	return l.restrictsBackground && l.isEnforced(now)
 }
 
 // listLimits yields the enforced limits that count requests of kind, with their units.
@@ -124,9 +101,10 @@ func (t *throttle) listLimits(now time.Time, kind Kind) iter.Seq2[int, *rateLimi
 	return func(yield func(int, *rateLimit) bool) {
 		for direction := range directionCount {
 			for unit := range unitCount {
-				limit := &t.directions[direction].limits[unit]
-				if (limit.isShared || direction == kind.getDirection()) && limit.isEnforced(now) && !yield(unit, limit) {
-					return
+				for _, limit := range [...]*rateLimit{&t.directions[direction].limits[unit], &t.directions[direction].declaredLimits[unit]} {
+					if (limit.isShared || direction == kind.getDirection()) && limit.isEnforced(now) && !yield(unit, limit) {
+						return
+					}
 				}
 			}
 		}
@@ -163,11 +141,7 @@ func (t *throttle) recordStart(now time.Time, request *Request) {
 		own.progressTime = now
 	}
 	for unit, limit := range t.listLimits(now, request.Kind) {
-		limit.refillTime = now.Add(limit.getDeficit(now) + limit.getCost(request.getAmounts()[unit]))
-		// A disk with this limit would have paused by now.
-		if limit.getDeficit(now) > 4*burstDuration {
-			limit.holdEndTime = now
-		}
+		limit.recordStart(now, request.getAmounts()[unit])
 	}
 }
 
@@ -202,19 +176,21 @@ func (t *throttle) recordFinish(now time.Time, request *Request, expectedTime ti
 func (d *directionState) recordPause(now time.Time, pause time.Duration) {
 	for unit := range d.limits {
 		if limit := &d.limits[unit]; limit.isEnforced(now) {
-			limit.rate *= 1 - pauseDecay
-			limit.refillTime = now.Add(pauseDeficit)
-			if limit.holdPauseCount++; limit.holdPauseCount == maxHoldPauseCount {
-				limit.holdEndTime = now
-			}
+			limit.recordPause(now)
 		}
 	}
 	first, second := d.previous, d.current
 	second.duration = now.Sub(d.lastPauseTime)
+	// A pause of a whole period overfills the bucket, which loses the tokens that were left: on average those of half a piece.
+	if pause >= burstDuration {
+		second.all[unitByte] += second.background[unitByte] / max(second.background[unitIO], 1) / 2
+	}
 	d.previous, d.current, d.lastPauseTime = interval{}, interval{}, now
 	isSaturated := second.duration <= min(maxInterval, pause*(burstDuration/minPause))
-	if isSaturated && !d.enforceLimit(now, first, second) {
+	if d.series.add(second); isSaturated && !d.enforceLimit(now, first, second) {
 		d.previous = second
+	} else {
+		d.series = interval{}
 	}
 }
 
@@ -239,7 +215,7 @@ func (d *directionState) enforceLimit(now time.Time, first, second interval) boo
 		return false
 	}
 	d.limits[unit] = rateLimit{
-		rate:        (first.getWork(unit, isShared) + second.getWork(unit, isShared)) / (first.duration + second.duration).Seconds(),
+		rate:        d.series.getWork(unit, isShared) / d.series.duration.Seconds(),
 		holdEndTime: now.Add(hold), isShared: isShared, restrictsBackground: hasBackground, refillTime: now.Add(pauseDeficit),
 	}
 	return true

@@ -72,6 +72,7 @@ type FileSystem struct {
 	latency               time.Duration
 	openFileCount         int
 	model                 Model
+	rateLimits            disk.RateLimits
 }
 
 // New returns an empty volume of 8 GiB.
@@ -219,6 +220,17 @@ func (f *FileSystem) GetUsage(directory string) (usage disk.Usage, err error) {
 		return nil
 	})
 	return usage, err
+}
+
+// SetRateLimits sets the result of GetRateLimits. Only a Model enforces limits.
+func (f *FileSystem) SetRateLimits(limits disk.RateLimits) {
+	f.withLock(func() { f.rateLimits = limits })
+}
+
+// GetRateLimits implements disk.FileSystem.
+func (f *FileSystem) GetRateLimits(uint64) (limits disk.RateLimits) {
+	f.withLock(func() { limits = f.rateLimits })
+	return limits
 }
 
 // Create implements disk.FileSystem.
