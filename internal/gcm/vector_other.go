@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package gcm
+
+func newVectorCipher([KeySize]byte) Cipher { return nil }
