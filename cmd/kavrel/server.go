@@ -83,6 +83,7 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 	if t.isJSON {
 		config.Logger = slog.New(slog.NewJSONHandler(t.stderr, options))
 	}
+	adviseHugePages(int(node.GetRuntimeMemoryLimit(config.MemoryBytes) / 2))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(node.GetRuntimeMemoryLimit(config.MemoryBytes))
 	}
