@@ -151,6 +151,10 @@ power:
 	VMOVDQA64 keyStream, K2, ciphertext;        \
 	VPSHUFB   Z12, ciphertext, ciphertext
 
+#define PREFETCH(offset) \
+	PREFETCHT0 (2048+offset)(SI); \
+	PREFETCHT0 (2048+offset)(DI)
+
 // func transformMessage(c *vectorCipher, output, input []byte, nonce *[NonceSize]byte, tag *[TagSize]byte, isSealing bool)
 //
 // Z10 is the hash, and is zero above its first lane between steps. Z14 holds the next four counter blocks,
@@ -195,6 +199,10 @@ TEXT ·transformMessage(SB), NOSPLIT, $0-73
 sixteenBlocks:
 	CMPQ      CX, $256
 	JLT       oneBlock
+
+	// The hardware prefetcher stops at each page boundary.
+	PREFETCH(0); PREFETCH(64); PREFETCH(128); PREFETCH(192)
+
 	VMOVDQA64 Z14, Z0
 	VPADDD    Z15, Z0, Z1
 	VPADDD    Z15, Z1, Z2
