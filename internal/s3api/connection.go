@@ -1,8 +1,11 @@
 package s3api
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
@@ -91,11 +94,27 @@ func (c *connectionReader) discardRemainder() bool {
 	return errors.Is(err, io.EOF)
 }
 
+// announcer is a connection that fills its packets across writes, once it knows that at least size bytes will follow.
+// net/http writes a header with the first 4 KiB of its body, and crypto/tls writes each record by itself.
+type announcer interface{ AnnounceBytes(size int) }
+
+// connectionKey is the context key of a request's connection, below TLS.
+type connectionKey struct{}
+
+func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
 // response writes the response under stallTimeout.
 type response struct {
 	writer          http.ResponseWriter
 	responseHeader  http.Header
 	isHeaderWritten bool
+	// announcer is set only for the content of a GET. net/http discards the body of some other responses.
+	announcer announcer
 	// isKeptAlive means that startKeepAlive has sent the status 200 and the XML declaration.
 	isKeptAlive   bool
 	sentByteCount int64
@@ -140,7 +159,11 @@ func (r *response) writeBody(data []byte) (int, error) {
 		if r.sentByteCount > 0 {
 			r.refreshWriteDeadline()
 		}
-		count, err := r.writer.Write(data[offset:min(offset+maxWriteBytes, len(data))])
+		piece := data[offset:min(offset+maxWriteBytes, len(data))]
+		if r.announcer != nil {
+			r.announcer.AnnounceBytes(len(piece))
+		}
+		count, err := r.writer.Write(piece)
 		offset += count
 		r.sentByteCount += int64(count)
 		if err != nil {

@@ -117,7 +117,8 @@ func (d *download) start(result *object.QueryResult) (io.Writer, error) {
 }
 
 func (d *download) Write(data []byte) (int, error) {
-	if !d.request.isHeaderWritten {
+	if r := d.request; !r.isHeaderWritten {
+		r.announcer, _ = r.ctx.Value(connectionKey{}).(announcer)
 		if err := d.writeHeader(); err != nil {
 			return 0, err
 		}

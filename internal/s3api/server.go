@@ -122,6 +122,7 @@ func NewServer(config Config) (*Server, error) {
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,
 		Protocols:                    new(http.Protocols),
+		ConnContext:                  addConnectionToContext,
 		ConnState:                    server.countConnection,
 		ErrorLog:                     slog.NewLogLogger(server.logger.Handler(), slog.LevelDebug),
 	}

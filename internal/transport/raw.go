@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"encoding/binary"
-	"net"
 )
 
 // A body that is marked as ciphertext crosses a connection as it is, between two TLS records. Its size is in the frame,
@@ -60,12 +59,10 @@ func (r rawReader) Read(output []byte) (int, error) {
 	return count, err
 }
 
-// writeVectors writes records and then raw. An unpaced socket needs one system call for both.
+// writeVectors writes records and then raw, which share a packet on an unpaced socket.
 func (s *socket) writeVectors(ctx context.Context, records, raw []byte) error {
-	if s.class != ClassRepair && len(records) > 0 && len(raw) > 0 {
-		count, err := (&net.Buffers{records, raw}).WriteTo(s.Conn)
-		s.countWritten(int(count))
-		return err
+	if tcp, isTCP := s.Conn.(*tcpConnection); isTCP && s.class != ClassRepair && len(raw) > 0 {
+		tcp.AnnounceBytes(len(records) + len(raw))
 	}
 	if err := s.writePaced(ctx, records); err != nil {
 		return err

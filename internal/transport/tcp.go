@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 )
 
@@ -14,7 +15,35 @@ const maxCallSize = 512 << 10
 // tcpConnection is a TCP connection that makes its system calls with readDescriptor and writeDescriptor.
 type tcpConnection struct {
 	*net.TCPConn
-	descriptor syscall.RawConn
+	descriptor         syscall.RawConn
+	receiving, sending transfer
+	// announcedBytes is what remains to be written after AnnounceBytes. sending.mutex guards it.
+	announcedBytes int
+}
+
+// transfer is the state of a Read or Write. It is part of the connection, so that neither allocates.
+type transfer struct {
+	mutex sync.Mutex
+	// step is the callback for syscall.RawConn.
+	step  func(descriptor uintptr) (isDone bool)
+	data  []byte
+	count int
+	err   error
+}
+
+// run passes step to poll, which is a method of syscall.RawConn.
+func (t *transfer) run(poll func(step func(uintptr) bool) error, data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.data, t.count, t.err = data, 0, nil
+	if err := poll(t.step); err != nil {
+		t.err = err
+	}
+	t.data = nil
+	return t.count, t.err
 }
 
 func wrapConnection(raw net.Conn, err error) (net.Conn, error) {
@@ -25,6 +54,7 @@ func wrapConnection(raw net.Conn, err error) (net.Conn, error) {
 	if c.descriptor, err = c.SyscallConn(); err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
+	c.receiving.step, c.sending.step = c.tryRead, c.tryWrite
 	return c, nil
 }
 
@@ -48,39 +78,38 @@ func tryTransfer(call func(uintptr, []byte) (int, error), operation string, desc
 	}
 }
 
-// transferResult is what a callback of syscall.RawConn passes back.
-type transferResult struct {
-	count int
-	err   error
+func (c *tcpConnection) Read(output []byte) (int, error) {
+	return c.receiving.run(c.descriptor.Read, output)
 }
 
-func (c *tcpConnection) Read(output []byte) (int, error) {
-	if len(output) == 0 {
-		return 0, nil
-	}
-	var result transferResult
-	if err := c.descriptor.Read(func(descriptor uintptr) (isDone bool) {
-		result.count, isDone, result.err = tryTransfer(readDescriptor, "read", descriptor, output)
-		return isDone
-	}); err != nil {
-		return 0, err
-	}
-	return result.count, result.err
+func (c *tcpConnection) tryRead(descriptor uintptr) (isDone bool) {
+	t := &c.receiving
+	t.count, isDone, t.err = tryTransfer(readDescriptor, "read", descriptor, t.data)
+	return isDone
 }
 
 func (c *tcpConnection) Write(data []byte) (int, error) {
-	var result transferResult
-	if err := c.descriptor.Write(func(descriptor uintptr) bool {
-		for result.count < len(data) && result.err == nil {
-			count, isDone, err := tryTransfer(writeDescriptor, "write", descriptor, data[result.count:])
-			if !isDone {
-				return false
-			}
-			result = transferResult{result.count + count, err}
-		}
-		return true
-	}); err != nil {
-		return result.count, err
+	return c.sending.run(c.descriptor.Write, data)
+}
+
+func (c *tcpConnection) tryWrite(descriptor uintptr) bool {
+	write := func(descriptor uintptr, data []byte) (int, error) {
+		return writeDescriptor(descriptor, data, len(data) < c.announcedBytes)
 	}
-	return result.count, result.err
+	for t := &c.sending; t.count < len(t.data) && t.err == nil; {
+		count, isDone, err := tryTransfer(write, "write", descriptor, t.data[t.count:])
+		if !isDone {
+			return false
+		}
+		t.count, t.err, c.announcedBytes = t.count+count, err, max(c.announcedBytes-count, 0)
+	}
+	return true
+}
+
+// AnnounceBytes promises that at least size bytes will be written. The kernel may hold back a partly filled packet
+// until then, so that a header and its body share packets.
+func (c *tcpConnection) AnnounceBytes(size int) {
+	c.sending.mutex.Lock()
+	defer c.sending.mutex.Unlock()
+	c.announcedBytes = size
 }
