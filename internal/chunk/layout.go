@@ -5,6 +5,9 @@ import (
 	"math/bits"
 
 	"lukechampine.com/blake3/guts"
+
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/gcm"
 )
 
 // A body of format 1 is its content. A body of format 2 is sealed (docs/body-format.md):
@@ -19,7 +22,7 @@ const (
 	// MaxStoredSize bounds the size of a body whose content has at most MaxSize bytes.
 	MaxStoredSize = MaxSize + BlockSize
 
-	tagSize           = 16
+	tagSize           = gcm.TagSize
 	chainingValueSize = 32
 )
 
@@ -48,13 +51,14 @@ func countSubtrees(contentSize int) int {
 // its padding. A full block is one subtree.
 func compressBlock(block []byte, offset int) iter.Seq[guts.Node] {
 	return func(yield func(guts.Node) bool) {
-		if paddingSize := -len(block) & (guts.ChunkSize - 1); paddingSize > 0 {
-			scratch := scratchBlocks.Get().(*scratchBlock)
-			defer scratchBlocks.Put(scratch)
-			block = append(append(scratch[:0], block...), make([]byte, paddingSize)...)
-		}
 		for len(block) > 0 {
-			size := 1 << (bits.Len(uint(len(block))) - 1)
+			paddedSize := (len(block) + guts.ChunkSize - 1) &^ (guts.ChunkSize - 1)
+			size := 1 << (bits.Len(uint(paddedSize)) - 1)
+			if size > len(block) {
+				padded := buffer.Copy(block)
+				defer padded.Release()
+				block = padded.AlignedBytes()[:size]
+			}
 			if !yield(compressSubtree(block[:size], uint64(offset/guts.ChunkSize))) {
 				return
 			}
