@@ -19,7 +19,7 @@ var isVectorCipherUsable = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ && cpu.X86.Has
 // vectorCipher processes 16 blocks at a time. No branch or address depends on the key or the data.
 // It computes GHASH as POLYVAL of the byte-reversed blocks (RFC 8452, appendix A).
 type vectorCipher struct {
-	roundKeys [15][blockSize]byte
+	roundKeys [15][blockSize]byte //nolint:unused // The assembly code uses it.
 	// hashKeyPowers holds the POLYVAL key to the powers 16 down to 1, each with its low half first.
 	hashKeyPowers [16][2]uint64
 }
