@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
@@ -94,7 +95,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 	for _, disk := range s.config.Bodies.ListDisks() {
 		report.Disks = append(report.Disks, adminapi.DiskStatus{
 			Directory: disk.Directory, State: string(disk.State), IsInService: disk.State != chunkstore.DiskFailed, Error: disk.Error,
-			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes,
+			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes, FileSystemID: strconv.FormatUint(disk.DeviceNumber, 16),
 			LiveBytes: disk.LiveBytes, BodyCount: disk.BodyCount, ReservedBytes: disk.ReservedBytes, WriteDuration: disk.WriteDuration,
 		})
 	}

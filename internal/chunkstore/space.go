@@ -39,10 +39,12 @@ func (s *Store) GetSpace() (space Space) {
 func (s *Store) checkDrainSpace(drained *volume) error {
 	var requiredBytes, availableBytes int64
 	var descriptions []string
+	isCounted := map[uint64]bool{}
 	for _, status := range s.ListDisks() {
 		if status.State == DiskDraining || status.Directory == drained.device.directory {
 			requiredBytes += status.LiveBytes
-		} else if status.isWritable() {
+		} else if status.isWritable() && !isCounted[status.DeviceNumber] {
+			isCounted[status.DeviceNumber] = true
 			availableBytes += status.getAvailableBytes()
 			descriptions = append(descriptions, humanize.IBytes(uint64(status.getAvailableBytes()))+" on "+status.Directory)
 		}

@@ -1,7 +1,10 @@
 package chunkstore
 
 import (
+	"cmp"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,5 +22,25 @@ func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
 			}
 			require.Equal(t, expected, f.GetSpace())
 		}
+	})
+}
+
+func TestDrainCountsEachFileSystemOnce(t *testing.T) {
+	runWithStore(t, []string{"/a", "/b", "/c"}, func(f *fixture) {
+		f.putBodies(12, 8<<10)
+		drained := slices.MaxFunc(f.volumes, func(a, b *volume) int { return cmp.Compare(a.getStatus().LiveBytes, b.getStatus().LiveBytes) })
+		setAvailableBytes := func(byteCount int64) {
+			for _, v := range f.volumes {
+				reservedBytes := v.getStatus().ReservedBytes
+				v.mutex.Lock()
+				v.usage.FreeBytes = reservedBytes + byteCount
+				v.mutex.Unlock()
+			}
+		}
+		synctest.Wait()
+		setAvailableBytes(drained.getStatus().LiveBytes)
+		require.NoError(t, f.checkDrainSpace(drained))
+		setAvailableBytes(drained.getStatus().LiveBytes - 1)
+		require.ErrorContains(t, f.checkDrainSpace(drained), "1 B of space is missing")
 	})
 }

@@ -187,6 +187,8 @@ type DiskStatus struct {
 	ReservedBytes int64 `json:"reserved_bytes"`
 	// WriteDuration is the median time to write and sync a recent batch of uploads, or zero if there is none.
 	WriteDuration time.Duration `json:"write_nanoseconds,omitempty"`
+	// FileSystemID is equal for a node's directories that share a file system. The first release leaves it empty.
+	FileSystemID string `json:"file_system_id,omitempty"`
 }
 
 // GroupStatus describes a shard or the control group.

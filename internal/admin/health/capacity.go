@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,17 @@ func getAvailableBytes(disk adminapi.DiskStatus) int64 {
 		return 0
 	}
 	return max(disk.FreeBytes-disk.ReservedBytes, 0)
+}
+
+// selectDiskPerFileSystem returns, for each file system, its disk in service that has the most available bytes.
+func selectDiskPerFileSystem(disks []adminapi.DiskStatus) map[string]adminapi.DiskStatus {
+	selected := map[string]adminapi.DiskStatus{}
+	for _, disk := range disks {
+		if id := cmp.Or(disk.FileSystemID, disk.Directory); disk.IsInService && getAvailableBytes(disk) >= getAvailableBytes(selected[id]) {
+			selected[id] = disk
+		}
+	}
+	return selected
 }
 
 // isFull reports whether the node of report would refuse an upload of one whole chunk.
@@ -35,12 +47,10 @@ func (o *Observation) addSpace(list *problemList, status *adminapi.Status, shard
 		if node.IsFull {
 			fullNodes = append(fullNodes, node.Name)
 		}
-		for _, disk := range node.Disks {
-			if disk.IsInService {
-				space.CapacityBytes += disk.CapacityBytes
-				space.FreeBytes += disk.FreeBytes
-				space.AvailableBytes += getAvailableBytes(disk)
-			}
+		for _, disk := range selectDiskPerFileSystem(node.Disks) {
+			space.CapacityBytes += disk.CapacityBytes
+			space.FreeBytes += disk.FreeBytes
+			space.AvailableBytes += getAvailableBytes(disk)
 		}
 	}
 	if len(fullNodes) == 0 {

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -33,6 +34,17 @@ func TestUploadsAreRefusedOnceAQuorumNeedsAFullNode(t *testing.T) {
 
 	f.silence(transport.ErrUnreachable, 2)
 	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 2000, FreeBytes: 840, AvailableBytes: 240, FullShardCount: 1, IsPartial: true}, f.BuildStatus("").Space)
+}
+
+func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
+	f := newFixture(7, 1)
+	for index, disk := range []struct{ fileSystemID, state string }{{"1", "active"}, {"1", "active"}, {"1", "draining"}, {"2", "active"}} {
+		f.Reports[1].Disks = append(f.Reports[1].Disks, adminapi.DiskStatus{
+			Directory: fmt.Sprint("/", index), FileSystemID: disk.fileSystemID, State: disk.state,
+			IsInService: true, CapacityBytes: 1000, FreeBytes: 500, ReservedBytes: 300,
+		})
+	}
+	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 2000, FreeBytes: 1000, AvailableBytes: 400}, f.BuildStatus("").Space)
 }
 
 func TestTwoCopiesAreReportedWithTheirAgeAndNextStep(t *testing.T) {

@@ -2,7 +2,9 @@
 import { fillTable, formatBytes, formatCount, getElement } from "./format.js";
 import { cellStates, describeNodeState, getNodeState } from "./maps.js";
 
-const sumDisks = (node, property) => (node.disks ?? []).reduce((total, disk) => total + disk[property], 0);
+const sumDisks = (disks, property) => (disks ?? []).reduce((total, disk) => total + disk[property], 0);
+const selectDiskPerFileSystem = (disks) =>
+  [...new Map(disks?.filter((disk) => disk.in_service).map((disk) => [disk.file_system_id ?? disk.directory, disk])).values()];
 
 const formatDate = (unixMilli) => (unixMilli ? new Date(unixMilli).toLocaleString() : "never");
 
@@ -26,8 +28,8 @@ export function renderTables({ status, buckets, keys }) {
     Leaders: requireAnswer((node) => node.leader_count),
     "Missing bodies": requireAnswer((node) => formatCount(node.missing_bodies)),
     "Incoming bodies": requireAnswer((node) => formatCount(node.incoming_bodies)),
-    Stored: requireAnswer((node) => formatBytes(sumDisks(node, "live_bytes"))),
-    Free: requireAnswer((node) => formatBytes(sumDisks(node, "free_bytes"))),
+    Stored: requireAnswer((node) => formatBytes(sumDisks(node.disks, "live_bytes"))),
+    Free: requireAnswer((node) => formatBytes(sumDisks(selectDiskPerFileSystem(node.disks), "free_bytes"))),
     Version: requireAnswer((node) => node.version ?? ""),
   });
   const markPartial = (text) => (status.usage.partial ? `${text} (partial)` : text);
