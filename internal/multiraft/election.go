@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -21,6 +22,8 @@ const (
 	voteTimeout = 200 * time.Millisecond
 	// campaignStagger separates the first campaigns of a group's voters, which avoids most split votes.
 	campaignStagger = 25 * time.Millisecond
+	// preVoteTimeout is how long a campaign counts as running without an answer.
+	preVoteTimeout = voteTimeout / 2
 	// maxCampaignBackoff bounds the wait between failed campaigns.
 	maxCampaignBackoff = time.Second
 	// maxCaughtUpLag is how many committed entries a follower may lack and still count as caught up.
@@ -36,6 +39,9 @@ type election struct {
 	// lastLeader is the replica that this one followed last. The others do not wait for its campaign delay.
 	lastLeader   cluster.ReplicaID
 	campaignTime time.Time
+	// lastPreVote is the latest request, which arrived at preVoteTime. Raft ignores one while it knows a leader.
+	lastPreVote *raftpb.Message
+	preVoteTime time.Time
 	// The messages of the slow leader of rejectedTerm are dropped for voteTimeout after rejectionTime.
 	rejectedTerm  uint64
 	rejectionTime time.Time
@@ -95,6 +101,26 @@ func (g *Group) suspectLeader(node cluster.NodeID) {
 	}
 }
 
+// replaceDisconnectedLeader starts an election without a delay if the leader is on node. A voter that has noticed the
+// failure earlier gets the pre-vote instead. Two candidates cannot split the vote, because one yields to the other.
+func (g *Group) replaceDisconnectedLeader(node cluster.NodeID) {
+	e, leader, membership := &g.election, g.status.Load().Leader, g.storage.membership
+	if leader.Node() != node {
+		return
+	}
+	g.suspectLeader(node)
+	switch {
+	case time.Since(e.preVoteTime) < preVoteTimeout && getLastEntryOfCandidate(e.lastPreVote).Compare(g.storage.state.Last) >= 0:
+		g.stepPeerMessage(e.lastPreVote)
+	case len(membership.Voters) <= 3 || getCampaignDelay(membership, g.replica, leader) == 0:
+		g.startCampaign()
+	}
+}
+
+func getLastEntryOfCandidate(request *raftpb.Message) EntryID {
+	return EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
+}
+
 func (g *Group) resetElectionTimer(state *raft.SoftState) {
 	switch {
 	case state.RaftState == raft.StateLeader:
@@ -143,7 +169,7 @@ func (g *Group) handleElectionTimer() {
 	default:
 		g.election.campaignCount++
 		g.startCampaign()
-		g.scheduleCampaign(voteTimeout / 2)
+		g.scheduleCampaign(preVoteTimeout)
 	}
 }
 

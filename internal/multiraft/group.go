@@ -25,8 +25,9 @@ type Status struct {
 	// Leader is zero during an election.
 	Leader   cluster.ReplicaID
 	IsLeader bool
-	// Term is the one in which Leader last changed.
-	Term uint64
+	// Leader last changed in Term, at LeaderChangeTime.
+	Term             uint64
+	LeaderChangeTime time.Time
 	// Membership has generation zero until a new replica has installed its first snapshot.
 	Membership   cluster.Membership
 	AppliedIndex uint64

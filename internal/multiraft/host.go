@@ -249,7 +249,7 @@ func (h *Host) runTicker() {
 func (h *Host) handleDisconnect(node cluster.NodeID) {
 	for _, group := range h.ListGroups() {
 		if group.status.Load().Leader.Node() == node {
-			group.post(func() { group.suspectLeader(node) })
+			group.post(func() { group.replaceDisconnectedLeader(node) })
 		}
 	}
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -164,7 +165,7 @@ func (g *Group) handleRoleChange(state *raft.SoftState) {
 	leader, isLeader := cluster.ReplicaID(state.Lead), state.RaftState == raft.StateLeader
 	if previous := g.status.Load(); previous.Leader != leader || previous.IsLeader != isLeader {
 		g.updateStatus(func(status *Status) {
-			status.Leader, status.IsLeader, status.Term = leader, isLeader, g.storage.state.Term
+			status.Leader, status.IsLeader, status.Term, status.LeaderChangeTime = leader, isLeader, g.storage.state.Term, time.Now()
 		})
 		g.proposals.failAll()
 		g.reads.failUnconfirmed()

@@ -38,6 +38,7 @@ func (g *Group) isAdmittedByElection(message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgPreVote {
 		return !isLeaderMessage(message) || message.GetTerm() != e.rejectedTerm || time.Since(e.rejectionTime) >= voteTimeout
 	}
+	e.lastPreVote, e.preVoteTime = message, time.Now()
 	// A leader that asks for a vote has stepped down.
 	g.suspectLeader(sender.Node())
 	if g.hasSlowLeader() && !g.isSlow(sender) && time.Since(e.rejectionTime) >= leaderTimeout {
@@ -46,7 +47,7 @@ func (g *Group) isAdmittedByElection(message *raftpb.Message) bool {
 		_ = g.raft.ForgetLeader()
 	}
 	// Of two simultaneous campaigns with equal logs, which would split the vote, only that of the lower ID continues.
-	isTie := g.raft.BasicStatus().RaftState == raft.StatePreCandidate && time.Since(e.campaignTime) < campaignStagger &&
-		g.storage.state.Last == EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	isTie := g.raft.BasicStatus().RaftState == raft.StatePreCandidate && time.Since(e.campaignTime) < preVoteTimeout &&
+		g.storage.state.Last == getLastEntryOfCandidate(message)
 	return !isTie || sender < g.replica
 }

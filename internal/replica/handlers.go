@@ -32,11 +32,12 @@ func buildRoute(group *multiraft.Group) *Route {
 	return &Route{Membership: status.Membership, Leader: status.Leader, Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
 }
 
-func (s *Service) handleGetRoute(_ context.Context, _ cluster.NodeID, request *RouteRequest) (*RouteResponse, error) {
+func (s *Service) handleGetRoute(ctx context.Context, _ cluster.NodeID, request *RouteRequest) (*RouteResponse, error) {
 	group, _ := s.getShard(request.Shard)
 	if group == nil {
 		return &RouteResponse{Refusal: RefusalNoReplica}, nil
 	}
+	waitForElection(ctx, group)
 	return &RouteResponse{Route: buildRoute(group), ByteCount: getShardState(group).ChunkBytes}, nil
 }
 
