@@ -16,6 +16,8 @@ type nodeLoad struct {
 	replicaCount, leaderCount int
 	// moveCount counts unsettled moves from or to the node, and rebuildCount the shards that it rebuilds.
 	moveCount, rebuildCount int
+	// sourceShare is the number of shards that the node sends for rebuilds. One of two sources sends half a shard.
+	sourceShare float64
 	// weight is the capacity. Similar nodes have one roundedWeight, so that other costs decide between them.
 	weight, roundedWeight float64
 	receiveRate           float64
@@ -53,6 +55,7 @@ type planner struct {
 	unsettledCount int
 	// isCapacityMissing means that only some of the eligible nodes have a recorded capacity.
 	isCapacityMissing bool
+	medianReceiveRate float64
 	shardBytes        map[cluster.GroupID]int64
 	// sharedCounts is the matrix of how many shards two nodes share. It is built on first use.
 	sharedCounts []uint16
@@ -124,6 +127,7 @@ func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placeme
 	if group == cluster.ControlGroup {
 		return
 	}
+	p.addSourceShares(placement.GetSettledNodes())
 	for slot, id := range placement.Nodes {
 		node := p.nodes[id]
 		node.groups = append(node.groups, group)
@@ -221,8 +225,8 @@ func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster
 }
 
 // chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
-// in the same zone, enough space, an earlier end of its rebuilds, no shortage of space, the wiped node itself,
-// a lower load, and fewer shards shared with the peers.
+// in the same zone, enough space, an earlier end of its transfers, fewer transfers, no shortage of space, the wiped
+// node itself, a higher rate, a lower load, and fewer shards shared with the peers.
 func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad, reason cluster.MoveReason) *nodeLoad {
 	p.buildSharedCounts()
 	peerLoads := make([]*nodeLoad, len(peers))
@@ -231,7 +235,7 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 	}
 	isStrict, size := p.isZoneRuleStrict(group), p.shardBytes[group]
 	var best *nodeLoad
-	var bestCost [8]float64
+	var bestCost [10]float64
 	for _, candidate := range candidates {
 		zonePeerCount, sharedCount := 0, 0
 		for _, peer := range peerLoads {
@@ -243,16 +247,18 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) {
 			continue
 		}
-		var rebuildDuration, refillCount float64
+		var rebuildDuration, transferCount, receiveRate, refillCount float64
 		if reason == cluster.MoveRebuild && group != cluster.ControlGroup {
-			rebuildDuration = float64(candidate.rebuildCount+1) / candidate.receiveRate
+			transferCount, receiveRate = float64(candidate.rebuildCount)+candidate.sourceShare, candidate.receiveRate
+			// Rates are noisy, so no node gets a second shard in order to beat an idle node of the median rate.
+			rebuildDuration = max(float64(candidate.rebuildCount+1)/receiveRate, 1/p.medianReceiveRate)
 		}
 		if !candidate.isSuccessor {
 			refillCount = 1
 		}
 		level := candidate.getSpaceLevel(size)
 		cost := [...]float64{
-			float64(zonePeerCount), float64(max(level, spaceLow)), rebuildDuration, float64(level), refillCount,
+			float64(zonePeerCount), float64(max(level, spaceLow)), rebuildDuration, transferCount, float64(level), refillCount, -receiveRate,
 			float64(candidate.replicaCount+1) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

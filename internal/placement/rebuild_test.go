@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,5 +28,27 @@ func TestDrainingNodeRebuildsIfTooFewOthersRemain(t *testing.T) {
 	converge(t, m)
 	for group, placement := range m.IteratePlacements {
 		require.ElementsMatch(t, []cluster.NodeID{1, 2, 4}, placement.Nodes, "group %s", group)
+	}
+}
+
+func TestLargeClusterGivesEachRebuildToANodeWithoutAnotherTransfer(t *testing.T) {
+	m := newTestMap(90, 6, 720)
+	setState(m, 1, cluster.NodeGone)
+	rates := map[cluster.NodeID]float64{}
+	for id := cluster.NodeID(2); id < 26; id++ {
+		rates[id] = []float64{20, 100, 300}[id%3]
+	}
+	applyPlan(m, Options{ReceiveRates: rates})
+	var sources, targets []cluster.NodeID
+	for _, shard := range m.Shards {
+		if !shard.IsSettled() {
+			sources, targets = append(sources, shard.SourceNodes...), append(targets, subtract(shard.Nodes, shard.SourceNodes)...)
+		}
+	}
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(subtract(targets, sources)))), 24)
+	for id, rate := range rates {
+		if rate != 100 && !slices.Contains(sources, id) {
+			require.Equal(t, rate > 100, slices.Contains(targets, id), "node %s with rate %g", id, rate)
+		}
 	}
 }

@@ -19,9 +19,20 @@ func (p *planner) assignRates() {
 	if rates := slices.Sorted(maps.Values(p.options.ReceiveRates)); len(rates) > 0 {
 		median, highest = rates[len(rates)/2], rates[len(rates)-1]
 	}
+	p.medianReceiveRate = median
 	for id, node := range p.nodes {
 		if node.receiveRate = cmp.Or(p.options.ReceiveRates[id], median); node.isSuccessor {
 			node.receiveRate = highest
+		}
+	}
+}
+
+// addSourceShares divides the transfers that replace the lost ones of voters among the others.
+func (p *planner) addSourceShares(voters []cluster.NodeID) {
+	lost := filter(voters, func(id cluster.NodeID) bool { return p.nodes[id].isLost() })
+	for _, id := range voters {
+		if !slices.Contains(lost, id) {
+			p.nodes[id].sourceShare += float64(len(lost)) / float64(len(voters)-len(lost))
 		}
 	}
 }
