@@ -98,12 +98,12 @@ func (s *shardRouter) getLikelyMembership() cluster.Membership {
 }
 
 // predictLeader returns the leader of a stale route, which named formerLeader. Leadership returns to the preferred
-// node of a settled placement within seconds.
+// node of a settled placement within seconds, and a rebuild names a surviving voter as the next one.
 func (s *shardRouter) predictLeader(formerLeader cluster.NodeID) cluster.NodeID {
 	clusterMap := s.gateway.GetMap()
 	placement := clusterMap.GetPlacement(s.id)
-	for _, node := range [...]cluster.NodeID{placement.GetSettledNodes()[0], formerLeader} {
-		if record := clusterMap.Nodes[node]; record == nil || !record.IsDown && record.State != cluster.NodeGone {
+	for _, node := range [...]cluster.NodeID{placement.GetSettledNodes()[0], formerLeader, placement.Nodes[0]} {
+		if record := clusterMap.Nodes[node]; node != 0 && (record == nil || !record.IsDown && record.State != cluster.NodeGone) {
 			return node
 		}
 	}

@@ -82,11 +82,11 @@ type leaderCall func(ctx context.Context, node cluster.NodeID) (replica.Refusal,
 func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
 	retry, wait := s.newRetry(), &leaderWait{shard: s}
 	defer wait.end()
-	if leader := s.getRoute().Leader; leader != 0 && s.gateway.isAvoided(leader.Node()) {
+	if leader := s.getRoute().Leader; s.gateway.needsRelay(leader.Node()) {
 		// Its members have probably replaced it.
 		s.refreshRoute(ctx)
 	}
-	for {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -96,6 +96,11 @@ func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
 				s.lastAnswerTime.Store(int64(s.gateway.getUptime()))
 				s.recordSuccess()
 				return nil
+			}
+			if next := s.getLeader(); isFirstAttempt && next != 0 && next != node {
+				// The refusal has named the leader, so the second attempt needs neither a pause nor a new route.
+				s.gateway.metrics.retries.Inc()
+				continue
 			}
 		}
 		if err := ctx.Err(); err != nil {

@@ -100,7 +100,7 @@ func (s *shardRouter) forgetLeader(node cluster.NodeID) {
 // getLeader returns the node to send a request to, or zero.
 func (s *shardRouter) getLeader() cluster.NodeID {
 	node := s.getRoute().Leader.Node()
-	if s.isRouteStale() {
+	if s.isRouteStale() || node != 0 && s.gateway.GetMap().IsGone(node) {
 		node = s.predictLeader(node)
 	}
 	if node != 0 && s.gateway.isSuspected(node) {

@@ -14,11 +14,16 @@ func (g *Gateway) isAvoided(node cluster.NodeID) bool {
 	return node != g.endpoint.Node() && (g.endpoint.IsSuspected(node) || g.endpoint.IsSlow(node))
 }
 
+// needsRelay reports whether leader, which may be zero, is avoided although its followers may still reach it.
+func (g *Gateway) needsRelay(leader cluster.NodeID) bool {
+	return leader != 0 && g.isAvoided(leader) && !g.GetMap().IsGone(leader)
+}
+
 // selectPath returns the presumed leader, or zero. If this gateway avoids that node while the shard's voters still
 // follow it, the fault may be in the link to it, and relay is one of those voters.
 func (s *shardRouter) selectPath() (leader, relay cluster.NodeID) {
 	g, route := s.gateway, s.getRoute()
-	if leader = route.Leader.Node(); leader != 0 && g.isAvoided(leader) && g.GetMap().ClusterVersion >= cluster.Version2 {
+	if leader = route.Leader.Node(); g.needsRelay(leader) && g.GetMap().ClusterVersion >= cluster.Version2 {
 		for _, voter := range route.Membership.Voters {
 			if node := voter.Node(); node != leader && node != g.endpoint.Node() && !g.isAvoided(node) {
 				return leader, node

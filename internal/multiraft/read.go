@@ -65,7 +65,8 @@ func (g *Group) requestReadIndex() {
 	}
 	if status := g.status.Load(); status.Leader == 0 {
 		q.failUnconfirmed()
-	} else if !status.IsLeader || g.canConfirmReads() {
+	} else if !status.IsLeader && status.Membership.Generation > 0 || g.canConfirmReads() {
+		// Before the first snapshot, Raft would drop the answer as that of an unknown peer.
 		q.waiting, q.inFlight = q.inFlight, q.waiting
 		q.round, q.roundStart = rand.Uint64(), time.Now()
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.round))

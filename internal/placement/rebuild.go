@@ -71,9 +71,23 @@ func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placemen
 	}
 	if len(voters) >= voterCount {
 		if voters = keepSlots(placement.Nodes, voters); !slices.Equal(voters, placement.Nodes) {
+			p.preferSurvivingLeader(group, voters)
 			p.addMove(group, voters, reason)
 		}
 	}
+}
+
+// preferSurvivingLeader gives the first slot of voters to a source instead of a new target. Gateways can then predict
+// the leader from the map, and it does not change again when the target is complete.
+func (p *planner) preferSurvivingLeader(group cluster.GroupID, voters []cluster.NodeID) {
+	sources := p.m.GetPlacement(group).GetSettledNodes()
+	survivors := filter(voters, func(id cluster.NodeID) bool { return slices.Contains(sources, id) && p.nodes[id].isUp() })
+	if group == cluster.ControlGroup || len(survivors) == 0 || survivors[0] == voters[0] {
+		return
+	}
+	leader := slices.MinFunc(survivors, func(a, b cluster.NodeID) int { return p.nodes[a].leaderCount - p.nodes[b].leaderCount })
+	voters[slices.Index(voters, leader)], voters[0] = voters[0], leader
+	p.nodes[leader].leaderCount++
 }
 
 // growShortGroups adds a voter to each group that a recovery has left with too few. It does not wait for rebuilds,

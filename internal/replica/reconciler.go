@@ -23,6 +23,7 @@ const (
 // runReconciler moves the membership and the leadership of group to its placement while this replica leads it.
 func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 	interval, lastLeaderCheck := minStepInterval, time.Now()
+	var preferredLeader cluster.NodeID
 	for {
 		status := waitForLeadership(ctx, group)
 		if status == nil {
@@ -37,10 +38,11 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 			} else {
 				interval = minStepInterval
 			}
-			if time.Since(lastLeaderCheck) >= leaderCheckInterval {
+			if time.Since(lastLeaderCheck) >= leaderCheckInterval || preferredLeader != 0 && preferredLeader != placement.Nodes[0] {
 				lastLeaderCheck = time.Now()
 				s.balanceLeadership(ctx, group, placement)
 			}
+			preferredLeader = placement.Nodes[0]
 		}
 		select {
 		case <-ctx.Done():
