@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,4 +113,27 @@ func TestPredictedTargetsAreCorrectedByTheReplicas(t *testing.T) {
 			require.Equal(t, 2, c.getCallCount(replica.Propose.Name))
 		})
 	}
+}
+
+func TestNewLeaderCostsNoRouteRequest(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.setClusterVersion(cluster.Version2)
+		require.NoError(t, c.putObject("key", []byte("x")))
+		countQueries := func(leader cluster.NodeID) int {
+			c.modify(func() { c.shards[0].leader, c.callCounts = leader, map[string]int{} })
+			_, err := c.gateway.Query(t.Context(), c.bucket, &object.Query{Bucket: c.bucket.ID, Key: "key", Get: &object.GetQuery{}})
+			require.NoError(t, err)
+			require.Zero(t, c.getCallCount(replica.GetRoute.Name))
+			return c.getCallCount(replica.Query.Name)
+		}
+		require.Equal(t, 2, countQueries(2), "the refusal names the leader")
+		require.Equal(t, 2, countQueries(1))
+
+		m := *c.Maps.GetMap()
+		m.Nodes = maps.Clone(m.Nodes)
+		m.Nodes[1] = &cluster.Node{ID: 1, State: cluster.NodeGone}
+		m.Shards = []*cluster.Placement{m.Shards[0].Retarget([]cluster.NodeID{3, 2, 4}, cluster.MoveRebuild)}
+		c.Maps.SetMap(&m)
+		require.Equal(t, 1, countQueries(3), "the map names the leader")
+	})
 }

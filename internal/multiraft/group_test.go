@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
@@ -51,6 +52,34 @@ func TestFailoverDoesNotWaitForTimeoutAfterCrash(t *testing.T) {
 			c.crashNode(leader)
 			c.write("value")
 			require.Less(t, time.Since(start), leaderTimeout/2, "simulated time")
+			c.startNode(leader)
+		}
+	})
+}
+
+// With jitter, either follower may notice the crash first, and either may have the longer log.
+func TestFailoverAfterCrashTakesOneTermAndNoTimer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxDelay = time.Millisecond
+		c := newTestCluster(t, 3, 3)
+		c.Network.SetConditions(transporttest.Conditions{Jitter: maxDelay})
+		for round := range 100 {
+			time.Sleep(time.Second)
+			leader := c.waitForLeader()
+			first, second := (leader+1)%3, (leader+2)%3
+			c.Endpoints[first].PrepareConnection(c.Endpoints[second].Node(), transport.ClassMetadata)
+			c.Endpoints[second].PrepareConnection(c.Endpoints[first].Node(), transport.ClassMetadata)
+			time.Sleep(time.Second)
+			group := c.getGroup(leader)
+			term := group.GetStatus().Term
+			go func() { _, _ = group.Propose(t.Context(), []byte("value")) }()
+			time.Sleep(maxDelay * time.Duration(round) / 100)
+			c.crashNode(leader)
+			// The reset, two round trips of votes and the first append.
+			time.Sleep(6 * maxDelay)
+			for _, survivor := range []int{first, second} {
+				require.Equal(t, term+1, c.getGroup(survivor).GetTermView().Term, "round %d", round)
+			}
 			c.startNode(leader)
 		}
 	})

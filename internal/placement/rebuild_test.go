@@ -42,6 +42,7 @@ func TestLargeClusterGivesEachRebuildToANodeWithoutAnotherTransfer(t *testing.T)
 	var sources, targets []cluster.NodeID
 	for _, shard := range m.Shards {
 		if !shard.IsSettled() {
+			require.Contains(t, shard.SourceNodes, shard.Nodes[0], "the preferred leader")
 			sources, targets = append(sources, shard.SourceNodes...), append(targets, subtract(shard.Nodes, shard.SourceNodes)...)
 		}
 	}
