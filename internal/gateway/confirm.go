@@ -2,27 +2,33 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport"
 )
 
 // A witness that takes longer than minWitnessTimeout plus hedgeFactor round trips is not waited for.
 const minWitnessTimeout = 10 * time.Millisecond
 
+var errWitnessTimeout = errors.New("witness timed out")
+
 // confirmation asks other voters for their terms while the leader runs a query. That replaces the leader's
 // ReadIndex round, so a read takes one round trip. multiraft.TermView has the argument.
 type confirmation struct {
-	answers   chan replica.TermResponse
-	witnesses []cluster.ReplicaID
-	endpoint  *peer.Endpoint
-	timeout   time.Duration
+	// localAnswer is zero unless this node is a witness. calls go to the other witnesses.
+	localAnswer replica.TermResponse
+	calls       []transport.PendingCall
+	endpoint    *peer.Endpoint
+	timeout     time.Duration
 }
 
 // startConfirmation asks the nearest voters that make a quorum with leader. It returns nil if there are too few.
-// The calls end with ctx.
+// The caller runs abandonCalls.
 func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.NodeID) *confirmation {
 	g, membership := s.gateway, s.getLikelyMembership()
 	quorum := append(make([]cluster.ReplicaID, 0, 4), membership.FindMember(leader))
@@ -35,48 +41,45 @@ func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.Node
 	if !membership.HasQuorum(quorum) {
 		return nil
 	}
-	witnesses := quorum[1:]
-	c := &confirmation{answers: make(chan replica.TermResponse, len(witnesses)), witnesses: witnesses, endpoint: g.endpoint}
-	for _, witness := range witnesses {
-		node := witness.Node()
-		fetchTerm := func() {
-			response, err := replica.GetTerm.Call(ctx, g.endpoint, node, &replica.RouteRequest{Shard: s.id})
-			if err != nil {
-				response = &replica.TermResponse{}
-			}
-			c.answers <- *response
-		}
-		if node == g.endpoint.Node() {
-			fetchTerm()
-		} else {
+	c, request := &confirmation{endpoint: g.endpoint}, &replica.RouteRequest{Shard: s.id}
+	for _, witness := range quorum[1:] {
+		if node := witness.Node(); node != g.endpoint.Node() {
 			c.timeout = max(c.timeout, minWitnessTimeout+hedgeFactor*g.endpoint.GetRoundTripTime(node))
-			g.tasks.start(fetchTerm)
+			c.calls = append(c.calls, replica.GetTerm.StartCall(ctx, g.endpoint, node, request))
+		} else if answer, err := replica.GetTerm.Call(ctx, g.endpoint, node, request); err == nil {
+			c.localAnswer = *answer
 		}
 	}
 	return c
 }
 
+// abandonCalls ends the calls that isConfirmed has not waited for. c may be nil.
+func (c *confirmation) abandonCalls() {
+	for ; c != nil && len(c.calls) > 0; c.calls = c.calls[1:] {
+		c.calls[0].Abandon()
+	}
+}
+
 // isConfirmed reports whether leader, which sent response, and the witnesses in its term are a quorum.
-func (c *confirmation) isConfirmed(leader cluster.NodeID, response *replica.QueryResponse) bool {
+func (c *confirmation) isConfirmed(ctx context.Context, leader cluster.NodeID, response *replica.QueryResponse) bool {
 	membership := response.Route.Membership
 	quorum := append(make([]cluster.ReplicaID, 0, 4), membership.FindMember(leader))
-	var timeout <-chan time.Time
-	for range c.witnesses {
-		if timeout == nil && len(c.answers) == 0 {
-			timeout = time.After(c.timeout)
+	addAnswer := func(answer *replica.TermResponse) {
+		if answer.Term == response.UnconfirmedTerm {
+			quorum = append(quorum, answer.Replica)
 		}
-		select {
-		case answer := <-c.answers:
-			if answer.Term == response.UnconfirmedTerm {
-				quorum = append(quorum, answer.Replica)
-			}
-		case <-timeout:
-			for _, witness := range c.witnesses {
-				if node := witness.Node(); node != c.endpoint.Node() {
-					c.endpoint.ExamineNode(node)
-				}
-			}
-			return false
+	}
+	addAnswer(&c.localAnswer)
+	if slices.ContainsFunc(c.calls, func(call transport.PendingCall) bool { return !call.IsDone() }) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, c.timeout, errWitnessTimeout)
+		defer cancel()
+	}
+	for ; len(c.calls) > 0; c.calls = c.calls[1:] {
+		if answer, err := replica.GetTerm.WaitForCall(ctx, &c.calls[0]); err == nil {
+			addAnswer(answer)
+		} else if errors.Is(context.Cause(ctx), errWitnessTimeout) {
+			c.endpoint.ExamineNode(c.calls[0].Node())
 		}
 	}
 	return membership.HasQuorum(quorum)

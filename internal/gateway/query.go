@@ -84,9 +84,10 @@ func (s *shardRouter) queryLeader(
 ) (answer queryAnswer, err error) {
 	err = s.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
 		confirmation := s.startConfirmation(ctx, node)
+		defer confirmation.abandonCalls()
 		request.AcceptsUnconfirmed = confirmation != nil
 		response, bodies, err := method.CallWithBodies(ctx, s.gateway.endpoint, node, request)
-		if err == nil && response.UnconfirmedTerm != 0 && !confirmation.isConfirmed(node, response) {
+		if err == nil && response.UnconfirmedTerm != 0 && !confirmation.isConfirmed(ctx, node, response) {
 			s.gateway.metrics.unconfirmedReads.Inc()
 			buffer.ReleaseAll(bodies)
 			request.AcceptsUnconfirmed = false

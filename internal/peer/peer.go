@@ -80,6 +80,16 @@ func (m Method[Request, Response]) CallWithBodies(ctx context.Context, endpoint 
 	return m.decodeResponse(endpoint.callRemote(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request), Bodies: bodies}))
 }
 
+// StartCall begins a call to another node, without a relay. The caller passes it to WaitForCall or abandons it.
+func (m Method[Request, Response]) StartCall(ctx context.Context, endpoint *Endpoint, node cluster.NodeID, request *Request) transport.PendingCall {
+	return endpoint.StartCall(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request)})
+}
+
+// WaitForCall returns the result of Call.
+func (m Method[Request, Response]) WaitForCall(ctx context.Context, call *transport.PendingCall) (*Response, error) {
+	return dropBodies(m.decodeResponse(call.Wait(ctx)))
+}
+
 // CallAddress calls the method on whichever node serves address.
 func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *Endpoint, address string, request *Request) (*Response, error) {
 	return dropBodies(m.decodeResponse(endpoint.CallAddress(ctx, address, m.Class, m.Name, transport.Message{Header: codec.Marshal(request)})))
@@ -87,16 +97,29 @@ func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *En
 
 // Handle serves the method on endpoint.
 func (m Method[Request, Response]) Handle(endpoint *Endpoint, handler func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error)) {
-	m.HandleWithBodies(endpoint, func(ctx context.Context, from cluster.NodeID, request *Request, _ []*buffer.Buffer) (*Response, []*buffer.Buffer, error) {
+	m.HandleWithBodies(endpoint, ignoreBodies(handler))
+}
+
+// HandleInline is Handle with the restrictions of transport.Transport.HandleInline.
+func (m Method[Request, Response]) HandleInline(endpoint *Endpoint, handler func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error)) {
+	m.register(endpoint, ignoreBodies(handler), endpoint.HandleInline)
+}
+
+func ignoreBodies[Request, Response any](handler func(context.Context, cluster.NodeID, *Request) (*Response, error)) BodyHandler[Request, Response] {
+	return func(ctx context.Context, from cluster.NodeID, request *Request, _ []*buffer.Buffer) (*Response, []*buffer.Buffer, error) {
 		response, err := handler(ctx, from, request)
 		return response, nil, err
-	})
+	}
 }
 
 // HandleWithBodies serves the method on endpoint.
 func (m Method[Request, Response]) HandleWithBodies(endpoint *Endpoint, handler BodyHandler[Request, Response]) {
+	m.register(endpoint, handler, endpoint.Handle)
+}
+
+func (m Method[Request, Response]) register(endpoint *Endpoint, handler BodyHandler[Request, Response], handle func(string, transport.Handler)) {
 	endpoint.handlers.Store(m.Name, handler)
-	endpoint.Handle(m.Name, func(ctx context.Context, from cluster.NodeID, message transport.Message) transport.Message {
+	handle(m.Name, func(ctx context.Context, from cluster.NodeID, message transport.Message) transport.Message {
 		var result outcome[Response]
 		var bodies []*buffer.Buffer
 		request := new(Request)

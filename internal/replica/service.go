@@ -57,7 +57,7 @@ func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks(), stager: StartStager(config.Endpoint, config.StagingBytes)}
 	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
-	GetTerm.Handle(config.Endpoint, s.handleGetTerm)
+	GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
 	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
 	ReadBody.HandleWithBodies(config.Endpoint, s.handleReadBody)
 	Propose.Handle(config.Endpoint, s.handlePropose)

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -21,11 +20,6 @@ var (
 	// errRetired means that a connection takes no more frames.
 	errRetired = fmt.Errorf("%w: connection is closed", ErrUnreachable)
 )
-
-type callResult struct {
-	response Message
-	err      error
-}
 
 // connection is one TLS connection. An outbound connection queues frames while it is still being dialled.
 type connection struct {
@@ -172,29 +166,6 @@ func wrapUnreachable(reason error) error {
 		return reason
 	}
 	return fmt.Errorf("%w: %w", ErrUnreachable, reason)
-}
-
-func (c *connection) call(ctx context.Context, method string, request Message) (Message, error) {
-	if err := ctx.Err(); err != nil {
-		return Message{}, err
-	}
-	results := make(chan callResult, 1)
-	f := frame{kind: frameRequest, method: method, Message: request}
-	if err := c.submit(&f, results); err != nil {
-		return Message{}, err
-	}
-	defer c.callCount.Add(-1)
-	select {
-	case result := <-results:
-		return result.response, result.err
-	case <-ctx.Done():
-	}
-	if c.takeCall(f.id) != nil {
-		c.sendControl(frameCancel, f.id)
-	} else {
-		buffer.ReleaseAll((<-results).response.Bodies)
-	}
-	return Message{}, ctx.Err()
 }
 
 // submit queues a one-way message or, if results is not nil, a request, whose ID it assigns.

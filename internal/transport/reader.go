@@ -110,7 +110,7 @@ func (c *connection) readOneWay(reader *frameReader) error {
 func (c *connection) readRequest(reader *frameReader) error {
 	id, memoryBytes, classBudget := reader.id, reader.memoryBytes, &c.transport.budgets[c.class]
 	handler := c.transport.handlers.get(reader.method)
-	if handler == nil {
+	if handler.serve == nil {
 		c.sendFrame(makeFailure(id, fmt.Errorf("no handler for method %q", reader.method)))
 		return reader.discardMessage()
 	}
@@ -121,24 +121,35 @@ func (c *connection) readRequest(reader *frameReader) error {
 	}
 	c.callCount.Add(1)
 	request, err := reader.readMessage(nil)
-	ctx, cancel := context.WithCancel(context.Background())
 	finishRequest := func() {
-		cancel()
 		buffer.ReleaseAll(request.Bodies)
 		classBudget.releaseRequest(memoryBytes)
 		c.callCount.Add(-1)
 	}
+	if err == nil && handler.isInline {
+		response := handler.serve(context.Background(), c.node, request)
+		finishRequest()
+		if c.queueResponse(id, response) {
+			c.transport.workers.Go(c.writeFunction)
+		}
+		return nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
 	if err == nil {
 		err = c.registerHandler(id, cancel)
 	}
 	if err != nil {
+		cancel()
 		finishRequest()
 		return err
 	}
 	c.transport.workers.Go(func() {
-		response := handler(ctx, c.node, request)
+		response := handler.serve(ctx, c.node, request)
+		cancel()
 		finishRequest()
-		c.respond(id, response)
+		if c.queueResponse(id, response) {
+			c.writeQueue()
+		}
 	})
 	return nil
 }
@@ -156,9 +167,8 @@ func (c *connection) registerHandler(id uint64, cancel context.CancelFunc) error
 	return nil
 }
 
-// respond queues response and releases its bodies. To save a goroutine switch, it writes the queue itself if the
-// connection has no writer.
-func (c *connection) respond(id uint64, response Message) {
+// queueResponse releases the bodies of response, and reports whether the caller has to run writeQueue.
+func (c *connection) queueResponse(id uint64, response Message) bool {
 	f := &frame{kind: frameResponse, id: id, Message: response}
 	if err := f.validate(); err != nil {
 		f = makeFailure(id, fmt.Errorf("response: %w", err))
@@ -171,9 +181,7 @@ func (c *connection) respond(id uint64, response Message) {
 	isWriter := c.claimWriterLocked()
 	c.mutex.Unlock()
 	buffer.ReleaseAll(response.Bodies)
-	if isWriter {
-		c.writeQueue()
-	}
+	return isWriter
 }
 
 func makeFailure(id uint64, err error) *frame {

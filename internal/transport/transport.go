@@ -49,7 +49,7 @@ type Transport struct {
 	scheduleMutex        sync.Mutex
 	scheduledConnections []*connection
 
-	handlers  registry[Handler]
+	handlers  registry[methodHandler]
 	receivers registry[Receiver]
 	// remoteNodes maps cluster.NodeID to *remoteNode.
 	remoteNodes    sync.Map
@@ -129,7 +129,20 @@ func (t *Transport) Node() cluster.NodeID { return t.config.Node }
 func (t *Transport) Address() string { return t.config.AdvertiseAddress }
 
 // Handle sets the handler for requests of method.
-func (t *Transport) Handle(method string, handler Handler) { t.handlers.set(method, handler) }
+func (t *Transport) Handle(method string, handler Handler) {
+	t.handlers.set(method, methodHandler{serve: handler})
+}
+
+// HandleInline is Handle for a handler that returns within microseconds. It runs on the goroutine that reads the
+// connection, and its context never ends.
+func (t *Transport) HandleInline(method string, handler Handler) {
+	t.handlers.set(method, methodHandler{serve: handler, isInline: true})
+}
+
+type methodHandler struct {
+	serve    Handler
+	isInline bool
+}
 
 // Receive sets the receiver for one-way messages of method. Messages without a receiver are dropped.
 func (t *Transport) Receive(method string, receiver Receiver) { t.receivers.set(method, receiver) }
@@ -151,45 +164,12 @@ func (t *Transport) notifyDisconnect(node cluster.NodeID) {
 	}
 }
 
-// Call sends request to node and waits for the response, whose bodies the caller owns. It borrows the request's
-// bodies, and retains them itself if they are still queued when it returns.
-func (t *Transport) Call(ctx context.Context, node cluster.NodeID, class Class, method string, request Message) (Message, error) {
-	remote := t.getRemoteNode(node)
-	for {
-		c, err := remote.selectConnection(class)
-		var response Message
-		if err == nil {
-			response, err = c.call(ctx, method, request)
-		}
-		switch {
-		case err == nil:
-			return response, nil
-		case errors.Is(err, errRetired) && c.isEstablished.Load():
-			// The connection closed after it was selected, and is not selected again.
-		default:
-			return Message{}, fmt.Errorf("call %s on node %s: %w", method, node, err)
-		}
-	}
-}
-
 // PrepareConnection begins to dial node unless it has a connection of class, so that a later call waits less.
 func (t *Transport) PrepareConnection(node cluster.NodeID, class Class) {
 	if node != t.Node() {
 		// The call reports an error again.
 		_, _ = t.getRemoteNode(node).selectConnection(class)
 	}
-}
-
-// CallAddress is like Call for whichever node serves address. It uses a connection of its own.
-func (t *Transport) CallAddress(ctx context.Context, address string, class Class, method string, request Message) (Message, error) {
-	c := t.newConnection(class, nil)
-	t.startConnection(c, func() error { return c.dial(address) })
-	defer func() { _ = c.close(errIdle) }()
-	response, err := c.call(ctx, method, request)
-	if err != nil {
-		return Message{}, fmt.Errorf("call %s at address %s: %w", method, address, err)
-	}
-	return response, nil
 }
 
 // Send queues a copy of payload as a one-way message on ClassMetadata, and reports whether it did. It never blocks.
