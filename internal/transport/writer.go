@@ -109,7 +109,13 @@ func (c *connection) startWriterLocked() {
 // writeQueue writes batches until the queue is empty. Frames that arrive during one write share the next.
 func (c *connection) writeQueue() {
 	// Goroutines that are ready to run may add frames first. With an idle processor, yielding costs no time.
-	runtime.Gosched()
+	// A body shares no system call, and is still in this processor's cache.
+	c.mutex.Lock()
+	hasBody := c.queue != nil && len(c.queue.bodies) > 0
+	c.mutex.Unlock()
+	if !hasBody {
+		runtime.Gosched()
+	}
 	for {
 		c.mutex.Lock()
 		batch := c.queue
