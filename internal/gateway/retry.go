@@ -82,6 +82,8 @@ type leaderCall func(ctx context.Context, node cluster.NodeID) (replica.Refusal,
 func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
 	retry, wait := s.newRetry(), &leaderWait{shard: s}
 	defer wait.end()
+	// The handshakes of this call go first.
+	defer s.gateway.endpoint.Preconnect()
 	if leader := s.getRoute().Leader; s.gateway.needsRelay(leader.Node()) {
 		// Its members have probably replaced it.
 		s.refreshRoute(ctx)

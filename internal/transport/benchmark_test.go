@@ -2,7 +2,9 @@ package transport_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -97,4 +99,28 @@ func BenchmarkHandshakeBurst(b *testing.B) {
 		}
 	}
 	b.ReportMetric(slowest.Seconds()*1000, "slowest-call-ms")
+}
+
+// BenchmarkIdleConnection reports the memory of one end of a connection that has carried a call, after a collection.
+func BenchmarkIdleConnection(b *testing.B) {
+	const connectionCount = 1000
+	measureMemory := func() (stats runtime.MemStats) {
+		// The second collection empties the pools.
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats
+	}
+	for b.Loop() {
+		client, server := startLoopbackPair(b)
+		server.Handle("echo", handleEcho)
+		before := measureMemory()
+		for range connectionCount {
+			require.NoError(b, transport.CallAndKeepConnection(b.Context(), client, server.Address(), "echo"))
+		}
+		after := measureMemory()
+		b.ReportMetric((float64(after.HeapAlloc)-float64(before.HeapAlloc))/(2*connectionCount), "heap-B/end")
+		b.ReportMetric((float64(after.StackInuse)-float64(before.StackInuse))/(2*connectionCount), "stack-B/end")
+		require.NoError(b, errors.Join(client.Close(), server.Close()))
+	}
 }

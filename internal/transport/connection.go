@@ -38,6 +38,8 @@ type connection struct {
 	stream           *tls.Conn
 	acceptsRawBodies bool
 	isEstablished    atomic.Bool
+	// established is closed after a successful handshake.
+	established chan struct{}
 
 	// isRetired is set, with mutex held, when the connection takes no more requests or one-way messages.
 	isRetired atomic.Bool
@@ -68,7 +70,7 @@ type connection struct {
 
 func (t *Transport) newConnection(class Class, remote *remoteNode) *connection {
 	c := &connection{
-		transport: t, class: class, remote: remote, startTime: time.Now(),
+		transport: t, class: class, remote: remote, startTime: time.Now(), established: make(chan struct{}),
 		calls: map[uint64]chan<- callResult{}, handlerCancels: map[uint64]context.CancelFunc{},
 	}
 	c.socket.transport, c.socket.onRead, c.writeFunction = t, c.scheduleCheck, c.writeQueue
@@ -93,7 +95,10 @@ func (c *connection) run(establish func() error) {
 	if c.remote != nil {
 		defer c.remote.releaseRetired(c.class)
 	}
-	if err := establish(); err != nil {
+	// A handshake needs a much larger stack than this goroutine, which lasts as long as the connection.
+	result := make(chan error, 1)
+	c.transport.workers.Go(func() { result <- establish() })
+	if err := <-result; err != nil {
 		c.transport.metrics.handshakeFailures.Inc()
 		c.transport.config.Logger.Debug("peer handshake failed", "inbound", c.isInbound, "error", c.fail(err))
 		return
@@ -110,6 +115,7 @@ func (c *connection) run(establish func() error) {
 	c.isEstablished.Store(c.closeReason == nil)
 	c.startWriterLocked()
 	c.mutex.Unlock()
+	close(c.established)
 	if c.remote != nil && c.class == ClassMetadata {
 		c.sendPing()
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
@@ -141,4 +142,14 @@ func ListSeedFrames() (frames [][]byte) {
 		}}))
 	}
 	return frames
+}
+
+// CallAndKeepConnection is like CallAddress, but leaves its connection open.
+func CallAndKeepConnection(ctx context.Context, node *Transport, address, method string) error {
+	c := node.newConnection(ClassMetadata, nil)
+	node.startConnection(c, func() error { return c.dial(address) })
+	call := PendingCall{method: method, connection: c}
+	call.submit(ctx, Message{})
+	_, err := call.waitForResult(ctx)
+	return err
 }

@@ -125,11 +125,15 @@ func (c *connection) checkActivity(isPunctual bool) {
 	}
 }
 
+func (t *Transport) getMaxIdleCount() int {
+	return max(int(t.config.MemoryBytes/idleConnectionBytes), minIdleCount)
+}
+
 func (t *Transport) retireIdleConnections(connections []*connection) {
 	connections = slices.DeleteFunc(connections, func(c *connection) bool {
 		return c.isInbound || !c.isEstablished.Load() || c.monitorState.unusedTicks < sweepTicks
 	})
-	maxIdleCount := max(int(t.config.MemoryBytes/idleConnectionBytes), minIdleCount)
+	maxIdleCount := t.getMaxIdleCount()
 	if len(connections) > maxIdleCount {
 		slices.SortFunc(connections, func(a, b *connection) int {
 			return cmp.Compare(a.monitorState.unusedTicks, b.monitorState.unusedTicks)

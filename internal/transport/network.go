@@ -32,7 +32,7 @@ func (n *OSNetwork) Listen(address string) (net.Listener, error) {
 func (n *OSNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: keepAliveDelay}
 	if source := n.sourceAddress.Load(); source != nil {
-		dialer.LocalAddr = source
+		dialer.LocalAddr, dialer.Control = source, deferPortSelection
 	}
 	return wrapConnection(dialer.DialContext(ctx, "tcp", address))
 }

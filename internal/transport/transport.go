@@ -56,6 +56,8 @@ type Transport struct {
 	handshakeCount atomic.Int32
 	// handshakeSemaphore has an element for each handshakePermit that is held.
 	handshakeSemaphore chan struct{}
+	// preconnectDemand holds a token while Preconnect has been called since the preconnector's last step.
+	preconnectDemand chan struct{}
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -88,6 +90,7 @@ func New(config Config) (*Transport, error) {
 		metrics:            newMetrics(config.Registerer),
 		connections:        map[*connection]struct{}{},
 		handshakeSemaphore: make(chan struct{}, permitsPerCore*runtime.GOMAXPROCS(0)),
+		preconnectDemand:   make(chan struct{}, 1),
 	}
 	for class := range Class(classCount) {
 		t.budgets[class].configure(class, config.MemoryBytes)
@@ -96,6 +99,7 @@ func New(config Config) (*Transport, error) {
 	t.examiner = newExaminer(t)
 	t.goroutines.Go(t.runMonitor)
 	t.goroutines.Go(t.examiner.run)
+	t.goroutines.Go(t.runPreconnector)
 	return t, nil
 }
 
