@@ -67,7 +67,7 @@ func extractStatus(status *adminapi.Status, nodeNames ...string) StatusSample {
 // measurement runs a load across a fault and samples the cluster, which may be local or remote.
 type measurement struct {
 	start time.Time
-	// admin is asked for the status every statusInterval, unless it is nil.
+	// admin is asked for the status every statusInterval, unless it is nil or that is zero.
 	admin          *adminapi.Client
 	statusInterval time.Duration
 	bucket         string
@@ -87,7 +87,7 @@ func (m *measurement) run(
 			return err
 		}
 	}
-	if m.admin != nil {
+	if m.admin != nil && m.statusInterval > 0 {
 		m.statuses = monitor.Start(ctx, m.start.Add(statusOffset), m.statusInterval, m.sampleStatus)
 		defer m.statuses.Stop()
 	}
@@ -120,7 +120,7 @@ func (m *measurement) run(
 		return err
 	}
 	m.result.Load, m.result.Samples = report, nodes.Stop()
-	if m.admin != nil {
+	if m.statuses != nil {
 		m.result.Statuses = m.statuses.Stop()
 	}
 	return nil

@@ -51,6 +51,9 @@ func Observe(ctx context.Context, generator *load.Generator, workload load.Workl
 	}
 	if fault.IsSecondary {
 		m.statusInterval = secondaryStatusInterval
+		if fault.DurationSeconds > 0 {
+			m.statusInterval = 0
+		}
 	}
 	nodes := monitor.Start(ctx, m.start, time.Second, func(ctx context.Context) (monitor.Sample, error) {
 		return monitor.SampleNodes(ctx, fault.SampledNodes, m.start, time.Second*9/10), nil
