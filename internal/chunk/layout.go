@@ -7,7 +7,6 @@ import (
 	"lukechampine.com/blake3/guts"
 
 	"github.com/kavrel/kavrel/internal/buffer"
-	"github.com/kavrel/kavrel/internal/gcm"
 )
 
 // A body of format 1 is its content. A body of format 2 is sealed (docs/body-format.md):
@@ -22,7 +21,7 @@ const (
 	// MaxStoredSize bounds the size of a body whose content has at most MaxSize bytes.
 	MaxStoredSize = MaxSize + BlockSize
 
-	tagSize           = gcm.TagSize
+	tagSize           = 16
 	chainingValueSize = 32
 )
 

@@ -1,19 +1,18 @@
 package chunk
 
 import (
+	"crypto/cipher"
 	"fmt"
 	"slices"
 
 	"lukechampine.com/blake3/guts"
-
-	"github.com/kavrel/kavrel/internal/gcm"
 )
 
 // Opener verifies blocks of one body, and decrypts them if it is sealed. It is safe for concurrent use.
 type Opener struct {
 	reference Reference
 	// Format 1 has only chainingValues, and format 2 only aead and tags.
-	aead                 gcm.Cipher
+	aead                 cipher.AEAD
 	chainingValues, tags []byte
 }
 
@@ -24,7 +23,7 @@ func (r Reference) GetTableOffset() int { return getTableOffset(r.GetContentSize
 func NewFirstBlockOpener(reference Reference) *Opener {
 	o := &Opener{reference: reference}
 	seal := &o.reference.Seal
-	o.aead, o.tags = gcm.NewCipher(seal.Key), seal.FirstTag[:]
+	o.aead, o.tags = newAEAD(&seal.Key), seal.FirstTag[:]
 	return o
 }
 
@@ -42,7 +41,7 @@ func NewOpener(reference Reference, table []byte) (*Opener, error) {
 		return nil, err
 	}
 	tags := slices.Clone(table[countSubtrees(contentSize)*chainingValueSize:])
-	return &Opener{reference: reference, aead: gcm.NewCipher(reference.Seal.Key), tags: tags}, nil
+	return &Opener{reference: reference, aead: newAEAD(&reference.Seal.Key), tags: tags}, nil
 }
 
 // NewOpenerFromBody verifies a whole body of format 1, which has no block table, and keeps the chaining values of
@@ -92,7 +91,11 @@ func (o *Opener) openBlock(block []byte, offset int) bool {
 	case o.reference.Size <= BlockSize && ComputeHash(block) != o.reference.Hash:
 		return false
 	case o.aead != nil:
-		return o.aead.Open(block, block, makeNonce(offset), [tagSize]byte(o.tags[offset/BlockSize*tagSize:]))
+		scratch := scratchBlocks.Get().(*scratchBlock)
+		defer scratchBlocks.Put(scratch)
+		sealed := append(append(scratch[:0], block...), o.tags[offset/BlockSize*tagSize:][:tagSize]...)
+		_, err := o.aead.Open(block[:0], makeNonce(offset), sealed, nil)
+		return err == nil
 	}
 	return o.reference.Size <= BlockSize ||
 		guts.ChainingValue(compressSubtree(block, uint64(offset/guts.ChunkSize))) == parseChainingValue(o.chainingValues[offset/BlockSize*chainingValueSize:])

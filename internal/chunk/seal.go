@@ -1,15 +1,16 @@
 package chunk
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"lukechampine.com/blake3/guts"
-
-	"github.com/kavrel/kavrel/internal/gcm"
 )
 
 // Key is the AES-256-GCM key of one sealed body.
@@ -32,16 +33,32 @@ type Seal struct {
 	FirstChainingValue [chainingValueSize]byte `codec:"optional"`
 }
 
+// scratchBlock holds a block followed by its tag, which is the form that cipher.AEAD uses.
+type scratchBlock [BlockSize + tagSize]byte
+
+var scratchBlocks = sync.Pool{New: func() any { return new(scratchBlock) }}
+
+func newAEAD(key *Key) cipher.AEAD {
+	blockCipher, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(fmt.Sprintf("create AES cipher: %v", err))
+	}
+	aead, err := cipher.NewGCM(blockCipher)
+	if err != nil {
+		panic(fmt.Sprintf("create GCM cipher: %v", err))
+	}
+	return aead
+}
+
 // makeNonce returns the nonce of the block at offset, which is its index.
-func makeNonce(offset int) (nonce [gcm.NonceSize]byte) {
-	binary.BigEndian.PutUint32(nonce[8:], uint32(offset/BlockSize))
-	return nonce
+func makeNonce(offset int) []byte {
+	return binary.BigEndian.AppendUint32(make([]byte, 8, 12), uint32(offset/BlockSize))
 }
 
 // Sealer seals the content of one chunk under a random key of its own. It cannot seal an offset twice, so no nonce
 // repeats: a retry resends the sealed bytes or uses a new Sealer.
 type Sealer struct {
-	aead                 gcm.Cipher
+	aead                 cipher.AEAD
 	seal                 Seal
 	chainingValues, tags []byte
 	firstBlockRoot       guts.Node
@@ -51,20 +68,28 @@ type Sealer struct {
 func NewSealer() *Sealer {
 	s := &Sealer{}
 	rand.Read(s.seal.Key[:])
-	s.aead = gcm.NewCipher(s.seal.Key)
+	s.aead = newAEAD(&s.seal.Key)
 	return s
 }
 
 // SealBlocks writes the ciphertext of the next bytes of content to the first len(content) bytes of output, which is
 // content itself or does not overlap it. Only the last call may pass a size that is not a multiple of BlockSize.
+// The remainder of an output that does not overlap content is undefined afterwards.
 func (s *Sealer) SealBlocks(output, content []byte) {
+	scratch := scratchBlocks.Get().(*scratchBlock)
+	defer scratchBlocks.Put(scratch)
 	for block := range slices.Chunk(content, BlockSize) {
 		offset := int(s.seal.ContentSize)
 		if offset%BlockSize != 0 {
 			panic(fmt.Sprintf("seal block at offset %d, expected a multiple of %d", offset, BlockSize))
 		}
-		tag := s.aead.Seal(output, block, makeNonce(offset))
-		ciphertext := output[:len(block)]
+		destination := scratch[:0]
+		if &output[0] != &block[0] && len(output) >= len(block)+tagSize {
+			// The tag overwrites no content, so the ciphertext needs no copy.
+			destination = output[:0]
+		}
+		sealed := s.aead.Seal(destination, makeNonce(offset), block, nil)
+		ciphertext := sealed[:len(block)]
 		if offset == 0 {
 			s.firstBlockRoot = compressSubtree(ciphertext, 0)
 			s.chainingValues = appendChainingValue(s.chainingValues, s.firstBlockRoot)
@@ -73,9 +98,9 @@ func (s *Sealer) SealBlocks(output, content []byte) {
 				s.chainingValues = appendChainingValue(s.chainingValues, root)
 			}
 		}
-		s.tags = append(s.tags, tag[:]...)
+		s.tags = append(s.tags, sealed[len(block):]...)
 		s.seal.ContentSize += uint32(len(block))
-		output = output[len(block):]
+		output = output[copy(output[:len(block)], ciphertext):]
 	}
 }
 

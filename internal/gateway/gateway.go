@@ -15,7 +15,6 @@ import (
 	"github.com/kavrel/kavrel/internal/admission"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
-	"github.com/kavrel/kavrel/internal/md5batch"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/spool"
@@ -68,7 +67,6 @@ type Gateway struct {
 	windowMemory      *windowMemory
 	cache             *chunkCache
 	hints             *lookupHints
-	md5Hasher         md5batch.Hasher
 	hedges            hedgePolicy
 
 	// routers maps a cluster.GroupID to its *shardRouter.

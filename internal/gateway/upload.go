@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"encoding/hex"
 	"errors"
 	"sync/atomic"
@@ -42,7 +43,7 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 	}
 	defer g.writes.FinishRequest()
 	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key)}
-	source := &chunker{shard: u.shard, body: body, chunkSize: g.GetMap().ChunkSize, digest: g.md5Hasher.NewDigest()}
+	source := &chunker{shard: u.shard, body: body, chunkSize: g.GetMap().ChunkSize, digest: md5.New()}
 	defer source.finishHashing()
 	defer u.startCallRenewal(ctx)()
 	result, err := u.run(ctx, source)
