@@ -55,7 +55,7 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	s := d.service
 	conditions := schedule.Conditions{
 		BacklogBytes: s.missingBytes.Load(), RepairBytesPerSecond: s.getUploadLimit(),
-		HasClientLoad: s.HasClientLoad(), AmbientDelay: time.Duration(s.load.ambientDelay.Load()),
+		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: time.Duration(s.load.ambientRoundTrip.Load()),
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -66,6 +66,7 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 		d.fetches[fetch.Job] <- fetch
 	}
 	for _, probe := range actions.Probes {
+		s.config.Endpoint.SetRepairWindow(probe.Source, probe.Pace.WindowBytes)
 		// A probe needs a job, whose goroutine Close still waits for.
 		s.tasks.Go(func() { d.sendProbe(probe) })
 	}

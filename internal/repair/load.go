@@ -16,7 +16,7 @@ import (
 const (
 	// clientLoadTimeout is how long after its last client request a node counts as idle.
 	clientLoadTimeout = 2 * time.Second
-	// pingInterval spaces the round trips that measure the ambient delay.
+	// pingInterval spaces the round trips that measure the ambient one.
 	pingInterval = 100 * time.Millisecond
 )
 
@@ -26,13 +26,13 @@ type pingResponse struct {
 	HasRepairLoad bool `cbor:"1,keyasint,omitempty"`
 }
 
-// loadMonitor knows whether the node serves clients, and what delay they meet between nodes without repair.
+// loadMonitor knows whether the node serves clients, and how long a round trip takes between nodes without repair.
 type loadMonitor struct {
 	startTime time.Time
 	// clientLoadEnd and repairLoadEnd are when each kind of load ends, in nanoseconds since startTime.
 	clientLoadEnd, repairLoadEnd atomic.Int64
 	clientLoadBegan              chan struct{}
-	ambientDelay                 atomic.Int64
+	ambientRoundTrip             atomic.Int64
 }
 
 func (m *loadMonitor) getAge() int64 { return int64(time.Since(m.startTime)) }
@@ -56,7 +56,7 @@ func (s *Service) handlePing(context.Context, cluster.NodeID, *peer.Empty) (*pin
 	return &pingResponse{HasRepairLoad: s.load.hasRepairLoad()}, nil
 }
 
-// runAmbientMeter measures the ambient delay while the node serves clients, so that a rebuild knows it from its first fetch.
+// runAmbientMeter measures the ambient round trip while the node serves clients, so that a rebuild knows it from its first fetch.
 func (s *Service) runAmbientMeter() {
 	for {
 		select {
@@ -64,13 +64,10 @@ func (s *Service) runAmbientMeter() {
 			return
 		case <-s.load.clientLoadBegan:
 		}
-		for meter := new(schedule.AmbientMeter); s.HasClientLoad() && async.Sleep(s.ctx, time.Second); {
-			if node, isFound := s.drawPeer(); isFound {
-				s.measureSeries(meter, node)
-				s.load.ambientDelay.Store(int64(meter.GetDelay()))
-			}
+		for meter := new(schedule.AmbientMeter); s.HasClientLoad() && async.Sleep(s.ctx, pingInterval); {
+			s.pingPeer(meter)
 		}
-		s.load.ambientDelay.Store(0)
+		s.load.ambientRoundTrip.Store(0)
 	}
 }
 
@@ -83,13 +80,15 @@ func (s *Service) drawPeer() (node cluster.NodeID, isFound bool) {
 	return 0, false
 }
 
-func (s *Service) measureSeries(meter *schedule.AmbientMeter, node cluster.NodeID) {
-	defer meter.AbandonSeries()
-	for s.HasClientLoad() && async.Sleep(s.ctx, pingInterval) {
-		response, roundTrip := measureCall(s, pingMethod, node, &peer.Empty{})
-		if response == nil || !response.HasRepairLoad && !s.load.hasRepairLoad() && meter.AddRoundTrip(roundTrip) {
-			return
-		}
+// pingPeer measures the round trip to a random peer, unless either node takes part in a repair.
+func (s *Service) pingPeer(meter *schedule.AmbientMeter) {
+	node, isFound := s.drawPeer()
+	if !isFound || s.load.hasRepairLoad() || s.config.Endpoint.IsSlow(node) {
+		return
+	}
+	if response, roundTrip := measureCall(s, pingMethod, node, &peer.Empty{}); response != nil && !response.HasRepairLoad {
+		meter.AddRoundTrip(roundTrip)
+		s.load.ambientRoundTrip.Store(int64(meter.GetRoundTrip()))
 	}
 }
 

@@ -90,19 +90,21 @@ func (s *Service) handleLocate(_ context.Context, _ cluster.NodeID, request *loc
 
 func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, pace *schedule.Pace) (*schedule.ProbeResponse, error) {
 	s.load.recordProbe()
+	pacer := s.config.Endpoint.GetRepairPacer(receiver)
+	bytesPerSecond, share := s.applyPace(receiver, *pace)
 	return &schedule.ProbeResponse{
-		Share: s.applyPace(receiver, *pace), SentBytes: s.config.Endpoint.GetRepairPacer(receiver).TakeSentBytes(),
-		HasClientLoad: s.HasClientLoad(), AmbientDelay: time.Duration(s.load.ambientDelay.Load()),
+		Share: share, SentBytes: pacer.TakeSentBytes(), HasWaited: pacer.TakeHasWaited() && bytesPerSecond == pace.BytesPerSecond,
+		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: time.Duration(s.load.ambientRoundTrip.Load()),
 	}, nil
 }
 
-// applyPace returns the receiver's share of this node's upload.
-func (s *Service) applyPace(receiver cluster.NodeID, pace schedule.Pace) float64 {
+// applyPace returns the receiver's rate, and its share of this node's upload.
+func (s *Service) applyPace(receiver cluster.NodeID, pace schedule.Pace) (bytesPerSecond int64, share float64) {
 	s.uploadMutex.Lock()
 	defer s.uploadMutex.Unlock()
-	bytesPerSecond, share := s.uploads.Allocate(time.Now(), receiver, pace, s.getUploadLimit())
+	bytesPerSecond, share = s.uploads.Allocate(time.Now(), receiver, pace, s.getUploadLimit())
 	s.config.Endpoint.GetRepairPacer(receiver).SetRate(bytesPerSecond)
-	return share
+	return bytesPerSecond, share
 }
 
 // handleFetch serves any body that the node has, with or without a replica. The transport paces the response.

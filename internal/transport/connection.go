@@ -73,9 +73,14 @@ func (t *Transport) newConnection(class Class, remote *remoteNode) *connection {
 		transport: t, class: class, remote: remote, startTime: time.Now(), established: make(chan struct{}),
 		calls: map[uint64]chan<- callResult{}, handlerCancels: map[uint64]context.CancelFunc{},
 	}
-	c.socket.transport, c.socket.onRead, c.writeFunction = t, c.scheduleCheck, c.writeQueue
+	c.socket.transport, c.socket.onRead, c.writeFunction = t, c.recordRead, c.writeQueue
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
+}
+
+func (c *connection) recordRead() {
+	c.scheduleCheck()
+	c.grantCredit()
 }
 
 // attach passes ownership of raw to c.
@@ -105,7 +110,7 @@ func (c *connection) run(establish func() error) {
 	}
 	c.socket.finishHandshake(c.class)
 	if c.isInbound && c.class == ClassRepair {
-		c.socket.pacer = c.transport.GetRepairPacer(c.node)
+		c.socket.pacer, c.socket.credit.raised = c.transport.GetRepairPacer(c.node), make(chan struct{}, 1)
 	}
 	connectionGauge := c.transport.metrics.classes[c.class].connections
 	connectionGauge.Inc()

@@ -46,6 +46,9 @@ const (
 	frameFailure // The header is an error text.
 	framePong
 	frameKeepAlive // The acceptor is receiving bytes but has nothing to answer yet.
+
+	// Sent by the dialer, if the acceptor supports cluster version 2.
+	frameCredit // The ID is the stream offset up to which the acceptor may write.
 )
 
 var errMalformedFrame = errors.New("malformed frame")

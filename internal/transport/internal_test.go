@@ -136,7 +136,7 @@ func CountResumedConnections(node *Transport) (count int) {
 
 // ListSeedFrames returns a valid frame of each kind and of two invalid kinds.
 func ListSeedFrames() (frames [][]byte) {
-	for kind := range frameKeepAlive + 2 {
+	for kind := range frameCredit + 2 {
 		frames = append(frames, encodeFrame(&frame{kind: kind, id: 1, method: "block", Message: Message{
 			Header: []byte("header"), Bodies: []*buffer.Buffer{buffer.Copy([]byte("body")), nil},
 		}}))

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -26,6 +27,7 @@ type Pacer struct {
 	bytesPerSecond int64
 	sentBytes      int64
 	nextWriteTime  time.Time
+	hasWaited      atomic.Bool
 }
 
 // GetRepairPacer returns the pacer of this node's responses to the ClassRepair requests of node.
@@ -50,6 +52,9 @@ func (p *Pacer) TakeSentBytes() (sentBytes int64) {
 	return sentBytes
 }
 
+// TakeHasWaited reports whether a write has waited for the rate or for credit since the previous call.
+func (p *Pacer) TakeHasWaited() bool { return p.hasWaited.Swap(false) }
+
 // limitSlice returns how many of size bytes may be written at once.
 func (p *Pacer) limitSlice(size int) int {
 	if p == nil {
@@ -68,10 +73,11 @@ func (p *Pacer) waitAfter(ctx context.Context, size int) error {
 	if p == nil {
 		return nil
 	}
-	if delay := p.recordWrite(time.Now(), size); delay > 0 && !async.Sleep(ctx, delay) {
-		return ctx.Err()
+	if delay := p.recordWrite(time.Now(), size); delay > 0 {
+		p.hasWaited.Store(true)
+		async.Sleep(ctx, delay)
 	}
-	return nil
+	return ctx.Err()
 }
 
 func (p *Pacer) recordWrite(now time.Time, size int) (delay time.Duration) {

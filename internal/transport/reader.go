@@ -44,6 +44,8 @@ func (c *connection) dispatchDialerFrame(reader *frameReader) error {
 		}
 	case framePing:
 		c.sendControl(framePong, reader.id)
+	case frameCredit:
+		c.socket.credit.setWriteLimit(reader.id)
 	case frameGoodbye:
 		return errIdle
 	default:

@@ -37,6 +37,8 @@ type remoteNode struct {
 	unusedTicks   atomic.Int32
 	roundTripTime atomic.Int64
 	repairPacer   Pacer
+	// repairWindowBytes is zero until SetRepairWindow.
+	repairWindowBytes atomic.Int64
 	// lastInboundTick is the Transport.tickCount of the latest byte on a connection from the node.
 	lastInboundTick int
 

@@ -42,7 +42,8 @@ type socket struct {
 	handshakeBytes int
 	permit         handshakePermit
 	// pacer is nil unless the socket carries the responses of ClassRepair.
-	pacer *Pacer
+	pacer  *Pacer
+	credit creditState
 	// hasRead and hasWritten are set by I/O and cleared by the monitor.
 	hasRead, hasWritten atomic.Bool
 	onRead              func()
@@ -168,7 +169,10 @@ func (s *socket) flush(ctx context.Context, raw []byte) error {
 
 func (s *socket) writePaced(ctx context.Context, data []byte) error {
 	for len(data) > 0 {
-		sliceSize, err := s.waitForTokens(ctx, s.pacer.limitSlice(len(data)))
+		sliceSize, err := s.waitForCredit(ctx, s.pacer.limitSlice(len(data)))
+		if err == nil {
+			sliceSize, err = s.waitForTokens(ctx, sliceSize)
+		}
 		if err != nil {
 			return err
 		}
@@ -212,6 +216,7 @@ func (s *socket) countRead(count int) {
 		return
 	}
 	s.hasRead.Store(true)
+	s.credit.readOffset += int64(count)
 	s.onRead()
 	if s.isBuffering {
 		s.transport.metrics.classes[s.class].receivedBytes.Add(float64(count))
@@ -222,6 +227,7 @@ func (s *socket) countWritten(count int) {
 	s.hasWritten.Store(true)
 	s.transport.metrics.classes[s.class].sentBytes.Add(float64(count))
 	if s.class == ClassRepair {
+		s.credit.writeOffset += int64(count)
 		s.transport.metrics.repairUploadBytes.Add(float64(count))
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -135,7 +136,7 @@ func (c *connection) writeQueue() {
 func (c *connection) writeBatch(batch *frameBatch) error {
 	offset := 0
 	for index, queued := range batch.bodies {
-		if err := c.writeBytes(batch.bytes[offset:queued.offset]); err != nil {
+		if err := c.writeBytes(c.stream, batch.bytes[offset:queued.offset]); err != nil {
 			return err
 		}
 		offset = queued.offset
@@ -149,7 +150,7 @@ func (c *connection) writeBatch(batch *frameBatch) error {
 		queued.body.Release()
 		batch.bodies[index].body = nil
 	}
-	if err := c.writeBytes(batch.bytes[offset:]); err != nil {
+	if err := c.writeBytes(c.stream, batch.bytes[offset:]); err != nil {
 		return err
 	}
 	return c.flush(nil)
@@ -157,7 +158,11 @@ func (c *connection) writeBatch(batch *frameBatch) error {
 
 func (c *connection) writeBody(queued queuedBody) error {
 	if !queued.isRaw {
-		return c.writeBytes(queued.body.Bytes())
+		return c.writeBytes(c.stream, queued.body.Bytes())
+	}
+	if c.socket.pacer != nil {
+		// Paced slices span bodies, because a copy costs less than a short packet at the end of each body.
+		return c.writeBytes(&c.socket, queued.body.Bytes())
 	}
 	// The monitor sees progress after each write.
 	for data := range slices.Chunk(queued.body.Bytes(), flushSize) {
@@ -168,10 +173,10 @@ func (c *connection) writeBody(queued queuedBody) error {
 	return nil
 }
 
-// writeBytes encrypts data into the socket's buffer and flushes after every flushSize bytes.
-func (c *connection) writeBytes(data []byte) error {
+// writeBytes passes data through output into the socket's buffer, and flushes after every flushSize bytes.
+func (c *connection) writeBytes(output io.Writer, data []byte) error {
 	for len(data) > 0 {
-		count, err := c.stream.Write(data[:min(len(data), flushSize-c.unflushedBytes)])
+		count, err := output.Write(data[:min(len(data), flushSize-c.unflushedBytes)])
 		data = data[count:]
 		if c.unflushedBytes += count; err == nil && c.unflushedBytes == flushSize {
 			err = c.flush(nil)

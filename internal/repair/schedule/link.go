@@ -28,7 +28,7 @@ type link struct {
 }
 
 func newLink(source cluster.NodeID) *link {
-	return &link{source: source, window: minWindow, serviceTime: maxFetchDuration / minWindow, pacing: pacing{drainTime: initialDrainTime}}
+	return &link{source: source, window: minWindow, serviceTime: maxFetchDuration / minWindow, pacing: pacing{windowScale: 1, ambientRoundTrip: minProbeInterval}}
 }
 
 func (l *link) addFetches(priority Priority, delta int) {
@@ -57,8 +57,8 @@ func (l *link) getLoad(now time.Time) float64 {
 
 // recordSuccess takes the duration of a fetch and the number that were in flight once it had started.
 func (l *link) recordSuccess(duration time.Duration, position int) {
-	l.serviceTime += (max(duration/time.Duration(position), l.getBaseRoundTrip()) - l.serviceTime) / 4
-	if duration > maxFetchDuration+2*l.getBaseRoundTrip() {
+	l.serviceTime += (max(duration/time.Duration(position), l.minRoundTrip) - l.serviceTime) / 4
+	if duration > maxFetchDuration+2*l.minRoundTrip {
 		l.window = max(l.window-1, minWindow)
 	} else if l.fetchCount+1 >= l.window {
 		l.window = min(l.window+1, maxWindow)

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -11,10 +12,11 @@ import (
 )
 
 const (
-	batchBytes = 4 << 20
-	bodyBytes  = 160 << 10
-	sliceBytes = 48 << 10
-	gigabit    = 125e6
+	batchBytes     = 4 << 20
+	bodyBytes      = 160 << 10
+	sliceBytes     = 48 << 10
+	minWindowBytes = 8 << 10
+	gigabit        = 125e6
 	// clientWorkDuration is the part of a client's request that no link takes part in.
 	clientWorkDuration = 2 * time.Millisecond
 )
@@ -69,17 +71,19 @@ func (m *model) occupy(busyUntil *time.Duration, duration time.Duration, done fu
 // hardware describes a host. A zero field selects a fast default.
 type hardware struct {
 	linkBytesPerSecond, diskBytesPerSecond, repairBytesPerSecond float64
-	delay, jitter, seekTime                                      time.Duration
-	memoryBytes                                                  int64
+	// coreBytesPerSecond is the rate at which the host's one core can receive.
+	coreBytesPerSecond      float64
+	delay, jitter, seekTime time.Duration
+	memoryBytes             int64
 }
 
 type host struct {
 	hardware
-	model                          *model
-	id                             cluster.NodeID
-	egress, ingress, disk, limiter time.Duration
-	hasClients                     bool
-	clientLatencies                []time.Duration
+	model                                *model
+	id                                   cluster.NodeID
+	egress, ingress, core, disk, limiter time.Duration
+	hasClients                           bool
+	clientLatencies                      []time.Duration
 
 	uploads     UploadAllocator
 	ambient     AmbientMeter
@@ -98,7 +102,7 @@ type host struct {
 func (m *model) addHost(h hardware) *host {
 	h.linkBytesPerSecond, h.diskBytesPerSecond = cmp.Or(h.linkBytesPerSecond, 10*gigabit), cmp.Or(h.diskBytesPerSecond, 2e9)
 	h.repairBytesPerSecond, h.memoryBytes = cmp.Or(h.repairBytesPerSecond, 400<<20), cmp.Or(h.memoryBytes, 256<<20)
-	h.delay = cmp.Or(h.delay, 250*time.Microsecond)
+	h.delay, h.coreBytesPerSecond = cmp.Or(h.delay, 250*time.Microsecond), cmp.Or(h.coreBytesPerSecond, math.Inf(1))
 	added := &host{
 		hardware: h, model: m, id: cluster.NodeID(len(m.hosts) + 1), scheduler: New(h.memoryBytes),
 		connections: map[*host]*connection{}, supplied: map[*Job]bool{}, onStart: map[*Job]func(){},
@@ -110,7 +114,11 @@ func (m *model) addHost(h hardware) *host {
 func (h *host) send(to *host, byteCount float64, delivered func()) {
 	m := h.model
 	m.occupy(&h.egress, getDuration(byteCount, h.linkBytesPerSecond), func() {
-		m.runAfter(h.delay+to.delay+h.drawJitter(), func() { m.occupy(&to.ingress, getDuration(byteCount, to.linkBytesPerSecond), delivered) })
+		m.runAfter(h.delay+to.delay+h.drawJitter(), func() {
+			m.occupy(&to.ingress, getDuration(byteCount, to.linkBytesPerSecond), func() {
+				m.occupy(&to.core, getDuration(byteCount, to.coreBytesPerSecond), delivered)
+			})
+		})
 	})
 }
 
@@ -128,6 +136,16 @@ func (h *host) startClients(share float64) {
 			m.occupy(&h.egress, transferTime, func() { h.clientLatencies = append(h.clientLatencies, m.now-start+clientWorkDuration) })
 		})
 		h.startClients(share)
+	})
+}
+
+// startClosedLoopClient keeps one request of random length queued at the host's core.
+func (h *host) startClosedLoopClient() {
+	m, start := h.model, h.model.now
+	h.hasClients = true
+	m.occupy(&h.core, time.Duration(m.random.ExpFloat64()*float64(time.Millisecond)), func() {
+		h.clientLatencies = append(h.clientLatencies, m.now-start)
+		h.startClosedLoopClient()
 	})
 }
 
@@ -162,7 +180,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 
 func (h *host) advance() {
 	m := h.model
-	actions := h.scheduler.Advance(m.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients, h.ambient.GetDelay()})
+	actions := h.scheduler.Advance(m.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients, h.ambient.GetRoundTrip()})
 	for _, fetch := range actions.Fetches {
 		if onStart := h.onStart[fetch.Job]; onStart != nil {
 			delete(h.onStart, fetch.Job)
@@ -183,10 +201,11 @@ func (h *host) advance() {
 
 func (h *host) sendProbe(probe Probe) {
 	m, source, start := h.model, h.model.hosts[probe.Source], h.model.now
+	source.getConnection(h).windowBytes = max(probe.Pace.WindowBytes, minWindowBytes)
 	h.send(source, 0, func() {
 		c, share := source.applyPace(h, probe.Pace)
-		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientDelay: source.ambient.GetDelay()}
-		c.sentBytes = 0
+		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientRoundTrip: source.ambient.GetRoundTrip()}
+		response.HasWaited, c.sentBytes, c.hasWaited = c.hasWaited && c.bytesPerSecond == probe.Pace.BytesPerSecond, 0, false
 		source.send(h, 0, func() {
 			h.scheduler.EndProbe(m.getTime(), source.id, m.now-start, response)
 			h.advance()
@@ -194,18 +213,41 @@ func (h *host) sendProbe(probe Probe) {
 	})
 }
 
-// connection carries a source's responses to one receiver, in order.
+// connection carries a source's responses to one receiver, in order, with the transport's pacing and flow control.
 type connection struct {
 	source, receiver          *host
 	bytesPerSecond, sentBytes int64
 	responses                 []*Job
+	hasWaited                 bool
+
+	windowBytes, readOffset, grantedOffset, writeOffset, writeLimit int64
+	// resume continues a write that waits for credit.
+	resume func()
 }
 
-func (h *host) applyPace(receiver *host, pace Pace) (c *connection, share float64) {
+func (h *host) getConnection(receiver *host) *connection {
 	if h.connections[receiver] == nil {
 		h.connections[receiver] = &connection{source: h, receiver: receiver}
 	}
-	c = h.connections[receiver]
+	return h.connections[receiver]
+}
+
+func (c *connection) grantCredit() {
+	limit := c.readOffset + c.windowBytes
+	if limit-c.grantedOffset < min(c.windowBytes, max(c.windowBytes/4, sliceBytes)) {
+		return
+	}
+	c.grantedOffset = limit
+	c.receiver.send(c.source, 0, func() {
+		resume := c.resume
+		if c.writeLimit, c.resume = max(c.writeLimit, limit), nil; resume != nil {
+			resume()
+		}
+	})
+}
+
+func (h *host) applyPace(receiver *host, pace Pace) (c *connection, share float64) {
+	c = h.getConnection(receiver)
 	c.bytesPerSecond, share = h.uploads.Allocate(h.model.getTime(), receiver.id, pace, int64(h.repairBytesPerSecond))
 	return c, share
 }
@@ -222,14 +264,24 @@ func (h *host) serveFetch(receiver *host, fetch Fetch) {
 
 func (c *connection) sendSlice(remainingBytes int64) {
 	m, job, size := c.source.model, c.responses[0], min(remainingBytes, sliceBytes)
+	if c.writeLimit > 0 {
+		if size = min(size, c.writeLimit-c.writeOffset); size <= 0 {
+			c.hasWaited, c.resume = true, func() { c.sendSlice(remainingBytes) }
+			return
+		}
+	}
+	c.writeOffset += size
 	nextTime := m.now + getDuration(float64(size), float64(c.bytesPerSecond))
 	m.occupy(&c.source.limiter, getDuration(float64(size), c.source.repairBytesPerSecond), func() {
 		c.sentBytes += size
 		c.source.send(c.receiver, float64(size), func() {
+			c.readOffset += size
+			c.grantCredit()
 			if c.receiver.receivedBytes += size; size == remainingBytes {
 				c.receiver.storeBatch(job, c.source)
 			}
 		})
+		c.hasWaited = c.hasWaited || nextTime > m.now
 		m.runAfter(max(nextTime-m.now, 0), func() {
 			if size < remainingBytes {
 				c.sendSlice(remainingBytes - size)

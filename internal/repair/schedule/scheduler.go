@@ -81,8 +81,8 @@ type Conditions struct {
 	BacklogBytes         int64
 	RepairBytesPerSecond int64
 	HasClientLoad        bool
-	// AmbientDelay is the result of the node's AmbientMeter.
-	AmbientDelay time.Duration
+	// AmbientRoundTrip is the result of the node's AmbientMeter.
+	AmbientRoundTrip time.Duration
 }
 
 // Scheduler holds the backfill decisions of one node.
@@ -94,7 +94,7 @@ type Scheduler struct {
 	// activeLinks have had a fetch in flight within activityTimeout.
 	activeLinks      []*link
 	peakBacklogBytes int64
-	ambientDelay     time.Duration
+	ambientRoundTrip time.Duration
 	meter            meter
 }
 
@@ -176,7 +176,7 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 	}
 	actions.Fetches = append(s.startJobs(now), s.startHedges(now)...)
 	s.peakBacklogBytes = max(s.peakBacklogBytes, conditions.BacklogBytes)
-	s.ambientDelay = conditions.AmbientDelay
+	s.ambientRoundTrip = conditions.AmbientRoundTrip
 	s.updatePaces(now, conditions)
 	for index := range actions.Fetches {
 		actions.Fetches[index].Pace = s.links[actions.Fetches[index].Source].pace
@@ -187,7 +187,7 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 			continue
 		}
 		if probeTime := l.getProbeTime(len(s.activeLinks)); !probeTime.After(now) {
-			l.isProbing = true
+			l.beginProbe(now)
 			actions.Probes = append(actions.Probes, Probe{l.source, l.pace})
 		} else if probeTime.Before(actions.WakeTime) {
 			actions.WakeTime = probeTime

@@ -31,7 +31,7 @@ func getRate(batchCount int, duration time.Duration) float64 {
 
 func TestRepairTakesMostOfALinkWithinTwiceTheClientLatency(t *testing.T) {
 	const batchCount, clientShare = 480, 0.25
-	for peerCount, minShare := range map[int]float64{2: 0.75, 5: 0.7, 24: 0.55} {
+	for _, peerCount := range []int{2, 5, 24} {
 		for _, isReceiver := range []bool{true, false} {
 			t.Run(fmt.Sprintf("peers=%d/isReceiver=%t", peerCount, isReceiver), func(t *testing.T) {
 				m := newModel()
@@ -49,7 +49,7 @@ func TestRepairTakesMostOfALinkWithinTwiceTheClientLatency(t *testing.T) {
 				share := getRate(batchCount, m.run(time.Hour)) / (gigabit * (1 - clientShare))
 				latencies := contended.takePercentiles()
 				t.Logf("%.2f of what clients leave; p50 and p99 from %v to %v", share, idleLatencies, latencies)
-				assert.Greater(t, share, minShare)
+				assert.Greater(t, share, 0.85)
 				assert.Less(t, latencies[0], 2*idleLatencies[0])
 				assert.Less(t, latencies[1], 2*idleLatencies[1])
 			})
@@ -61,8 +61,8 @@ func (m *model) addReceiverWithoutFloor() *host {
 	return m.addHost(hardware{linkBytesPerSecond: gigabit, repairBytesPerSecond: 1})
 }
 
-// measureAmbientDelay gives the host two series of round trips.
-func (h *host) measureAmbientDelay() {
+// measureAmbientRoundTrip gives the host the round trips that it would measure before a rebuild.
+func (h *host) measureAmbientRoundTrip() {
 	for range 2 * ambientSampleCount {
 		h.ambient.AddRoundTrip(2*h.delay + h.drawJitter())
 	}
@@ -80,14 +80,14 @@ func TestDelayThatRepairDoesNotCauseDoesNotSlowIt(t *testing.T) {
 	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{delay: time.Millisecond, jitter: 6 * time.Millisecond})
 	receiver.startClients(0.1)
 	for _, source := range sources {
-		source.measureAmbientDelay()
+		source.measureAmbientRoundTrip()
 	}
 	receiver.loseNode(10000, sources)
 	require.Greater(t, receiver.measureRate(5*time.Second), gigabit/2, "jitter from the start")
 	for _, source := range sources {
 		source.delay = 20 * time.Millisecond
 	}
-	m.run(3 * calibrationPeriod)
+	m.run(30 * time.Second)
 	require.Greater(t, receiver.measureRate(5*time.Second), gigabit/2, "a longer route")
 }
 
@@ -96,9 +96,32 @@ func TestJitterOfTheReceiverDoesNotSlowItsRebuild(t *testing.T) {
 	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{})
 	receiver.delay, receiver.jitter = time.Millisecond, 6*time.Millisecond
 	receiver.startClients(0.1)
-	receiver.measureAmbientDelay()
+	receiver.measureAmbientRoundTrip()
 	receiver.loseNode(10000, sources)
 	require.Greater(t, receiver.measureRate(5*time.Second), gigabit/2)
+}
+
+func TestRepairGetsAShareOfASaturatedCoreWithinTwiceTheClientLatency(t *testing.T) {
+	for _, clientCount := range []int{2, 8, 64} {
+		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
+			m := newModel()
+			receiver := m.addHost(hardware{coreBytesPerSecond: 400e6, repairBytesPerSecond: 1})
+			for range clientCount {
+				receiver.startClosedLoopClient()
+			}
+			m.run(30 * time.Second)
+			idleLatencies := receiver.takePercentiles()
+			// No node knows the ambient round trip, so the calibrations have to find it.
+			receiver.loseNode(10000, m.addHosts(2, hardware{}))
+			m.run(20 * time.Second)
+			receiver.takePercentiles()
+			share, latencies := receiver.measureRate(2*time.Minute)/receiver.coreBytesPerSecond, receiver.takePercentiles()
+			t.Logf("%.2f of the core; p50 and p99 from %v to %v", share, idleLatencies, latencies)
+			assert.Greater(t, share, 0.2)
+			assert.Less(t, latencies[0], 2*idleLatencies[0])
+			assert.Less(t, latencies[1], 2*idleLatencies[1])
+		})
+	}
 }
 
 func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
@@ -107,7 +130,7 @@ func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
 	// So few clients never let the queue empty, and the ambient delay dates from a burst that has ended.
 	receiver.startClients(0.01)
 	for _, source := range sources {
-		source.measureAmbientDelay()
+		source.measureAmbientRoundTrip()
 		source.jitter = 0
 	}
 	m.run(time.Minute)
@@ -116,7 +139,7 @@ func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
 	m.run(time.Minute)
 	receiver.takePercentiles()
 	m.run(time.Minute)
-	require.Less(t, receiver.takePercentiles()[0]-idleLatency, 2*getDuration(queueBytes, gigabit))
+	require.Less(t, receiver.takePercentiles()[0]-idleLatency, 2*getDuration(96<<10, gigabit))
 }
 
 func TestRebuildReachesTheLimitOfItsHardware(t *testing.T) {
