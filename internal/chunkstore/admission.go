@@ -57,8 +57,9 @@ func (a *admission) finishRequest(request *iosched.Request) {
 	a.update(func(now time.Time) { a.scheduler.Finish(now, request) })
 }
 
-func (a *admission) setDeclaredLimits(limits disk.RateLimits) {
+func (a *admission) setDevice(limits disk.RateLimits, hasLog bool) {
 	a.update(func(time.Time) {
+		a.scheduler.HasLog = hasLog
 		a.scheduler.SetDeclaredLimits(iosched.Read, limits.Read.IOPS, limits.Read.BytesPerSecond)
 		a.scheduler.SetDeclaredLimits(iosched.Write, limits.Write.IOPS, limits.Write.BytesPerSecond)
 	})

@@ -63,7 +63,9 @@ type Config struct {
 	// NodeName lets a node whose metadata was wiped recognize the disks of its previous incarnation.
 	NodeName string
 	Metadata *metastore.Store
-	Logger   *slog.Logger
+	// MetadataDeviceNumber is the disk.Usage.DeviceNumber of the directory of Metadata.
+	MetadataDeviceNumber uint64
+	Logger               *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// OnBodyLost is called in the batch that drops the index row of one bad body.

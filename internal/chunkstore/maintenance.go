@@ -94,7 +94,7 @@ func (m *maintenance) runChecks() (err error) {
 		m.leaveService(err)
 		return nil
 	}
-	m.refreshRateLimits()
+	m.configureScheduler()
 	m.retireIdleWriters(func(segment *segment) bool { return segment.getRow().isEmpty() })
 	m.checkSegments()
 	if m.catalog.getTotals(m.getDiskID()).quarantinedCount > 0 && !time.Now().Before(m.nextQuarantineRetry) {

@@ -93,16 +93,16 @@ func (v *volume) refreshUsage(class Class) (disk.Usage, error) {
 	return usage, err
 }
 
-// refreshRateLimits tells the scheduler the limits of the device that refreshUsage last found.
-func (v *volume) refreshRateLimits() {
+// configureScheduler describes the device that refreshUsage last found.
+func (v *volume) configureScheduler() {
 	v.mutex.Lock()
 	deviceNumber := v.usage.DeviceNumber
 	v.mutex.Unlock()
-	v.device.admission.setDeclaredLimits(v.device.fileSystem.GetRateLimits(deviceNumber))
+	v.device.admission.setDevice(v.device.fileSystem.GetRateLimits(deviceNumber), deviceNumber == v.config.MetadataDeviceNumber)
 }
 
 func (v *volume) enterService() {
-	v.refreshRateLimits()
+	v.configureScheduler()
 	v.mutex.Lock()
 	hadFailed := v.failure != nil
 	v.failure, v.readError = nil, nil

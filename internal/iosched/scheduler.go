@@ -75,9 +75,8 @@ type Request struct {
 
 // load sums running requests.
 type load struct {
-	// syncCount is the part of count that has the kind DurableWrite.
-	count, syncCount int
-	cost             time.Duration
+	count int
+	cost  time.Duration
 }
 
 // clientHistory describes the client requests of one kind.
@@ -91,6 +90,9 @@ func (h clientHistory) isRecent(now time.Time) bool { return now.Before(h.lastTi
 // Scheduler is the state of one disk. The zero value is ready. It is not safe for concurrent use.
 // The caller calls Dispatch after each Submit, Cancel and Finish.
 type Scheduler struct {
+	// HasLog means that the disk also holds the log, whose syncs bypass the scheduler.
+	HasLog bool
+
 	waiting [ClassCount][directionCount][]*Request
 	// floorTimes holds the time up to which each class has received its floor.
 	floorTimes          [ClassCount]time.Time
@@ -176,7 +178,7 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 			}
 			if _, throttleDelay := s.throttle.getBackgroundCost(now, request); throttleDelay > 0 && !s.isIdle(now) {
 				wait = min(wait, throttleDelay)
-			} else if !s.wouldInterruptSync(request) && (chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime))) {
+			} else if chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime)) {
 				chosen = request
 			}
 			if delay == 0 || wait < delay {
@@ -196,14 +198,8 @@ func (s *Scheduler) hasSpareTime(now time.Time) bool {
 		return s.background.cost < idleBacklog
 	}
 	// The clients that a pause has delayed must finish before the next one.
-	hasDelayedClients := s.clients.count > 0 && s.throttle.hasJustPaused(now)
+	hasDelayedClients := s.clients.count > 0 && s.throttle.getTimeSincePause(now) < minPause
 	return !hasDelayedClients && s.clients.cost < maxClientBacklog && s.background.cost < minClientWait
-}
-
-// wouldInterruptSync reports whether request is a full piece of a background write, and a client's sync is running.
-// A sync consists of consecutive device requests, each of which would wait for another piece.
-func (s *Scheduler) wouldInterruptSync(request *Request) bool {
-	return request.Kind == Write && s.clients.syncCount > 0
 }
 
 func (s *Scheduler) isIdle(now time.Time) bool {
@@ -235,9 +231,6 @@ func (s *Scheduler) addLoad(request *Request, sign int) {
 		total = &s.clients
 	}
 	total.count += sign
-	if request.Kind == DurableWrite {
-		total.syncCount += sign
-	}
 	total.cost += time.Duration(sign) * request.cost
 }
 
@@ -245,7 +238,8 @@ func (s *Scheduler) addLoad(request *Request, sign int) {
 // one client request. A client waits for half a piece on average. The result is a multiple of 256 KiB.
 func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 	// A capped disk transfers faster than its limit, and smaller pieces would only use up its IOPS.
-	if cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: kind, Size: minPieceSize, IOCount: 1}); cappedCost > 0 {
+	// Its limit is measured with the same pieces.
+	if cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: kind, Size: minPieceSize, IOCount: 1}); cappedCost > 0 || s.throttle.getTimeSincePause(now) < maxInterval {
 		return MaxPieceSize
 	}
 	clientCost := idleBacklog
@@ -254,7 +248,12 @@ func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 			clientCost = min(clientCost, s.models[clientKind].getCost(int64(history.meanSize)))
 		}
 	}
-	size := min(s.models[kind].getTransferSize(max(clientCost, minClientWait)), MaxPieceSize)
+	minSize := s.models[kind].getTransferSize(minClientWait)
+	if s.HasLog {
+		// A write then consists of twice as many consecutive device requests, each of which waits for another piece.
+		minSize = min(minSize, typicalBreakEvenSize)
+	}
+	size := min(max(s.models[kind].getTransferSize(clientCost), minSize), MaxPieceSize)
 	return max(int64(math.Round(size/minPieceSize)), 1) * minPieceSize
 }
 

@@ -24,15 +24,39 @@ func newSSD() disktest.Model {
 	return &disktest.ParallelDisk{Latency: 300 * time.Microsecond, BytesPerSecond: 2000 << 20}
 }
 
+type repairCase struct {
+	name                            string
+	newDisk                         func() disktest.Model
+	size                            int64
+	writesPerSecond, readsPerSecond float64
+	isSource                        bool
+	minMiBPerSecond                 float64
+}
+
+func (test repairCase) checkRateAndLatency(t *testing.T, hasLog bool) {
+	const seedCount = 10
+	duration := convertSeconds(min(60, 2400/test.writesPerSecond))
+	var idleLatencies, loadedLatencies latencies
+	for seed := range uint64(seedCount) {
+		control, loaded := newSimulation(test.newDisk(), seed), newSimulation(test.newDisk(), seed)
+		loaded.HasLog = hasLog
+		for _, s := range []*simulation{control, loaded} {
+			s.startClients(DurableWrite, test.writesPerSecond, test.size)
+			s.startClients(Read, test.readsPerSecond, test.size)
+			s.runFor(5 * time.Second)
+		}
+		loaded.startRepair(test.isSource, test.size)
+		control.runFor(duration)
+		loaded.runFor(duration)
+		assert.GreaterOrEqual(t, loaded.getMiBPerSecond(Repair, duration), test.minMiBPerSecond)
+		idleLatencies.add(control.latencies)
+		loadedLatencies.add(loaded.latencies)
+	}
+	assertAtMostDoubled(t, idleLatencies, loadedLatencies, Read, DurableWrite)
+}
+
 func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
-	for _, test := range []struct {
-		name                            string
-		newDisk                         func() disktest.Model
-		size                            int64
-		writesPerSecond, readsPerSecond float64
-		isSource                        bool
-		minMiBPerSecond                 float64
-	}{
+	for _, test := range []repairCase{
 		{"capped receiver", newCappedDisk, smallSize, 40, 27, false, 165},
 		{"capped receiver of large bodies", newCappedDisk, largeSize, 8, 4, false, 131},
 		{"capped source", newCappedDisk, smallSize, 40, 27, true, 33},
@@ -49,26 +73,16 @@ func TestRepairUsesSpareTimeWithinTwiceTheClientLatency(t *testing.T) {
 		{"SSD receiver", newSSD, smallSize, 500, 500, false, 1100},
 		{"SSD source", newSSD, smallSize, 500, 500, true, 1500},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			const seedCount = 10
-			duration := convertSeconds(min(60, 2400/test.writesPerSecond))
-			var idleLatencies, loadedLatencies latencies
-			for seed := range uint64(seedCount) {
-				control, loaded := newSimulation(test.newDisk(), seed), newSimulation(test.newDisk(), seed)
-				for _, s := range []*simulation{control, loaded} {
-					s.startClients(DurableWrite, test.writesPerSecond, test.size)
-					s.startClients(Read, test.readsPerSecond, test.size)
-					s.runFor(5 * time.Second)
-				}
-				loaded.startRepair(test.isSource, test.size)
-				control.runFor(duration)
-				loaded.runFor(duration)
-				assert.GreaterOrEqual(t, loaded.getMiBPerSecond(Repair, duration), test.minMiBPerSecond)
-				idleLatencies.add(control.latencies)
-				loadedLatencies.add(loaded.latencies)
-			}
-			assertAtMostDoubled(t, idleLatencies, loadedLatencies, Read, DurableWrite)
-		})
+		t.Run(test.name, func(t *testing.T) { test.checkRateAndLatency(t, false) })
+	}
+}
+
+func TestLimitIsMeasuredWithTheSmallPiecesOfALogDisk(t *testing.T) {
+	for _, test := range []repairCase{
+		{"capped", newCappedDisk, smallSize, 40, 27, false, 155},
+		{"sliced", newSlicedDisk, smallSize, 40, 27, false, 165},
+	} {
+		t.Run(test.name, func(t *testing.T) { test.checkRateAndLatency(t, true) })
 	}
 }
 
@@ -211,6 +225,7 @@ func TestWritesWithUnscheduledLogSyncsStayWithinTwiceTheirLatency(t *testing.T) 
 		var results [2]latencies
 		for index, hasRepair := range []bool{false, true} {
 			s := newSimulation(newSSD(), 1)
+			s.HasLog = true
 			s.startLoggedWriters(writesPerSecond, bodySize, &results[index])
 			if readsPerSecond > 0 {
 				s.startClients(Read, readsPerSecond, bodySize)

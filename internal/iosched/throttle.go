@@ -64,6 +64,8 @@ type directionState struct {
 	// series sums the consecutive saturated intervals. A request that spans a pause is counted
 	// after it, which is an error in two intervals but not in their sum.
 	series interval
+	// hadSmallPieces describes the background work before the last pause.
+	hadSmallPieces bool
 }
 
 // interval sums the requests that finished from the end of one pause to that of the next.
@@ -131,8 +133,8 @@ func (t *throttle) getBatchDelay(now time.Time) (delay time.Duration) {
 	return delay
 }
 
-func (t *throttle) hasJustPaused(now time.Time) bool {
-	return min(now.Sub(t.directions[directionRead].lastPauseTime), now.Sub(t.directions[directionWrite].lastPauseTime)) < minPause
+func (t *throttle) getTimeSincePause(now time.Time) time.Duration {
+	return min(now.Sub(t.directions[directionRead].lastPauseTime), now.Sub(t.directions[directionWrite].lastPauseTime))
 }
 
 func (t *throttle) recordStart(now time.Time, request *Request) {
@@ -186,7 +188,10 @@ func (d *directionState) recordPause(now time.Time, pause time.Duration) {
 		second.all[unitByte] += second.background[unitByte] / max(second.background[unitIO], 1) / 2
 	}
 	d.previous, d.current, d.lastPauseTime = interval{}, interval{}, now
-	isSaturated := second.duration <= min(maxInterval, pause*(burstDuration/minPause))
+	// A pause after small pieces leaves tokens for bytes, which larger pieces then use in addition to the rate.
+	hasSmallPieces := second.background[unitByte] < MaxPieceSize/2*second.background[unitIO]
+	isSaturated := second.duration <= min(maxInterval, pause*(burstDuration/minPause)) && (hasSmallPieces || !d.hadSmallPieces)
+	d.hadSmallPieces = hasSmallPieces
 	if d.series.add(second); isSaturated && !d.enforceLimit(now, first, second) {
 		d.previous = second
 	} else {

@@ -183,10 +183,12 @@ func (n *Node) openStorage() (err error) {
 	if len(directories) == 0 {
 		directories = []string{n.environment.MetadataFileSystem.PathJoin(config.DataDirectory, defaultBodyDirectoryName)}
 	}
+	// Only the size of background transfers depends on the result.
+	dataVolume, _ := n.environment.BodyFileSystem.GetUsage(config.DataDirectory)
 	n.Bodies, err = chunkstore.Open(chunkstore.Config{
 		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name,
 		Reserve: config.Reserve, Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
-		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies,
+		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies, MetadataDeviceNumber: dataVolume.DeviceNumber,
 	})
 	if err != nil {
 		return err
