@@ -176,7 +176,7 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 			if wait <= 0 {
 				return request, 0
 			}
-			if _, throttleDelay := s.throttle.getBackgroundCost(now, request); throttleDelay > 0 && !s.isIdle(now) {
+			if _, throttleDelay := s.throttle.getBackgroundCost(now, request); throttleDelay > 0 {
 				wait = min(wait, throttleDelay)
 			} else if chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime)) {
 				chosen = request
@@ -262,9 +262,12 @@ func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 func (s *Scheduler) GetBatchDelay(now time.Time) time.Duration { return s.throttle.getBatchDelay(now) }
 
 // SetDeclaredLimits sets the limits that the operating system reports for the direction of kind. Zero means none.
+// The caller sets HasLog first, because the log takes an unknown part of them.
 func (s *Scheduler) SetDeclaredLimits(kind Kind, iops, bytesPerSecond int64) {
+	direction := &s.throttle.directions[kind.getDirection()]
+	direction.hasExactLimits = iops > 0 && bytesPerSecond > 0 && !s.HasLog
 	for unit, rate := range (amounts{unitIO: float64(iops), unitByte: float64(bytesPerSecond)}) {
-		limit := &s.throttle.directions[kind.getDirection()].declaredLimits[unit]
+		limit := &direction.declaredLimits[unit]
 		limit.rate, limit.isDeclared, limit.restrictsBackground = rate, rate > 0, true
 	}
 }

@@ -133,6 +133,28 @@ func TestIdleDiskRunsAtItsLimit(t *testing.T) {
 	}
 }
 
+// Recovery reads record headers before the first client arrives.
+func TestSmallReadsOfAnIdleDiskSetNoBandwidthLimit(t *testing.T) {
+	s := newSimulation(newProfileDisk(), 1)
+	s.startReaders(Maintenance, 1, 4096)
+	for range 100 {
+		s.runFor(100 * time.Millisecond)
+		assert.Zero(t, s.GetEstimates(s.now).BytesPerSecondLimit)
+	}
+}
+
+func TestStallsSetNoLimitBelowADeclaredOne(t *testing.T) {
+	disk := disktest.NewCappedDisk()
+	s := newSimulation(disk, 1)
+	s.SetDeclaredLimits(Write, disk.IOPS, disk.BytesPerSecond)
+	s.startClients(DurableWrite, 40, smallSize)
+	s.startRepairWriter(0)
+	for _, disk.BytesPerSecond = range []int64{100 << 20, 200 << 20} {
+		s.runFor(2 * time.Second)
+	}
+	assert.Greater(t, s.getMiBPerSecond(Repair, 2*time.Second), 165.0)
+}
+
 func TestLowerClassesGetOnlyTheirFloor(t *testing.T) {
 	// The seeking disk reads 17.8 MiB/s of small bodies.
 	const totalMiBPerSecond = 17.8

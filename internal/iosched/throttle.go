@@ -54,7 +54,9 @@ type throttle struct {
 type directionState struct {
 	// limits are measured, and declaredLimits are those that the operating system reports.
 	limits, declaredLimits [unitCount]rateLimit
-	runningCount           int
+	// hasExactLimits means that a pause has another cause than a limit, so that none is measured.
+	hasExactLimits bool
+	runningCount   int
 	// progressTime is the start of the time that the running requests have waited without a known cause.
 	progressTime, lastPauseTime time.Time
 	// overtakeTime, unless zero, is when the other direction first finished a request during that wait.
@@ -216,7 +218,7 @@ func (d *directionState) enforceLimit(now time.Time, first, second interval) boo
 		hold, isKnown = backgroundHold, d.limits[unit].isRestricting(now)
 	}
 	isShared := first.isShared && second.isShared
-	if isKnown || !first.matches(second, unit, isShared) {
+	if isKnown || d.hasExactLimits || !first.matches(second, unit, isShared) {
 		return false
 	}
 	d.limits[unit] = rateLimit{
