@@ -50,13 +50,18 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 	if backlog := s.GetBacklog(group); backlog.IsScanRequired || backlog.BodyCount > urgentQueueLength {
 		return false
 	}
+	endGracePeriod := func() {
+		if w := s.getWorker(group.ID()); w != nil {
+			w.endGracePeriod(logIndex)
+		}
+	}
 	hasAll := true
 	err := s.walkMissing(ctx, group.ID(), logRange{last: logIndex}, func(chunks []shard.ChunkRow) (err error) {
 		if len(chunks) <= urgentQueueLength {
-			chunks, err = s.waitForBodies(ctx, group.ID(), chunks, true)
-		} else if w := s.getWorker(group.ID()); w != nil {
+			chunks, err = s.waitForBodies(ctx, group.ID(), chunks, endGracePeriod)
+		} else {
 			// So many bodies are not in flight: the replica has caught up on entries whose uploads skipped it.
-			w.endGracePeriod(logIndex)
+			endGracePeriod()
 		}
 		if hasAll = len(chunks) == 0; !hasAll && err == nil {
 			return errStopWalk
@@ -67,14 +72,12 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 }
 
 // waitForBodies returns those of chunks that are still missing after a short wait.
-// If shouldFetch is true, it asks for those that have not arrived after inFlightFetchDelay.
-func (s *Service) waitForBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow, shouldFetch bool) (_ []shard.ChunkRow, err error) {
+// It calls startFetch, unless that is nil, if one has not arrived after inFlightFetchDelay.
+func (s *Service) waitForBodies(ctx context.Context, shardID cluster.GroupID, chunks []shard.ChunkRow, startFetch func()) (_ []shard.ChunkRow, err error) {
 	for start := time.Now(); len(chunks) > 0 && time.Since(start) < inFlightTimeout && err == nil; {
-		if shouldFetch && time.Since(start) >= inFlightFetchDelay {
-			for _, row := range chunks {
-				s.Prioritize(shardID, row.ID)
-			}
-			shouldFetch = false
+		if startFetch != nil && time.Since(start) >= inFlightFetchDelay {
+			startFetch()
+			startFetch = nil
 		}
 		if !async.Sleep(ctx, max(time.Since(start)/4, minPollInterval)) {
 			return chunks, ctx.Err()
@@ -112,7 +115,7 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 		if request.IsRehash {
 			s.prioritizeNewReferences(request.Shard, absent)
 		}
-		if absent, err = s.waitForBodies(ctx, request.Shard, absent, false); err != nil {
+		if absent, err = s.waitForBodies(ctx, request.Shard, absent, nil); err != nil {
 			return nil, err
 		}
 	}

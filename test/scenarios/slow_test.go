@@ -313,3 +313,24 @@ func TestSlowGatewayMarksNoPeerAsSlow(t *testing.T) {
 		require.Zero(t, f.getMetric(slowNode, "kavrel_peer_slow_verdicts_total"))
 	})
 }
+
+// The slow node receives few copies directly, so it always lacks more new bodies than its queue of urgent fetches holds.
+func TestClusterIsHealedUnderLoadWhileUploadsSkipARecoveredNode(t *testing.T) {
+	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
+		resume := slowNode.Pause()
+		f.runLoad(others, time.Second)
+		resume()
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for round := range 3 {
+			time.Sleep(3 * time.Second)
+			for index := range 400 {
+				requests.Go(func() { send(others[index%len(others)], http.MethodPut, fmt.Sprint("burst", round, "-", index), []byte("body")) })
+			}
+			requests.Wait()
+			require.True(t, others[0].GetNode().Endpoint.IsSlow(slowNode.GetNode().Endpoint.Node()))
+			status := requireAdminCall(t, others[0], adminapi.GetStatus, adminapi.Empty{})
+			require.True(t, status.IsHealed, "%d missing bodies", status.Repair.MissingBodies)
+		}
+	})
+}
