@@ -101,20 +101,29 @@ func (g *Group) suspectLeader(node cluster.NodeID) {
 	}
 }
 
-// replaceDisconnectedLeader starts an election without a delay if the leader is on node. A voter that has noticed the
-// failure earlier gets the pre-vote instead. Two candidates cannot split the vote, because one yields to the other.
+// replaceDisconnectedLeader starts an election without a delay if the leader is on node.
+// Two candidates need no campaignStagger, because one yields to the other.
 func (g *Group) replaceDisconnectedLeader(node cluster.NodeID) {
-	e, leader, membership := &g.election, g.status.Load().Leader, g.storage.membership
+	leader, membership := g.status.Load().Leader, g.storage.membership
 	if leader.Node() != node {
 		return
 	}
 	g.suspectLeader(node)
-	switch {
-	case time.Since(e.preVoteTime) < preVoteTimeout && getLastEntryOfCandidate(e.lastPreVote).Compare(g.storage.state.Last) >= 0:
-		g.stepPeerMessage(e.lastPreVote)
-	case len(membership.Voters) <= 3 || getCampaignDelay(membership, g.replica, leader) == 0:
+	if !g.supportEarlierCampaign() && (len(membership.Voters) <= 3 || getCampaignDelay(membership, g.replica, leader) == 0) {
 		g.startCampaign()
 	}
+}
+
+// supportEarlierCampaign reports whether a voter with a sufficient log has noticed the leader's failure first.
+// It then steps that voter's request again.
+func (g *Group) supportEarlierCampaign() bool {
+	e := &g.election
+	if time.Since(e.preVoteTime) >= preVoteTimeout || getLastEntryOfCandidate(e.lastPreVote).Compare(g.storage.state.Last) < 0 {
+		return false
+	}
+	g.stepPeerMessage(e.lastPreVote)
+	e.preVoteTime = time.Time{}
+	return true
 }
 
 func getLastEntryOfCandidate(request *raftpb.Message) EntryID {
@@ -167,8 +176,9 @@ func (g *Group) handleElectionTimer() {
 		// A vote that is not durable yet has not been sent, so a slow disk must not start another term.
 		g.scheduleCampaign(0)
 	default:
-		g.election.campaignCount++
-		g.startCampaign()
+		if g.election.campaignCount++; g.election.campaignCount > 1 || !g.supportEarlierCampaign() {
+			g.startCampaign()
+		}
 		g.scheduleCampaign(preVoteTimeout)
 	}
 }

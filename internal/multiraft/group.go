@@ -297,7 +297,11 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 	if !g.isAdmittedByCheck(message) {
 		return
 	}
-	if !g.isAdmittedByElection(message) || message.GetType() == raftpb.MsgReadIndex && !g.canConfirmReads() {
+	if !g.isAdmittedByElection(message) {
+		return
+	}
+	if message.GetType() == raftpb.MsgReadIndex && !g.canConfirmReads() {
+		g.reads.deferPeerRequest(message)
 		return
 	}
 	// Raft returns an error only for a response from a replica that is no longer a member.

@@ -85,6 +85,24 @@ func TestFailoverAfterCrashTakesOneTermAndNoTimer(t *testing.T) {
 	})
 }
 
+func TestIgnoredPreVoteIsGrantedAfterTheLeaderTimeout(t *testing.T) {
+	for firstOffset := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, 3, 3)
+			time.Sleep(time.Second)
+			leader := c.waitForLeader()
+			term := c.getGroup(leader).GetStatus().Term
+			c.Network.Isolate(transporttest.GetHostName(leader))
+			followers := []*Group{c.getGroup((leader + 1 + firstOffset) % 3), c.getGroup((leader + 2 - firstOffset) % 3)}
+			for _, group := range followers {
+				group.post(func() { group.suspectLeader(c.Endpoints[leader].Node()) })
+				time.Sleep(60 * time.Millisecond)
+			}
+			require.Equal(t, term+1, followers[0].GetTermView().Term)
+		})
+	}
+}
+
 func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3, 3)

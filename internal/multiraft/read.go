@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/transport"
 )
@@ -31,6 +32,8 @@ type readQueue struct {
 	// round is random, so that it is unique across retries and restarts.
 	round      uint64
 	roundStart time.Time
+	// peerRequests has the latest request of each member that arrived before this leader could confirm reads.
+	peerRequests []*raftpb.Message
 }
 
 // ReadIndex returns once the local state includes every entry that was committed before the call.
@@ -56,6 +59,12 @@ func (g *Group) canConfirmReads() bool {
 
 func (g *Group) requestReadIndex() {
 	q := &g.reads
+	if len(q.peerRequests) > 0 && g.canConfirmReads() {
+		for _, message := range q.peerRequests {
+			_ = g.raft.Step(message)
+		}
+		q.peerRequests = nil
+	}
 	if len(q.inFlight) > 0 && time.Since(q.roundStart) > readRetryInterval {
 		q.waiting = slices.DeleteFunc(append(q.waiting, q.inFlight...), isAbandoned)
 		q.inFlight = resetSlice(q.inFlight)
@@ -71,6 +80,11 @@ func (g *Group) requestReadIndex() {
 		q.round, q.roundStart = rand.Uint64(), time.Now()
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.round))
 	}
+}
+
+func (q *readQueue) deferPeerRequest(message *raftpb.Message) {
+	isSameSender := func(other *raftpb.Message) bool { return other.GetFrom() == message.GetFrom() }
+	q.peerRequests, _ = appendBounded(slices.DeleteFunc(q.peerRequests, isSameSender), message)
 }
 
 func isAbandoned(request *readRequest) bool { return request.ctx.Err() != nil }
@@ -110,5 +124,5 @@ func (q *readQueue) failUnconfirmed() {
 		request.err = ErrNotLeader
 		close(request.done)
 	}
-	q.waiting, q.inFlight = nil, nil
+	q.waiting, q.inFlight, q.peerRequests = nil, nil, nil
 }

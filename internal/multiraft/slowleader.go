@@ -16,7 +16,7 @@ func (h *Host) handleSlowNode(node cluster.NodeID) {
 		if status := group.status.Load(); status.Leader.Node() == node {
 			time.AfterFunc(getCampaignDelay(status.Membership, status.ID, status.Leader), func() {
 				group.post(func() {
-					if group.hasSlowLeader() {
+					if group.hasSlowLeader() && !group.supportEarlierCampaign() {
 						group.startCampaign()
 					}
 				})

@@ -37,7 +37,7 @@ func (s *Service) handleGetRoute(ctx context.Context, _ cluster.NodeID, request 
 	if group == nil {
 		return &RouteResponse{Refusal: RefusalNoReplica}, nil
 	}
-	waitForElection(ctx, group)
+	waitForElection(ctx, group, maxElectionWait)
 	return &RouteResponse{Route: buildRoute(group), ByteCount: getShardState(group).ChunkBytes}, nil
 }
 

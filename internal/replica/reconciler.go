@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -38,11 +39,13 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 			} else {
 				interval = minStepInterval
 			}
-			if time.Since(lastLeaderCheck) >= leaderCheckInterval || preferredLeader != 0 && preferredLeader != placement.Nodes[0] {
-				lastLeaderCheck = time.Now()
+			preferredLeader = cmp.Or(preferredLeader, placement.Nodes[0])
+			// A transfer would abort the snapshot of a learner.
+			isPreferenceDue := preferredLeader != placement.Nodes[0] && transition{current: status.Membership, placement: placement}.hasTargetVoters()
+			if time.Since(lastLeaderCheck) >= leaderCheckInterval || isPreferenceDue {
+				lastLeaderCheck, preferredLeader = time.Now(), placement.Nodes[0]
 				s.balanceLeadership(ctx, group, placement)
 			}
-			preferredLeader = placement.Nodes[0]
 		}
 		select {
 		case <-ctx.Done():

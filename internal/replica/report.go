@@ -111,9 +111,10 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 func readIndexAcrossElection(ctx context.Context, group *multiraft.Group) (uint64, error) {
 	for hadLeader := group.GetStatus().Leader != 0; ; {
 		index, err := group.ReadIndex(ctx)
-		if !hadLeader || !errors.Is(err, multiraft.ErrNotLeader) || !async.Sleep(ctx, reportTimeout/10) {
+		if !hadLeader || !errors.Is(err, multiraft.ErrNotLeader) || !async.Sleep(ctx, minStepInterval) {
 			return index, err
 		}
+		waitForElection(ctx, group, reportTimeout)
 	}
 }
 

@@ -325,7 +325,9 @@ func TestClusterIsHealedUnderLoadWhileUploadsSkipARecoveredNode(t *testing.T) {
 		for round := range 3 {
 			time.Sleep(3 * time.Second)
 			for index := range 400 {
-				requests.Go(func() { send(others[index%len(others)], http.MethodPut, fmt.Sprint("burst", round, "-", index), []byte("body")) })
+				requests.Go(func() {
+					send(others[index%len(others)], http.MethodPut, fmt.Sprint("burst", round, "-", index), []byte("body"))
+				})
 			}
 			requests.Wait()
 			require.True(t, others[0].GetNode().Endpoint.IsSlow(slowNode.GetNode().Endpoint.Node()))
