@@ -20,8 +20,10 @@ const (
 	// guaranteedBytes is the part of a node's windows that does not yield: about one small client body.
 	// It also makes the links that share a bottleneck converge to their shares, as in FAST TCP.
 	guaranteedBytes = 64 << 10
-	// probeWeight is the share of one probe in a window, or in the usual round trip.
-	probeWeight = 1.0 / 16
+	// A link that becomes active starts with at least its share of initialBytesPerSecond.
+	initialBytesPerSecond = 64 << 20
+	// probeWeight is the share of one probe in a window.
+	probeWeight = 1.0 / 8
 	// idleGuaranteedBytes applies while neither end of a link serves clients.
 	idleGuaranteedBytes = 4 << 20
 	// Each calibrationPeriod of the wall clock begins with calibrationDuration in which all nodes close their
@@ -128,6 +130,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 	}
 	if roundTrip = max(roundTrip, time.Microsecond); p.response == nil {
 		p.ambientRoundTrip, p.minRoundTrip, p.meanRoundTrip = max(response.AmbientRoundTrip, s.ambientRoundTrip), roundTrip, roundTrip
+		p.windowScale = max(p.windowScale, initialBytesPerSecond*p.ambientRoundTrip.Seconds()/guaranteedBytes)
 	}
 	if p.response = response; response.SentBytes > 0 {
 		p.lastProgressTime = now

@@ -127,7 +127,7 @@ func TestRepairGetsAShareOfASaturatedCoreWithinTwiceTheClientLatency(t *testing.
 func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
 	m := newModel()
 	receiver, sources := m.addReceiverWithoutFloor(), m.addHosts(2, hardware{jitter: 4 * time.Millisecond})
-	// So few clients never let the queue empty, and the ambient delay dates from a burst that has ended.
+	// So few clients never let the queue empty, and the ambient round trip dates from a burst that has ended.
 	receiver.startClients(0.01)
 	for _, source := range sources {
 		source.measureAmbientRoundTrip()
@@ -192,6 +192,21 @@ func TestRebuildStartsAtTheRateOfThePreviousOne(t *testing.T) {
 	require.Greater(t, progress.MeasuredBytesPerSecond, 5*gigabit)
 	receiver.loseNode(1000, sources)
 	require.InEpsilon(t, progress.MeasuredBytesPerSecond, receiver.measureRate(200*time.Millisecond), 0.15)
+}
+
+func TestFirstRebuildBesideClientsHasAShortRamp(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+		m := newModel()
+		receiver := m.addReceiverWithoutFloor()
+		receiver.delay = delay
+		receiver.startClients(0.1)
+		receiver.measureAmbientRoundTrip()
+		receiver.loseNode(10000, m.addHosts(2, hardware{}))
+		m.run(200*time.Millisecond + 8*delay)
+		rate := receiver.measureRate(500 * time.Millisecond)
+		t.Logf("delay=%v: %.0f MB/s", delay, rate/1e6)
+		require.Greater(t, rate, gigabit/2)
+	}
 }
 
 func TestChunksAtRiskComeFirstAtEveryBottleneck(t *testing.T) {
