@@ -51,6 +51,12 @@ func (d *dispatcher) getProgress() schedule.Progress {
 	return d.scheduler.GetProgress(time.Now())
 }
 
+func (d *dispatcher) mergeClock(peerUnixNano int64) int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.scheduler.MergeClock(time.Now(), peerUnixNano)
+}
+
 func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	s := d.service
 	conditions := schedule.Conditions{

@@ -72,9 +72,9 @@ func (m *model) occupy(busyUntil *time.Duration, duration time.Duration, done fu
 type hardware struct {
 	linkBytesPerSecond, diskBytesPerSecond, repairBytesPerSecond float64
 	// coreBytesPerSecond is the rate at which the host's one core can receive.
-	coreBytesPerSecond      float64
-	delay, jitter, seekTime time.Duration
-	memoryBytes             int64
+	coreBytesPerSecond                 float64
+	delay, jitter, seekTime, clockSkew time.Duration
+	memoryBytes                        int64
 }
 
 type host struct {
@@ -110,6 +110,8 @@ func (m *model) addHost(h hardware) *host {
 	m.hosts[added.id] = added
 	return added
 }
+
+func (h *host) getTime() time.Time { return h.model.getTime().Add(h.clockSkew) }
 
 func (h *host) send(to *host, byteCount float64, delivered func()) {
 	m := h.model
@@ -170,7 +172,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 			job.Sources = append(job.Sources, source.id)
 		}
 		h.onStart[job] = submit
-		h.scheduler.Submit(h.model.getTime(), job)
+		h.scheduler.Submit(h.getTime(), job)
 		h.advance()
 	}
 	for range 4 {
@@ -180,7 +182,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 
 func (h *host) advance() {
 	m := h.model
-	actions := h.scheduler.Advance(m.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients, h.ambient.GetRoundTrip()})
+	actions := h.scheduler.Advance(h.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients, h.ambient.GetRoundTrip()})
 	for _, fetch := range actions.Fetches {
 		if onStart := h.onStart[fetch.Job]; onStart != nil {
 			delete(h.onStart, fetch.Job)
@@ -193,9 +195,9 @@ func (h *host) advance() {
 	for _, probe := range actions.Probes {
 		h.sendProbe(probe)
 	}
-	if !actions.WakeTime.IsZero() && (actions.WakeTime.Before(h.wakeTime) || !h.wakeTime.After(m.getTime())) {
+	if !actions.WakeTime.IsZero() && (actions.WakeTime.Before(h.wakeTime) || !h.wakeTime.After(h.getTime())) {
 		h.wakeTime = actions.WakeTime
-		m.runAfter(h.wakeTime.Sub(m.getTime()), h.advance)
+		m.runAfter(h.wakeTime.Sub(h.getTime()), h.advance)
 	}
 }
 
@@ -205,9 +207,10 @@ func (h *host) sendProbe(probe Probe) {
 	h.send(source, 0, func() {
 		c, share := source.applyPace(h, probe.Pace)
 		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientRoundTrip: source.ambient.GetRoundTrip()}
+		response.ClockUnixNano = source.scheduler.MergeClock(source.getTime(), probe.Pace.ClockUnixNano)
 		response.HasWaited, c.sentBytes, c.hasWaited = c.hasWaited && c.bytesPerSecond == probe.Pace.BytesPerSecond, 0, false
 		source.send(h, 0, func() {
-			h.scheduler.EndProbe(m.getTime(), source.id, m.now-start, response)
+			h.scheduler.EndProbe(h.getTime(), source.id, m.now-start, response)
 			h.advance()
 		})
 	})
@@ -248,7 +251,7 @@ func (c *connection) grantCredit() {
 
 func (h *host) applyPace(receiver *host, pace Pace) (c *connection, share float64) {
 	c = h.getConnection(receiver)
-	c.bytesPerSecond, share = h.uploads.Allocate(h.model.getTime(), receiver.id, pace, int64(h.repairBytesPerSecond))
+	c.bytesPerSecond, share = h.uploads.Allocate(h.getTime(), receiver.id, pace, int64(h.repairBytesPerSecond))
 	return c, share
 }
 
@@ -299,12 +302,12 @@ func (h *host) storeBatch(job *Job, source *host) {
 	}
 	m := h.model
 	h.supplied[job] = true
-	h.scheduler.EndFetch(m.getTime(), job, source.id, SuppliedAll)
+	h.scheduler.EndFetch(h.getTime(), job, source.id, SuppliedAll)
 	h.advance()
 	m.occupy(&h.disk, 2*h.seekTime+getDuration(batchBytes, h.diskBytesPerSecond), func() {
 		m.remainingCount, h.storedCount, h.backlogBytes = m.remainingCount-1, h.storedCount+1, h.backlogBytes-batchBytes
 		h.finishTimes[job.Priority] = m.now
-		h.scheduler.Finish(m.getTime(), job, batchBytes/bodyBytes, batchBytes)
+		h.scheduler.Finish(h.getTime(), job, batchBytes/bodyBytes, batchBytes)
 		h.advance()
 	})
 }

@@ -26,14 +26,8 @@ const (
 	probeWeight = 1.0 / 8
 	// idleGuaranteedBytes applies while neither end of a link serves clients.
 	idleGuaranteedBytes = 4 << 20
-	// Each calibrationPeriod of the wall clock begins with calibrationDuration in which all nodes close their
-	// windows to the minimum, and measure the usual round trip again.
-	calibrationPeriod   = 2 * time.Second
-	calibrationDuration = 70 * time.Millisecond
-	// calibrationWeight is the share of one calibration in the usual round trip.
-	calibrationWeight  = 0.25
-	minProbeInterval   = 8 * time.Millisecond
-	maxProbesPerSecond = 400
+	minProbeInterval    = 8 * time.Millisecond
+	maxProbesPerSecond  = 400
 	// activityTimeout is the pause after which a link loses its share, and after which a new rebuild begins.
 	activityTimeout = 250 * time.Millisecond
 )
@@ -50,6 +44,8 @@ type Pace struct {
 	// Weight stands for the link's most urgent fetch, and Share is its part of the receiver's guaranteedBytes.
 	Weight uint8   `cbor:"2,keyasint,omitempty"`
 	Share  float64 `cbor:"3,keyasint,omitempty"`
+	// ClockUnixNano is the receiver's calibration clock.
+	ClockUnixNano int64 `cbor:"4,keyasint,omitempty"`
 	// WindowBytes bounds the bytes in flight. The receiver's transport enforces it.
 	WindowBytes int64 `cbor:"-"`
 }
@@ -65,6 +61,8 @@ type ProbeResponse struct {
 	AmbientRoundTrip time.Duration `cbor:"4,keyasint,omitempty"`
 	// HasWaited means that the pace has delayed a write since the previous probe.
 	HasWaited bool `cbor:"5,keyasint,omitempty"`
+	// ClockUnixNano is the result of the source's MergeClock.
+	ClockUnixNano int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // pacing is the congestion control of one link.
@@ -77,13 +75,9 @@ type pacing struct {
 	// minRoundTrip is the shortest since the link became active, and meanRoundTrip the recent geometric mean.
 	minRoundTrip, meanRoundTrip time.Duration
 	// response is the latest one, or nil if there is none since the link became active.
-	response  *ProbeResponse
-	isProbing bool
-	// calibrationStart is when the link's calibration began, or zero outside one.
-	calibrationStart time.Time
-	// isDrained means that the latest probe was sent in the second half of a calibration. In the first half, the nodes
-	// still hash and write what has arrived.
-	isDrained bool
+	response    *ProbeResponse
+	isProbing   bool
+	calibration calibration
 	// lastProgressTime is when a fetch last started or bytes were last sent.
 	lastProbeTime, lastProgressTime time.Time
 	// lastBusyTime is when a fetch was last in flight, and lastThrottledTime when the pace last held one back for clients.
@@ -99,11 +93,6 @@ func updateGeometricMean(mean, sample time.Duration, weight float64) time.Durati
 // getUsualRoundTrip returns the round trip without repair.
 func (p *pacing) getUsualRoundTrip() time.Duration { return max(p.ambientRoundTrip, p.minRoundTrip) }
 
-// isCalibrating extends a calibration until it has yielded a round trip.
-func (p *pacing) isCalibrating(now time.Time) bool {
-	return p.hasClientLoad && (time.Duration(now.UnixNano())%calibrationPeriod < calibrationDuration || !p.calibrationStart.IsZero() && !p.isDrained)
-}
-
 func getProbeInterval(linkCount int) time.Duration {
 	return max(minProbeInterval, time.Duration(linkCount)*time.Second/maxProbesPerSecond)
 }
@@ -113,21 +102,13 @@ func (p *pacing) getProbeTime(linkCount int) time.Time {
 	return p.lastProbeTime.Add(max(getProbeInterval(linkCount), min(p.lastProbeTime.Sub(p.lastProgressTime)/16, time.Second)))
 }
 
-func (p *pacing) beginProbe(now time.Time) {
-	if !p.isCalibrating(now) {
-		p.calibrationStart = time.Time{}
-	} else if p.calibrationStart.IsZero() {
-		p.calibrationStart = now
-	}
-	p.isProbing, p.isDrained = true, !p.calibrationStart.IsZero() && now.Sub(p.calibrationStart) >= calibrationDuration/2
-}
-
 // EndProbe records the response to a Probe, which is nil if there was none.
 func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip time.Duration, response *ProbeResponse) {
 	p := &s.links[source].pacing
 	if p.isProbing, p.lastProbeTime = false, now; response == nil {
 		return
 	}
+	s.MergeClock(now, response.ClockUnixNano)
 	if roundTrip = max(roundTrip, time.Microsecond); p.response == nil {
 		p.ambientRoundTrip, p.minRoundTrip, p.meanRoundTrip = max(response.AmbientRoundTrip, s.ambientRoundTrip), roundTrip, roundTrip
 		p.windowScale = max(p.windowScale, initialBytesPerSecond*p.ambientRoundTrip.Seconds()/guaranteedBytes)
@@ -139,7 +120,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		p.lastThrottledTime = now
 	}
 	p.minRoundTrip, p.meanRoundTrip = min(p.minRoundTrip, roundTrip), updateGeometricMean(p.meanRoundTrip, roundTrip, probeWeight)
-	if p.isDrained {
+	if p.calibration.isDrained {
 		coveredShare := min(float64(getProbeInterval(len(s.activeLinks))+p.meanRoundTrip)/float64(calibrationDuration), 1)
 		p.ambientRoundTrip = updateGeometricMean(cmp.Or(p.ambientRoundTrip, p.minRoundTrip), roundTrip, calibrationWeight*coveredShare)
 		return
@@ -156,13 +137,13 @@ func (s *Scheduler) updatePaces(now time.Time, conditions Conditions) {
 	totalWeight := s.updateWeights(now)
 	floor := min(float64(s.peakBacklogBytes)/healDeadline.Seconds(), maxFloorShare*float64(conditions.RepairBytesPerSecond))
 	for _, l := range s.activeLinks {
-		l.pace.Share = float64(l.pace.Weight) / totalWeight
+		l.pace.Share, l.pace.ClockUnixNano = float64(l.pace.Weight)/totalWeight, s.readClock(now)
 		l.hasClientLoad = conditions.HasClientLoad || l.response == nil || l.response.HasClientLoad
-		l.updatePace(now, l.pace.Share*floor)
+		l.updatePace(l.pace.Share*floor, s.isCalibrating(now, l))
 	}
 }
 
-func (p *pacing) updatePace(now time.Time, floorBytesPerSecond float64) {
+func (p *pacing) updatePace(floorBytesPerSecond float64, isCalibrating bool) {
 	share, nodeBytes := p.pace.Share, float64(guaranteedBytes)
 	if p.response != nil {
 		share = min(share, p.response.Share)
@@ -172,7 +153,7 @@ func (p *pacing) updatePace(now time.Time, floorBytesPerSecond float64) {
 	}
 	windowBytes := p.windowScale * share * nodeBytes
 	p.pace.BytesPerSecond = int64(max(windowBytes/p.getUsualRoundTrip().Seconds(), floorBytesPerSecond, 1))
-	if p.isCalibrating(now) {
+	if isCalibrating {
 		windowBytes = 0
 	}
 	// Credits come in steps, so a round trip may carry only half of a window.
@@ -184,7 +165,7 @@ func (s *Scheduler) updateWeights(now time.Time) (totalWeight float64) {
 	s.activeLinks = slices.DeleteFunc(s.activeLinks, func(l *link) bool {
 		wasIdle := now.Sub(l.lastBusyTime) > activityTimeout
 		if wasIdle {
-			l.response = nil
+			l.response, l.calibration = nil, calibration{}
 		}
 		if l.fetchCount > 0 {
 			l.lastBusyTime, l.pace.Weight = now, 0

@@ -95,7 +95,9 @@ type Scheduler struct {
 	activeLinks      []*link
 	peakBacklogBytes int64
 	ambientRoundTrip time.Duration
-	meter            meter
+	// clockOffset is the lead of the calibration clock over the wall clock.
+	clockOffset time.Duration
+	meter       meter
 }
 
 // New returns a scheduler whose jobs hold at most memoryBytes, unless a single job is larger.
@@ -187,7 +189,8 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 			continue
 		}
 		if probeTime := l.getProbeTime(len(s.activeLinks)); !probeTime.After(now) {
-			l.beginProbe(now)
+			l.isProbing = true
+			l.calibration.recordProbe(now, s.isCalibrating(now, l))
 			actions.Probes = append(actions.Probes, Probe{l.source, l.pace})
 		} else if probeTime.Before(actions.WakeTime) {
 			actions.WakeTime = probeTime

@@ -142,6 +142,23 @@ func TestQueueDoesNotBecomePartOfTheBaseline(t *testing.T) {
 	require.Less(t, receiver.takePercentiles()[0]-idleLatency, 2*getDuration(96<<10, gigabit))
 }
 
+func TestSkewedClocksDoNotMakeOtherRebuildsPartOfTheBaseline(t *testing.T) {
+	m := newModel()
+	source := m.addHost(hardware{linkBytesPerSecond: gigabit})
+	source.startClients(0.25)
+	m.run(30 * time.Second)
+	idleLatencies := source.takePercentiles()
+	for index := range 5 {
+		skew := time.Duration(index-2) * (time.Hour + 300*time.Millisecond)
+		m.addHost(hardware{clockSkew: skew, repairBytesPerSecond: 1}).loseShard(PriorityTwoCopies, 1000, source)
+	}
+	m.run(3 * time.Minute)
+	latencies := source.takePercentiles()
+	t.Logf("p50 and p99 from %v to %v", idleLatencies, latencies)
+	assert.Less(t, latencies[0], 2*idleLatencies[0])
+	assert.Less(t, latencies[1], 2*idleLatencies[1])
+}
+
 func TestRebuildReachesTheLimitOfItsHardware(t *testing.T) {
 	hardDisk := hardware{diskBytesPerSecond: 200 << 20, seekTime: 2500 * time.Microsecond}
 	for name, test := range map[string]struct {

@@ -1,0 +1,49 @@
+package schedule
+
+import "time"
+
+// Client load changes during a rebuild, and the usual round trip with it. So each calibrationPeriod begins with
+// calibrationDuration in which all nodes close their windows to the minimum, and measure it again.
+// They do so together, because each would otherwise take the queues of the others as usual and add its own.
+const (
+	calibrationPeriod   = 2 * time.Second
+	calibrationDuration = 70 * time.Millisecond
+	// calibrationWeight is the share that probes spanning calibrationDuration have in the usual round trip.
+	calibrationWeight = 0.25
+)
+
+// calibration is the state of one link. It is zero between calibrations.
+type calibration struct {
+	startTime time.Time
+	// isDrained means that the latest probe was sent in the second half. In the first, the nodes still hash and
+	// write what has arrived.
+	isDrained bool
+}
+
+func (c *calibration) recordProbe(now time.Time, isCalibrating bool) {
+	switch {
+	case !isCalibrating:
+		*c = calibration{}
+	case c.startTime.IsZero():
+		c.startTime = now
+	default:
+		c.isDrained = now.Sub(c.startTime) >= calibrationDuration/2
+	}
+}
+
+// isCalibrating extends a link's calibration until it has yielded a round trip.
+func (s *Scheduler) isCalibrating(now time.Time, l *link) bool {
+	isDue := time.Duration(s.readClock(now))%calibrationPeriod < calibrationDuration
+	return l.hasClientLoad && (isDue || !l.calibration.startTime.IsZero() && !l.calibration.isDrained)
+}
+
+func (s *Scheduler) readClock(now time.Time) (unixNano int64) {
+	return now.Add(s.clockOffset).UnixNano()
+}
+
+// MergeClock advances the calibration clock to at least a peer's reading, and returns its own.
+// So the nodes of a rebuild agree on it, however skewed their wall clocks are.
+func (s *Scheduler) MergeClock(now time.Time, peerUnixNano int64) (unixNano int64) {
+	s.clockOffset = max(s.clockOffset, time.Unix(0, peerUnixNano).Sub(now))
+	return s.readClock(now)
+}
