@@ -17,6 +17,9 @@ import (
 // MaxSize is the largest chunk size that a cluster can be configured with.
 const MaxSize = 16 << 20
 
+// MinLargeSize is the size from which a body takes long enough to send or write that others should not wait for it.
+const MinLargeSize = 1 << 20
+
 var (
 	// ErrMissing means that a node has no copy of a body.
 	ErrMissing = errors.New("body is missing")

@@ -55,7 +55,11 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	defer d.endAdmission()
 	defer d.releaseWindows()
 	query.BucketRevision = bucket.Revision
+	startTime := g.getUptime()
 	result, err := g.lookUpVersion(ctx, d.shard, query, d)
+	if err == nil && len(d.windows) == 0 {
+		g.streams.lookupLatency.addSample(g.getUptime() - startTime)
+	}
 	if result, err = g.checkBucketState(ctx, bucket, result, err); err != nil {
 		return err
 	}
@@ -171,7 +175,7 @@ func (d *download) getLatestRead(id chunk.ID) readResult {
 }
 
 // loadWindow adds the window at d.offset, from the cache or from a replica.
-func (d *download) loadWindow(ctx context.Context, extent *object.Extent) (err error) {
+func (d *download) loadWindow(ctx context.Context, extent *object.Extent) error {
 	g, window := d.gateway, extent.GetWindow(d.offset, d.end)
 	if piece, offset := g.cache.getPiece(getStartPosition(&window), d.offset == max(d.start, extent.Offset)); piece != nil {
 		g.metrics.cacheHits.Inc()
@@ -182,7 +186,12 @@ func (d *download) loadWindow(ctx context.Context, extent *object.Extent) (err e
 	if d.offset == d.start {
 		window.LimitFirstRead()
 	}
-	isReserved := g.windowMemory.reserveWindow(&window)
+	read, err := d.admitRead(ctx)
+	defer read.release()
+	if err != nil {
+		return err
+	}
+	isReserved := g.windowMemory.reserveWindow(&window, d.getMaxWindowSize(read))
 	w := d.addWindow(extent, &window, isReserved)
 	w.readResult, err = g.fetchWindow(ctx, d.shard, window, isReserved, d.getLatestRead(window.Reference.ID))
 	if err == nil && !isReserved {

@@ -65,6 +65,7 @@ type Gateway struct {
 	storingChunkCount atomic.Int64
 	backlog           *admission.Backlog
 	windowMemory      *windowMemory
+	streams           *streamQueue
 	cache             *chunkCache
 	hints             *lookupHints
 	hedges            hedgePolicy
@@ -92,6 +93,7 @@ func New(config Config) *Gateway {
 		forwardedBytes: semaphore.NewWeighted(eighth / 4),
 		backlog:        admission.NewBacklog(eighth),
 		windowMemory:   newWindowMemory(4*eighth - eighth/2),
+		streams:        newStreamQueue(),
 		hints:          newLookupHints(),
 		routeFetches:   newCoalescer[cluster.GroupID, struct{}](tasks),
 		lookups:        newCoalescer[lookupKey, *object.QueryResult](tasks),

@@ -59,11 +59,11 @@ func (m *windowMemory) tryReserve(size int, limit int64) bool {
 	}
 }
 
-// reserveWindow shortens window to what its download may hold, and reports whether it has reserved that.
+// reserveWindow shortens window to at most maxSize bytes and to the free memory, and reports whether it has reserved that.
 // If not, window is one block.
-func (m *windowMemory) reserveWindow(window *chunk.Window) bool {
+func (m *windowMemory) reserveWindow(window *chunk.Window, maxSize int) bool {
 	wholeSize := window.GetSize()
-	window.LimitSize(m.getShare())
+	window.LimitSize(maxSize)
 	for window.GetSize() > chunk.BlockSize && !m.tryReserve(window.GetSize(), multiBlockLimit) {
 		window.LimitSize(window.GetSize() / 2)
 	}

@@ -182,7 +182,7 @@ func (r *frameReader) readMessage(headerMemory []byte) (Message, error) {
 
 // readBody fills body. A large body of a request is one to be stored, which its handler verifies as a whole.
 func (r *frameReader) readBody(source io.Reader, body *buffer.Buffer) error {
-	if r.kind == frameRequest && body.Len() > 2*chunk.MaxPieceSize {
+	if r.kind == frameRequest && body.Len() >= chunk.MinLargeSize {
 		return chunk.ReadAndHash(source, body)
 	}
 	_, err := io.ReadFull(source, body.Bytes())
