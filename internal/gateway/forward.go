@@ -106,8 +106,10 @@ func (g *Gateway) sendBody(ctx context.Context, node cluster.NodeID, request *re
 		if ctx.Err() != nil || err == nil && response.Refusal != replica.RefusalNotStaged {
 			return response, err
 		}
-		g.metrics.resentBodies.Inc()
 	}
 	response, _, err := replica.StoreBody.CallWithBodies(ctx, g.endpoint, node, request, body)
+	if stream != nil && err == nil {
+		g.metrics.resentBodies.Inc()
+	}
 	return response, err
 }

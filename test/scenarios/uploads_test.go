@@ -56,7 +56,7 @@ func TestForwardedBodyIsDurableWhenAcknowledged(t *testing.T) {
 			}
 			last.Kill()
 			require.Equal(t, http.StatusOK, finish())
-			require.Equal(t, 1+restartCount, f.getMetric(leader, "kavrel_gateway_resent_bodies_total"))
+			require.Equal(t, restartCount, f.getMetric(leader, "kavrel_gateway_resent_bodies_total"))
 			follower.CutPower(0)
 			leader.WipeBodies()
 			f.startMachines(leader, follower, last)
