@@ -109,8 +109,10 @@ func (r *runner) runBesideFastClients(ctx context.Context, throttle *s3client.Th
 	clientSeconds := float64(r.SlowClientCount) * r.Duration.Seconds() * (1 - load.RampUpShare/2)
 	r.metrics.Add("slow_mib_per_second", float64(throttle.GetByteCount())/mebibyte/r.Duration.Seconds())
 	r.metrics.Add("slow_share_of_offered", float64(throttle.GetByteCount())/(clientSeconds*float64(throttle.MinBytesPerSecond+throttle.MaxBytesPerSecond)/2))
+	r.metrics.Add("node_cores", spent.cpuTime.Seconds()/r.Duration.Seconds())
 	alone, together := r.addReport(baselineReport), reports[len(reports)-1].Totals
 	for _, kind := range []load.Kind{load.KindPut, load.KindGet} {
+		r.metrics.Add("fast_"+string(kind)+"_p50_ms", together[kind].P50Ms)
 		r.metrics.Add("fast_"+string(kind)+"_p99_ms", together[kind].P99Ms)
 		r.metrics.Add("fast_"+string(kind)+"_p99_ratio", stats.DivideLatency(together[kind].P99Ms, alone[kind].P99Ms))
 	}
