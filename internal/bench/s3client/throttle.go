@@ -84,11 +84,23 @@ func (p *pacer) waitForTransfer(count int) {
 type throttledConnection struct {
 	net.Conn
 	reads, writes pacer
+	// deferredSize is the size of the latest read if its wait is outstanding.
+	deferredSize int
 }
 
+// Read defers the wait of a full buffer to the next call, so that the caller verifies the bytes while they are in the
+// processor's cache.
 func (c *throttledConnection) Read(output []byte) (int, error) {
+	if c.deferredSize > 0 {
+		c.reads.waitForTransfer(c.deferredSize)
+		c.deferredSize = 0
+	}
 	count, err := c.Conn.Read(output[:min(len(output), ThrottledBufferSize)])
-	c.reads.waitForTransfer(count)
+	if count == ThrottledBufferSize {
+		c.deferredSize = count
+	} else {
+		c.reads.waitForTransfer(count)
+	}
 	return count, err
 }
 
