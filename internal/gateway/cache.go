@@ -24,9 +24,6 @@ type chunkCache struct {
 	// entries admits and evicts the pieces of a chunk together, because a read does not skip scattered pieces.
 	entries *otter.Cache[chunk.ID, *cacheEntry]
 	openers *otter.Cache[chunk.ID, *chunk.Opener]
-	// isFull means that entries has evicted a chunk since its capacity was last set.
-	isFull       atomic.Bool
-	recentMisses doorkeeper
 }
 
 // contentPosition is the start of a block.
@@ -81,28 +78,24 @@ func (e *cacheEntry) unpin() {
 func newChunkCache(capacityBytes int64) *chunkCache {
 	// Maintenance runs on the calling goroutine, which keeps the size bound tight and leaves nothing to stop.
 	runInline := func(task func()) { task() }
-	c := &chunkCache{recentMisses: make(doorkeeper, 1+capacityBytes/chunk.BlockSize)}
-	c.entries = otter.Must(&otter.Options[chunk.ID, *cacheEntry]{
-		MaximumWeight: uint64(capacityBytes),
-		Weigher:       func(_ chunk.ID, entry *cacheEntry) uint32 { return entry.weight },
-		OnAtomicDeletion: func(event otter.DeletionEvent[chunk.ID, *cacheEntry]) {
-			if event.Value.unpin(); event.WasEvicted() {
-				c.isFull.Store(true)
-			}
-		},
-		Executor: runInline,
-	})
-	c.openers = otter.Must(&otter.Options[chunk.ID, *chunk.Opener]{
-		MaximumWeight: uint64(capacityBytes),
-		Weigher:       func(_ chunk.ID, opener *chunk.Opener) uint32 { return uint32(opener.GetTableSize() + openerOverhead) },
-		Executor:      runInline,
-	})
+	c := &chunkCache{
+		entries: otter.Must(&otter.Options[chunk.ID, *cacheEntry]{
+			MaximumWeight:    uint64(capacityBytes),
+			Weigher:          func(_ chunk.ID, entry *cacheEntry) uint32 { return entry.weight },
+			OnAtomicDeletion: func(event otter.DeletionEvent[chunk.ID, *cacheEntry]) { event.Value.unpin() },
+			Executor:         runInline,
+		}),
+		openers: otter.Must(&otter.Options[chunk.ID, *chunk.Opener]{
+			MaximumWeight: uint64(capacityBytes),
+			Weigher:       func(_ chunk.ID, opener *chunk.Opener) uint32 { return uint32(opener.GetTableSize() + openerOverhead) },
+			Executor:      runInline,
+		}),
+	}
 	c.setCapacity(capacityBytes)
 	return c
 }
 
 func (c *chunkCache) setCapacity(capacityBytes int64) {
-	c.isFull.Store(false)
 	openerBytes := capacityBytes / openerShareDivisor
 	c.entries.SetMaximum(uint64(capacityBytes - openerBytes))
 	c.openers.SetMaximum(uint64(openerBytes))
@@ -164,20 +157,8 @@ func (c *chunkCache) addPieces(id chunk.ID, pieces []cachedPiece) {
 	})
 }
 
-// shouldAdmit keeps a small chunk that was read whole out of a full cache until its second miss. Its buffer then serves
-// the next read from the processor's cache, instead of being exchanged for a cold one. A chunk of one block is always
-// admitted, because a download without window memory takes it from the cache in parts.
-func (c *chunkCache) shouldAdmit(window *chunk.Window) bool {
-	size := window.Reference.GetContentSize()
-	isFiltered := size > chunk.BlockSize && size <= chunk.MaxPieceSize && window.GetSize() == size
-	return !isFiltered || !c.isFull.Load() || c.recentMisses.recordMiss(window.Reference.ID)
-}
-
 // addWindow offers the result of reading window, which it borrows, to the cache.
 func (c *chunkCache) addWindow(window *chunk.Window, result readResult) {
-	if !c.shouldAdmit(window) {
-		return
-	}
 	position := getStartPosition(window)
 	pieces := make([]cachedPiece, len(result.pieces))
 	for index, piece := range result.pieces {
