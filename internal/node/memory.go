@@ -8,6 +8,7 @@ const (
 	metadataMemoryPercent  = 15
 	transportMemoryPercent = 15
 	stagingMemoryPercent   = 5
+	rowCacheMemoryPercent  = 1
 	repairMemoryPercent    = 3
 )
 

@@ -211,6 +211,7 @@ func (n *Node) openStorage() (err error) {
 	n.Replicas = replica.Start(replica.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair, Space: n.Space,
 		Control: n.Control, Clock: config.Clock, Logger: config.Logger, StagingBytes: n.getMemoryShare(stagingMemoryPercent),
+		RowCacheBytes: n.getMemoryShare(rowCacheMemoryPercent),
 	})
 	n.deferClose(n.Replicas.Close)
 	n.deferClose(scrub.Start(scrub.Config{Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Maps: n.Control, Logger: config.Logger}).Close)

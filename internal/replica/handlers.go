@@ -158,7 +158,7 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 	} else if err != nil {
 		return nil, err
 	}
-	result, err := shard.Query(s.config.Metadata, request.Shard, request.Query)
+	result, err := shard.Query(s.newQueryReader(group), request.Shard, request.Query)
 	if err != nil {
 		return nil, err
 	}

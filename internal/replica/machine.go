@@ -16,6 +16,7 @@ import (
 // stateMachine connects a shard's references to the node's bodies. It never waits for a body.
 type stateMachine struct {
 	*shard.Machine
+	writes *writeTracker
 	shard  cluster.GroupID
 	repair *repair.Service
 	bodies *chunkstore.Store
@@ -25,16 +26,18 @@ type stateMachine struct {
 
 // NewStateMachine returns the state machine of the node's replica of a shard.
 func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *chunkstore.Store) multiraft.StateMachine {
-	return &stateMachine{Machine: shard.NewMachine(id), shard: id, repair: repairService, bodies: bodies}
+	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies}
 }
 
 // Load wakes repair, because a snapshot brings references without their bodies.
 func (m *stateMachine) Load(reader pebble.Reader) error {
+	m.writes.recordWriteOfAllRows()
 	defer m.repair.Wake(m.shard)
 	return m.Machine.Load(reader)
 }
 
 func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
+	defer m.writes.recordWrites(batch, batch.Len())
 	command, err := object.DecodeEntry(entry.Data)
 	if err == nil && command.Version > m.GetState().Version {
 		// The entry may arrive before the map that has its version.
@@ -53,6 +56,7 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 
 // NotifyCommitted hints that bodies are garbage. The reference scan deletes those whose hint is dropped.
 func (m *stateMachine) NotifyCommitted() {
+	m.writes.finishBatch()
 	if len(m.removed) > 0 {
 		m.bodies.Delete(m.shard, m.removed...)
 		m.removed = nil

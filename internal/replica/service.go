@@ -37,6 +37,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// StagingBytes bounds the memory of the bodies that are arriving in fragments.
 	StagingBytes int64
+	// RowCacheBytes bounds the memory of the rows that queries have read.
+	RowCacheBytes int64
 }
 
 // Service is the node's set of replicas.
@@ -46,6 +48,7 @@ type Service struct {
 	tasks  sync.WaitGroup
 	clocks *peerClocks
 	stager *Stager
+	rows   rowCache
 
 	spaceReports spaceReports
 	// isStopping makes the node transfer its leaderships and decline new ones.
@@ -55,7 +58,7 @@ type Service struct {
 // Start registers the peer methods and starts the leaders' duties.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks(), stager: StartStager(config.Endpoint, config.StagingBytes)}
+	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks(), rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
 	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
 	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
