@@ -97,6 +97,26 @@ func TestGatewayThatReachesBothLeadersReadsNothingStale(t *testing.T) {
 	})
 }
 
+func TestLeaderServesNoCachedRowAfterAWriteOrASnapshot(t *testing.T) {
+	runScenario(t, simcluster.Config{RetainedEntryCount: 4}, func(_ *testing.T, f *fixture) {
+		leader, follower, _ := f.getShardMachines()
+		for range 2 {
+			f.putObject(leader, "key", objectSize)
+			f.requireObjects(leader)
+		}
+		f.moveLeadership(follower)
+		f.Partition(leader)
+		// A connection that outlasted the partition would deliver the write as a log entry.
+		time.Sleep(10 * time.Second)
+		f.putObject(follower, "key", objectSize)
+		f.putObjects(follower, 30)
+		f.Network.Heal()
+		f.requireHealed()
+		f.moveLeadership(leader)
+		f.requireObject(leader, "key")
+	})
+}
+
 func TestWriteIsRefusedWhileOnlyOneReplicaStoresBodies(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, first, second := f.getShardMachines()
