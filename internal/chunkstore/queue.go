@@ -6,7 +6,6 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/iosched"
 )
 
@@ -18,26 +17,21 @@ const (
 	piecesPerBatch = 8
 )
 
-// A disk has two queues for clients, so that small bodies do not wait for the batches of large ones, and one for all
-// background classes, which share their syncs.
+// A disk has one queue for clients and one for all background classes, which share their syncs.
 const (
 	clientQueue = iota
-	largeClientQueue
 	backgroundQueue
 	queueCount
 )
 
 // writerCounts holds the number of batches in flight, each in its own segment.
-var writerCounts = [queueCount]int{clientQueue: 2, largeClientQueue: 2, backgroundQueue: 1}
+var writerCounts = [queueCount]int{clientQueue: 2, backgroundQueue: 1}
 
-func (v *volume) selectQueue(class Class, bodySize uint32) *writeQueue {
-	switch {
-	case class != ClassClient:
-		return &v.queues[backgroundQueue]
-	case bodySize >= chunk.MinLargeSize:
-		return &v.queues[largeClientQueue]
+func (v *volume) getQueue(class Class) *writeQueue {
+	if class == ClassClient {
+		return &v.queues[clientQueue]
 	}
-	return &v.queues[clientQueue]
+	return &v.queues[backgroundQueue]
 }
 
 // getMaxBatchBytes requires v.mutex.
@@ -72,7 +66,6 @@ type pendingBody struct {
 type putCall struct {
 	volume *volume
 	class  Class
-	queue  *writeQueue
 	// finished receives the call once all its bodies have a result. It has capacity for that.
 	finished chan<- *putCall
 	// remainingCount and err are guarded by volume.mutex until then.
@@ -86,18 +79,14 @@ type putCall struct {
 func (v *volume) getWriteLoad(class Class) (cost float64, hasBacklog bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	unfinishedBytes := v.queues[backgroundQueue].unfinishedBytes
-	if class == ClassClient {
-		unfinishedBytes = v.queues[clientQueue].unfinishedBytes + v.queues[largeClientQueue].unfinishedBytes
-	}
+	unfinishedBytes := v.getQueue(class).unfinishedBytes
 	return float64(unfinishedBytes+blockSize) / float64(max(v.getAvailableBytes(v.usage, class), 1)),
 		unfinishedBytes > 2*maxClientBatchBytes
 }
 
 // enqueue queues bodies. sources is nil or holds the moved copy of each body.
 func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finished chan<- *putCall) *putCall {
-	queue := v.selectQueue(class, bodies[0].Reference.Size)
-	call := &putCall{volume: v, class: class, queue: queue, finished: finished, remainingCount: len(bodies)}
+	call := &putCall{volume: v, class: class, finished: finished, remainingCount: len(bodies)}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !v.isWritable() {
@@ -105,6 +94,7 @@ func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finis
 		finished <- call
 		return call
 	}
+	queue := v.getQueue(class)
 	position := sort.Search(len(queue.pending), func(index int) bool { return queue.pending[index].call.class > class })
 	for index, body := range bodies {
 		body.Data.Retain()
@@ -126,7 +116,7 @@ func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finis
 func (v *volume) withdraw(call *putCall) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	queue := call.queue
+	queue := v.getQueue(call.class)
 	queue.pending = slices.DeleteFunc(queue.pending, func(body pendingBody) bool {
 		if body.call == call {
 			queue.finish(body, context.Canceled)

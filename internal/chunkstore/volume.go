@@ -53,9 +53,9 @@ func newVolume(catalog *catalog, directory string) *volume {
 		},
 		wakeup: make(chan struct{}, 1), damagedSegments: map[*segment]struct{}{},
 	}
-	for index, class := range [queueCount]Class{clientQueue: ClassClient, largeClientQueue: ClassClient, backgroundQueue: ClassRepair} {
+	for index, class := range [queueCount]Class{clientQueue: ClassClient, backgroundQueue: ClassRepair} {
 		for range writerCounts[index] {
-			v.queues[index].idleWriters = append(v.queues[index].idleWriters, &writer{volume: v, queue: &v.queues[index], class: class})
+			v.queues[index].idleWriters = append(v.queues[index].idleWriters, &writer{volume: v, class: class})
 		}
 	}
 	return v

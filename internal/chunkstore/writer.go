@@ -35,7 +35,6 @@ var errSegmentDamaged = errors.New("segment was removed or truncated during a wr
 // writer appends batches to its own segment, one at a time. It has a goroutine only while its queue has work.
 type writer struct {
 	volume *volume
-	queue  *writeQueue
 	// class is that of the current batch.
 	class Class
 
@@ -53,7 +52,7 @@ type writer struct {
 
 // run writes batches until the queue is empty.
 func (w *writer) run() {
-	v, queue := w.volume, w.queue
+	v, queue := w.volume, w.volume.getQueue(w.class)
 	var err error
 	// Handlers that are ready to run may add their bodies to the first batch.
 	runtime.Gosched()
@@ -285,7 +284,7 @@ func (v *volume) retireIdleWriters(isMatch func(*segment) bool) {
 		for _, w := range queue.idleWriters {
 			if w.segment != nil && (!w.isAppendable() || isMatch(w.segment)) {
 				retired = append(retired, *w)
-				*w = writer{volume: v, queue: w.queue, class: w.class}
+				*w = writer{volume: v, class: w.class}
 			}
 		}
 	}

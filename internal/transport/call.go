@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/kavrel/kavrel/internal/buffer"
-	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
@@ -36,9 +35,8 @@ type PendingCall struct {
 // StartCall is the part of Call that does not block, so that concurrent calls need no goroutines.
 func (t *Transport) StartCall(ctx context.Context, node cluster.NodeID, class Class, method string, request Message) PendingCall {
 	remote, call := t.getRemoteNode(node), PendingCall{node: node, method: method}
-	isLarge := class == ClassBody && len(request.Bodies) == 1 && request.Bodies[0] != nil && request.Bodies[0].Len() >= chunk.MinLargeSize
 	for {
-		if call.connection, call.err = remote.selectConnection(class, isLarge); call.err == nil {
+		if call.connection, call.err = remote.selectConnection(class); call.err == nil {
 			call.submit(ctx, request)
 		}
 		// A connection that closed after it was selected is not selected again.

@@ -43,8 +43,6 @@ type connection struct {
 
 	// isRetired is set, with mutex held, when the connection takes no more requests or one-way messages.
 	isRetired atomic.Bool
-	// carriesLargeBodies is guarded by remote.mutex.
-	carriesLargeBodies bool
 	// callCount counts the calls that await a response or, if isInbound, the requests being read or handled.
 	callCount   atomic.Int32
 	queuedBytes atomic.Int64

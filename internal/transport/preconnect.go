@@ -72,7 +72,7 @@ func (r *remoteNode) connect() (hasWaited bool) {
 	}
 	var pending []*connection
 	for _, class := range preconnectedClasses {
-		if c, err := r.selectConnection(class, false); err == nil && !c.isEstablished.Load() {
+		if c, err := r.selectConnection(class); err == nil && !c.isEstablished.Load() {
 			pending = append(pending, c)
 		}
 	}

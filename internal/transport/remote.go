@@ -52,9 +52,8 @@ type remoteNode struct {
 	failureCount int
 }
 
-// selectConnection returns a connection for a new frame, which may still be dialling. Requests with a large body
-// have connections of their own.
-func (r *remoteNode) selectConnection(class Class, isLarge bool) (*connection, error) {
+// selectConnection returns a connection for a new frame, which may still be dialling.
+func (r *remoteNode) selectConnection(class Class) (*connection, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.suspicion != nil {
@@ -63,17 +62,13 @@ func (r *remoteNode) selectConnection(class Class, isLarge bool) (*connection, e
 			return nil, r.suspicion
 		}
 	}
-	return r.selectConnectionLocked(class, isLarge)
+	return r.selectConnectionLocked(class)
 }
 
-func (r *remoteNode) selectConnectionLocked(class Class, isLarge bool) (*connection, error) {
+func (r *remoteNode) selectConnectionLocked(class Class) (*connection, error) {
 	connections := r.listConnectionsLocked(class)
-	if class == ClassBody {
-		connections = append(make([]*connection, 0, 2*maxBodyConnectionCount), connections...)
-		connections = slices.DeleteFunc(connections, func(c *connection) bool { return c.carriesLargeBodies != isLarge })
-	}
 	if len(connections) == 0 {
-		return r.dialLocked(class, isLarge)
+		return r.dialLocked(class)
 	}
 	if class != ClassBody {
 		return connections[0], nil
@@ -92,7 +87,7 @@ func (r *remoteNode) selectConnectionLocked(class Class, isLarge bool) (*connect
 	}
 	if !isDialling && len(connections) < maxBodyConnectionCount {
 		// The frame does not wait for the additional connection.
-		_, _ = r.dialLocked(class, isLarge)
+		_, _ = r.dialLocked(class)
 	}
 	return selected, nil
 }
@@ -106,7 +101,7 @@ func (r *remoteNode) listConnectionsLocked(class Class) []*connection {
 	return r.connections[class]
 }
 
-func (r *remoteNode) dialLocked(class Class, isLarge bool) (*connection, error) {
+func (r *remoteNode) dialLocked(class Class) (*connection, error) {
 	if r.suspicion != nil && time.Now().Before(r.retryTime) {
 		return nil, r.suspicion
 	}
@@ -115,7 +110,6 @@ func (r *remoteNode) dialLocked(class Class, isLarge bool) (*connection, error) 
 		return nil, errNoAddress
 	}
 	c := r.transport.newConnection(class, r)
-	c.carriesLargeBodies = isLarge
 	r.connections[class] = append(r.connections[class], c)
 	r.transport.startConnection(c, func() error { return c.dial(address) })
 	return c, nil
@@ -131,7 +125,7 @@ func (r *remoteNode) releaseRetired(class Class) {
 // probe pings the node on ClassMetadata unless a ping is outstanding. A new connection pings after its handshake.
 func (r *remoteNode) probe() {
 	r.mutex.Lock()
-	c, err := r.selectConnectionLocked(ClassMetadata, false)
+	c, err := r.selectConnectionLocked(ClassMetadata)
 	r.mutex.Unlock()
 	if err == nil && c.isEstablished.Load() {
 		c.probe()

@@ -172,14 +172,14 @@ func (t *Transport) notifyDisconnect(node cluster.NodeID) {
 func (t *Transport) PrepareConnection(node cluster.NodeID, class Class) {
 	if node != t.Node() {
 		// The call reports an error again.
-		_, _ = t.getRemoteNode(node).selectConnection(class, false)
+		_, _ = t.getRemoteNode(node).selectConnection(class)
 	}
 }
 
 // Send queues a copy of payload as a one-way message on ClassMetadata, and reports whether it did. It never blocks.
 // The messages of one connection arrive in order; those that are in flight when it breaks are lost.
 func (t *Transport) Send(node cluster.NodeID, method string, payload []byte) bool {
-	c, err := t.getRemoteNode(node).selectConnection(ClassMetadata, false)
+	c, err := t.getRemoteNode(node).selectConnection(ClassMetadata)
 	if err == nil {
 		err = c.submit(&frame{kind: frameOneWay, method: method, Message: Message{Header: payload}}, nil)
 	}
