@@ -14,7 +14,7 @@ const (
 	maxStreamReadCount = 256
 	// maxRecentStreamReadCount applies for a few times the latency of a lookup. That grows with the queues at
 	// processors and links, but not with the latency of body disks, which therefore does not limit the throughput.
-	maxRecentStreamReadCount = 32
+	maxRecentStreamReadCount = 16
 )
 
 // streamQueue admits the reads that continue large downloads, in order of arrival.
