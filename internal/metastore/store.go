@@ -77,6 +77,8 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		L0StopWritesThreshold:       200,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 	}
+	// The default scheduler also polls ten times a second, in case the concurrency limit has risen during a compaction.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	if err := verifyManifests(config.FileSystem, config.Directory, isSalvage); err != nil {

@@ -82,6 +82,7 @@ func (g *Group) tickLeader() {
 	if g.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
+	g.unansweredHeartbeatCount.Store(int32(len(g.storage.membership.ListMembers()) - 1))
 	g.raft.Tick()
 	if g.isSlow(g.replica) || g.host.writer.isStalled() {
 		candidates := g.listCaughtUpMembers()

@@ -72,6 +72,8 @@ type Group struct {
 	lineage           atomic.Pointer[lineageState]
 	plannedToken      atomic.Pointer[token]
 	isQuarantined     atomic.Bool
+	// unansweredHeartbeatCount is the number of other members minus the heartbeat responses since the leader's last tick.
+	unansweredHeartbeatCount atomic.Int32
 	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.
 	lastLeaderNode atomic.Uint64
 	writesDone     chan struct{}
@@ -308,6 +310,8 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 	_ = g.raft.Step(message)
 	if isLeaderMessage(message) && message.GetTerm() >= g.storage.state.Term {
 		g.recordLeaderContact()
+	} else if message.GetType() == raftpb.MsgHeartbeatResp {
+		g.unansweredHeartbeatCount.Add(-1)
 	}
 }
 

@@ -11,23 +11,18 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
-const (
-	heartbeatInterval         = 500 * time.Millisecond
-	defaultRetainedEntryCount = 8192
-)
+const defaultRetainedEntryCount = 8192
 
 var (
 	// ErrNotLeader means that the request had no effect, because the replica does not lead or knows no leader.
@@ -229,22 +224,6 @@ func (h *Host) IsDiskStalled() bool { return h.writer.isStalled() }
 
 // CountWonElections returns how often a replica has become a leader since Open.
 func (h *Host) CountWonElections() int64 { return h.wonElectionCount.Load() }
-
-// runTicker ticks all leaders together, so that their heartbeats to one node share a write.
-func (h *Host) runTicker() {
-	for async.WaitForTick(h.ctx, heartbeatInterval) {
-		if h.writer.getSyncAge() > transport.MinSlowDelay {
-			h.config.Endpoint.ExamineNode(h.node)
-		}
-		h.mutex.RLock()
-		for _, group := range h.groups {
-			if group.status.Load().IsLeader {
-				group.enqueue(func(in *inbox) { in.isTickDue = true })
-			}
-		}
-		h.mutex.RUnlock()
-	}
-}
 
 func (h *Host) handleDisconnect(node cluster.NodeID) {
 	for _, group := range h.ListGroups() {

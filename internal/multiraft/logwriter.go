@@ -53,6 +53,8 @@ type logWriter struct {
 	lastSyncDuration time.Duration
 	// isSampleDue makes the writer sync even an empty batch.
 	isSampleDue atomic.Bool
+	// hasNewWrite is set by submit and cleared by runTicker.
+	hasNewWrite atomic.Bool
 }
 
 func newLogWriter(host *Host, marker *marker) *logWriter {
@@ -61,6 +63,7 @@ func newLogWriter(host *Host, marker *marker) *logWriter {
 
 func (w *logWriter) submit(write logWrite) {
 	write.group.pendingWriteCount.Add(1)
+	w.hasNewWrite.Store(true)
 	w.mutex.Lock()
 	w.queue = append(w.queue, write)
 	w.mutex.Unlock()

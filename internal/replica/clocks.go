@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	clockSampleInterval = 3 * time.Second
+	clockSampleInterval = 5 * time.Second
 	clockSampleTimeout  = 5 * time.Second
 	// clockRetryInterval paces the requests of a leader that lacks the samples of a quorum.
 	clockRetryInterval = 5 * time.Millisecond
