@@ -37,7 +37,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [peers](peers.md) | four other stores in the same run |
 | | [scale](scale.md) | what broke at 90 and 1,000 nodes |
 | | [slow-nodes](slow-nodes.md) | finding a slow or silent node without faster heartbeats |
-| | [cost-at-scale](cost-at-scale.md), [shard-count](shard-count.md) | predicted routes, kept connections, idle nodes and cold starts; whether splits would pay |
+| | [cost-at-scale](cost-at-scale.md), [cold-start](cold-start.md), [shard-count](shard-count.md) | predicted routes, kept connections, idle nodes and cold starts; whether splits would pay |
 | | [load-generator](load-generator.md) | checked load and the history checker |
 | Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md), [version-2-review](version-2-review.md), [version-2-promise-check](version-2-promise-check.md) | independent checks |

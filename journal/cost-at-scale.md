@@ -43,7 +43,8 @@ On 1,000 saturated processes this completed 574 writes/s against 478, in one run
 
 ## Cold start of 90 nodes
 
-Ninety processes of f128536 on one machine had failed a tenth of their PUTs for two minutes. **The failures were not reproduced.**
+Ninety processes of f128536 on one machine had failed a tenth of their PUTs for two minutes. **These runs did not reproduce the failures;**
+[cold-start](cold-start.md) has their cause.
 88 nodes on four eight-core machines, given 4,500 PUT/s of 3 KiB and 3,000 GET/s, showed two causes of a temporary overload:
 
 - **The scrub** begins on every node one minute after its start. It charged a body 32 KiB, so 90 nodes made up to 27,000 reads a second
