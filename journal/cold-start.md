@@ -79,10 +79,10 @@ half of some machines' time, and one stalled for seconds. Its nodes were slow or
 |---|---|
 | Start and init | 20 s |
 | `status` from a node with only its shards' connections | right, in 1.8, 2.5 and 2.3 s; 3 to 9 s with the stalled machine |
-| First 30 s of load, from the 17 generators that did not use that machine | no error; p50 143 ms, p99 3.2 s; machines 60% busy |
+| First 30 s of load, without three generators that never finished | no error; p50 143 ms, p99 3.2 s; machines 60% busy |
 | Connection ends of a node | 1,950 after 70 s and later 3,600, at 155 and 206 MiB resident |
 | 100 nodes of one zone wiped | no error; p50 1.3 times and p99 5.2 times the baseline; moves ended 34 s after the wipe, 6 s after 99 nodes answered |
-| A history of 27 s, during that rebuild's last seconds and the refill | linearizable |
+| A history of 27 s, which began about 20 s after that wipe | linearizable |
 
 - **The cluster never reported healed.** One wiped node did not return, and its log was not kept. The guess is that the script restarted
   it while the old process was still closing thousands of sockets and held the ports.
