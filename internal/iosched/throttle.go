@@ -208,12 +208,9 @@ func (d *directionState) enforceLimit(now time.Time, first, second interval) boo
 	// Clients can only save requests, by larger batches.
 	unit, hold, isKnown := unitIO, clientHold, d.limits[unitIO].isEnforced(now)
 	if hasBackground {
-		// Either unit avoids pauses while the mix of requests stays the same. If they continue, the other is added.
+		// Either unit avoids pauses while the mix of requests stays the same.
 		if second.all[unitByte] > typicalBreakEvenSize*second.all[unitIO] {
 			unit = unitByte
-		}
-		if d.limits[unit].isRestricting(now) && d.limits[unit].holdPauseCount > 2 {
-			unit = unitIO + unitByte - unit
 		}
 		hold, isKnown = backgroundHold, d.limits[unit].isRestricting(now)
 	}
