@@ -25,6 +25,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [access-control](access-control.md) | strict XML, key rights, public objects and restores |
 | Storage | [segment-io](segment-io.md), [huge-pages](huge-pages.md) | direct I/O and group commit |
 | | [disk-scheduler](disk-scheduler.md) | learned costs, capped disks, writes per sync, start-up |
+| | [capped-disks](capped-disks.md) | declared and measured limits, rebuilds and closed-loop writes under a cap |
 | | [shared-disk](shared-disk.md) | repair beside the log's syncs and other nodes on one disk |
 | | [disk-faults](disk-faults.md) | hung, read-only and unmounted disks |
 | | [space-reclamation](space-reclamation.md) | hole punching or recycled segments |

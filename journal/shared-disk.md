@@ -17,7 +17,7 @@ virtual machine. They settled for 5, 3 and 15 s. The table has every run; no req
 | 2 | That, and pieces of 0.5 ms | 6.4, 13.4†, 6.3 | 1.12, 1.71, 1.15 | 5.9, 171†, 5.4 | 7.6, 80.3, 9.4 | 1.43, 0.79, 1.82 |
 | 2 | Pieces without the minimum of 1 ms | 7.9†, 9.3, 11.9† | 1.30, 1.24, 0.69 | 32.2†, 44.2†, 41.6† | 320, 6.2, 77.9 | 4.68, 0.21, 3.54 |
 | 3 | f128536 | 39.5†, 8.4, 8.5 | 1.35, 1.05, 1.10 | 5.1, 4.7, 5.1 | 197, 5.5, 6.2 | 4.45, 1.15, 1.17 |
-| 3 | **No piece but the last during a client's sync** (chosen) | 6.4, 18.2†, 6.1 | 1.42, 2.26, 1.27 | 4.6, 279†, 5.8 | 8.1, 51.3, 8.9 | 1.76, 0.36, 1.63 |
+| 3 | No piece but the last during a client's sync (replaced, see the end) | 6.4, 18.2†, 6.1 | 1.42, 2.26, 1.27 | 4.6, 279†, 5.8 | 8.1, 51.3, 8.9 | 1.76, 0.36, 1.63 |
 
 ## Cause
 
@@ -40,3 +40,17 @@ The last piece is exempt, so that small batches and maintenance do not fall to t
   causes this, but it also began in the baseline; the host's reaction to the preload is a likely cause. The scheduler detects no limit in such short pauses.
   f128536 yielded to 65 to 90 MiB/s and had a PUT p99 of about 12 ms in most seconds. This build continues at 190 MiB/s and about 21 ms. Both break P4.
 - **A stall of 30 to 55 ms in the first second** delays PUTs and GETs alike, in about half of the runs of either build. Its cause was not found.
+
+## Smaller pieces replace the exclusion
+
+On the metadata's file system, the minimum of 1 ms now counts for at most 512 KiB, and the exclusion is deleted. Reporting the log's syncs would not have helped GETs,
+and would leave repair only its floor on a busy node. Four alternating pairs with 50,000 bodies; in the first, the host took one to seven cores.
+
+| Build | Healed, s | PUT p50 ratio | PUT p99 before, ms | During, ms | GET p99 ratio |
+|---|---|---|---|---|---|
+| Exclusion | 59.5, 5.9, 6.0, 6.9 | 2.22, 1.21, 1.36, 1.56 | 46.5, 9.5, 5.1, 5.0 | 96.1, 7.7, 7.6, 10.5 | 2.07, 1.08, 1.61, 2.05 |
+| **Smaller pieces** | 7.7, 6.4, 6.7, 8.0 | 1.15, 1.31, 1.26, 1.26 | 59.6, 4.4, 5.4, 5.9 | 14.4, 6.4, 7.3, 8.4 | 0.18, 1.55, 1.35, 1.27 |
+
+- Pieces of one device request's time on every disk halved the SSD model's rate, to 571 MiB/s.
+- Small pieces reach a hidden limit on IOPS first. So a pause selects full pieces, and the interval in which they grow is not measured.
+- On six four-core machines with this layout and 400 PUT/s, each receiver wrote 300 to 990 MiB/s while it had bodies to write, including the scheduler's delays (one run).
