@@ -62,6 +62,7 @@ type Gateway struct {
 	transferMemory    *admission.TransferBudget
 	spool             *spool.Spool
 	forwardedBytes    *semaphore.Weighted
+	slowChunks        admission.Smoother
 	storingChunkCount atomic.Int64
 	backlog           *admission.Backlog
 	windowMemory      *windowMemory

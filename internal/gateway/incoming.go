@@ -27,8 +27,6 @@ const (
 	// maxStoringChunkCount is the number of complete large chunks above which the gateway's link or CPU is busy anyway.
 	// Forwarding the chunk of a fast client would then only add messages.
 	maxStoringChunkCount = 1
-	// fragmentInterval paces the fragments of a slow chunk. It adds at most 8% to the time of its upload.
-	fragmentInterval = 10 * time.Millisecond
 )
 
 func isSlowTransfer(size int, duration time.Duration) bool {
@@ -81,8 +79,12 @@ func (c *incomingChunk) releaseLock() { <-c.lock }
 func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration time.Duration) error {
 	c.acquireLock()
 	defer c.releaseLock()
+	isSlow := isSlowTransfer(len(piece), duration)
+	if isSlow {
+		c.shard.gateway.slowChunks.RecordArrival(len(piece))
+	}
 	if c.length == 0 {
-		c.err = c.allocateStorage(ctx, isSlowTransfer(len(piece), duration))
+		c.err = c.allocateStorage(ctx, isSlow)
 	}
 	switch {
 	case c.err != nil:
@@ -133,16 +135,24 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 	return nil
 }
 
-// forwardPaced stages a complete chunk one fragment at a time, so that the bodies of fast clients do not queue
-// behind all of it.
+// forwardPaced stages a complete chunk one fragment at a time, after the slow chunks before it. The gateway's link then
+// carries an even flow, behind which fast clients do not queue. Pacing ends when a request waits for memory.
 func (c *incomingChunk) forwardPaced(ctx context.Context) {
 	if c.sealedLength <= replica.FragmentSize || c.forwarder != nil {
 		return
 	}
-	c.forwarder = c.shard.gateway.startForwarder(c.shard, c.body.Len())
+	g := c.shard.gateway
+	start, duration := g.slowChunks.ScheduleDeparture(c.sealedLength)
+	waitForOffset := func(offset int) bool {
+		delay := time.Until(start.Add(duration * time.Duration(offset) / time.Duration(c.sealedLength)))
+		return delay <= 0 || g.writes.Memory.HasWaiters() || async.Sleep(ctx, delay)
+	}
+	if waitForOffset(0) {
+		c.forwarder = g.startForwarder(c.shard, c.body.Len())
+	}
 	for end := replica.FragmentSize; c.forwarder != nil && end < c.sealedLength; end += replica.FragmentSize {
 		c.forwarder.sendFragments(c.body.Bytes()[:end])
-		if !async.Sleep(ctx, fragmentInterval) {
+		if !waitForOffset(end) {
 			return
 		}
 	}
