@@ -33,7 +33,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [sealed-blocks](sealed-blocks.md) | the body format, encrypting once, and windows for downloads |
 | Speed | [transport](transport.md) | framing, TLS and connection classes |
 | | [slow-uploads](slow-uploads.md) | the spool, forwarding and early refusals |
-| | [cpu-per-operation](cpu-per-operation.md) | where a write's CPU time goes |
+| | [cpu-per-operation](cpu-per-operation.md), [small-object-cpu](small-object-cpu.md) | where a request's CPU time goes |
 | | [performance-trade-offs](performance-trade-offs.md) | designs that were built both ways |
 | | [peers](peers.md) | four other stores in the same run |
 | | [scale](scale.md) | what broke at 90 and 1,000 nodes |

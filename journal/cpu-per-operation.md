@@ -93,7 +93,7 @@ and with 4 KiB bodies no function outside Pebble and the kernel had over 2%. Few
 | Huge pages for the whole heap; CPU-ms per PUT of 4 KiB | 1.21, 1.15 | 1.14, 1.00 |
 | `ftruncate` instead of `fallocate` on tmpfs; CPU-ms per PUT | 3.11, 3.28, 3.16 | 2.99, 3.21, 3.02 |
 
-The last two gain a little. `huge-pages.md` says why the heap is not advised, and the other would only flatter a benchmark.
+The last two gain a little. `huge-pages.md` says when the heap is advised, and the other would only flatter a benchmark.
 
 The zero-extended log (commit "Use the zero-extended write-ahead log") first seemed to save 0.5 ms: 5.92 and 5.98 against
 5.42 and 5.47. The linter then showed that its code was never called. So two identical builds differed by 8% in two

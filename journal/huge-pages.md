@@ -24,3 +24,13 @@ Alternating 3 s runs, 16 shared cores, ext4 on a virtual disk:
 - **The disk's limit moved too.** The disk benchmark shares this code, so every ratio to the limit uses the higher
   figure. fio needs huge pages to reach it (not tested). The gain depends on the host: on a second machine, where the
   limit rose from 1,449-1,912 to 2,764-2,806 MiB/s, all changes together took PUT from 3,109-3,765 to 4,390-4,579 a second.
+
+## The heap
+
+A server now advises the first half of its memory limit at start, by allocating and freeing that range once. The runtime
+fills the heap in address order and releases it from the top, so refilled pages should be rare there. That saves 2 to 7%
+of a small PUT and 7 to 12% of a GET in runs of 5 to 15 s ([small-object-cpu](small-object-cpu.md)).
+
+Part of the gain is fewer page faults while the heap grows, which a long-running node does not have. At `--memory 256MiB`,
+where the heap is full within a second, one run gave 0.98 for a small PUT and 1.00 for a 4 MiB PUT and a GET. Peak memory
+in those runs rose from 189, 205 and 201 MiB to 206, 215 and 204. Compaction stalls on a fragmented machine were not measured.
