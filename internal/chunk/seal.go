@@ -27,10 +27,8 @@ type Seal struct {
 	_           struct{} `cbor:",toarray"`
 	ContentSize uint32
 	Key         Key
-	// FirstTag and FirstChainingValue let the first block be opened without the block table. The chaining value
-	// is zero if there is no other block, because the hash is then that of the block.
-	FirstTag           [tagSize]byte
-	FirstChainingValue [chainingValueSize]byte `codec:"optional"`
+	// FirstTag lets the first block be opened without the block table.
+	FirstTag [tagSize]byte
 }
 
 // scratchBlock holds a block followed by its tag, which is the form that cipher.AEAD uses.
@@ -116,7 +114,6 @@ func (s *Sealer) Finish(id ID) (reference Reference, trailer []byte) {
 	}
 	paddingSize := getTableOffset(contentSize) - contentSize
 	trailer = slices.Concat(make([]byte, paddingSize), s.chainingValues, s.tags)
-	reference.Seal.FirstChainingValue = [chainingValueSize]byte(s.chainingValues)
 	reference.Hash = computeHashFromValues(s.chainingValues, contentSize+paddingSize, trailer[paddingSize:])
 	return reference, trailer
 }
