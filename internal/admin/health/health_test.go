@@ -186,6 +186,17 @@ func TestEstimateFollowsTheSlowestNode(t *testing.T) {
 	require.Contains(t, listCodes(f.BuildStatus("")), "repair_slow")
 }
 
+func TestEstimateExpectsAThrottledNodeToSpeedUp(t *testing.T) {
+	f := newFixture(7, 1)
+	f.modify(loseBodies, 3)
+	f.Reports[3].Repair.BytesPerSecond, f.Reports[3].Repair.IsThrottled = 1000, true
+	require.EqualValues(t, 100, *f.BuildStatus("").Repair.EstimatedSeconds, "no other node receives")
+
+	f.modify(loseBodies, 2)
+	f.Reports[2].Repair.BytesPerSecond = 7000
+	require.EqualValues(t, 50, *f.BuildStatus("").Repair.EstimatedSeconds, "between 25 s and 100 s")
+}
+
 func TestProblemsStayShortInALargeCluster(t *testing.T) {
 	f := newFixture(1000, 8000)
 	for node := cluster.NodeID(1); node < 900; node += 3 {

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -183,13 +184,22 @@ func (o *Observation) estimateRepairSeconds(status *adminapi.Status, groups []*G
 	if len(missingBytes) == 0 && !status.IsHealed {
 		return nil
 	}
-	var seconds float64
+	var seconds, totalBytes, totalBytesPerSecond float64
+	var isSlowestThrottled bool
 	for node, byteCount := range missingBytes {
-		bytesPerSecond := o.Reports[node].Repair.BytesPerSecond
-		if bytesPerSecond < 1 {
+		activity := o.Reports[node].Repair
+		if activity.BytesPerSecond < 1 {
 			return nil
 		}
-		seconds = max(seconds, float64(byteCount)/bytesPerSecond)
+		totalBytes, totalBytesPerSecond = totalBytes+float64(byteCount), totalBytesPerSecond+activity.BytesPerSecond
+		if nodeSeconds := float64(byteCount) / activity.BytesPerSecond; nodeSeconds > seconds {
+			seconds, isSlowestThrottled = nodeSeconds, activity.IsThrottled
+		}
+	}
+	if isSlowestThrottled {
+		// It gains between none and all of the rate of the nodes that finish first. The geometric mean of those two
+		// bounds has the smallest worst-case ratio to the true time.
+		seconds = math.Sqrt(seconds * totalBytes / totalBytesPerSecond)
 	}
 	return &seconds
 }
