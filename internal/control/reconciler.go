@@ -31,9 +31,9 @@ const (
 // reconciler is the state of one term of control leadership. Its timeouts restart with each term.
 type reconciler struct {
 	*leader
-	group       *multiraft.Group
-	downTimes   map[cluster.NodeID]time.Time
-	rebuildTime time.Time
+	group     *multiraft.Group
+	downTimes map[cluster.NodeID]time.Time
+	rebuilds  *rebuildTracker
 	// idleMap and idleOptions are the latest inputs for which the planner had nothing to do.
 	idleMap     *cluster.Map
 	idleOptions placement.Options
@@ -44,12 +44,33 @@ type reconciler struct {
 	receiveRates map[cluster.NodeID]float64
 }
 
+// rebuildTracker knows when a rebuild last ran. Every node has one, so that a new leader observes rebalanceDelay too.
+type rebuildTracker struct {
+	mapVersion uint64
+	isRunning  bool
+	lastTime   time.Time
+}
+
+// observeMap accepts a nil map.
+func (t *rebuildTracker) observeMap(m *cluster.Map) {
+	wasRunning := t.isRunning
+	if m != nil && m.Version != t.mapVersion {
+		t.mapVersion = m.Version
+		t.isRunning = slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return shard.Reason == cluster.MoveRebuild })
+	}
+	if wasRunning || t.isRunning {
+		t.lastTime = time.Now()
+	}
+}
+
 func (l *leader) runReconciler() {
 	var current *reconciler
+	var rebuilds rebuildTracker
 	rounds := rate.NewLimiter(rate.Every(reconcilePause), updateBurstCount)
 	for rounds.Wait(l.ctx) == nil {
 		// Until there is a replica, it is a change of the node's map that announces one.
-		_, mapChanged := l.WatchMap()
+		localMap, mapChanged := l.WatchMap()
+		rebuilds.observeMap(localMap)
 		var statusChanged <-chan struct{}
 		if group := l.getControlGroup(); group != nil {
 			status := group.GetStatus()
@@ -58,7 +79,7 @@ func (l *leader) runReconciler() {
 				current = nil
 			} else {
 				if current == nil || current.group != group {
-					current = &reconciler{leader: l, group: group, receiveRates: map[cluster.NodeID]float64{}}
+					current = &reconciler{leader: l, group: group, rebuilds: &rebuilds, receiveRates: map[cluster.NodeID]float64{}}
 				}
 				var m *cluster.Map
 				m, mapChanged = getMachineHistory(group).watch()
@@ -120,12 +141,10 @@ func (r *reconciler) listDownNodes(duration time.Duration) (nodes []cluster.Node
 }
 
 func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
-	if slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return shard.Reason == cluster.MoveRebuild }) {
-		r.rebuildTime = time.Now()
-	}
+	r.rebuilds.observeMap(m)
 	options := placement.Options{
 		StalledNodes:        map[cluster.NodeID]bool{},
-		IsRebalanceDeferred: time.Since(r.rebuildTime) < rebalanceDelay,
+		IsRebalanceDeferred: time.Since(r.rebuilds.lastTime) < rebalanceDelay,
 	}
 	for _, id := range r.listDownNodes(retargetAfter) {
 		options.StalledNodes[id] = true

@@ -41,7 +41,8 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 			}
 			preferredLeader = cmp.Or(preferredLeader, placement.Nodes[0])
 			// A transfer would abort the snapshot of a learner.
-			isPreferenceDue := preferredLeader != placement.Nodes[0] && transition{current: status.Membership, placement: placement}.hasTargetVoters()
+			isPreferenceDue := group.ID() != cluster.ControlGroup && preferredLeader != placement.Nodes[0] &&
+				transition{current: status.Membership, placement: placement}.hasTargetVoters()
 			if time.Since(lastLeaderCheck) >= leaderCheckInterval || isPreferenceDue {
 				lastLeaderCheck, preferredLeader = time.Now(), placement.Nodes[0]
 				s.balanceLeadership(ctx, group, placement)
