@@ -13,6 +13,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [rebuild-on-90-machines](rebuild-on-90-machines.md) | the headline rebuild: full nodes, jitter and changed targets |
 | | [rebuild-start](rebuild-start.md) | snapshot ingestion and staggered moves |
 | | [rebuild-timeline](rebuild-timeline.md) | the waits from a wipe to `wait-healed`, and spreading by measured rates |
+| | [failover](failover.md) | elections, leader prediction, fixed costs on machines, and the estimate |
 | | [health-status](health-status.md) | when a cluster counts as healed |
 | | [placement](placement.md) | zones, balance and spread rebuilds |
 | | [capacity](capacity.md) | unequal nodes, full nodes and drains that do not fit |
