@@ -79,7 +79,6 @@ func (r *fetchResult) release() {
 func (b *batch) run(ctx context.Context, onStart func()) {
 	s := b.service
 	nodeCount := len(b.job.Sources) + len(b.job.Fallbacks)
-	b.job.MeanBodyBytes = sumSizes(b.chunks) / int64(len(b.chunks))
 	fetches, results := s.dispatcher.submit(b.job), make(chan fetchResult)
 	defer func() { s.dispatcher.finish(b.job, b.storedCount, b.storedBytes) }()
 	var calls sync.WaitGroup

@@ -167,7 +167,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 		if batchCount--; batchCount < 0 {
 			return
 		}
-		job := &Job{Priority: priority, MemoryBytes: batchBytes, MeanBodyBytes: bodyBytes}
+		job := &Job{Priority: priority, MemoryBytes: batchBytes}
 		for _, source := range sources {
 			job.Sources = append(job.Sources, source.id)
 		}

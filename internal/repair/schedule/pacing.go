@@ -22,8 +22,6 @@ const (
 	guaranteedBytes = 64 << 10
 	// A link that becomes active starts with at least its share of initialBytesPerSecond.
 	initialBytesPerSecond = 64 << 20
-	// A smaller body than minChargedBodyBytes counts as that size, because its CPU time is no shorter.
-	minChargedBodyBytes = 16 << 10
 	// probeWeight is the share of one probe in a window.
 	probeWeight = 1.0 / 8
 	// idleGuaranteedBytes applies while neither end of a link serves clients.
@@ -72,8 +70,6 @@ type pacing struct {
 	pace Pace
 	// windowScale is the window over the link's share of the guaranteed bytes. It is at least 1.
 	windowScale float64
-	// meanBodyBytes is that of the latest fetch.
-	meanBodyBytes int64
 	// ambientRoundTrip starts as the higher of both nodes', which predate the rebuild, and then follows the calibrations.
 	ambientRoundTrip time.Duration
 	// minRoundTrip is the shortest since the link became active, and meanRoundTrip the recent geometric mean.
@@ -155,7 +151,7 @@ func (p *pacing) updatePace(floorBytesPerSecond float64, isCalibrating bool) {
 	if !p.hasClientLoad {
 		nodeBytes = idleGuaranteedBytes
 	}
-	windowBytes := p.windowScale * share * nodeBytes * min(float64(p.meanBodyBytes)/minChargedBodyBytes, 1)
+	windowBytes := p.windowScale * share * nodeBytes
 	p.pace.BytesPerSecond = int64(max(windowBytes/p.getUsualRoundTrip().Seconds(), floorBytesPerSecond, 1))
 	if isCalibrating {
 		windowBytes = 0

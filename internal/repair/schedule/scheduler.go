@@ -40,8 +40,6 @@ type Job struct {
 	Priority Priority
 	// MemoryBytes is reserved from the job's first fetch until Finish.
 	MemoryBytes int64
-	// MeanBodyBytes is the mean size of the bodies.
-	MeanBodyBytes int64
 	// Sources are expected to have the bodies. Fallbacks are asked in order once every source has been.
 	Sources, Fallbacks []cluster.NodeID
 
@@ -269,7 +267,7 @@ func (s *Scheduler) startFetch(now time.Time, job *Job, l *link) Fetch {
 		s.activeLinks = append(s.activeLinks, l)
 	}
 	l.addFetches(job.Priority, 1)
-	l.lastProgressTime, l.meanBodyBytes = now, job.MeanBodyBytes
+	l.lastProgressTime = now
 	job.attempts = append(job.attempts, attempt{l, now, l.fetchCount})
 	return Fetch{Job: job, Source: l.source}
 }
