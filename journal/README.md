@@ -11,6 +11,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | Healing | [repair-pacing](repair-pacing.md) | how fast a receiver fetches; the fetch window; inline, unlimited and fixed-rate alternatives |
 | | [repair-scheduling](repair-scheduling.md) | order by risk, hedged fetches and links paced by queueing delay, which replace the pacer |
 | | [rebuild-on-90-machines](rebuild-on-90-machines.md) | the headline rebuild: full nodes, jitter and changed targets |
+| | [repair-window](repair-window.md) | a window of bytes in flight, sized relative to the usual round trip |
 | | [rebuild-start](rebuild-start.md) | snapshot ingestion and staggered moves |
 | | [rebuild-timeline](rebuild-timeline.md) | the waits from a wipe to `wait-healed`, and spreading by measured rates |
 | | [failover](failover.md) | elections, leader prediction, fixed costs on machines, and the estimate |
