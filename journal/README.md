@@ -20,6 +20,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [capacity](capacity.md) | unequal nodes, full nodes and drains that do not fit |
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
 | Requests | [write-path](write-path.md), [read-path](read-path.md) | quorums, admission, hedging and caching |
+| | [parallel-commit](parallel-commit.md) | the log entry beside the body |
 | | [upload-epochs](upload-epochs.md) | orphans and retries without clocks |
 | | [request-identity](request-identity.md) | an SDK's call takes effect once |
 | | [object-rows](object-rows.md) | the layout of versions and parts |

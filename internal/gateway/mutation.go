@@ -25,6 +25,8 @@ type mutation struct {
 	command *object.Command
 	// hasUnknownOutcome means that a proposal may have been, or may still be, applied.
 	hasUnknownOutcome bool
+	// intent, unless nil, is the first proposal, whose outcome has not been collected.
+	intent *intentCall
 }
 
 func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
@@ -81,12 +83,21 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 	}
 }
 
+func (m *mutation) newRequest() *replica.ProposeRequest {
+	m.command.UnixMilli = m.shard.gateway.clock.Now().UnixMilli()
+	m.command.Version = m.shard.gateway.GetMap().ClusterVersion
+	return &replica.ProposeRequest{Shard: m.shard.id, Command: m.command, HasUnknownOutcome: m.hasUnknownOutcome}
+}
+
 func (m *mutation) propose(ctx context.Context) (result *object.Result, err error) {
 	err = m.shard.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
-		m.command.UnixMilli = m.shard.gateway.clock.Now().UnixMilli()
-		m.command.Version = m.shard.gateway.GetMap().ClusterVersion
-		request := &replica.ProposeRequest{Shard: m.shard.id, Command: m.command, HasUnknownOutcome: m.hasUnknownOutcome}
-		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, request)
+		if m.intent != nil {
+			if response := m.finishIntent(ctx, node); response != nil {
+				result = response.Result
+				return response.Refusal, response.Route, nil
+			}
+		}
+		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, m.newRequest())
 		if err != nil {
 			m.hasUnknownOutcome = m.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)
 			return 0, nil, err

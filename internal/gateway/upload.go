@@ -63,25 +63,40 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	}
 	defer last.release()
 	receivedTime := time.Now()
-	var store *bodyStore
+	store := &bodyStore{}
 	if last.body != nil {
-		store = last.startStore(ctx)
+		store = last.startStore(ctx, u.canUseIntent())
 	}
 	// The MD5 of the last piece overlaps with the copies.
 	source.finishHashing()
-	if store != nil {
-		if err := u.finishChunk(ctx, store); err != nil {
-			return nil, err
-		}
-	}
 	if err := u.setDigests(source.body, source.digest.Sum(nil)); err != nil {
+		store.abandon()
 		return nil, err
 	}
-	result, err := u.commitContent(ctx, u.command, last.body)
+	result, err := u.commitLastChunk(ctx, store)
 	if getResultError(result, err) == nil {
 		u.gateway.metrics.commitDuration.Observe(time.Since(receivedTime).Seconds())
 	}
 	return result, err
+}
+
+// commitLastChunk waits for store, which has no body if the last chunk is empty, and commits u.command.
+func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object.Result, error) {
+	request := u.gateway.newMutation(u.shard, u.bucket, u.command)
+	if store.hasIntent {
+		if request.startIntent(ctx, store); request.intent != nil {
+			defer request.intent.cancel()
+		}
+	}
+	if store.body != nil {
+		if err := u.finishChunk(ctx, store); request.intent != nil && errors.Is(err, object.ErrInsufficientStorage) {
+			// Unlike the other errors, this one tells the client that the write has no effect.
+			return request.cancelIntent(ctx, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return u.commitContent(ctx, request, store.body)
 }
 
 // pendingChunk is a chunk in flight from the reader to the committer.
@@ -107,7 +122,7 @@ func (u *upload) streamChunks(ctx context.Context, source *chunker, first *incom
 	}()
 	incoming := first
 	for ctx.Err() == nil && !source.isFinished {
-		pending <- pendingChunk{incoming, incoming.startStore(ctx)}
+		pending <- pendingChunk{incoming, incoming.startStore(ctx, false)}
 		var err error
 		if incoming, err = source.readChunk(ctx); err != nil {
 			cancel(err)
@@ -163,7 +178,8 @@ func (u *upload) finishChunk(ctx context.Context, store *bodyStore) error {
 }
 
 func (u *upload) appendChunks(ctx context.Context) error {
-	result, err := u.commitContent(ctx, &object.Command{Key: u.command.Key, AppendChunks: &object.Content{}}, nil)
+	request := u.gateway.newMutation(u.shard, u.bucket, &object.Command{Key: u.command.Key, AppendChunks: &object.Content{}})
+	result, err := u.commitContent(ctx, request, nil)
 	if err := getResultError(result, err); err != nil {
 		return err
 	}
@@ -189,12 +205,11 @@ func (u *upload) setDigests(body object.Body, sum []byte) error {
 	return nil
 }
 
-// commitContent commits command with u.content, and stores the chunks again if the shard refuses their receipts
+// commitContent commits request with u.content, and stores the chunks again if the shard refuses their receipts
 // or IDs. lastBody, unless nil, is that of the final chunk; the other bodies are fetched from their holders.
-func (u *upload) commitContent(ctx context.Context, command *object.Command, lastBody *buffer.Buffer) (*object.Result, error) {
-	request := u.gateway.newMutation(u.shard, u.bucket, command)
+func (u *upload) commitContent(ctx context.Context, request *mutation, lastBody *buffer.Buffer) (*object.Result, error) {
 	for restoreCount := 0; ; restoreCount++ {
-		*command.GetContent() = u.content
+		*request.command.GetContent() = u.content
 		result, err := request.commit(ctx)
 		if err != nil {
 			return nil, err
@@ -238,9 +253,9 @@ func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, body *bu
 		defer body.Release()
 	}
 	if needsNewID {
-		return u.gateway.startStore(ctx, u.shard, body, stored.Reference, nil).waitForQuorum(ctx)
+		return u.gateway.startStore(ctx, u.shard, body, stored.Reference, nil, false).waitForQuorum(ctx)
 	}
-	return u.gateway.resumeStore(u.shard, body, stored, nil, false).waitForQuorum(ctx)
+	return u.gateway.resumeStore(u.shard, body, stored, nil, false, false).waitForQuorum(ctx)
 }
 
 // abortAttempt releases the committed chunks of a failed upload in the background. If it fails, they expire.

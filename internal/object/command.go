@@ -49,6 +49,9 @@ type Command struct {
 	// PastRetentionUnixMilli, unless nil, is a requested retention date that the gateway's clock has reached.
 	// The command is refused if the clocks of a quorum have too.
 	PastRetentionUnixMilli *int64 `cbor:"52,keyasint,omitzero"`
+	// Decisions are applied before the command, also if that is refused. They and Intent need cluster.Version2.
+	Decisions []Decision `cbor:"80,keyasint,omitempty"`
+	Intent    *Intent    `cbor:"81,keyasint,omitzero"`
 	// Call is nil unless the client identified its call. It needs cluster.Version2, as do RenewCall and FailCall.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 
@@ -80,6 +83,7 @@ type Command struct {
 	ExpireAttempts *ExpireAttempts `cbor:"23,keyasint,omitempty"`
 	Expire         *Expire         `cbor:"24,keyasint,omitempty"`
 	CountUsage     *CountUsage     `cbor:"70,keyasint,omitzero"`
+	DecideIntents  *DecideIntents  `cbor:"82,keyasint,omitzero"`
 }
 
 // SetBucket makes the command carry the settings of bucket that a shard applies.

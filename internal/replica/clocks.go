@@ -115,7 +115,7 @@ func (s *Service) waitForShardTime(ctx context.Context, group *multiraft.Group) 
 }
 
 // proposeAtShardTime proposes a gateway's command with the shard's time in place of the gateway's.
-func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group, command object.Command) (any, error) {
+func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group, command object.Command) (*object.Result, error) {
 	now, err := s.waitForShardTime(ctx, group)
 	if err != nil {
 		return nil, err

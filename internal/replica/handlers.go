@@ -14,7 +14,6 @@ import (
 	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/object"
-	"github.com/kavrel/kavrel/internal/shard"
 )
 
 // getShard returns the node's replica of a shard, or nil if it has none or that replica has no state yet.
@@ -67,12 +66,8 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 		return &StoreResponse{Refusal: RefusalNotTarget, Route: buildRoute(group)}, nil, nil
 	case s.config.Space.GetStatus().Level == freespace.LevelCritical:
 		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
-	case len(bodies) != 1 || bodies[0] == nil:
-		return nil, nil, fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
-	err := s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
-		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: body})
-	})
+	err := s.storeBody(ctx, from, chunkstore.ClassClient, request, bodies)
 	if errors.Is(err, ErrNotStaged) {
 		return &StoreResponse{Refusal: RefusalNotStaged}, nil, nil
 	}
@@ -82,7 +77,21 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 		return nil, nil, err
 	}
 	s.config.Repair.RecordClientRequest()
-	return &StoreResponse{Receipt: status.ID}, nil, nil
+	response = &StoreResponse{Receipt: status.ID}
+	if request.HasIntent {
+		response.LedgerID = s.witnessReceipt(group, request.Reference)
+	}
+	return response, nil, nil
+}
+
+// storeBody makes the one element of bodies durable if it matches the reference of request.
+func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, class chunkstore.Class, request *StoreRequest, bodies []*buffer.Buffer) error {
+	if len(bodies) != 1 || bodies[0] == nil {
+		return fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
+	}
+	return s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
+		return s.config.Bodies.Put(ctx, class, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: body})
+	})
 }
 
 func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request *ReadRequest, _ []*buffer.Buffer) (*BodyResponse, []*buffer.Buffer, error) {
@@ -135,7 +144,7 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 		return nil, err
 	}
 	s.config.Repair.RecordClientRequest()
-	return &ProposeResponse{Route: buildRoute(group), Result: result.(*object.Result)}, nil
+	return &ProposeResponse{Route: buildRoute(group), Result: result}, nil
 }
 
 func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *QueryRequest) (*QueryResponse, error) {
@@ -158,8 +167,10 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 	} else if err != nil {
 		return nil, err
 	}
-	result, err := shard.Query(s.newQueryReader(group), request.Shard, request.Query)
-	if err != nil {
+	result, err := s.runQuery(ctx, group, request.Query)
+	if errors.Is(err, multiraft.ErrNotLeader) {
+		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if group.Context().Err() != nil {

@@ -1,9 +1,10 @@
 package replica
 
 import (
+	"sync/atomic"
+
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -16,23 +17,28 @@ import (
 // stateMachine connects a shard's references to the node's bodies. It never waits for a body.
 type stateMachine struct {
 	*shard.Machine
-	writes *writeTracker
-	shard  cluster.GroupID
-	repair *repair.Service
-	bodies *chunkstore.Store
-	// removed are the chunks whose references the current batch deletes.
-	removed []chunk.ID
+	writes  *writeTracker
+	shard   cluster.GroupID
+	repair  *repair.Service
+	bodies  *chunkstore.Store
+	intents *intentTable
+	ledger  *receiptLedger
+	// decisionIndex is that of the latest entry with decisions.
+	decisionIndex atomic.Uint64
+	// changes are those of the current batch.
+	changes shard.ChunkChanges
 }
 
 // NewStateMachine returns the state machine of the node's replica of a shard.
 func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *chunkstore.Store) multiraft.StateMachine {
-	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies}
+	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies, intents: newIntentTable(), ledger: newReceiptLedger()}
 }
 
 // Load wakes repair, because a snapshot brings references without their bodies.
 func (m *stateMachine) Load(reader pebble.Reader) error {
 	m.writes.recordWriteOfAllRows()
 	defer m.repair.Wake(m.shard)
+	defer m.publishIntents()
 	return m.Machine.Load(reader)
 }
 
@@ -50,17 +56,31 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 	if err != nil {
 		return nil, err
 	}
-	m.removed = append(m.removed, changes.Removed...)
-	return result, m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
+	m.changes.Added, m.changes.Removed = append(m.changes.Added, changes.Added...), append(m.changes.Removed, changes.Removed...)
+	if len(command.Decisions) > 0 {
+		m.decisionIndex.Store(entry.Index)
+	}
+	err = m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
+	if err != nil || command.Intent == nil || result.Error != nil || !m.intents.isOwned(command.Intent.ID) {
+		return result, err
+	}
+	prediction, err := m.PredictIntent(batch, shard.FindIntent(m.ListOpenIntents(), command.Intent.ID))
+	return intentOutcome{entry.Membership, prediction}, err
+}
+
+func (m *stateMachine) publishIntents() {
+	m.intents.publishOpenIntents(m.ListOpenIntents())
+	m.ledger.forgetChunks(m.changes.Added, m.GetState().OldestOpenEpoch)
 }
 
 // NotifyCommitted hints that bodies are garbage. The reference scan deletes those whose hint is dropped.
 func (m *stateMachine) NotifyCommitted() {
 	m.writes.finishBatch()
-	if len(m.removed) > 0 {
-		m.bodies.Delete(m.shard, m.removed...)
-		m.removed = nil
+	m.publishIntents()
+	if len(m.changes.Removed) > 0 {
+		m.bodies.Delete(m.shard, m.changes.Removed...)
 	}
+	m.changes = shard.ChunkChanges{}
 }
 
 // getShardState returns the zero state for the control group.

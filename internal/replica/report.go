@@ -93,7 +93,10 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace() && !s.config.Endpoint.IsSlow(s.config.Endpoint.Node()),
 	}
 	if group.ID() != cluster.ControlGroup {
-		report.IsComplete = report.IsCurrent && s.config.Repair.HasAllBodies(ctx, group, readIndex)
+		if err == nil {
+			readIndex, err = s.extendReadIndex(ctx, group, readIndex)
+		}
+		report.IsComplete = err == nil && s.config.Repair.HasAllBodies(ctx, group, readIndex)
 		report.Backlog = s.config.Repair.GetBacklog(group)
 	}
 	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)
@@ -139,7 +142,9 @@ func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, requ
 	}
 	readCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	// Without a quorum, the local references can still be inspected.
-	_, _ = group.ReadIndex(readCtx)
+	if readIndex, err := group.ReadIndex(readCtx); err == nil {
+		_, _ = s.extendReadIndex(readCtx, group, readIndex)
+	}
 	cancel()
 	result, err := s.config.Repair.Inspect(ctx, request)
 	if group.Context().Err() != nil {

@@ -7,12 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
-	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/repair"
 )
@@ -50,6 +51,8 @@ type Service struct {
 	stager *Stager
 	rows   rowCache
 
+	recoveryBodies *semaphore.Weighted
+
 	spaceReports spaceReports
 	// isStopping makes the node transfer its leaderships and decline new ones.
 	isStopping atomic.Bool
@@ -59,6 +62,12 @@ type Service struct {
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks(), rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
+	s.recoveryBodies = semaphore.NewWeighted(maxRecoveryBodies)
+	ProposeIntent.Handle(config.Endpoint, s.handleProposeIntent)
+	ReportReceipts.Receive(config.Endpoint, s.receiveReceipts)
+	closeIntents.Handle(config.Endpoint, s.handleCloseIntents)
+	fenceIntent.Handle(config.Endpoint, s.handleFenceIntent)
+	storeIntentBody.HandleWithBodies(config.Endpoint, s.handleStoreIntentBody)
 	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
 	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
@@ -75,6 +84,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runClockSampler(ctx) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runReconciler) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runMaintenance) })
+	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runDecisions) })
 	return s
 }
 
@@ -91,11 +101,6 @@ func (s *Service) getActiveVersion(group *multiraft.Group) uint32 {
 		return max(version, clusterMap.ClusterVersion)
 	}
 	return version
-}
-
-// proposeCommand appends command to the log of group, at the highest version that this node knows to be active.
-func (s *Service) proposeCommand(ctx context.Context, group *multiraft.Group, command *object.Command) (any, error) {
-	return group.Propose(ctx, object.EncodeEntry(command, s.getActiveVersion(group)))
 }
 
 // waitForLeadership returns the status of group once this replica leads it, or nil when ctx ends.

@@ -5,6 +5,7 @@
 //     and each chunk has one such owner.
 //   - A chunk enters the table only in an open epoch and with receipts from a quorum. It leaves only after its
 //     epoch has closed, so it never enters again.
+//   - An open intent has no effect, and the result that it would have does not change.
 //   - The rows after an entry depend only on the rows before it and on the entry.
 package shard
 
@@ -43,6 +44,8 @@ type Machine struct {
 	usage       map[cluster.BucketID]Usage
 	filters     epochFilters
 	callFilters callFilters
+	// intents are all rows of tableIntent. The slice is replaced, never modified.
+	intents []*OpenIntent
 
 	// mutex orders the writes of state with GetState.
 	mutex sync.Mutex
@@ -62,6 +65,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.setState(v.getState())
 	v.check(object.CheckVersion(m.state.Version))
 	m.filters, m.callFilters = v.loadFilters(m.state.State), v.loadCallFilters(&m.state.Calls)
+	m.intents = v.loadIntents()
 	return v.err
 }
 
@@ -86,23 +90,13 @@ func (m *Machine) setState(state stateRow) {
 func (m *Machine) Apply(
 	batch *pebble.Batch, index uint64, membership cluster.Membership, command *object.Command,
 ) (*object.Result, ChunkChanges, error) {
-	t := &transaction{
-		view:         view{reader: batch, shard: m.shard},
-		batch:        batch,
-		membership:   membership,
-		command:      command,
-		name:         name{command.Bucket.ID, command.Key},
-		state:        m.state,
-		buckets:      m.buckets,
-		usage:        m.usage,
-		filters:      m.filters,
-		callFilters:  m.callFilters,
-		lastSequence: uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID),
-	}
+	t := m.newTransaction(batch, membership)
+	t.batch, t.command, t.name = batch, command, name{command.Bucket.ID, command.Key}
+	t.lastSequence = uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID)
 	if command.Version > max(t.state.Version, cluster.Version1) {
 		t.state.Version = command.Version
 	}
-	result := t.executeOnce()
+	result := t.executeEntry()
 	if content := command.GetContent(); content != nil && isFinal(result) {
 		// A repeated AppendChunks belongs to an upload that is still running.
 		if result.Error != nil || (result.IsRepeated && command.AppendChunks == nil) {
@@ -116,7 +110,16 @@ func (m *Machine) Apply(
 		return nil, ChunkChanges{}, t.err
 	}
 	m.setState(t.state)
+	m.intents = t.intents
 	return result, t.changes, nil
+}
+
+// newTransaction returns a transaction without a command and without a batch.
+func (m *Machine) newTransaction(reader pebble.Reader, membership cluster.Membership) *transaction {
+	return &transaction{
+		view: view{reader: reader, shard: m.shard}, membership: membership, state: m.state, intents: m.intents,
+		buckets: m.buckets, usage: m.usage, filters: m.filters, callFilters: m.callFilters,
+	}
 }
 
 // transaction applies one command. An operation completes its checks before its first write.
@@ -136,6 +139,9 @@ type transaction struct {
 	callFilters  callFilters
 	lastSequence uint64
 	changes      ChunkChanges
+	intents      []*OpenIntent
+	// prediction, unless nil, receives the effect of a Put in place of batch.
+	prediction *Prediction
 }
 
 func (t *transaction) execute() *object.Result {
@@ -225,6 +231,11 @@ func (t *transaction) allocateSequence() uint64 {
 
 func (t *transaction) set(key []byte, row any) { t.setBytes(key, codec.Marshal(row)) }
 
-func (t *transaction) setBytes(key, value []byte) { t.check(t.batch.Set(key, value, nil)) }
+func (t *transaction) setBytes(key, value []byte) {
+	// The prediction of a failure or a duplicate would remember its result.
+	if t.prediction == nil {
+		t.check(t.batch.Set(key, value, nil))
+	}
+}
 
 func (t *transaction) delete(key []byte) { t.check(t.batch.Delete(key, nil)) }

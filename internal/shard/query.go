@@ -13,11 +13,18 @@ import (
 // A refusal is reported in the result. An error means that storage failed.
 func Query(reader pebble.Reader, shard cluster.GroupID, query *object.Query) (*object.QueryResult, error) {
 	result, err := answerQuery(reader, shard, query)
-	if err != nil || query.BucketRevision == 0 {
-		return result, err
+	if err != nil {
+		return nil, err
+	}
+	return (&view{reader: reader, shard: shard}).checkBucketRevision(query, result)
+}
+
+// checkBucketRevision returns result, unless query was authorized under outdated settings of its bucket.
+func (v *view) checkBucketRevision(query *object.Query, result *object.QueryResult) (*object.QueryResult, error) {
+	if query.BucketRevision == 0 {
+		return result, nil
 	}
 	// DeliveredRevision only grows, so a later read of it covers the state that result is from.
-	v := view{reader: reader, shard: shard}
 	if bucket, _ := v.getBucket(query.Bucket); v.err != nil {
 		return nil, v.err
 	} else if query.BucketRevision < bucket.DeliveredRevision {

@@ -84,6 +84,7 @@ func DescribeKey(m *cluster.Map, shard cluster.GroupID, key []byte) string {
 		tableExtent: "extents", tableGarbage: "garbage", tableHistory: "noncurrent versions", tablePin: "pins",
 		tableManifest: "manifests", tableNull: "null versions", tableObject: "objects", tablePart: "parts",
 		tableRequest: "request results", tableState: "counters", tableUpload: "uploads", tableUsage: "bucket usage",
+		tableIntent: "undecided writes",
 	}[t], fmt.Sprintf("table %q", t))
 	if t != tableObject && t != tableHistory && t != tableUpload || len(key) < tablePrefixSize+numberSize {
 		return tableName

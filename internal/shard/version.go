@@ -190,9 +190,23 @@ func (t *transaction) prepareWrite(n name, current *versionRow) (versionWrite, *
 	return write, nil
 }
 
-// addVersion makes row the current version. It sets the row's version ID, modification time and default retention,
-// and its sequence if that is zero.
+// addVersion completes row and makes it the current version.
 func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Result {
+	result := t.completeVersion(write, row)
+	if write.replaced != nil {
+		t.discardVersion(write.name, write.replaced, t.getRetentionEnd(write.replaced))
+	}
+	if write.current != nil && write.current != write.replaced {
+		t.setNoncurrent(write.name, write.current, true, row.ModifiedUnixMilli)
+	}
+	t.storeVersion(write.name, row)
+	t.countVersion(write.name, row, 1)
+	return result
+}
+
+// completeVersion sets the version ID, modification time and default retention of a new row, and its sequence if
+// that is zero.
+func (t *transaction) completeVersion(write versionWrite, row *versionRow) *object.Result {
 	if row.Sequence == 0 {
 		row.Sequence = object.Sequence(t.allocateSequence())
 	}
@@ -201,17 +215,9 @@ func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Re
 	if t.state.Version >= cluster.Version2 && !row.IsDeleteMarker {
 		row.Attributes.Lock = row.Attributes.Lock.WithDefaultRetention(t.command.ObjectLock, time.UnixMilli(t.command.UnixMilli))
 	}
-	if write.replaced != nil {
-		t.discardVersion(write.name, write.replaced, t.getRetentionEnd(write.replaced))
-	}
 	if write.current != nil {
 		row.ModifiedUnixMilli = max(row.ModifiedUnixMilli, write.current.ModifiedUnixMilli)
-		if write.current != write.replaced {
-			t.setNoncurrent(write.name, write.current, true, row.ModifiedUnixMilli)
-		}
 	}
-	t.storeVersion(write.name, row)
-	t.countVersion(write.name, row, 1)
 	result := &object.Result{ModifiedUnixMilli: row.ModifiedUnixMilli}
 	if row.HasVersionID {
 		result.VersionID = row.GetVersionID()

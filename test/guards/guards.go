@@ -16,6 +16,7 @@ func listGuards() []guard {
 		listClockGuards(),
 		listDiskGuards(),
 		listElectionGuards(),
+		listIntentGuards(),
 		listMembershipGuards(),
 		listQuarantineGuards(),
 		listReadGuards(), listBlockGuards(),

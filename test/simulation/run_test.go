@@ -47,11 +47,11 @@ type run struct {
 	attempts   attemptFaults
 
 	registerClient *s3client.Client
-	recorders      []*history.Recorder
 
-	mutex  sync.Mutex
-	hosts  []*host
-	damage damageRecord
+	mutex     sync.Mutex
+	hosts     []*host
+	damage    damageRecord
+	recorders []*history.Recorder
 }
 
 func newRun(t *testing.T, c *simcluster.Cluster, s *schedule) *run {
@@ -142,6 +142,8 @@ func (r *run) execute() (operations history.History) {
 func (r *run) addRecorder(config history.Config) *history.Recorder {
 	recorder, err := history.NewRecorder(r.registerClient, config)
 	require.NoError(r.t, err)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.recorders = append(r.recorders, recorder)
 	return recorder
 }

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/shard"
+)
+
+// intentEvidence decides an inherited intent from the answers to fenceIntent. It performs no I/O.
+type intentEvidence struct {
+	intent *shard.OpenIntent
+	// membership is the current one.
+	membership cluster.Membership
+	clusterMap *cluster.Map
+	// answers has nil for a node whose call has failed.
+	answers map[cluster.NodeID]*fenceResponse
+}
+
+// findHost returns the node that has the body disks of replica, or zero. They outlast a wipe of the metadata.
+func (e *intentEvidence) findHost(replica cluster.ReplicaID) cluster.NodeID {
+	if !e.clusterMap.IsGone(replica.Node()) {
+		return replica.Node()
+	}
+	if successor := e.clusterMap.FindNode(e.clusterMap.Nodes[replica.Node()].Name); successor != nil {
+		return successor.ID
+	}
+	return 0
+}
+
+// listNodes returns the hosts of the members, and of the voters at the intent's index.
+func (e *intentEvidence) listNodes() (nodes []cluster.NodeID) {
+	for _, member := range append(e.membership.ListMembers(), e.intent.Membership.ListBodyTargets()...) {
+		if node := e.findHost(member); node != 0 && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// findDecision returns the decision that the answers allow, or nil.
+func (e *intentEvidence) findDecision() *object.Decision {
+	var receipts []cluster.ReplicaID
+	for _, answer := range e.answers {
+		if answer != nil && (answer.Body == bodyStored || answer.HasWitnessed) {
+			receipts = append(receipts, answer.Witness.Replica)
+		}
+	}
+	if e.membership.HasQuorum(receipts) {
+		return &object.Decision{Intent: e.intent.GetID(), Receipts: receipts}
+	}
+	// An acknowledgement needs receipts from a quorum of these witnesses.
+	unfenced := listReplicas(slices.DeleteFunc(slices.Clone(e.intent.Command.Intent.Witnesses), func(witness object.Witness) bool {
+		answer := e.answers[witness.Replica.Node()]
+		return answer != nil && answer.Witness == witness && !answer.HasWitnessed
+	}))
+	if !e.intent.Membership.HasQuorum(unfenced) || e.isAbsentEverywhere(unfenced) {
+		return &object.Decision{Intent: e.intent.GetID()}
+	}
+	return nil
+}
+
+// isAbsentEverywhere decides after restarts, which leave too few ledgers. If it returns true, the intent was
+// acknowledged only if a quorum has lost the body, and no copy is left.
+func (e *intentEvidence) isAbsentEverywhere(unfenced []cluster.ReplicaID) bool {
+	if len(e.answers) < len(e.listNodes()) || len(e.listHolders()) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(unfenced, func(replica cluster.ReplicaID) bool {
+		host := e.findHost(replica)
+		return host != 0 && (e.answers[host] == nil || e.answers[host].Body != bodyAbsent)
+	})
+}
+
+func (e *intentEvidence) listHolders() (holders []cluster.NodeID) {
+	for node, answer := range e.answers {
+		if answer != nil && answer.Body == bodyStored {
+			holders = append(holders, node)
+		}
+	}
+	return holders
+}
+
+// planCopies returns the nodes that may serve the body, holders first, and the voters that lack it. targets is empty
+// unless their copies would complete a quorum.
+func (e *intentEvidence) planCopies() (sources, targets []cluster.NodeID) {
+	sources = e.listHolders()
+	var voters []cluster.ReplicaID
+	for node, answer := range e.answers {
+		if answer == nil {
+			continue
+		}
+		if answer.Body == bodyUnknown {
+			sources = append(sources, node)
+		}
+		if e.membership.IsVoter(answer.Witness.Replica) {
+			if voters = append(voters, answer.Witness.Replica); answer.Body != bodyStored {
+				targets = append(targets, node)
+			}
+		}
+	}
+	if len(sources) == 0 || !e.membership.HasQuorum(voters) {
+		return nil, nil
+	}
+	return sources, targets
+}

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// MaxOpenIntents bounds the open intents of a shard. A further one is refused.
+const MaxOpenIntents = 128
+
+// OpenIntent is the immutable row of an undecided intent. While it exists, Apply refuses every command that could
+// change the intent's result, so its Decision executes it as if at the intent's own log index.
+type OpenIntent struct {
+	// Command has an Intent and no Decisions.
+	Command object.Command `cbor:"1,keyasint"`
+	// Membership, LastSequence and DeletedUnixMilli are the values at the intent's log index.
+	Membership       cluster.Membership `cbor:"2,keyasint"`
+	LastSequence     uint64             `cbor:"3,keyasint,omitempty"`
+	DeletedUnixMilli int64              `cbor:"4,keyasint,omitempty"`
+}
+
+// GetID returns the ID that a Decision names.
+func (i *OpenIntent) GetID() object.IntentID { return i.Command.Intent.ID }
+
+// GetReference returns the reference of the intent's chunk.
+func (i *OpenIntent) GetReference() chunk.Reference { return i.Command.Put.Content.Chunks[0].Reference }
+
+// IsConflicting reports whether the order of put and command may matter to the result of either.
+func IsConflicting(put, command *object.Command) bool {
+	switch {
+	case command.DecideIntents != nil:
+		return false
+	case command.Bucket.ID == 0, command.WriteOff != nil, command.AdvanceEpoch != nil:
+		return true
+	case command.Bucket.ID != put.Bucket.ID:
+		return false
+	case command.Bucket != put.Bucket:
+		return true
+	case command.Delete != nil:
+		return slices.ContainsFunc(command.Delete.Items, func(item object.DeleteItem) bool { return item.Key == put.Key })
+	}
+	return command.Key == "" || command.Key == put.Key
+}
+
+// IsVisibleTo reports whether the intent's execution may change the result of query.
+func (i *OpenIntent) IsVisibleTo(query *object.Query) bool {
+	switch {
+	case query.ChunkOwner != nil:
+		return true
+	case query.Extents != nil || query.Bucket != i.Command.Bucket.ID:
+		return false
+	case query.List != nil:
+		return strings.HasPrefix(i.Command.Key, query.List.Prefix)
+	}
+	return query.Key == i.Command.Key
+}
+
+func (v *view) makeIntentKey(id object.IntentID) []byte {
+	return tableIntent.makeKey(v.shard, uint64(id))
+}
+
+func (v *view) loadIntents() (intents []*OpenIntent) {
+	for _, value := range v.scan(tableIntent.makeKey(v.shard), nil) {
+		if intent := new(OpenIntent); v.decode(value, intent) {
+			intents = append(intents, intent)
+		}
+	}
+	return intents
+}
+
+// ListOpenIntents returns the immutable list of the intents that are open after the latest Apply or Load.
+func (m *Machine) ListOpenIntents() []*OpenIntent { return m.intents }
+
+// FindIntent returns the element of intents with the given ID, or nil.
+func FindIntent(intents []*OpenIntent, id object.IntentID) *OpenIntent {
+	if index := slices.IndexFunc(intents, func(intent *OpenIntent) bool { return intent.GetID() == id }); index >= 0 {
+		return intents[index]
+	}
+	return nil
+}
+
+// executeEntry applies the decisions of the command, and then the command unless an open intent conflicts with it.
+func (t *transaction) executeEntry() *object.Result {
+	if t.state.Version < cluster.Version2 {
+		return t.executeOnce()
+	}
+	for _, decision := range t.command.Decisions {
+		t.applyDecision(decision)
+	}
+	switch {
+	case t.command.DecideIntents != nil:
+		return &object.Result{}
+	case slices.ContainsFunc(t.intents, func(intent *OpenIntent) bool { return IsConflicting(&intent.Command, t.command) }):
+		return newFailure(object.ErrIntentOpen)
+	case t.command.Intent != nil:
+		return t.openIntent()
+	}
+	return t.executeOnce()
+}
+
+func (t *transaction) openIntent() *object.Result {
+	if !t.command.CanBeIntent() {
+		return newFailure(object.ErrInvalidRequest.WithMessage("The intent is not a Put of one chunk."))
+	}
+	if len(t.intents) >= MaxOpenIntents || FindIntent(t.intents, t.command.Intent.ID) != nil {
+		return newFailure(object.ErrIntentOpen)
+	}
+	// PredictIntent must find the bucket's row up to date.
+	t.loadBucket()
+	intent := &OpenIntent{Command: *t.command, Membership: t.membership, LastSequence: t.lastSequence, DeletedUnixMilli: t.state.DeletedUnixMilli}
+	intent.Command.Decisions = nil
+	t.set(t.makeIntentKey(intent.GetID()), intent)
+	t.intents = append(slices.Clip(t.intents), intent)
+	return &object.Result{}
+}
+
+func (t *transaction) applyDecision(decision object.Decision) {
+	intent := FindIntent(t.intents, decision.Intent)
+	if intent == nil {
+		return
+	}
+	if len(decision.Receipts) > 0 {
+		if !t.membership.HasQuorum(decision.Receipts) {
+			return
+		}
+		t.executeIntent(intent, decision.Receipts)
+	}
+	t.delete(t.makeIntentKey(decision.Intent))
+	t.intents = slices.DeleteFunc(slices.Clone(t.intents), func(other *OpenIntent) bool { return other == intent })
+}
+
+func (t *transaction) executeIntent(intent *OpenIntent, receipts []cluster.ReplicaID) {
+	command, put := intent.Command, *intent.Command.Put
+	command.Put, put.Content.Chunks = &put, []chunk.Stored{{Reference: intent.GetReference(), Receipts: receipts}}
+	nested := *t
+	nested.command, nested.name = &command, name{command.Bucket.ID, command.Key}
+	nested.lastSequence = intent.LastSequence
+	nested.state.DeletedUnixMilli = intent.DeletedUnixMilli
+	nested.executeOnce()
+	nested.state.DeletedUnixMilli = t.state.DeletedUnixMilli
+	t.state, t.changes, t.err = nested.state, nested.changes, nested.err
+}
+
+// Prediction is the effect that an open intent has if its Decision executes it.
+type Prediction struct {
+	Result *object.Result
+	intent object.IntentID
+	row    *versionRow
+}
+
+// PredictIntent returns nil unless intent, which is open in reader, would add a version. It changes no row.
+// Calls must not overlap with Load or Apply.
+func (m *Machine) PredictIntent(reader pebble.Reader, intent *OpenIntent) (*Prediction, error) {
+	t := m.newTransaction(reader, intent.Membership)
+	t.prediction = &Prediction{intent: intent.GetID()}
+	t.executeIntent(intent, intent.Membership.ListMembers())
+	if t.err != nil || t.prediction.row == nil {
+		return nil, t.err
+	}
+	return t.prediction, nil
+}
+
+// recordPrediction takes the place of the writes of a Put that has passed its checks. It returns a refusal, because
+// the callers then write nothing either.
+func (t *transaction) recordPrediction(write versionWrite, row *versionRow) *object.Result {
+	row.Chunks = []chunk.Reference{t.command.Put.Content.Chunks[0].Reference}
+	t.prediction.Result, t.prediction.row = t.addCopyDigests(t.completeVersion(write, row), row.ETag, row.Checksum), row
+	return newFailure(object.ErrIntentOpen)
+}
+
+// CanQueryPrediction reports whether QueryPrediction supports query.
+func CanQueryPrediction(query *object.Query) bool {
+	return query.Get != nil && query.Get.VersionID == 0
+}
+
+// QueryPrediction is Query for the key of an intent that is certain to be executed.
+func QueryPrediction(reader pebble.Reader, shard cluster.GroupID, query *object.Query, prediction *Prediction) (*object.QueryResult, error) {
+	v := view{reader: reader, shard: shard}
+	if v.get(v.makeIntentKey(prediction.intent), nil) {
+		return v.checkBucketRevision(query, v.readVersion(new(*prediction.row), query.Get))
+	} else if v.err != nil {
+		return nil, v.err
+	}
+	return Query(reader, shard, query)
+}

@@ -1,0 +1,168 @@
+package scenarios
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+const intentKey = "key"
+
+// runIntentScenario starts with one object, and with a leader that knows the ledgers of all voters.
+func runIntentScenario(t *testing.T, scenario func(t *testing.T, f *fixture, leader, first, second *machine)) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, first, second := f.getShardMachines()
+		for _, m := range []*machine{first, second} {
+			writes := f.stallSegments(disktest.OpWrite, m)
+			f.putObject(leader, intentKey, objectSize)
+			writes.release()
+		}
+		f.requireHealed()
+		scenario(t, f, leader, first, second)
+	})
+}
+
+// refuseBodies fails the body writes of machines for lack of space until undo is called.
+func refuseBodies(machines ...*machine) (undo func()) {
+	for _, m := range machines {
+		setBodyInjector(m, func(operation disktest.Operation, path string) error {
+			if operation == disktest.OpWrite && strings.HasSuffix(path, segmentSuffix) {
+				return disk.ErrNoSpace
+			}
+			return nil
+		})
+	}
+	return func() {
+		for _, m := range machines {
+			m.SetInjector(nil)
+		}
+	}
+}
+
+// putWithoutDecision returns while the write is acknowledged, its intent is open and lacking has no copy.
+func (f *fixture) putWithoutDecision(leader, lacking *machine, key string) {
+	const metricName = "kavrel_gateway_parallel_commits_total"
+	defer refuseBodies(lacking)()
+	count := f.getMetric(leader, metricName)
+	f.putObject(leader, key, objectSize)
+	require.Equal(f.t, count+1, f.getMetric(leader, metricName))
+}
+
+// startPutWithoutBodies returns while an intent is open and no replica has written its body.
+func (f *fixture) startPutWithoutBodies(gateway *machine) *stall {
+	writes := f.stallSegments(disktest.OpWrite, f.ListMachines()...)
+	go send(gateway, http.MethodPut, intentKey, makeBody(objectSize))
+	time.Sleep(50 * time.Millisecond)
+	return writes
+}
+
+func TestAcknowledgedIntentIsVisibleToEveryRequest(t *testing.T) {
+	runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
+		f.putWithoutDecision(leader, second, intentKey)
+		f.requireObject(first, intentKey)
+		f.putWithoutDecision(leader, second, "listed")
+		require.Contains(t, string(f.requireStatus(http.StatusOK, first, http.MethodGet, "?list-type=2", nil).Body), "listed")
+		f.putWithoutDecision(leader, second, "conditional")
+		require.Equal(t, http.StatusPreconditionFailed, f.sendWithHeader(first, http.MethodPut, "/"+bucketName+"/conditional", http.Header{"If-None-Match": {"*"}}))
+		f.putWithoutDecision(leader, second, "deleted")
+		f.deleteObject(first, "deleted")
+		f.requireHealed()
+	})
+}
+
+func TestClusterIsNotHealedWhileAnAcknowledgedIntentLacksACopy(t *testing.T) {
+	runIntentScenario(t, func(t *testing.T, f *fixture, leader, _, second *machine) {
+		f.putWithoutDecision(leader, second, intentKey)
+		require.NoError(t, f.WaitHealed(healTimeout))
+		require.Equal(t, f.listBodies(leader), f.listBodies(second))
+	})
+}
+
+func TestNewLeaderCopiesTheBodyOfAnAcknowledgedIntent(t *testing.T) {
+	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+		f.putWithoutDecision(leader, second, intentKey)
+		leader.Wipe()
+		f.requireObjects(first, second)
+		f.startMachines(leader)
+		f.requireHealed()
+	})
+}
+
+func TestIntentWithoutABodyDelaysNoRequest(t *testing.T) {
+	for name, interrupt := range map[string]func(leader *machine){"same leader": func(*machine) {}, "new leader": (*machine).Kill} {
+		t.Run(name, func(t *testing.T) {
+			runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, _ *machine) {
+				f.startPutWithoutBodies(leader)
+				interrupt(leader)
+				startTime := time.Now()
+				f.requireObject(first, intentKey)
+				f.deleteObject(first, intentKey)
+				require.Less(t, time.Since(startTime), 300*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestIntentWithoutABodyIsAbortedAfterAPowerLossOnEveryNode(t *testing.T) {
+	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, _, _ *machine) {
+		writes := f.startPutWithoutBodies(leader)
+		for _, m := range f.ListMachines() {
+			m.CutPower(0)
+		}
+		writes.release()
+		f.startMachines(f.ListMachines()...)
+		f.requireHealed()
+	})
+}
+
+// The body is on the leader and on first, which loses it. The leader's copy is out of reach for a while.
+func TestMissingBodyDoesNotAbortAnAcknowledgedIntent(t *testing.T) {
+	for name, hideCopy := range map[string]func(f *fixture, leader *machine){
+		"down": func(_ *fixture, leader *machine) { leader.Kill() },
+		"not mounted": func(f *fixture, leader *machine) {
+			leader.CutPower(0)
+			failBodyOperations(leader, disk.ErrNotMounted)
+			f.startMachines(leader)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+				// The index row then follows the last sync of the metadata.
+				leader.GetDisks().Bodies.SetLatency(20 * time.Millisecond)
+				f.putWithoutDecision(leader, second, intentKey)
+				first.WipeBodies()
+				hideCopy(f, leader)
+				f.startMachines(first)
+				time.Sleep(10 * time.Second)
+				f.putObject(second, "other", objectSize)
+				f.requireObject(second, "other")
+				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, intentKey, nil)
+				leader.Kill()
+				leader.SetInjector(nil)
+				f.startMachines(leader)
+				f.requireHealed()
+			})
+		})
+	}
+}
+
+// Restarts leave no ledger, so recovery would execute the intent from its one copy.
+func TestWriteThatIsRefusedForLackOfSpaceNeverTakesEffect(t *testing.T) {
+	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+		undo := refuseBodies(first, second)
+		f.requireStatus(http.StatusInsufficientStorage, leader, http.MethodPut, intentKey, makeBody(objectSize))
+		for _, m := range f.ListMachines() {
+			m.Kill()
+		}
+		undo()
+		f.startMachines(f.ListMachines()...)
+		f.requireHealed()
+	})
+}
