@@ -28,6 +28,8 @@ type Decision struct {
 	_        struct{} `cbor:",toarray"`
 	Intent   IntentID
 	Receipts []cluster.ReplicaID
+	// IsNewKey means that the leader has found no version of the key, so that no replica repeats that lookup.
+	IsNewKey bool
 }
 
 // DecideIntents is the operation of an entry that only carries Command.Decisions.

@@ -193,7 +193,8 @@ func (t *intentTable) takeDecisions(isDue func(*ownedIntent) bool) (decisions []
 		if owned.isDecided && !owned.isSent || isDue(owned) {
 			owned.isDecided, owned.isSent = true, true
 			async.Signal(owned.wakeup)
-			decisions = append(decisions, object.Decision{Intent: owned.command.Intent.ID, Receipts: owned.receipts})
+			isNewKey := owned.prediction != nil && owned.prediction.IsNewKey
+			decisions = append(decisions, object.Decision{Intent: owned.command.Intent.ID, Receipts: owned.receipts, IsNewKey: isNewKey})
 		}
 	}
 	return decisions

@@ -23,6 +23,8 @@ type OpenIntent struct {
 	Membership       cluster.Membership `cbor:"2,keyasint"`
 	LastSequence     uint64             `cbor:"3,keyasint,omitempty"`
 	DeletedUnixMilli int64              `cbor:"4,keyasint,omitempty"`
+	// Slot is the lowest that was free. Reused keys leave no tombstones in Pebble's tables.
+	Slot uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // GetID returns the ID that a Decision names.
@@ -61,9 +63,7 @@ func (i *OpenIntent) IsVisibleTo(query *object.Query) bool {
 	return query.Key == i.Command.Key
 }
 
-func (v *view) makeIntentKey(id object.IntentID) []byte {
-	return tableIntent.makeKey(v.shard, uint64(id))
-}
+func (i *OpenIntent) hasSameSlot(other *OpenIntent) bool { return i.Slot == other.Slot }
 
 func (v *view) loadIntents() (intents []*OpenIntent) {
 	for _, value := range v.scan(tableIntent.makeKey(v.shard), nil) {
@@ -115,7 +115,10 @@ func (t *transaction) openIntent() *object.Result {
 	t.loadBucket()
 	intent := &OpenIntent{Command: *t.command, Membership: t.membership, LastSequence: t.lastSequence, DeletedUnixMilli: t.state.DeletedUnixMilli}
 	intent.Command.Decisions = nil
-	t.set(t.makeIntentKey(intent.GetID()), intent)
+	for slices.ContainsFunc(t.intents, intent.hasSameSlot) {
+		intent.Slot++
+	}
+	t.set(tableIntent.makeKey(t.shard, intent.Slot), intent)
 	t.intents = append(slices.Clip(t.intents), intent)
 	return &object.Result{}
 }
@@ -129,19 +132,28 @@ func (t *transaction) applyDecision(decision object.Decision) {
 		if !t.membership.HasQuorum(decision.Receipts) {
 			return
 		}
-		t.executeIntent(intent, decision.Receipts)
+		t.executeIntent(intent, decision)
 	}
-	t.delete(t.makeIntentKey(decision.Intent))
 	t.intents = slices.DeleteFunc(slices.Clone(t.intents), func(other *OpenIntent) bool { return other == intent })
 }
 
-func (t *transaction) executeIntent(intent *OpenIntent, receipts []cluster.ReplicaID) {
+// deleteIntentRows deletes the rows of previous whose slots are free now.
+func (t *transaction) deleteIntentRows(previous []*OpenIntent) {
+	for _, intent := range previous {
+		if !slices.ContainsFunc(t.intents, intent.hasSameSlot) {
+			t.delete(tableIntent.makeKey(t.shard, intent.Slot))
+		}
+	}
+}
+
+func (t *transaction) executeIntent(intent *OpenIntent, decision object.Decision) {
 	command, put := intent.Command, *intent.Command.Put
-	command.Put, put.Content.Chunks = &put, []chunk.Stored{{Reference: intent.GetReference(), Receipts: receipts}}
+	command.Put, put.Content.Chunks = &put, []chunk.Stored{{Reference: intent.GetReference(), Receipts: decision.Receipts}}
 	nested := *t
 	nested.command, nested.name = &command, name{command.Bucket.ID, command.Key}
 	nested.lastSequence = intent.LastSequence
 	nested.state.DeletedUnixMilli = intent.DeletedUnixMilli
+	nested.isNewKey = decision.IsNewKey
 	nested.executeOnce()
 	nested.state.DeletedUnixMilli = t.state.DeletedUnixMilli
 	t.state, t.changes, t.err = nested.state, nested.changes, nested.err
@@ -150,16 +162,18 @@ func (t *transaction) executeIntent(intent *OpenIntent, receipts []cluster.Repli
 // Prediction is the effect that an open intent has if its Decision executes it.
 type Prediction struct {
 	Result *object.Result
-	intent object.IntentID
-	row    *versionRow
+	// IsNewKey is the value for object.Decision.
+	IsNewKey bool
+	intent   *OpenIntent
+	row      *versionRow
 }
 
 // PredictIntent returns nil unless intent, which is open in reader, would add a version. It changes no row.
 // Calls must not overlap with Load or Apply.
 func (m *Machine) PredictIntent(reader pebble.Reader, intent *OpenIntent) (*Prediction, error) {
 	t := m.newTransaction(reader, intent.Membership)
-	t.prediction = &Prediction{intent: intent.GetID()}
-	t.executeIntent(intent, intent.Membership.ListMembers())
+	t.prediction = &Prediction{intent: intent}
+	t.executeIntent(intent, object.Decision{Receipts: intent.Membership.ListMembers()})
 	if t.err != nil || t.prediction.row == nil {
 		return nil, t.err
 	}
@@ -171,6 +185,7 @@ func (m *Machine) PredictIntent(reader pebble.Reader, intent *OpenIntent) (*Pred
 func (t *transaction) recordPrediction(write versionWrite, row *versionRow) *object.Result {
 	row.Chunks = []chunk.Reference{t.command.Put.Content.Chunks[0].Reference}
 	t.prediction.Result, t.prediction.row = t.addCopyDigests(t.completeVersion(write, row), row.ETag, row.Checksum), row
+	t.prediction.IsNewKey = write.current == nil
 	return newFailure(object.ErrIntentOpen)
 }
 
@@ -182,7 +197,8 @@ func CanQueryPrediction(query *object.Query) bool {
 // QueryPrediction is Query for the key of an intent that is certain to be executed.
 func QueryPrediction(reader pebble.Reader, shard cluster.GroupID, query *object.Query, prediction *Prediction) (*object.QueryResult, error) {
 	v := view{reader: reader, shard: shard}
-	if v.get(v.makeIntentKey(prediction.intent), nil) {
+	var stored OpenIntent
+	if v.get(tableIntent.makeKey(shard, prediction.intent.Slot), &stored) && stored.GetID() == prediction.intent.GetID() {
 		return v.checkBucketRevision(query, v.readVersion(new(*prediction.row), query.Get))
 	} else if v.err != nil {
 		return nil, v.err

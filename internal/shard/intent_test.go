@@ -39,6 +39,17 @@ func TestIntentTakesEffectOnlyWithReceiptsFromTheCurrentVoters(t *testing.T) {
 	require.True(t, f.requireSuccess(new(object.Command{RequestID: command.RequestID})).IsRepeated)
 }
 
+func TestIntentTakesTheSlotThatItsEntryFrees(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.makeIntent(f.newPut("key", 1)), f.makeIntent(f.newPut("key", 2))
+	second.Decisions = []object.Decision{{Intent: first.Intent.ID, Receipts: f.membership.Voters}}
+	f.requireSuccess(first)
+	f.requireSuccess(second)
+	require.NoError(t, f.machine.Load(f.store))
+	require.Len(t, f.machine.ListOpenIntents(), 1)
+	require.Zero(t, FindIntent(f.machine.ListOpenIntents(), second.Intent.ID).Slot)
+}
+
 func TestOpenIntentsAreBounded(t *testing.T) {
 	f := newFixture(t)
 	for index := range MaxOpenIntents {
@@ -134,7 +145,8 @@ func (m *intentModel) DecideIntent(t *rapid.T) {
 		expected, err = QueryPrediction(m.store, testShard, query, prediction)
 		require.NoError(t, err)
 	}
-	m.decideIntent(intent.GetID(), receipts...)
+	decision := object.Decision{Intent: intent.GetID(), Receipts: receipts, IsNewKey: prediction != nil && prediction.IsNewKey}
+	m.requireSuccess(&object.Command{DecideIntents: &object.DecideIntents{}, Decisions: []object.Decision{decision}})
 	require.Equal(t, expected, m.get(query.Key, 0))
 	for query, result := range unaffected {
 		require.Equal(t, result, m.query(query.Key, *query))
@@ -177,6 +189,7 @@ func TestPredictionOfAClosedIntentHidesNoLaterVersion(t *testing.T) {
 	require.NoError(t, err)
 	f.decideIntent(intent.GetID(), f.membership.Voters...)
 	f.put("key", 2)
+	f.requireSuccess(f.makeIntent(f.newPut("other", 3)))
 	result, err := QueryPrediction(f.store, testShard, &object.Query{Bucket: f.bucket.ID, Key: "key", Get: &object.GetQuery{}}, prediction)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, result.Version.Size)

@@ -44,7 +44,7 @@ const (
 	tableRequest table = 'r'
 	// tableState has one row, the stateRow.
 	tableState table = 's'
-	// tableIntent maps (intent ID) to an OpenIntent.
+	// tableIntent maps (slot) to an OpenIntent.
 	tableIntent table = 't'
 	// tableUpload maps (name, upload ID) to an uploadRow.
 	tableUpload table = 'u'

@@ -103,6 +103,9 @@ func (m *Machine) Apply(
 			t.abortAttempt(content.Attempt)
 		}
 	}
+	if len(command.Decisions) > 0 {
+		t.deleteIntentRows(m.intents)
+	}
 	if t.state != m.state {
 		t.set(tableState.makeKey(m.shard), &t.state)
 	}
@@ -140,6 +143,8 @@ type transaction struct {
 	lastSequence uint64
 	changes      ChunkChanges
 	intents      []*OpenIntent
+	// isNewKey means that name is known to have no version.
+	isNewKey bool
 	// prediction, unless nil, receives the effect of a Put in place of batch.
 	prediction *Prediction
 }

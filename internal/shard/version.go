@@ -102,6 +102,9 @@ func checkReadable(row *versionRow, id object.VersionID) *object.Error {
 
 // findCurrent returns the current version or delete marker of n, which is in the command's bucket, or nil.
 func (t *transaction) findCurrent(n name) *versionRow {
+	if t.isNewKey {
+		return nil
+	}
 	if t.bucket.Versioning == cluster.VersioningOff {
 		return t.findObject(n)
 	}
