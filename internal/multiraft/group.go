@@ -254,7 +254,6 @@ func (g *Group) run() {
 		case <-g.election.timer.C:
 			g.handleElectionTimer()
 		case <-g.notices.timer.C:
-			g.notices.isTimerSet = false
 			g.sendNotices()
 		case <-g.wakeup:
 			g.mutex.Lock()

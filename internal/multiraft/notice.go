@@ -19,9 +19,8 @@ const maxNoticeDelay = 100 * time.Millisecond
 // delayed or lost message.
 type commitNotices struct {
 	// messages has at most one element per follower.
-	messages   []*raftpb.Message
-	timer      *time.Timer
-	isTimerSet bool
+	messages []*raftpb.Message
+	timer    *time.Timer
 }
 
 // deferNotice reports whether message is a commit notice, which it then holds. Otherwise it drops or sends the
@@ -42,8 +41,7 @@ func (g *Group) deferNotice(message *raftpb.Message) bool {
 		return false
 	}
 	n.messages = append(n.messages, message)
-	if !n.isTimerSet {
-		n.isTimerSet = true
+	if len(n.messages) == 1 {
 		n.timer.Reset(maxNoticeDelay)
 	}
 	return true
