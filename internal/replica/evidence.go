@@ -50,15 +50,27 @@ func (e *intentEvidence) findDecision() *object.Decision {
 	if e.membership.HasQuorum(receipts) {
 		return &object.Decision{Intent: e.intent.GetID(), Receipts: receipts}
 	}
-	// An acknowledgement needs receipts from a quorum of these witnesses.
-	unfenced := listReplicas(slices.DeleteFunc(slices.Clone(e.intent.Command.Intent.Witnesses), func(witness object.Witness) bool {
-		answer := e.answers[witness.Replica.Node()]
-		return answer != nil && answer.Witness == witness && !answer.HasWitnessed
-	}))
+	unfenced := e.listUnfenced()
 	if !e.intent.Membership.HasQuorum(unfenced) || e.isAbsentEverywhere(unfenced) {
 		return &object.Decision{Intent: e.intent.GetID()}
 	}
 	return nil
+}
+
+// listUnfenced returns the witnesses that may have given a receipt. An acknowledgement needs a quorum of them.
+func (e *intentEvidence) listUnfenced() []cluster.ReplicaID {
+	return listReplicas(slices.DeleteFunc(slices.Clone(e.intent.Command.Intent.Witnesses), func(witness object.Witness) bool {
+		answer := e.answers[witness.Replica.Node()]
+		return answer != nil && answer.Witness == witness && !answer.HasWitnessed
+	}))
+}
+
+// listAwaitedNodes returns the nodes that may have the body or, if it is found, that have not stored it.
+func (e *intentEvidence) listAwaitedNodes() []cluster.NodeID {
+	return slices.DeleteFunc(e.listNodes(), func(node cluster.NodeID) bool {
+		answer := e.answers[node]
+		return answer != nil && (answer.Body == bodyStored || answer.Body == bodyAbsent && len(e.listHolders()) == 0)
+	})
 }
 
 // isAbsentEverywhere decides after restarts, which leave too few ledgers. If it returns true, the intent was

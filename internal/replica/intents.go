@@ -79,6 +79,15 @@ func (s *Service) handleProposeIntent(ctx context.Context, _ cluster.NodeID, req
 	return &ProposeResponse{Route: buildRoute(group), Result: result}, nil
 }
 
+// forgetLedgers runs when node may have restarted. A witness that has ended can neither give a receipt nor deny one.
+func (s *Service) forgetLedgers(node cluster.NodeID) {
+	for _, group := range s.config.Host.ListGroups() {
+		if group.ID() != cluster.ControlGroup {
+			getIntentTable(group).forgetLedger(node)
+		}
+	}
+}
+
 func (s *Service) receiveReceipts(_ cluster.NodeID, receipts *IntentReceipts) {
 	if group, status := s.getShard(receipts.Shard); group != nil && status.IsLeader {
 		getIntentTable(group).addReceipts(receipts)

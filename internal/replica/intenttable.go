@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -21,6 +22,8 @@ import (
 type intentTable struct {
 	// opened signals that intents are open, and demand that a request waits for their decisions.
 	opened, demand chan struct{}
+	// undecided is from the latest failed round of a recovery that still runs.
+	undecided atomic.Pointer[UndecidedWrite]
 
 	mutex sync.Mutex
 	// open is the immutable list of the latest batch that is visible to readers.
@@ -115,11 +118,11 @@ func (t *intentTable) addIntent(command *object.Command, membership cluster.Memb
 	intent := &object.Intent{ID: object.IntentID(rand.Uint64())}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.ledgerIDs, func(replica cluster.ReplicaID, _ uint64) bool { return !membership.IsVoter(replica) })
+	maps.DeleteFunc(t.ledgerIDs, func(replica cluster.ReplicaID, _ uint64) bool {
+		return !membership.IsVoter(replica) || !isAvailable(replica.Node())
+	})
 	for replica, ledgerID := range t.ledgerIDs {
-		if isAvailable(replica.Node()) {
-			intent.Witnesses = append(intent.Witnesses, object.Witness{Replica: replica, LedgerID: ledgerID})
-		}
+		intent.Witnesses = append(intent.Witnesses, object.Witness{Replica: replica, LedgerID: ledgerID})
 	}
 	if len(t.owned) >= shard.MaxOpenIntents || !membership.HasQuorum(listReplicas(intent.Witnesses)) ||
 		slices.ContainsFunc(t.owned, func(owned *ownedIntent) bool { return !owned.isDecided && shard.IsConflicting(owned.command, command) }) {
@@ -130,6 +133,12 @@ func (t *intentTable) addIntent(command *object.Command, membership cluster.Memb
 	t.owned = append(t.owned, owned)
 	t.earlyReceipts = slices.DeleteFunc(t.earlyReceipts, owned.acceptReceipts)
 	return owned
+}
+
+func (t *intentTable) forgetLedger(node cluster.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.ledgerIDs, func(replica cluster.ReplicaID, _ uint64) bool { return replica.Node() == node })
 }
 
 func listReplicas(witnesses []object.Witness) []cluster.ReplicaID {

@@ -47,6 +47,12 @@ type fenceResponse struct {
 	Body         bodyState      `cbor:"3,keyasint,omitempty"`
 }
 
+// UndecidedWrite describes an inherited intent for an operator.
+type UndecidedWrite struct {
+	Key          string           `cbor:"1,keyasint,omitempty"`
+	AwaitedNodes []cluster.NodeID `cbor:"2,keyasint,omitempty"`
+}
+
 func (s *Service) handleFenceIntent(ctx context.Context, _ cluster.NodeID, request *StoreRequest) (*fenceResponse, error) {
 	response, id, bodies := &fenceResponse{}, request.Reference.ID, s.config.Bodies
 	if group, status := s.getShard(request.Shard); group != nil {
@@ -72,6 +78,7 @@ func (s *Service) handleStoreIntentBody(ctx context.Context, from cluster.NodeID
 
 // recoverIntent returns when intent is closed or the replica no longer leads.
 func (s *Service) recoverIntent(ctx context.Context, group *multiraft.Group, intent *shard.OpenIntent) {
+	defer getIntentTable(group).undecided.Store(nil)
 	warningTime := time.Now()
 	for delay := minStepInterval; group.GetStatus().IsLeader && getIntentTable(group).watchIntents(intent) != nil; delay = min(2*delay, maxStepInterval) {
 		err := s.decideInheritedIntent(ctx, group, intent)
@@ -123,7 +130,10 @@ func (s *Service) decideInheritedIntent(ctx context.Context, group *multiraft.Gr
 			evidence.answers[answer.node] = answer.response
 		}
 		if decision := evidence.findDecision(); decision != nil {
-			s.config.Logger.Debug("decided an inherited intent", "shard", group.ID().String(), "key", intent.Command.Key, "receipts", len(decision.Receipts))
+			if len(decision.Receipts) == 0 && intent.Membership.HasQuorum(evidence.listUnfenced()) {
+				s.config.Logger.Warn("aborted an interrupted write of which no node has a copy; it was acknowledged only if a majority has lost its disks since",
+					"shard", group.ID().String(), "key", intent.Command.Key)
+			}
 			_, err := s.proposeWithDecisions(ctx, group, object.Command{DecideIntents: &object.DecideIntents{}, Decisions: []object.Decision{*decision}})
 			return err
 		}
@@ -135,6 +145,7 @@ func (s *Service) decideInheritedIntent(ctx context.Context, group *multiraft.Gr
 			}
 		}
 	}
+	getIntentTable(group).undecided.Store(&UndecidedWrite{intent.Command.Key, evidence.listAwaitedNodes()})
 	return failure
 }
 

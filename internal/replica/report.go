@@ -52,6 +52,8 @@ type Report struct {
 	IsRolledBack bool `cbor:"20,keyasint,omitempty"`
 	// HasMismatch means that the replica's state differs from another voter's. The replica is then not complete.
 	HasMismatch bool `cbor:"21,keyasint,omitempty"`
+	// Undecided, unless nil, is an intent that this leader has failed to recover.
+	Undecided *UndecidedWrite `cbor:"40,keyasint,omitzero"`
 }
 
 // GetReplicaReports reports on every replica of this node. It takes at most reportTimeout.
@@ -97,6 +99,9 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 			readIndex, err = s.extendReadIndex(ctx, group, readIndex)
 		}
 		report.IsComplete = err == nil && s.config.Repair.HasAllBodies(ctx, group, readIndex)
+		if write := getIntentTable(group).undecided.Load(); write != nil && err != nil && group.GetStatus().IsLeader {
+			report.Undecided = write
+		}
 		report.Backlog = s.config.Repair.GetBacklog(group)
 	}
 	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)

@@ -65,6 +65,7 @@ func Start(config Config) *Service {
 	s.recoveryBodies = semaphore.NewWeighted(maxRecoveryBodies)
 	ProposeIntent.Handle(config.Endpoint, s.handleProposeIntent)
 	ReportReceipts.Receive(config.Endpoint, s.receiveReceipts)
+	config.Endpoint.OnDisconnect(s.forgetLedgers)
 	closeIntents.Handle(config.Endpoint, s.handleCloseIntents)
 	fenceIntent.Handle(config.Endpoint, s.handleFenceIntent)
 	storeIntentBody.HandleWithBodies(config.Endpoint, s.handleStoreIntentBody)

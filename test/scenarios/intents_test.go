@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -151,6 +152,36 @@ func TestMissingBodyDoesNotAbortAnAcknowledgedIntent(t *testing.T) {
 			})
 		})
 	}
+}
+
+// first has given no receipt since its restart, so only the end of its connection tells the leader of a new ledger.
+func TestEarlierRestartOfAWitnessLeavesNoIntentUndecided(t *testing.T) {
+	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+		first.Kill()
+		f.startMachines(first)
+		f.requireHealed()
+		f.startPutWithoutBodies(leader)
+		leader.Kill()
+		f.requireObjects(first, second)
+	})
+}
+
+func TestUndecidedIntentIsNamedAndDelaysNoRebuild(t *testing.T) {
+	runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
+		writes := f.startPutWithoutBodies(leader)
+		for _, m := range f.ListMachines() {
+			m.Kill()
+		}
+		writes.release()
+		spare := f.AddMachine()
+		f.startMachines(first, second, spare)
+		f.waitUntil("the spare has the bodies", healTimeout, func() bool { return len(f.listBodies(spare)) == len(f.listChunks(first)) })
+		status, err := f.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, findProblem(t, status, "write_undecided").Message, `key "key" in shard 0 waits for `+leader.Name)
+		requireAdminCall(t, first, adminapi.RemoveNode, adminapi.RemoveRequest{Node: leader.Name})
+		f.requireHealed()
+	})
 }
 
 // Restarts leave no ledger, so recovery would execute the intent from its one copy.
