@@ -42,10 +42,6 @@ func (s *Service) witnessReceipt(group *multiraft.Group, reference chunk.Referen
 	if _, isReferenced, _ := shard.GetChunk(s.config.Metadata, group.ID(), reference.ID); isReferenced {
 		ledger.forgetChunks([]chunk.Reference{reference}, 0)
 	}
-	if status := group.GetStatus(); status.Leader != 0 {
-		witnesses := []object.Witness{{Replica: status.ID, LedgerID: ledger.id}}
-		ReportReceipts.Send(s.config.Endpoint, status.Leader.Node(), &IntentReceipts{Shard: group.ID(), ID: reference.ID, Witnesses: witnesses, IsPartial: true})
-	}
 	return ledger.id
 }
 

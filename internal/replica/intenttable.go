@@ -40,9 +40,8 @@ type intentTable struct {
 
 // ownedIntent is an intent from before its proposal until it is closed or disowned.
 type ownedIntent struct {
-	command    *object.Command
-	startTime  time.Time
-	membership cluster.Membership
+	command   *object.Command
+	startTime time.Time
 	// wakeup signals that witnesses have arrived or that the intent is aborted.
 	wakeup chan struct{}
 
@@ -130,7 +129,7 @@ func (t *intentTable) addIntent(command *object.Command, membership cluster.Memb
 		return nil
 	}
 	command.Intent = intent
-	owned := &ownedIntent{command: command, membership: membership, startTime: time.Now(), wakeup: make(chan struct{}, 1)}
+	owned := &ownedIntent{command: command, startTime: time.Now(), wakeup: make(chan struct{}, 1)}
 	t.owned = append(t.owned, owned)
 	t.earlyReceipts = slices.DeleteFunc(t.earlyReceipts, owned.acceptReceipts)
 	return owned
@@ -155,10 +154,8 @@ func (o *ownedIntent) acceptReceipts(receipts *IntentReceipts) bool {
 	if receipts.ID != o.command.Put.Content.Chunks[0].Reference.ID {
 		return false
 	}
-	o.witnesses = append(o.witnesses, receipts.Witnesses...)
-	if !receipts.IsPartial || o.membership.HasQuorum(listReplicas(o.witnesses)) {
-		async.Signal(o.wakeup)
-	}
+	o.witnesses = receipts.Witnesses
+	async.Signal(o.wakeup)
 	return true
 }
 

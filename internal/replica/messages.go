@@ -147,10 +147,8 @@ type ProposeRequest struct {
 
 // IntentReceipts is the argument of ReportReceipts.
 type IntentReceipts struct {
-	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
-	ID    chunk.ID        `cbor:"2,keyasint"`
-	// IsPartial means that a replica reports its own receipt, half a round trip before the gateway does.
-	IsPartial bool             `cbor:"4,keyasint,omitempty"`
+	Shard     cluster.GroupID  `cbor:"1,keyasint,omitempty"`
+	ID        chunk.ID         `cbor:"2,keyasint"`
 	Witnesses []object.Witness `cbor:"3,keyasint,omitempty"`
 }
 
