@@ -34,6 +34,7 @@ type loadCommand struct {
 	BurstDuration time.Duration `default:"30s" group:"Load" help:"Duration of a burst."`
 	BurstPeriod   time.Duration `group:"Load" help:"Time between the starts of two bursts. Default: a single burst."`
 	Attempts      int           `default:"${attempts}" group:"Load" help:"Attempts per operation, each on another endpoint."`
+	LeastBusy     bool          `group:"Load" help:"Send each request to the endpoint with the fewest in flight, as deploy/nginx.conf does, instead of in rotation."`
 	ClientRate    *sizeRange    `group:"Load" placeholder:"SIZE" help:"Bytes per second of each connection, or a range such as 50KB-200KB."`
 	Range         byteSize      `group:"Load" placeholder:"SIZE" help:"Make each GET read this many bytes at a random offset."`
 	FirstByte     bool          `group:"Load" help:"Also report the time until the first byte of a GET's body."`
@@ -93,7 +94,7 @@ func (c *loadCommand) Run(ctx context.Context, terminal console) error {
 	if c.DeleteFraction > 0 {
 		dataset.DeleteFraction = c.DeleteFraction / workload.UpdateFraction
 	}
-	generator, err := load.NewGenerator(client, load.Config{DatasetConfig: dataset, MaxAttempts: c.Attempts, ShouldCheckETags: c.CheckETag, ShouldTimeFirstByte: c.FirstByte})
+	generator, err := load.NewGenerator(client, load.Config{DatasetConfig: dataset, MaxAttempts: c.Attempts, PrefersLeastBusy: c.LeastBusy, ShouldCheckETags: c.CheckETag, ShouldTimeFirstByte: c.FirstByte})
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type Config struct {
 	DatasetConfig
 	// MaxAttempts limits the attempts of one operation. Each goes to another endpoint.
 	MaxAttempts int
+	// PrefersLeastBusy sets the field of s3client.Balancer.
+	PrefersLeastBusy bool
 	// ShouldCheckETags compares each ETag with the body's MD5, which costs about 0.25 CPU-ms per 160 KiB.
 	ShouldCheckETags bool
 	// ShouldTimeFirstByte adds KindFirstByte to the reports.
@@ -58,6 +60,7 @@ func NewGenerator(client *s3client.Client, config Config) (*Generator, error) {
 // SetClient selects the client of later runs.
 func (g *Generator) SetClient(client *s3client.Client) {
 	g.client, g.balancer = client, client.NewBalancer(g.config.MaxAttempts)
+	g.balancer.PrefersLeastBusy = g.config.PrefersLeastBusy
 }
 
 // Preload writes keyCount new keys in a closed loop. Later reads and overwrites choose among them.

@@ -95,6 +95,32 @@ func TestBalancerSpreadsTheShareOfAnAvoidedEndpoint(t *testing.T) {
 	})
 }
 
+func TestLeastBusyBalancerSendsFewerRequestsToASlowEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, err := s3client.New(s3client.Config{Endpoints: []string{"a:1", "b:1", "c:1"}, Bucket: "bucket"})
+		require.NoError(t, err)
+		for prefersLeastBusy, expectedCount := range map[bool]int64{false: 10, true: 1} {
+			balancer := client.NewBalancer(1)
+			balancer.PrefersLeastBusy = prefersLeastBusy
+			var slowRequestCount atomic.Int64
+			for range 30 {
+				go func() {
+					_ = balancer.Run(t.Context(), func(endpoint int) error {
+						if endpoint == 0 {
+							slowRequestCount.Add(1)
+							time.Sleep(time.Second)
+						}
+						return nil
+					})
+				}()
+				synctest.Wait()
+			}
+			time.Sleep(time.Minute)
+			require.Equal(t, expectedCount, slowRequestCount.Load())
+		}
+	})
+}
+
 func TestEnsureBucketCreatesAMissingBucket(t *testing.T) {
 	var createCount atomic.Int64
 	client, _ := startClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -16,14 +16,19 @@ const (
 // Balancer distributes requests over the endpoints in rotation and repeats transient failures on the next one.
 // It avoids an endpoint for one second after a network failure. It is safe for concurrent use.
 type Balancer struct {
-	maxAttempts  int
-	requestCount atomic.Uint64
-	avoidUntil   []atomic.Int64 // Unix nanoseconds, by endpoint.
+	// PrefersLeastBusy, which is set before the first request, selects the endpoint with the fewest requests in
+	// flight, as deploy/nginx.conf does. The rotation then only breaks ties.
+	PrefersLeastBusy bool
+
+	maxAttempts    int
+	requestCount   atomic.Uint64
+	avoidUntil     []atomic.Int64 // Unix nanoseconds, by endpoint.
+	inFlightCounts []atomic.Int64
 }
 
 // NewBalancer returns a balancer over the client's endpoints that sends a request at most maxAttempts times.
 func (c *Client) NewBalancer(maxAttempts int) *Balancer {
-	return &Balancer{maxAttempts: maxAttempts, avoidUntil: make([]atomic.Int64, len(c.endpoints))}
+	return &Balancer{maxAttempts: maxAttempts, avoidUntil: make([]atomic.Int64, len(c.endpoints)), inFlightCounts: make([]atomic.Int64, len(c.endpoints))}
 }
 
 // Run calls attempt until it returns an error that is not transient, ctx ends or the attempts are exhausted,
@@ -31,7 +36,9 @@ func (c *Client) NewBalancer(maxAttempts int) *Balancer {
 func (b *Balancer) Run(ctx context.Context, attempt func(endpoint int) error) error {
 	endpoint := b.selectFirstEndpoint()
 	for retryCount := 0; ; retryCount++ {
+		b.inFlightCounts[endpoint].Add(1)
 		err := attempt(endpoint)
+		b.inFlightCounts[endpoint].Add(-1)
 		if !IsTransient(err) {
 			return err
 		}
@@ -51,6 +58,12 @@ func (b *Balancer) selectFirstEndpoint() (endpoint int) {
 	for range b.avoidUntil {
 		if endpoint = int(b.requestCount.Add(1) % uint64(len(b.avoidUntil))); b.avoidUntil[endpoint].Load() <= now {
 			break
+		}
+	}
+	for offset, first := 1, endpoint; b.PrefersLeastBusy && offset < len(b.avoidUntil); offset++ {
+		candidate := (first + offset) % len(b.avoidUntil)
+		if b.avoidUntil[candidate].Load() <= now && b.inFlightCounts[candidate].Load() < b.inFlightCounts[endpoint].Load() {
+			endpoint = candidate
 		}
 	}
 	return endpoint
