@@ -91,33 +91,62 @@ func (p *probeState) getDelays() Delays {
 	return delays
 }
 
+// verdict accumulates one kind of evidence against a node.
+type verdict struct {
+	// score is that evidence or, if isSlow, the number of timely rechecks that the node still needs.
+	score          int
+	isSlow, isLate bool
+}
+
+// recordProbe adds lateWeight to the score for a late probe, and subtracts one for a timely one.
+func (v *verdict) recordProbe(isLate bool, lateWeight int) {
+	if v.isLate = isLate; !isLate {
+		v.score = max(v.score-1, 0)
+		v.isSlow = v.isSlow && v.score > 0
+	} else if v.score += lateWeight; v.isSlow || v.score >= lateWeight*verdictRoundCount {
+		v.isSlow, v.score = true, verdictRoundCount
+	}
+}
+
+func drawRecheckInterval() time.Duration {
+	return recheckInterval - recheckJitter + rand.N(2*recheckJitter)
+}
+
 // examination decides from the rounds of probes whether one node is slow. It performs no I/O.
 type examination struct {
-	// score is the evidence against the node or, if isSlow, the number of timely rechecks that it still needs.
-	score              int
-	isSlow, isLate     bool
+	lateness           verdict
+	queueing           queueingVerdict
 	evidence           SlowNode
 	startTime, dueTime time.Time
 }
 
+func (e *examination) isSlow() bool { return e.lateness.isSlow || e.queueing.isSlow }
+
+func (e *examination) isStillLate() bool {
+	return e.lateness.isSlow && e.lateness.isLate || e.queueing.isSlow && e.queueing.isLate
+}
+
 // recordRound reports whether the examination continues.
-func (e *examination) recordRound(probe *probeState, usual Delays, tolerance time.Duration) bool {
+func (e *examination) recordRound(probe *probeState, usual Delays, tolerance, minRoundTrip time.Duration) bool {
 	if probe.processStartTime.After(e.startTime) {
 		*e = examination{}
 		return false
 	}
 	measured := probe.getDelays()
-	if e.isLate = probe.hasFailed || measured.exceedsLimit(usual, tolerance); e.isLate {
-		e.score += 2
+	isLate := probe.hasFailed || measured.exceedsLimit(usual, tolerance)
+	if isLate && probe.pendingRoundCount >= silentRoundCount {
+		e.lateness.isSlow = true
+	}
+	e.lateness.recordProbe(isLate, 2)
+	if hasQueued := e.queueing.recordRound(measured.RoundTrip-minRoundTrip, usual.RoundTrip); isLate || hasQueued {
 		e.evidence = SlowNode{Measured: measured, Usual: usual}
-		if e.isSlow || e.score >= 2*verdictRoundCount || probe.pendingRoundCount >= silentRoundCount {
-			e.isSlow, e.score = true, verdictRoundCount
-		}
-	} else {
-		e.score = max(e.score-1, 0)
 	}
-	if e.isSlow = e.isSlow && e.score > 0; e.isSlow {
-		e.dueTime = time.Now().Add(recheckInterval - roundInterval - recheckJitter + rand.N(2*recheckJitter))
+	switch {
+	case e.lateness.isSlow:
+		e.dueTime = time.Now().Add(drawRecheckInterval() - roundInterval)
+	case e.lateness.score == 0 && probe.pendingRoundCount == 0:
+		e.dueTime = e.queueing.nextSampleTime.Add(-roundInterval)
+		return e.queueing.score > 0
 	}
-	return e.score > 0 || probe.pendingRoundCount > 0
+	return true
 }

@@ -11,13 +11,13 @@ import (
 func TestRechecksDoNotKeepThePhaseOfAPeriodicPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, period := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, recheckInterval} {
-			state, startTime := examination{isSlow: true, score: verdictRoundCount}, time.Now()
+			state, startTime := examination{lateness: verdict{isSlow: true, score: verdictRoundCount}}, time.Now()
 			for range verdictRoundCount {
 				// Only a probe in the first quarter of the shortest period is timely.
 				probe := probeState{hasFailed: time.Since(startTime)%period >= 25*time.Millisecond}
 				time.Sleep(roundInterval)
-				state.recordRound(&probe, Delays{}, 0)
-				require.True(t, state.isSlow, "period %s", period)
+				state.recordRound(&probe, Delays{}, 0, 0)
+				require.True(t, state.isSlow(), "period %s", period)
 				time.Sleep(time.Until(state.dueTime))
 			}
 		}

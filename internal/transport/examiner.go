@@ -107,7 +107,7 @@ func (e *examiner) startRound() (nodes []cluster.NodeID, nextDueTime time.Time) 
 	m, references := e.transport.getMap(), e.listReferencesLocked()
 	for node, state := range e.examinations {
 		switch {
-		case m.Nodes[node] == nil || m.IsGone(node) || m.Nodes[node].IsDown && !state.isSlow:
+		case m.Nodes[node] == nil || m.IsGone(node) || m.Nodes[node].IsDown && !state.isSlow():
 			e.endExaminationLocked(node)
 			continue
 		case m.Nodes[node].IsDown:
@@ -132,8 +132,20 @@ func (e *examiner) startRound() (nodes []cluster.NodeID, nextDueTime time.Time) 
 
 func (e *examiner) endExaminationLocked(node cluster.NodeID) {
 	delete(e.examinations, node)
-	if e.transport.getRemoteNode(node).isSlow.Swap(false) {
-		e.transport.config.Logger.Info("peer is no longer slow", "peer", node)
+	e.publishVerdictLocked(node, &examination{})
+}
+
+func (e *examiner) publishVerdictLocked(node cluster.NodeID, state *examination) {
+	t, remote := e.transport, e.transport.getRemoteNode(node)
+	remote.hasLatenessVerdict.Store(state.lateness.isSlow)
+	switch wasSlow := remote.isSlow.Swap(state.isSlow()); {
+	case wasSlow && !state.isSlow():
+		t.config.Logger.Info("peer is no longer slow", "peer", node)
+	case !wasSlow && state.isSlow():
+		measured, usual := state.evidence.Measured, state.evidence.Usual
+		t.metrics.slowVerdicts.Inc()
+		t.config.Logger.Info("peer is slow", "peer", node, "round_trip", measured.RoundTrip, "usual_round_trip", usual.RoundTrip,
+			"log_sync", measured.LogSync, "usual_log_sync", usual.LogSync, "tolerance", e.tolerance.value, "queueing", state.queueing.isSlow)
 	}
 }
 
@@ -189,20 +201,17 @@ func (e *examiner) evaluateProbe(node cluster.NodeID, ownLogSync time.Duration) 
 	t, state, probe, usual := e.transport, e.examinations[node], e.probes[node], computeMedianDelays(samples)
 	e.tolerance.recordRound(usual)
 	usual.LogSync = max(usual.LogSync, ownLogSync)
+	minRoundTrip := t.getRemoteNode(node).updateMinRoundTrip(probe.delays.RoundTrip)
 	// A congested link loses packets, which stalls single connections for much longer than the median.
 	hasSlowLink := usual.RoundTrip > MinSlowDelay && e.isOwnNodeSlowLocked()
-	if hasSlowLink || !state.recordRound(probe, usual, e.tolerance.value) {
+	if hasSlowLink || !state.recordRound(probe, usual, e.tolerance.value, minRoundTrip) {
 		e.endExaminationLocked(node)
 		return false
 	}
-	if wasSlow := t.getRemoteNode(node).isSlow.Swap(state.isSlow); state.isSlow && !wasSlow {
-		t.metrics.slowVerdicts.Inc()
-		t.config.Logger.Info("peer is slow", "peer", node, "round_trip", state.evidence.Measured.RoundTrip, "usual_round_trip", usual.RoundTrip,
-			"log_sync", state.evidence.Measured.LogSync, "usual_log_sync", usual.LogSync, "tolerance", e.tolerance.value)
-	}
+	e.publishVerdictLocked(node, state)
 	// After a failed probe the report could reach a new process, to which it does not apply.
-	if state.isSlow && !probe.hasFailed {
+	if state.isSlow() && !probe.hasFailed {
 		t.sendDelayReport(node, node)
 	}
-	return state.isSlow && state.isLate
+	return state.isStillLate()
 }

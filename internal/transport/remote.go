@@ -29,8 +29,8 @@ var errNoAddress = fmt.Errorf("%w: address is unknown", ErrUnreachable)
 type remoteNode struct {
 	transport *Transport
 	id        cluster.NodeID
-	// isSlow mirrors the node's examination.
-	isSlow atomic.Bool
+	// isSlow and hasLatenessVerdict mirror the node's examination.
+	isSlow, hasLatenessVerdict atomic.Bool
 	// isSuspected mirrors suspicion != nil.
 	isSuspected atomic.Bool
 	// unusedTicks counts monitor ticks since a caller last received the suspicion error.
@@ -50,6 +50,8 @@ type remoteNode struct {
 	suspicion    error
 	retryTime    time.Time
 	failureCount int
+	// minRoundTrip is zero before the first sample.
+	minRoundTrip time.Duration
 }
 
 // selectConnection returns a connection for a new frame, which may still be dialling.
@@ -175,6 +177,7 @@ func (r *remoteNode) recordHandshake(address string, source *connection) {
 }
 
 func (r *remoteNode) recordPong(sample time.Duration) {
+	r.updateMinRoundTrip(sample)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.clearSuspicionLocked()

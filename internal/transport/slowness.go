@@ -38,10 +38,16 @@ func (t *Transport) SetLogHooks(hooks LogHooks) {
 func (t *Transport) ExamineNode(node cluster.NodeID, observers ...cluster.NodeID) {
 	e := t.examiner
 	e.mutex.Lock()
-	if node != t.Node() && e.examinations[node] == nil {
-		e.examinations[node] = &examination{startTime: time.Now()}
-		async.Signal(e.wakeup)
-	} else if node == t.Node() && time.Since(e.selfExaminationTime) >= recheckInterval/2 {
+	if node != t.Node() {
+		if e.examinations[node] == nil {
+			e.examinations[node] = &examination{startTime: time.Now()}
+		}
+		// The wait for the next sample of queueing must not delay the detection of silence.
+		if state := e.examinations[node]; !state.lateness.isSlow {
+			state.dueTime = time.Time{}
+			async.Signal(e.wakeup)
+		}
+	} else if time.Since(e.selfExaminationTime) >= recheckInterval/2 {
 		e.selfExaminationTime = time.Now()
 		observers = slices.Concat(observers, e.listReferencesLocked())
 	}
@@ -79,13 +85,14 @@ func (t *Transport) IsStillLate(node cluster.NodeID) bool {
 	t.examiner.mutex.Lock()
 	defer t.examiner.mutex.Unlock()
 	state := t.examiner.examinations[node]
-	return state != nil && state.isSlow && state.isLate
+	return state != nil && state.isStillLate()
 }
 
 // IsCongested reports whether node is slow and has an unanswered call on ClassBody. It should get no optional body.
+// A node that is slow only by its queueing delay still takes every copy, which would cost it as much as repair.
 func (t *Transport) IsCongested(node cluster.NodeID) bool {
 	remote := t.getRemoteNode(node)
-	if !remote.isSlow.Load() {
+	if !remote.hasLatenessVerdict.Load() {
 		return false
 	}
 	remote.mutex.Lock()
@@ -99,7 +106,7 @@ func (t *Transport) ListSlowNodes() map[cluster.NodeID]SlowNode {
 	defer t.examiner.mutex.Unlock()
 	nodes := map[cluster.NodeID]SlowNode{}
 	for node, state := range t.examiner.examinations {
-		if state.isSlow {
+		if state.isSlow() {
 			nodes[node] = state.evidence
 		}
 	}

@@ -174,6 +174,23 @@ func TestSlowNodeIsAvoidedAndNamed(t *testing.T) {
 	}
 }
 
+// No probe of this node is late, because its round trips stay below transport.MinSlowDelay.
+func TestOverloadedNodeLosesItsLeadershipsAndKeepsItsCopies(t *testing.T) {
+	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
+		baseline := f.runLoad(others, 3*time.Second)
+		f.Network.SetConditions(transporttest.Conditions{Delay: 15 * time.Millisecond, Jitter: 4 * time.Millisecond}, slowNode.Name)
+		require.Greater(t, f.runLoad(others, 10*time.Second), 5*baseline)
+		require.Zero(t, countLeaderships(slowNode))
+		require.Less(t, f.runLoad(others, 25*time.Second), 2*baseline)
+		require.False(t, isReady(slowNode))
+		for _, m := range others {
+			require.Zero(t, f.getMetric(m, "kavrel_gateway_dropped_copies_total"))
+		}
+		f.Network.SetConditions(simcluster.NormalConditions(), slowNode.Name)
+		f.waitUntil("the node is ready and leads again", time.Minute, func() bool { return isReady(slowNode) && countLeaderships(slowNode) >= 2 })
+	})
+}
+
 func TestSlowBodyDiskDelaysNoRequest(t *testing.T) {
 	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
 		const delay = 500 * time.Millisecond
