@@ -24,8 +24,10 @@ const (
 	// time, so that a pause of this process is not attributed to the node.
 	silentRoundCount = 7
 	// maxTolerance leaves silent nodes detectable under any load.
-	maxTolerance      = (silentRoundCount - 1) * roundInterval
-	toleranceHalfLife = 10 * time.Second
+	maxTolerance = (silentRoundCount - 1) * roundInterval
+	// saturatedTolerance is the tolerance from which the references count as saturated too.
+	saturatedTolerance = maxTolerance / 2
+	toleranceHalfLife  = 10 * time.Second
 )
 
 // Delays is what a probe measures.
@@ -134,11 +136,19 @@ func (e *examination) recordRound(probe *probeState, usual Delays, tolerance, mi
 	}
 	measured := probe.getDelays()
 	isLate := probe.hasFailed || measured.exceedsLimit(usual, tolerance)
-	if isLate && probe.pendingRoundCount >= silentRoundCount {
+	queueingDelay, requiredRoundCount := measured.RoundTrip-minRoundTrip, silentRoundCount
+	if tolerance > saturatedTolerance {
+		// The queue of a saturated cluster stays on its weakest node, and single probes stall there.
+		requiredRoundCount = int(silentRoundCount * tolerance / saturatedTolerance)
+		if !e.queueing.isSlow {
+			queueingDelay = 0
+		}
+	}
+	if isLate && probe.pendingRoundCount >= requiredRoundCount {
 		e.lateness.isSlow = true
 	}
 	e.lateness.recordProbe(isLate, 2)
-	if hasQueued := e.queueing.recordRound(measured.RoundTrip-minRoundTrip, usual.RoundTrip); isLate || hasQueued {
+	if hasQueued := e.queueing.recordRound(queueingDelay, usual.RoundTrip); isLate || hasQueued {
 		e.evidence = SlowNode{Measured: measured, Usual: usual}
 	}
 	switch {

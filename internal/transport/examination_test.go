@@ -23,3 +23,23 @@ func TestRechecksDoNotKeepThePhaseOfAPeriodicPause(t *testing.T) {
 		}
 	})
 }
+
+func TestSaturationPreventsAQueueingVerdictAndDelaysThatOfSilence(t *testing.T) {
+	for tolerance, expectedRoundCount := range map[time.Duration]int{saturatedTolerance: silentRoundCount, maxTolerance: 2 * silentRoundCount} {
+		synctest.Test(t, func(t *testing.T) {
+			var queued, silent examination
+			for range 2 * verdictRoundCount {
+				time.Sleep(queueingSampleInterval)
+				queued.recordRound(&probeState{delays: Delays{RoundTrip: saturatedTolerance}}, Delays{}, tolerance, 0)
+			}
+			require.Equal(t, tolerance == saturatedTolerance, queued.isSlow())
+			probe := probeState{sendTime: time.Now()}
+			for !silent.isSlow() {
+				probe.pendingRoundCount++
+				time.Sleep(roundInterval)
+				require.True(t, silent.recordRound(&probe, Delays{}, tolerance, 0))
+			}
+			require.Equal(t, expectedRoundCount, probe.pendingRoundCount)
+		})
+	}
+}
