@@ -41,6 +41,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [peers](peers.md) | four other stores in the same run |
 | | [scale](scale.md) | what broke at 90 and 1,000 nodes |
 | | [slow-nodes](slow-nodes.md) | finding a slow or silent node without faster heartbeats |
+| | [tail-latency](tail-latency.md) | where p99 goes at peak load; weak machines, faults and saturation |
 | | [cost-at-scale](cost-at-scale.md), [cold-start](cold-start.md), [shard-count](shard-count.md) | predicted routes, kept connections, idle nodes and cold starts; whether splits would pay |
 | | [load-generator](load-generator.md) | checked load and the history checker |
 | Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |

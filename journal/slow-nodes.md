@@ -44,11 +44,12 @@ silent leader.
 
 ## Open
 
-- A node with only a slow body disk delays no request, but `status` does not name it.
+`tail-latency.md` continues this entry.
+
 - The references are four nodes. If half of them are slow, an observer reaches no verdict.
 - A minority of nodes in a distant region counts as slow for good.
 - Such a single verdict still appears in `status` as a slow link for 20 s.
 - Rechecks came exactly one second apart, which is a multiple of a CPU quota's period. In one run, all 20 of one observer fell between
   the pauses, and it used the slow node again. The interval now varies by a tenth.
-- The relay and a silent power loss were measured only on the simulated clock.
+- The relay was measured only on the simulated clock.
 - Calls to the control leader are not relayed.
