@@ -54,3 +54,16 @@ and would leave repair only its floor on a busy node. Four alternating pairs wit
 - Pieces of one device request's time on every disk halved the SSD model's rate, to 571 MiB/s.
 - Small pieces reach a hidden limit on IOPS first. So a pause selects full pieces, and the interval in which they grow is not measured.
 - On six four-core machines with this layout and 400 PUT/s, each receiver wrote 300 to 990 MiB/s while it had bodies to write, including the scheduler's delays (one run).
+
+## The slow disk in long rebuilds
+
+With 250,000 bodies and `--delete-wiped`, three runs healed in 41.9, 40.7 and 45.7 s. PUT p50 ratios were 1.78 to 1.95 and p99 ratios **10.7, 7.9 and 11.0**, while GET p50
+stayed within 1.10. f128536 was not run beside them. The likely cause is the slow disk above. It gave similar p50 ratios for 30,000 bodies on a busy machine, with and without the deletion:
+
+| Build | Healed, s | PUT p50 ratio | PUT p99 before, ms | During, ms |
+|---|---|---|---|---|
+| f128536 | 22.4 | 1.26 | 6.5 | 11.3 |
+| Smaller pieces | 12.1, 11.4 | **3.30, 2.87** | 13.4, 12.4 | 30.6, 26.9 |
+| That, and no background work once a client's sync has run for 2 ms (not committed) | 13.1 | 1.89 | 18.8 | 24.6 |
+
+The stalls are too short to count as pauses, so repair keeps the disk saturated.
