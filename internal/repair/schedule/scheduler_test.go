@@ -346,3 +346,17 @@ func TestSourceFavorsTheReceiverThatHasFewerSources(t *testing.T) {
 	bytesPerSecond, _ := uploads.Allocate(now, 3, Pace{}, 2000)
 	require.Zero(t, bytesPerSecond, "a receiver of cluster version 1 paces itself")
 }
+
+// A calibration can delay a write and so grow the window, until the granted credit outlasts a calibration.
+func TestWindowStaysBoundedInALongRebuildAtTheUploadCap(t *testing.T) {
+	const capBytesPerSecond = 20e6
+	for _, delay := range []time.Duration{250 * time.Microsecond, 2 * time.Millisecond} {
+		m := newModel()
+		receiver, source := m.addReceiverWithoutFloor(), m.addHost(hardware{delay: delay, repairBytesPerSecond: capBytesPerSecond})
+		receiver.startClients(0.01)
+		receiver.loseNode(100000, []*host{source})
+		m.run(30 * time.Minute)
+		assert.Greater(t, receiver.measureRate(10*time.Second), 0.9*capBytesPerSecond, "delay %s", delay)
+		assert.Less(t, receiver.scheduler.links[source.id].windowScale*guaranteedBytes, 2*float64(receiver.memoryBytes), "delay %s", delay)
+	}
+}
