@@ -36,6 +36,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [sealed-blocks](sealed-blocks.md) | the body format, encrypting once, and windows for downloads |
 | Speed | [transport](transport.md) | framing, TLS and connection classes |
 | | [slow-uploads](slow-uploads.md) | the spool, forwarding and early refusals |
+| | [large-body-cost](large-body-cost.md) | passes over each byte, the queue of streams, and even forwarding |
 | | [cpu-per-operation](cpu-per-operation.md), [small-object-cpu](small-object-cpu.md) | where a request's CPU time goes |
 | | [performance-trade-offs](performance-trade-offs.md) | designs that were built both ways |
 | | [peers](peers.md) | four other stores in the same run |
