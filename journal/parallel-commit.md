@@ -41,6 +41,9 @@ The chosen design has 78% of the p50 of f128536 at 64 KiB, and direct receipts h
 four is gone, and on these machines a round trip costs much more than a sync. Direct receipts were removed because peak throughput
 is bound by CPU and packets. Both designs miss the goals for messages and CPU.
 
+Where the cores are the limit, a PUT costs 6% more CPU: 4.92, 4.90 and 4.74 ms against 4.66, 4.62 and 4.48. Those are two new clusters of
+six nodes side by side on eight cores of a busy machine, on tmpfs, with 9,000 PUTs of 64 to 256 KiB from 128 clients each.
+
 With one cluster of 48 shards at 400 PUT/s, the slowest PUT in the second after a kill took 194, 129 and 101 ms before, and 137, 126 and
 196 ms after.
 
