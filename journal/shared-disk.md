@@ -66,4 +66,5 @@ stayed within 1.10. f128536 was not run beside them. The likely cause is the slo
 | Smaller pieces | 12.1, 11.4 | **3.30, 2.87** | 13.4, 12.4 | 30.6, 26.9 |
 | That, and no background work once a client's sync has run for 2 ms (not committed) | 13.1 | 1.89 | 18.8 | 24.6 |
 
-The stalls are too short to count as pauses, so repair keeps the disk saturated.
+The stalls are too short to count as pauses, so repair kept the disk saturated. **Now it yields for four times the length of each stall.** With 25,000 bodies, one run healed
+in 16.7 s at PUT ratios of 1.40 (p50) and 1.46 (p99), between two without the change at p50 ratios of 3.05 and 3.57 in 11.3 and 15.8 s. A run that also wrote no zeros had 2.01.

@@ -16,6 +16,8 @@ const (
 	// A disk without a client operation for idleTimeout runs background work up to a cost of idleBacklog at once.
 	idleTimeout = 10 * time.Second
 	idleBacklog = 30 * time.Millisecond
+	// yieldFactor is the time without background work after a stall, relative to the stall.
+	yieldFactor = 4
 	// Each running operation occupies a thread.
 	maxClientCount, maxBackgroundCount = 128, 16
 
@@ -101,6 +103,8 @@ type Scheduler struct {
 	models              [kindCount]costModel
 	throttle            throttle
 	lastFinishTime      time.Time
+	// Until yieldEndTime, background work gets only its floor.
+	yieldEndTime time.Time
 }
 
 // Submit queues request.
@@ -144,6 +148,14 @@ func (s *Scheduler) Finish(now time.Time, request *Request) {
 	s.models[request.Kind].addSample(request.Size, min(now.Sub(request.startTime), now.Sub(s.lastFinishTime)))
 	s.addLoad(request, -1)
 	s.lastFinishTime = now
+	if duration := now.Sub(request.startTime); s.HasLog && request.isStall(duration) && !s.isIdle(now) {
+		s.yieldEndTime = now.Add(yieldFactor * duration)
+	}
+}
+
+// isStall reports whether the duration of a background write shows a saturated disk, but is too short to measure its limit.
+func (r *Request) isStall(duration time.Duration) bool {
+	return r.Class != Client && r.Kind != Read && duration > 2*max(r.cost, minClientWait) && duration < minPause
 }
 
 // Dispatch starts the requests whose turn it is. If it returns a positive delay, it must be called again after that.
@@ -176,7 +188,8 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 			if wait <= 0 {
 				return request, 0
 			}
-			if _, throttleDelay := s.throttle.getBackgroundCost(now, request); throttleDelay > 0 {
+			_, throttleDelay := s.throttle.getBackgroundCost(now, request)
+			if throttleDelay = max(throttleDelay, s.yieldEndTime.Sub(now)); throttleDelay > 0 {
 				wait = min(wait, throttleDelay)
 			} else if chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime)) {
 				chosen = request

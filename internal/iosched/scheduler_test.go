@@ -266,3 +266,20 @@ func TestWritesWithUnscheduledLogSyncsStayWithinTwiceTheirLatency(t *testing.T) 
 		}
 	}
 }
+
+func TestRepairYieldsToShortStallsOfALogDisk(t *testing.T) {
+	var results [2]latencies
+	for index := range results {
+		disk := disktest.NewCappedDisk()
+		disk.IOPS, disk.BytesPerSecond, disk.RefillTime = 1e6, 400<<20, 8*time.Millisecond
+		s := newSimulation(disk, 1)
+		s.HasLog = true
+		if s.startLoggedWriters(500, 64<<10, &results[index]); index == 1 {
+			s.startRepairWriter(0)
+		}
+		if s.runFor(10 * time.Second); index == 1 {
+			assert.Greater(t, s.getMiBPerSecond(Repair, 10*time.Second), 80.0)
+		}
+	}
+	assert.LessOrEqual(t, results[1].getPercentile(DurableWrite, 50), 2*results[0].getPercentile(DurableWrite, 50))
+}
