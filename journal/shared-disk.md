@@ -68,3 +68,6 @@ stayed within 1.10. f128536 was not run beside them. The likely cause is the slo
 
 The stalls are too short to count as pauses, so repair kept the disk saturated. **Now it yields for four times the length of each stall.** With 25,000 bodies, one run healed
 in 16.7 s at PUT ratios of 1.40 (p50) and 1.46 (p99), between two without the change at p50 ratios of 3.05 and 3.57 in 11.3 and 15.8 s. A run that also wrote no zeros had 2.01.
+
+With 180,000 bodies on an idle machine, one run with it healed in 22.9 s at p99 ratios of 1.60 (PUT, 6.1 ms) and 1.31 (GET). One without it took 23.6 s at a PUT p99
+of 20.8 ms, because the disk turned slow for its last five seconds. Separate machines were not measured.
