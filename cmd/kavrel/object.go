@@ -154,6 +154,9 @@ func (c *writeOffCommand) Run(ctx context.Context, t *terminal) error {
 
 func describeWriteOff(result *adminapi.WriteOffResult) string {
 	var parts []string
+	if result.HasInterruptedWrite {
+		parts = append(parts, "the interrupted write")
+	}
 	for _, id := range result.VersionIDs {
 		parts = append(parts, "version "+id)
 	}

@@ -120,10 +120,17 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 
 // WriteOff deletes each version and upload of a key that has a chunk without any copy. It first makes every member
 // of the shard confirm that, so it refuses while one of them is absent or cannot read its copy.
+// If the key has a lost intent, it aborts only that.
 func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest) (*adminapi.WriteOffResult, error) {
 	shard, err := s.observeKeyShard(ctx, request.Bucket, request.Key)
 	if err != nil {
 		return nil, err
+	}
+	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}}
+	if result.HasInterruptedWrite, err = shard.writeOffIntent(ctx, request); err != nil {
+		return nil, err
+	} else if result.HasInterruptedWrite {
+		return result, nil
 	}
 	owners, err := shard.findLostOwners(ctx, request.Key)
 	if err != nil {
@@ -132,7 +139,6 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 	if len(owners) == 0 {
 		return nil, newError(http.StatusConflict, "no version or upload of %q has a chunk that is known to be lost; `kavrel object locate` checks its copies", request.Key)
 	}
-	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}}
 	for _, owner := range owners {
 		if owner.Sequence != 0 {
 			result.VersionIDs = append(result.VersionIDs, owner.VersionID.String())
@@ -146,6 +152,30 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 		}
 	}
 	return result, nil
+}
+
+// writeOffIntent reports whether request.Key has an intent without any copy, and aborts it unless request.IsDryRun is set.
+func (k *keyShard) writeOffIntent(ctx context.Context, request *adminapi.WriteOffRequest) (bool, error) {
+	if k.clusterMap.ClusterVersion < cluster.Version2 {
+		return false, nil
+	}
+	if k.GetLeader() == 0 {
+		return false, k.newNoLeaderError()
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	response, err := replica.WriteOffIntent.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(),
+		&replica.WriteOffRequest{Shard: k.ID, Bucket: k.bucket.ID, Key: request.Key, IsDryRun: request.IsDryRun})
+	switch {
+	case err != nil:
+		return false, fmt.Errorf("write off the interrupted write of %q in shard %s: %w", request.Key, k.ID, err)
+	case len(response.AwaitedNodes) > 0:
+		return false, newError(http.StatusConflict, "an interrupted write of %q may still have a copy, and waits for %s; see `kavrel status`",
+			request.Key, health.GetNodeName(k.clusterMap, response.AwaitedNodes[0]))
+	case response.IsLost && !request.IsDryRun:
+		k.server.config.Logger.Warn("wrote off an interrupted write", "bucket", k.bucket.Name, "key", request.Key)
+	}
+	return response.IsLost, nil
 }
 
 // listPossibleHolders returns the nodes that repair asks: the members, the hosts of the placement,

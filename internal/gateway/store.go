@@ -177,7 +177,7 @@ func (s *bodyStore) collectOutcomes() {
 		case !slices.Contains(s.stored.Receipts, c.response.Receipt):
 			s.stored.Receipts = append(s.stored.Receipts, c.response.Receipt)
 			if c.response.LedgerID != 0 {
-				s.witnesses = append(s.witnesses, object.Witness{Replica: c.response.Receipt, LedgerID: c.response.LedgerID})
+				s.witnesses = append(s.witnesses, object.Witness{Replica: c.response.Receipt, LedgerID: c.response.LedgerID, DiskSetID: c.response.DiskSetID})
 			}
 		}
 		return true

@@ -13,6 +13,8 @@ type Witness struct {
 	_        struct{} `cbor:",toarray"`
 	Replica  cluster.ReplicaID
 	LedgerID uint64
+	// DiskSetID identifies the body disks that the node had when it stored the body.
+	DiskSetID uint64
 }
 
 // Intent marks a Put that is appended while its body is being stored. It takes effect only through a Decision.

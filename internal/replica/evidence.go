@@ -51,7 +51,7 @@ func (e *intentEvidence) findDecision() *object.Decision {
 		return &object.Decision{Intent: e.intent.GetID(), Receipts: receipts}
 	}
 	unfenced := e.listUnfenced()
-	if !e.intent.Membership.HasQuorum(unfenced) || e.isAbsentEverywhere(unfenced) {
+	if !e.intent.Membership.HasQuorum(unfenced) || e.isAbsentEverywhere(unfenced) && !e.mayQuorumHaveLostBody(unfenced) {
 		return &object.Decision{Intent: e.intent.GetID()}
 	}
 	return nil
@@ -61,7 +61,7 @@ func (e *intentEvidence) findDecision() *object.Decision {
 func (e *intentEvidence) listUnfenced() []cluster.ReplicaID {
 	return listReplicas(slices.DeleteFunc(slices.Clone(e.intent.Command.Intent.Witnesses), func(witness object.Witness) bool {
 		answer := e.answers[witness.Replica.Node()]
-		return answer != nil && answer.Witness == witness && !answer.HasWitnessed
+		return answer != nil && answer.Witness.LedgerID == witness.LedgerID && !answer.HasWitnessed
 	}))
 }
 
@@ -73,8 +73,26 @@ func (e *intentEvidence) listAwaitedNodes() []cluster.NodeID {
 	})
 }
 
-// isAbsentEverywhere decides after restarts, which leave too few ledgers. If it returns true, the intent was
-// acknowledged only if a quorum has lost the body, and no copy is left.
+// mayQuorumHaveLostBody requires isAbsentEverywhere. A witness that still has the disks which the intent names has never
+// synced the body. Any other element of unfenced may have given a receipt and then lost its copy.
+func (e *intentEvidence) mayQuorumHaveLostBody(unfenced []cluster.ReplicaID) bool {
+	var possibleReceipts []cluster.ReplicaID
+	for _, witness := range e.intent.Command.Intent.Witnesses {
+		answer := e.answers[witness.Replica.Node()]
+		if slices.Contains(unfenced, witness.Replica) && (answer == nil || answer.HasWitnessed || answer.Witness.DiskSetID != witness.DiskSetID) {
+			possibleReceipts = append(possibleReceipts, witness.Replica)
+		}
+	}
+	return e.intent.Membership.HasQuorum(possibleReceipts)
+}
+
+// isLost reports whether the intent may have been acknowledged although every node confirms that it has no copy.
+func (e *intentEvidence) isLost() bool {
+	return e.findDecision() == nil && len(e.listHolders()) == 0 && len(e.listAwaitedNodes()) == 0
+}
+
+// isAbsentEverywhere reports whether no copy is left. An abort after restarts requires it even if the disk sets rule out
+// a quorum, because one disk can lose a file, or return to an old image, under the same ID.
 func (e *intentEvidence) isAbsentEverywhere(unfenced []cluster.ReplicaID) bool {
 	if len(e.answers) < len(e.listNodes()) || len(e.listHolders()) > 0 {
 		return false

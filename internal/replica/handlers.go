@@ -67,6 +67,7 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	case s.config.Space.GetStatus().Level == freespace.LevelCritical:
 		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
 	}
+	diskSetID := s.config.Bodies.GetDiskSetID()
 	err := s.storeBody(ctx, from, chunkstore.ClassClient, request, bodies)
 	if errors.Is(err, ErrNotStaged) {
 		return &StoreResponse{Refusal: RefusalNotStaged}, nil, nil
@@ -78,8 +79,9 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	}
 	s.config.Repair.RecordClientRequest()
 	response = &StoreResponse{Receipt: status.ID}
-	if request.HasIntent {
-		response.LedgerID = s.witnessReceipt(group, request.Reference)
+	// After a concurrent change of disks, it is unknown which set has the body.
+	if request.HasIntent && diskSetID == s.config.Bodies.GetDiskSetID() {
+		response.LedgerID, response.DiskSetID = s.witnessReceipt(group, request.Reference), diskSetID
 	}
 	return response, nil, nil
 }

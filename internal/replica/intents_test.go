@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,6 +73,19 @@ func TestOwnerAcknowledgesOnlyWhatEveryLaterLeaderExecutes(t *testing.T) {
 	}
 }
 
+func TestIntentNamesNoWitnessWithoutARecentReceipt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		membership, witnesses := newWitnessedMembership()
+		table := newIntentTable()
+		table.addReceipts(&IntentReceipts{Witnesses: witnesses})
+		time.Sleep(maxWitnessAge + time.Second)
+		table.addReceipts(&IntentReceipts{Witnesses: witnesses[:2]})
+		command := &object.Command{Put: &object.Put{Content: object.Content{Chunks: make([]chunk.Stored, 1)}}}
+		require.NotNil(t, table.addIntent(command, membership, func(cluster.NodeID) bool { return true }))
+		require.ElementsMatch(t, witnesses[:2], command.Intent.Witnesses)
+	})
+}
+
 // witnessHistory is what has happened to one witness, as a set of the following flags.
 type witnessHistory int
 
@@ -78,6 +93,7 @@ const (
 	hasGivenReceipt witnessHistory = 1 << iota
 	hasRestarted
 	hasLostBody
+	hasOtherDisks
 	hasFailedDisk
 	isSilent
 	witnessHistoryCount
@@ -87,6 +103,9 @@ func (h witnessHistory) makeAnswer(witness object.Witness) *fenceResponse {
 	answer := &fenceResponse{Witness: witness, HasWitnessed: h&(hasGivenReceipt|hasRestarted) == hasGivenReceipt, Body: bodyAbsent}
 	if h&hasRestarted != 0 {
 		answer.Witness.LedgerID++
+	}
+	if h&hasOtherDisks != 0 {
+		answer.Witness.DiskSetID++
 	}
 	switch {
 	case h&isSilent != 0:
@@ -114,6 +133,10 @@ func TestRecoveryAbortsNoAcknowledgedIntentOfWhichACopyIsLeft(t *testing.T) {
 		}
 		name, receiptCount := fmt.Sprintf("%05b", histories), countHistories(hasGivenReceipt, hasGivenReceipt)
 		switch decision := evidence.findDecision(); {
+		case evidence.isLost():
+			// Only a quorum of witnesses with a loss or a change of disks needs the operator.
+			require.LessOrEqual(t, countHistories(hasLostBody|hasOtherDisks, 0), 1, name)
+			require.Zero(t, countHistories(hasGivenReceipt|hasLostBody, hasGivenReceipt), name)
 		case decision == nil:
 			// Two intact witnesses, or three restarted ones with intact disks, need at most a copy.
 			if countHistories(^hasGivenReceipt, 0) >= 2 || countHistories(hasFailedDisk|isSilent, 0) == 3 {
@@ -124,6 +147,7 @@ func TestRecoveryAbortsNoAcknowledgedIntentOfWhichACopyIsLeft(t *testing.T) {
 		case len(decision.Receipts) > 0:
 			require.GreaterOrEqual(t, receiptCount, 2, name)
 		case receiptCount >= 2:
+			require.Less(t, countHistories(hasGivenReceipt|hasOtherDisks, hasGivenReceipt|hasOtherDisks), 2, name)
 			require.Zero(t, countHistories(hasGivenReceipt|hasLostBody, hasGivenReceipt), name)
 		}
 	}

@@ -14,6 +14,10 @@ import (
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
+// maxWitnessAge is how long after its latest receipt new intents name a witness. A running node may have replaced a
+// disk since, and recovery cannot count the absence of a body from a witness with an obsolete DiskSetID.
+const maxWitnessAge = 10 * time.Minute
+
 // intentTable joins the open intents of a replica with what it has decided as their proposer. It is safe for
 // concurrent use.
 //
@@ -34,8 +38,13 @@ type intentTable struct {
 	owned []*ownedIntent
 	// earlyReceipts are the latest ones that matched no owned intent. They may have overtaken their ProposeIntent.
 	earlyReceipts []*IntentReceipts
-	// ledgerIDs are those of the latest receipts.
-	ledgerIDs map[cluster.ReplicaID]uint64
+	// knownWitnesses are those of the latest receipts.
+	knownWitnesses map[cluster.ReplicaID]knownWitness
+}
+
+type knownWitness struct {
+	object.Witness
+	receiptTime time.Time
 }
 
 // ownedIntent is an intent from before its proposal until it is closed or disowned.
@@ -64,7 +73,7 @@ type intentOutcome struct {
 }
 
 func newIntentTable() *intentTable {
-	return &intentTable{opened: make(chan struct{}, 1), demand: make(chan struct{}, 1), ledgerIDs: map[cluster.ReplicaID]uint64{}}
+	return &intentTable{opened: make(chan struct{}, 1), demand: make(chan struct{}, 1), knownWitnesses: map[cluster.ReplicaID]knownWitness{}}
 }
 
 func (t *intentTable) publishOpenIntents(open []*shard.OpenIntent) {
@@ -118,11 +127,11 @@ func (t *intentTable) addIntent(command *object.Command, membership cluster.Memb
 	intent := &object.Intent{ID: object.IntentID(rand.Uint64())}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.ledgerIDs, func(replica cluster.ReplicaID, _ uint64) bool {
-		return !membership.IsVoter(replica) || !isAvailable(replica.Node())
+	maps.DeleteFunc(t.knownWitnesses, func(replica cluster.ReplicaID, known knownWitness) bool {
+		return !membership.IsVoter(replica) || !isAvailable(replica.Node()) || time.Since(known.receiptTime) > maxWitnessAge
 	})
-	for replica, ledgerID := range t.ledgerIDs {
-		intent.Witnesses = append(intent.Witnesses, object.Witness{Replica: replica, LedgerID: ledgerID})
+	for _, known := range t.knownWitnesses {
+		intent.Witnesses = append(intent.Witnesses, known.Witness)
 	}
 	if len(t.owned) >= shard.MaxOpenIntents || !membership.HasQuorum(listReplicas(intent.Witnesses)) ||
 		slices.ContainsFunc(t.owned, func(owned *ownedIntent) bool { return !owned.isDecided && shard.IsConflicting(owned.command, command) }) {
@@ -138,7 +147,7 @@ func (t *intentTable) addIntent(command *object.Command, membership cluster.Memb
 func (t *intentTable) forgetLedger(node cluster.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.ledgerIDs, func(replica cluster.ReplicaID, _ uint64) bool { return replica.Node() == node })
+	maps.DeleteFunc(t.knownWitnesses, func(replica cluster.ReplicaID, _ knownWitness) bool { return replica.Node() == node })
 }
 
 func listReplicas(witnesses []object.Witness) []cluster.ReplicaID {
@@ -162,8 +171,9 @@ func (o *ownedIntent) acceptReceipts(receipts *IntentReceipts) bool {
 func (t *intentTable) addReceipts(receipts *IntentReceipts) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	now := time.Now()
 	for _, witness := range receipts.Witnesses {
-		t.ledgerIDs[witness.Replica] = witness.LedgerID
+		t.knownWitnesses[witness.Replica] = knownWitness{witness, now}
 	}
 	if !slices.ContainsFunc(t.owned, func(owned *ownedIntent) bool { return owned.acceptReceipts(receipts) }) {
 		t.earlyReceipts = append(t.earlyReceipts[max(len(t.earlyReceipts)+1-shard.MaxOpenIntents, 0):], receipts)

@@ -117,6 +117,8 @@ type StoreResponse struct {
 	Receipt cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
 	// LedgerID, unless zero, is that of the object.Witness that has recorded Receipt.
 	LedgerID uint64 `cbor:"20,keyasint,omitempty"`
+	// DiskSetID is that of the same object.Witness.
+	DiskSetID uint64 `cbor:"21,keyasint,omitempty"`
 }
 
 // ReadRequest is the argument of ReadBody.

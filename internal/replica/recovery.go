@@ -41,7 +41,7 @@ const (
 )
 
 type fenceResponse struct {
-	// Witness is zero if the node has no replica.
+	// Witness has only a DiskSetID if the node has no replica.
 	Witness      object.Witness `cbor:"1,keyasint"`
 	HasWitnessed bool           `cbor:"2,keyasint,omitempty"`
 	Body         bodyState      `cbor:"3,keyasint,omitempty"`
@@ -51,6 +51,9 @@ type fenceResponse struct {
 type UndecidedWrite struct {
 	Key          string           `cbor:"1,keyasint,omitempty"`
 	AwaitedNodes []cluster.NodeID `cbor:"2,keyasint,omitempty"`
+	Bucket       cluster.BucketID `cbor:"3,keyasint,omitempty"`
+	// IsLost means that no node has the body, and that WriteOffIntent would abort the intent.
+	IsLost bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (s *Service) handleFenceIntent(ctx context.Context, _ cluster.NodeID, request *StoreRequest) (*fenceResponse, error) {
@@ -59,10 +62,11 @@ func (s *Service) handleFenceIntent(ctx context.Context, _ cluster.NodeID, reque
 		ledger := getLedger(group)
 		response.Witness, response.HasWitnessed = object.Witness{Replica: status.ID, LedgerID: ledger.id}, !ledger.fenceChunk(id)
 	}
+	response.Witness.DiskSetID = bodies.GetDiskSetID()
 	isStored, err := bodies.HasCountedBody(request.Shard, id)
 	if isStored {
 		response.Body = bodyStored
-	} else if !bodies.MayHaveIntactCopy(ctx, request.Shard, id) {
+	} else if !bodies.MayHaveIntactCopy(ctx, request.Shard, id) && response.Witness.DiskSetID == bodies.GetDiskSetID() {
 		response.Body = bodyAbsent
 	}
 	return response, err
@@ -93,13 +97,31 @@ func (s *Service) recoverIntent(ctx context.Context, group *multiraft.Group, int
 	}
 }
 
-// decideInheritedIntent proposes the first decision that the answers allow, so that it waits for no node that it can do without.
+// decideInheritedIntent proposes a decision, or records for status why there is none.
 func (s *Service) decideInheritedIntent(ctx context.Context, group *multiraft.Group, intent *shard.OpenIntent) error {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
+	evidence, err := s.collectEvidence(ctx, group, intent)
+	if err == nil {
+		return s.proposeDecision(ctx, group, *evidence.findDecision())
+	}
+	if evidence != nil {
+		getIntentTable(group).undecided.Store(&UndecidedWrite{intent.Command.Key, evidence.listAwaitedNodes(), intent.Command.Bucket.ID, evidence.isLost()})
+	}
+	return err
+}
+
+func (s *Service) proposeDecision(ctx context.Context, group *multiraft.Group, decision object.Decision) error {
+	_, err := s.proposeWithDecisions(ctx, group, object.Command{DecideIntents: &object.DecideIntents{}, Decisions: []object.Decision{decision}})
+	return err
+}
+
+// collectEvidence returns as soon as the answers allow a decision, so that it waits for no node that it can do without.
+// Otherwise it returns an error, with the evidence if it has asked the nodes. The caller must cancel ctx afterwards.
+func (s *Service) collectEvidence(ctx context.Context, group *multiraft.Group, intent *shard.OpenIntent) (*intentEvidence, error) {
 	clusterMap := s.config.Control.GetMap()
 	if clusterMap == nil {
-		return errors.New("the node has no cluster map")
+		return nil, errors.New("the node has no cluster map")
 	}
 	evidence := &intentEvidence{intent, group.GetStatus().Membership, clusterMap, map[cluster.NodeID]*fenceResponse{}}
 	type nodeAnswer struct {
@@ -129,13 +151,8 @@ func (s *Service) decideInheritedIntent(ctx context.Context, group *multiraft.Gr
 		if answer.err == nil || !isCopying[answer.node] {
 			evidence.answers[answer.node] = answer.response
 		}
-		if decision := evidence.findDecision(); decision != nil {
-			if len(decision.Receipts) == 0 && intent.Membership.HasQuorum(evidence.listUnfenced()) {
-				s.config.Logger.Warn("aborted an interrupted write of which no node has a copy; it was acknowledged only if a majority has lost its disks since",
-					"shard", group.ID().String(), "key", intent.Command.Key)
-			}
-			_, err := s.proposeWithDecisions(ctx, group, object.Command{DecideIntents: &object.DecideIntents{}, Decisions: []object.Decision{*decision}})
-			return err
+		if evidence.findDecision() != nil {
+			return evidence, nil
 		}
 		sources, targets := evidence.planCopies()
 		for _, target := range targets {
@@ -145,8 +162,7 @@ func (s *Service) decideInheritedIntent(ctx context.Context, group *multiraft.Gr
 			}
 		}
 	}
-	getIntentTable(group).undecided.Store(&UndecidedWrite{intent.Command.Key, evidence.listAwaitedNodes()})
-	return failure
+	return evidence, failure
 }
 
 // copyIntentBody sends target the body from the first of sources that has a good copy.

@@ -67,6 +67,7 @@ func Start(config Config) *Service {
 	ReportReceipts.Receive(config.Endpoint, s.receiveReceipts)
 	config.Endpoint.OnDisconnect(s.forgetLedgers)
 	closeIntents.Handle(config.Endpoint, s.handleCloseIntents)
+	WriteOffIntent.Handle(config.Endpoint, s.handleWriteOffIntent)
 	fenceIntent.Handle(config.Endpoint, s.handleFenceIntent)
 	storeIntentBody.HandleWithBodies(config.Endpoint, s.handleStoreIntentBody)
 	GetRoute.Handle(config.Endpoint, s.handleGetRoute)

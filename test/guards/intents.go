@@ -7,6 +7,7 @@ func listIntentGuards() []guard {
 	ledger := namePackageTest("replica", "TestLedgerNeverWitnessesAFencedChunk")
 	recovery := namePackageTest("replica", "TestRecoveryAbortsNoAcknowledgedIntentOfWhichACopyIsLeft")
 	missingBody := nameScenario("TestMissingBodyDoesNotAbortAnAcknowledgedIntent")
+	lostBody := nameScenario("TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff")
 	return []guard{
 		{"P1", "receipts of former voters leave an intent open",
 			"internal/shard/intent.go", "!t.membership.HasQuorum(decision.Receipts)", "false", receipts},
@@ -49,13 +50,19 @@ func listIntentGuards() []guard {
 		{"I9", "a ledger is bounded",
 			"internal/replica/ledger.go", " || len(l.isWitnessed) >= maxLedgerSize", "", namePackageTest("replica", "TestLedgerIsBounded")},
 		{"P1", "a restarted replica promises nothing for its earlier ledger",
-			"internal/replica/evidence.go", " && answer.Witness == witness", "", missingBody},
+			"internal/replica/evidence.go", " && answer.Witness.LedgerID == witness.LedgerID", "", missingBody},
 		{"P1", "a ledger that has witnessed a receipt promises nothing",
 			"internal/replica/evidence.go", " && !answer.HasWitnessed", "", recovery},
 		{"P1", "a silent witness may have the body",
 			"internal/replica/evidence.go", "e.answers[host] == nil || ", "e.answers[host] != nil && ", recovery},
 		{"P1", "a disk that is out of service may have the body",
 			"internal/replica/recovery.go", "!bodies.MayHaveIntactCopy(ctx, request.Shard, id)", "true", missingBody},
+		{"P2", "a body that is absent from other disks than the intent names may have had a receipt",
+			"internal/replica/evidence.go", " || answer.Witness.DiskSetID != witness.DiskSetID", "", lostBody},
+		{"P2", "a wiped or removed witness may have given a receipt",
+			"internal/replica/evidence.go", "(answer == nil || answer.HasWitnessed", "answer != nil && (answer.HasWitnessed", lostBody},
+		{"P1", "an intent is not written off while a node may have its body",
+			"internal/replica/evidence.go", " && len(e.listAwaitedNodes()) == 0", "", lostBody},
 		{"P1", "a write that gets a 507 leaves no intent",
 			"internal/gateway/upload.go", "return request.cancelIntent(ctx, err)", "return nil, err",
 			nameScenario("TestWriteThatIsRefusedForLackOfSpaceNeverTakesEffect")},

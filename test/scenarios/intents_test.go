@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/backup"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/sigv4"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -20,14 +22,19 @@ const intentKey = "key"
 func runIntentScenario(t *testing.T, scenario func(t *testing.T, f *fixture, leader, first, second *machine)) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, first, second := f.getShardMachines()
-		for _, m := range []*machine{first, second} {
-			writes := f.stallSegments(disktest.OpWrite, m)
-			f.putObject(leader, intentKey, objectSize)
-			writes.release()
-		}
-		f.requireHealed()
+		f.reportAllWitnesses(leader, first, second)
 		scenario(t, f, leader, first, second)
 	})
+}
+
+// reportAllWitnesses overwrites intentKey so that leader gets a receipt from each voter.
+func (f *fixture) reportAllWitnesses(leader, first, second *machine) {
+	for _, m := range []*machine{first, second} {
+		writes := f.stallSegments(disktest.OpWrite, m)
+		f.putObject(leader, intentKey, objectSize)
+		writes.release()
+	}
+	f.requireHealed()
 }
 
 // refuseBodies fails the body writes of machines for lack of space until undo is called.
@@ -195,5 +202,76 @@ func TestWriteThatIsRefusedForLackOfSpaceNeverTakesEffect(t *testing.T) {
 		undo()
 		f.startMachines(f.ListMachines()...)
 		f.requireHealed()
+	})
+}
+
+func TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff(t *testing.T) {
+	for name, wipeLeader := range map[string]func(*machine){"body disks": (*machine).WipeBodies, "all disks": (*machine).Wipe} {
+		t.Run(name, func(t *testing.T) {
+			runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
+				previousBody := f.requireStatus(http.StatusOK, leader, http.MethodGet, intentKey, nil).Body
+				f.putWithoutDecision(leader, second, intentKey)
+				wipeLeader(leader)
+				first.WipeBodies()
+				f.startMachines(first)
+				time.Sleep(10 * time.Second)
+				request := adminapi.WriteOffRequest{Bucket: bucketName, Key: intentKey}
+				_, err := simcluster.CallAdmin(t.Context(), second, adminapi.WriteOff, &request)
+				require.Error(t, err, "the node that is down may have a copy")
+
+				f.startMachines(leader)
+				time.Sleep(30 * time.Second)
+				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, intentKey, nil)
+				_, err = simcluster.CallAdmin(t.Context(), second, adminapi.WriteOff, &adminapi.WriteOffRequest{Bucket: bucketName, Key: "other"})
+				require.Error(t, err)
+				requireAdminCall(t, second, adminapi.WriteOff, adminapi.WriteOffRequest{Bucket: bucketName, Key: intentKey, IsDryRun: true})
+				status, err := f.GetStatus(t.Context())
+				require.NoError(t, err)
+				require.Contains(t, findProblem(t, status, "write_lost").Message, `key "key" in bucket `+bucketName)
+
+				requireAdminCall(t, second, adminapi.WriteOff, request)
+				require.Equal(t, previousBody, f.requireStatus(http.StatusOK, second, http.MethodGet, intentKey, nil).Body)
+				f.putObject(second, intentKey, objectSize)
+				f.requireHealed()
+			})
+		})
+	}
+}
+
+func TestOneLostDiskAndAPowerLossAbortAnIntentDespiteEarlierDiskLosses(t *testing.T) {
+	runIntentScenario(t, func(_ *testing.T, f *fixture, _, _, _ *machine) {
+		for _, m := range f.ListMachines() {
+			m.WipeBodies()
+			f.startMachines(m)
+			f.requireHealed()
+		}
+		leader, first, second := f.getShardMachines()
+		f.reportAllWitnesses(leader, first, second)
+		writes := f.startPutWithoutBodies(leader)
+		for _, m := range f.ListMachines() {
+			m.CutPower(0)
+		}
+		writes.release()
+		first.WipeBodies()
+		f.startMachines(f.ListMachines()...)
+		f.requireHealed()
+	})
+}
+
+func TestBackupAndUsageIncludeAnAcknowledgedIntent(t *testing.T) {
+	runIntentScenario(t, func(t *testing.T, f *fixture, leader, _, second *machine) {
+		f.putWithoutDecision(leader, second, "counted")
+		buckets := *requireAdminCall(t, second, adminapi.ListBuckets, adminapi.Empty{})
+		require.Equal(t, &adminapi.BucketUsage{ObjectCount: 2, Bytes: 2 * objectSize}, buckets[0].Usage)
+
+		f.putWithoutDecision(leader, second, "saved")
+		bucket := backup.Bucket{
+			Endpoint: "http://" + second.GetS3Address(), Name: bucketName, Client: f.NewHTTPClient(),
+			Signer: &sigv4.Signer{AccessKeyID: simcluster.AccessKey, Secret: simcluster.SecretKey},
+		}
+		var output strings.Builder
+		_, err := bucket.Save(t.Context(), &output)
+		require.NoError(t, err)
+		require.Contains(t, output.String(), `"key":"saved"`)
 	})
 }

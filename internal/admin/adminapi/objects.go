@@ -168,4 +168,6 @@ type WriteOffRequest struct {
 type WriteOffResult struct {
 	VersionIDs []string `json:"version_ids"`
 	UploadIDs  []string `json:"upload_ids"`
+	// HasInterruptedWrite means a PUT that may have been acknowledged, but is not yet a version.
+	HasInterruptedWrite bool `json:"interrupted_write,omitempty"`
 }

@@ -57,6 +57,9 @@ func (c *Cluster) NewS3Client(bucket string) *s3client.Client {
 	return client
 }
 
+// NewHTTPClient returns a client of the simulated network.
+func (c *Cluster) NewHTTPClient() *http.Client { return &http.Client{Transport: c.requests} }
+
 // Request is an HTTP request that the root key signs.
 type Request struct {
 	Method string
