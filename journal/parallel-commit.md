@@ -58,7 +58,28 @@ and three lookups per PUT. A commit notice waits for 100 ms without an append, w
   keep the request's epoch, and four tests got a 503 after a wrong epoch. Now the intent is the call, and the receipts are one-way.
 - A durable higher term can say "never will", but not "never gave": no disk holds that before the one sync. A ledger in memory whose ID the
   intent names says both, and needs no term.
-- Promises alone never decide an intent after a power loss on all nodes. So a body that is absent from every witness aborts too. That is
-  wrong only once all copies of an acknowledged write are lost, but the key then reverts instead of failing.
+- Promises alone never decide an intent after a power loss on all nodes. So a body that was absent from every witness aborted too. That was
+  wrong once all copies of an acknowledged write were lost: the key reverted instead of failing. See [Lost bodies](#lost-bodies).
 - Recovery first asked only members. After `cluster recover`, the only copy was on a node with a new ID, and a test lost its last object.
 - A leader kept the ledger ID of a restarted follower until its next receipt. One crash could then leave an intent undecided.
+
+## Lost bodies
+
+A scenario wiped the body disks of both holders just after an acknowledgement. A GET then returned 200 instead of 503, because
+recovery had aborted the intent. An absence must count only if the witness cannot have lost a copy.
+
+| Option | Result |
+|---|---|
+| Count an absence only from a complete replica | Not built: repair restores the referenced bodies, but not the intent's, and so erases the evidence. |
+| A durable counter of losses in the body store | Not built: it adds state, and any unrelated bad block would void an absence. |
+| The witness includes the sum of its node's random disk IDs (chosen) | No new row or sync, and 9 bytes per witness. An emptied disk gets a new ID already. |
+
+The owner acknowledges only receipts that equal a named witness, so an acknowledged copy is on the named disks. A loss before the intent is
+part of the named set and blocks nothing. A running node can replace a disk while the leader remembers its old set, so a witness expires
+ten minutes after its last receipt. A shard's first PUT after ten idle minutes therefore stores its body first.
+
+We did not abort as soon as absences from unchanged disks rule out a quorum. An old image keeps its disk ID, so one restored holder and
+the voter that never had the body would abort a write whose other holder is only down. The abort still needs an absence from every witness.
+
+Still open: old images, or deleted or corrupt segments, on all holders within the same 500 ms revert the key. An added disk counts as a
+possible loss, which can ask for a needless write-off.
