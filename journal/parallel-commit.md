@@ -75,8 +75,9 @@ recovery had aborted the intent. An absence must count only if the witness canno
 | The witness includes the sum of its node's random disk IDs (chosen) | No new row or sync, and 9 bytes per witness. An emptied disk gets a new ID already. |
 
 The owner acknowledges only receipts that equal a named witness, so an acknowledged copy is on the named disks. A loss before the intent is
-part of the named set and blocks nothing. A running node can replace a disk while the leader remembers its old set, so a witness expires
-ten minutes after its last receipt. A shard's first PUT after ten idle minutes therefore stores its body first.
+part of the named set and blocks nothing. A running node can replace a disk while the leader remembers its old set, so it tells its
+peers to forget it. If that message is lost, the witness counts as a possible loss until its next receipt. We first tried to expire witnesses after ten minutes,
+but writes to idle shards then took 3.3 round trips on average instead of 3.
 
 We did not abort as soon as absences from unchanged disks rule out a quorum. An old image keeps its disk ID, so one restored holder and
 the voter that never had the body would abort a write whose other holder is only down. The abort still needs an absence from every witness.

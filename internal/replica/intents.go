@@ -24,6 +24,12 @@ const maxIntentAge = 500 * time.Millisecond
 // closeIntents is served by the leader. It answers once every intent that may have been acknowledged before the call is closed.
 var closeIntents = peer.Method[RouteRequest, peer.Empty]{Name: "shard.close-intents", Class: transport.ClassMetadata}
 
+const (
+	// diskChangeMethod is a one-way message without a payload: the sender has a new DiskSetID.
+	diskChangeMethod     = "shard.disk-change"
+	diskSetCheckInterval = 2 * time.Second
+)
+
 func getIntentTable(group *multiraft.Group) *intentTable {
 	return group.GetStateMachine().(*stateMachine).intents
 }
@@ -84,6 +90,19 @@ func (s *Service) forgetLedgers(node cluster.NodeID) {
 	for _, group := range s.config.Host.ListGroups() {
 		if group.ID() != cluster.ControlGroup {
 			getIntentTable(group).forgetLedger(node)
+		}
+	}
+}
+
+// runDiskChangeReports makes the leaders forget this node's witnesses when its disks change, because recovery cannot
+// count an absence under an obsolete DiskSetID. Safety does not depend on the message.
+func (s *Service) runDiskChangeReports(ctx context.Context) {
+	for previous := s.config.Bodies.GetDiskSetID(); async.WaitForTick(ctx, diskSetCheckInterval); {
+		current, clusterMap := s.config.Bodies.GetDiskSetID(), s.config.Control.GetMap()
+		if current != previous && clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version2 {
+			previous = current
+			s.forgetLedgers(s.config.Endpoint.Node())
+			s.sendToPossibleLeaders(diskChangeMethod, nil)
 		}
 	}
 }

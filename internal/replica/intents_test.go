@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,19 +69,6 @@ func TestOwnerAcknowledgesOnlyWhatEveryLaterLeaderExecutes(t *testing.T) {
 		require.Equal(t, test.isAcknowledged, result != nil, name)
 		require.Equal(t, test.isAcknowledged, len(table.takeDecisions(func(*ownedIntent) bool { return true })[0].Receipts) > 0, name)
 	}
-}
-
-func TestIntentNamesNoWitnessWithoutARecentReceipt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		membership, witnesses := newWitnessedMembership()
-		table := newIntentTable()
-		table.addReceipts(&IntentReceipts{Witnesses: witnesses})
-		time.Sleep(maxWitnessAge + time.Second)
-		table.addReceipts(&IntentReceipts{Witnesses: witnesses[:2]})
-		command := &object.Command{Put: &object.Put{Content: object.Content{Chunks: make([]chunk.Stored, 1)}}}
-		require.NotNil(t, table.addIntent(command, membership, func(cluster.NodeID) bool { return true }))
-		require.ElementsMatch(t, witnesses[:2], command.Intent.Witnesses)
-	})
 }
 
 // witnessHistory is what has happened to one witness, as a set of the following flags.

@@ -14,10 +14,6 @@ import (
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
-// maxWitnessAge is how long after its latest receipt new intents name a witness. A running node may have replaced a
-// disk since, and recovery cannot count the absence of a body from a witness with an obsolete DiskSetID.
-const maxWitnessAge = 10 * time.Minute
-
 // intentTable joins the open intents of a replica with what it has decided as their proposer. It is safe for
 // concurrent use.
 //
@@ -39,12 +35,7 @@ type intentTable struct {
 	// earlyReceipts are the latest ones that matched no owned intent. They may have overtaken their ProposeIntent.
 	earlyReceipts []*IntentReceipts
 	// knownWitnesses are those of the latest receipts.
-	knownWitnesses map[cluster.ReplicaID]knownWitness
-}
-
-type knownWitness struct {
-	object.Witness
-	receiptTime time.Time
+	knownWitnesses map[cluster.ReplicaID]object.Witness
 }
 
 // ownedIntent is an intent from before its proposal until it is closed or disowned.
@@ -73,7 +64,7 @@ type intentOutcome struct {
 }
 
 func newIntentTable() *intentTable {
-	return &intentTable{opened: make(chan struct{}, 1), demand: make(chan struct{}, 1), knownWitnesses: map[cluster.ReplicaID]knownWitness{}}
+	return &intentTable{opened: make(chan struct{}, 1), demand: make(chan struct{}, 1), knownWitnesses: map[cluster.ReplicaID]object.Witness{}}
 }
 
 func (t *intentTable) publishOpenIntents(open []*shard.OpenIntent) {
@@ -127,12 +118,10 @@ func (t *intentTable) addIntent(command *object.Command, membership cluster.Memb
 	intent := &object.Intent{ID: object.IntentID(rand.Uint64())}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.knownWitnesses, func(replica cluster.ReplicaID, known knownWitness) bool {
-		return !membership.IsVoter(replica) || !isAvailable(replica.Node()) || time.Since(known.receiptTime) > maxWitnessAge
+	maps.DeleteFunc(t.knownWitnesses, func(replica cluster.ReplicaID, _ object.Witness) bool {
+		return !membership.IsVoter(replica) || !isAvailable(replica.Node())
 	})
-	for _, known := range t.knownWitnesses {
-		intent.Witnesses = append(intent.Witnesses, known.Witness)
-	}
+	intent.Witnesses = slices.Collect(maps.Values(t.knownWitnesses))
 	if len(t.owned) >= shard.MaxOpenIntents || !membership.HasQuorum(listReplicas(intent.Witnesses)) ||
 		slices.ContainsFunc(t.owned, func(owned *ownedIntent) bool { return !owned.isDecided && shard.IsConflicting(owned.command, command) }) {
 		return nil
@@ -147,7 +136,7 @@ func (t *intentTable) addIntent(command *object.Command, membership cluster.Memb
 func (t *intentTable) forgetLedger(node cluster.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.knownWitnesses, func(replica cluster.ReplicaID, _ knownWitness) bool { return replica.Node() == node })
+	maps.DeleteFunc(t.knownWitnesses, func(replica cluster.ReplicaID, _ object.Witness) bool { return replica.Node() == node })
 }
 
 func listReplicas(witnesses []object.Witness) []cluster.ReplicaID {
@@ -171,9 +160,8 @@ func (o *ownedIntent) acceptReceipts(receipts *IntentReceipts) bool {
 func (t *intentTable) addReceipts(receipts *IntentReceipts) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now := time.Now()
 	for _, witness := range receipts.Witnesses {
-		t.knownWitnesses[witness.Replica] = knownWitness{witness, now}
+		t.knownWitnesses[witness.Replica] = witness
 	}
 	if !slices.ContainsFunc(t.owned, func(owned *ownedIntent) bool { return owned.acceptReceipts(receipts) }) {
 		t.earlyReceipts = append(t.earlyReceipts[max(len(t.earlyReceipts)+1-shard.MaxOpenIntents, 0):], receipts)

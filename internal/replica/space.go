@@ -65,7 +65,7 @@ func (s *Service) runSpaceReports(ctx context.Context) {
 	for previous := freespace.LevelNormal; ctx.Err() == nil; {
 		level := s.config.Space.GetStatus().Level
 		if level != freespace.LevelNormal || level != previous {
-			s.sendSpaceReports(level)
+			s.sendToPossibleLeaders(spaceMethod, []byte{byte(level)})
 		}
 		if level != freespace.LevelNormal {
 			for _, group := range s.config.Host.ListGroups() {
@@ -82,14 +82,14 @@ func (s *Service) runSpaceReports(ctx context.Context) {
 	}
 }
 
-// sendSpaceReports tells every node that may lead one of this node's groups.
-func (s *Service) sendSpaceReports(level freespace.Level) {
+// sendToPossibleLeaders sends a one-way message to every other node that may lead one of this node's groups.
+func (s *Service) sendToPossibleLeaders(method string, payload []byte) {
 	isInformed := map[cluster.NodeID]bool{s.config.Endpoint.Node(): true}
 	for _, group := range s.config.Host.ListGroups() {
 		for _, member := range group.GetStatus().Membership.ListBodyTargets() {
 			if node := member.Node(); !isInformed[node] {
 				isInformed[node] = true
-				s.config.Endpoint.Send(node, spaceMethod, []byte{byte(level)})
+				s.config.Endpoint.Send(node, method, payload)
 			}
 		}
 	}

@@ -71,6 +71,15 @@ func (f *fixture) startPutWithoutBodies(gateway *machine) *stall {
 	return writes
 }
 
+// cutPowerDuringPut stops all machines before any has written the body of a PUT.
+func (f *fixture) cutPowerDuringPut(leader *machine) {
+	writes := f.startPutWithoutBodies(leader)
+	for _, m := range f.ListMachines() {
+		m.CutPower(0)
+	}
+	writes.release()
+}
+
 func TestAcknowledgedIntentIsVisibleToEveryRequest(t *testing.T) {
 	runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
 		f.putWithoutDecision(leader, second, intentKey)
@@ -120,11 +129,7 @@ func TestIntentWithoutABodyDelaysNoRequest(t *testing.T) {
 
 func TestIntentWithoutABodyIsAbortedAfterAPowerLossOnEveryNode(t *testing.T) {
 	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, _, _ *machine) {
-		writes := f.startPutWithoutBodies(leader)
-		for _, m := range f.ListMachines() {
-			m.CutPower(0)
-		}
-		writes.release()
+		f.cutPowerDuringPut(leader)
 		f.startMachines(f.ListMachines()...)
 		f.requireHealed()
 	})
@@ -247,12 +252,21 @@ func TestOneLostDiskAndAPowerLossAbortAnIntentDespiteEarlierDiskLosses(t *testin
 		}
 		leader, first, second := f.getShardMachines()
 		f.reportAllWitnesses(leader, first, second)
-		writes := f.startPutWithoutBodies(leader)
-		for _, m := range f.ListMachines() {
-			m.CutPower(0)
-		}
-		writes.release()
+		f.cutPowerDuringPut(leader)
 		first.WipeBodies()
+		f.startMachines(f.ListMachines()...)
+		f.requireHealed()
+	})
+}
+
+func TestEarlierDiskChangesOfRunningNodesLeaveNoIntentUndecided(t *testing.T) {
+	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, _, _ *machine) {
+		for _, m := range f.ListMachines() {
+			m.GetDisks().Bodies.DeleteAll(simcluster.GetBodyDirectory(0))
+			time.Sleep(10 * time.Second)
+			f.requireHealed()
+		}
+		f.cutPowerDuringPut(leader)
 		f.startMachines(f.ListMachines()...)
 		f.requireHealed()
 	})
