@@ -33,6 +33,9 @@ With 1,000 nodes and 8,000 shards, three failures share a shard with a chance of
 - **Costs** that grow fourfold: Raft heartbeats, epoch entries, the map, the status report, and the queries of a listing
   without a prefix depth. Each group also batches fewer entries per append.
 
+[Measured on 90 machines](large-clusters.md#2880-shards), 2,880 shards moved 90% of a wiped node in 4 s instead of 8, for two thirds of the bodies. The whole
+rebuild was no faster per body, because the slowest receiver still ends it. Writes were equal within the noise, and a listing took 100 ms instead of 61.
+
 ## Would online splits pay?
 
 Not for a cluster that stays near its planned size. The gain is a factor of about two in one kind of rebuild, init can
