@@ -12,6 +12,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [repair-scheduling](repair-scheduling.md) | order by risk, hedged fetches and links paced by queueing delay, which replace the pacer |
 | | [rebuild-on-90-machines](rebuild-on-90-machines.md) | the headline rebuild: full nodes, jitter and changed targets |
 | | [repair-window](repair-window.md) | a window of bytes in flight, sized relative to the usual round trip |
+| | [rebuild-matrix](rebuild-matrix.md) | every hardware profile and three repair rates on one build |
 | | [large-clusters](large-clusters.md) | the repair window and the parallel commit on 90 machines; 2,880 shards; 1,000 nodes under load |
 | | [rebuild-start](rebuild-start.md) | snapshot ingestion and staggered moves |
 | | [rebuild-timeline](rebuild-timeline.md) | the waits from a wipe to `wait-healed`, and spreading by measured rates |
