@@ -157,6 +157,8 @@ func TestMissingBodyDoesNotAbortAnAcknowledgedIntent(t *testing.T) {
 				f.putObject(second, "other", objectSize)
 				f.requireObject(second, "other")
 				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, intentKey, nil)
+				_, err := simcluster.CallAdmin(f.t.Context(), second, adminapi.WriteOff, &adminapi.WriteOffRequest{Bucket: bucketName, Key: intentKey})
+				require.Error(f.t, err, "the hidden copy may return")
 				leader.Kill()
 				leader.SetInjector(nil)
 				f.startMachines(leader)
