@@ -62,3 +62,9 @@ Init took 12 s. A node made about 80 handshakes a second and had all 4,000 conne
   100 nodes: 1.75 and 1.82, 2.7 and 3.4 over 50 s; in the slowest 5 s, 4.3 and 5.7, 8.8 and 10. Five nodes share a machine's cores but pace their repair separately, which may be the cause.
 - **The power loss** stopped writes for 2.3 s, of which the restart command took about 1. The clients' queues had drained 8 s after the restart. Retries hid the outage.
 - The idle sample came too soon after the load: the node still sent 177 frames and 29 probes a second, where a settled one sends fewer than 12 frames.
+
+## A slow receiver kept its shard after a change of the control leader
+
+`TestSlowTargetLosesItsRebuildsToFasterNodes` failed in 7 of 56 runs, and then healed in 60 to 65 s instead of 17. The planner had lost the rates of the receivers that had
+finished, as a new control leader does, and so took the slow one's rate for everyone's. Nodes now report their latest rate when idle too. A leader that has not planned the rebuild
+adopts such a rate if it is the highest. All 76 runs then passed. Whether this lengthened any tail above is unknown.

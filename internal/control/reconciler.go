@@ -42,6 +42,8 @@ type reconciler struct {
 	usageTime time.Time
 	// receiveRates were measured in the latest rebuild.
 	receiveRates map[cluster.NodeID]float64
+	// hasPlannedRebuild is false while any running rebuild is that of an earlier leader, whose receiveRates are lost.
+	hasPlannedRebuild bool
 }
 
 // rebuildTracker knows when a rebuild last ran. Every node has one, so that a new leader observes rebalanceDelay too.
@@ -158,6 +160,7 @@ func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 	if moves := placement.PlanRepairs(m, options); len(moves) > 0 {
 		// A node that was too slow to get a shard would otherwise never be measured again.
 		clear(r.receiveRates)
+		r.hasPlannedRebuild = true
 		return r.startMoves(ctx, moves)
 	}
 	if !r.needsUsages(m) && len(placement.Plan(m, options)) == 0 {

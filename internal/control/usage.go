@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -98,6 +99,10 @@ func (r *reconciler) refreshUsages(ctx context.Context, m *cluster.Map) map[clus
 		// The rate of a node that was idle for part of the time says nothing about its limit.
 		if usage.ReceiveBytesPerSecond > 0 && usage.HasRebuildBacklog(m, id) && r.usages[id].HasRebuildBacklog(m, id) {
 			r.receiveRates[id] = usage.ReceiveBytesPerSecond
+		} else if !r.hasPlannedRebuild && len(r.receiveRates) > 0 && !usage.HasRebuildBacklog(m, id) &&
+			usage.LatestReceiveBytesPerSecond > slices.Max(slices.Collect(maps.Values(r.receiveRates))) {
+			// The fast receivers finished under the previous leader. Without them, a slow one would set the standard.
+			r.receiveRates[id] = usage.LatestReceiveBytesPerSecond
 		}
 	}
 	r.usages, r.usageTime = usages, time.Now()

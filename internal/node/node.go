@@ -50,6 +50,9 @@ type Node struct {
 	serveErrors chan error
 	// closers run in reverse order.
 	closers []func() error
+
+	// latestReceiveRate is the repair rate of the latest usage report that had one, in bytes per second.
+	latestReceiveRate atomic.Int64
 }
 
 // Start opens the node's disks and starts to serve. It first salvages metadata that is corrupt, and quarantines

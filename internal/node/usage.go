@@ -12,6 +12,8 @@ func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
 	usage.Replicas = n.Replicas.GetReplicaUsages()
 	if status := n.Repair.GetStatus(); status.BytesPerSecond > 0 {
 		usage.ReceiveBytesPerSecond = status.MeasuredBytesPerSecond
+		n.latestReceiveRate.Store(int64(status.MeasuredBytesPerSecond))
 	}
+	usage.LatestReceiveBytesPerSecond = float64(n.latestReceiveRate.Load())
 	return usage
 }

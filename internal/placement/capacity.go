@@ -26,6 +26,8 @@ type Usage struct {
 	ReceiveBytesPerSecond float64 `cbor:"4,keyasint,omitempty"`
 	// Replicas omits those that do not know yet which bodies they lack.
 	Replicas map[cluster.GroupID]ReplicaUsage `cbor:"5,keyasint,omitempty"`
+	// LatestReceiveBytesPerSecond is the latest ReceiveBytesPerSecond that was not zero.
+	LatestReceiveBytesPerSecond float64 `cbor:"6,keyasint,omitempty"`
 }
 
 // ReplicaUsage is the size of a shard's chunks, and of those whose body one replica lacks.
