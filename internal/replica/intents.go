@@ -122,6 +122,12 @@ func (s *Service) proposeWithDecisions(ctx context.Context, group *multiraft.Gro
 	return group.Propose(ctx, object.EncodeEntry(&command, s.getActiveVersion(group)))
 }
 
+// commitDecisions appends an entry that carries only decisions.
+func (s *Service) commitDecisions(ctx context.Context, group *multiraft.Group, decisions ...object.Decision) error {
+	_, err := s.proposeWithDecisions(ctx, group, object.Command{DecideIntents: &object.DecideIntents{}, Decisions: decisions})
+	return err
+}
+
 // proposeCommand commits command, which is no intent, after the intents that conflict with it.
 func (s *Service) proposeCommand(ctx context.Context, group *multiraft.Group, command *object.Command) (*object.Result, error) {
 	for {
@@ -254,7 +260,7 @@ func (s *Service) flushDecisions(ctx context.Context, group *multiraft.Group) {
 	if len(decisions) == 0 {
 		return
 	}
-	if _, err := s.proposeWithDecisions(ctx, group, object.Command{DecideIntents: &object.DecideIntents{}, Decisions: decisions}); err == nil {
+	if s.commitDecisions(ctx, group, decisions...) == nil {
 		table.disownIntents(decisions)
 	} else if async.Sleep(ctx, minStepInterval) {
 		async.Signal(table.demand)

@@ -103,16 +103,11 @@ func (s *Service) decideInheritedIntent(ctx context.Context, group *multiraft.Gr
 	defer cancel()
 	evidence, err := s.collectEvidence(ctx, group, intent)
 	if err == nil {
-		return s.proposeDecision(ctx, group, *evidence.findDecision())
+		return s.commitDecisions(ctx, group, *evidence.findDecision())
 	}
 	if evidence != nil {
 		getIntentTable(group).undecided.Store(&UndecidedWrite{intent.Command.Key, evidence.listAwaitedNodes(), intent.Command.Bucket.ID, evidence.isLost()})
 	}
-	return err
-}
-
-func (s *Service) proposeDecision(ctx context.Context, group *multiraft.Group, decision object.Decision) error {
-	_, err := s.proposeWithDecisions(ctx, group, object.Command{DecideIntents: &object.DecideIntents{}, Decisions: []object.Decision{decision}})
 	return err
 }
 

@@ -50,7 +50,7 @@ func (s *Service) handleWriteOffIntent(ctx context.Context, _ cluster.NodeID, re
 		if !response.IsLost || request.IsDryRun {
 			return response, nil
 		}
-		return response, s.proposeDecision(ctx, group, object.Decision{Intent: intent.GetID()})
+		return response, s.commitDecisions(ctx, group, object.Decision{Intent: intent.GetID()})
 	}
 	return &WriteOffResponse{}, nil
 }
