@@ -4,9 +4,10 @@ package cluster
 // version is sent or stored before Map.ClusterVersion has reached it.
 const (
 	Version1 = 1
-	// Version2 is described in CHANGELOG.md.
+	// Version2 and Version3 are described in CHANGELOG.md.
 	Version2 = 2
+	Version3 = 3
 
 	// SupportedVersion is the highest version that this release implements.
-	SupportedVersion = Version2
+	SupportedVersion = Version3
 )
