@@ -314,9 +314,6 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		return &replica.StoreResponse{Receipt: member, Route: route}, nil, request.Reference.Verify(bodies[0].Bytes())
 	})
 	node.stager.Store(replica.StartStager(endpoint, testMemoryBytes))
-	replica.ProposeIntent.Handle(endpoint, func(context.Context, cluster.NodeID, *replica.ProposeRequest) (*replica.ProposeResponse, error) {
-		return &replica.ProposeResponse{Refusal: replica.RefusalNoIntent}, nil
-	})
 	replica.StoreBody.HandleWithBodies(endpoint, func(ctx context.Context, from cluster.NodeID, request *replica.StoreRequest, bodies []*buffer.Buffer) (response *replica.StoreResponse, _ []*buffer.Buffer, err error) {
 		c.modify(func() { c.callCounts[storeBytesName] += bodies[0].Len() })
 		if request.Reference.IsSealed() {

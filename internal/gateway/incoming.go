@@ -159,11 +159,11 @@ func (c *incomingChunk) forwardPaced(ctx context.Context) {
 }
 
 // startStore starts the copies of a complete chunk that is not empty.
-func (c *incomingChunk) startStore(ctx context.Context, hasIntent bool) *bodyStore {
+func (c *incomingChunk) startStore(ctx context.Context) *bodyStore {
 	if c.isStoring = c.maxSize > admission.MaxSmallBytes; c.isStoring {
 		c.shard.gateway.storingChunkCount.Add(1)
 	}
-	return c.shard.gateway.startStore(ctx, c.shard, c.body, c.reference, c.forwarder, hasIntent)
+	return c.shard.gateway.startStore(ctx, c.shard, c.body, c.reference, c.forwarder)
 }
 
 // appendToBody seals all whole blocks. It copies only the plaintext of blocks that piece has a part of.

@@ -10,7 +10,6 @@ import (
 type metrics struct {
 	factory                             promauto.Factory
 	commitDuration                      prometheus.Histogram
-	parallelCommits                     prometheus.Counter
 	spooledChunks, resentBodies         prometheus.Counter
 	rejections                          *prometheus.CounterVec
 	retries, timeouts, restores         prometheus.Counter
@@ -35,7 +34,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help:    "Time from the last byte of an object or part to its acknowledged commit.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 1.25, 46),
 		}),
-		parallelCommits:  newCounter("kavrel_gateway_parallel_commits_total", "Objects whose log entry and body were written at the same time."),
 		spooledChunks:    newCounter("kavrel_gateway_spooled_chunks_total", "Chunks of slow uploads that waited in the spool."),
 		resentBodies:     newCounter("kavrel_gateway_resent_bodies_total", "Copies sent whole because a replica had not staged their fragments."),
 		rejections:       newDirectionCounter("kavrel_gateway_rejected_requests_total", "Requests refused because too many were in progress."),

@@ -25,8 +25,6 @@ type mutation struct {
 	command *object.Command
 	// hasUnknownOutcome means that a proposal may have been, or may still be, applied.
 	hasUnknownOutcome bool
-	// intent, unless nil, is the first proposal, whose outcome has not been collected.
-	intent *intentCall
 }
 
 func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
@@ -91,12 +89,6 @@ func (m *mutation) newRequest() *replica.ProposeRequest {
 
 func (m *mutation) propose(ctx context.Context) (result *object.Result, err error) {
 	err = m.shard.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
-		if m.intent != nil {
-			if response := m.finishIntent(ctx, node); response != nil {
-				result = response.Result
-				return response.Refusal, response.Route, nil
-			}
-		}
 		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, m.newRequest())
 		if err != nil {
 			m.hasUnknownOutcome = m.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)

@@ -36,9 +36,6 @@ type bodyStore struct {
 	retry     retry
 	// isPredicted holds until a replica has reported its route. The epoch and the targets are a prediction until then.
 	isPredicted bool
-	// hasIntent makes the replicas record their receipts. witnesses are those that have.
-	hasIntent bool
-	witnesses []object.Witness
 	// copies are those whose outcome has not been collected. finished signals that one has an outcome.
 	copies   []*bodyCopy
 	finished chan struct{}
@@ -68,7 +65,7 @@ type bodyCopy struct {
 }
 
 // startStore gives reference a new ID and starts its copies. A failure is reported by waitForQuorum.
-func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buffer.Buffer, reference chunk.Reference, forwarded *forwarder, hasIntent bool) *bodyStore {
+func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buffer.Buffer, reference chunk.Reference, forwarded *forwarder) *bodyStore {
 	epoch, isPredicted, err := shard.selectEpoch(ctx)
 	if err != nil {
 		return &bodyStore{body: body, err: err}
@@ -77,7 +74,7 @@ func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buff
 		g.endpoint.PrepareConnection(leader, replica.Propose.Class)
 	}
 	reference.ID = newChunkID(epoch)
-	return g.resumeStore(shard, body, chunk.Stored{Reference: reference}, forwarded, isPredicted, hasIntent)
+	return g.resumeStore(shard, body, chunk.Stored{Reference: reference}, forwarded, isPredicted)
 }
 
 func newChunkID(epoch chunk.Epoch) chunk.ID {
@@ -85,10 +82,10 @@ func newChunkID(epoch chunk.Epoch) chunk.ID {
 }
 
 // resumeStore starts the copies that stored has no receipt for. forwarded may be nil.
-func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored, forwarded *forwarder, isPredicted, hasIntent bool) *bodyStore {
+func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored, forwarded *forwarder, isPredicted bool) *bodyStore {
 	stored.Receipts = append(make([]cluster.ReplicaID, 0, 4), stored.Receipts...)
 	s := &bodyStore{shard: shard, body: body, forwarder: forwarded, stored: stored, retry: shard.newRetry(), finished: make(chan struct{}, 1), err: errNoQuorum}
-	s.isPredicted, s.hasIntent = isPredicted, hasIntent
+	s.isPredicted = isPredicted
 	s.startCopies(g.isResponsive)
 	return s
 }
@@ -111,7 +108,6 @@ func (s *bodyStore) correctPrediction() {
 		s.shard.gateway.metrics.wrongEpochs.Inc()
 		s.abandon()
 		s.copies, s.stored.Receipts, s.stored.Reference.ID = nil, nil, newChunkID(route.Epoch)
-		s.hasIntent, s.witnesses = false, nil
 	}
 	s.startCopies(func(node cluster.NodeID) bool { return s.hasSpace(node) && s.shard.gateway.isResponsive(node) })
 }
@@ -136,7 +132,7 @@ func (s *bodyStore) startCopy(node cluster.NodeID) {
 	ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
 	c := &bodyCopy{node: node, cancel: cancel}
 	s.copies = append(s.copies, c)
-	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal(), IsPredicted: s.isPredicted, HasIntent: s.hasIntent}
+	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal(), IsPredicted: s.isPredicted}
 	stream := s.forwarder.takeStream(node)
 	g.tasks.start(func() {
 		defer cancel()
@@ -176,9 +172,6 @@ func (s *bodyStore) collectOutcomes() {
 			s.err = fmt.Errorf("node %s takes no bodies of the shard", node)
 		case !slices.Contains(s.stored.Receipts, c.response.Receipt):
 			s.stored.Receipts = append(s.stored.Receipts, c.response.Receipt)
-			if c.response.LedgerID != 0 {
-				s.witnesses = append(s.witnesses, object.Witness{Replica: c.response.Receipt, LedgerID: c.response.LedgerID, DiskSetID: c.response.DiskSetID})
-			}
 		}
 		return true
 	})

@@ -65,7 +65,7 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	receivedTime := time.Now()
 	store := &bodyStore{}
 	if last.body != nil {
-		store = last.startStore(ctx, u.canUseIntent())
+		store = last.startStore(ctx)
 	}
 	// The MD5 of the last piece overlaps with the copies.
 	source.finishHashing()
@@ -82,21 +82,12 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 
 // commitLastChunk waits for store, which has no body if the last chunk is empty, and commits u.command.
 func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object.Result, error) {
-	request := u.gateway.newMutation(u.shard, u.bucket, u.command)
-	if store.hasIntent {
-		if request.startIntent(ctx, store); request.intent != nil {
-			defer request.intent.cancel()
-		}
-	}
 	if store.body != nil {
-		if err := u.finishChunk(ctx, store); request.intent != nil && errors.Is(err, object.ErrInsufficientStorage) {
-			// Unlike the other errors, this one tells the client that the write has no effect.
-			return request.cancelIntent(ctx, err)
-		} else if err != nil {
+		if err := u.finishChunk(ctx, store); err != nil {
 			return nil, err
 		}
 	}
-	return u.commitContent(ctx, request, store.body)
+	return u.commitContent(ctx, u.gateway.newMutation(u.shard, u.bucket, u.command), store.body)
 }
 
 // pendingChunk is a chunk in flight from the reader to the committer.
@@ -122,7 +113,7 @@ func (u *upload) streamChunks(ctx context.Context, source *chunker, first *incom
 	}()
 	incoming := first
 	for ctx.Err() == nil && !source.isFinished {
-		pending <- pendingChunk{incoming, incoming.startStore(ctx, false)}
+		pending <- pendingChunk{incoming, incoming.startStore(ctx)}
 		var err error
 		if incoming, err = source.readChunk(ctx); err != nil {
 			cancel(err)
@@ -253,9 +244,9 @@ func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, body *bu
 		defer body.Release()
 	}
 	if needsNewID {
-		return u.gateway.startStore(ctx, u.shard, body, stored.Reference, nil, false).waitForQuorum(ctx)
+		return u.gateway.startStore(ctx, u.shard, body, stored.Reference, nil).waitForQuorum(ctx)
 	}
-	return u.gateway.resumeStore(u.shard, body, stored, nil, false, false).waitForQuorum(ctx)
+	return u.gateway.resumeStore(u.shard, body, stored, nil, false).waitForQuorum(ctx)
 }
 
 // abortAttempt releases the committed chunks of a failed upload in the background. If it fails, they expire.

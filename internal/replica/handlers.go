@@ -67,7 +67,6 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	case s.config.Space.GetStatus().Level == freespace.LevelCritical:
 		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
 	}
-	diskSetID := s.config.Bodies.GetDiskSetID()
 	err := s.storeBody(ctx, from, chunkstore.ClassClient, request, bodies)
 	if errors.Is(err, ErrNotStaged) {
 		return &StoreResponse{Refusal: RefusalNotStaged}, nil, nil
@@ -78,12 +77,7 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 		return nil, nil, err
 	}
 	s.config.Repair.RecordClientRequest()
-	response = &StoreResponse{Receipt: status.ID}
-	// After a concurrent change of disks, it is unknown which set has the body.
-	if request.HasIntent && diskSetID == s.config.Bodies.GetDiskSetID() {
-		response.LedgerID, response.DiskSetID = s.witnessReceipt(group, request.Reference), diskSetID
-	}
-	return response, nil, nil
+	return &StoreResponse{Receipt: status.ID}, nil, nil
 }
 
 // storeBody makes the one element of bodies durable if it matches the reference of request.

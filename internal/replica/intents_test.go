@@ -7,32 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/shard"
 )
-
-func TestLedgerNeverWitnessesAFencedChunk(t *testing.T) {
-	ledger, fenced, witnessed := newReceiptLedger(), chunk.NewID(3, 1, 1), chunk.NewID(3, 2, 2)
-	require.True(t, ledger.witnessReceipt(witnessed))
-	require.True(t, ledger.fenceChunk(fenced))
-	ledger.forgetChunks([]chunk.Reference{{ID: fenced}}, 3)
-	require.False(t, ledger.fenceChunk(witnessed))
-	require.False(t, ledger.witnessReceipt(fenced))
-	ledger.forgetChunks(nil, 4)
-	require.False(t, ledger.witnessReceipt(fenced))
-	require.Empty(t, ledger.isWitnessed)
-}
-
-func TestLedgerIsBounded(t *testing.T) {
-	ledger := newReceiptLedger()
-	for index := range uint64(maxLedgerSize + 1) {
-		require.Equal(t, index < maxLedgerSize, ledger.witnessReceipt(chunk.NewID(0, index, 0)))
-	}
-	ledger.forgetChunks([]chunk.Reference{{ID: chunk.NewID(0, 0, 0)}}, 0)
-	require.True(t, ledger.witnessReceipt(chunk.NewID(0, maxLedgerSize, 0)))
-}
 
 // newWitnessedMembership returns three voters whose ledger IDs are 1.
 func newWitnessedMembership() (membership cluster.Membership, witnesses []object.Witness) {
@@ -41,34 +19,6 @@ func newWitnessedMembership() (membership cluster.Membership, witnesses []object
 		witnesses = append(witnesses, object.Witness{Replica: voter, LedgerID: 1})
 	}
 	return membership, witnesses
-}
-
-func TestOwnerAcknowledgesOnlyWhatEveryLaterLeaderExecutes(t *testing.T) {
-	membership, witnesses := newWitnessedMembership()
-	other := cluster.NewMembership([]cluster.NodeID{1, 3, 4})
-	for name, test := range map[string]struct {
-		receipts                  []object.Witness
-		atIntent, current         cluster.Membership
-		isAborted, isAcknowledged bool
-	}{
-		"quorum":                   {witnesses[:2], membership, membership, false, true},
-		"one receipt":              {witnesses[:1], membership, membership, false, false},
-		"ledger of a restart":      {[]object.Witness{witnesses[0], {Replica: witnesses[1].Replica, LedgerID: 2}}, membership, membership, false, false},
-		"other voters at the time": {witnesses[:2], other, membership, false, false},
-		"other voters since":       {witnesses[:2], membership, other, false, false},
-		"aborted":                  {witnesses[:2], membership, membership, true, false},
-	} {
-		table, id := newIntentTable(), chunk.NewID(0, 1, 1)
-		table.addReceipts(&IntentReceipts{Witnesses: witnesses})
-		command := &object.Command{Put: &object.Put{Content: object.Content{Chunks: []chunk.Stored{{Reference: chunk.Reference{ID: id}}}}}}
-		owned := table.addIntent(command, membership, func(cluster.NodeID) bool { return true })
-		table.takeDecisions(func(*ownedIntent) bool { return test.isAborted })
-		table.addReceipts(&IntentReceipts{ID: id, Witnesses: slices.Clone(test.receipts)})
-		outcome := intentOutcome{test.atIntent, &shard.Prediction{Result: &object.Result{}}}
-		result := table.decideIntent(owned, outcome, func() cluster.Membership { return test.current })
-		require.Equal(t, test.isAcknowledged, result != nil, name)
-		require.Equal(t, test.isAcknowledged, len(table.takeDecisions(func(*ownedIntent) bool { return true })[0].Receipts) > 0, name)
-	}
 }
 
 // witnessHistory is what has happened to one witness, as a set of the following flags.

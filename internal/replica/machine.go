@@ -22,7 +22,6 @@ type stateMachine struct {
 	repair  *repair.Service
 	bodies  *chunkstore.Store
 	intents *intentTable
-	ledger  *receiptLedger
 	// decisionIndex is that of the latest entry with decisions.
 	decisionIndex atomic.Uint64
 	// changes are those of the current batch.
@@ -31,7 +30,7 @@ type stateMachine struct {
 
 // NewStateMachine returns the state machine of the node's replica of a shard.
 func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *chunkstore.Store) multiraft.StateMachine {
-	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies, intents: newIntentTable(), ledger: newReceiptLedger()}
+	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies, intents: newIntentTable()}
 }
 
 // Load wakes repair, because a snapshot brings references without their bodies.
@@ -60,18 +59,10 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 	if len(command.Decisions) > 0 {
 		m.decisionIndex.Store(entry.Index)
 	}
-	err = m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
-	if err != nil || command.Intent == nil || result.Error != nil || !m.intents.isOwned(command.Intent.ID) {
-		return result, err
-	}
-	prediction, err := m.PredictIntent(batch, shard.FindIntent(m.ListOpenIntents(), command.Intent.ID))
-	return intentOutcome{entry.Membership, prediction}, err
+	return result, m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
 }
 
-func (m *stateMachine) publishIntents() {
-	m.intents.publishOpenIntents(m.ListOpenIntents())
-	m.ledger.forgetChunks(m.changes.Added, m.GetState().OldestOpenEpoch)
-}
+func (m *stateMachine) publishIntents() { m.intents.publishOpenIntents(m.ListOpenIntents()) }
 
 // NotifyCommitted hints that bodies are garbage. The reference scan deletes those whose hint is dropped.
 func (m *stateMachine) NotifyCommitted() {

@@ -20,11 +20,6 @@ var (
 	ReadBody = peer.Method[ReadRequest, BodyResponse]{Name: "shard.read", Class: transport.ClassBody}
 	// ReportBadBody makes the holder recheck its copy and replace it if it is bad.
 	ReportBadBody = repair.RecheckBody
-	// ProposeIntent, from cluster version 2 on, is Propose for a Put of one chunk that has no receipts yet. A response
-	// with neither a refusal nor a result means that the outcome is unknown.
-	ProposeIntent = peer.Method[ProposeRequest, ProposeResponse]{Name: "shard.intent", Class: transport.ClassMetadata}
-	// ReportReceipts completes a ProposeIntent.
-	ReportReceipts = peer.Notification[IntentReceipts]{Name: "shard.receipts"}
 	// Propose is served by the leader and answers after apply. An error means that the outcome is unknown.
 	Propose = peer.Method[ProposeRequest, ProposeResponse]{Name: "shard.propose", Class: transport.ClassMetadata}
 	// GetTerm is answered by any member from its local state.
@@ -60,7 +55,7 @@ const (
 	RefusalNotStaged
 	// RefusalWrongEpoch means that the predicted epoch of the chunk is not open.
 	RefusalWrongEpoch
-	// RefusalNoIntent means that the command needs a Propose with its receipts.
+	// RefusalNoIntent answers proposeIntent. The command needs a Propose with its receipts.
 	RefusalNoIntent
 )
 
@@ -105,8 +100,7 @@ type StoreRequest struct {
 	Staged *StagingPosition `cbor:"3,keyasint,omitempty"`
 	// IsPredicted, from cluster version 2 on, means that the caller has guessed the epoch and needs the route.
 	IsPredicted bool `cbor:"10,keyasint,omitempty"`
-	// HasIntent asks for StoreResponse.LedgerID.
-	HasIntent bool `cbor:"20,keyasint,omitempty"`
+	// The release of cluster.Version2 uses key 20.
 }
 
 // StoreResponse is the result of StoreBody. Route is set with RefusalNotTarget or StoreRequest.IsPredicted.
@@ -115,10 +109,7 @@ type StoreResponse struct {
 	Route   *Route  `cbor:"2,keyasint,omitempty"`
 	// Receipt is the replica that now has a durable copy.
 	Receipt cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
-	// LedgerID, unless zero, is that of the object.Witness that has recorded Receipt.
-	LedgerID uint64 `cbor:"20,keyasint,omitempty"`
-	// DiskSetID is that of the same object.Witness.
-	DiskSetID uint64 `cbor:"21,keyasint,omitempty"`
+	// The release of cluster.Version2 uses keys 20 and 21.
 }
 
 // ReadRequest is the argument of ReadBody.
@@ -139,19 +130,12 @@ type BodyResponse struct {
 	Refusal Refusal `cbor:"1,keyasint,omitempty"`
 }
 
-// ProposeRequest is the argument of Propose and ProposeIntent.
+// ProposeRequest is the argument of Propose.
 type ProposeRequest struct {
 	Shard   cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Command *object.Command `cbor:"2,keyasint,omitempty"`
 	// HasUnknownOutcome means that an earlier proposal of Command may have been applied.
 	HasUnknownOutcome bool `cbor:"3,keyasint,omitempty"`
-}
-
-// IntentReceipts is the argument of ReportReceipts.
-type IntentReceipts struct {
-	Shard     cluster.GroupID  `cbor:"1,keyasint,omitempty"`
-	ID        chunk.ID         `cbor:"2,keyasint"`
-	Witnesses []object.Witness `cbor:"3,keyasint,omitempty"`
 }
 
 // ProposeResponse is the result of Propose. A refusal means that nothing was proposed.

@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	// fenceIntent makes the replica's ledger witness no further receipt for the chunk, and reports on its body.
+	// fenceIntent reports on the chunk's body. A node with a ledger also witnesses no further receipt for it.
 	fenceIntent = peer.Method[StoreRequest, fenceResponse]{Name: "shard.fence-intent", Class: transport.ClassMetadata}
 	// storeIntentBody is fenceIntent after it has stored one body, for which it may use the reserve of repair.
 	storeIntentBody = peer.Method[StoreRequest, fenceResponse]{Name: "shard.store-intent", Class: transport.ClassBody}
@@ -41,7 +41,8 @@ const (
 )
 
 type fenceResponse struct {
-	// Witness has only a DiskSetID if the node has no replica.
+	// Witness has only a DiskSetID if the node has no replica. Only the release of cluster.Version2 keeps a ledger, and
+	// so sets LedgerID and HasWitnessed. Any other node counts as a witness that has restarted.
 	Witness      object.Witness `cbor:"1,keyasint"`
 	HasWitnessed bool           `cbor:"2,keyasint,omitempty"`
 	Body         bodyState      `cbor:"3,keyasint,omitempty"`
@@ -59,8 +60,7 @@ type UndecidedWrite struct {
 func (s *Service) handleFenceIntent(ctx context.Context, _ cluster.NodeID, request *StoreRequest) (*fenceResponse, error) {
 	response, id, bodies := &fenceResponse{}, request.Reference.ID, s.config.Bodies
 	if group, status := s.getShard(request.Shard); group != nil {
-		ledger := getLedger(group)
-		response.Witness, response.HasWitnessed = object.Witness{Replica: status.ID, LedgerID: ledger.id}, !ledger.fenceChunk(id)
+		response.Witness.Replica = status.ID
 	}
 	response.Witness.DiskSetID = bodies.GetDiskSetID()
 	isStored, err := bodies.HasCountedBody(request.Shard, id)

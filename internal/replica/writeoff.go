@@ -37,9 +37,8 @@ func (s *Service) handleWriteOffIntent(ctx context.Context, _ cluster.NodeID, re
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
-	table := getIntentTable(group)
-	for _, intent := range table.listOpenIntents() {
-		if intent.Command.Bucket.ID != request.Bucket || intent.Command.Key != request.Key || table.isOwned(intent.GetID()) {
+	for _, intent := range getIntentTable(group).listOpenIntents() {
+		if intent.Command.Bucket.ID != request.Bucket || intent.Command.Key != request.Key {
 			continue
 		}
 		evidence, err := s.collectEvidence(ctx, group, intent)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -111,7 +109,7 @@ func (t *transaction) openIntent() *object.Result {
 	if len(t.intents) >= MaxOpenIntents || FindIntent(t.intents, t.command.Intent.ID) != nil {
 		return newFailure(object.ErrIntentOpen)
 	}
-	// PredictIntent must find the bucket's row up to date.
+	// The entry adopts its state of the bucket, as a Put does.
 	t.loadBucket()
 	intent := &OpenIntent{Command: *t.command, Membership: t.membership, LastSequence: t.lastSequence, DeletedUnixMilli: t.state.DeletedUnixMilli}
 	intent.Command.Decisions = nil
@@ -157,51 +155,4 @@ func (t *transaction) executeIntent(intent *OpenIntent, decision object.Decision
 	nested.executeOnce()
 	nested.state.DeletedUnixMilli = t.state.DeletedUnixMilli
 	t.state, t.changes, t.err = nested.state, nested.changes, nested.err
-}
-
-// Prediction is the effect that an open intent has if its Decision executes it.
-type Prediction struct {
-	Result *object.Result
-	// IsNewKey is the value for object.Decision.
-	IsNewKey bool
-	intent   *OpenIntent
-	row      *versionRow
-}
-
-// PredictIntent returns nil unless intent, which is open in reader, would add a version. It changes no row.
-// Calls must not overlap with Load or Apply.
-func (m *Machine) PredictIntent(reader pebble.Reader, intent *OpenIntent) (*Prediction, error) {
-	t := m.newTransaction(reader, intent.Membership)
-	t.prediction = &Prediction{intent: intent}
-	t.executeIntent(intent, object.Decision{Receipts: intent.Membership.ListMembers()})
-	if t.err != nil || t.prediction.row == nil {
-		return nil, t.err
-	}
-	return t.prediction, nil
-}
-
-// recordPrediction takes the place of the writes of a Put that has passed its checks. It returns a refusal, because
-// the callers then write nothing either.
-func (t *transaction) recordPrediction(write versionWrite, row *versionRow) *object.Result {
-	row.Chunks = []chunk.Reference{t.command.Put.Content.Chunks[0].Reference}
-	t.prediction.Result, t.prediction.row = t.addCopyDigests(t.completeVersion(write, row), row.ETag, row.Checksum), row
-	t.prediction.IsNewKey = write.current == nil
-	return newFailure(object.ErrIntentOpen)
-}
-
-// CanQueryPrediction reports whether QueryPrediction supports query.
-func CanQueryPrediction(query *object.Query) bool {
-	return query.Get != nil && query.Get.VersionID == 0
-}
-
-// QueryPrediction is Query for the key of an intent that is certain to be executed.
-func QueryPrediction(reader pebble.Reader, shard cluster.GroupID, query *object.Query, prediction *Prediction) (*object.QueryResult, error) {
-	v := view{reader: reader, shard: shard}
-	var stored OpenIntent
-	if v.get(tableIntent.makeKey(shard, prediction.intent.Slot), &stored) && stored.GetID() == prediction.intent.GetID() {
-		return v.checkBucketRevision(query, v.readVersion(new(*prediction.row), query.Get))
-	} else if v.err != nil {
-		return nil, v.err
-	}
-	return Query(reader, shard, query)
 }

@@ -63,8 +63,41 @@ func TestOpenIntentsAreBounded(t *testing.T) {
 type intentModel struct {
 	*fixture
 	replica     *fixture
-	predictions map[object.IntentID]*Prediction
+	predictions map[object.IntentID]*intentEffect
 	history     []*object.Command
+}
+
+// intentEffect is what an intent does if its decision is the next entry.
+type intentEffect struct {
+	repeatedResult *object.Result
+	get            *object.QueryResult
+	isNewKey       bool
+}
+
+func repeatIntent(intent *OpenIntent) *object.Command {
+	repetition := intent.Command
+	repetition.Intent = nil
+	return &repetition
+}
+
+// predictEffect executes intent in a batch that it discards.
+func (m *intentModel) predictEffect(t *rapid.T, intent *OpenIntent) *intentEffect {
+	machine, batch := NewMachine(testShard), m.store.NewIndexedBatch()
+	defer batch.Close()
+	require.NoError(t, machine.Load(batch))
+	effect := &intentEffect{isNewKey: machine.newTransaction(batch, m.membership).findCurrent(name{m.bucket.ID, intent.Command.Key}) == nil}
+	command := repeatIntent(intent)
+	command.Decisions = []object.Decision{{Intent: intent.GetID(), Receipts: m.membership.Voters}}
+	var err error
+	effect.repeatedResult, _, err = machine.Apply(batch, m.index+1, m.membership, command)
+	require.NoError(t, err)
+	effect.get, err = Query(batch, testShard, &object.Query{Bucket: m.bucket.ID, Key: command.Key, Get: &object.GetQuery{}})
+	require.NoError(t, err)
+	if result := effect.repeatedResult; result.Error != nil || result.IsFromOtherAttempt {
+		// Only an intent that adds a version can have been acknowledged.
+		return nil
+	}
+	return effect
 }
 
 func drawIntentKey(t *rapid.T) string {
@@ -87,9 +120,7 @@ func (m *intentModel) OpenIntent(t *rapid.T) {
 	ordinary.Put = &object.Put{Content: m.newContent(1)}
 	m.history = append(m.history, &ordinary)
 	if m.apply(m.makeIntent(command)).Error == nil {
-		prediction, err := m.machine.PredictIntent(m.store, FindIntent(m.machine.ListOpenIntents(), command.Intent.ID))
-		require.NoError(t, err)
-		m.predictions[command.Intent.ID] = prediction
+		m.predictions[command.Intent.ID] = m.predictEffect(t, FindIntent(m.machine.ListOpenIntents(), command.Intent.ID))
 	}
 }
 
@@ -141,20 +172,16 @@ func (m *intentModel) DecideIntent(t *rapid.T) {
 		prediction, receipts = nil, nil
 	}
 	if prediction != nil {
-		var err error
-		expected, err = QueryPrediction(m.store, testShard, query, prediction)
-		require.NoError(t, err)
+		expected = prediction.get
 	}
-	decision := object.Decision{Intent: intent.GetID(), Receipts: receipts, IsNewKey: prediction != nil && prediction.IsNewKey}
+	decision := object.Decision{Intent: intent.GetID(), Receipts: receipts, IsNewKey: prediction != nil && prediction.isNewKey}
 	m.requireSuccess(&object.Command{DecideIntents: &object.DecideIntents{}, Decisions: []object.Decision{decision}})
 	require.Equal(t, expected, m.get(query.Key, 0))
 	for query, result := range unaffected {
 		require.Equal(t, result, m.query(query.Key, *query))
 	}
 	if prediction != nil {
-		repetition := intent.Command
-		repetition.Intent, prediction.Result.IsRepeated = nil, true
-		require.Equal(t, prediction.Result, m.apply(&repetition))
+		require.Equal(t, prediction.repeatedResult, m.apply(repeatIntent(intent)))
 	}
 }
 
@@ -166,7 +193,7 @@ func (m *intentModel) Check(t *rapid.T) {
 
 func TestIntentHasItsPredictedEffectWhateverPrecedesItsDecision(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &intentModel{fixture: newFixture(t), replica: newFixture(t), predictions: map[object.IntentID]*Prediction{}}
+		m := &intentModel{fixture: newFixture(t), replica: newFixture(t), predictions: map[object.IntentID]*intentEffect{}}
 		m.onApply = func(command *object.Command, result *object.Result, _ ChunkChanges) {
 			require.Equal(t, result, m.replica.apply(command))
 		}
@@ -181,16 +208,13 @@ func TestBucketWithAnOpenIntentIsNotSealed(t *testing.T) {
 	f.requireFailure(f.newCommand("", object.Command{SealBucket: &object.SealBucket{Attempt: 1}}), object.ErrIntentOpen)
 }
 
-func TestPredictionOfAClosedIntentHidesNoLaterVersion(t *testing.T) {
-	f := newFixture(t)
-	f.requireSuccess(f.makeIntent(f.newPut("key", 1)))
-	intent := f.machine.ListOpenIntents()[0]
-	prediction, err := f.machine.PredictIntent(f.store, intent)
-	require.NoError(t, err)
-	f.decideIntent(intent.GetID(), f.membership.Voters...)
-	f.put("key", 2)
-	f.requireSuccess(f.makeIntent(f.newPut("other", 3)))
-	result, err := QueryPrediction(f.store, testShard, &object.Query{Bucket: f.bucket.ID, Key: "key", Get: &object.GetQuery{}}, prediction)
-	require.NoError(t, err)
-	require.EqualValues(t, 2, result.Version.Size)
+func TestIntentHasTheVersionIDOfItsOwnLogIndex(t *testing.T) {
+	ordinary, f := newFixture(t), newFixture(t)
+	ordinary.setVersioning(cluster.VersioningEnabled)
+	f.setVersioning(cluster.VersioningEnabled)
+	command := f.makeIntent(f.newPut("key", 1))
+	f.requireSuccess(command)
+	f.put("other", 1)
+	f.decideIntent(command.Intent.ID, f.membership.Voters...)
+	require.Equal(t, ordinary.put("key", 1).VersionID, f.get("key", 0).Version.GetVersionID())
 }

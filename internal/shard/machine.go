@@ -145,8 +145,6 @@ type transaction struct {
 	intents      []*OpenIntent
 	// isNewKey means that name is known to have no version.
 	isNewKey bool
-	// prediction, unless nil, receives the effect of a Put in place of batch.
-	prediction *Prediction
 }
 
 func (t *transaction) execute() *object.Result {
@@ -236,11 +234,6 @@ func (t *transaction) allocateSequence() uint64 {
 
 func (t *transaction) set(key []byte, row any) { t.setBytes(key, codec.Marshal(row)) }
 
-func (t *transaction) setBytes(key, value []byte) {
-	// The prediction of a failure or a duplicate would remember its result.
-	if t.prediction == nil {
-		t.check(t.batch.Set(key, value, nil))
-	}
-}
+func (t *transaction) setBytes(key, value []byte) { t.check(t.batch.Set(key, value, nil)) }
 
 func (t *transaction) delete(key []byte) { t.check(t.batch.Delete(key, nil)) }

@@ -55,9 +55,6 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 	if isSelfCopy && operation.KeepsTags {
 		row.Attributes.Tags = write.current.Attributes.Tags
 	}
-	if t.prediction != nil {
-		return t.recordPrediction(write, row)
-	}
 	if content.Attempt != 0 || len(content.Chunks) > maxInlineChunks {
 		row.Pin = t.storePin(object.Pin{ContentID: uint64(t.commitAttempt(content))})
 		return t.addVersion(write, row)

@@ -3,8 +3,6 @@ package main
 func listIntentGuards() []guard {
 	prediction := namePackageTest("shard", "TestIntentHasItsPredictedEffectWhateverPrecedesItsDecision")
 	receipts := namePackageTest("shard", "TestIntentTakesEffectOnlyWithReceiptsFromTheCurrentVoters")
-	owner := namePackageTest("replica", "TestOwnerAcknowledgesOnlyWhatEveryLaterLeaderExecutes")
-	ledger := namePackageTest("replica", "TestLedgerNeverWitnessesAFencedChunk")
 	recovery := namePackageTest("replica", "TestRecoveryAbortsNoAcknowledgedIntentOfWhichACopyIsLeft")
 	missingBody := nameScenario("TestMissingBodyDoesNotAbortAnAcknowledgedIntent")
 	lostBody := nameScenario("TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff")
@@ -25,30 +23,11 @@ func listIntentGuards() []guard {
 			"internal/shard/intent.go", "nested.lastSequence = intent.LastSequence", "", prediction},
 		{"I9", "open intents are bounded",
 			"internal/shard/intent.go", "len(t.intents) >= MaxOpenIntents || ", "", namePackageTest("shard", "TestOpenIntentsAreBounded")},
-		{"P2", "a prediction is read only while its intent is open",
-			"internal/shard/intent.go", " && stored.GetID() == prediction.intent.GetID()", "",
-			namePackageTest("shard", "TestPredictionOfAClosedIntentHidesNoLaterVersion")},
-		{"P1", "only the ledgers that an intent names acknowledge it",
-			"internal/replica/intenttable.go", "!slices.Contains(owned.command.Intent.Witnesses, witness)", "false", owner},
-		{"P1", "an aborted intent is not acknowledged",
-			"internal/replica/intenttable.go", "if owned.isDecided {", "if false {", owner},
-		{"P1", "an acknowledgement needs a quorum of the intent's voters",
-			"internal/replica/intenttable.go", " || !outcome.membership.HasQuorum(receipts)", "", owner},
-		{"I7", "an acknowledgement needs a quorum of the current voters",
-			"internal/replica/intenttable.go", "!getMembership().HasQuorum(receipts)", "false", owner},
-		{"P2", "a query sees an acknowledged intent",
-			"internal/replica/intenttable.go", "len(owned.receipts) > 0", "false", nameScenario("TestAcknowledgedIntentIsVisibleToEveryRequest")},
 		{"P2", "a query waits for an inherited intent",
-			"internal/replica/intenttable.go", "intents, prediction = append(intents, intent), nil", "", missingBody},
+			"internal/replica/intents.go", "return intent.IsVisibleTo(query)", "return false", nameScenario("TestAcknowledgedIntentIsVisibleToEveryRequest")},
 		{"I7", "a complete replica has the bodies of acknowledged intents",
 			"internal/replica/intents.go", "len(getIntentTable(group).listOpenIntents()) > 0", "false",
 			nameScenario("TestClusterIsNotHealedWhileAnAcknowledgedIntentLacksACopy")},
-		{"P1", "a ledger witnesses no fenced chunk",
-			"internal/replica/ledger.go", "l.isWitnessed[id] = false", "", ledger},
-		{"P1", "a ledger witnesses no chunk whose fence it may have dropped",
-			"internal/replica/ledger.go", "id.Epoch() < l.oldestOpenEpoch || ", "", ledger},
-		{"I9", "a ledger is bounded",
-			"internal/replica/ledger.go", " || len(l.isWitnessed) >= maxLedgerSize", "", namePackageTest("replica", "TestLedgerIsBounded")},
 		{"P1", "a restarted replica promises nothing for its earlier ledger",
 			"internal/replica/evidence.go", " && answer.Witness.LedgerID == witness.LedgerID", "", missingBody},
 		{"P1", "a ledger that has witnessed a receipt promises nothing",
@@ -63,8 +42,5 @@ func listIntentGuards() []guard {
 			"internal/replica/evidence.go", "(answer == nil || answer.HasWitnessed", "answer != nil && (answer.HasWitnessed", lostBody},
 		{"P1", "an intent is not written off while a node may have its body",
 			"internal/replica/evidence.go", " && len(e.listAwaitedNodes()) == 0", "", lostBody},
-		{"P1", "a write that gets a 507 leaves no intent",
-			"internal/gateway/upload.go", "return request.cancelIntent(ctx, err)", "return nil, err",
-			nameScenario("TestWriteThatIsRefusedForLackOfSpaceNeverTakesEffect")},
 	}
 }

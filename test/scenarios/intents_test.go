@@ -10,127 +10,116 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/backup"
+	"github.com/kavrel/kavrel/internal/buffer"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/transport"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-const intentKey = "key"
+// These scenarios append the entries that the release of cluster.Version2 leaves in a log.
 
-// runIntentScenario starts with one object, and with a leader that knows the ledgers of all voters.
-func runIntentScenario(t *testing.T, scenario func(t *testing.T, f *fixture, leader, first, second *machine)) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		leader, first, second := f.getShardMachines()
-		f.reportAllWitnesses(leader, first, second)
-		scenario(t, f, leader, first, second)
+// buildIntent returns an intent for key whose witnesses are all voters with their present disks. It stores the body on
+// holders, and expects it as the key's content if there are any.
+func (f *fixture) buildIntent(key string, holders ...*machine) *object.Command {
+	n := f.waitForLeader(onlyShard).GetNode()
+	response, err := replica.GetRoute.Call(f.t.Context(), n.Endpoint, n.Endpoint.Node(), &replica.RouteRequest{Shard: onlyShard})
+	require.NoError(f.t, err)
+	body, sequence := buffer.Get(objectSize), uint64(time.Now().UnixNano())
+	defer body.Release()
+	content := makeBody(objectSize)
+	copy(body.Bytes(), content)
+	reference := chunk.NewReference(chunk.NewID(response.Route.Epoch, sequence, 0), content)
+	command := &object.Command{
+		RequestID: object.RequestID(content), Epoch: response.Route.Epoch, UnixMilli: time.Now().UnixMilli(), Key: key,
+		Intent: &object.Intent{ID: object.IntentID(sequence)},
+		Put:    &object.Put{ETag: strings.Repeat("0", 32), Content: object.Content{Chunks: []chunk.Stored{{Reference: reference}}}},
+	}
+	command.SetBucket(f.GetMap().Buckets[bucketName])
+	for _, voter := range response.Route.Membership.Voters {
+		diskSetID := f.findMachine(voter).GetNode().Bodies.GetDiskSetID()
+		command.Intent.Witnesses = append(command.Intent.Witnesses, object.Witness{Replica: voter, LedgerID: 1, DiskSetID: diskSetID})
+	}
+	for _, holder := range holders {
+		stored, _, err := replica.StoreBody.CallWithBodies(f.t.Context(), n.Endpoint, holder.GetNode().Endpoint.Node(), &replica.StoreRequest{Shard: onlyShard, Reference: reference}, body)
+		require.NoError(f.t, err)
+		require.NotZero(f.t, stored.Receipt)
+		f.objects[key] = content
+	}
+	return command
+}
+
+// commitIntent returns when the leader has opened the intent.
+func (f *fixture) commitIntent(command *object.Command) {
+	result, err := f.waitForLeader(onlyShard).GetNode().Host.GetGroup(onlyShard).Propose(f.t.Context(), object.EncodeEntry(command, cluster.Version2))
+	require.NoError(f.t, err)
+	require.Nil(f.t, result.(*object.Result).Error)
+}
+
+// putWithoutDecision leaves an intent whose only copy is on holder, so that it stays open for a second.
+func (f *fixture) putWithoutDecision(holder *machine, key string) {
+	command := f.buildIntent(key, holder)
+	time.AfterFunc(time.Second, f.stallSegments(disktest.OpWrite, excludeMachines(f.ListMachines(), holder)...).release)
+	f.commitIntent(command)
+}
+
+func TestLeaderRefusesTheIntentOfAnEarlierGateway(t *testing.T) {
+	runCommitScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
+		proposeIntent := peer.Method[replica.ProposeRequest, replica.ProposeResponse]{Name: "shard.intent", Class: transport.ClassMetadata}
+		command := f.buildIntent(commitKey)
+		command.Intent = nil
+		response, err := proposeIntent.Call(t.Context(), first.GetNode().Endpoint, leader.GetNode().Endpoint.Node(), &replica.ProposeRequest{Shard: onlyShard, Command: command})
+		require.NoError(t, err)
+		require.Equal(t, &replica.ProposeResponse{Refusal: replica.RefusalNoIntent}, response)
+		f.requireObjects(second)
 	})
 }
 
-// reportAllWitnesses overwrites intentKey so that leader gets a receipt from each voter.
-func (f *fixture) reportAllWitnesses(leader, first, second *machine) {
-	for _, m := range []*machine{first, second} {
-		writes := f.stallSegments(disktest.OpWrite, m)
-		f.putObject(leader, intentKey, objectSize)
-		writes.release()
-	}
-	f.requireHealed()
-}
-
-// refuseBodies fails the body writes of machines for lack of space until undo is called.
-func refuseBodies(machines ...*machine) (undo func()) {
-	for _, m := range machines {
-		setBodyInjector(m, func(operation disktest.Operation, path string) error {
-			if operation == disktest.OpWrite && strings.HasSuffix(path, segmentSuffix) {
-				return disk.ErrNoSpace
-			}
-			return nil
-		})
-	}
-	return func() {
-		for _, m := range machines {
-			m.SetInjector(nil)
-		}
-	}
-}
-
-// putWithoutDecision returns while the write is acknowledged, its intent is open and lacking has no copy.
-func (f *fixture) putWithoutDecision(leader, lacking *machine, key string) {
-	const metricName = "kavrel_gateway_parallel_commits_total"
-	defer refuseBodies(lacking)()
-	count := f.getMetric(leader, metricName)
-	f.putObject(leader, key, objectSize)
-	require.Equal(f.t, count+1, f.getMetric(leader, metricName))
-}
-
-// startPutWithoutBodies returns while an intent is open and no replica has written its body.
-func (f *fixture) startPutWithoutBodies(gateway *machine) *stall {
-	writes := f.stallSegments(disktest.OpWrite, f.ListMachines()...)
-	go send(gateway, http.MethodPut, intentKey, makeBody(objectSize))
-	time.Sleep(50 * time.Millisecond)
-	return writes
-}
-
-// cutPowerDuringPut stops all machines before any has written the body of a PUT.
-func (f *fixture) cutPowerDuringPut(leader *machine) {
-	writes := f.startPutWithoutBodies(leader)
-	for _, m := range f.ListMachines() {
-		m.CutPower(0)
-	}
-	writes.release()
-}
-
 func TestAcknowledgedIntentIsVisibleToEveryRequest(t *testing.T) {
-	runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
-		f.putWithoutDecision(leader, second, intentKey)
-		f.requireObject(first, intentKey)
-		f.putWithoutDecision(leader, second, "listed")
+	runCommitScenario(t, func(t *testing.T, f *fixture, leader, first, _ *machine) {
+		f.putWithoutDecision(leader, commitKey)
+		f.requireObject(first, commitKey)
+		f.putWithoutDecision(leader, "listed")
 		require.Contains(t, string(f.requireStatus(http.StatusOK, first, http.MethodGet, "?list-type=2", nil).Body), "listed")
-		f.putWithoutDecision(leader, second, "conditional")
+		f.putWithoutDecision(leader, "conditional")
 		require.Equal(t, http.StatusPreconditionFailed, f.sendWithHeader(first, http.MethodPut, "/"+bucketName+"/conditional", http.Header{"If-None-Match": {"*"}}))
-		f.putWithoutDecision(leader, second, "deleted")
+		f.putWithoutDecision(leader, "deleted")
 		f.deleteObject(first, "deleted")
 		f.requireHealed()
 	})
 }
 
 func TestClusterIsNotHealedWhileAnAcknowledgedIntentLacksACopy(t *testing.T) {
-	runIntentScenario(t, func(t *testing.T, f *fixture, leader, _, second *machine) {
-		f.putWithoutDecision(leader, second, intentKey)
+	runCommitScenario(t, func(t *testing.T, f *fixture, leader, _, second *machine) {
+		f.putWithoutDecision(leader, commitKey)
 		require.NoError(t, f.WaitHealed(healTimeout))
 		require.Equal(t, f.listBodies(leader), f.listBodies(second))
 	})
 }
 
 func TestNewLeaderCopiesTheBodyOfAnAcknowledgedIntent(t *testing.T) {
-	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
-		f.putWithoutDecision(leader, second, intentKey)
+	runCommitScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+		intent := f.buildIntent(commitKey, leader, first)
 		leader.Wipe()
+		f.commitIntent(intent)
 		f.requireObjects(first, second)
 		f.startMachines(leader)
 		f.requireHealed()
 	})
 }
 
-func TestIntentWithoutABodyDelaysNoRequest(t *testing.T) {
-	for name, interrupt := range map[string]func(leader *machine){"same leader": func(*machine) {}, "new leader": (*machine).Kill} {
-		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, _ *machine) {
-				f.startPutWithoutBodies(leader)
-				interrupt(leader)
-				startTime := time.Now()
-				f.requireObject(first, intentKey)
-				f.deleteObject(first, intentKey)
-				require.Less(t, time.Since(startTime), 300*time.Millisecond)
-			})
-		})
-	}
-}
-
-func TestIntentWithoutABodyIsAbortedAfterAPowerLossOnEveryNode(t *testing.T) {
-	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, _, _ *machine) {
-		f.cutPowerDuringPut(leader)
-		f.startMachines(f.ListMachines()...)
+func TestIntentWithoutABodyIsAbortedAfterTheLossOfOneDisk(t *testing.T) {
+	runCommitScenario(t, func(_ *testing.T, f *fixture, _, first, _ *machine) {
+		intent := f.buildIntent(commitKey)
+		first.WipeBodies()
+		f.startMachines(first)
+		f.commitIntent(intent)
 		f.requireHealed()
 	})
 }
@@ -146,18 +135,19 @@ func TestMissingBodyDoesNotAbortAnAcknowledgedIntent(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+			runCommitScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
 				// The index row then follows the last sync of the metadata.
 				leader.GetDisks().Bodies.SetLatency(20 * time.Millisecond)
-				f.putWithoutDecision(leader, second, intentKey)
+				intent := f.buildIntent(commitKey, leader, first)
 				first.WipeBodies()
 				hideCopy(f, leader)
 				f.startMachines(first)
 				time.Sleep(10 * time.Second)
+				f.commitIntent(intent)
 				f.putObject(second, "other", objectSize)
 				f.requireObject(second, "other")
-				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, intentKey, nil)
-				_, err := simcluster.CallAdmin(f.t.Context(), second, adminapi.WriteOff, &adminapi.WriteOffRequest{Bucket: bucketName, Key: intentKey})
+				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, commitKey, nil)
+				_, err := simcluster.CallAdmin(f.t.Context(), second, adminapi.WriteOff, &adminapi.WriteOffRequest{Bucket: bucketName, Key: commitKey})
 				require.Error(f.t, err, "the hidden copy may return")
 				leader.Kill()
 				leader.SetInjector(nil)
@@ -168,25 +158,11 @@ func TestMissingBodyDoesNotAbortAnAcknowledgedIntent(t *testing.T) {
 	}
 }
 
-// first has given no receipt since its restart, so only the end of its connection tells the leader of a new ledger.
-func TestEarlierRestartOfAWitnessLeavesNoIntentUndecided(t *testing.T) {
-	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
-		first.Kill()
-		f.startMachines(first)
-		f.requireHealed()
-		f.startPutWithoutBodies(leader)
-		leader.Kill()
-		f.requireObjects(first, second)
-	})
-}
-
 func TestUndecidedIntentIsNamedAndDelaysNoRebuild(t *testing.T) {
-	runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
-		writes := f.startPutWithoutBodies(leader)
-		for _, m := range f.ListMachines() {
-			m.Kill()
-		}
-		writes.release()
+	runCommitScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
+		intent := f.buildIntent(commitKey)
+		leader.Kill()
+		f.commitIntent(intent)
 		spare := f.AddMachine()
 		f.startMachines(first, second, spare)
 		f.waitUntil("the spare has the bodies", healTimeout, func() bool { return len(f.listBodies(spare)) == len(f.listChunks(first)) })
@@ -198,89 +174,47 @@ func TestUndecidedIntentIsNamedAndDelaysNoRebuild(t *testing.T) {
 	})
 }
 
-// Restarts leave no ledger, so recovery would execute the intent from its one copy.
-func TestWriteThatIsRefusedForLackOfSpaceNeverTakesEffect(t *testing.T) {
-	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
-		undo := refuseBodies(first, second)
-		f.requireStatus(http.StatusInsufficientStorage, leader, http.MethodPut, intentKey, makeBody(objectSize))
-		for _, m := range f.ListMachines() {
-			m.Kill()
-		}
-		undo()
-		f.startMachines(f.ListMachines()...)
-		f.requireHealed()
-	})
-}
-
 func TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff(t *testing.T) {
 	for name, wipeLeader := range map[string]func(*machine){"body disks": (*machine).WipeBodies, "all disks": (*machine).Wipe} {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
-				previousBody := f.requireStatus(http.StatusOK, leader, http.MethodGet, intentKey, nil).Body
-				f.putWithoutDecision(leader, second, intentKey)
+			runCommitScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
+				previousBody := f.requireStatus(http.StatusOK, leader, http.MethodGet, commitKey, nil).Body
+				intent := f.buildIntent(commitKey, leader, first)
 				wipeLeader(leader)
 				first.WipeBodies()
 				f.startMachines(first)
 				time.Sleep(10 * time.Second)
-				request := adminapi.WriteOffRequest{Bucket: bucketName, Key: intentKey}
+				f.commitIntent(intent)
+				request := adminapi.WriteOffRequest{Bucket: bucketName, Key: commitKey}
 				_, err := simcluster.CallAdmin(t.Context(), second, adminapi.WriteOff, &request)
 				require.Error(t, err, "the node that is down may have a copy")
 
 				f.startMachines(leader)
 				time.Sleep(30 * time.Second)
-				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, intentKey, nil)
+				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, commitKey, nil)
 				_, err = simcluster.CallAdmin(t.Context(), second, adminapi.WriteOff, &adminapi.WriteOffRequest{Bucket: bucketName, Key: "other"})
 				require.Error(t, err)
-				requireAdminCall(t, second, adminapi.WriteOff, adminapi.WriteOffRequest{Bucket: bucketName, Key: intentKey, IsDryRun: true})
+				requireAdminCall(t, second, adminapi.WriteOff, adminapi.WriteOffRequest{Bucket: bucketName, Key: commitKey, IsDryRun: true})
 				status, err := f.GetStatus(t.Context())
 				require.NoError(t, err)
 				require.Contains(t, findProblem(t, status, "write_lost").Message, `key "key" in bucket `+bucketName)
 
 				requireAdminCall(t, second, adminapi.WriteOff, request)
-				require.Equal(t, previousBody, f.requireStatus(http.StatusOK, second, http.MethodGet, intentKey, nil).Body)
-				f.putObject(second, intentKey, objectSize)
+				require.Equal(t, previousBody, f.requireStatus(http.StatusOK, second, http.MethodGet, commitKey, nil).Body)
+				f.putObject(second, commitKey, objectSize)
 				f.requireHealed()
 			})
 		})
 	}
 }
 
-func TestOneLostDiskAndAPowerLossAbortAnIntentDespiteEarlierDiskLosses(t *testing.T) {
-	runIntentScenario(t, func(_ *testing.T, f *fixture, _, _, _ *machine) {
-		for _, m := range f.ListMachines() {
-			m.WipeBodies()
-			f.startMachines(m)
-			f.requireHealed()
-		}
-		leader, first, second := f.getShardMachines()
-		f.reportAllWitnesses(leader, first, second)
-		f.cutPowerDuringPut(leader)
-		first.WipeBodies()
-		f.startMachines(f.ListMachines()...)
-		f.requireHealed()
-	})
-}
-
-func TestEarlierDiskChangesOfRunningNodesLeaveNoIntentUndecided(t *testing.T) {
-	runIntentScenario(t, func(_ *testing.T, f *fixture, leader, _, _ *machine) {
-		for _, m := range f.ListMachines() {
-			m.GetDisks().Bodies.DeleteAll(simcluster.GetBodyDirectory(0))
-			time.Sleep(10 * time.Second)
-			f.requireHealed()
-		}
-		f.cutPowerDuringPut(leader)
-		f.startMachines(f.ListMachines()...)
-		f.requireHealed()
-	})
-}
-
 func TestBackupAndUsageIncludeAnAcknowledgedIntent(t *testing.T) {
-	runIntentScenario(t, func(t *testing.T, f *fixture, leader, _, second *machine) {
-		f.putWithoutDecision(leader, second, "counted")
+	runCommitScenario(t, func(t *testing.T, f *fixture, leader, _, second *machine) {
+		f.putWithoutDecision(leader, "counted")
 		buckets := *requireAdminCall(t, second, adminapi.ListBuckets, adminapi.Empty{})
 		require.Equal(t, &adminapi.BucketUsage{ObjectCount: 2, Bytes: 2 * objectSize}, buckets[0].Usage)
 
-		f.putWithoutDecision(leader, second, "saved")
+		f.putWithoutDecision(leader, "saved")
 		bucket := backup.Bucket{
 			Endpoint: "http://" + second.GetS3Address(), Name: bucketName, Client: f.NewHTTPClient(),
 			Signer: &sigv4.Signer{AccessKeyID: simcluster.AccessKey, Secret: simcluster.SecretKey},

@@ -103,7 +103,6 @@ func TestLeaderServesNoCachedRowAfterAWriteOrASnapshot(t *testing.T) {
 		for range 2 {
 			f.putObject(leader, "key", objectSize)
 			f.requireObjects(leader)
-			// A read caches the row only once its intent is decided.
 			f.requireHealed()
 			f.requireObjects(leader)
 		}

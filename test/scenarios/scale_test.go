@@ -114,8 +114,8 @@ func measureClusterCosts(t *testing.T, nodeCount int) (costs clusterCosts) {
 func TestRequestCostIsIndependentOfClusterSize(t *testing.T) {
 	small, large := measureClusterCosts(t, 9), measureClusterCosts(t, *largeNodeCount)
 	require.Zero(t, large.write.handshakes+large.read.handshakes)
-	// One is the client's. A write adds the copies and their receipts, beside the intent and its append, and a read adds the query.
-	require.InDelta(t, 3, large.write.roundTrips, 0.25)
+	// One is the client's. A write adds the copies and their receipts, the proposal and its append, and a read adds the query.
+	require.InDelta(t, 4, large.write.roundTrips, 0.25)
 	require.InDelta(t, 2, large.read.roundTrips, 0.25)
 	// With nine nodes, a third of the gateways host a replica of the shard and so save messages.
 	require.Less(t, large.write.frames, 1.2*small.write.frames)

@@ -88,7 +88,6 @@ func TestExpiryThatWasPlannedUnderADeletedRuleIsRefused(t *testing.T) {
 		leader := f.waitForLeader(onlyShard)
 		f.configureBucket(leader, "lifecycle", expiryDocument)
 		f.putObject(leader, "key", objectSize)
-		// The planner sees the object once its intent is decided.
 		f.requireHealed()
 		commands, _, err := shard.NewPlanner(onlyShard).Plan(leader.GetNode().Metadata, f.GetMap(), time.Now().Add(year))
 		require.NoError(t, err)

@@ -63,7 +63,7 @@ func listFaultKinds() []*faultKind {
 		{"add a node", (*fault).addNode},
 		{"drain a node", (*fault).drainNode},
 		{"drain a disk", (*fault).drainDisk},
-		{"crashes between intents and bodies", (*fault).crashBeforeBodySyncs},
+		{"crashes before body syncs", (*fault).crashBeforeBodySyncs},
 		{"wipe beside a crashed leader", (*fault).wipeBesideCrashedLeader},
 		{"leadership transfers", (*fault).transferLeaderships},
 	}

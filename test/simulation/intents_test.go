@@ -14,8 +14,7 @@ import (
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-// interruptWrites calls interrupt while clients overwrite objects of one chunk, whose bodies are synced later than
-// their intents on most machines.
+// interruptWrites calls interrupt while clients overwrite objects of one chunk, whose bodies are synced late on most machines.
 func (f *fault) interruptWrites(interrupt func()) {
 	syncDelay := drawDuration(f.random, 5*time.Millisecond, 200*time.Millisecond)
 	for _, h := range f.listHosts() {
@@ -53,7 +52,7 @@ func (f *fault) findShardLeader() *host {
 	return f.target
 }
 
-// crashBeforeBodySyncs keeps a leader down, and restarts some other nodes, which so lose their ledgers.
+// crashBeforeBodySyncs keeps a leader down, and restarts some other nodes.
 func (f *fault) crashBeforeBodySyncs() {
 	f.interruptWrites(func() {
 		leader := f.findShardLeader()
@@ -67,7 +66,7 @@ func (f *fault) crashBeforeBodySyncs() {
 	})
 }
 
-// wipeBesideCrashedLeader can leave the only copy of an acknowledged intent on a machine that is down.
+// wipeBesideCrashedLeader can leave the only copy of an acknowledged write on a machine that is down.
 func (f *fault) wipeBesideCrashedLeader() {
 	f.interruptWrites(func() {
 		leader := f.findShardLeader()
