@@ -114,11 +114,12 @@ type importCommand struct {
 	confirmFlags
 	File        string   `arg:"" help:"File written by cluster export."`
 	RestoreKeys []string `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all. Default: none, because they may have been revoked since the export."`
-	DryRun      bool     `help:"List what the cluster lacks and change nothing."`
+	DryRun      bool     `help:"List what the cluster lacks or has in another form, and change nothing."`
 }
 
 func (*importCommand) Help() string {
-	return formatHelp("Use it after recovery of the control group, or to give a new cluster the buckets and keys of another.",
+	return formatHelp("Use it to give a new cluster the buckets and keys of another, or if the export is newer than a recovered map. "+
+		"It changes no existing bucket or key, and never hold-upgrade.",
 		"kavrel cluster import cluster.json --dry-run", "kavrel cluster import cluster.json --restore-keys all")
 }
 
@@ -148,7 +149,7 @@ func (c *importCommand) Run(ctx context.Context, t *terminal) error {
 		return t.printResult(plan, func() { printImportPlan(t.stdout, plan) })
 	}
 	printImportPlan(t.stderr, plan)
-	if err := c.confirm(ctx, t, "This also replaces the settings with those of cluster %s at map version %d.", escapeText(backup.ClusterID), backup.MapVersion); err != nil {
+	if err := c.confirm(ctx, t, "This imports the settings and records of cluster %s at map version %d.", escapeText(backup.ClusterID), backup.MapVersion); err != nil {
 		return err
 	}
 	request.IsDryRun = false
@@ -156,14 +157,23 @@ func (c *importCommand) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return err
 	}
-	return t.printMessage(result, "Imported the settings, %s and %s.",
+	message := fmt.Sprintf("Imported the settings, %s and %s.",
 		english.Plural(len(result.Buckets), "bucket", ""), english.Plural(len(result.RestoredKeys), "access key", ""))
+	if len(result.DifferentBuckets)+len(result.DifferentKeys) > 0 {
+		message += fmt.Sprintf(" These still differ from the export: %s and %s.",
+			english.Plural(len(result.DifferentBuckets), "bucket", ""), english.Plural(len(result.DifferentKeys), "access key", ""))
+	}
+	return t.printMessage(result, "%s", message)
 }
 
 func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
 	var rows [][]any
 	for _, bucket := range plan.Buckets {
-		rows = append(rows, []any{"bucket", bucket.Name, "restore, without a public ACL or policy"})
+		action := "restore, without a public ACL or policy"
+		if slices.Contains(plan.LifecycleBuckets, bucket.Name) {
+			action += ", and with its lifecycle rules, which expire objects"
+		}
+		rows = append(rows, []any{"bucket", bucket.Name, action})
 	}
 	for _, key := range plan.RestoredKeys {
 		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "restore, even if it was revoked"})
@@ -171,11 +181,45 @@ func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
 	for _, key := range plan.SkippedKeys {
 		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "skip; it may have been revoked (see --restore-keys)"})
 	}
-	if len(rows) == 0 {
-		fmt.Fprintln(output, "The cluster has every bucket and access key of the export.")
-		return
+	if len(rows) > 0 {
+		printTable(output, "MISSING\tNAME\tACTION", rows, func(row []any) []any { return row })
 	}
-	printTable(output, "MISSING\tNAME\tACTION", rows, func(row []any) []any { return row })
+	differences := listImportDifferences(plan)
+	if len(differences) > 0 {
+		printTable(output, "DIFFERENT\tNAME\tACTION", differences, func(row []any) []any { return row })
+	} else if len(rows) == 0 {
+		fmt.Fprintln(output, "The cluster has every bucket, access key and setting of the export.")
+	}
+}
+
+func listImportDifferences(plan *adminapi.ImportResult) (rows [][]any) {
+	for _, bucket := range plan.DifferentBuckets {
+		action := "keep; these differ from the export: " + strings.Join(bucket.Settings, ", ")
+		if bucket.IsRecreated {
+			action = "keep; it is another bucket of this name, without the objects and settings of the exported one"
+		}
+		rows = append(rows, []any{"bucket", bucket.Name, action})
+	}
+	for _, id := range plan.DifferentKeys {
+		rows = append(rows, []any{"access key", id, "keep; the export has another secret, name or rights"})
+	}
+	for _, shard := range plan.MovedShards {
+		rows = append(rows, []any{"placement", "shard " + shard, "move the replicas to the nodes of the export"})
+	}
+	if plan.PreviousSettings == nil || plan.ExportedSettings == nil {
+		return append(rows, []any{"setting", "all", "replace, even hold-upgrade; the asked node's release reports no difference"})
+	}
+	exportedSettings := listSettings(plan.ExportedSettings)
+	for index, previous := range listSettings(plan.PreviousSettings) {
+		switch exported := exportedSettings[index]; {
+		case previous.getValue() == exported.getValue():
+		case previous.name == "hold-upgrade":
+			rows = append(rows, []any{"setting", previous.name, fmt.Sprintf("keep %s; the export has %s", previous.format(), exported.format())})
+		default:
+			rows = append(rows, []any{"setting", previous.name, fmt.Sprintf("replace %s with %s", previous.format(), exported.format())})
+		}
+	}
+	return rows
 }
 
 type recoverCommand struct {
@@ -191,12 +235,13 @@ type recoverCommand struct {
 func (*recoverCommand) Help() string {
 	return formatHelp("A last resort for nodes that can never return. In each shard or control group without a majority, "+
 		"the survivor with the most advanced log becomes the only voter, and the others are rebuilt from it. "+
-		"A quarantined replica is used if it is ahead of every survivor. Acknowledged writes may be lost.",
+		"A quarantined replica is used if it is ahead of every survivor. Acknowledged writes may be lost. "+
+		"The control group continues from the newest map of any answering node. After an interruption, repeat the command.",
 		"kavrel cluster recover --dry-run", "kavrel cluster recover node1 node2")
 }
 
 func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
-	plan, err := callAdmin(ctx, &c.adminFlags, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true, ShouldIgnoreQuarantined: c.IgnoreQuarantined})
+	plan, err := callWithTimeout(ctx, &c.adminFlags, recoverTimeout, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true, ShouldIgnoreQuarantined: c.IgnoreQuarantined})
 	if err != nil {
 		return err
 	}
@@ -249,7 +294,10 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	fmt.Fprintln(output, "  - Writes and deletes after a group's last log index, even acknowledged ones.")
 	fmt.Fprintln(output, "  - Objects with a body that no survivor has.")
 	if plan.Groups[0].Group == "control" {
-		fmt.Fprintln(output, "  - The newest changes of buckets, keys and settings. Run `kavrel cluster export` first, and import it afterwards.")
+		fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement after map version %d, the newest that an answering node has.\n", plan.MapVersion)
+		if len(plan.AbsentNodes) > 0 {
+			fmt.Fprintf(output, "    These nodes do not answer either and may have such changes, so start them first if you can: %s\n", strings.Join(plan.AbsentNodes, " "))
+		}
 	}
 	if count := countShardsWithoutSurvivor(plan); count > 0 {
 		fmt.Fprintf(output, "  - ALL objects of the %d shards without a survivor. Their keys will be reported as absent, and cannot be listed.\n", count)

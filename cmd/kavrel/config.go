@@ -24,6 +24,8 @@ type setting struct {
 	name, meaning string
 	parse         func(text string) error
 	format        func() string
+	// getValue is exact, whereas format may round.
+	getValue func() any
 }
 
 func listSettings(s *adminapi.Settings) []setting {
@@ -48,7 +50,7 @@ func newRateSetting(name, meaning string, field **int64) setting {
 			return humanize.Bytes(uint64(**field)) + "/s"
 		}
 		return formatBytes(**field) + "/s"
-	}}
+	}, func() any { return **field }}
 }
 
 func newDurationSetting(name, meaning string, field **int64) setting {
@@ -57,7 +59,7 @@ func newDurationSetting(name, meaning string, field **int64) setting {
 		err := value.UnmarshalText([]byte(text))
 		*field = new(time.Duration(value).Milliseconds())
 		return err
-	}, func() string { return (time.Duration(**field) * time.Millisecond).String() }}
+	}, func() string { return (time.Duration(**field) * time.Millisecond).String() }, func() any { return **field }}
 }
 
 func newSwitchSetting(name, meaning string, field **bool) setting {
@@ -68,7 +70,7 @@ func newSwitchSetting(name, meaning string, field **bool) setting {
 		}
 		*field = new(index%2 == 1)
 		return nil
-	}, func() string { return strconv.FormatBool(**field) }}
+	}, func() string { return strconv.FormatBool(**field) }, func() any { return **field }}
 }
 
 func findSetting(settings *adminapi.Settings, name string) (setting, error) {

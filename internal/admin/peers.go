@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/scrub"
@@ -27,6 +28,8 @@ var (
 	recreateMethod    = peer.Method[forceRequest, peer.Empty]{Name: "admin.recreate", Class: transport.ClassMetadata}
 	drainDiskMethod   = peer.Method[adminapi.DiskRequest, peer.Empty]{Name: "admin.drain-disk", Class: transport.ClassMetadata}
 	checkCopiesMethod = peer.Method[checkRequest, []adminapi.CopyState]{Name: "admin.check-copies", Class: transport.ClassMetadata}
+
+	recoverControlMethod = peer.Method[controlRecoveryRequest, peer.Empty]{Name: "admin.recover-control", Class: transport.ClassMetadata}
 )
 
 var errStoresNothing = errors.New("node is gateway-only and stores nothing")
@@ -44,6 +47,12 @@ type forceRequest struct {
 	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
 }
 
+type controlRecoveryRequest struct {
+	Recovery control.Recovery `cbor:"1,keyasint"`
+	// LogSource, if not nil, supplies the entries that the node's replica has not applied.
+	LogSource *multiraft.QuarantinedReplica `cbor:"2,keyasint,omitempty"`
+}
+
 type checkRequest struct {
 	Shard  cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Chunks []chunk.ID      `cbor:"2,keyasint,omitempty"`
@@ -59,6 +68,7 @@ func (s *Server) registerPeerMethods() {
 	skipMethod.Handle(endpoint, s.handleSkip)
 	forceMethod.Handle(endpoint, s.handleForce)
 	recreateMethod.Handle(endpoint, s.handleRecreate)
+	recoverControlMethod.Handle(endpoint, s.handleRecoverControl)
 	listQuarantinedMethod.Handle(endpoint, s.handleListQuarantined)
 	quarantineMethod.Handle(endpoint, s.handleQuarantine)
 	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)
@@ -115,8 +125,8 @@ func (s *Server) handleSkip(_ context.Context, _ cluster.NodeID, request *skipRe
 }
 
 func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
-	if s.config.Host == nil {
-		return nil, errStoresNothing
+	if err := s.checkShardRecovery(request); err != nil {
+		return nil, err
 	}
 	group := s.config.Host.GetGroup(request.Group)
 	if group == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -103,6 +104,7 @@ func (s *Server) Export(ctx context.Context, _ *adminapi.Empty) (*adminapi.Backu
 }
 
 // Import restores the settings of a backup, the buckets that the cluster lacks, and the selected access keys.
+// It reports the buckets and keys that differ, and changes none of them.
 func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*adminapi.ImportResult, error) {
 	backup := &request.Backup
 	if backup.Format != adminapi.BackupFormat {
@@ -124,6 +126,13 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	result := &adminapi.ImportResult{
+		DifferentBuckets: listDifferentBuckets(exported.Buckets, current.Buckets),
+		DifferentKeys:    listDifferentKeys(exported.AccessKeys, current.AccessKeys),
+		PreviousSettings: describeSettings(current.Settings), ExportedSettings: describeSettings(exported.Settings),
+	}
+	// The hold belongs to the upgrade in progress, and its end cannot be undone.
+	exported.Settings.IsUpgradeHeld = current.Settings.IsUpgradeHeld
 	// A bucket may have become private since the export, and objects that are copied back lack the ACL private.
 	for _, bucket := range exported.Buckets {
 		if bucket != nil {
@@ -133,10 +142,20 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	missingKeys := selectMissing(exported.AccessKeys, current.AccessKeys)
 	exported.AccessKeys = maps.Clone(missingKeys)
 	maps.DeleteFunc(exported.AccessKeys, func(id string, _ *cluster.AccessKey) bool { return !slices.Contains(request.RestoredKeys, id) })
-	result := &adminapi.ImportResult{
-		Buckets:      describeRecords(selectMissing(exported.Buckets, current.Buckets), describeBucket),
-		RestoredKeys: describeRecords(exported.AccessKeys, describeKey),
-		SkippedKeys:  describeRecords(selectMissing(missingKeys, exported.AccessKeys), describeKey),
+	result.Buckets = describeRecords(selectMissing(exported.Buckets, current.Buckets), describeBucket)
+	result.RestoredKeys = describeRecords(exported.AccessKeys, describeKey)
+	result.SkippedKeys = describeRecords(selectMissing(missingKeys, exported.AccessKeys), describeKey)
+	for _, bucket := range result.Buckets {
+		if restored := exported.Buckets[bucket.Name]; restored != nil && len(restored.LifecycleRules) > 0 {
+			result.LifecycleBuckets = append(result.LifecycleBuckets, bucket.Name)
+		}
+	}
+	movedShards, err := control.PreviewImport(current, &exported)
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range movedShards {
+		result.MovedShards = append(result.MovedShards, shard.String())
 	}
 	if request.IsDryRun {
 		return result, nil

@@ -33,8 +33,12 @@ const (
 // the lost nodes. The request must name exactly those nodes, so that a script cannot split a partitioned cluster.
 // A group without a survivor is created again, if the request permits it.
 // A quarantined replica is used if its log is ahead of every survivor's.
-// The control group comes first, because it records the removals. After an error, Recover can be repeated.
+// The control group comes first, because it records the removals. A group stays in the plan until its last step, which
+// is atomic, so Recover can be interrupted and repeated.
 func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
+	if _, isCurrent, _ := s.getNewestMap(ctx); !isCurrent {
+		s.config.Control.FetchNewestMap(ctx)
+	}
 	o, err := s.observe(ctx, recoveryReportTimeout)
 	if err != nil {
 		return nil, err
@@ -57,8 +61,9 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 		return nil, err
 	}
 	if recovery.Groups[0].Group == cluster.ControlGroup.String() {
-		if err := s.recoverGroup(ctx, recovery, cluster.ControlGroup); err != nil {
-			return nil, err
+		if err := s.recoverControlGroup(ctx, recovery); err != nil {
+			return nil, fmt.Errorf("recover the control group on %s, which must run a release that supports cluster version %d: %w",
+				health.GetNodeName(o.Map, recovery.NewVoters[cluster.ControlGroup].Node()), cluster.Version3, err)
 		}
 	}
 	for _, node := range recovery.LostNodeIDs {
@@ -77,7 +82,53 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	return &recovery.RecoveryPlan, shards.Wait()
 }
 
-// recoverGroup does nothing for a group that recovery does not name.
+func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recovery) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	request := &controlRecoveryRequest{Recovery: control.Recovery{
+		Voter: recovery.NewVoters[cluster.ControlGroup], MapVersion: recovery.MapVersion, LostNodes: recovery.LostNodeIDs,
+	}}
+	if _, hasSurvivor := recovery.Survivors[cluster.ControlGroup]; hasSurvivor {
+		request.LogSource = recovery.Sources[cluster.ControlGroup]
+	} else {
+		request.Recovery.Source = recovery.Sources[cluster.ControlGroup]
+	}
+	if _, err := recoverControlMethod.Call(ctx, s.config.Endpoint, request.Recovery.Voter.Node(), request); err != nil {
+		return err
+	}
+	_, err := s.config.Control.SyncMap(ctx)
+	return err
+}
+
+func (s *Server) handleRecoverControl(ctx context.Context, from cluster.NodeID, request *controlRecoveryRequest) (*peer.Empty, error) {
+	if s.config.Host == nil {
+		return nil, errStoresNothing
+	}
+	if group := s.config.Host.GetGroup(cluster.ControlGroup); group != nil && request.LogSource != nil {
+		if err := group.AdoptQuarantinedLog(ctx, request.LogSource); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.config.Control.RecoverControlGroup(ctx, from, &request.Recovery); err != nil {
+		return nil, err
+	}
+	s.config.Logger.Warn("recovered the control group", "map_version", s.config.Control.GetMap().Version)
+	return &peer.Empty{}, nil
+}
+
+// checkShardRecovery refuses the steps with which earlier releases recover the control group from an old map.
+func (s *Server) checkShardRecovery(request *forceRequest) error {
+	if s.config.Host == nil {
+		return errStoresNothing
+	}
+	if request.Group == cluster.ControlGroup {
+		return fmt.Errorf("this release of `cluster recover` could lose changes of the cluster map; send the command to %s", s.config.Name)
+	}
+	return nil
+}
+
+// recoverGroup does nothing for a shard that recovery does not name. The placement is reset first, because a shard
+// that has a leader again is in no later plan.
 func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, group cluster.GroupID) error {
 	request := &forceRequest{Group: group, Survivors: recovery.AnsweringMembers[group], Source: recovery.Sources[group]}
 	timeout := operationTimeout
@@ -93,27 +144,30 @@ func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, gr
 		}
 	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
 		request.Voter = survivor
+		if err := s.resetPlacement(ctx, group, survivor.Node()); err != nil {
+			return err
+		}
 		if _, err := forceMethod.Call(ctx, s.config.Endpoint, survivor.Node(), request); err != nil {
 			return fmt.Errorf("force the membership of group %s: %w", group, err)
 		}
-		return s.resetPlacement(ctx, group, survivor.Node())
 	}
 	return nil
 }
 
-// handleRecreate starts a group, empty or from request.Source, with this node as its only voter. A control leader
-// without state commits its node's map.
-// The placement is reset from here, because no other node can find that leader.
+// handleRecreate starts a shard, empty or from request.Source, with this node as its only voter.
 func (s *Server) handleRecreate(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
-	if s.config.Host == nil {
-		return nil, errStoresNothing
+	if err := s.checkShardRecovery(request); err != nil {
+		return nil, err
 	}
 	if existing := s.config.Host.GetGroup(request.Group); existing != nil && existing.GetStatus().Membership.Generation > 0 &&
 		!slices.Contains(request.Survivors, existing.GetStatus().ID) {
 		return nil, fmt.Errorf("%s has a replica with data; repeat the command with --dry-run", s.config.Name)
 	}
 	membership := cluster.Membership{Generation: request.Voter.Generation(), Voters: []cluster.ReplicaID{request.Voter}}
-	var err error
+	err := s.resetPlacement(ctx, request.Group, request.Voter.Node())
+	if err != nil {
+		return nil, err
+	}
 	if request.Source != nil {
 		err = s.restoreQuarantinedReplica(ctx, request, membership)
 	} else {
@@ -129,12 +183,12 @@ func (s *Server) handleRecreate(ctx context.Context, _ cluster.NodeID, request *
 		return nil, fmt.Errorf("%s has had a later replica than %s", s.config.Name, request.Voter)
 	}
 	s.config.Logger.Warn("recreated a group", "group", request.Group.String(), "is_from_quarantine", request.Source != nil)
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	return &peer.Empty{}, s.resetPlacement(ctx, request.Group, request.Voter.Node())
+	return &peer.Empty{}, nil
 }
 
 func (s *Server) resetPlacement(ctx context.Context, group cluster.GroupID, voter cluster.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
 	for {
 		err := s.config.Control.ResetPlacement(ctx, group, []cluster.NodeID{voter})
 		if err == nil {

@@ -96,6 +96,7 @@ func (a *Agent) Start(services Services) {
 		if wasMember || !a.isRegistered(a.GetMap()) {
 			a.goroutines.Go(a.updateRegistration)
 		}
+		a.goroutines.Go(a.runReadmissions)
 		a.goroutines.Go(a.distributor.followUpstream)
 		a.goroutines.Go(func() { a.leader.detector.Run(a.ctx) })
 		if services.GetUsage != nil {

@@ -63,6 +63,21 @@ func (b *Bootstrap) join() bool {
 	return b.waitForVersion(ctx, 1) == nil
 }
 
+// runReadmissions registers this node again, under its ID and with its replicas, whenever a recovered map lacks it.
+func (b *Bootstrap) runReadmissions() {
+	for {
+		select {
+		case <-b.ctx.Done():
+			return
+		case address := <-b.readmissions:
+			// The next poll for the map repeats the request.
+			if err := b.offer(b.ctx, address); err != nil && b.ctx.Err() == nil {
+				b.config.Logger.Warn("cannot register in the recovered cluster map yet", "address", address, "error", err)
+			}
+		}
+	}
+}
+
 func (b *Bootstrap) repeatOffer(ctx context.Context, address string) {
 	logTime := time.Now()
 	for delay := offerRetryDelay; ; {

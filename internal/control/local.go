@@ -25,6 +25,8 @@ type localNode struct {
 	// history holds the persisted map. The holder of storeLock is its writer, and that of the init vote.
 	history   *history
 	storeLock chan struct{}
+	// readmissions has the address of a control node whose recovered map lacks this node.
+	readmissions chan string
 }
 
 func newLocalNode(config Config) (*localNode, error) {
@@ -37,6 +39,8 @@ func newLocalNode(config Config) (*localNode, error) {
 		failure:   make(chan error, 1),
 		history:   newHistory(),
 		storeLock: make(chan struct{}, 1),
+
+		readmissions: make(chan string, 1),
 	}
 	m, err := readMap(config.Metadata, makeLocalMapPrefix())
 	if err != nil {
@@ -96,6 +100,11 @@ func (n *localNode) install(ctx context.Context, change *delta) error {
 		next := change.applyTo(current)
 		if current == nil && next.Nodes[n.self.ID] == nil {
 			return newRefusal(ErrNoSuchNode, "map version %d does not name node %s", next.Version, n.self.ID)
+		}
+		if next.Nodes[n.self.ID] == nil && countRecoveries(next) > countRecoveries(current) {
+			// The node joined in changes that the recovery lost, and its replicas may be the only ones.
+			async.TrySend(n.readmissions, next.Nodes[chooseRandom(next.Control.Nodes)].PeerAddress)
+			return newRefusal(ErrNoSuchNode, "the recovered map version %d lacks node %s, which registers again", next.Version, n.self.ID)
 		}
 		if refused := checkAdmission(next, &n.self, true); refused != nil {
 			n.fail(refused)

@@ -182,11 +182,11 @@ func TestRecoveredControlGroupSupersedesNewerMaps(t *testing.T) {
 		require.NoError(t, err)
 		voters[1].stop()
 		voters[2].stop()
+		gateway.stop()
 		c.start(survivor)
 
-		group := survivor.getControlGroup()
-		require.NoError(t, group.ForceMembership(ctx, []cluster.ReplicaID{group.GetStatus().ID}))
-		require.NoError(t, survivor.ResetPlacement(ctx, cluster.ControlGroup, []cluster.NodeID{survivor.config.Node}))
+		require.NoError(t, survivor.RecoverControlGroup(ctx, 0, &Recovery{Voter: cluster.NewReplicaID(survivor.config.Node, 256)}))
+		c.start(gateway)
 		live := []*testNode{survivor, gateway}
 		c.waitForMaps(live, func(m *cluster.Map) bool { return m.Version > exported.Version && len(m.Buckets) == 0 })
 

@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -78,12 +80,10 @@ func (c *Client) ReportSettled(ctx context.Context, group cluster.GroupID, place
 	return c.execute(ctx, &command{Settle: &settlement{Group: group, Version: placementVersion}})
 }
 
-// ResetPlacement records that voters are the only members of group after recovery from a lost majority.
-// The reconciler then adds voters up to the normal count. For the control group, call it right after the forced
-// membership change: it also makes the recovered map supersede the newer maps that other nodes may hold.
-func (c *Client) ResetPlacement(ctx context.Context, group cluster.GroupID, voters []cluster.NodeID) error {
-	reset := &placementReset{Group: group, Voters: voters, KnownMapVersion: getVersion(c.GetMap())}
-	return c.executeAndConfirm(ctx, &command{ResetPlacement: reset})
+// ResetPlacement records that voters are the only members of shard after recovery from a lost majority.
+// The reconciler then adds voters up to the normal count.
+func (c *Client) ResetPlacement(ctx context.Context, shard cluster.GroupID, voters []cluster.NodeID) error {
+	return c.executeAndConfirm(ctx, &command{ResetPlacement: &placementReset{Group: shard, Voters: voters}})
 }
 
 // Export returns the newest map, with buckets, keys and their secrets, settings and placement, for Import.
@@ -94,6 +94,22 @@ func (c *Client) Export(ctx context.Context) (*cluster.Map, error) { return c.Sy
 // Buckets keep their IDs, and so their objects. Where recovery rolled the placement of a shard back behind an
 // export of the same cluster, the exported voters become its targets again if all of them are active.
 func (c *Client) Import(ctx context.Context, exported *cluster.Map) error {
+	return c.executeAndConfirm(ctx, newImportCommand(exported))
+}
+
+// PreviewImport returns the shards that Import would move in m, or the error with which it would be refused.
+func PreviewImport(m, exported *cluster.Map) ([]cluster.GroupID, error) {
+	change, refused := newImportCommand(exported).computeDelta(m)
+	if refused != nil {
+		return nil, refused
+	}
+	if change == nil {
+		return nil, nil
+	}
+	return slices.Sorted(maps.Keys(change.Placements)), nil
+}
+
+func newImportCommand(exported *cluster.Map) *command {
 	// A replica of an earlier release would drop the newer fields, such as a key's limits.
-	return c.executeAndConfirm(ctx, &command{Import: exported, RequiredVersion: exported.ClusterVersion})
+	return &command{Import: exported, RequiredVersion: exported.ClusterVersion}
 }

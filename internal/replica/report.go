@@ -52,6 +52,8 @@ type Report struct {
 	IsRolledBack bool `cbor:"20,keyasint,omitempty"`
 	// HasMismatch means that the replica's state differs from another voter's. The replica is then not complete.
 	HasMismatch bool `cbor:"21,keyasint,omitempty"`
+	// LogOutline is empty if LastEntry is zero, and on a release without cluster.Version3.
+	LogOutline multiraft.LogOutline `cbor:"70,keyasint,omitempty"`
 	// Undecided, unless nil, is an intent that this leader has failed to recover.
 	Undecided *UndecidedWrite `cbor:"40,keyasint,omitzero"`
 }
@@ -88,10 +90,14 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	// The entry stays zero if the replica does not answer in time.
-	lastEntry, _ := group.GetLastEntry(ctx)
+	var lastEntry multiraft.EntryID
+	outline, err := group.GetLogOutline(ctx)
+	if err == nil {
+		lastEntry = outline.GetLast()
+	}
 	readIndex, err := readIndexAcrossElection(ctx, group)
 	report := Report{
-		Group: group.ID(), LastEntry: lastEntry, IsCurrent: err == nil, IsComplete: err == nil,
+		Group: group.ID(), LastEntry: lastEntry, LogOutline: outline, IsCurrent: err == nil, IsComplete: err == nil,
 		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace() && !s.config.Endpoint.IsSlow(s.config.Endpoint.Node()),
 	}
 	if group.ID() != cluster.ControlGroup {

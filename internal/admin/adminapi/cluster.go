@@ -68,16 +68,35 @@ type ImportRequest struct {
 	IsDryRun     bool     `json:"dry_run"`
 }
 
-// ImportResult lists the records of an export that the cluster lacked.
+// ImportResult lists what an import changes, and every other difference between the export and the cluster's records.
 type ImportResult struct {
+	// Buckets, RestoredKeys and SkippedKeys are the records that the cluster lacked.
 	Buckets      []Bucket `json:"buckets"`
 	RestoredKeys []Key    `json:"restored_keys"`
 	SkippedKeys  []Key    `json:"skipped_keys"`
+	// LifecycleBuckets names those of Buckets whose lifecycle rules return with them.
+	LifecycleBuckets []string `json:"lifecycle_buckets,omitempty"`
+	// DifferentBuckets and DifferentKeys exist in both, and stay as the cluster has them.
+	DifferentBuckets []BucketDifference `json:"different_buckets"`
+	DifferentKeys    []string           `json:"different_keys"`
+	// ExportedSettings replace PreviousSettings, except for IsUpgradeHeld. An earlier release reports neither.
+	PreviousSettings *Settings `json:"previous_settings,omitempty"`
+	ExportedSettings *Settings `json:"exported_settings,omitempty"`
+	// MovedShards get the exported placement, which a recovery of the control group had lost.
+	MovedShards []string `json:"moved_shards,omitempty"`
+}
+
+// BucketDifference says how a bucket of an export differs from the cluster's bucket of that name.
+type BucketDifference struct {
+	Name string `json:"name"`
+	// IsRecreated means that the cluster's bucket is another one, which has none of the exported bucket's objects.
+	IsRecreated bool     `json:"recreated"`
+	Settings    []string `json:"settings,omitempty"`
 }
 
 // RecoverRequest is the argument of Recover.
 type RecoverRequest struct {
-	// LostNodes must equal RecoveryPlan.LostNodes, in any order, unless IsDryRun is set.
+	// LostNodes must pass RecoveryPlan.CheckLostNodes unless IsDryRun is set.
 	LostNodes []string `json:"lost_nodes"`
 	IsDryRun  bool     `json:"dry_run"`
 	// ShouldRecreate permits a plan that has groups without a survivor.
@@ -96,6 +115,12 @@ type RecoveryPlan struct {
 	// LostNodes are the absent voters of those groups that are not known to be wiped. Recovery removes them permanently.
 	LostNodes []string        `json:"lost_nodes"`
 	Groups    []GroupRecovery `json:"groups"`
+	// MapVersion is that of the newest map that an answering node has. A recovered control group has all its changes.
+	MapVersion uint64 `json:"map_version"`
+	// AbsentNodes are the other nodes that do not answer, if Groups has the control group. They may have a newer map.
+	AbsentNodes []string `json:"absent_nodes,omitempty"`
+	// RemovedNodes were removed earlier, possibly by an interrupted recovery, so a request may name them again.
+	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	// IgnoresQuarantined repeats RecoverRequest.ShouldIgnoreQuarantined.
 	IgnoresQuarantined bool `json:"ignore_quarantined,omitempty"`
 }
@@ -124,9 +149,12 @@ func (p *RecoveryPlan) CheckRequest(request *RecoverRequest) error {
 	return &Error{StatusCode: http.StatusConflict, Message: fmt.Sprintf("some groups have no survivor; start one of their nodes, or discard their data with `%s`", p.FormatCommand())}
 }
 
-// CheckLostNodes returns an *Error unless names are exactly the plan's LostNodes, which are sorted.
+// CheckLostNodes returns an *Error unless names are the plan's LostNodes, which are sorted, and any of its RemovedNodes.
 func (p *RecoveryPlan) CheckLostNodes(names []string) error {
-	if slices.Equal(slices.Compact(slices.Sorted(slices.Values(names))), p.LostNodes) {
+	presentNames := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool {
+		return slices.Contains(p.RemovedNodes, name) && !slices.Contains(p.LostNodes, name)
+	})
+	if slices.Equal(presentNames, p.LostNodes) {
 		return nil
 	}
 	return &Error{StatusCode: http.StatusConflict, Message: fmt.Sprintf("the absent voters are %q, but the command names %q; if they can never return, run `%s`",
@@ -139,7 +167,7 @@ type GroupRecovery struct {
 	// Survivor is the answering member with the most advanced log. It is empty if no member answers.
 	Survivor string `json:"survivor,omitempty"`
 	// RecreatedOn is the node on which a group without a survivor starts again: a shard without any object,
-	// and the control group from that node's copy of the map.
+	// and the control group from the newest copy of the map.
 	RecreatedOn string `json:"recreated_on,omitempty"`
 	// LastIndex ends the survivor's log. Later entries are lost, even if they were acknowledged.
 	LastIndex   uint64 `json:"last_index"`

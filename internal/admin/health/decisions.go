@@ -32,9 +32,10 @@ type Recovery struct {
 	LostNodeIDs []cluster.NodeID
 	// Survivors has the new only voter of each group that continues from the state of an answering member.
 	Survivors map[cluster.GroupID]cluster.ReplicaID
-	// AnsweringMembers has the members of each group that have state.
+	// AnsweringMembers has the members of each group that have state, except those that cannot follow the log of its survivor.
 	AnsweringMembers map[cluster.GroupID][]cluster.ReplicaID
-	// NewVoters has the only voter of each other group, which does not exist yet.
+	// NewVoters has the only voter of each other group, which does not exist yet. The control group always has one,
+	// which replaces its survivor, if any.
 	NewVoters map[cluster.GroupID]cluster.ReplicaID
 	// Sources has the quarantined replicas that supply the log of one of Survivors, or all rows of one of NewVoters.
 	Sources map[cluster.GroupID]*multiraft.QuarantinedReplica
@@ -64,7 +65,7 @@ func (o *Observation) PlanRecovery(quarantined ...multiraft.QuarantinedReplica) 
 		if err := recovery.addGroup(group, survivors, newHosts, quarantined); err != nil {
 			return nil, err
 		}
-		var voterNodes []cluster.NodeID
+		voterNodes := group.listUnreportedVoterNodes()
 		for _, voter := range slices.Concat(group.Membership.Voters, group.Membership.OutgoingVoters) {
 			voterNodes = append(voterNodes, voter.Node())
 		}
@@ -80,7 +81,27 @@ func (o *Observation) PlanRecovery(quarantined ...multiraft.QuarantinedReplica) 
 		}
 	}
 	slices.Sort(recovery.LostNodes)
-	return recovery, nil
+	return recovery, recovery.describeMap(o)
+}
+
+// describeMap sets the fields that describe the map from which the recovery starts.
+func (r *Recovery) describeMap(o *Observation) error {
+	_, recoversControl := r.NewVoters[cluster.ControlGroup]
+	r.MapVersion = o.Map.Version
+	for id, node := range o.Map.Nodes {
+		switch report := o.Reports[id]; {
+		case node.IsRemoved:
+			r.RemovedNodes = append(r.RemovedNodes, node.Name)
+		case !recoversControl || o.IsGone(id):
+		case report == nil && !slices.Contains(r.LostNodeIDs, id):
+			r.AbsentNodes = append(r.AbsentNodes, node.Name)
+		case report != nil && report.MapVersion > o.Map.Version:
+			return fmt.Errorf("%s has map version %d, and this node could fetch only version %d; repeat the command", node.Name, report.MapVersion, o.Map.Version)
+		}
+	}
+	slices.Sort(r.RemovedNodes)
+	slices.Sort(r.AbsentNodes)
+	return nil
 }
 
 // addGroup chooses the only voter of group. The most advanced log wins, and a survivor's state is preferred to a
@@ -89,10 +110,14 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	o, row := group.observation, adminapi.GroupRecovery{Group: group.ID.String()}
 	var best *replica.Report
 	if len(survivors) > 0 {
-		best = group.GetReport(slices.MaxFunc(survivors, group.compareSurvivors))
+		best = group.chooseSurvivor(survivors)
 		row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
 		row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
 		r.AnsweringMembers[group.ID] = survivors
+		// Such a log ends with entries that a later leader replaced, even if their term is higher.
+		quarantined = slices.DeleteFunc(slices.Clone(quarantined), func(source multiraft.QuarantinedReplica) bool {
+			return source.Last.Index < best.AppliedIndex && source.Membership.Generation != 0 && source.Membership.Generation <= best.Membership.Generation
+		})
 	}
 	if source := group.chooseQuarantinedReplica(quarantined, best); source != nil {
 		r.Sources[group.ID] = source
@@ -103,13 +128,17 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 		}
 	}
 	if best != nil {
-		r.Survivors[group.ID] = best.ID
-	} else {
+		r.Survivors[group.ID], newHosts = best.ID, []cluster.NodeID{best.ID.Node()}
+		r.AnsweringMembers[group.ID] = group.listKeptMembers(survivors, best, r.Sources[group.ID] != nil)
+	}
+	if best == nil || group.ID == cluster.ControlGroup {
 		voter, err := group.chooseNewVoter(newHosts, r.Sources[group.ID])
 		if err != nil {
 			return err
 		}
-		row.RecreatedOn, r.NewVoters[group.ID] = o.getName(voter.Node()), voter
+		if r.NewVoters[group.ID] = voter; best == nil {
+			row.RecreatedOn = o.getName(voter.Node())
+		}
 	}
 	r.Groups = append(r.Groups, row)
 	return nil

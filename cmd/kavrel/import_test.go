@@ -1,0 +1,46 @@
+package main
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/sigv4"
+)
+
+func TestImportReportsEachSettingAndKeepsTheUpgradeHold(t *testing.T) {
+	c := startTestCluster(t, 1)
+	exportPath := filepath.Join(t.TempDir(), "export.json")
+	c.runCommand("cluster export " + exportPath)
+	require.Contains(t, c.runCommand("cluster import --dry-run "+exportPath), "The cluster has every")
+
+	c.runCommand("config set hold-upgrade true")
+	c.runCommand("config set replace-after 1h")
+	plan := c.runCommand("cluster import --dry-run " + exportPath)
+	require.NotContains(t, plan, "The cluster has every")
+	require.Regexp(t, `replace-after +replace 1h0m0s with 5m0s`, plan)
+	require.Regexp(t, `hold-upgrade +keep true`, plan)
+	c.runCommand("cluster import --yes " + exportPath)
+	require.Equal(t, "true\n", c.runCommand("config get hold-upgrade"))
+	require.Equal(t, "5m0s\n", c.runCommand("config get replace-after"))
+}
+
+func TestImportReportsAnotherBucketOfTheSameName(t *testing.T) {
+	c := startTestCluster(t, 1)
+	exportPath := filepath.Join(t.TempDir(), "export.json")
+	c.runCommand("bucket create recreated")
+	c.runCommand("cluster export " + exportPath)
+	request, err := http.NewRequest(http.MethodDelete, c.askedNode.GetEndpoint()+"/recreated", nil)
+	require.NoError(t, err)
+	signer := sigv4.Signer{AccessKeyID: c.getRootKey().AccessKey, Secret: c.getRootKey().SecretKey}
+	require.NoError(t, signer.Sign(request, sigv4.HashPayload(nil), time.Now()))
+	code, _ := c.readResponse(http.DefaultClient.Do(request))
+	require.Equal(t, http.StatusNoContent, code)
+	c.runCommand("bucket create recreated")
+
+	require.Regexp(t, `recreated +keep; it is another bucket`, c.runCommand("cluster import --dry-run "+exportPath))
+	require.Contains(t, c.runCommand("cluster import --yes "+exportPath), "still differ from the export: 1 bucket")
+}

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+)
+
+// listDifferentBuckets returns the buckets that exported and current both have, with other identities or settings.
+func listDifferentBuckets(exported, current map[string]*cluster.Bucket) []adminapi.BucketDifference {
+	differences := []adminapi.BucketDifference{}
+	for _, name := range slices.Sorted(maps.Keys(exported)) {
+		if exported[name] == nil || current[name] == nil {
+			continue
+		}
+		difference := adminapi.BucketDifference{
+			Name: name, IsRecreated: exported[name].ID != current[name].ID, Settings: listDifferentSettings(exported[name], current[name]),
+		}
+		if difference.IsRecreated || len(difference.Settings) > 0 {
+			differences = append(differences, difference)
+		}
+	}
+	return differences
+}
+
+// listDifferentSettings returns the names of the settings in which two buckets differ.
+func listDifferentSettings(first, second *cluster.Bucket) (names []string) {
+	for _, setting := range []struct {
+		name string
+		// extract returns a bucket with only this setting, whose encoding omits empty lists.
+		extract func(*cluster.Bucket) cluster.Bucket
+	}{
+		{"prefix depth", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{PrefixDepth: b.PrefixDepth} }},
+		{"versioning", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Versioning: b.GetTargetVersioning()} }},
+		{"object lock", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{ObjectLock: b.ObjectLock} }},
+		{"lifecycle rules", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{LifecycleRules: b.LifecycleRules} }},
+		{"CORS rules", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{CORSRules: b.CORSRules} }},
+		{"tags", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Tags: b.Tags} }},
+		{"ACL", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{IsPublicRead: b.IsPublicRead} }},
+		{"policy", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Policy: b.Policy} }},
+	} {
+		if !bytes.Equal(codec.Marshal(new(setting.extract(first))), codec.Marshal(new(setting.extract(second)))) {
+			names = append(names, setting.name)
+		}
+	}
+	return names
+}
+
+// listDifferentKeys returns the IDs of the access keys that exported and current both have, with other secrets or rights.
+func listDifferentKeys(exported, current map[string]*cluster.AccessKey) []string {
+	ids := []string{}
+	for _, id := range slices.Sorted(maps.Keys(exported)) {
+		if exported[id] != nil && current[id] != nil && !bytes.Equal(codec.Marshal(exported[id]), codec.Marshal(current[id])) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
