@@ -138,7 +138,7 @@ func (p *RecoveryPlan) FormatCommand() string {
 }
 
 func (p *RecoveryPlan) hasGroupWithoutSurvivor() bool {
-	return slices.ContainsFunc(p.Groups, func(group GroupRecovery) bool { return group.Survivor == "" })
+	return slices.ContainsFunc(p.Groups, func(group GroupRecovery) bool { return group.Survivor == "" && group.Quarantined == nil })
 }
 
 // CheckRequest returns an *Error unless request agrees to everything that the plan discards.
