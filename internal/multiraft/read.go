@@ -14,22 +14,24 @@ import (
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
-// readRetryInterval is how long a ReadIndex round may stay unanswered, since Raft drops requests silently.
+// readRetryInterval is how long a ReadIndex round may stay unanswered before another one starts, since Raft drops
+// requests silently. A later answer still counts.
 const readRetryInterval = 400 * time.Millisecond
 
 type readRequest struct {
-	ctx   context.Context
+	ctx context.Context
+	// round is the first one that started after the read arrived.
+	round uint64
 	index uint64
 	err   error
 	done  chan struct{}
 }
 
-// readQueue batches reads behind one ReadIndex round at a time.
-// A read joins only a round that starts after its arrival.
+// readQueue batches reads behind ReadIndex rounds. Any round that starts after a read's arrival confirms it.
 type readQueue struct {
-	// waiting have no round yet, inFlight belong to round, and confirmed wait for apply.
+	// waiting have no round yet, inFlight are ordered by their round, and confirmed wait for apply.
 	waiting, inFlight, confirmed []*readRequest
-	// round is random, so that it is unique across retries and restarts.
+	// round counts from a random number, so that it is unique across restarts.
 	round      uint64
 	roundStart time.Time
 	// peerRequests has the latest request of each member that arrived before this leader could confirm reads.
@@ -65,21 +67,33 @@ func (g *Group) requestReadIndex() {
 		}
 		q.peerRequests = nil
 	}
-	if len(q.inFlight) > 0 && time.Since(q.roundStart) > readRetryInterval {
-		q.waiting = slices.DeleteFunc(append(q.waiting, q.inFlight...), isAbandoned)
-		q.inFlight = resetSlice(q.inFlight)
+	if len(q.inFlight) > 0 {
+		if time.Since(q.roundStart) <= readRetryInterval {
+			return
+		}
+		q.inFlight = slices.DeleteFunc(q.inFlight, isAbandoned)
 	}
-	if len(q.waiting) == 0 || len(q.inFlight) > 0 {
+	if len(q.waiting) == 0 && len(q.inFlight) == 0 {
 		return
 	}
 	if status := g.status.Load(); status.Leader == 0 {
 		q.failUnconfirmed()
 	} else if !status.IsLeader && status.Membership.Generation > 0 || g.canConfirmReads() {
 		// Before the first snapshot, Raft would drop the answer as that of an unknown peer.
-		q.waiting, q.inFlight = q.inFlight, q.waiting
-		q.round, q.roundStart = rand.Uint64(), time.Now()
+		q.startRound()
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.round))
 	}
+}
+
+func (q *readQueue) startRound() {
+	if q.round == 0 {
+		q.round = rand.Uint64() >> 1
+	}
+	q.round, q.roundStart = q.round+1, time.Now()
+	for _, request := range q.waiting {
+		request.round = q.round
+	}
+	q.inFlight, q.waiting = append(q.inFlight, q.waiting...), resetSlice(q.waiting)
 }
 
 func (q *readQueue) deferPeerRequest(message *raftpb.Message) {
@@ -99,13 +113,17 @@ func (q *readQueue) add(requests []*readRequest) {
 
 func (q *readQueue) confirm(states []raft.ReadState) {
 	for _, state := range states {
-		if len(state.RequestCtx) != 8 || binary.BigEndian.Uint64(state.RequestCtx) != q.round {
+		if len(state.RequestCtx) != 8 {
 			continue
 		}
-		for _, request := range q.inFlight {
-			request.index = state.Index
-		}
-		q.confirmed, q.inFlight = append(q.confirmed, q.inFlight...), resetSlice(q.inFlight)
+		round := binary.BigEndian.Uint64(state.RequestCtx)
+		q.inFlight = slices.DeleteFunc(q.inFlight, func(request *readRequest) bool {
+			isConfirmed := request.round <= round && round <= q.round
+			if isConfirmed {
+				request.index, q.confirmed = state.Index, append(q.confirmed, request)
+			}
+			return isConfirmed
+		})
 	}
 }
 
