@@ -22,6 +22,7 @@ type startupCheck struct {
 	// isUnconfirmed means that the replica awaits a confirmation and has not begun the full check.
 	isUnconfirmed bool
 	isRolledBack  bool
+	isDiverged    bool
 	isAnswered    bool
 	// answers and term are valid once isAnswered is true.
 	answers surveyResult
@@ -29,6 +30,10 @@ type startupCheck struct {
 	// leaderMessage is the newest one that arrived before the answers.
 	leaderMessage *raftpb.Message
 	cancel        context.CancelFunc
+}
+
+func newFullCheck(row checkRow) *startupCheck {
+	return &startupCheck{isRolledBack: row.IsRolledBack, isDiverged: row.IsDiverged}
 }
 
 // SkipVoter makes the start-up check proceed without node, as it does for a wiped node.
@@ -71,7 +76,7 @@ func (g *Group) loadCheck(check *checkRow, lineage *lineageRow) {
 		state.lineageRow = state.makeSuccessor()
 	}
 	if check != nil {
-		g.setCheck(&startupCheck{isRolledBack: check.IsRolledBack})
+		g.setCheck(newFullCheck(*check))
 		g.isQuarantined.Store(check.IsQuarantined && g.storage.membership.Generation == 0)
 	}
 	g.lineage.Store(state)
@@ -109,6 +114,7 @@ func (g *Group) setCheck(check *startupCheck) {
 	g.check = check
 	g.updateStatus(func(status *Status) {
 		status.AwaitedNodes, status.IsChecking, status.IsRolledBack = nil, check != nil, check != nil && check.isRolledBack
+		status.IsDiverged = check != nil && check.isDiverged
 	})
 }
 
@@ -119,15 +125,17 @@ func (g *Group) publishCheckStatus(awaitedNodes []cluster.NodeID, isRolledBack b
 }
 
 func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
-	if check != g.check {
+	if check != g.check || check.isDiverged {
 		return
 	}
 	g.publishCheckStatus(result.awaitedNodes, check.isRolledBack || result.isMembershipObsolete)
 	switch {
+	case result.hasPendingVoter && !check.isAnswered:
 	case check.isUnconfirmed && result.isConfirmed:
+		g.committedEntry = result.committed
 		g.confirmLineage()
 	case check.isUnconfirmed && result.hasEnoughAnswers():
-		g.startFullCheck(false, 0)
+		g.startFullCheck(checkRow{}, 0)
 	case result.isComplete && !g.isAwaitingReplacement():
 		g.isQuarantined.Store(false)
 		g.acceptAnswers(check, result)
@@ -188,15 +196,18 @@ func (g *Group) endCheckIfCaughtUp() bool {
 
 // mayElect reports whether this replica may support a candidate, itself included, whose log ends at last.
 func (g *Group) mayElect(last EntryID) bool {
-	return g.check == nil || g.check.isAnswered && !g.check.isRolledBack && last.Compare(g.check.answers.best) >= 0
+	if g.check == nil {
+		return last.Compare(g.committedEntry) >= 0
+	}
+	return g.check.isAnswered && !g.check.isRolledBack && last.Compare(g.check.answers.best) >= 0
 }
 
 // mayCampaign also admits a rolled-back replica whose log is ahead of a majority of intact voters. It then has
 // all that they could have committed, and their own checks may accept no other candidate.
 func (g *Group) mayCampaign() bool {
 	last := g.storage.state.Last
-	if g.mayElect(last) {
-		return true
+	if mayElect := g.mayElect(last); mayElect || g.check == nil {
+		return mayElect
 	}
 	answers := g.check.answers
 	return g.check.isAnswered && answers.hasIntactQuorum && last.Compare(answers.best) >= 0 && last.Compare(answers.intactBest) > 0
@@ -220,7 +231,7 @@ func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
 		if message.GetCommit() > g.storage.state.Last.Index && message.GetTerm() >= g.storage.state.Term {
 			g.logger.Warn("the log is behind what this replica acknowledged; it will not vote until it has caught up",
 				"last_index", g.storage.state.Last.Index, "acknowledged_index", message.GetCommit())
-			g.startFullCheck(true, message.GetTerm())
+			g.startFullCheck(checkRow{IsRolledBack: true}, message.GetTerm())
 			return false
 		}
 	}
@@ -228,13 +239,13 @@ func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
 }
 
 // startFullCheck replaces any running check. The replica will move past minimumTerm.
-func (g *Group) startFullCheck(isRolledBack bool, minimumTerm uint64) {
+func (g *Group) startFullCheck(row checkRow, minimumTerm uint64) {
 	// An earlier write may delete the row of the previous check.
 	g.waitForWrites()
-	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, checkRow{IsRolledBack: isRolledBack}))
+	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, row))
 	g.host.requireNoError(g.host.syncMetadata())
 	g.withdrawTerm()
-	g.setCheck(&startupCheck{isRolledBack: isRolledBack})
+	g.setCheck(newFullCheck(row))
 	g.setLineage(g.lineage.Load().makeSuccessor())
 	g.startSurvey(minimumTerm)
 	g.registerWithMembers()

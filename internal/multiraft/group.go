@@ -37,6 +37,8 @@ type Status struct {
 	AwaitedNodes []cluster.NodeID
 	// IsChecking means that the start-up check has not ended. IsRolledBack means that it has found forgotten writes.
 	IsChecking, IsRolledBack bool
+	// IsDiverged means that the group has two histories and waits for an operator's recovery. It implies IsRolledBack.
+	IsDiverged bool
 	// SentSnapshotCount counts the snapshots that this replica has delivered since its start.
 	SentSnapshotCount int
 	// Changed is closed when a field other than AppliedIndex changes.
@@ -93,6 +95,8 @@ type Group struct {
 	proposals proposalTable
 	reads     readQueue
 	notices   commitNotices
+	// committedEntry is the latest one that a voter had applied when this replica's lineage was confirmed.
+	committedEntry EntryID
 	// cancelRegistration ends the goroutines of registerWithMembers.
 	cancelRegistration context.CancelFunc
 	// isLineageStored means that the replica has a rowLineage, or has queued its first write.
@@ -299,6 +303,10 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 		return
 	}
 	if !g.isAdmittedByElection(message) {
+		return
+	}
+	if g.isForeignAcknowledgement(message) {
+		g.stopForDivergence(cluster.ReplicaID(message.GetFrom()))
 		return
 	}
 	if message.GetType() == raftpb.MsgReadIndex && !g.canConfirmReads() {

@@ -100,6 +100,9 @@ func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fence
 		if g.isAwaitingReplacement() {
 			request.QuarantinedReplica = g.replica
 		}
+		if g.status.Load().IsDiverged {
+			request.DivergedReplica = g.replica
+		}
 		answer, err := g.host.probe(ctx, node, request)
 		if err != nil {
 			return nil, err

@@ -256,8 +256,10 @@ func TestLineagesAreStoredFromClusterVersion2(t *testing.T) {
 		c.waitForRegistrations()
 		c.crashNodes(0, 1)
 		c.startNode(1)
-		c.readValues(1)
+		// Without a stored lineage, no peer could expose an old marker.
+		c.requireNoLeader(20 * time.Second)
 		c.startNode(0)
+		require.Equal(t, []string{"old"}, c.readValues(1))
 		c.waitForRegistrations()
 		for _, node := range c.nodes {
 			isFound, err := metastore.GetRow(node.store, makeRowKey(testGroup, rowLineage), &lineageRow{})

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,14 +26,20 @@ type syncPosition struct {
 
 // marker mirrors the disk's syncPosition in the runtime directory, where restoring the disk does not reach it.
 // The file is never synced: it is valid only until the machine restarts, which BootID detects.
+// It names its own inode number and change time, which no copy of the file has.
 type marker struct {
 	file     vfs.File
+	inode    uint64
 	bootID   string
 	position syncPosition
 }
 
 // markerFormat has fixed-width numbers, so each write replaces the previous one completely.
-const markerFormat = "kavrel-marker-1 %016x %016x %q\n"
+// Earlier releases read and write only the first line, which has the position and the boot ID.
+const markerFormat = "kavrel-marker-1 %016x %016x %q\n%016x %016x\n"
+
+// maxChangeTimeError bounds the difference between the time in a marker and the change time of its file.
+const maxChangeTimeError = 100 * time.Millisecond
 
 func makeSyncPositionKey() []byte { return metastore.SpaceNode.MakeNamedKey("sync-position") }
 
@@ -56,8 +64,8 @@ func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_
 	if err != nil {
 		return nil, err
 	}
-	marked, isMarked := m.read()
-	isMatched := isMarked && marked.Series == m.position.Series && marked.Count <= m.position.Count
+	marked, isMarked, isOriginal := m.read()
+	isMatched := isMarked && isOriginal && marked.Series == m.position.Series && marked.Count <= m.position.Count
 	// A salvage may have lost the position alone, which says nothing about the replicas.
 	isRolledBack := hasPosition && isMarked && marked.Count > m.position.Count
 	if isRolledBack {
@@ -95,9 +103,6 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 	}
 	switch {
 	case check != nil || isRolledBack:
-	case lineage == nil && isMatched && !hasLineages(config.Maps.GetMap()):
-		// No peer has a durable record yet, so the marker alone decides.
-		return nil
 	case lineage != nil && (isMatched || lineage.Token.IsSealed):
 		if lineage.ID == 0 || !isMatched {
 			lineage.ID = drawLineageID()
@@ -109,10 +114,20 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 	return setRow(batch, group, rowCheck, check)
 }
 
-func (m *marker) read() (position syncPosition, isValid bool) {
+// read also sets m.inode. Unless isOriginal, the file may be a copy, and position is only a lower bound of the last sync.
+func (m *marker) read() (position syncPosition, isValid, isOriginal bool) {
 	var bootID string
-	_, err := fmt.Fscanf(io.NewSectionReader(m.file, 0, 1024), markerFormat, &position.Series, &position.Count, &bootID)
-	return position, err == nil && bootID == m.bootID
+	var inode uint64
+	var writeTime int64
+	_, scanErr := fmt.Fscanf(io.NewSectionReader(m.file, 0, 1024), markerFormat, &position.Series, &position.Count, &bootID, &inode, &writeTime)
+	info, statErr := m.file.Stat()
+	if isOriginal = scanErr == nil && statErr == nil; statErr == nil {
+		if stat, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
+			m.inode = stat.Ino
+			isOriginal = isOriginal && inode == stat.Ino && getChangeTime(stat).Sub(time.Unix(0, writeTime)).Abs() <= maxChangeTimeError
+		}
+	}
+	return position, bootID != "" && bootID == m.bootID, isOriginal
 }
 
 // commit syncs batch together with the next sync position, and then records that position in the marker.
@@ -128,7 +143,7 @@ func (m *marker) commit(batch *pebble.Batch) error {
 }
 
 func (m *marker) write() error {
-	if _, err := m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.position.Series, m.position.Count, m.bootID), 0); err != nil {
+	if _, err := m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.position.Series, m.position.Count, m.bootID, m.inode, time.Now().UnixNano()), 0); err != nil {
 		return fmt.Errorf("write sync marker: %w", err)
 	}
 	return nil

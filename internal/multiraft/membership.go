@@ -59,6 +59,10 @@ func (g *Group) forceMembership(survivors []cluster.ReplicaID) error {
 	if !slices.Contains(survivors, g.replica) || !slices.Contains(members, g.replica) {
 		return fmt.Errorf("group %s: replica %s must be among the survivors %v and the members %v", g.id, g.replica, survivors, members)
 	}
+	if g.status.Load().IsDiverged {
+		// Equal terms and indexes do not prove equal entries here, so no other state can continue this log.
+		survivors = voters
+	}
 	// The generation skips those of changes that the lost replicas may have applied.
 	const skippedGenerationCount = 16
 	change := membershipChange{IsForced: true, Next: cluster.Membership{

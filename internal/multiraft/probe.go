@@ -23,6 +23,8 @@ type probeRequest struct {
 	ExpectedRecord uint64 `cbor:"4,keyasint,omitempty"`
 	// QuarantinedReplica is the sender if it awaits its replacement, and otherwise zero.
 	QuarantinedReplica cluster.ReplicaID `cbor:"5,keyasint,omitempty"`
+	// DivergedReplica is the sender if it has stopped because the group has two histories, and otherwise zero.
+	DivergedReplica cluster.ReplicaID `cbor:"6,keyasint,omitempty"`
 }
 
 // probeAnswer is a node's state in one group. Without a replica, its term, log and membership are zero.
@@ -44,6 +46,8 @@ type probeAnswer struct {
 	RemovedGeneration uint32 `cbor:"9,keyasint,omitempty"`
 	// Placement is the group's in the node's cluster map, or nil.
 	Placement *cluster.Placement `cbor:"10,keyasint,omitempty"`
+	// Applied is the latest entry that the replica has applied.
+	Applied EntryID `cbor:"11,keyasint"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
@@ -75,6 +79,9 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 	}
 	var lineage *lineageState
 	answer, err := callInGroup(ctx, group, func() *probeAnswer {
+		if group.isMember(request.DivergedReplica) {
+			group.stopForDivergence(request.DivergedReplica)
+		}
 		if request.Lineage != 0 {
 			group.recordLineage(from, request.ExpectedRecord, request.Lineage)
 			group.recordQuarantine(from, request.QuarantinedReplica)
@@ -84,7 +91,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 		return &probeAnswer{
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
 			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
-			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group),
+			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group), Applied: group.storage.applied,
 		}
 	})
 	if err != nil || lineage == nil {

@@ -82,6 +82,7 @@ func (g *Group) handleAppend(message *raftpb.Message) {
 		return
 	}
 	g.storage.append(message.GetEntries())
+	g.addEntryDigests(message.GetResponses())
 	write := logWrite{group: g, entries: message.GetEntries(), responses: message.GetResponses()}
 	if isSyncRequired {
 		write.state, write.isCheckEnded = new(*state), g.endCheckIfCaughtUp()

@@ -52,6 +52,8 @@ type checkRow struct {
 	IsRolledBack bool `cbor:"1,keyasint,omitempty"`
 	// IsQuarantined means that it has lost them to corrupt metadata, and must be replaced.
 	IsQuarantined bool `cbor:"2,keyasint,omitempty"`
+	// IsDiverged means that the group has two histories, so only an operator's recovery ends the check.
+	IsDiverged bool `cbor:"3,keyasint,omitempty"`
 }
 
 func makeRowKey(group cluster.GroupID, row byte) []byte {

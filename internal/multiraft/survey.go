@@ -23,6 +23,10 @@ type surveyResult struct {
 	isConfirmed  bool
 	isComplete   bool
 	awaitedNodes []cluster.NodeID
+	// hasPendingVoter means that this replica votes, and that the first probe of another voter has not ended.
+	hasPendingVoter bool
+	// committed is the latest entry that a voter has applied.
+	committed EntryID
 	// isFenceRequired means that enough voters have answered, but too few of them with IsFenced.
 	isFenceRequired bool
 	// isMembershipObsolete means that the group has removed a voter of the newest membership that any answer names.
@@ -90,6 +94,10 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 				replaced, isReplaced := errors.AsType[*transport.ReplacedError](err)
 				if isReplaced {
 					answer, err = s.group.host.probeAddress(ctx, replaced.Address, s.group.id)
+				}
+				// The successor's placement may expose an obsolete membership. It receives none without the control group.
+				if isReplaced && err == nil && answer.Placement == nil && s.group.id != cluster.ControlGroup {
+					err = replaced
 				}
 				replies <- reply{node, answer, err, isReplaced && err == nil}
 			})
@@ -176,7 +184,7 @@ func (s *survey) summarize() surveyResult {
 	for node, answer := range s.answers {
 		result.term = max(result.term, answer.Term)
 		if member := s.membership.FindMember(node); s.membership.IsVoter(member) && !s.isSkipped(node) {
-			result.best = getLaterEntry(result.best, answer.Last)
+			result.best, result.committed = getLaterEntry(result.best, answer.Last), getLaterEntry(result.committed, answer.Applied)
 			if s.hasFailed[node] {
 				failedVoterNodes = append(failedVoterNodes, node)
 			} else {
@@ -196,9 +204,16 @@ func (s *survey) summarize() surveyResult {
 		s.checkVoterSet(voters, &result)
 	}
 	s.checkMembership(&result)
+	result.hasPendingVoter = result.isVoter && slices.ContainsFunc(slices.Concat(s.membership.Voters, s.membership.OutgoingVoters), s.isPending)
 	slices.Sort(result.awaitedNodes)
 	result.awaitedNodes = slices.Compact(result.awaitedNodes)
 	return result
+}
+
+func (s *survey) isPending(voter cluster.ReplicaID) bool {
+	node := voter.Node()
+	_, hasEnded := s.hasFailed[node]
+	return !hasEnded && node != s.group.host.node && !s.isSkipped(node)
 }
 
 // checkMembership marks result as incomplete if the group may have left the membership. This replica may have

@@ -232,6 +232,17 @@ func TestRestoredVoterElectsNoLeaderInAnObsoleteMembership(t *testing.T) {
 				return &probeAnswer{Placement: placement}, nil
 			})
 		},
+		"wiped node without a map": func(c *testCluster) {
+			c.crashNode(1)
+			successor := c.RestartNode(c.t, 1, func(_ int, config *transport.Config) { config.Node = 100 })
+			joinTime := time.Now().Add(10 * time.Second)
+			probeMethod.Handle(successor, func(context.Context, cluster.NodeID, *probeRequest) (*probeAnswer, error) {
+				if time.Now().Before(joinTime) {
+					return &probeAnswer{}, nil
+				}
+				return &probeAnswer{Placement: placement}, nil
+			})
+		},
 		"removed node": func(c *testCluster) {
 			c.crashNode(1)
 			clusterMap, removed := *c.Maps.GetMap(), *c.Maps.GetMap().Nodes[2]

@@ -2,9 +2,10 @@ package main
 
 func listStartupGuards() []guard {
 	const (
-		lineagePath = "internal/multiraft/lineage.go"
-		markerPath  = "internal/multiraft/marker.go"
-		surveyPath  = "internal/multiraft/survey.go"
+		lineagePath    = "internal/multiraft/lineage.go"
+		divergencePath = "internal/multiraft/divergence.go"
+		markerPath     = "internal/multiraft/marker.go"
+		surveyPath     = "internal/multiraft/survey.go"
 	)
 	oldMarker := nameScenario("TestOldMarkerDoesNotValidateAnOldDisk")
 	const obsoleteMembership = "TestRestoredVoterElectsNoLeaderInAnObsoleteMembership/"
@@ -22,6 +23,18 @@ func listStartupGuards() []guard {
 			namePackageTest("multiraft", "TestPeerExposesAnOldMarkerDespiteADelayedRequest")},
 		{"I6", "a restored replica updates its records", lineagePath, "answer.Lineage != 0 &&", "false &&",
 			namePackageTest("multiraft", "TestRestoredVoterLearnsTheLineagesThatItForgot")},
+		{"I6", "a copy of a marker matches no disk", markerPath, "inode == stat.Ino &&", "inode != 0 &&",
+			namePackageTest("multiraft", "TestCopyOfAMarkerIsNotOriginal/new_file")},
+		{"I6", "a start hears every reachable voter", "internal/multiraft/check.go", "result.hasPendingVoter &&", "false &&",
+			namePackageTest("multiraft", "TestRestoredVotersElectNoLeaderBehindAReachableVoter")},
+		{"I6", "no vote for a log behind an applied entry", "internal/multiraft/check.go", "g.committedEntry = result.committed", "",
+			namePackageTest("multiraft", "TestRestoredVotersElectNoLeaderBehindAReachableVoter")},
+		{"I6", "a successor without a map is awaited", surveyPath, "answer.Placement == nil &&", "false &&",
+			namePackageTest("multiraft", obsoleteMembership+"wiped_node_without_a_map")},
+		{"I6", "an acknowledgement beyond the log stops the group", divergencePath, "message.GetIndex() > g.storage.state.Last.Index", "false",
+			namePackageTest("multiraft", "TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks/0")},
+		{"I6", "an acknowledgement of another entry stops the group", divergencePath, "digest != nil &&", "false &&",
+			namePackageTest("multiraft", "TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks/6")},
 		{"I6", "a start consumes its token", markerPath, "drawLineageID()", "lineage.Token.Lineage",
 			nameScenario("TestCopyOfACleanlyStoppedDiskStartsOnlyOnce")},
 		{"I6", "a marker does not bypass a token", markerPath, "if lineage.ID == 0 || !isMatched {",

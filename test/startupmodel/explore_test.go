@@ -23,6 +23,10 @@ type faults struct {
 	restoredVoters []uint8
 	// isRestoredTogether instead stops and restores voters 0 and 1 at once, while voter 2 has the latest write.
 	isRestoredTogether bool
+	// hasMarkerCopies and hasMemoryImages also restore the marker that belongs to the copy.
+	hasMarkerCopies, hasMemoryImages bool
+	// isLastVoterReachable sets model.areAllReachable.
+	isLastVoterReachable bool
 	// The remaining fields apply to restoredVoters. A live copy is a snapshot of a running voter's disk.
 	hasLiveCopies, hasSecondRuntimeDirectory, hasUnmarkedSyncs, hasDelayedRequests bool
 }
@@ -73,7 +77,10 @@ func (e *explorer) addProcessActions(index uint8) {
 	e.addAction(fmt.Sprintf("%d is copied", index), func() bool { return e.remainingStops > 0 && (e.hasLiveCopies || isStopped()) }, func() { v.image = v.disk })
 	e.addAction(fmt.Sprintf("%d swaps its disk and its copy", index), func() bool {
 		return !e.isRestoredTogether && isStopped() && v.image != disk{} && (e.isRestored[index] || countTrue(e.isRestored) == 0)
-	}, func() { v.disk, v.image, e.isRestored[index] = v.image, v.disk, true })
+	}, func() {
+		v.disk, v.image, e.isRestored[index] = v.image, v.disk, true
+		e.restoreMarkers(v)
+	})
 	if e.hasSecondRuntimeDirectory {
 		e.addAction(fmt.Sprintf("%d changes its runtime directory", index), isStopped, func() { v.markers[0], v.markers[1] = v.markers[1], v.markers[0] })
 	}
@@ -84,8 +91,16 @@ func (e *explorer) addProcessActions(index uint8) {
 	}
 }
 
+func (e *explorer) restoreMarkers(voters ...*voter) {
+	for _, v := range voters {
+		if e.hasMarkerCopies || e.hasMemoryImages {
+			e.restoreMarker(v, e.hasMemoryImages)
+		}
+	}
+}
+
 func newExplorer(bounds faults, removedRule rule) *explorer {
-	e := &explorer{model: model{removedRule: removedRule}, faults: bounds}
+	e := &explorer{model: model{removedRule: removedRule, areAllReachable: bounds.isLastVoterReachable}, faults: bounds}
 	for _, pair := range voterPairs {
 		e.addPairActions(pair.from, pair.to)
 	}
@@ -100,6 +115,7 @@ func newExplorer(bounds faults, removedRule rule) *explorer {
 		e.stopVoter(0, true)
 		e.stopVoter(1, true)
 		first.disk, second.disk, first.image, second.image, e.remainingStops = first.image, second.image, disk{}, disk{}, 0
+		e.restoreMarkers(first, second)
 	})
 	return e
 }
@@ -143,7 +159,8 @@ func findViolation(m *model) string {
 	if !runWithoutFaults(&trial, 0, 1, 2) && !trial.isRecoveryPlanned() {
 		return violationDeadlock
 	}
-	if !m.voters[0].isActive() || !m.voters[1].isActive() || m.voters[0].plannedToken.lineage != 0 || m.voters[1].plannedToken.lineage != 0 {
+	// The remaining properties need voter 2 to be absent.
+	if m.areAllReachable || !m.voters[0].isActive() || !m.voters[1].isActive() || m.voters[0].plannedToken.lineage != 0 || m.voters[1].plannedToken.lineage != 0 {
 		return ""
 	}
 	trial = *m
@@ -215,12 +232,19 @@ var (
 	delayedRequests = faults{stopCount: 2, stoppedVoters: firstVoter, restoredVoters: firstVoter, hasLiveCopies: true, hasSecondRuntimeDirectory: true, hasDelayedRequests: true}
 	restoresInTurn  = faults{stopCount: 2, stoppedVoters: twoVoters, restoredVoters: twoVoters, hasLiveCopies: true}
 	restoredPair    = faults{stopCount: 3, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true}
+	markerCopies    = faults{stopCount: 2, stoppedVoters: allVoters, restoredVoters: firstVoter, hasLiveCopies: true, hasMarkerCopies: true}
+	pairWithMarkers = faults{stopCount: 2, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true, hasLiveCopies: true, hasMarkerCopies: true}
+	pairInMemory    = faults{
+		stopCount: 1, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true, hasLiveCopies: true, hasMemoryImages: true,
+		hasOnlyCrashes: true, isLastVoterReachable: true,
+	}
 )
 
 func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
 	for name, bounds := range map[string]faults{
 		"old markers": oldMarkers, "unmarked syncs": unmarkedSyncs, "delayed requests": delayedRequests,
 		"restores in turn": restoresInTurn, "restored pair": restoredPair, "crash loop": crashLoop,
+		"marker copies": markerCopies, "pair with markers": pairWithMarkers, "pair of memory images": pairInMemory,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bounds.stopCount += uint8(*extraStopCount)
@@ -248,6 +272,10 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		ruleSealToken:         {unmarkedSyncs, violationLostWrite},
 		ruleWriteMarkerFirst:  {crashLoop, violationLostWrite},
 		ruleUnchangedHolder:   {restoredPair, violationLostWrite},
+		ruleRejectMarkerCopy:  {markerCopies, violationLostWrite},
+		ruleHearReachable:     {pairInMemory, violationLostWrite},
+		ruleAwaitBothPeers:    {oldMarkers, violationLostWrite},
+		ruleTokenEndsMarker:   {oldMarkers, violationLostWrite},
 		ruleRecoverRolledBack: {restoredPair, violationDeadlock},
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
@@ -256,4 +284,12 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 			t.Logf("%d states: %s", stateCount, trace)
 		})
 	}
+}
+
+// This is the limit that docs/guarantees.md states: the restored voter and the lagging one are in the state of a crash.
+func TestMemoryImageBesideAnAbsentVoterLosesAWrite(t *testing.T) {
+	bounds := faults{stopCount: 1, stoppedVoters: firstVoter, restoredVoters: firstVoter, hasLiveCopies: true, hasMemoryImages: true}
+	_, violation, trace := exploreStates(bounds, "")
+	require.Equal(t, violationLostWrite, violation)
+	t.Log(trace)
 }

@@ -21,6 +21,10 @@ const (
 	ruleWriteMarkerFirst  rule = "a start writes a matched marker before it syncs"
 	ruleLeaveToken        rule = "a clean stop leaves a token"
 	ruleRunningHolder     rule = "a stopping voter holds no token"
+	ruleRejectMarkerCopy  rule = "a copy of a marker matches no disk"
+	ruleHearReachable     rule = "a confirmation awaits every reachable voter"
+	ruleAwaitBothPeers    rule = "a full check awaits both peers"
+	ruleTokenEndsMarker   rule = "a marker does not bypass a token"
 	ruleRecoverRolledBack rule = "recovery does not count rolled-back voters"
 )
 
@@ -47,7 +51,7 @@ type process struct {
 	isRunning, isUnconfirmed bool
 	isAnswered               [voterCount]bool
 	hasConfirmation          bool
-	// hasSeenLatestWrite means that an answer of the full check has named the latest write.
+	// hasSeenLatestWrite means that an answer has named the latest write. It outlasts a confirmation.
 	hasSeenLatestWrite bool
 	plannedToken       token
 }
@@ -98,6 +102,8 @@ type model struct {
 	state
 	removedRule rule
 	drawnCount  uint8
+	// areAllReachable means that no first probe of voter 2, which then never stops, fails.
+	areAllReachable bool
 }
 
 // drawID returns a value that no normalized state contains.
@@ -125,6 +131,8 @@ func (m *model) startVoter(index uint8, isMarked bool) {
 	switch {
 	case d.isChecking || d.isRolledBack || !isMatched && !d.token.isSealed:
 		m.beginFullCheck(v)
+	case !m.hasRule(ruleTokenEndsMarker) && d.token.lineage != 0 && isMatched && d.lineage == 0:
+		d.lineage, d.token = d.token.lineage, token{}
 	case !m.hasRule(ruleConsumeToken) && d.token.lineage != 0:
 		d.lineage = d.token.lineage
 	case d.lineage == 0 || !isMatched:
@@ -175,7 +183,7 @@ func (m *model) probeVoter(from, to uint8) {
 		m.recordLineage(m.makeRequest(to, from))
 	}
 	sender.isAnswered[to] = !sender.isActive()
-	if sender.disk.isChecking && receiver.disk.hasLatestWrite {
+	if (sender.disk.isChecking || sender.isUnconfirmed && m.mustHearAllVoters()) && receiver.disk.hasLatestWrite {
 		sender.hasSeenLatestWrite = true
 	}
 	isHolderUnchanged := !receiver.isUnconfirmed && receiver.disk.lineage == sender.disk.token.holderLineage
@@ -185,16 +193,26 @@ func (m *model) probeVoter(from, to uint8) {
 	}
 }
 
+func (m *model) mustHearAllVoters() bool { return m.areAllReachable && m.hasRule(ruleHearReachable) }
+
+// restoreMarker puts back the marker that belongs to the voter's disk. Only a memory image keeps the file's identity.
+func (m *model) restoreMarker(v *voter, isMemoryImage bool) {
+	if v.markers[0] = v.disk.position; !isMemoryImage && m.hasRule(ruleRejectMarkerCopy) {
+		v.markers[0].series = 0
+	}
+}
+
 func (p *process) hasAllAnswers() bool { return countTrue(p.isAnswered) == voterCount-1 }
 
 // advanceCheck corresponds to handleSurveyResult. A full check ends with the best log among its answers, and that
 // of a rolled-back voter only once the two others can elect a leader.
 func (m *model) advanceCheck(index uint8) {
 	switch v := &m.voters[index]; {
+	case m.mustHearAllVoters() && !v.isAnswered[2]:
 	case v.hasConfirmation:
-		v.disk.token, v.process = token{}, process{isRunning: true}
+		v.disk.token, v.process = token{}, process{isRunning: true, hasSeenLatestWrite: v.hasSeenLatestWrite}
 		v.syncDisk(true)
-	case !v.hasAllAnswers():
+	case !v.hasAllAnswers() && (m.hasRule(ruleAwaitBothPeers) || countTrue(v.isAnswered) == 0):
 	case v.isUnconfirmed:
 		m.beginFullCheck(v)
 		v.syncDisk(true)
@@ -233,7 +251,11 @@ func (m *model) stopVoter(index uint8, isMarked bool) {
 
 // commitWrite needs an election among first and second, which the more advanced log wins.
 func (m *model) commitWrite(first, second uint8) {
-	m.isWriteLost = !m.voters[first].disk.hasLatestWrite && !m.voters[second].disk.hasLatestWrite
+	isStale := !m.voters[first].disk.hasLatestWrite && !m.voters[second].disk.hasLatestWrite
+	if isStale && (m.voters[first].hasSeenLatestWrite || m.voters[second].hasSeenLatestWrite) {
+		return
+	}
+	m.isWriteLost = isStale
 	for index := range uint8(voterCount) {
 		v := &m.voters[index]
 		v.image.hasLatestWrite, v.hasSeenLatestWrite = false, false

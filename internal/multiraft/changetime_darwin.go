@@ -1,0 +1,8 @@
+package multiraft
+
+import (
+	"syscall"
+	"time"
+)
+
+func getChangeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctimespec.Unix()) }

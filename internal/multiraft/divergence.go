@@ -1,0 +1,79 @@
+package multiraft
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// A group has diverged if a member acknowledges an entry that its leader lacks. Raft excludes that, so a majority has
+// forgotten writes. Both histories may hold acknowledged writes, so every member stops with its state intact until an
+// operator's recovery selects one. A diverged replica stays in a check that never ends, whose probes stop the others.
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// computeEntryDigest returns nil unless the log holds the entry at index. The digest includes the data, because
+// a restored leader can assign a term and an index twice.
+func (s *storage) computeEntryDigest(index uint64) []byte {
+	entries, err := s.Entries(index, index+1, 0)
+	if err != nil {
+		return nil
+	}
+	digest := binary.BigEndian.AppendUint64(make([]byte, 0, 12), entries[0].GetTerm())
+	return binary.BigEndian.AppendUint32(digest, crc32.Checksum(entries[0].GetData(), castagnoliTable))
+}
+
+func isAcknowledgement(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+}
+
+// addEntryDigests stores the digest of the acknowledged entry in the context of each acknowledgement, which Raft ignores.
+// Raft acknowledges its commit index without any comparison if an append begins below it.
+func (g *Group) addEntryDigests(responses []*raftpb.Message) {
+	for _, response := range responses {
+		// The leader of a later term may have replaced the entry that an earlier response acknowledges.
+		if isAcknowledgement(response) && response.GetTo() != uint64(g.replica) && response.GetTerm() == g.storage.state.Term {
+			response.Context = g.storage.computeEntryDigest(response.GetIndex())
+		}
+	}
+}
+
+// isForeignAcknowledgement reports whether this replica leads, and message acknowledges an entry that is not in its log.
+func (g *Group) isForeignAcknowledgement(message *raftpb.Message) bool {
+	if !isAcknowledgement(message) || !g.isMember(cluster.ReplicaID(message.GetFrom())) {
+		return false
+	}
+	if status := g.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != message.GetTerm() {
+		return false
+	}
+	if message.GetIndex() > g.storage.state.Last.Index {
+		return true
+	}
+	if len(message.GetContext()) == 0 {
+		return false
+	}
+	digest := g.storage.computeEntryDigest(message.GetIndex())
+	return digest != nil && !bytes.Equal(digest, message.GetContext())
+}
+
+func (g *Group) isMember(replica cluster.ReplicaID) bool {
+	return replica != 0 && g.storage.membership.FindMember(replica.Node()) == replica
+}
+
+// stopForDivergence durably ends this replica's part in the group. reporter is the member that supplied the evidence.
+func (g *Group) stopForDivergence(reporter cluster.ReplicaID) {
+	if g.check != nil && g.check.isDiverged {
+		return
+	}
+	g.logger.Error("the replicas have different histories, so the group stops; see `kavrel status`",
+		"reporter", reporter.String(), "applied_index", g.storage.applied.Index)
+	g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true}, 0)
+	if g.waitForWrites() {
+		g.restartRaft()
+	}
+}
