@@ -11,17 +11,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/test/prerequisite"
 )
 
 // requireProgram skips the test unless the command succeeds. With CI=true it fails the test instead.
 func requireProgram(t *testing.T, name string, arguments ...string) {
 	command := exec.CommandContext(t.Context(), name, arguments...)
 	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir()}
-	err := command.Run()
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skipf("%s is not usable: %v", command, err)
-	}
-	require.NoError(t, err, "%s", command)
+	prerequisite.Require(t, command.String(), command.Run())
 }
 
 // newCommand returns a command that sees only the target's endpoint and key, and no configuration of the user.

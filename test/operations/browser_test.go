@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/test/prerequisite"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "directory in which the console tests save screenshots")
@@ -34,12 +36,9 @@ type browser struct {
 	exceptions []string
 }
 
-// startBrowser skips the test if Chromium is not installed.
 func startBrowser(t *testing.T, extraFlags ...string) *browser {
 	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
+	prerequisite.Require(t, "chromium", err)
 	requestReader, requestWriter, requestErr := os.Pipe()
 	responseReader, responseWriter, responseErr := os.Pipe()
 	require.NoError(t, errors.Join(requestErr, responseErr))

@@ -21,6 +21,7 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
 	"github.com/kavrel/kavrel/internal/localcluster"
+	"github.com/kavrel/kavrel/test/prerequisite"
 )
 
 // nginxMainConfig runs one process, which keeps all its files in its prefix directory.
@@ -111,9 +112,8 @@ func restartNodesInTurn(ctx context.Context, bed *testbed.Testbed) error {
 
 // No client repeats a request.
 func TestRollingRestartBehindNginxFailsNoRequest(t *testing.T) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip("nginx is not on PATH")
-	}
+	_, err := exec.LookPath("nginx")
+	prerequisite.Require(t, "nginx", err)
 	runCluster(t, 3, func(ctx context.Context, bed *testbed.Testbed) error {
 		endpoint, err := startNginx(t, bed)
 		if err != nil {

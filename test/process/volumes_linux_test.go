@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/localcluster"
+	"github.com/kavrel/kavrel/test/prerequisite"
 )
 
 // namespaceVariable is set in a test process that has a mount namespace of its own.
@@ -39,17 +40,13 @@ func runInMountNamespace(t *testing.T, test func()) {
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 	}
-	if err := command.Start(); err != nil {
-		t.Skip("user namespaces are unavailable:", err)
-	}
+	prerequisite.Require(t, "user namespaces", command.Start())
 	require.NoError(t, command.Wait())
 }
 
 func mountVolume(t *testing.T, directory string) {
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=256m"); err != nil {
-		t.Skip("tmpfs cannot be mounted:", err)
-	}
+	prerequisite.Require(t, "a tmpfs mount", syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=256m"))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 }
 
