@@ -206,10 +206,7 @@ func (a *archive) storeLockedBucket(bucket string) {
 	a.record(retained+"&retention", "COMPLIANCE")
 	a.record(bucket+"?versions", "<DeleteMarker>")
 
-	var key adminapi.Key
-	output, err := a.node.RunAdminCommand(a.ctx, "key", "create", "--json", "--bucket", bucket, "--prefix", "user/", "--read-only")
-	a.err = errors.Join(a.err, err, json.Unmarshal(output, &key))
-	reader := aws.Credentials{AccessKeyID: key.AccessKey, SecretAccessKey: key.SecretKey}
+	reader := a.createKey("--bucket", bucket, "--prefix", "user/", "--read-only")
 	a.recordAs(reader, http.StatusOK, held, "")
 	a.recordAs(reader, http.StatusForbidden, retained, "AccessDenied")
 	a.laterUses = append(a.laterUses, func() {
@@ -219,6 +216,31 @@ func (a *archive) storeLockedBucket(bucket string) {
 		a.sendAs(a.root, http.StatusNoContent, http.MethodDelete, unlocked, nil)
 		a.getAs(a.root, http.StatusNotFound, unlocked)
 	})
+}
+
+// extendWithVersion2Data is like extend, for the kinds of data that need cluster version 2.
+func (a *archive) extendWithVersion2Data(name string, node *localcluster.Node) error {
+	a.node = node
+	bucket := name + "-policy"
+	a.put(bucket, "")
+	policy := `{"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::` + bucket + `/thumbnails/*"}]}`
+	a.sendAs(a.root, http.StatusNoContent, http.MethodPut, bucket+"?policy", []byte(policy))
+	a.record(bucket+"?policy", "thumbnails/*")
+	private := a.putObject(bucket+"/private", 100)
+	a.recordAs(aws.Credentials{}, http.StatusForbidden, private, "AccessDenied")
+	a.recordAs(aws.Credentials{}, http.StatusOK, a.putObject(bucket+"/thumbnails/photo", 100), "")
+	a.recordAs(aws.Credentials{}, http.StatusOK, a.putObject(bucket+"/published", 100, "X-Amz-Acl: public-read"), "")
+	writer := a.createKey("--bucket", bucket, "--no-delete")
+	a.recordAs(writer, http.StatusOK, private, "")
+	a.laterUses = append(a.laterUses, func() { a.sendAs(writer, http.StatusForbidden, http.MethodDelete, private, nil) })
+	return a.err
+}
+
+func (a *archive) createKey(flags ...string) aws.Credentials {
+	var key adminapi.Key
+	output, err := a.node.RunAdminCommand(a.ctx, append([]string{"key", "create", "--json"}, flags...)...)
+	a.err = errors.Join(a.err, err, json.Unmarshal(output, &key))
+	return aws.Credentials{AccessKeyID: key.AccessKey, SecretAccessKey: key.SecretKey}
 }
 
 // check repeats every recorded read through node.
