@@ -30,7 +30,7 @@ func TestLocalClusterCommands(t *testing.T) {
 		},
 		"media": {
 			"media --workloads video,range,refusal --clients 3 --duration 1s --dataset 8MB --rebuild --rebuild-objects 10",
-			`slow_failed 0(?s:.*)\nrange +disk_bytes_per_byte [1-9](?s:.*) rebuilds [1-9](?s:.*)aborted_part_sent_bytes`,
+			`slow_failed 0(?s:.*)\nrange +disk_bytes_per_byte [1-9](?s:.*) rebuilds [1-9](?s:.*)existing_key_sent_bytes 0\s+aborted_part_sent_bytes 0\s`,
 		},
 		"throughput": {"throughput --workloads put-4k --workers 2 --duration 500ms --settle 0s", `put-4k +[1-9]`},
 		"large-node": {"large-node --references 5000 --put-rate 50 --baseline 200ms", `\nreferences 15000\n(?s:.*)snapshot_seconds [0-9.]+\n$`},
