@@ -48,6 +48,14 @@ func (s *Store) WatchCorruption() <-chan error { return s.corruption.errors }
 // IsCorrupt reports whether ReportCorruption was called.
 func (s *Store) IsCorrupt() bool { return s.corruption.isReported.Load() }
 
+// markDamage adds ErrCorrupt to err if isDamage holds.
+func markDamage(err error) error {
+	if isDamage(err) {
+		return errors.Join(ErrCorrupt, err)
+	}
+	return err
+}
+
 // isDamage reports whether an error of Pebble is caused by the content of the directory.
 // Pebble does not mark a missing file or a truncated table as corruption, and has no error value for the latter.
 func isDamage(err error) bool {

@@ -6,9 +6,11 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 const (
@@ -29,18 +31,24 @@ type guardedFileSystem struct{ vfs.FS }
 
 func (f guardedFileSystem) Unwrap() vfs.FS { return f.FS }
 
+// Open presents the options file as empty. It holds no row, but Pebble would refuse the database if it is damaged.
+func (f guardedFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if isOptionsName(f.PathBase(path)) {
+		return vfs.NewMemFile(nil), nil
+	}
+	return f.FS.Open(path, options...)
+}
+
 func (f guardedFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	name := f.PathBase(path)
-	if strings.HasPrefix(name, manifestMarkerPrefix) {
-		if err := SyncDirectory(f.FS, f.PathDir(path)); err != nil {
-			return nil, err
-		}
-	}
 	file, err := f.FS.Create(path, category)
-	if err == nil && strings.HasPrefix(name, manifestPrefix) {
-		file = &manifestFile{File: file, fileSystem: f.FS, directory: f.PathDir(path), name: name}
+	if err != nil || !strings.HasPrefix(name, manifestPrefix) {
+		return file, err
 	}
-	return file, err
+	if err := SyncDirectory(f.FS, f.PathDir(path)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &manifestFile{File: file, fileSystem: f.FS, directory: f.PathDir(path), name: name}, nil
 }
 
 // SyncDirectory makes the entries of directory durable.
@@ -82,48 +90,71 @@ func (f *manifestFile) Sync() error {
 	if err := errors.Join(file.Close(), SyncDirectory(f.fileSystem, f.directory)); err != nil || previousPath == "" {
 		return err
 	}
-	return f.fileSystem.Remove(previousPath)
+	return ignoreAbsence(f.fileSystem.Remove(previousPath))
 }
 
-// verifyManifests returns ErrCorrupt if a manifest in directory differs from one of its checksums. Otherwise, unless
-// isReadOnly, it removes them, because Pebble starts a new manifest and may reuse the name of an unfinished one.
+// manifestChecksum is the content of a name in checksumNameFormat.
+type manifestChecksum struct {
+	manifestName string
+	size         int64
+	crc          uint32
+}
+
+func parseChecksumName(name string) (checksum manifestChecksum, isValid bool) {
+	_, err := fmt.Sscanf(name, checksumNameFormat, &checksum.size, &checksum.crc, &checksum.manifestName)
+	return checksum, err == nil
+}
+
+// verifyManifests returns ErrCorrupt if the current manifest in directory is absent or differs from one of its checksums.
+// Otherwise, unless isReadOnly, it removes the checksums of earlier manifests.
 func verifyManifests(fileSystem vfs.FS, directory string, isReadOnly bool) error {
 	names, err := fileSystem.List(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	}
-	var checksumPaths []string
-	for _, name := range names {
-		var size int64
-		var checksum uint32
-		var manifestName string
-		if _, scanErr := fmt.Sscanf(name, checksumNameFormat, &size, &checksum, &manifestName); scanErr == nil {
-			checksumPaths = append(checksumPaths, fileSystem.PathJoin(directory, name))
-			err = errors.Join(err, verifyManifest(fileSystem, fileSystem.PathJoin(directory, manifestName), size, checksum))
-		}
-	}
-	if err != nil || isReadOnly || len(checksumPaths) == 0 {
-		return err
-	}
-	for _, path := range checksumPaths {
-		err = errors.Join(err, fileSystem.Remove(path))
-	}
-	return errors.Join(err, SyncDirectory(fileSystem, directory))
-}
-
-// verifyManifest accepts an absent manifest, which is obsolete or which Pebble reports itself.
-func verifyManifest(fileSystem vfs.FS, path string, size int64, expected uint32) error {
-	file, err := fileSystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
 	} else if err != nil {
 		return err
+	}
+	checksums := map[string]manifestChecksum{}
+	currentName, err := atomicfs.ReadMarker(fileSystem, directory, manifestMarkerName)
+	for _, name := range names {
+		if checksum, isValid := parseChecksumName(name); isValid {
+			checksums[name] = checksum
+			currentName = slices.MaxFunc([]string{currentName, checksum.manifestName}, compareManifestNames)
+		}
+	}
+	for name, checksum := range checksums {
+		if checksum.manifestName == currentName {
+			err = errors.Join(err, verifyManifest(fileSystem, fileSystem.PathJoin(directory, currentName), checksum.size, checksum.crc))
+			delete(checksums, name)
+		}
+	}
+	if err != nil || isReadOnly {
+		return err
+	}
+	for name := range checksums {
+		err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(directory, name)))
+	}
+	return err
+}
+
+func verifyManifest(fileSystem vfs.FS, path string, size int64, expected uint32) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return markDamage(err)
 	}
 	defer file.Close()
 	checksum := crc32.NewIEEE()
 	count, err := io.Copy(checksum, io.LimitReader(file, size))
 	if err == nil && (count != size || checksum.Sum32() != expected) {
 		err = fmt.Errorf("the first %d bytes of %s differ from those that were synced: %w", size, path, ErrCorrupt)
+	}
+	return markDamage(err)
+}
+
+// ignoreAbsence returns nil if err says that a file does not exist.
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
 	return err
 }

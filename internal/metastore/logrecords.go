@@ -91,12 +91,13 @@ func (f *logRecordingFileSystem) recordClosedLog() error {
 	}
 	info, err := f.FS.Stat(f.PathJoin(f.directory, name))
 	if err != nil || info.Size() == 0 {
-		return err
+		// The rows of a deleted log are still in a memtable, and its record outlasts a crash before their flush.
+		return ignoreAbsence(err)
 	}
 	f.mutex.Lock()
 	f.minimumSizes[name] = info.Size()
 	f.mutex.Unlock()
-	return f.Rename(f.makeRecordPath(name, 0), f.makeRecordPath(name, info.Size()))
+	return ignoreAbsence(f.Rename(f.makeRecordPath(name, 0), f.makeRecordPath(name, info.Size())))
 }
 
 func (f *logRecordingFileSystem) removeRecord(path string) error {
@@ -108,7 +109,7 @@ func (f *logRecordingFileSystem) removeRecord(path string) error {
 	f.mutex.Lock()
 	delete(f.minimumSizes, name)
 	f.mutex.Unlock()
-	return f.FS.Remove(f.makeRecordPath(name, size))
+	return ignoreAbsence(f.FS.Remove(f.makeRecordPath(name, size)))
 }
 
 func (f *logRecordingFileSystem) Unwrap() vfs.FS { return f.FS }
@@ -126,7 +127,11 @@ func (f *logRecordingFileSystem) ReuseForWrite(oldPath, newPath string, category
 	if err := errors.Join(f.recordClosedLog(), f.removeRecord(oldPath)); err != nil {
 		return nil, err
 	}
-	return f.FS.ReuseForWrite(oldPath, newPath, category)
+	file, err := f.FS.ReuseForWrite(oldPath, newPath, category)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.FS.Create(newPath, category)
+	}
+	return file, err
 }
 
 func (f *logRecordingFileSystem) Remove(path string) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,14 +16,19 @@ import (
 // SalvageEarlierState is Salvage for a database with a damaged manifest or write-ahead log. It copies the rows as they
 // were before the first damaged record, so any of them may be out of date.
 func SalvageEarlierState(config Config, destination *Store) (*SalvageResult, error) {
+	config = withMediaErrorCheck(config)
 	logs, err := loadLogRecords(config.FileSystem, config.Directory)
 	if err != nil {
 		return nil, err
 	}
 	prefixes := &prefixFileSystem{FS: logs}
-	prefixes.hasGap.Store(verifyManifests(config.FileSystem, config.Directory, true) != nil)
+	if err := verifyManifests(config.FileSystem, config.Directory, true); errors.Is(err, ErrCorrupt) {
+		prefixes.hasGap.Store(true)
+	} else if err != nil {
+		return nil, err
+	}
 	config.FileSystem = prefixes
-	return Salvage(config, destination)
+	return copyReadableRows(config, destination)
 }
 
 // prefixFileSystem ends a manifest or a log at its first damaged record. Pebble opens the manifest and then the logs in
@@ -36,9 +40,14 @@ type prefixFileSystem struct {
 
 func (f *prefixFileSystem) Unwrap() vfs.FS { return f.FS }
 
-// List omits the checksums and sizes with which openDatabase would refuse the database.
+// List omits the checksums and sizes with which openDatabase would refuse the database. In place of a lost marker it
+// names the newest manifest.
 func (f *prefixFileSystem) List(directory string) ([]string, error) {
 	names, err := f.FS.List(directory)
+	hasMarker := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, manifestMarkerPrefix) })
+	if newest := findNewestManifest(names); newest != "" && !hasMarker {
+		names = append(names, formatMarkerFileName(manifestMarkerName, 1, newest))
+	}
 	return slices.DeleteFunc(names, func(name string) bool {
 		return strings.HasPrefix(name, checksumNamePrefix) || strings.HasPrefix(name, logRecordPrefix)
 	}), err
@@ -53,7 +62,7 @@ func (f *prefixFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.Fil
 		return vfs.NewMemFile(nil), nil
 	}
 	file, err := f.FS.Open(path)
-	if isLog && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt)) {
+	if isLog && (isDamage(err) || errors.Is(err, ErrCorrupt)) {
 		f.hasGap.Store(true)
 		return vfs.NewMemFile(nil), nil
 	} else if err != nil {
@@ -61,11 +70,11 @@ func (f *prefixFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.Fil
 	}
 	defer file.Close()
 	content, err := io.ReadAll(file)
-	if err != nil {
+	if err != nil && !isDamage(err) {
 		return nil, err
 	}
 	size, isComplete := measureIntactRecords(record.NewReader, content, number)
-	if !isComplete {
+	if !isComplete || err != nil {
 		f.hasGap.Store(true)
 	}
 	return vfs.NewMemFile(content[:size]), nil

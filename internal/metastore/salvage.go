@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,11 +25,15 @@ func ListReplicaPrefixes(group cluster.GroupID) [][]byte {
 	return [][]byte{SpaceGroup.MakeGroupKey(group), SpaceLog.MakeGroupKey(group), SpaceState.MakeGroupKey(group)}
 }
 
-// Salvage copies the readable rows of the database that config names to destination, and leaves the source unchanged.
+// Salvage copies the readable rows of the database that config names to destination, and changes no row of the source.
 // A copied row has its newest value, because a read fails if a bad block may hold a newer one.
 //
 // It returns ErrCorrupt if the manifest or a write-ahead log is damaged, since any row may then be out of date.
-func Salvage(config Config, destination *Store) (_ *SalvageResult, err error) {
+func Salvage(config Config, destination *Store) (*SalvageResult, error) {
+	return copyReadableRows(withMediaErrorCheck(config), destination)
+}
+
+func copyReadableRows(config Config, destination *Store) (_ *SalvageResult, err error) {
 	source, err := openDatabase(config, true)
 	if err != nil {
 		return nil, err
@@ -109,7 +112,7 @@ func (c *rowCopier) copyUntilDamage(r KeyRange, isReverse bool) (KeyRange, error
 	}
 	// An error such as EMFILE says nothing about the table, and must not cost its rows.
 	readErr := iterator.Close()
-	if err != nil || !isDamage(readErr) && !errors.Is(readErr, syscall.EIO) {
+	if err != nil || !isDamage(readErr) {
 		return KeyRange{}, errors.Join(err, readErr)
 	}
 	if table := pebble.ExtractDataCorruptionInfo(readErr); table != nil {

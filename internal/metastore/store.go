@@ -17,7 +17,7 @@ import (
 var (
 	// ErrNewerFormat means that the database was written by a later release.
 	ErrNewerFormat = errors.New("disk format is newer than this release supports; run the release that wrote it, or a later one")
-	// ErrCorrupt means that the database failed a checksum or lacks a file.
+	// ErrCorrupt means that the database failed a checksum, lacks a file or has a bad sector.
 	ErrCorrupt = errors.New("metadata is corrupt")
 )
 
@@ -49,7 +49,7 @@ func Open(config Config) (*Store, error) {
 	if _, err := config.FileSystem.Stat(config.FileSystem.PathJoin(config.Directory, corruptionFlagName)); err == nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, ErrCorrupt)
 	}
-	store, err := openDatabase(config, false)
+	store, err := openDatabase(withMediaErrorCheck(config), false)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		Logger:                      logger,
 		ReadOnly:                    isSalvage,
 		DisableConsistencyCheck:     isSalvage,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FormatMajorVersion:          pebbleFormat,
 		CacheSize:                   config.MemoryBytes,
 		MemTableSize:                uint64(min(max(config.MemoryBytes/8, 256<<10), 8<<20)),
 		MemTableStopWritesThreshold: 6,
@@ -81,7 +81,11 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
-	if err := verifyManifests(config.FileSystem, config.Directory, isSalvage); err != nil {
+	err := restoreMarkers(config.FileSystem, config.Directory)
+	if err == nil {
+		err = verifyManifests(config.FileSystem, config.Directory, isSalvage)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	logs, err := loadLogRecords(config.FileSystem, config.Directory)
@@ -112,11 +116,8 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	}
 	options.EnsureDefaults()
 	store.DB, err = pebble.Open(config.Directory, options)
-	if isDamage(err) {
-		err = errors.Join(ErrCorrupt, err)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
+		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, markDamage(err))
 	}
 	return store, nil
 }

@@ -72,8 +72,9 @@ func verifyTwice(path string, verify func() error) error {
 	if err != nil {
 		err = verify()
 	}
-	unrelatedCauses := []error{nil, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, fs.ErrPermission, context.Canceled, context.DeadlineExceeded}
-	if slices.ContainsFunc(unrelatedCauses, func(cause error) bool { return errors.Is(err, cause) }) {
+	unrelatedCauses := []error{nil, fs.ErrPermission, context.Canceled, context.DeadlineExceeded}
+	isSystemError := errors.As(err, new(syscall.Errno)) && !isDamage(err)
+	if isSystemError || slices.ContainsFunc(unrelatedCauses, func(cause error) bool { return errors.Is(err, cause) }) {
 		return err
 	}
 	return fmt.Errorf("%s: %w: %w", path, ErrCorrupt, err)

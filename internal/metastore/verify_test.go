@@ -84,7 +84,8 @@ func TestVerificationAcceptsTablesThatAreCompactedMeanwhile(t *testing.T) {
 }
 
 func TestOnlyARepeatedErrorOfTheFileIsDamage(t *testing.T) {
-	require.ErrorIs(t, verifyTwice("path", func() error { return syscall.EIO }), ErrCorrupt)
+	require.ErrorIs(t, verifyTwice("path", func() error { return fmt.Errorf("%w: %w", pebble.ErrCorruption, syscall.EIO) }), ErrCorrupt)
+	require.Equal(t, syscall.EIO, verifyTwice("path", func() error { return syscall.EIO }))
 	require.Equal(t, syscall.EMFILE, verifyTwice("path", func() error { return syscall.EMFILE }))
 	results := []error{syscall.EIO, nil}
 	require.NoError(t, verifyTwice("path", func() (err error) {
