@@ -34,32 +34,47 @@ func (s *Server) fetchQuarantinedReplicas(ctx context.Context, o *health.Observa
 			return listQuarantinedMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
 		}))
 	for node, err := range failures {
-		return nil, fmt.Errorf("list the quarantined replicas of %s (repeat the command, or pass --ignore-quarantined): %w", health.GetNodeName(o.Map, node), err)
+		return nil, newQuarantineListError(o.Map, node, err)
+	}
+	if replicas, err = s.fetchReplicasOfSuccessors(ctx, o); err != nil {
+		return nil, err
 	}
 	for _, list := range lists {
 		replicas = append(replicas, *list...)
 	}
-	return slices.DeleteFunc(append(replicas, s.fetchReplicasOfSuccessors(ctx, o)...), func(replica multiraft.QuarantinedReplica) bool {
+	return slices.DeleteFunc(replicas, func(replica multiraft.QuarantinedReplica) bool {
 		return replica.FormerCluster != nil && *replica.FormerCluster != o.Map.ClusterID
 	}), nil
 }
 
+func newQuarantineListError(m *cluster.Map, node cluster.NodeID, cause error) error {
+	return fmt.Errorf("list the quarantined replicas of %s (repeat the command, or pass --ignore-quarantined): %w", health.GetNodeName(m, node), cause)
+}
+
 // fetchReplicasOfSuccessors asks the new incarnations that cannot join before the control group is recovered, and
-// so cannot supply that group.
-func (s *Server) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica) {
+// so cannot supply that group. It omits an address that does not answer.
+func (s *Server) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
 	silentNodes := slices.DeleteFunc(listPresentNodes(o.Map), func(node cluster.NodeID) bool { return o.Reports[node] != nil })
 	fetchList := limitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
 		return listQuarantinedMethod.CallAddress(ctx, s.config.Endpoint, o.Map.Nodes[node].PeerAddress, &peer.Empty{})
 	})
-	replicas = slices.Concat(async.Map(silentNodes, func(node cluster.NodeID) []multiraft.QuarantinedReplica {
-		if list, err := fetchList(node); err == nil {
-			return *list
+	type answer struct {
+		list *[]multiraft.QuarantinedReplica
+		err  error
+	}
+	for index, received := range async.Map(silentNodes, func(node cluster.NodeID) answer {
+		list, err := fetchList(node)
+		return answer{list, err}
+	}) {
+		if received.err == nil {
+			replicas = append(replicas, *received.list...)
+		} else if errors.As(received.err, new(*peer.RemoteError)) {
+			return nil, newQuarantineListError(o.Map, silentNodes[index], received.err)
 		}
-		return nil
-	})...)
+	}
 	return slices.DeleteFunc(replicas, func(replica multiraft.QuarantinedReplica) bool {
 		return replica.Group == cluster.ControlGroup || o.Map.Nodes[replica.Node] != nil
-	})
+	}), nil
 }
 
 // waitForSources returns once every answering node knows the nodes of recovery.Sources, which planned may lack.
@@ -87,9 +102,12 @@ func (s *Server) waitForSources(ctx context.Context, planned *cluster.Map, recov
 	return nil
 }
 
-func (s *Server) handleListQuarantined(context.Context, cluster.NodeID, *peer.Empty) (*[]multiraft.QuarantinedReplica, error) {
+func (s *Server) handleListQuarantined(ctx context.Context, _ cluster.NodeID, _ *peer.Empty) (*[]multiraft.QuarantinedReplica, error) {
 	if s.config.Host == nil {
 		return &[]multiraft.QuarantinedReplica{}, nil
+	}
+	if err := s.config.WaitForFormerReplicas(ctx); err != nil {
+		return nil, err
 	}
 	replicas, err := s.config.Host.ListQuarantinedReplicas()
 	return &replicas, err

@@ -39,6 +39,8 @@ type Config struct {
 	Replicas *replica.Service
 	Repair   *repair.Service
 	Bodies   *chunkstore.Store
+	// WaitForFormerReplicas returns nil once Host lists the replicas in every quarantined metadata directory.
+	WaitForFormerReplicas func(context.Context) error
 	// RootKeys may sign requests and log in to the console.
 	RootKeys []cluster.AccessKey
 	// Registry is served at /metrics.

@@ -75,11 +75,11 @@ func QuarantineDamagedReplicas(store *metastore.Store, node cluster.NodeID, resu
 	return groups, nil
 }
 
-// SaveFormerReplicas writes a quarantine file for each replica in store, the result of metastore.SalvageEarlierState.
-func SaveFormerReplicas(store *metastore.Store, clusterID cluster.ID, result *metastore.SalvageResult) (err error) {
+// SaveFormerReplicas writes a quarantine file for each replica in store, a salvaged copy of an earlier incarnation's metadata.
+func SaveFormerReplicas(store *metastore.Store, clusterID cluster.ID, cause string, result *metastore.SalvageResult) (err error) {
 	for _, group := range result.Groups {
 		err = errors.Join(err, saveReplica(store, QuarantinedReplica{
-			Group: group, FormerCluster: &clusterID, Cause: "a damaged manifest or write-ahead log, whose later writes are lost",
+			Group: group, FormerCluster: &clusterID, Cause: cause,
 			Unreadable: result.Unreadable.Intersect(metastore.ListReplicaPrefixes(group)...),
 		}))
 	}

@@ -100,7 +100,7 @@ func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
 		return nil
 	}
 	record.FileName = fmt.Sprintf("group-%s-%s%s", record.Group, GenerateQuarantineLabel(), quarantineFileSuffix)
-	temporaryPath := getQuarantinePath(store, "unfinished")
+	temporaryPath := getQuarantinePath(store, "unfinished-"+fileSystem.PathBase(store.Directory))
 	writer, err := createTableFile(store, temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -165,14 +165,16 @@ func (h *Host) ListQuarantineFiles() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, quarantineFileSuffix) }), err
 }
 
-// ListQuarantinedReplicas describes the quarantine files of this incarnation of the node, and those of SaveFormerReplicas.
+// ListQuarantinedReplicas describes the quarantine files of this incarnation of the node, of earlier ones that the map
+// names, and those of SaveFormerReplicas.
 func (h *Host) ListQuarantinedReplicas() (replicas []QuarantinedReplica, err error) {
 	names, err := h.ListQuarantineFiles()
+	clusterMap := h.config.Maps.GetMap()
 	for _, name := range names {
 		var record QuarantinedReplica
 		err = errors.Join(err, h.scanQuarantineFile(name, []byte(recordKey), metastore.GetPrefixEnd([]byte(recordKey)),
 			func(_, value []byte) error { return codec.Unmarshal(value, &record) }))
-		if record.Node == h.node || record.FormerCluster != nil {
+		if record.Node == h.node || record.FormerCluster != nil || clusterMap != nil && clusterMap.Nodes[record.Node] != nil {
 			record.FileName, record.Node = name, h.node
 			replicas = append(replicas, record)
 		}

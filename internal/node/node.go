@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +51,9 @@ type Node struct {
 	serveErrors chan error
 	// closers run in reverse order.
 	closers []func() error
+	// formerSaves counts the calls of saveAllFormerReplicas in the background, which formerSaveLock serializes.
+	formerSaves    sync.WaitGroup
+	formerSaveLock chan struct{}
 
 	// latestReceiveRate is the repair rate of the latest usage report that had one, in bytes per second.
 	latestReceiveRate atomic.Int64
@@ -83,7 +87,7 @@ func IsRestartRequired(err error) bool {
 func newNode(config Config, environment Environment) *Node {
 	n := &Node{
 		Registry: prometheus.NewRegistry(), config: config, environment: environment,
-		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 2),
+		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 2), formerSaveLock: make(chan struct{}, 1),
 	}
 	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Space = freespace.NewGuard(freespace.Config{
@@ -246,9 +250,10 @@ func (n *Node) startServices() error {
 	n.Control.Start(services)
 	n.deferClose(n.Control.Close)
 	n.Gateway.StartResumer(n.Control)
+	n.deferClose(n.formerSaves.Wait)
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
-		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys,
+		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
 		Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
 	})
 	n.deferClose(n.Admin.Close)

@@ -34,9 +34,16 @@ func (n *Node) renameDirectory(oldName, newName string) error {
 }
 
 // quarantineMetadata renames the metadata directory. Unless a salvaged one replaces it, the node starts as a new
-// incarnation. The bodies stay, and the chunk store indexes them again.
+// incarnation. The bodies stay, and the chunk store indexes them again. A recovery can still use the replicas.
 func (n *Node) quarantineMetadata(cause error) error {
-	name := quarantinedDirectoryPrefix + multiraft.GenerateQuarantineLabel()
+	return n.quarantineMetadataAs(generateQuarantinedDirectoryName(), cause)
+}
+
+func generateQuarantinedDirectoryName() string {
+	return quarantinedDirectoryPrefix + multiraft.GenerateQuarantineLabel()
+}
+
+func (n *Node) quarantineMetadataAs(name string, cause error) error {
 	n.config.Logger.Warn("quarantining the metadata directory", "directory", n.getDataPath(name), "cause", cause)
 	if err := n.renameDirectory(metadataDirectoryName, name); err != nil {
 		return fmt.Errorf("quarantine the metadata: %w", err)
@@ -46,17 +53,23 @@ func (n *Node) quarantineMetadata(cause error) error {
 
 // replaceMetadata quarantines the metadata with which the node could not start, after a salvage if it is corrupt.
 func (n *Node) replaceMetadata(cause error) error {
-	if errors.Is(cause, metastore.ErrCorrupt) {
-		if err := n.salvageMetadata(); errors.Is(err, metastore.ErrCorrupt) {
-			cause = err
-			if err := n.saveFormerReplicas(); err != nil {
-				n.config.Logger.Warn("could not save the replicas of the damaged metadata for a recovery", "error", err)
-			}
-		} else if err != nil {
-			return fmt.Errorf("salvage the corrupt metadata, which needs free space for a copy of it: %w", err)
-		}
+	if !errors.Is(cause, metastore.ErrCorrupt) {
+		return n.quarantineMetadata(cause)
 	}
-	return n.quarantineMetadata(cause)
+	err := n.salvageMetadata()
+	if err == nil {
+		return n.quarantineMetadata(cause)
+	}
+	if !errors.Is(err, metastore.ErrCorrupt) {
+		return fmt.Errorf("salvage the corrupt metadata, which needs free space for a copy of it: %w", err)
+	}
+	name := generateQuarantinedDirectoryName()
+	if err := n.quarantineMetadataAs(name, err); err != nil {
+		return err
+	}
+	// The damage may spread, so the rows are read now. A failure is logged, and a recovery repeats the attempt.
+	_ = n.saveFormerReplicasOnce(name)
+	return nil
 }
 
 // salvageMetadata prepares a database with the readable rows of the corrupt one, which installSalvagedMetadata
@@ -70,46 +83,6 @@ func (n *Node) salvageMetadata() error {
 		return errors.Join(err, n.environment.MetadataFileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)))
 	}
 	return n.renameDirectory(unfinishedSalvageDirectoryName, finishedSalvageDirectoryName)
-}
-
-// saveFormerReplicas keeps what is readable of metadata that cannot be trusted, for use by a recovery alone.
-func (n *Node) saveFormerReplicas() (err error) {
-	if err := n.checkSpaceForTwoCopies(); err != nil {
-		return err
-	}
-	store, err := metastore.Open(n.makeMetadataConfig(unfinishedSalvageDirectoryName))
-	if err != nil {
-		return err
-	}
-	// The next start removes the directory.
-	defer func() { err = errors.Join(err, store.Close()) }()
-	result, err := metastore.SalvageEarlierState(n.makeMetadataConfig(metadataDirectoryName), store)
-	if err != nil {
-		return err
-	}
-	n.config.Logger.Warn("read the metadata up to its first damaged record", "unreadable_keys", fmt.Sprintf("%x", result.Unreadable))
-	clusterMap, err := control.ReadLocalMap(store)
-	if clusterMap == nil || err != nil {
-		return errors.Join(errors.New("no readable map names their cluster"), err)
-	}
-	return multiraft.SaveFormerReplicas(store, clusterMap.ClusterID, result)
-}
-
-// checkSpaceForTwoCopies keeps saveFormerReplicas from using up the ballast, which would end the process.
-func (n *Node) checkSpaceForTwoCopies() error {
-	fileSystem, directory := n.environment.MetadataFileSystem, n.getDataPath(metadataDirectoryName)
-	names, listErr := fileSystem.List(directory)
-	usage, err := fileSystem.GetDiskUsage(directory)
-	var requiredBytes uint64
-	for _, name := range names {
-		if info, err := fileSystem.Stat(fileSystem.PathJoin(directory, name)); err == nil {
-			requiredBytes += 2 * uint64(info.Size())
-		}
-	}
-	if err == nil && usage.AvailBytes < requiredBytes {
-		return fmt.Errorf("%d bytes are free, expected at least %d", usage.AvailBytes, requiredBytes)
-	}
-	return errors.Join(listErr, err)
 }
 
 func (n *Node) copyIntactState(destination *metastore.Store) error {
