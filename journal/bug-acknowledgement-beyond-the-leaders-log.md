@@ -25,7 +25,7 @@ writes and the skipped node returns with them, the group now stops until `cluste
 
 **Limit.** A leader that has truncated its log past the intact voter's index, 8,192 entries later, has nothing to compare and sends a snapshot.
 
-**Wrong guess.** A follower can replace an entry for a new leader before it has sent its acknowledgement to the previous one.
+**A trap.** A follower can replace an entry for a new leader before it has sent its acknowledgement to the previous one.
 A digest of the new entry would stop a healthy group, so an acknowledgement of an earlier term has none.
 
 **Tests.** `multiraft.TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks`, `TestDivergedGroupStopsUntilItIsRecovered`. The

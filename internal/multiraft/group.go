@@ -166,11 +166,6 @@ func (g *Group) GetStatus() *Status {
 	return &status
 }
 
-// GetLastEntry returns the end of the replica's log.
-func (g *Group) GetLastEntry(ctx context.Context) (EntryID, error) {
-	return callInGroup(ctx, g, func() EntryID { return g.storage.state.Last })
-}
-
 func (g *Group) updateStatus(update func(*Status)) {
 	previous := g.status.Load()
 	status := *previous

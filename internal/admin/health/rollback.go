@@ -3,10 +3,12 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/replica"
 )
 
 // addRollbackProblem names the groups that cannot elect a leader because their rolled-back voters grant no vote.
@@ -14,6 +16,10 @@ func (o *Observation) addRollbackProblem(list *problemList, groups []*Group) {
 	var groupNames, nodeNames []string
 	for _, group := range groups {
 		if group.GetNewestReport().IsCurrent || group.hasAnsweringMajority() {
+			continue
+		}
+		if group.isDiverged() {
+			addDivergenceProblem(list, group)
 			continue
 		}
 		for _, report := range group.reports {
@@ -30,4 +36,18 @@ func (o *Observation) addRollbackProblem(list *problemList, groups []*Group) {
 		fmt.Sprintf("The metadata of %s has lost writes, which leaves too few voters to elect a leader in %s (%s).",
 			summarizeNames(slices.Compact(nodeNames)), english.Plural(len(groupNames), "group", ""), summarizeNames(groupNames)),
 		"Start any absent nodes. To continue with the data that is left instead, run `kavrel cluster recover --dry-run`.")
+}
+
+func (g *Group) isDiverged() bool {
+	return len(g.listMembers(func(report *replica.Report) bool { return report.IsDiverged })) > 0
+}
+
+func addDivergenceProblem(list *problemList, group *Group) {
+	var indexes []string
+	for _, member := range group.listMembers(isInitialized) {
+		indexes = append(indexes, fmt.Sprintf("%d on %s", group.GetReport(member).AppliedIndex, group.observation.getName(member.Node())))
+	}
+	list.add(adminapi.SeverityCritical, "diverged",
+		fmt.Sprintf("Group %s has stopped, because a member has entries that its leader lacked. The applied index is %s.", group.ID, strings.Join(indexes, ", ")),
+		"A majority has lost writes, as after a restore. Start any absent nodes, and run `kavrel cluster recover --dry-run`.")
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -20,6 +21,12 @@ func hasAppliedEntries(holder, other *replica.Report) bool {
 // The log with the highest term may lack one, because a leader also commits the entries of earlier terms.
 // No survivor has them all only if the group's history has diverged, and then each is a candidate.
 func (g *Group) chooseSurvivor(survivors []cluster.ReplicaID) *replica.Report {
+	if g.isDiverged() {
+		// Terms do not rank two histories. The one with the most committed entries loses the fewest.
+		return g.GetReport(slices.MaxFunc(survivors, func(a, b cluster.ReplicaID) int {
+			return cmp.Or(cmp.Compare(g.GetReport(a).AppliedIndex, g.GetReport(b).AppliedIndex), g.compareSurvivors(a, b))
+		}))
+	}
 	candidates := slices.DeleteFunc(slices.Clone(survivors), func(candidate cluster.ReplicaID) bool {
 		return slices.ContainsFunc(survivors, func(other cluster.ReplicaID) bool {
 			return !hasAppliedEntries(g.GetReport(candidate), g.GetReport(other))
