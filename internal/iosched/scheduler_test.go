@@ -1,6 +1,8 @@
 package iosched
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -202,7 +204,8 @@ func TestRandomPausesAreNotTakenForALimit(t *testing.T) {
 			s.startRepairWriter(0)
 			s.runFor(5 * time.Second)
 			rate := s.getMiBPerSecond(Repair, 5*time.Second)
-			assert.Greater(t, rate, expectedRate/2, "every %s, seed %d", meanInterval, seed)
+			runningShare := meanInterval.Seconds() / (meanInterval.Seconds() + 0.15)
+			assert.Greater(t, rate, 0.69*1400*runningShare, "every %s, seed %d", meanInterval, seed)
 			meanRate += rate / seedCount
 		}
 		assert.Greater(t, meanRate, 0.9*expectedRate, "every %s", meanInterval)
@@ -242,12 +245,18 @@ func TestCanceledRequestsFreeTheirSlots(t *testing.T) {
 
 // A write in the default layout ends with a sync of the log, which shares the disk and bypasses the scheduler.
 func TestWritesWithUnscheduledLogSyncsStayWithinTwiceTheirLatency(t *testing.T) {
+	assert.NoError(t, checkLoggedWriteLatency(t, true))
+}
+
+// checkLoggedWriteLatency returns an error if repair more than doubles the latency of writes whose log shares the disk.
+// isLogDetected is the scheduler's HasLog.
+func checkLoggedWriteLatency(t *testing.T, isLogDetected bool) (violations error) {
 	const duration, bodySize, writesPerSecond = 10 * time.Second, 64 << 10, 500
 	for _, readsPerSecond := range []float64{0, 500} {
 		var results [2]latencies
 		for index, hasRepair := range []bool{false, true} {
 			s := newSimulation(newSSD(), 1)
-			s.HasLog = true
+			s.HasLog = isLogDetected
 			s.startLoggedWriters(writesPerSecond, bodySize, &results[index])
 			if readsPerSecond > 0 {
 				s.startClients(Read, readsPerSecond, bodySize)
@@ -261,10 +270,12 @@ func TestWritesWithUnscheduledLogSyncsStayWithinTwiceTheirLatency(t *testing.T) 
 			}
 		}
 		for _, percent := range []int{50, 99} {
-			assert.LessOrEqual(t, results[1].getPercentile(DurableWrite, percent), 2*results[0].getPercentile(DurableWrite, percent),
-				"p%d at %.0f reads per second", percent, readsPerSecond)
+			if idle, loaded := results[0].getPercentile(DurableWrite, percent), results[1].getPercentile(DurableWrite, percent); loaded > 2*idle {
+				violations = errors.Join(violations, fmt.Errorf("p%d at %.0f reads per second is %s, expected at most %s", percent, readsPerSecond, loaded, 2*idle))
+			}
 		}
 	}
+	return violations
 }
 
 func TestRepairYieldsToShortStallsOfALogDisk(t *testing.T) {
