@@ -23,7 +23,15 @@ receipts, as parts always did. The gateway's intent call, the ledgers, the owner
 What remains applies and decides the intents of 1d27b62. A leader answers that release's gateways with the refusal that they already
 know. A follower names no ledger, so no leader of 1d27b62 acknowledges on its receipt.
 
-The cost is one round trip and one sync for each such PUT: four round trips with the client's, instead of three.
+The cost is one round trip and one sync for each such PUT: four round trips with the client's, instead of three. At 500 PUT/s on six nodes of one
+otherwise idle 32-core machine, alternately (`kavrel-bench throughput --workloads put-latency --duration 10s`):
+
+| Commit | p50 in ms | p99 in ms |
+|---|---|---|
+| b1e38ff, before | 2.9, 2.6, 3.9 | 6.4, 5.6, 8.5 |
+| 6a58e57, after | 3.6, 4.5, 6.0 | 6.0, 8.5, 12.0 |
+
+The pairs give 25, 75 and 52% at p50, where 28% was expected. Both builds became slower from run to run.
 
 | Option | Why not |
 |---|---|

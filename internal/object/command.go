@@ -133,6 +133,8 @@ type Put struct {
 	// with ErrVersionChanged unless that version is current. KeepsTags then replaces Attributes.Tags with its tags.
 	SourceSequence Sequence `cbor:"20,keyasint,omitempty"`
 	KeepsTags      bool     `cbor:"21,keyasint,omitempty"`
+	// KeepsPrivate, with SourceSequence, makes the new version private if that version is. It needs cluster.Version3.
+	KeepsPrivate bool `cbor:"30,keyasint,omitempty"`
 }
 
 // ReserveVersion allocates the ID of a version before its commit, and stores nothing.
@@ -167,6 +169,8 @@ type ReplaceMetadata struct {
 	Conditions Conditions `cbor:"3,keyasint,omitempty"`
 	// KeepsTags replaces Attributes.Tags with the tags that the version has when the command is applied.
 	KeepsTags bool `cbor:"20,keyasint,omitempty"`
+	// KeepsPrivate leaves the version private if it is then. It needs cluster.Version3.
+	KeepsPrivate bool `cbor:"30,keyasint,omitempty"`
 }
 
 // UpdateVersion changes the tags, the lock or the ACL of a version in place. The result has VersionID.
@@ -191,6 +195,12 @@ type CreateUpload struct {
 	ChecksumAlgorithm ChecksumAlgorithm `cbor:"2,keyasint,omitempty"`
 	// IsFullObjectChecksum requires a CRC. It is implied by ChecksumCRC64NVME.
 	IsFullObjectChecksum bool `cbor:"3,keyasint,omitempty"`
+	// Conditions must hold now and at the completion. They and the later fields need cluster.Version3.
+	Conditions Conditions `cbor:"30,keyasint,omitempty"`
+	// OwnerKeyID is the access key that creates the upload.
+	OwnerKeyID string `cbor:"31,keyasint,omitempty"`
+	// InheritsPrivate makes the upload private once a part has IsSourcePrivate.
+	InheritsPrivate bool `cbor:"32,keyasint,omitempty"`
 }
 
 // PutPart makes Content a part of an upload, replacing any part with that number. The result has ModifiedUnixMilli.
@@ -201,6 +211,10 @@ type PutPart struct {
 	ETag     string   `cbor:"4,keyasint,omitempty"`
 	// Checksum must have the upload's algorithm if both have one. A part without it yields an object without one.
 	Checksum Checksum `cbor:"5,keyasint,omitempty"`
+	// IsSourcePrivate means that the part is copied from a private version. It needs cluster.Version3.
+	IsSourcePrivate bool `cbor:"30,keyasint,omitempty"`
+	// RequiredOwnerKeyID, unless empty, refuses an upload that has another OwnerKeyID. It needs cluster.Version3.
+	RequiredOwnerKeyID string `cbor:"31,keyasint,omitempty"`
 }
 
 // CompleteUpload makes the listed parts the current version of the key. The result has VersionID,
@@ -215,11 +229,15 @@ type CompleteUpload struct {
 	ExpectedSize     *int64   `cbor:"5,keyasint,omitempty"`
 	// DefaultRetention replaces Command.ObjectLock below cluster.Version2.
 	DefaultRetention Retention `cbor:"6,keyasint,omitempty"`
+	// RequiredOwnerKeyID is as in PutPart.
+	RequiredOwnerKeyID string `cbor:"30,keyasint,omitempty"`
 }
 
 // AbortUpload releases the parts of a multipart upload. After CompleteUpload it returns ErrNoSuchUpload.
 type AbortUpload struct {
 	UploadID UploadID `cbor:"1,keyasint,omitzero"`
+	// RequiredOwnerKeyID is as in PutPart, but also refuses an upload without an owner.
+	RequiredOwnerKeyID string `cbor:"30,keyasint,omitempty"`
 }
 
 // SyncBucket delivers Command.Bucket. The shard then refuses requests of earlier revisions with ErrStaleBucket.

@@ -34,7 +34,7 @@ func FindExpiration(rules []cluster.LifecycleRule, key string, version *Version)
 		rule := &rules[index]
 		unixMilli := rule.ExpirationUnixMilli
 		if rule.ExpirationDays > 0 {
-			unixMilli = AddLifecycleDays(version.ModifiedUnixMilli, rule.ExpirationDays)
+			unixMilli = AddLifecycleDays(version.GetCommitUnixMilli(), rule.ExpirationDays)
 		}
 		if unixMilli != 0 && (first == nil || unixMilli < firstUnixMilli) && MatchLifecycleRule(rule, key, version) {
 			first, firstUnixMilli = rule, unixMilli

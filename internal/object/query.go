@@ -101,6 +101,8 @@ type ListQuery struct {
 	After     Marker   `cbor:"4,keyasint,omitempty"`
 	// Limit is clamped to the range from 1 to MaxPageSize.
 	Limit int `cbor:"5,keyasint,omitempty"`
+	// OmitsPrivate lists as if the versions with Attributes.IsPrivate did not exist. It needs cluster.Version3.
+	OmitsPrivate bool `cbor:"30,keyasint,omitempty"`
 }
 
 // Marker is a position in a listing. Only the keys and common prefixes above Key follow it and, if VersionID or

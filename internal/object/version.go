@@ -119,7 +119,12 @@ type Version struct {
 	Attributes Attributes `cbor:"9,keyasint,omitempty"`
 	// PartCount is zero unless the version was made by a multipart upload.
 	PartCount int `cbor:"10,keyasint,omitempty"`
+	// CompletedUnixMilli is zero unless ModifiedUnixMilli is the initiation of a multipart upload. It needs cluster.Version3.
+	CompletedUnixMilli int64 `cbor:"30,keyasint,omitempty"`
 }
+
+// GetCommitUnixMilli returns the time at which the version became visible.
+func (v *Version) GetCommitUnixMilli() int64 { return max(v.ModifiedUnixMilli, v.CompletedUnixMilli) }
 
 // Upload is a multipart upload in progress.
 type Upload struct {

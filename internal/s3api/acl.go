@@ -15,7 +15,27 @@ const (
 	publicReadACL   = "public-read"
 	storedACLHeader = "X-Kavrel-Acl"
 	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
+	// policyGranteeID stands for the readers that the bucket policy allows.
+	policyGranteeID = "bucket-policy"
 )
+
+// aclReaders says who, besides the owner, an ACL lets read.
+type aclReaders uint8
+
+const (
+	noReaders aclReaders = iota
+	// policyReaders is the ACL of an object that has none of its own and is public by the bucket policy. A client
+	// that writes it back, or onto a copy, thus neither hides nor publishes anything.
+	policyReaders
+	allReaders
+)
+
+func getACLReaders(isPublicRead bool) aclReaders {
+	if isPublicRead {
+		return allReaders
+	}
+	return noReaders
+}
 
 type owner struct{ ID, DisplayName string }
 
@@ -59,11 +79,14 @@ func checkCannedACL(value string) error {
 	return object.ErrInvalidArgument.WithMessage("Canned ACL %q is unknown.", value)
 }
 
-func (r *request) writeACL(isPublicRead bool) error {
+func (r *request) writeACL(readers aclReaders) error {
 	const schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 	var grants []grant
-	if isPublicRead {
+	switch readers {
+	case allReaders:
 		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, allUsersURI}, "READ"})
+	case policyReaders:
+		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{policyGranteeID, policyGranteeID}, ""}, "READ"})
 	}
 	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
 	return r.writeXML("AccessControlPolicy", struct {
@@ -72,26 +95,26 @@ func (r *request) writeACL(isPublicRead bool) error {
 	}{newOwner(), grants})
 }
 
-// readACL reports whether the request asks for public-read, in x-amz-acl or as the equivalent grants.
-func (r *request) readACL() (isPublicRead bool, err error) {
+// readACL returns the readers that the request names, in x-amz-acl or as the equivalent grants.
+func (r *request) readACL() (aclReaders, error) {
 	data, err := r.readBody(maxConfigurationBytes, r.http.Header)
 	switch cannedACL := r.getHeader(aclHeader); {
 	case err != nil:
-		return false, err
+		return noReaders, err
 	case cannedACL == "":
 		return parseGrants(data)
 	case len(data) > 0:
-		return false, object.ErrInvalidRequest.WithMessage("The request has both x-amz-acl and a body.")
+		return noReaders, object.ErrInvalidRequest.WithMessage("The request has both x-amz-acl and a body.")
 	default:
-		return cannedACL == publicReadACL, nil
+		return getACLReaders(cannedACL == publicReadACL), nil
 	}
 }
 
-// parseGrants accepts only the two documents that writeACL produces, with their grants in any order.
-func parseGrants(data []byte) (isPublicRead bool, err error) {
+// parseGrants accepts only the documents that writeACL produces, with their grants in any order.
+func parseGrants(data []byte) (readers aclReaders, err error) {
 	var document aclRequest
 	if err := decodeXML(data, &document); err != nil {
-		return false, err
+		return noReaders, err
 	}
 	hasOwnerGrant, isSupported := false, cmp.Or(document.Owner.ID, ownerID) == ownerID
 	for _, g := range document.AccessControlList.Grants {
@@ -102,26 +125,31 @@ func parseGrants(data []byte) (isPublicRead bool, err error) {
 		case matches("CanonicalUser", ownerID, "", "FULL_CONTROL"):
 			hasOwnerGrant = true
 		case matches("Group", "", allUsersURI, "READ"):
-			isPublicRead = true
+			readers = allReaders
+		case matches("CanonicalUser", policyGranteeID, "", "READ"):
+			readers = max(readers, policyReaders)
 		default:
 			isSupported = false
 		}
 	}
 	if !isSupported || !hasOwnerGrant {
-		return false, errNotImplemented.WithMessage("Only the owner %q and the grants of the canned ACLs private and public-read are implemented.", ownerID)
+		return noReaders, errNotImplemented.WithMessage("Only the owner %q and the grants of the canned ACLs private and public-read are implemented.", ownerID)
 	}
-	return isPublicRead, nil
+	return readers, nil
 }
 
-func getBucketACL(r *request) error { return r.writeACL(r.bucket.IsPublicRead) }
+func getBucketACL(r *request) error { return r.writeACL(getACLReaders(r.bucket.IsPublicRead)) }
 
 func putBucketACL(r *request) error {
-	isPublicRead, err := r.readACL()
+	readers, err := r.readACL()
 	if err != nil {
 		return err
 	}
+	if readers == policyReaders {
+		return errNotImplemented.WithMessage("Grantee %q applies only to objects.", policyGranteeID)
+	}
 	return r.updateBucket(http.StatusOK, func(bucket *cluster.Bucket) error {
-		bucket.IsPublicRead = isPublicRead
+		bucket.IsPublicRead = readers == allReaders
 		return nil
 	})
 }
@@ -131,16 +159,23 @@ func getObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.writeACL((r.bucket.IsPublicRead || version.Attributes.IsPublic) && !version.Attributes.IsPrivate)
+	switch {
+	case version.Attributes.IsPrivate:
+	case r.bucket.IsPublicRead || version.Attributes.IsPublic:
+		return r.writeACL(allReaders)
+	case r.bucket.IsKeyPublic(r.key):
+		return r.writeACL(policyReaders)
+	}
+	return r.writeACL(noReaders)
 }
 
 func putObjectACL(r *request) error {
-	isPublicRead, err := r.readACL()
+	readers, err := r.readACL()
 	if err != nil {
 		return err
 	}
-	update := &object.UpdateVersion{IsPrivate: new(!isPublicRead)}
-	if isPublicRead {
+	update := &object.UpdateVersion{IsPrivate: new(readers == noReaders)}
+	if readers == allReaders {
 		if update.IsPublic, err = r.preparePublicRead(); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package s3api
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -78,10 +79,26 @@ func (r *request) hoistQueryHeaders() error {
 		name := http.CanonicalHeaderKey(parameter.Name)
 		isPlaceholder := r.query.Get("x-amz-checksum-crc32") == emptyBodyCRC32 &&
 			(name == "X-Amz-Checksum-Crc32" || name == sdkAlgorithmHeader)
-		if !isPlaceholder && !isSigV4Field(name) && r.http.Header[name] == nil {
-			r.http.Header[name] = []string{parameter.Value}
+		if !isPlaceholder && !isSigV4Field(name) {
+			if err := r.hoistParameter(name, parameter.Value); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+// hoistParameter sets the header with the canonical name to the value of a query parameter. A line feed in it
+// would add a line to SigV2's string to sign, and no signature covers the choice between two values.
+func (r *request) hoistParameter(name, value string) error {
+	if err := checkHeaderText(strings.ToLower(name), value); err != nil {
+		return err
+	}
+	value = strings.Trim(value, " \t")
+	if values := r.http.Header[name]; values != nil && !slices.Equal(values, []string{value}) {
+		return object.ErrInvalidArgument.WithMessage("The query and the headers give %s more than one value.", strings.ToLower(name))
+	}
+	r.http.Header[name] = []string{value}
 	return nil
 }
 

@@ -88,7 +88,12 @@ func createBucket(r *request) error {
 		if !required.isGrantedTo(r.accessKey, r.bucketName, "") {
 			return required.newDenial()
 		}
-		existing, err = template, commitBucket(r)
+		if existing, err = template, commitBucket(r); errors.Is(err, object.ErrBucketAlreadyOwnedByYou) {
+			// A concurrent request has created it, perhaps with the same settings.
+			if winner, findError := r.findFreshBucket(r.bucketName); findError == nil {
+				existing, err = winner, nil
+			}
+		}
 	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
 		if commitBucket(r) == nil {

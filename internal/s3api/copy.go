@@ -135,6 +135,7 @@ type objectCopy struct {
 	attributes                     object.Attributes
 	conditions                     object.Conditions
 	replacesMetadata, replacesTags bool
+	inheritsPrivate                bool
 	// algorithm is zero to keep that of the source.
 	algorithm object.ChecksumAlgorithm
 }
@@ -144,9 +145,10 @@ func (r *request) parseObjectCopy() (*objectCopy, error) {
 	var errs [6]error
 	c.source, errs[0] = r.openCopySource()
 	c.attributes, errs[1] = r.parseAttributes(r.http.Header)
-	c.conditions, errs[2] = r.parseConditions()
+	c.conditions, errs[2] = r.parseConditions(r.http.Header)
 	c.replacesMetadata, errs[3] = r.parseDirective("X-Amz-Metadata-Directive")
 	c.replacesTags, errs[4] = r.parseDirective("X-Amz-Tagging-Directive")
+	c.inheritsPrivate = r.inheritsPrivate()
 	c.algorithm, errs[5] = parseOptionalAlgorithm(r.getHeader(algorithmHeader))
 	if r.getHeader("X-Amz-Copy-Source-Range") != "" {
 		return nil, object.ErrInvalidArgument.WithMessage("x-amz-copy-source-range applies only to UploadPartCopy.")
@@ -162,15 +164,17 @@ func (r *request) parseDirective(name string) (isReplace bool, err error) {
 	return value == "REPLACE", nil
 }
 
-// mergeAttributes returns the attributes of the copy of version. A lock or ACL is never inherited.
+// mergeAttributes returns the attributes of the copy of version. A lock or a public ACL is never inherited.
 func (c *objectCopy) mergeAttributes(version *object.Version) object.Attributes {
 	attributes := c.attributes
 	if !c.replacesMetadata {
 		attributes.Metadata = version.Attributes.Metadata
 	}
-	if !c.replacesTags {
+	// Public access does not include the tags.
+	if !c.replacesTags && !c.source.isPublicAccess {
 		attributes.Tags = version.Attributes.Tags
 	}
+	attributes.IsPrivate = attributes.IsPrivate || c.inheritsPrivate && version.Attributes.IsPrivate
 	return attributes
 }
 
@@ -245,6 +249,7 @@ func (r *request) commitObjectCopy(put *object.Put) (result *object.Result, err 
 		// A change of metadata must not bring back data or tags that a concurrent request has replaced.
 		if c.isOntoItself(r) {
 			put.SourceSequence, put.KeepsTags = version.Sequence, !c.replacesTags
+			put.KeepsPrivate = c.inheritsPrivate && r.hasClusterVersion(cluster.Version3)
 		}
 		// Cluster version 1 ignores SourceSequence.
 		pinsSource := c.isOntoItself(r) && c.conditions == object.Conditions{}
@@ -286,11 +291,12 @@ func (r *request) replaceMetadata(c *objectCopy) (*object.Result, error) {
 	if err := c.source.checkResult(current); err != nil {
 		return nil, err
 	}
-	if c.algorithm != 0 && c.algorithm != current.Version.Checksum.Algorithm {
+	if checksum := current.Version.Checksum; c.algorithm != 0 && (c.algorithm != checksum.Algorithm || checksum.PartCount > 0) {
 		return nil, object.ErrCopyRequired
 	}
 	return r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
 		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions, KeepsTags: !c.replacesTags,
+		KeepsPrivate: c.inheritsPrivate && r.hasClusterVersion(cluster.Version3),
 	}})
 }
 
@@ -322,7 +328,8 @@ func (r *request) commitPartCopy() (result *object.Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = r.streamCopy(source, byteRange, func() error { return nil }, func(_ *object.Version, payload *payloadReader) (err error) {
+	err = r.streamCopy(source, byteRange, func() error { return nil }, func(version *object.Version, payload *payloadReader) (err error) {
+		part.IsSourcePrivate = version.Attributes.IsPrivate && r.hasClusterVersion(cluster.Version3)
 		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)
 		result, err = r.runUpload(&object.Command{PutPart: part}, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
 		return err

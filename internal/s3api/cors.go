@@ -44,8 +44,13 @@ func (c *corsConfiguration) parse() (rules []cluster.CORSRule, err error) {
 			}
 		}
 		for _, pattern := range slices.Concat(rule.AllowedOrigins, rule.AllowedHeaders, rule.ExposeHeaders) {
-			if strings.Count(pattern, "*") > 1 || checkHeaderText("a CORS rule", pattern) != nil {
+			if strings.Count(pattern, "*") > 1 || checkHeaderText("a CORS rule", trimPattern(pattern)) != nil {
 				return nil, object.ErrInvalidRequest.WithMessage("Value %q has more than one wildcard or a control character.", pattern)
+			}
+		}
+		for _, origin := range rule.AllowedOrigins {
+			if _, host, _ := strings.Cut(trimPattern(origin), "://"); strings.Contains(host, "/") || strings.ContainsAny(trimPattern(origin), " \t,") {
+				return nil, object.ErrInvalidRequest.WithMessage("AllowedOrigin %q is not one SCHEME://HOST[:PORT] without a path.", origin)
 			}
 		}
 		rules = append(rules, cluster.CORSRule{
@@ -90,11 +95,14 @@ func (r *request) setCORSRules(status int, rules []cluster.CORSRule) error {
 	})
 }
 
+// trimPattern removes the spaces, and the final slash of an origin, that no request has.
+func trimPattern(pattern string) string { return strings.TrimSuffix(strings.TrimSpace(pattern), "/") }
+
 // matchAnyPattern reports whether text matches one of patterns in any case. A pattern has at most one "*".
 func matchAnyPattern(patterns []string, text string) bool {
 	text = strings.ToLower(text)
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(pattern), "*")
+		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(trimPattern(pattern)), "*")
 		rest, hasPrefix := strings.CutPrefix(text, prefix)
 		return hasPrefix && (hasWildcard && strings.HasSuffix(rest, suffix) || rest == "" && !hasWildcard)
 	})
@@ -115,7 +123,7 @@ func (r *request) applyCORSRules(rules []cluster.CORSRule) bool {
 			slices.ContainsFunc(headerNames, func(name string) bool { return !matchAnyPattern(rule.AllowedHeaders, name) }) {
 			continue
 		}
-		if slices.Contains(rule.AllowedOrigins, "*") {
+		if slices.ContainsFunc(rule.AllowedOrigins, func(pattern string) bool { return trimPattern(pattern) == "*" }) {
 			origin = "*"
 		} else {
 			r.setHeader("Access-Control-Allow-Credentials", "true")

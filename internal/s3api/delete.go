@@ -14,11 +14,12 @@ type deleteRequest struct {
 func (*deleteRequest) listRootNames() []string { return []string{"Delete"} }
 
 type objectIdentifier struct {
-	Key              string
-	VersionID        string `xml:"VersionId"`
-	ETag             string
-	Size             string
-	LastModifiedTime string
+	Key string
+	// The other fields are nil if their element is absent.
+	VersionID        *string `xml:"VersionId"`
+	ETag             *string
+	Size             *string
+	LastModifiedTime *string
 }
 
 type deleteResponse struct {
@@ -40,7 +41,7 @@ func deleteObject(r *request) (err error) {
 	if item.VersionID, err = r.getVersionID(); err != nil {
 		return err
 	}
-	if item.Conditions, err = r.parseConditions(); err != nil {
+	if item.Conditions, err = r.parseConditions(r.http.Header); err != nil {
 		return err
 	}
 	results, err := r.runDelete([]object.DeleteItem{item})
@@ -85,7 +86,7 @@ func deleteObjects(r *request) error {
 	var items []object.DeleteItem
 	for _, identifier := range document.Objects {
 		if item, err := r.parseDeleteItem(identifier); err != nil {
-			addError(identifier.Key, identifier.VersionID, err)
+			addError(identifier.Key, getOrZero(identifier.VersionID), err)
 		} else {
 			items = append(items, item)
 		}
@@ -122,11 +123,15 @@ func (r *request) parseDeleteItem(identifier objectIdentifier) (item object.Dele
 		return item, object.ErrInvalidArgument.WithMessage("The key is empty.")
 	case len(item.Key) > object.MaxKeyLength:
 		return item, errKeyTooLong
-	case identifier.VersionID != "":
-		if item.VersionID, err = parseVersionID(identifier.VersionID); err != nil {
+	case isEmptyElement(identifier.ETag) || isEmptyElement(identifier.Size) || isEmptyElement(identifier.LastModifiedTime):
+		return item, object.ErrInvalidArgument.WithMessage("ETag, Size or LastModifiedTime is empty.")
+	case identifier.VersionID != nil:
+		if item.VersionID, err = parseVersionID(*identifier.VersionID); err != nil {
 			return item, err
 		}
 	}
-	item.Conditions, err = newConditions(identifier.ETag, identifier.Size, identifier.LastModifiedTime)
+	item.Conditions, err = newConditions(getOrZero(identifier.ETag), getOrZero(identifier.Size), getOrZero(identifier.LastModifiedTime))
 	return item, err
 }
+
+func isEmptyElement(text *string) bool { return text != nil && *text == "" }

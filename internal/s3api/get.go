@@ -173,7 +173,7 @@ func (d *download) setContentHeaders() error {
 		// boto3 returns these names to the application as they are spelled here.
 		r.responseHeader["x-amz-meta-"+name] = []string{value}
 	}
-	if tagCount := len(version.Attributes.Tags); tagCount > 0 {
+	if tagCount := len(version.Attributes.Tags); tagCount > 0 && permitReadObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
 		r.setNumberHeader("X-Amz-Tagging-Count", int64(tagCount))
 	}
 	r.setLockHeaders(version.Attributes.Lock)

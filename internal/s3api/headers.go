@@ -24,65 +24,15 @@ const (
 	copySourceHeader   = "X-Amz-Copy-Source"
 	deleteMarkerHeader = "X-Amz-Delete-Marker"
 	storageClassHeader = "X-Amz-Storage-Class"
+	taggingHeader      = "X-Amz-Tagging"
 	versionIDHeader    = "X-Amz-Version-Id"
 
 	storageClass = "STANDARD"
 	// maxMetadataBytes bounds the stored content headers and the names and values of user metadata together.
 	maxMetadataBytes = 8 << 10
+	// maxDateUnixMilli is the end of the year 9999 in UTC. Clients cannot parse a later date.
+	maxDateUnixMilli = 253402300799999
 )
-
-// checkHeadersSupported refuses every x-amz-* header that asks for something the store does not do.
-func (r *request) checkHeadersSupported(header http.Header) error {
-	for name, values := range header {
-		if !strings.HasPrefix(name, amzPrefix) {
-			continue
-		}
-		var isSupported bool
-		switch value := values[0]; name {
-		case "X-Amz-Date", sigv4.PayloadHashHeader, decodedLengthHeader, trailerHeader, sdkAlgorithmHeader,
-			algorithmHeader, checksumModeHeader, checksumTypeHeader, "X-Amz-Mp-Object-Size",
-			copySourceHeader, "X-Amz-Copy-Source-Range", "X-Amz-Copy-Source-If-Match", "X-Amz-Copy-Source-If-None-Match",
-			"X-Amz-Copy-Source-If-Modified-Since", "X-Amz-Copy-Source-If-Unmodified-Since",
-			"X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive", "X-Amz-Tagging",
-			lockModeHeader, retainUntilHeader, legalHoldHeader, "X-Amz-Bypass-Governance-Retention",
-			"X-Amz-Bucket-Object-Lock-Enabled", "X-Amz-If-Match-Size", "X-Amz-If-Match-Last-Modified-Time",
-			"X-Amz-Object-Attributes", "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker":
-			isSupported = true
-		case "X-Amz-User-Agent", "X-Amz-Api-Version", "X-Amz-Te", "X-Amz-Cf-Id", "X-Amz-Request-Payer",
-			"X-Amz-Optional-Object-Attributes":
-			// These only describe the client or offer something.
-			isSupported = true
-		case "X-Amz-Object-Annotation-Directive", "X-Amz-Transition-Default-Minimum-Object-Size":
-			// No object has annotations and no rule has transitions, so every value holds.
-			isSupported = true
-		case "X-Amz-Security-Token":
-			if value != "" {
-				return errNotImplemented.WithMessage("Session tokens are not implemented.")
-			}
-			isSupported = true
-		case "X-Amz-Expected-Bucket-Owner", "X-Amz-Source-Expected-Bucket-Owner":
-			if value != ownerID {
-				return object.ErrAccessDenied
-			}
-			isSupported = true
-		case "X-Amz-Object-Ownership":
-			isSupported = value == "BucketOwnerEnforced" || value == "BucketOwnerPreferred"
-		case storageClassHeader:
-			isSupported = value == storageClass
-		case aclHeader:
-			if err := checkCannedACL(value); err != nil {
-				return err
-			}
-			isSupported = true
-		default:
-			isSupported = strings.HasPrefix(name, userMetadataPrefix) || getHeaderAlgorithm(name) != 0
-		}
-		if !isSupported {
-			return errNotImplemented.WithMessage("Header %s is not implemented, or not with this value.", strings.ToLower(name))
-		}
-	}
-	return nil
-}
 
 // metadataField is a standard header that is stored with a version.
 type metadataField struct {
@@ -129,9 +79,8 @@ func parseMetadata(header http.Header) (object.Metadata, error) {
 			return object.Metadata{}, err
 		}
 	}
-	if strings.Contains(metadata.ContentEncoding, "aws-chunked") {
-		encodings := slices.DeleteFunc(splitList(metadata.ContentEncoding), func(name string) bool { return name == "aws-chunked" })
-		metadata.ContentEncoding = strings.Join(encodings, ", ")
+	if encodings := splitList(metadata.ContentEncoding); slices.ContainsFunc(encodings, isChunkedEncoding) {
+		metadata.ContentEncoding = strings.Join(slices.DeleteFunc(encodings, isChunkedEncoding), ", ")
 	}
 	for name, values := range header {
 		if userName, isUserMetadata := strings.CutPrefix(name, userMetadataPrefix); isUserMetadata {
@@ -157,7 +106,7 @@ func (r *request) parseAttributes(header http.Header) (attributes object.Attribu
 	if attributes.Metadata, err = parseMetadata(header); err != nil {
 		return attributes, err
 	}
-	if attributes.Tags, err = parseTaggingHeader(getFirstValue(header, "X-Amz-Tagging")); err != nil {
+	if attributes.Tags, err = parseTaggingHeader(getFirstValue(header, taggingHeader)); err != nil {
 		return attributes, err
 	}
 	// The bucket-owner-* ACLs are what AWS accepts in a bucket whose policy alone decides, so they restrict nothing.
@@ -169,20 +118,15 @@ func (r *request) parseAttributes(header http.Header) (attributes object.Attribu
 	return attributes, err
 }
 
-// parseConditions returns the preconditions of a write, and refuses those that a shard cannot decide.
-func (r *request) parseConditions() (conditions object.Conditions, err error) {
-	for _, name := range [...]string{"If-Modified-Since", "If-Unmodified-Since", "Content-Range"} {
-		if r.getHeader(name) != "" {
-			return conditions, errNotImplemented.WithMessage("Header %s is not implemented for writes.", name)
-		}
-	}
-	conditions, err = newConditions(strings.Join(r.http.Header["If-Match"], ","),
-		r.getHeader("X-Amz-If-Match-Size"), r.getHeader("X-Amz-If-Match-Last-Modified-Time"))
+// parseConditions returns the preconditions that header gives a write.
+func (r *request) parseConditions(header http.Header) (conditions object.Conditions, err error) {
+	conditions, err = newConditions(strings.Join(header["If-Match"], ","),
+		getFirstValue(header, "X-Amz-If-Match-Size"), getFirstValue(header, "X-Amz-If-Match-Last-Modified-Time"))
 	if err != nil {
 		return conditions, err
 	}
 	conditions.IsOverwriteDenied = r.accessKey.IsDeleteDenied
-	conditions.IfNoneMatch = strings.Join(r.http.Header["If-None-Match"], ",")
+	conditions.IfNoneMatch = strings.Join(header["If-None-Match"], ",")
 	return conditions, checkHeaderText("If-None-Match", conditions.IfNoneMatch)
 }
 
@@ -244,7 +188,8 @@ func formatHTTPTime(unixMilli int64) string {
 }
 
 func formatISOTime(unixMilli int64) string {
-	return time.UnixMilli(unixMilli).UTC().Format("2006-01-02T15:04:05.000Z")
+	// Earlier releases stored retentions that end in the year 10000.
+	return time.UnixMilli(min(unixMilli, maxDateUnixMilli)).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
 // formatModifiedTime has whole seconds, so that a listing agrees with the Last-Modified header.

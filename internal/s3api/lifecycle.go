@@ -212,7 +212,7 @@ func getBucketLifecycle(r *request) error {
 
 func putBucketLifecycle(r *request) error {
 	var document lifecycleConfiguration
-	if err := r.readXML(maxConfigurationBytes, &document); err != nil {
+	if err := r.readXML(maxLifecycleBytes, &document); err != nil {
 		return err
 	}
 	rules, err := document.parse()

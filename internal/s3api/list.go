@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/sigv4"
 )
@@ -40,6 +41,9 @@ func (r *request) queryListing(kind object.ListKind, after object.Marker, limitN
 		return nil, object.ErrInvalidArgument.WithMessage("Value %q of encoding-type is not url.", page.EncodingType)
 	}
 	query := &object.ListQuery{Kind: kind, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), After: after, Limit: limit}
+	if !permitList.isGrantedTo(r.accessKey, r.bucketName, query.Prefix) {
+		query.OmitsPrivate = r.hasClusterVersion(cluster.Version3)
+	}
 	page.Prefix, page.Delimiter = page.encodeText(query.Prefix), page.encodeText(query.Delimiter)
 	if limit == 0 {
 		return page, nil
@@ -175,6 +179,9 @@ func listObjectsV2(r *request) error {
 		return err
 	}
 	style := contentsWithoutOwner
+	if err := checkBoolean("fetch-owner", cmp.Or(r.query.Get("fetch-owner"), "false")); err != nil {
+		return err
+	}
 	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
 		style = contentsWithOwner
 	}

@@ -81,6 +81,9 @@ func (r *request) parseRetention(mode cluster.RetentionMode, untilText string, e
 	if err != nil || !isRetentionMode(mode) {
 		return object.Retention{}, errMalformed.WithMessage("A retention needs the mode GOVERNANCE or COMPLIANCE and an ISO 8601 date.")
 	}
+	if until.UnixMilli() > maxDateUnixMilli {
+		return object.Retention{}, object.ErrInvalidArgument.WithMessage("Retention date %q is after the year 9999 in UTC.", untilText)
+	}
 	if !until.After(r.startTime) {
 		if !r.hasShardTime() {
 			return object.Retention{}, object.NewPastRetentionError(until)

@@ -1,10 +1,15 @@
 package s3api
 
 import (
+	"cmp"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
 
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -80,6 +85,19 @@ func createMultipartUpload(r *request) (err error) {
 	if create.Attributes, err = r.parseAttributes(r.http.Header); err != nil {
 		return err
 	}
+	if create.Conditions, err = r.parseConditions(r.http.Header); err != nil {
+		return err
+	}
+	// That limit belongs to the key that completes the upload.
+	create.Conditions.IsOverwriteDenied = false
+	if create.Conditions != (object.Conditions{}) {
+		if err := r.checkClusterVersion(cluster.Version3, "A condition on CreateMultipartUpload"); err != nil {
+			return err
+		}
+	}
+	if r.hasClusterVersion(cluster.Version3) {
+		create.OwnerKeyID, create.InheritsPrivate = r.accessKey.ID, r.inheritsPrivate()
+	}
 	if create.ChecksumAlgorithm, err = parseOptionalAlgorithm(r.getHeader(algorithmHeader)); err != nil {
 		return err
 	}
@@ -108,7 +126,27 @@ func (r *request) parsePutPart() (*object.PutPart, error) {
 		return nil, err
 	}
 	uploadID, err := r.getUploadID()
-	return &object.PutPart{UploadID: uploadID, Number: number}, err
+	return &object.PutPart{UploadID: uploadID, Number: number, RequiredOwnerKeyID: r.getRequiredUploadOwner()}, err
+}
+
+// getRequiredUploadOwner confines a key that cannot delete to its own uploads: a new part or a completion discards data too.
+func (r *request) getRequiredUploadOwner() string {
+	if r.accessKey.IsDeleteDenied && r.hasClusterVersion(cluster.Version3) {
+		return r.accessKey.ID
+	}
+	return ""
+}
+
+// findUpload returns nil for an absent upload. The commit then decides, because an earlier attempt may have a result.
+func (r *request) findUpload(id object.UploadID) (*object.Upload, error) {
+	result, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: id}})
+	switch {
+	case errors.Is(err, object.ErrNoSuchUpload):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return result.Upload, nil
 }
 
 func uploadPart(r *request) error {
@@ -116,12 +154,20 @@ func uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	body, err := r.openUploadBody()
+	body, payload, err := r.openUploadBody()
 	if err != nil {
 		return err
 	}
 	if err := r.checkUploadBeforeBody(part.UploadID); err != nil {
 		return err
+	}
+	if payload.checksum.Algorithm == 0 {
+		// The checksum of the object is computed from those of all its parts.
+		upload, err := r.findUpload(part.UploadID)
+		if err != nil {
+			return err
+		}
+		payload.setAlgorithm(getOrZero(upload).ChecksumAlgorithm)
 	}
 	if _, err := r.runUpload(&object.Command{PutPart: part}, body); err != nil {
 		return err
@@ -136,6 +182,9 @@ func completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkChecksumType(complete); err != nil {
+		return err
+	}
 	result, err := r.runCommand(&object.Command{CompleteUpload: complete})
 	if err != nil {
 		return err
@@ -147,12 +196,29 @@ func completeMultipartUpload(r *request) error {
 	}{r.getObjectURL(), r.bucketName, r.key, quoteETag(result.ETag), newObjectChecksum(result.Checksum)})
 }
 
+// checkChecksumType refuses a completion that names another checksum type than the object would get.
+func (r *request) checkChecksumType(complete *object.CompleteUpload) error {
+	requestedType := r.getHeader(checksumTypeHeader)
+	if requestedType == "" {
+		return nil
+	}
+	upload, err := r.findUpload(complete.UploadID)
+	if upload == nil {
+		return err
+	}
+	actualType := cmp.Or(formatChecksumType(upload.ChecksumAlgorithm, upload.IsFullObjectChecksum), getChecksumType(complete.ExpectedChecksum))
+	if actualType != "" && actualType != requestedType {
+		return object.ErrBadDigest.WithMessage("The upload has the checksum type %s, expected %s.", actualType, requestedType)
+	}
+	return nil
+}
+
 func (r *request) parseCompleteUpload() (complete *object.CompleteUpload, err error) {
-	complete = &object.CompleteUpload{DefaultRetention: r.addDefaultRetention(object.Lock{}).Retention}
+	complete = &object.CompleteUpload{DefaultRetention: r.addDefaultRetention(object.Lock{}).Retention, RequiredOwnerKeyID: r.getRequiredUploadOwner()}
 	if complete.UploadID, err = r.getUploadID(); err != nil {
 		return nil, err
 	}
-	if complete.Conditions, err = r.parseConditions(); err != nil {
+	if complete.Conditions, err = r.parseConditions(r.http.Header); err != nil {
 		return nil, err
 	}
 	if complete.ExpectedSize, err = parseOptionalSize(r.getHeader("X-Amz-Mp-Object-Size")); err != nil {
@@ -187,6 +253,8 @@ func parseCompletedParts(data []byte) ([]object.Part, error) {
 			return nil, object.ErrInvalidPartOrder
 		case part.Number < 1 || part.Number > object.MaxPartCount:
 			return nil, object.ErrInvalidPart.WithMessage("Part number %d is not from 1 to %d.", part.Number, object.MaxPartCount)
+		case len(part.ETag) > hex.EncodedLen(md5.Size):
+			return nil, object.ErrInvalidPart.WithMessage("The ETag of part %d has %d characters, expected an MD5.", part.Number, len(part.ETag))
 		}
 		for _, element := range entry.Checksums {
 			name, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")
@@ -216,7 +284,11 @@ func abortMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if _, err := r.runCommand(&object.Command{AbortUpload: &object.AbortUpload{UploadID: uploadID}}); err != nil {
+	abort := &object.AbortUpload{UploadID: uploadID, RequiredOwnerKeyID: r.getRequiredUploadOwner()}
+	if r.accessKey.IsDeleteDenied && abort.RequiredOwnerKeyID == "" {
+		return object.ErrAccessDenied.WithMessage("A key that cannot delete can abort its uploads only from cluster version %d on.", cluster.Version3)
+	}
+	if _, err := r.runCommand(&object.Command{AbortUpload: abort}); err != nil {
 		return err
 	}
 	return r.writeStatus(http.StatusNoContent)

@@ -9,6 +9,8 @@ import (
 	"hash"
 	"io"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/object"
@@ -70,6 +72,8 @@ func (r *request) openPayload(maxSize int64, checksumHeader http.Header) (*paylo
 		payload.payloadHash = sha256.New()
 	}
 	switch {
+	case payload.source == io.Reader(&r.body) && r.declaresChunkFraming():
+		return nil, object.ErrInvalidRequest.WithMessage("An aws-chunked body needs an x-amz-content-sha256 that starts with STREAMING-.")
 	case payload.trailerSource == nil && r.getHeader(trailerHeader) != "":
 		return nil, object.ErrInvalidRequest.WithMessage("x-amz-trailer needs an x-amz-content-sha256 that ends in -TRAILER.")
 	case payload.size > maxSize:
@@ -77,6 +81,16 @@ func (r *request) openPayload(maxSize int64, checksumHeader http.Header) (*paylo
 	}
 	return payload, nil
 }
+
+// declaresChunkFraming reports whether the headers say that the body is not the data itself.
+func (r *request) declaresChunkFraming() bool {
+	if size := r.getHeader(decodedLengthHeader); size != "" {
+		return size != strconv.FormatInt(r.http.ContentLength, 10)
+	}
+	return r.http.ContentLength != 0 && slices.ContainsFunc(splitList(r.http.Header["Content-Encoding"]...), isChunkedEncoding)
+}
+
+func isChunkedEncoding(name string) bool { return strings.EqualFold(name, "aws-chunked") }
 
 func (r *request) addChunkDecoder(payload *payloadReader, payloadHash string) error {
 	size, err := parseOptionalSize(r.getHeader(decodedLengthHeader))

@@ -9,6 +9,7 @@ import (
 	"mime/multipart"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -58,6 +59,31 @@ func readForm(contentType string, body io.Reader) (*form, error) {
 	}
 }
 
+// expandFileName replaces the variable in every field, before the policy is checked.
+func (f *form) expandFileName() error {
+	const variable = "${filename}"
+	fileName, addedBytes := f.file.FileName(), 0
+	for _, values := range f.fields {
+		if addedBytes += strings.Count(values[0], variable) * len(fileName); addedBytes > maxFormFieldBytes {
+			return errMalformedForm
+		}
+		values[0] = strings.ReplaceAll(values[0], variable, fileName)
+	}
+	return nil
+}
+
+// mergeField gives the named field the values, if any, that the request has for it elsewhere.
+func mergeField(fields http.Header, name string, values []string) error {
+	if values == nil {
+		return nil
+	}
+	if fields[name] != nil && !slices.Equal(fields[name], values) {
+		return object.ErrInvalidArgument.WithMessage("The request gives %s more than one value.", strings.ToLower(name))
+	}
+	fields[name] = values
+	return nil
+}
+
 func convertFormError(err error) error {
 	if coded, isCoded := errors.AsType[*object.Error](err); isCoded {
 		return coded
@@ -79,21 +105,31 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := upload.expandFileName(); err != nil {
+		return err
+	}
 	fields := upload.fields
-	switch r.key = strings.ReplaceAll(fields.Get("Key"), "${filename}", upload.file.FileName()); {
+	switch r.key = fields.Get("Key"); {
 	case r.key == "" || !utf8.ValidString(r.key):
 		return object.ErrInvalidArgument.WithMessage("The form needs a UTF-8 key field before the file.")
 	case len(r.key) > object.MaxKeyLength:
 		return errKeyTooLong
 	}
-	fields.Set("Key", r.key)
 	fields.Set("Bucket", r.bucketName)
 	policy, err := r.authorizeForm(fields)
 	if err != nil {
 		return err
 	}
-	put := &object.Put{Conditions: object.Conditions{IsOverwriteDenied: r.accessKey.IsDeleteDenied}}
+	for _, name := range [...]string{"If-Match", "If-None-Match"} {
+		if err := mergeField(fields, name, r.http.Header[name]); err != nil {
+			return err
+		}
+	}
+	put := &object.Put{}
 	if put.Attributes, err = r.parseFormAttributes(fields); err != nil {
+		return err
+	}
+	if put.Conditions, err = r.parseConditions(fields); err != nil {
 		return err
 	}
 	payload := &payloadReader{source: upload, size: object.UnknownSize, minSize: policy.minSize, maxSize: policy.maxSize}
@@ -153,10 +189,15 @@ func (r *request) parseFormAttributes(fields http.Header) (object.Attributes, er
 			values[0] = mime.BEncoding.Encode("UTF-8", values[0])
 		}
 	}
-	if acl := fields.Get("Acl"); acl != "" {
-		fields.Set(aclHeader, acl)
+	if fields.Get("Acl") != "" {
+		if err := mergeField(fields, aclHeader, fields["Acl"]); err != nil {
+			return object.Attributes{}, err
+		}
 	}
-	if err := r.checkHeadersSupported(fields); err != nil {
+	if fields.Get("Tagging") != "" && fields.Get(taggingHeader) != "" {
+		return object.Attributes{}, object.ErrInvalidArgument.WithMessage("The form has both tagging and x-amz-tagging.")
+	}
+	if err := checkHeadersSupported(fields, &route{name: "PutObject", method: http.MethodPut}); err != nil {
 		return object.Attributes{}, err
 	}
 	attributes, err := r.parseAttributes(fields)

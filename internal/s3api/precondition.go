@@ -39,19 +39,23 @@ func (c *readConditions) evaluate(version *object.Version) int {
 	return http.StatusOK
 }
 
-// compareModifiedTime returns the whole seconds from the HTTP date to the modification of version.
+// compareModifiedTime returns the whole seconds from the HTTP date to the modification of version. For any date but its
+// own Last-Modified, a version that was uploaded in parts counts as modified when it became visible.
 func compareModifiedTime(version *object.Version, date string) (difference int64, isValid bool) {
 	if date == "" {
 		return 0, false
 	}
 	parsed, err := sigv4.ParseHTTPDate(date)
-	return version.ModifiedUnixMilli/1000 - parsed.Unix(), err == nil
+	if parsed.Unix() == version.ModifiedUnixMilli/1000 {
+		return 0, err == nil
+	}
+	return version.GetCommitUnixMilli()/1000 - parsed.Unix(), err == nil
 }
 
 // matchIfRange reports whether the If-Range value, a strong ETag or a date, names version.
 func matchIfRange(value string, version *object.Version) bool {
-	difference, isDate := compareModifiedTime(version, value)
-	return isDate && difference == 0 || value == quoteETag(version.ETag)
+	date, err := sigv4.ParseHTTPDate(value)
+	return err == nil && date.Unix() == version.ModifiedUnixMilli/1000 || value == quoteETag(version.ETag)
 }
 
 // parseRange returns nil unless text is one valid byte range. HTTP then requires the whole object.

@@ -34,6 +34,9 @@ func checkPublicVersion(bucket *cluster.Bucket, key string, version *object.Vers
 	return nil
 }
 
+// inheritsPrivate reports whether data that the request copies from a private object makes its target private.
+func (r *request) inheritsPrivate() bool { return r.getHeader(aclHeader) != publicReadACL }
+
 // preparePublicRead authorizes the ACL public-read for r.key, and returns Attributes.IsPublic. An object that its
 // bucket already makes public only follows the bucket, so that it becomes private when the bucket does.
 func (r *request) preparePublicRead() (isPublic bool, err error) {

@@ -12,10 +12,10 @@ func putObject(r *request) (err error) {
 	if put.Attributes, err = r.parseAttributes(r.http.Header); err != nil {
 		return err
 	}
-	if put.Conditions, err = r.parseConditions(); err != nil {
+	if put.Conditions, err = r.parseConditions(r.http.Header); err != nil {
 		return err
 	}
-	body, err := r.openUploadBody()
+	body, _, err := r.openUploadBody()
 	if err != nil {
 		return err
 	}
@@ -30,9 +30,11 @@ func putObject(r *request) (err error) {
 }
 
 // hasShardTime reports whether shards decide retention by the clocks of their voters.
-func (r *request) hasShardTime() bool {
+func (r *request) hasShardTime() bool { return r.hasClusterVersion(cluster.Version2) }
+
+func (r *request) hasClusterVersion(version uint32) bool {
 	m := r.server.backend.GetMap()
-	return m != nil && m.ClusterVersion >= cluster.Version2
+	return m != nil && m.ClusterVersion >= version
 }
 
 // addDefaultRetention completes lock unless the shard does.
@@ -64,18 +66,18 @@ func (r *request) setPutHeaders(put *object.Put) {
 	r.setHeader(checksumTypeHeader, getChecksumType(put.Checksum))
 }
 
-// openUploadBody returns the request body as the data of an object or part.
-func (r *request) openUploadBody() (object.Body, error) {
+// openUploadBody returns the request body as the data of an object or part, and its reader.
+func (r *request) openUploadBody() (object.Body, *payloadReader, error) {
 	if r.http.ContentLength == 0 && r.getHeader("Content-Length") == "" {
-		return object.Body{}, errMissingContentLength
+		return object.Body{}, nil, errMissingContentLength
 	}
 	expectedMD5, err := parseContentMD5(r.http.Header)
 	if err != nil {
-		return object.Body{}, err
+		return object.Body{}, nil, err
 	}
 	payload, err := r.openPayload(maxUploadBytes, r.http.Header)
 	if err != nil {
-		return object.Body{}, err
+		return object.Body{}, nil, err
 	}
-	return object.Body{Reader: payload, Size: payload.size, ExpectedMD5: expectedMD5}, nil
+	return object.Body{Reader: payload, Size: payload.size, ExpectedMD5: expectedMD5}, payload, nil
 }

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/binary"
@@ -129,7 +130,7 @@ func (r *request) runRoute() error {
 	if err := r.authorize(); err != nil {
 		return err
 	}
-	if err := r.checkHeadersSupported(r.http.Header); err != nil {
+	if err := cmp.Or(checkHeadersSupported(r.http.Header, r.route), r.checkSigV2URL()); err != nil {
 		return err
 	}
 	return r.route.handle(r)

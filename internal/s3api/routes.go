@@ -159,7 +159,8 @@ func (o *route) acceptsParameter(parameter sigv4.Parameter) bool {
 		return true
 	}
 	// Web pages add parameters such as "v=2" to defeat caches. A subresource has no value, or a known name.
-	return o.permission == permitReadObject && o.selector == "" && parameter.Value != "" && !isSubresource(name)
+	isMisspelled := slices.ContainsFunc(o.parameters, func(known string) bool { return strings.EqualFold(name, known) })
+	return o.permission == permitReadObject && o.selector == "" && parameter.Value != "" && !isSubresource(name) && !isMisspelled
 }
 
 func hasPrefixFold(text, prefix string) bool {

@@ -74,7 +74,7 @@ func TestSignatureErrorsExplainThemselves(t *testing.T) {
 
 	anonymous := f.withKey(nil)
 	anonymous.requireCode("AuthorizationHeaderMalformed", "GET", "/photos", "", "Authorization", "Bearer token")
-	sigV2Request := anonymous.newRequest("PUT", "/photos/a?tagging", "<Tagging><TagSet/></Tagging>", "Content-Type", "text/xml", "x-amz-meta-m", "1")
+	sigV2Request := anonymous.newRequest("PUT", "/photos/a?tagging", "<Tagging><TagSet/></Tagging>", "Content-Type", "text/xml", "x-amz-expected-bucket-owner", ownerID)
 	require.Equal(t, "NoSuchKey", f.roundTrip(signer.SignV2(*sigV2Request, rootKeyID, rootSecret, false)).code)
 }
 

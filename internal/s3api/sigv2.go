@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,7 +46,7 @@ func isSubresource(name string) bool {
 // authenticateSigV2 verifies a Signature Version 2 in the Authorization header or in the query.
 func (r *request) authenticateSigV2() error {
 	// Hoisting first makes the signature cover the x-amz-* parameters.
-	if err := r.hoistQueryHeaders(); err != nil {
+	if err := cmp.Or(r.hoistQueryHeaders(), r.checkSigV2Subresources()); err != nil {
 		return err
 	}
 	parse := r.parseSigV2Header
@@ -68,6 +69,43 @@ func (r *request) authenticateSigV2() error {
 		}
 		return err
 	})
+}
+
+// checkSigV2Subresources refuses a value that the string to sign, which holds it unescaped, cannot delimit.
+func (r *request) checkSigV2Subresources() error {
+	startsSubresource := func(text string) bool {
+		name, _, _ := strings.Cut(text, "=")
+		return isSubresource(name)
+	}
+	for _, parameter := range r.query {
+		if isSubresource(parameter.Name) &&
+			(strings.Contains(parameter.Value, "\n") || slices.ContainsFunc(strings.Split(parameter.Value, "&")[1:], startsSubresource)) {
+			return newSigV2Error("a line feed or another parameter in the value of " + parameter.Name)
+		}
+	}
+	return nil
+}
+
+// checkSigV2URL refuses a request whose SigV2 URL might have been signed for less than it would do.
+func (r *request) checkSigV2URL() error {
+	if r.accessKey == nil || !r.query.Has(sigV2KeyParameter) {
+		return nil
+	}
+	// The holder of the URL could change or remove such a parameter.
+	if index := slices.IndexFunc(r.route.parameters, func(name string) bool { return !isSubresource(name) }); index >= 0 {
+		return newSigV2Error("the parameters of " + r.route.name)
+	}
+	// A line feed in a value that the signer took from a user adds any header that sorts after that value's.
+	for _, name := range [...]string{copySourceHeader, lockModeHeader, legalHoldHeader} {
+		if r.http.Header[name] != nil {
+			return newSigV2Error(strings.ToLower(name) + " in a URL")
+		}
+	}
+	return nil
+}
+
+func newSigV2Error(subject string) error {
+	return object.ErrAccessDenied.WithMessage("SigV2 cannot safely sign %s. Sign the request with SigV4.", subject)
 }
 
 func (r *request) parseSigV2Header() (accessKeyID, signature, date string, err error) {
@@ -100,8 +138,11 @@ func (r *request) parseSigV2Query() (accessKeyID, signature, date string, err er
 		return "", "", "", sigv4.ErrExpired
 	}
 	for _, name := range []string{"content-type", "content-md5"} {
-		if value := r.query.Get(name); value != "" && r.http.Header.Get(name) == "" {
-			r.http.Header.Set(name, value)
+		// The signature decides whether a header that differs from the parameter is allowed.
+		if value := r.query.Get(name); value != "" && r.http.Header.Values(name) == nil {
+			if err := r.hoistParameter(http.CanonicalHeaderKey(name), value); err != nil {
+				return "", "", "", err
+			}
 		}
 	}
 	return r.query.Get(sigV2KeyParameter), r.query.Get("Signature"), date, nil

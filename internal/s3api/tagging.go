@@ -110,7 +110,27 @@ func putObjectTagging(r *request) error {
 	if err != nil {
 		return err
 	}
+	if r.accessKey.IsDeleteDenied {
+		if err := r.checkTagsExpireNothing(tags); err != nil {
+			return err
+		}
+	}
 	return r.updateVersion(http.StatusOK, &object.UpdateVersion{ReplacesTags: true, Tags: tags})
+}
+
+// checkTagsExpireNothing refuses tags by which a lifecycle rule selects the request's key.
+func (r *request) checkTagsExpireNothing(tags []object.Tag) error {
+	// The query fails if the shard has newer rules than r.bucket.
+	if _, err := r.getVersion(); err != nil {
+		return err
+	}
+	for _, rule := range r.bucket.LifecycleRules {
+		lacksTag := slices.ContainsFunc(rule.Tags, func(tag object.Tag) bool { return !slices.Contains(tags, tag) })
+		if len(rule.Tags) > 0 && !lacksTag && strings.HasPrefix(r.key, rule.Prefix) {
+			return object.ErrAccessDenied.WithMessage("A key that cannot delete cannot set the tags that lifecycle rule %q selects.", rule.ID)
+		}
+	}
+	return nil
 }
 
 func deleteObjectTagging(r *request) error {

@@ -16,6 +16,8 @@ const (
 	xmlContentType = "application/xml"
 	// maxConfigurationBytes bounds a document that is stored, in the cluster map or with a version.
 	maxConfigurationBytes = 64 << 10
+	// maxLifecycleBytes has room for maxLifecycleRuleCount rules of a usual size.
+	maxLifecycleBytes = 256 << 10
 	// maxBatchBytes bounds a list of 1,000 keys or 10,000 parts.
 	maxBatchBytes = 4 << 20
 )

@@ -11,8 +11,14 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 )
 
+// maxOmittedRowCount bounds the private objects that one page skips.
+const maxOmittedRowCount = 10000
+
+var errTooManyPrivateObjects = object.ErrAccessDenied.WithMessage(
+	"The listing would skip more than %d consecutive private objects of one shard. Sign the request, or narrow its prefix.", maxOmittedRowCount)
+
 // listing merges the tables that a ListQuery reads. Each row that it visits yields an entry, except for at most
-// one at the marker, so the work of a page is proportional to its length.
+// one at the marker and maxOmittedRowCount private ones, so the work of a page is proportional to its length.
 type listing struct {
 	*view
 	bucket  cluster.BucketID
@@ -115,10 +121,31 @@ func (l *listing) findLowestIterator() (lowest *pebble.Iterator) {
 	return lowest
 }
 
+func (l *listing) isOmitted(iterator *pebble.Iterator) bool {
+	if !l.query.OmitsPrivate {
+		return false
+	}
+	row := l.decodeVersion(iterator.Value())
+	return row != nil && row.Attributes.IsPrivate
+}
+
 func (l *listing) readPage() *object.QueryResult {
 	result := &object.QueryResult{}
 	limit := min(max(l.query.Limit, 1), object.MaxPageSize)
+	omittedCount := 0
 	for iterator := l.findLowestIterator(); iterator != nil && l.err == nil; iterator = l.findLowestIterator() {
+		if l.isOmitted(iterator) {
+			if omittedCount++; omittedCount <= maxOmittedRowCount {
+				iterator.Next()
+				continue
+			}
+			// A marker after the omitted rows would name a private object.
+			if len(result.Entries) == 0 {
+				return &object.QueryResult{Error: errTooManyPrivateObjects}
+			}
+			result.IsTruncated = true
+			break
+		}
 		if result.IsTruncated = len(result.Entries) == limit; result.IsTruncated {
 			break
 		}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"strings"
@@ -18,6 +19,17 @@ type uploadRow struct {
 	Attributes object.Attributes `cbor:"5,keyasint,omitempty"`
 	// LastEpoch is the epoch of the creation or of the latest part.
 	LastEpoch chunk.Epoch `cbor:"6,keyasint,omitempty"`
+	// The remaining fields are those of object.CreateUpload, and are zero before cluster.Version3.
+	Conditions      object.Conditions `cbor:"30,keyasint,omitempty"`
+	OwnerKeyID      string            `cbor:"31,keyasint,omitempty"`
+	InheritsPrivate bool              `cbor:"32,keyasint,omitempty"`
+}
+
+var errForeignUpload = object.ErrAccessDenied.WithMessage("A key that cannot delete can change only the uploads that it has created.")
+
+// hasOtherOwner reports whether both access key IDs are known and differ.
+func (u *uploadRow) hasOtherOwner(keyID string) bool {
+	return keyID != "" && u.OwnerKeyID != "" && u.OwnerKeyID != keyID
 }
 
 // partRow is a part of an upload in progress. Its CBOR field numbers continue those of object.Part.
@@ -64,11 +76,22 @@ func (t *transaction) createUpload(operation *object.CreateUpload) *object.Resul
 		ChecksumAlgorithm:    algorithm,
 		IsFullObjectChecksum: operation.IsFullObjectChecksum || algorithm == object.ChecksumCRC64NVME,
 	}}
+	upload.Conditions, upload.OwnerKeyID, upload.InheritsPrivate = operation.Conditions, operation.OwnerKeyID, operation.InheritsPrivate
+	if failure := t.checkUploadConditions(upload); failure != nil {
+		return newFailure(failure)
+	}
 	// The sequence makes the ID unique in the shard, and the request ID makes it differ between shards.
 	binary.BigEndian.PutUint64(upload.ID[:], t.allocateSequence())
 	copy(upload.ID[numberSize:], t.command.RequestID[:])
 	t.storeUpload(upload)
 	return &object.Result{Upload: &upload.Upload}
+}
+
+func (t *transaction) checkUploadConditions(upload *uploadRow) (failure *object.Error) {
+	if upload.Conditions != (object.Conditions{}) {
+		_, failure = t.prepareConditionalWrite(&upload.Conditions)
+	}
+	return failure
 }
 
 func (t *transaction) putPart(operation *object.PutPart) *object.Result {
@@ -79,6 +102,8 @@ func (t *transaction) putPart(operation *object.PutPart) *object.Result {
 			"The part number is %d, expected 1 to %d.", operation.Number, object.MaxPartCount))
 	case upload == nil:
 		return newFailure(object.ErrNoSuchUpload)
+	case upload.hasOtherOwner(operation.RequiredOwnerKeyID):
+		return newFailure(errForeignUpload)
 	case algorithm != 0 && upload.ChecksumAlgorithm != 0 && algorithm != upload.ChecksumAlgorithm:
 		return newFailure(object.ErrInvalidRequest.WithMessage(
 			"The part has a %s checksum, expected %s.", algorithm, upload.ChecksumAlgorithm))
@@ -99,7 +124,9 @@ func (t *transaction) putPart(operation *object.PutPart) *object.Result {
 		Checksum:          operation.Checksum,
 		ModifiedUnixMilli: t.command.UnixMilli,
 	}})
-	if upload.LastEpoch != t.state.Epoch {
+	becomesPrivate := operation.IsSourcePrivate && upload.InheritsPrivate
+	if upload.LastEpoch != t.state.Epoch || becomesPrivate {
+		upload.Attributes.IsPrivate = upload.Attributes.IsPrivate || becomesPrivate
 		t.storeUpload(upload)
 	}
 	return &object.Result{ModifiedUnixMilli: t.command.UnixMilli}
@@ -109,6 +136,9 @@ func (t *transaction) abortUpload(operation *object.AbortUpload) *object.Result 
 	upload := t.findUpload(t.name, operation.UploadID)
 	if upload == nil {
 		return newFailure(object.ErrNoSuchUpload)
+	}
+	if operation.RequiredOwnerKeyID != "" && operation.RequiredOwnerKeyID != upload.OwnerKeyID {
+		return newFailure(errForeignUpload)
 	}
 	t.removeUpload(t.name, upload)
 	return &object.Result{}
@@ -138,7 +168,10 @@ func (t *transaction) completeUpload(operation *object.CompleteUpload) *object.R
 		}
 		return newFailure(object.ErrNoSuchUpload)
 	}
-	if failure != nil {
+	if upload.hasOtherOwner(operation.RequiredOwnerKeyID) {
+		return newFailure(errForeignUpload)
+	}
+	if failure = cmp.Or(failure, t.checkUploadConditions(upload)); failure != nil {
 		return newFailure(failure)
 	}
 	manifest, failure := t.resolveParts(upload.ID, listed)
@@ -159,6 +192,7 @@ func (t *transaction) completeUpload(operation *object.CompleteUpload) *object.R
 	}
 	t.removeUpload(t.name, upload)
 	row.Pin, row.Epoch = t.storeManifest(manifest), upload.LastEpoch
+	write.initiatedUnixMilli = upload.InitiatedUnixMilli
 	result := t.addVersion(write, row)
 	result.ETag, result.Checksum, result.Size = row.ETag, row.Checksum, row.Size
 	t.set(completionKey, result)

@@ -52,6 +52,7 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 		return newFailure(object.ErrVersionChanged)
 	}
 	row.Size, row.ETag, row.Checksum, row.Attributes = size, operation.ETag, operation.Checksum, operation.Attributes
+	row.Attributes.IsPrivate = row.Attributes.IsPrivate || isSelfCopy && operation.KeepsPrivate && write.current.Attributes.IsPrivate
 	if isSelfCopy && operation.KeepsTags {
 		row.Attributes.Tags = write.current.Attributes.Tags
 	}
@@ -95,6 +96,7 @@ func (t *transaction) replaceMetadata(operation *object.ReplaceMetadata) *object
 	if operation.KeepsTags && t.state.Version >= cluster.Version2 {
 		row.Attributes.Tags = write.current.Attributes.Tags
 	}
+	row.Attributes.IsPrivate = row.Attributes.IsPrivate || operation.KeepsPrivate && write.current.Attributes.IsPrivate
 	// The new row now owns the content, so discarding the old row must not release it.
 	write.replaced.Chunks, write.replaced.Pin = nil, object.Pin{}
 	result := t.addVersion(write, &row)

@@ -153,7 +153,7 @@ func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epo
 // removeVersion discards row and, if it was current, makes the next older version current.
 func (t *transaction) removeVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
 	t.discardVersion(n, row, dueEpoch)
-	t.state.DeletedUnixMilli = max(t.state.DeletedUnixMilli, row.ModifiedUnixMilli)
+	t.state.DeletedUnixMilli = max(t.state.DeletedUnixMilli, row.GetCommitUnixMilli())
 	if row.IsNoncurrent && row.HasVersionID {
 		return
 	}
@@ -176,6 +176,8 @@ type versionWrite struct {
 	current *versionRow
 	// replaced is the null version, if the new version is a null version too.
 	replaced *versionRow
+	// initiatedUnixMilli, unless zero, is the start of the multipart upload that makes the new version.
+	initiatedUnixMilli int64
 }
 
 // prepareWrite returns what a new version of n would affect, or the reason to refuse it.
@@ -200,7 +202,7 @@ func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Re
 		t.discardVersion(write.name, write.replaced, t.getRetentionEnd(write.replaced))
 	}
 	if write.current != nil && write.current != write.replaced {
-		t.setNoncurrent(write.name, write.current, true, row.ModifiedUnixMilli)
+		t.setNoncurrent(write.name, write.current, true, row.GetCommitUnixMilli())
 	}
 	t.storeVersion(write.name, row)
 	t.countVersion(write.name, row, 1)
@@ -214,12 +216,19 @@ func (t *transaction) completeVersion(write versionWrite, row *versionRow) *obje
 		row.Sequence = object.Sequence(t.allocateSequence())
 	}
 	row.HasVersionID = t.bucket.Versioning == cluster.VersioningEnabled
-	row.ModifiedUnixMilli = max(t.command.UnixMilli, t.state.DeletedUnixMilli)
+	row.ModifiedUnixMilli, row.CompletedUnixMilli = max(t.command.UnixMilli, t.state.DeletedUnixMilli), 0
 	if t.state.Version >= cluster.Version2 && !row.IsDeleteMarker {
 		row.Attributes.Lock = row.Attributes.Lock.WithDefaultRetention(t.command.ObjectLock, time.UnixMilli(t.command.UnixMilli))
 	}
+	earliestUnixMilli := write.initiatedUnixMilli
 	if write.current != nil {
-		row.ModifiedUnixMilli = max(row.ModifiedUnixMilli, write.current.ModifiedUnixMilli)
+		row.ModifiedUnixMilli = max(row.ModifiedUnixMilli, write.current.GetCommitUnixMilli())
+		// Last-Modified has whole seconds, and must tell the new version from the previous one.
+		earliestUnixMilli = max(earliestUnixMilli, (write.current.ModifiedUnixMilli/1000+1)*1000)
+	}
+	// Sync tools upload a file again only if it is newer than its object, so an edit during the upload must be.
+	if write.initiatedUnixMilli != 0 && earliestUnixMilli < row.ModifiedUnixMilli && t.state.Version >= cluster.Version3 {
+		row.ModifiedUnixMilli, row.CompletedUnixMilli = earliestUnixMilli, row.ModifiedUnixMilli
 	}
 	result := &object.Result{ModifiedUnixMilli: row.ModifiedUnixMilli}
 	if row.HasVersionID {

@@ -66,9 +66,13 @@ func TestLimitsRefuseBeforeTheBody(test *testing.T) {
 		{"InvalidArgument", "PUT", "/key" + uploadQuery + "&partNumber=10001", 1, 0},
 		{"EntityTooLarge", "POST", "/key" + uploadQuery, 4<<20 + 1, 0},
 		{"EntityTooLarge", "POST", "?delete", 4<<20 + 1, 0},
-		{"EntityTooLarge", "PUT", "?lifecycle", 64<<10 + 1, 0},
+		{"EntityTooLarge", "PUT", "?lifecycle", 256<<10 + 1, 0},
+		{"EntityTooLarge", "PUT", "?cors", 64<<10 + 1, 0},
 	} {
-		header := http.Header{"Expect": {"100-continue"}, "X-Amz-Meta-Padding": {strings.Repeat("v", c.metadataSize)}}
+		header := http.Header{"Expect": {"100-continue"}}
+		if c.metadataSize > 0 {
+			header.Set("X-Amz-Meta-Padding", strings.Repeat("v", c.metadataSize))
+		}
 		require.Contains(t, t.sendHeader(t.newSignedRequest(c.method, c.path, header), c.size), c.expected, "%s %.80s", c.method, c.path)
 	}
 }

@@ -1,0 +1,177 @@
+package s3api
+
+import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/stretchr/testify/require"
+)
+
+const lateExpiry = "4102444800"
+
+// buildSigV2Target returns target with query and the root key's signature of stringToSign.
+func buildSigV2Target(path string, query url.Values, stringToSign string) string {
+	digest := hmac.New(sha1.New, []byte(rootSecret))
+	digest.Write([]byte(stringToSign))
+	signed := url.Values{sigV2KeyParameter: {rootKeyID}, "Expires": {lateExpiry}, "Signature": {base64.StdEncoding.EncodeToString(digest.Sum(nil))}}
+	maps.Copy(signed, query)
+	return path + "?" + signed.Encode()
+}
+
+func TestSigV2URLWithSignedLineFeedsReachesNoOtherObject(t *testing.T) {
+	root := newFixture(t)
+	anonymous := root.withKey(nil)
+	root.requireSuccess("PUT", "/photos/bob", "private")
+	ownLines := "\n1900000000\n/photos/alice?uploadId=x"
+	for _, testCase := range []struct{ method, carrier, value, stringToSign string }{
+		{"GET", "content-type", ownLines, "GET\n\n" + ownLines + "\n" + lateExpiry + "\n/photos/bob"},
+		{"DELETE", "content-md5", "\n" + ownLines, "DELETE\n\n" + ownLines + "\n\n" + lateExpiry + "\n/photos/bob"},
+		{"DELETE", "x-amz-user-agent", "x" + ownLines, "DELETE\n\n\n" + lateExpiry + "\nx-amz-user-agent:x" + ownLines + "\n/photos/bob"},
+	} {
+		anonymous.requireCode("InvalidArgument", testCase.method, buildSigV2Target("/photos/bob", url.Values{testCase.carrier: {testCase.value}}, testCase.stringToSign), "")
+	}
+	root.requireContents("bob", "private")
+}
+
+func TestSigV2URLIsRefusedWhereItsSignatureIsAmbiguous(t *testing.T) {
+	root := newFixture(t)
+	anonymous := root.withKey(nil)
+	root.requireSuccess("PUT", "/photos/a", "data")
+	send := func(method, path string, query url.Values, signedSuffix string) testResponse {
+		return anonymous.send(method, buildSigV2Target(path, query, method+"\n\n\n"+lateExpiry+"\n"+signedSuffix), "")
+	}
+	sendDisposition := func(value string) testResponse {
+		return send("GET", "/photos/a", url.Values{"response-content-disposition": {value}}, "/photos/a?response-content-disposition="+value)
+	}
+	require.Equal(t, "data", sendDisposition("attachment; filename=Tom & Jerry&a=b.jpg").body)
+	for index, response := range []testResponse{
+		sendDisposition("attachment&versionId=null"),
+		send("DELETE", "/photos/a", url.Values{"uploadId": {"x\ny"}}, "/photos/a?uploadId=x\ny"),
+		send("GET", "/photos", url.Values{"prefix": {"bob/"}}, "/photos"),
+		send("GET", "/photos", url.Values{"list-type": {"2"}}, "/photos"),
+		send("GET", "/photos", url.Values{"versions": {""}}, "/photos?versions"),
+		send("GET", "/photos", url.Values{"uploads": {""}}, "/photos?uploads"),
+		send("GET", "/", nil, "/"),
+		send("PUT", "/photos/b", url.Values{"x-amz-copy-source": {"photos/a"}}, "x-amz-copy-source:photos/a\n/photos/b"),
+		send("PUT", "/photos/b", url.Values{"x-amz-object-lock-legal-hold": {"ON"}}, "x-amz-object-lock-legal-hold:ON\n/photos/b"),
+	} {
+		require.Equal(t, "AccessDenied", response.code, "request %d", index)
+		require.Contains(t, response.body, "SigV4", "request %d", index)
+	}
+}
+
+// signedUpload is everything that the holder of a presigned upload can change.
+type signedUpload struct {
+	path   string
+	query  url.Values
+	header http.Header
+}
+
+// mutate adds, replaces or removes one value.
+func (u *signedUpload) mutate(random *rand.Rand) {
+	names := []string{"content-type", "x-amz-meta-a", "X-Amz-Meta-A", "x-amz-meta-b", "x-amz-acl", "x-amz-tagging", "x-amz-copy-source", "tagging"}
+	values := []string{"", "1", "1,1", " 1", "private", "text/html", "image/jpeg", "a=b", "photos/secret", "1\nx-amz-meta-b:1", "1&x-amz-meta-b=1"}
+	name, value := names[random.IntN(len(names))], values[random.IntN(len(values))]
+	switch random.IntN(7) {
+	case 0:
+		u.query.Add(name, value)
+	case 1:
+		u.query.Set(name, value)
+	case 2:
+		u.query.Del(name)
+	case 3:
+		u.header.Add(name, strings.ReplaceAll(value, "\n", " "))
+	case 4:
+		u.header.Set(name, strings.ReplaceAll(value, "\n", " "))
+	case 5:
+		u.header.Del(name)
+	case 6:
+		u.path = []string{"/photos/secret", "/photos/a/", "/photos//a", "/photos/%61"}[random.IntN(4)]
+	}
+}
+
+func (f *fixture) requireOnlySignedUpload(description any) {
+	f.t.Helper()
+	response := f.requireSuccess("GET", "/photos/a?x-kavrel-acl", "")
+	stored := []string{response.body}
+	for _, name := range slices.Sorted(maps.Keys(response.header)) {
+		if name == "Content-Type" || name == storedACLHeader || strings.HasPrefix(name, userMetadataPrefix) || name == "X-Amz-Tagging-Count" {
+			stored = append(stored, name+"="+response.header.Get(name))
+		}
+	}
+	require.Equal(f.t, []string{"posted", "Content-Type=image/jpeg", "X-Amz-Meta-A=1", "X-Kavrel-Acl=none"}, stored, "%q", description)
+	require.Contains(f.t, f.requireSuccess("GET", "/photos?list-type=2", "").body, "<KeyCount>2</KeyCount>")
+	f.requireContents("secret", "secret")
+}
+
+func TestChangedPresignedUploadIsRefusedOrHasTheSignedEffect(t *testing.T) {
+	root := newFixture(t)
+	anonymous := root.withKey(nil)
+	root.requireSuccess("PUT", "/photos/secret", "secret")
+	newRequest := func() http.Request {
+		return *anonymous.newRequest("PUT", "/photos/a", "", "Content-Type", "image/jpeg", "X-Amz-Meta-A", "1")
+	}
+	sigV2URL, err := url.Parse(buildSigV2Target("/photos/a", url.Values{"x-amz-meta-a": {"1"}}, "PUT\n\nimage/jpeg\n"+lateExpiry+"\nx-amz-meta-a:1\n/photos/a"))
+	require.NoError(t, err)
+	sigV4URL := signer.PreSignV4(newRequest(), rootKeyID, rootSecret, "", region, 3600).URL
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, signedURL := range []*url.URL{sigV2URL, sigV4URL} {
+		for index := range 600 {
+			upload := signedUpload{signedURL.Path, signedURL.Query(), newRequest().Header}
+			for range index % 4 {
+				upload.mutate(random)
+			}
+			request := anonymous.newRequest("PUT", upload.path+"?"+upload.query.Encode(), "posted")
+			request.Header = upload.header
+			if response := anonymous.roundTrip(request); index%4 == 0 || response.status == http.StatusOK {
+				require.Equal(t, http.StatusOK, response.status, response.body)
+				root.requireOnlySignedUpload(upload)
+			}
+		}
+	}
+}
+
+func TestChangedFormIsRefusedOrHasTheSignedEffect(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/secret", "secret")
+	signedFields := map[string]string{"content-type": "image/jpeg", "x-amz-meta-a": "1"}
+	presigned, err := s3.NewPresignClient(f.client).PresignPostObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucketName), Key: new("a")},
+		func(options *s3.PresignPostOptions) { options.Conditions = []any{signedFields} })
+	require.NoError(t, err)
+	maps.Copy(presigned.Values, signedFields)
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 300 {
+		upload := signedUpload{query: url.Values{}, header: http.Header{}}
+		for name, value := range presigned.Values {
+			upload.query.Set(name, value)
+		}
+		for range index % 4 {
+			upload.mutate(random)
+		}
+		var body strings.Builder
+		for _, name := range slices.Sorted(maps.Keys(upload.query)) {
+			for _, value := range upload.query[name] {
+				fmt.Fprintf(&body, "--b\r\nContent-Disposition: form-data; name=%q\r\n\r\n%s\r\n", name, value)
+			}
+		}
+		body.WriteString("--b\r\nContent-Disposition: form-data; name=\"file\"\r\n\r\nposted\r\n--b--\r\n")
+		request := f.withKey(nil).newRequest("POST", "/photos", body.String())
+		request.Header = upload.header
+		request.Header.Set("Content-Type", "multipart/form-data; boundary=b")
+		if response := f.roundTrip(request); index%4 == 0 || response.status == http.StatusNoContent {
+			require.Equal(t, http.StatusNoContent, response.status, response.body)
+			f.requireOnlySignedUpload(upload)
+		}
+	}
+}
