@@ -82,7 +82,8 @@ type okToStopCommand struct {
 }
 
 func (*okToStopCommand) Help() string {
-	return formatHelp("Exits with status 0 if every group on these nodes keeps a majority of complete voters without them.",
+	return formatHelp("Exits with status 0 if every group on these nodes keeps a majority of complete voters without them. "+
+		"A voter does not count while its node is stopping or has no space for uploads.",
 		"kavrel node ok-to-stop node3 --wait 10m && ssh node3 systemctl restart kavrel")
 }
 
@@ -106,7 +107,7 @@ func (c *okToStopCommand) Run(ctx context.Context, t *terminal) error {
 	if err := t.printResult(result, func() { printGroups(t, result.BlockingGroups, maxListedGroupCount) }); err != nil {
 		return err
 	}
-	return fmt.Errorf("without %s, %d groups would lack a majority of complete voters; run `kavrel wait-healed`, or stop fewer nodes", names, len(result.BlockingGroups))
+	return fmt.Errorf("without %s, %d groups would lack a majority of complete voters that take uploads; end the listed causes, or stop fewer nodes", names, len(result.BlockingGroups))
 }
 
 type maintenanceCommand struct {
@@ -195,7 +196,7 @@ type nodeRemoveCommand struct {
 	adminFlags
 	confirmFlags
 	Name  string `arg:"" help:"Name of the node."`
-	Force bool   `help:"Remove it even if it is up and hosts replicas, or if a group loses its majority."`
+	Force bool   `help:"Remove it even if it is up and hosts replicas, if a group loses its majority, or if it may have the last copy of a body."`
 }
 
 func (*nodeRemoveCommand) Help() string {
@@ -209,8 +210,12 @@ func (c *nodeRemoveCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	if !progress.IsSafeToRemove {
-		if err := c.confirm(ctx, t, "This discards the %d replicas on %s permanently and rebuilds them from the other copies. The node can return only with an empty data directory.",
-			progress.WaitingCount+progress.MovingCount, c.Name); err != nil {
+		var risk string
+		if c.Force {
+			risk = " With --force, a group may lose its majority, and bodies that only this node has are lost."
+		}
+		if err := c.confirm(ctx, t, "This discards the %d replicas on %s permanently and rebuilds them from the other copies. The node can return only with an empty data directory.%s",
+			progress.WaitingCount+progress.MovingCount, c.Name, risk); err != nil {
 			return err
 		}
 	}

@@ -140,9 +140,10 @@ func (c *writeOffCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	if c.DryRun {
-		return t.printMessage(result, "Would delete %s of %q.", describeWriteOff(result), c.Key)
+		return t.printMessage(result, "Would delete %s of %q.%s", describeWriteOff(result), c.Key, describeSideEffects(result))
 	}
-	if err := c.confirm(ctx, t, "This permanently deletes %s of %q in bucket %s, including the chunks that are intact.", describeWriteOff(result), c.Key, c.Bucket); err != nil {
+	if err := c.confirm(ctx, t, "This permanently deletes %s of %q in bucket %s, including the chunks that are intact.%s",
+		describeWriteOff(result), c.Key, c.Bucket, describeSideEffects(result)); err != nil {
 		return err
 	}
 	request.IsDryRun = false
@@ -150,6 +151,18 @@ func (c *writeOffCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printMessage(result, "Deleted %s of %q.", describeWriteOff(result), c.Key)
+}
+
+// describeSideEffects returns the sentences, each after a space, that name the effects on other keys.
+func describeSideEffects(result *adminapi.WriteOffResult) (description string) {
+	if result.HasInterruptedWrite {
+		return " The key returns to its previous state."
+	}
+	description = " Object lock is ignored, and uploads in progress in this shard may get a 503."
+	if !result.SparesDownloads {
+		description += " Until the cluster's upgrade is finished, downloads of overwritten or deleted objects of this shard may break too."
+	}
+	return description
 }
 
 func describeWriteOff(result *adminapi.WriteOffResult) string {

@@ -4,12 +4,18 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/placement"
 )
+
+// electionTimeout is how long a check waits for a group that has a majority to elect a leader.
+const electionTimeout = 5 * time.Second
 
 // PreviewDrain lists the moves that SetDraining would cause, or returns the error with which it would be refused.
 func (s *Server) PreviewDrain(ctx context.Context, request *adminapi.NodeRequest) (*adminapi.DrainPreview, error) {
@@ -68,7 +74,32 @@ func (s *Server) SetMaintenance(ctx context.Context, request *adminapi.NodeFlagR
 
 // RemoveNode removes a node permanently.
 func (s *Server) RemoveNode(ctx context.Context, request *adminapi.RemoveRequest) (*adminapi.Empty, error) {
+	if !request.IsForced {
+		if err := s.checkRemoval(ctx, request.Node); err != nil {
+			return nil, err
+		}
+	}
 	return &adminapi.Empty{}, s.config.Control.RemoveNode(ctx, request.Node, request.IsForced)
+}
+
+// checkRemoval repeats health.Observation.CheckRemoval for electionTimeout, because the node may have just stopped.
+func (s *Server) checkRemoval(ctx context.Context, name string) error {
+	for deadline := time.Now().Add(electionTimeout); ; {
+		o, err := s.observe(ctx, reportTimeout)
+		if err != nil {
+			return err
+		}
+		node, err := findNode(o.Map, name)
+		if err != nil {
+			return err
+		}
+		if err = o.CheckRemoval(node.ID); err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) || !async.Sleep(ctx, pageRetryDelay) {
+			return fmt.Errorf("%w: remove %q: %w; wait until that has ended, or pass --force to accept the loss", control.ErrUnsafe, name, err)
+		}
+	}
 }
 
 // SkipNode ends the wait for an absent node in every start-up check. It does not need the control group.

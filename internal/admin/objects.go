@@ -126,7 +126,7 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 	if err != nil {
 		return nil, err
 	}
-	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}}
+	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}, SparesDownloads: shard.clusterMap.ClusterVersion >= cluster.Version3}
 	if result.HasInterruptedWrite, err = shard.writeOffIntent(ctx, request); err != nil {
 		return nil, err
 	} else if result.HasInterruptedWrite {
@@ -213,7 +213,7 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 			continue
 		}
 		if index := slices.Index(states, adminapi.CopyUnknown); index >= 0 {
-			return nil, newError(http.StatusConflict, "%[1]s does not answer and may have a copy; start it, or run `kavrel node remove %[1]s`",
+			return nil, newError(http.StatusConflict, "%[1]s does not answer and may have a copy; start it, or run `kavrel node remove --force %[1]s`",
 				health.GetNodeName(k.clusterMap, nodes[index]))
 		}
 		if index := slices.Index(states, adminapi.CopyUnreadable); index >= 0 {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	pageRetryDelay       = 200 * time.Millisecond
 	verifyWorkersPerNode = 4
 )
+
+var errUnconfirmedReplica = errors.New("the replica has not caught up with a leader, so it may not know every chunk")
 
 // Verify runs a verification from its start to its end.
 func (s *Server) Verify(ctx context.Context, request *adminapi.VerifyRequest) (*adminapi.Verification, error) {
@@ -219,6 +222,9 @@ func (step *verifyStep) advanceCursor(ctx context.Context, cursor *adminapi.Veri
 func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.VerifyCursor) (isDone bool, err error) {
 	request := &repair.InspectRequest{Shard: cluster.GroupID(cursor.Shard), Bucket: step.bucket, IsRehash: true}
 	copy(request.After[:], cursor.After)
+	if len(cursor.After) == 0 {
+		cursor.IsUnconfirmed = !step.server.waitUntilCurrent(ctx, cluster.NodeID(cursor.NodeID), request.Shard)
+	}
 	page, err := step.server.inspectPage(ctx, cluster.NodeID(cursor.NodeID), request)
 	if err != nil {
 		return false, err
@@ -243,8 +249,26 @@ func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.Verif
 			v.BadCopies = append(v.BadCopies, bad)
 		}
 	}
-	cursor.After = page.Last[:]
+	if cursor.After = page.Last[:]; page.IsDone && cursor.IsUnconfirmed {
+		// A resumed verification reads the replica again.
+		cursor.After = nil
+		return false, errUnconfirmedReplica
+	}
 	return page.IsDone, nil
+}
+
+// waitUntilCurrent reports whether the node's replica of shard has applied every entry that was committed before the call.
+func (s *Server) waitUntilCurrent(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	for {
+		report, err := retryPage(ctx, func(ctx context.Context) (*replica.Report, error) {
+			return replica.GetReport.Call(ctx, s.config.Endpoint, node, &replica.RouteRequest{Shard: shard})
+		})
+		if err != nil || report.IsCurrent || !async.Sleep(ctx, pageRetryDelay) {
+			return err == nil && report.IsCurrent
+		}
+	}
 }
 
 func (s *Server) inspectPage(ctx context.Context, node cluster.NodeID, request *repair.InspectRequest) (*repair.InspectResult, error) {

@@ -122,7 +122,7 @@ func (c *Client) callLeader(ctx context.Context, request leaderRequest) error {
 		if err == nil {
 			return nil
 		}
-		if c.ctx.Err() != nil || !async.Sleep(ctx, delay) {
+		if c.ctx.Err() != nil || c.IsRemoved() || !async.Sleep(ctx, delay) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}

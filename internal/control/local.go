@@ -2,7 +2,9 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,6 +23,8 @@ type localNode struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	failure chan error
+	// isRemoved is set before failure delivers ErrNodeRemoved.
+	isRemoved atomic.Bool
 
 	// history holds the persisted map. The holder of storeLock is its writer, and that of the init vote.
 	history   *history
@@ -66,7 +70,15 @@ func (n *localNode) GetMap() *cluster.Map { return n.history.getMap() }
 // WatchMap implements cluster.MapSource.
 func (n *localNode) WatchMap() (*cluster.Map, <-chan struct{}) { return n.history.watch() }
 
-func (n *localNode) fail(err error) { async.TrySend(n.failure, err) }
+// IsRemoved reports whether the node has learned that the operator removed it. GetMap never says so.
+func (n *localNode) IsRemoved() bool { return n.isRemoved.Load() }
+
+func (n *localNode) fail(err error) {
+	if errors.Is(err, ErrNodeRemoved) {
+		n.isRemoved.Store(true)
+	}
+	async.TrySend(n.failure, err)
+}
 
 // runWithStore calls action as the only user of the agent's rows, unless the agent is closed.
 func (n *localNode) runWithStore(ctx context.Context, action func() error) error {

@@ -71,7 +71,12 @@ func (c *Client) SetMaintenance(ctx context.Context, name string, isInMaintenanc
 // RemoveNode marks a node as gone permanently. Unless isForced, it returns ErrUnsafe for a node that is up and
 // hosts replicas, or without which a group would lack a majority.
 func (c *Client) RemoveNode(ctx context.Context, name string, isForced bool) error {
-	return c.execute(ctx, &command{RemoveNode: &nodeRemoval{Name: name, IsForced: isForced}})
+	err := c.execute(ctx, &command{RemoveNode: &nodeRemoval{Name: name, IsForced: isForced}})
+	if name == c.self.Name && c.IsRemoved() {
+		// The node cannot install the map that confirms its own removal.
+		return nil
+	}
+	return err
 }
 
 // ReportSettled records that the membership of group matches the placement with the given version and that no

@@ -16,6 +16,9 @@ const adminIdleTimeout = time.Minute
 // memoryPerS3Connection lowers the connection limit of a small node, whose budgets do not count connections.
 const memoryPerS3Connection = 64 << 10
 
+// removalAnswerTimeout is how long a removed node lets its admin requests finish.
+const removalAnswerTimeout = 3 * time.Second
+
 func (n *Node) startServers() error {
 	if err := n.startS3Server(); err != nil {
 		return err
@@ -60,6 +63,14 @@ func (n *Node) startAdminServer() error {
 	go func() {
 		n.serveErrors <- server.Serve(admin.AcceptTLS(listener, n.s3.GetCertificateSource()))
 	}()
-	n.closers = append(n.closers, server.Close)
+	n.closers = append(n.closers, func() error {
+		if n.Control.IsRemoved() {
+			// The command that removed this node may wait for its answer here.
+			ctx, cancel := context.WithTimeout(context.Background(), removalAnswerTimeout)
+			defer cancel()
+			_ = server.Shutdown(ctx) // Close ends the remaining requests.
+		}
+		return server.Close()
+	})
 	return nil
 }

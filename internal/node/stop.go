@@ -31,6 +31,9 @@ func enforceStopTimeout(ctx context.Context, timeout time.Duration, logger *slog
 // leaveLoadBalancers fails /readyz and ends persistent connections, but serves for another Config.StopDelay.
 func (n *Node) leaveLoadBalancers() {
 	n.isStopping.Store(true)
+	if n.Replicas != nil {
+		n.Replicas.AnnounceStop()
+	}
 	n.s3.DisableKeepAlives()
 	time.Sleep(n.config.StopDelay)
 }

@@ -121,10 +121,13 @@ func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group,
 	}
 }
 
+// AnnounceStop makes the node decline leaderships, and report that no group may depend on it.
+func (s *Service) AnnounceStop() { s.isStopping.Store(true) }
+
 // TransferLeaderships transfers every group that this node leads to another voter before a graceful stop.
 // It returns when none is left that has a successor, or when ctx ends.
 func (s *Service) TransferLeaderships(ctx context.Context) {
-	s.isStopping.Store(true)
+	s.AnnounceStop()
 	async.Map(s.config.Host.ListGroups(), func(group *multiraft.Group) struct{} {
 		for status := group.GetStatus(); status.IsLeader; status = group.GetStatus() {
 			members, err := group.ListCaughtUpMembers(ctx)

@@ -56,6 +56,9 @@ type Report struct {
 	HasMismatch bool `cbor:"21,keyasint,omitempty"`
 	// LogOutline is empty if LastEntry is zero, and on a release without cluster.Version3.
 	LogOutline multiraft.LogOutline `cbor:"70,keyasint,omitempty"`
+	// IsStopping and IsLogStalled describe the node. A release without cluster.Version3 sets neither.
+	IsStopping   bool `cbor:"71,keyasint,omitempty"`
+	IsLogStalled bool `cbor:"72,keyasint,omitempty"`
 	// Undecided, unless nil, is an intent that this leader has failed to recover.
 	Undecided *UndecidedWrite `cbor:"40,keyasint,omitzero"`
 }
@@ -115,6 +118,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)
 	// A refuted replica stops before its mismatch is cleared.
 	report.IsComplete = report.IsComplete && !report.HasMismatch && err == nil && !s.config.Metadata.IsCorrupt() && group.Context().Err() == nil
+	report.IsStopping, report.IsLogStalled = s.isStopping.Load(), s.config.Host.IsDiskStalled()
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership
 	report.AppliedIndex, report.AwaitedNodes, report.IsRolledBack = status.AppliedIndex, status.AwaitedNodes, status.IsRolledBack

@@ -37,7 +37,7 @@ func (t *transaction) getRetentionEnd(row *versionRow) chunk.Epoch {
 
 // addGarbage schedules row for dueEpoch, which must not be below the current epoch.
 func (t *transaction) addGarbage(dueEpoch chunk.Epoch, row *garbageRow) {
-	t.set(tableGarbage.makeKey(t.shard, uint64(dueEpoch), t.allocateSequence()), row)
+	t.set(tableGarbage.makeKey(t.shard, uint64(dueEpoch-t.state.SkippedEpochs), t.allocateSequence()), row)
 }
 
 func (t *transaction) releaseContent(row *versionRow, dueEpoch chunk.Epoch) {
@@ -62,7 +62,7 @@ func (t *transaction) releaseAttempts(attempts ...object.AttemptID) {
 func (v *view) scanDueGarbage(state *stateRow, visit func(key, value []byte) bool) {
 	start := tableGarbage.makeKey(v.shard, state.GarbageEpoch, state.GarbageSequence)
 	for key, value := range v.scan(tableGarbage.makeKey(v.shard), start) {
-		if parseNumber(key, 0) > uint64(state.Epoch) || !visit(key, value) {
+		if parseNumber(key, 0) > uint64(state.Epoch-state.SkippedEpochs) || !visit(key, value) {
 			return
 		}
 	}

@@ -50,6 +50,9 @@ type stateRow struct {
 	// DeletedUnixMilli is the latest modification time of a deleted version. No new version is older,
 	// so the modification time of a key does not go backwards when it is deleted and written again.
 	DeletedUnixMilli int64 `cbor:"8,keyasint,omitempty"`
+	// SkippedEpochs counts the epochs that write-offs have opened early, from cluster.Version3 on. The key of a garbage row
+	// has its due epoch minus this count, so those epochs do not shorten the time for which a removed version is readable.
+	SkippedEpochs chunk.Epoch `cbor:"70,keyasint,omitempty"`
 	// No garbage row precedes (GarbageEpoch, GarbageSequence). Seeking there skips the tombstones of collected rows.
 	GarbageEpoch    uint64 `cbor:"9,keyasint,omitempty"`
 	GarbageSequence uint64 `cbor:"10,keyasint,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -67,13 +68,19 @@ func (v *view) findOwningUpload(target *ChunkRow) object.UploadID {
 func (t *transaction) writeOff(owner *object.ChunkOwner) *object.Result {
 	n := name{owner.Bucket, owner.Key}
 	dueEpoch := t.state.Epoch + OpenEpochCount
-	if row := t.findBySequence(n, owner.Sequence); row != nil {
+	row, upload := t.findBySequence(n, owner.Sequence), t.findUpload(n, owner.UploadID)
+	if row != nil {
 		dueEpoch = max(t.state.Epoch, row.Epoch+OpenEpochCount)
-		t.removeVersion(n, row, dueEpoch)
-	} else if upload := t.findUpload(n, owner.UploadID); upload != nil {
-		t.removeUpload(n, upload)
-	} else {
+	} else if upload == nil {
 		return newFailure(object.ErrNoSuchVersion)
+	}
+	if t.state.Version >= cluster.Version3 {
+		t.state.SkippedEpochs += dueEpoch - t.state.Epoch
+	}
+	if row != nil {
+		t.removeVersion(n, row, dueEpoch)
+	} else {
+		t.removeUpload(n, upload)
 	}
 	for t.state.Epoch < dueEpoch {
 		t.advanceEpoch(&object.AdvanceEpoch{From: t.state.Epoch})

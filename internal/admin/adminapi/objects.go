@@ -65,6 +65,8 @@ type VerifyCursor struct {
 	ShardNodeIDs []uint64 `json:"shard_node_ids,omitempty"`
 	// After is the ID of the last verified chunk.
 	After []byte `json:"after,omitempty"`
+	// IsUnconfirmed means that the replica was not current at its first page, so the cursor fails after its last.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	// LatestSalvage is what the node reported at the start, if it answered. Any other value later means damage.
 	LatestSalvage *string `json:"latest_salvage,omitempty"`
 	// FileCursor and Start are the positions of the kinds VerifyFiles and VerifyState.
@@ -170,4 +172,6 @@ type WriteOffResult struct {
 	UploadIDs  []string `json:"upload_ids"`
 	// HasInterruptedWrite means a PUT that may have been acknowledged, but is not yet a version.
 	HasInterruptedWrite bool `json:"interrupted_write,omitempty"`
+	// SparesDownloads is false below cluster version 3, where a write-off collects other removed versions of its shard early.
+	SparesDownloads bool `json:"spares_downloads"`
 }

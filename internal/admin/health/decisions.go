@@ -11,14 +11,14 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
-// CheckStop says whether every group with a member on nodes keeps a majority of complete voters without them.
+// CheckStop says whether every group with a member on nodes keeps a majority of complete voters that take uploads without them.
 func (o *Observation) CheckStop(nodes []cluster.NodeID) *adminapi.StopResult {
-	isStopping := func(member cluster.ReplicaID) bool { return slices.Contains(nodes, member.Node()) }
 	result := &adminapi.StopResult{BlockingGroups: []adminapi.GroupStatus{}}
 	for _, group := range o.ListGroups() {
-		remaining := slices.DeleteFunc(group.listMembers(isComplete), isStopping)
-		if slices.ContainsFunc(group.Membership.ListMembers(), isStopping) && !group.Membership.HasQuorum(remaining) {
-			result.BlockingGroups = append(result.BlockingGroups, group.BuildStatus())
+		if cause := group.explainMissingQuorum(nodes, group.findStopDefect); cause != "" {
+			status := group.BuildStatus()
+			status.Reason = cause
+			result.BlockingGroups = append(result.BlockingGroups, status)
 		}
 	}
 	result.IsSafe = len(result.BlockingGroups) == 0

@@ -192,12 +192,8 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 		return "has not received the cluster map"
 	case report == nil:
 		return "has no replica yet"
-	case len(report.AwaitedNodes) > 0:
-		return "waits in the start-up check"
-	case report.HasMismatch:
-		return "has a state that differs from another voter's"
-	case !report.IsCurrent:
-		return "has not caught up with a leader"
+	case findServiceDefect(report) != "":
+		return findServiceDefect(report)
 	case !report.IsComplete && report.Backlog.IsScanRequired:
 		return "is scanning for missing bodies"
 	case !report.IsComplete && report.Backlog.BodyCount == 0:

@@ -1,0 +1,86 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+// findServiceDefect returns why the replica of report cannot help its group to commit, or "" if it can.
+func findServiceDefect(report *replica.Report) string {
+	switch {
+	case report.IsStopping:
+		return "is stopping"
+	case len(report.AwaitedNodes) > 0:
+		return "waits in the start-up check"
+	case report.HasMismatch:
+		return "has a state that differs from another voter's"
+	case !report.IsCurrent || report.IsRolledBack:
+		return "has not caught up with a leader"
+	case report.IsLogStalled:
+		return "has a stalled metadata disk"
+	}
+	return ""
+}
+
+// findQuorumDefect returns why a quorum cannot depend on member for reads and uploads, or "" if it can.
+func (g *Group) findQuorumDefect(member cluster.ReplicaID) string {
+	switch report := g.GetReport(member); {
+	case report == nil:
+		return "does not answer"
+	case findServiceDefect(report) != "":
+		return findServiceDefect(report)
+	case g.ID != cluster.ControlGroup && g.observation.isFull(g.observation.Reports[member.Node()]):
+		return "has no space for uploads"
+	}
+	return ""
+}
+
+// findStopDefect is findQuorumDefect for a member that must also have every body.
+func (g *Group) findStopDefect(member cluster.ReplicaID) string {
+	if defect := g.findQuorumDefect(member); defect != "" || g.GetReport(member).IsComplete {
+		return defect
+	}
+	return g.findVoterDefect(member)
+}
+
+// explainMissingQuorum returns "" if the group has no member on nodes, or if its voters on other nodes that pass
+// findDefect are a majority. Otherwise it returns the cause.
+func (g *Group) explainMissingQuorum(nodes []cluster.NodeID, findDefect func(cluster.ReplicaID) string) string {
+	isLeaving := func(member cluster.ReplicaID) bool { return slices.Contains(nodes, member.Node()) }
+	members, cause := g.Membership.ListMembers(), "too few voters would remain"
+	var remaining []cluster.ReplicaID
+	for _, member := range members {
+		if isLeaving(member) || !g.Membership.IsVoter(member) {
+			continue
+		}
+		if defect := findDefect(member); defect != "" {
+			cause = g.observation.getName(member.Node()) + " " + defect
+		} else {
+			remaining = append(remaining, member)
+		}
+	}
+	if !slices.ContainsFunc(members, isLeaving) || g.Membership.HasQuorum(remaining) {
+		return ""
+	}
+	return cause
+}
+
+// CheckRemoval returns an error if a group needs node for its majority, or if node may have the last copy of a body.
+// It uses the voters that the replicas report, because the map does not say when the target of a move begins to vote.
+func (o *Observation) CheckRemoval(node cluster.NodeID) error {
+	lacksNoBody := func(report *replica.Report) bool {
+		return report.ID.Node() != node && isInitialized(report) && (report.IsComplete || report.Backlog.BodyCount == 0 && !report.Backlog.IsScanRequired)
+	}
+	for _, group := range o.ListGroups() {
+		if cause := group.explainMissingQuorum([]cluster.NodeID{node}, group.findQuorumDefect); cause != "" {
+			return fmt.Errorf("group %s would lack a majority: %s", group.ID, cause)
+		}
+		if group.Membership.FindMember(node) != 0 && !slices.ContainsFunc(group.listMembers(lacksNoBody), group.Membership.IsVoter) {
+			return fmt.Errorf("every other voter of shard %s lacks bodies, so the node may have their last copies", group.ID)
+		}
+	}
+	return nil
+}
