@@ -49,8 +49,8 @@ func makeCallPrefix(generation uint64) []byte {
 	return binary.BigEndian.AppendUint64(metastore.SpaceState.MakeGroupKey(cluster.ControlGroup, 'v'), generation)
 }
 
-func makeCallKey(generation uint64, call *object.Call) []byte {
-	return append(makeCallPrefix(generation), call.Key.ID[:]...)
+func makeCallKey(generation uint64, key object.CallKey) []byte {
+	return append(makeCallPrefix(generation), key.ID[:]...)
 }
 
 // computeDeltaOnce is computeDelta that refuses a duplicate of the command's call, and records the call in batch.
@@ -60,38 +60,41 @@ func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change 
 		return change, refused, nil
 	}
 	var state callWindowRow
-	var row callRow
-	var isFound bool
 	// The client's time keeps one wrong clock of a leader from moving the fence.
 	earliestUnixMilli, latestUnixMilli := min(c.UnixMilli, c.Call.SignedUnixMilli), max(c.UnixMilli, c.Call.SignedUnixMilli)
 	_, err = metastore.GetRow(batch, makeCallWindowKey(), &state)
-	for _, generation := range state.Window.ListGenerations() {
-		if err == nil && !isFound {
-			isFound, err = metastore.GetRow(batch, makeCallKey(generation, c.Call), &row)
+	row, keys := object.FindCallRecord(c.Call, func(key object.CallKey, row *callRow) (isFound bool) {
+		for _, generation := range state.Window.ListGenerations() {
+			if err == nil && !isFound {
+				isFound, err = metastore.GetRow(batch, makeCallKey(generation, key), row)
+			}
 		}
-	}
+		return isFound
+	})
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case isFound && row.IsRetriedBy(c.Call):
+	case row != nil:
 		refused = &refusal{Code: ErrCallRepeated, FirstResult: &row.Result}
 	case state.Window.IsExpired(c.Call, latestUnixMilli):
 		return nil, newRefusal(ErrCallExpired, "attempt %d", c.Call.AttemptNumber), nil
 	case c.RecordCall != nil:
-		row = callRow{Result: *c.RecordCall}
+		row = &callRow{Result: *c.RecordCall}
 	default:
 		// A refusal is not the call's outcome yet: the gateway repeats a compare-and-swap.
 		if change, refused = c.computeDelta(m); refused != nil {
 			return nil, refused, nil
 		}
-		row = callRow{}
+		row = &callRow{}
 	}
 	row.AddAttempt(c.Call, &state.Window, latestUnixMilli)
-	return change, refused, state.storeCall(batch, c.Call, &row, earliestUnixMilli)
+	return change, refused, state.storeCall(batch, keys, row, earliestUnixMilli)
 }
 
-func (s *callWindowRow) storeCall(batch *pebble.Batch, call *object.Call, row *callRow, nowUnixMilli int64) error {
-	err := batch.Set(makeCallKey(s.Window.Generation, call), codec.Marshal(row), nil)
+func (s *callWindowRow) storeCall(batch *pebble.Batch, keys []object.CallKey, row *callRow, nowUnixMilli int64) (err error) {
+	for _, key := range keys {
+		err = errors.Join(err, batch.Set(makeCallKey(s.Window.Generation, key), codec.Marshal(row), nil))
+	}
 	if s.AttemptCount++; s.AttemptCount%attemptsPerRotation == 0 {
 		if dropped, isRotated := s.Window.Rotate(nowUnixMilli); isRotated {
 			prefix := makeCallPrefix(dropped)

@@ -30,7 +30,7 @@ func TestBucketCallIsRememberedAndThenFenced(t *testing.T) {
 		binary.BigEndian.PutUint64(other.Key.ID[:], index+1)
 		require.Nil(t, s.apply(command{UnixMilli: now.UnixMilli(), Call: other, RecordCall: &CallResult{}}))
 	}
-	isFound, err := metastore.GetRow(s.store, makeCallKey(0, call), nil)
+	isFound, err := metastore.GetRow(s.store, makeCallKey(0, call.Key), nil)
 	require.NoError(t, err)
 	require.False(t, isFound)
 	require.ErrorIs(t, applyAttempt(1), ErrCallExpired)

@@ -16,10 +16,14 @@ import (
 // callRenewalInterval gives an upload two chances to renew its call before the signing time can be too old.
 const callRenewalInterval = 2 * time.Minute
 
-// getRecordableCall returns call, or nil while the cluster version has no call records.
+// getRecordableCall returns the part of call that the cluster version records, or nil while it has no call records.
 func (g *Gateway) getRecordableCall(call *object.Call) *object.Call {
-	if clusterMap := g.GetMap(); clusterMap == nil || clusterMap.ClusterVersion < cluster.Version2 {
+	switch clusterMap := g.GetMap(); {
+	case call == nil || clusterMap == nil || clusterMap.ClusterVersion < cluster.Version2:
 		return nil
+	case clusterMap.ClusterVersion < cluster.Version3:
+		call = new(*call)
+		call.ProxyID = [16]byte{}
 	}
 	return call
 }

@@ -29,7 +29,9 @@ type mutation struct {
 
 func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
 	command.SetBucket(bucket)
-	if command.Call != nil && g.getRecordableCall(command.Call) == nil {
+	if call := g.getRecordableCall(command.Call); call != nil {
+		command.Call = call
+	} else if command.Call != nil {
 		deriveRequestID(command)
 	}
 	if !command.IsRequestIDDerived {

@@ -33,6 +33,22 @@ type Call struct {
 	SignedUnixMilli int64 `cbor:"3,keyasint,omitempty"`
 	// ExpiryGeneration, unless zero, is the result of a RenewCall. The attempt is valid until that generation begins.
 	ExpiryGeneration uint64 `cbor:"4,keyasint,omitempty"`
+	// ProxyID, unless zero, is a digest of Key.ID and the ID that a proxy gave this attempt. It is equal in the proxy's
+	// replays of the attempt, and nowhere else. It needs cluster.Version3.
+	ProxyID [16]byte `cbor:"5,keyasint,omitzero"`
+}
+
+// IsPossibleRetry reports whether c, which may be nil, can have been preceded by an attempt or by a proxy's copy.
+func (c *Call) IsPossibleRetry() bool {
+	return c != nil && (c.AttemptNumber != 1 || c.ProxyID != [16]byte{})
+}
+
+// ListKeys returns the keys of the call's records: that of the proxy's request, if there is one, and then Key.
+func (c *Call) ListKeys() []CallKey {
+	if c.ProxyID == [16]byte{} {
+		return []CallKey{c.Key}
+	}
+	return []CallKey{{ID: c.ProxyID, Content: c.Key.Content}, c.Key}
 }
 
 // RenewCall keeps a slow attempt valid and the records of its call's ID in place. The result has
@@ -53,6 +69,18 @@ func (c *Call) getAttemptBit() uint64 { return 1 << (c.AttemptNumber - 1) }
 // A repeated attempt number starts a new call: forked processes of some SDKs draw the same invocation IDs.
 func (r *CallRecord[Result]) IsRetriedBy(call *Call) bool {
 	return r.AttemptMask&call.getAttemptBit() == 0
+}
+
+// FindCallRecord returns the record that call replays or retries, or nil, and the keys under which call must be stored.
+// A replay leaves the record of call.Key unchanged, because that may belong to a newer call with the same invocation ID.
+func FindCallRecord[Result any](call *Call, getRecord func(CallKey, *CallRecord[Result]) bool) (*CallRecord[Result], []CallKey) {
+	keys := call.ListKeys()
+	for index, key := range keys {
+		if record := new(CallRecord[Result]); getRecord(key, record) && (key != call.Key || record.IsRetriedBy(call)) {
+			return record, keys[:index+1]
+		}
+	}
+	return nil, keys
 }
 
 // AddAttempt adds call to the record, which the caller then stores in window.Generation.

@@ -10,11 +10,14 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 )
 
-// newCall identifies the request by the ID that an SDK gives each call, or returns nil if it has none.
-// Any XML document must have been read.
+// proxyRequestIDHeader is set by a proxy that may replay a request. Its value is unique to one request of a client.
+const proxyRequestIDHeader = "X-Kavrel-Proxy-Request-Id"
+
+// newCall identifies the request by the IDs that an SDK gives each call and a proxy each request, or returns nil if it
+// has neither. Any XML document must have been read.
 func (r *request) newCall() *object.Call {
-	invocationID := r.getHeader("Amz-Sdk-Invocation-Id")
-	if invocationID == "" {
+	invocationID, proxyID := r.getHeader("Amz-Sdk-Invocation-Id"), r.getHeader(proxyRequestIDHeader)
+	if invocationID == "" && proxyID == "" {
 		return nil
 	}
 	seed := append(make([]byte, 0, 512), r.documentMD5[:]...)
@@ -30,19 +33,26 @@ func (r *request) newCall() *object.Call {
 	for _, name := range names {
 		seed = appendFields(appendFields(seed, name), r.http.Header[name]...)
 	}
-	digest := sha256.Sum256(seed)
-	return &object.Call{
-		Key:             object.CallKey{ID: [16]byte(digest[:])},
-		AttemptNumber:   parseAttemptNumber(r.getHeader("Amz-Sdk-Request")),
-		SignedUnixMilli: r.signedTime.UnixMilli(),
+	call := &object.Call{SignedUnixMilli: r.signedTime.UnixMilli()}
+	if invocationID == "" {
+		// A replay is then a retry without an attempt number.
+		call.Key.ID = computeCallID(appendFields(seed, proxyID))
+		return call
 	}
+	call.Key.ID, call.AttemptNumber = computeCallID(seed), parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))
+	if proxyID != "" {
+		call.ProxyID = computeCallID(appendFields(seed, proxyID))
+	}
+	return call
 }
 
-// isPossibleRetry reports whether the request belongs to a call and is not known to be its first attempt.
-func (r *request) isPossibleRetry() bool {
-	call := r.newCall()
-	return call != nil && call.AttemptNumber != 1
+func computeCallID(seed []byte) [16]byte {
+	digest := sha256.Sum256(seed)
+	return [16]byte(digest[:])
 }
+
+// isPossibleRetry reports whether another attempt of the request's call may have been sent before it.
+func (r *request) isPossibleRetry() bool { return r.newCall().IsPossibleRetry() }
 
 func appendFields(seed []byte, fields ...string) []byte {
 	seed = binary.AppendUvarint(seed, uint64(len(fields)))

@@ -81,6 +81,7 @@ type Server struct {
 	getCertificate  func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 	cancelRequests  context.CancelFunc
 	connectionCount atomic.Int64
+	connections     connectionTracker
 
 	isKeepAliveDisabled atomic.Bool
 
@@ -106,6 +107,7 @@ func NewServer(config Config) (*Server, error) {
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		logLimiter:        rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 		router:            newRouter(),
+		connections:       connectionTracker{idleTimes: map[net.Conn]time.Time{}},
 		usesTLS:           config.TLSCertificateFile != "" || config.TLSKeyFile != "",
 	}
 	for index := range server.rootKeys {
@@ -146,13 +148,14 @@ func NewServer(config Config) (*Server, error) {
 
 // Serve accepts connections from listener, which it closes. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
+	defer s.connections.addListener(listener)()
 	var err error
 	if s.usesTLS {
 		err = s.httpServer.ServeTLS(listener, "", "")
 	} else {
 		err = s.httpServer.Serve(listener)
 	}
-	if errors.Is(err, http.ErrServerClosed) {
+	if errors.Is(err, http.ErrServerClosed) || s.isKeepAliveDisabled.Load() && errors.Is(err, net.ErrClosed) {
 		return nil
 	}
 	return fmt.Errorf("serve S3 on %s: %w", listener.Addr(), err)
@@ -160,7 +163,11 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Shutdown stops accepting connections and lets running requests finish until ctx ends. It then breaks the
 // remaining connections and returns the error of ctx. The backend is not in use once Shutdown has returned.
+// After DisableKeepAlives, it also serves the requests that are on their way on open connections.
 func (s *Server) Shutdown(ctx context.Context) error {
+	if s.isKeepAliveDisabled.Load() {
+		s.connections.drainConnections(ctx)
+	}
 	err := s.httpServer.Shutdown(ctx)
 	if err != nil {
 		err = errors.Join(err, s.httpServer.Close())
@@ -188,6 +195,7 @@ func (s *Server) addActiveRequest() bool {
 }
 
 func (s *Server) countConnection(connection net.Conn, state http.ConnState) {
+	s.connections.recordState(connection, state)
 	switch state {
 	case http.StateNew:
 		if s.connectionCount.Add(1) > 2*s.maxConnections {

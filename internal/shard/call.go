@@ -23,8 +23,8 @@ func (t *transaction) executeCall() *object.Result {
 	if call == nil || t.state.Version < cluster.Version2 {
 		return t.execute()
 	}
-	var row callRow
-	isRetry := t.getCall(call.Key, &row) && row.IsRetriedBy(call)
+	row, keys := object.FindCallRecord(call, t.getCall)
+	isRetry := row != nil
 	result := &object.Result{}
 	switch {
 	case isRetry:
@@ -38,13 +38,17 @@ func (t *transaction) executeCall() *object.Result {
 		result = t.execute()
 	}
 	if command.RenewCall != nil {
-		result.CallExpiryGeneration = t.renewCall(call.Key)
+		for _, key := range call.ListKeys() {
+			result.CallExpiryGeneration = t.renewCall(key)
+		}
 	} else if isFinal(result) {
 		if !isRetry {
-			row = callRow{Result: *result}
+			row = &callRow{Result: *result}
 		}
 		row.AddAttempt(call, &t.state.Calls, command.UnixMilli)
-		t.setCall(call.Key, &row)
+		for _, key := range keys {
+			t.setCall(key, row)
+		}
 	}
 	return result
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -18,7 +19,10 @@ type OSNetwork struct {
 
 // Listen binds address. Only the dialer sends TCP keep-alives.
 func (n *OSNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	config := net.ListenConfig{KeepAlive: -1}
+	// A Multipath TCP socket takes no filter, which a stopping S3 server attaches.
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -26,6 +30,11 @@ func (n *OSNetwork) Listen(address string) (net.Listener, error) {
 		n.sourceAddress.Store(&net.TCPAddr{IP: bound.IP, Zone: bound.Zone})
 	}
 	return tcpListener{listener}, nil
+}
+
+// SyscallConn implements syscall.Conn.
+func (l tcpListener) SyscallConn() (syscall.RawConn, error) {
+	return l.Listener.(syscall.Conn).SyscallConn()
 }
 
 // Dial connects to address.

@@ -20,7 +20,7 @@ func listCallGuards() []guard {
 			"internal/s3api/copy.go", "result == nil && r.newCall() != nil", "false",
 			nameScenario("TestRetriedCopyGetsItsFirstResultWhateverTheSourceBecomes")},
 		{"I10", "the control group refuses a duplicate",
-			"internal/control/calls.go", "isFound && row.IsRetriedBy(c.Call)", "false",
+			"internal/control/calls.go", "row != nil", "false",
 			nameScenario("TestLateAttemptOfABucketSettingChangesNothing")},
 		{"I10", "a DeleteBucket call deletes only the bucket that it first found",
 			"internal/gateway/buckets.go", "targetID != bucket.ID", "targetID == 0",

@@ -34,8 +34,10 @@ http {
 	%s
 }`
 
-// startNginx serves deploy/nginx.conf in front of the three nodes of bed until the test ends, and returns its URL.
-func startNginx(t *testing.T, bed *testbed.Testbed) (string, error) {
+// startNginx serves deploy/nginx.conf in front of three upstream addresses until the test ends, and returns its URL.
+func startNginx(t *testing.T, bed *testbed.Testbed, upstreams []string) (string, error) {
+	_, err := exec.LookPath("nginx")
+	prerequisite.Require(t, "nginx", err)
 	site, err := os.ReadFile("../../deploy/nginx.conf")
 	if err != nil {
 		return "", err
@@ -43,8 +45,8 @@ func startNginx(t *testing.T, bed *testbed.Testbed) (string, error) {
 	// This is the S3 port of a further node, so it is free.
 	address := net.JoinHostPort(bed.GetConfig().Host, strconv.Itoa(bed.GetConfig().BasePort+len(bed.ListNodes())))
 	replacements := []string{"listen 80;", "listen " + address + ";"}
-	for _, node := range bed.ListNodes() {
-		replacements = append(replacements, fmt.Sprintf("192.0.2.%d:9000", node.Index+1), node.S3Address)
+	for index, upstream := range upstreams {
+		replacements = append(replacements, fmt.Sprintf("192.0.2.%d:9000", index+1), upstream)
 	}
 	config := fmt.Sprintf(nginxMainConfig, strings.NewReplacer(replacements...).Replace(string(site)))
 	if strings.Contains(config, "192.0.2.") || !strings.Contains(config, address) {
@@ -110,15 +112,23 @@ func restartNodesInTurn(ctx context.Context, bed *testbed.Testbed) error {
 	return nil
 }
 
-// No client repeats a request.
-func TestRollingRestartBehindNginxFailsNoRequest(t *testing.T) {
-	_, err := exec.LookPath("nginx")
-	prerequisite.Require(t, "nginx", err)
+func runClusterBehindNginx(t *testing.T, test func(ctx context.Context, bed *testbed.Testbed, endpoint string) error) {
 	runCluster(t, 3, func(ctx context.Context, bed *testbed.Testbed) error {
-		endpoint, err := startNginx(t, bed)
+		var upstreams []string
+		for _, node := range bed.ListNodes() {
+			upstreams = append(upstreams, node.S3Address)
+		}
+		endpoint, err := startNginx(t, bed, upstreams)
 		if err != nil {
 			return err
 		}
+		return test(ctx, bed, endpoint)
+	})
+}
+
+// No client repeats a request.
+func TestRollingRestartBehindNginxFailsNoRequest(t *testing.T) {
+	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
 		generator, err := newGenerator(ctx, bed, []string{endpoint}, 1)
 		if err != nil {
 			return err

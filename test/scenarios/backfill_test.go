@@ -42,6 +42,8 @@ func (f *fixture) waitForSecondCopies(first, second *machine) {
 func TestChunksWithOneCopyAreFetchedFirst(t *testing.T) {
 	runSlowBackfill(t, func(t *testing.T, f *fixture) {
 		_, damaged, wiped := f.getShardMachines()
+		// The stop would wait for recently used connections, and repair would run meanwhile.
+		f.client.Close()
 		// The newest chunks are the last in the order of the missing set.
 		newest := f.listBodies(damaged)[backfillChunkCount*9/10:]
 		require.NoError(t, damaged.GetNode().Bodies.DeleteNow(t.Context(), onlyShard, newest...))

@@ -1,0 +1,40 @@
+package s3api
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// blockHandshakes makes a TCP listener drop each new SYN, and reports whether it does. The client sends that SYN again
+// after a second, and then finds the port closed before it has sent a request.
+func blockHandshakes(listener net.Listener) bool {
+	const flagsOffset, synFlag = 13, 0x02
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: synFlag, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+		{Code: unix.BPF_RET | unix.BPF_K, K: ^uint32(0)},
+	}
+	return testSocket(listener, func(descriptor int) bool {
+		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}) == nil
+	})
+}
+
+func hasQueuedConnection(listener net.Listener) bool {
+	return testSocket(listener, func(descriptor int) bool {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+		return readyCount != 0
+	})
+}
+
+// testSocket returns the result of test for the descriptor of listener, or false if it has no open one.
+func testSocket(listener net.Listener, test func(descriptor int) bool) (result bool) {
+	if socket, isSocket := listener.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { result = test(int(descriptor)) })
+		}
+	}
+	return result
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package s3api
+
+import "net"
+
+func blockHandshakes(net.Listener) bool { return false }
+
+func hasQueuedConnection(net.Listener) bool { return false }

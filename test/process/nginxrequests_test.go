@@ -1,0 +1,95 @@
+package process
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/bench/testbed"
+)
+
+func createBucketBehindNginx(t *testing.T, bed *testbed.Testbed, endpoint string) (client *s3.Client, bucket *string) {
+	client, bucket = newSDKClient(bed.Cluster, endpoint), new("photos")
+	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
+	require.NoError(t, err)
+	return client, bucket
+}
+
+func TestNginxServesTheLargestMetadata(t *testing.T) {
+	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
+		client, bucket := createBucketBehindNginx(t, bed, endpoint)
+		metadata := map[string]string{"exif": strings.Repeat("x", 8000)}
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: new("key"), Metadata: metadata})
+		require.NoError(t, err)
+		head, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: bucket, Key: new("key"), ResponseContentDisposition: new(strings.Repeat("x", 20000))})
+		require.NoError(t, err)
+		require.Equal(t, metadata, head.Metadata)
+		return nil
+	})
+}
+
+func TestUploadThroughNginxOutlastsItsSignature(t *testing.T) {
+	const validity = 10 * time.Second
+	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
+		client, bucket := createBucketBehindNginx(t, bed, endpoint)
+		presigned, err := s3.NewPresignClient(client).PresignPutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: new("key")}, s3.WithPresignExpires(validity))
+		require.NoError(t, err)
+		reader, writer := io.Pipe()
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, presigned.URL, reader)
+		require.NoError(t, err)
+		request.ContentLength = 1
+		defer time.AfterFunc(validity+2*time.Second, func() {
+			_, err := writer.Write([]byte("x"))
+			writer.CloseWithError(err)
+		}).Stop()
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return response.Body.Close()
+	})
+}
+
+// A relay in front of each node drops the first response to a deletion, as a node does that crashes after the commit.
+func TestRequestThatNginxRepeatsTakesEffectOnce(t *testing.T) {
+	runCluster(t, 3, func(ctx context.Context, bed *testbed.Testbed) error {
+		var deletionCount atomic.Int32
+		var upstreams []string
+		for _, node := range bed.ListNodes() {
+			relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.S3Address})
+			relay.ModifyResponse = func(response *http.Response) error {
+				if response.Request.Method == http.MethodDelete && deletionCount.Add(1) == 1 {
+					panic(http.ErrAbortHandler)
+				}
+				return nil
+			}
+			server := httptest.NewServer(relay)
+			defer server.Close()
+			upstreams = append(upstreams, server.Listener.Addr().String())
+		}
+		endpoint, err := startNginx(t, bed, upstreams)
+		require.NoError(t, err)
+		client, bucket := createBucketBehindNginx(t, bed, endpoint)
+		_, err = client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+			Bucket: bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		})
+		require.NoError(t, err)
+		_, err = client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: new("key")})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, deletionCount.Load())
+		versions, err := client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket})
+		require.NoError(t, err)
+		require.Len(t, versions.DeleteMarkers, 1)
+		return nil
+	})
+}

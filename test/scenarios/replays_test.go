@@ -1,0 +1,74 @@
+package scenarios
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+// copyWithProxyID returns the call as a proxy forwards it under a new request ID. Sending an attempt twice is a replay.
+func (c *sdkCall) copyWithProxyID() *sdkCall {
+	forwarded := *c
+	forwarded.request.Header = c.request.Header.Clone()
+	forwarded.request.Header.Set("X-Kavrel-Proxy-Request-Id", fmt.Sprintf("%x", makeBody(16)))
+	return &forwarded
+}
+
+func TestProxyReplayHasNoSecondEffect(t *testing.T) {
+	for name, headers := range map[string][]string{"SDK": nil, "no invocation ID": {"Amz-Sdk-Invocation-Id", ""}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				f.setVersioningStatus("Enabled")
+				f.putObject(f.GetMachine(0), "source", objectSize)
+				calls := []*sdkCall{
+					f.newCall(http.MethodPut, "/bucket/key", "old", append(headers, "If-None-Match", "*")...).copyWithProxyID(),
+					f.newCall(http.MethodPut, "/bucket/key", "", append(headers, "X-Amz-Copy-Source", "bucket/source")...).copyWithProxyID(),
+					f.newCall(http.MethodDelete, "/bucket/key", "", headers...).copyWithProxyID(),
+					f.newCall(http.MethodPost, "/bucket/key?uploads", "", headers...).copyWithProxyID(),
+					f.newCall(http.MethodPut, "/bucket?acl", "", append(headers, "X-Amz-Acl", "public-read")...).copyWithProxyID(),
+					f.newCall(http.MethodPut, "/other", "", headers...).copyWithProxyID(),
+					f.newCall(http.MethodDelete, "/other", "", headers...).copyWithProxyID(),
+				}
+				var firstResponses []*simcluster.Response
+				for _, call := range calls {
+					firstResponses = append(firstResponses, call.sendAttempt(1))
+				}
+				f.putObject(f.GetMachine(0), "key", objectSize)
+				f.newCall(http.MethodPut, "/bucket?acl", "", "X-Amz-Acl", "private").requireAttempt(1, http.StatusOK)
+				f.newCall(http.MethodPut, "/other", "").requireAttempt(1, http.StatusOK)
+				versions := f.fetchText("/bucket?versions")
+				for index, expected := range firstResponses {
+					require.Less(t, expected.Status, http.StatusMultipleChoices)
+					actual := calls[index].requireAttempt(1, expected.Status)
+					require.Equal(t, string(expected.Body), string(actual.Body))
+					require.Equal(t, expected.Header.Get("X-Amz-Version-Id"), actual.Header.Get("X-Amz-Version-Id"))
+				}
+				require.Equal(t, versions, f.fetchText("/bucket?versions"))
+				require.NotContains(t, f.fetchText("/bucket?acl"), "AllUsers")
+				require.Contains(t, f.fetchText("/"), "other")
+			})
+		})
+	}
+}
+
+func TestProxyIDTellsAReplayFromANewCallWithTheSameInvocationID(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.setVersioningStatus("Enabled")
+		call := f.newCall(http.MethodPut, "/bucket/key", "content")
+		sendAttempt := func(forwarded *sdkCall, number int) string {
+			return forwarded.requireAttempt(number, http.StatusOK).Header.Get("X-Amz-Version-Id")
+		}
+		first, second, retry := call.copyWithProxyID(), call.copyWithProxyID(), call.copyWithProxyID()
+		firstID, secondID := sendAttempt(first, 1), sendAttempt(second, 1)
+		require.NotEqual(t, firstID, secondID)
+		require.Equal(t, firstID, sendAttempt(first, 1))
+		require.Equal(t, secondID, sendAttempt(retry, 2))
+		require.Equal(t, secondID, sendAttempt(retry, 2))
+		require.Equal(t, 2, strings.Count(f.fetchText("/bucket?versions"), "<Version>"))
+	})
+}
