@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -22,10 +20,7 @@ func (s *Store) recover() error {
 			}
 		}
 	}
-	segmentCount, err := s.catalog.loadSegments()
-	if err == nil {
-		err = s.catalog.beginAdoption(segmentCount == 0)
-	}
+	err := s.catalog.loadSegments()
 	if err != nil {
 		return err
 	}
@@ -65,7 +60,7 @@ func (s *Store) recover() error {
 		// Directories may share a volume, which the others have changed since. checkDisk handles a lasting error.
 		_, _ = v.refreshUsage(classMaintenance)
 	}
-	return errors.Join(s.catalog.dropRemovedDisks(), s.catalog.finishAdoption(), s.catalog.sync())
+	return errors.Join(s.catalog.dropRemovedDisks(), s.catalog.sync())
 }
 
 func newSameDiskError(first, second string) error {
@@ -96,7 +91,9 @@ func (v *volume) recordAttachFailure(cause error) {
 	isRepeated := v.failure != nil && v.failure.Error() == cause.Error()
 	v.failure = cause
 	v.mutex.Unlock()
-	if !isRepeated {
+	if !isRepeated && errors.Is(cause, errAwaitingMap) {
+		v.config.Logger.Info("body disk is not in service yet", "directory", v.device.directory, "cause", cause)
+	} else if !isRepeated {
 		v.logFailure(cause)
 	}
 }
@@ -104,12 +101,14 @@ func (v *volume) recordAttachFailure(cause error) {
 // identifyDisk claims the disk that the directory's label names. It returns nil if there is no intact label.
 func (v *volume) identifyDisk() (*label, error) {
 	if _, err := v.refreshUsage(classMaintenance); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		v.isDiskAbsent.Store(errors.Is(err, disk.ErrNotMounted))
 		return nil, err
 	}
 	if err := v.device.lockDirectory(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	found, err := v.readLabel()
+	found, err := v.readLabelUnlessBad()
+	v.isDiskAbsent.Store(err == nil && (found == nil || found.Disk != v.getDiskID()))
 	if found == nil {
 		return nil, err
 	}
@@ -119,24 +118,9 @@ func (v *volume) identifyDisk() (*label, error) {
 	return found, v.claimDisk(found.Disk)
 }
 
-// checkOwnership accepts a disk of this node, a disk that the metadata knows, and,
-// during an adoption, a disk of an earlier node with the same name.
-func (v *volume) checkOwnership(found *label) error {
-	if found.Version > formatVersion {
-		return fmt.Errorf("%s has format %d, expected at most %d: %w",
-			v.device.directory, found.Version, formatVersion, metastore.ErrNewerFormat)
-	}
-	if found.Node == v.config.Node || v.catalog.getTotals(found.Disk).segmentCount > 0 || found.Disk == v.getDiskID() ||
-		(v.catalog.isAdopting.Load() && found.NodeName == v.config.NodeName) {
-		return nil
-	}
-	return fmt.Errorf("%w: %s was written by node %q (%s), and this is node %q (%s); use another directory or empty it",
-		ErrForeignDisk, v.device.directory, found.NodeName, found.Node, v.config.NodeName, v.config.Node)
-}
-
 // claimDisk makes id the disk of v, and forgets the state of any previous one.
 func (v *volume) claimDisk(id DiskID) error {
-	if id == v.getDiskID() {
+	if v.catalog.confirmDisk(v, id) {
 		return nil
 	}
 	isDraining, err := metastore.GetRow(v.config.Metadata, tableDraining.makeNumericKey(uint64(id)), nil)
@@ -156,7 +140,7 @@ func (v *volume) claimDisk(id DiskID) error {
 }
 
 // attachDisk makes the index agree with the disk and puts the volume into service. found is the result of identifyDisk.
-// A disk that cannot be written stays out of service, but is indexed once, so that it serves its bodies.
+// A disk that cannot or must not be written stays out of service, but is indexed once, so that it serves its bodies.
 func (v *volume) attachDisk(found *label) error {
 	writeErr := v.prepareLabel(found)
 	if writeErr != nil && (found == nil || v.isIndexed.Load()) {
@@ -186,14 +170,7 @@ func (v *volume) prepareLabel(found *label) error {
 	if err := v.device.getWriteError(); err != nil || found == nil {
 		return err
 	}
-	if found.Node == v.config.Node && found.NodeName == v.config.NodeName {
-		return v.checkWritable()
-	}
-	// A full disk serves under its old label, which names the same disk ID, until a later start replaces it.
-	if err := v.writeLabel(found.Disk); !errors.Is(err, disk.ErrNoSpace) {
-		return err
-	}
-	return nil
+	return v.updateLabel(found)
 }
 
 // labelDirectory labels a directory without an intact label. It is a new disk unless it holds a segment of the volume.
@@ -209,34 +186,8 @@ func (v *volume) labelDirectory() error {
 	}) {
 		id = DiskID(generateID())
 	}
-	if err := v.writeLabel(id); err != nil {
+	if err := v.writeLabel(v.makeLabel(id, nil)); err != nil {
 		return err
 	}
 	return v.claimDisk(id)
-}
-
-// beginAdoption lets new metadata accept the disks of the node's previous incarnation. That lasts, across restarts,
-// until all disks are in service together, so that a disk which is mounted late is accepted too.
-func (c *catalog) beginAdoption(isMetadataNew bool) error {
-	isAdopting, err := metastore.GetRow(c.config.Metadata, []byte(tableAdopting), nil)
-	c.isAdopting.Store(isAdopting || isMetadataNew)
-	if err != nil || isAdopting || !isMetadataNew {
-		return err
-	}
-	return c.config.Metadata.Set([]byte(tableAdopting), nil, pebble.NoSync)
-}
-
-func (c *catalog) finishAdoption() error {
-	c.mutex.RLock()
-	remainingCount := len(c.config.Directories)
-	for _, owner := range c.owners {
-		if owner.isInService.Load() {
-			remainingCount--
-		}
-	}
-	c.mutex.RUnlock()
-	if remainingCount > 0 || !c.isAdopting.Swap(false) {
-		return nil
-	}
-	return c.config.Metadata.Delete([]byte(tableAdopting), pebble.NoSync)
 }

@@ -23,9 +23,7 @@ type catalog struct {
 	newestIDs        map[cluster.GroupID]newestIDs
 	quarantinedCount int64
 	isDirty          atomic.Bool
-	// isAdopting mirrors the row of tableAdopting.
-	isAdopting atomic.Bool
-	wakeup     chan struct{}
+	wakeup           chan struct{}
 
 	mutex    sync.RWMutex
 	segments map[segmentID]*segment
@@ -46,16 +44,15 @@ func newCatalog(environment *environment) *catalog {
 	}
 }
 
-// loadSegments registers the stored segment rows and returns their number.
-func (c *catalog) loadSegments() (count int, err error) {
-	_, err = tableSegment.scan(c.config.Metadata, nil, func(key, value []byte) (bool, error) {
+// loadSegments registers the stored segment rows.
+func (c *catalog) loadSegments() error {
+	_, err := tableSegment.scan(c.config.Metadata, nil, func(key, value []byte) (bool, error) {
 		var row segmentRow
 		err := codec.Unmarshal(value, &row)
 		c.setSegmentRow(c.addSegment(segmentID(tableSegment.parseNumericField(key, 0)), row.Disk), &row)
-		count++
 		return true, err
 	})
-	return count, err
+	return err
 }
 
 // addSegment registers a segment with an empty row, which is not stored.
@@ -107,11 +104,28 @@ func (c *catalog) getTotals(disk DiskID) diskTotals {
 	return c.totals[disk]
 }
 
-// claimDisk makes v the owner of disk instead of its previous one, unless another volume is. It returns the owner.
+// confirmDisk reports whether v, which has found disk in its directory, owns it already.
+func (c *catalog) confirmDisk(v *volume, disk DiskID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.owners[disk] == v {
+		v.isDiskAbsent.Store(false)
+	}
+	return c.owners[disk] == v
+}
+
+// claimDisk makes v the owner of disk instead of its previous one, unless another volume may still have it in its
+// directory. It returns the owner.
 func (c *catalog) claimDisk(v *volume, disk DiskID) *volume {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if owner := c.owners[disk]; owner != nil && owner.isDiskAbsent.Load() {
+		owner.isIndexed.Store(false)
+		owner.diskID.Store(0)
+		delete(c.owners, disk)
+	}
 	if c.owners[disk] == nil {
+		v.isDiskAbsent.Store(false)
 		delete(c.owners, DiskID(v.diskID.Swap(uint64(disk))))
 		c.owners[disk] = v
 	}
@@ -238,7 +252,7 @@ func (c *catalog) runMaintenance() {
 	c.runRounds(c.wakeup, func(isCheckDue bool) (time.Duration, error) {
 		err := c.applyPendingDeletes()
 		if isCheckDue {
-			err = errors.Join(err, c.dropRemovedDisks(), c.finishAdoption(), c.sync())
+			err = errors.Join(err, c.dropRemovedDisks(), c.sync())
 		}
 		return minPause / 10, err
 	})

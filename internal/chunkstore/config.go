@@ -21,8 +21,8 @@ var (
 	ErrFull = errors.New("body disks are full")
 	// ErrNoDisk means that no body disk is in service.
 	ErrNoDisk = errors.New("no body disk is in service")
-	// ErrForeignDisk means that a directory holds the bodies of another node.
-	ErrForeignDisk = errors.New("body disk belongs to another node")
+	// ErrForeignDisk means that a directory holds the bodies of another node or cluster.
+	ErrForeignDisk = errors.New("body disk belongs to another node or cluster")
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("chunk store is closed")
 )
@@ -62,6 +62,8 @@ type Config struct {
 	Node        cluster.NodeID
 	// NodeName lets a node whose metadata was wiped recognize the disks of its previous incarnation.
 	NodeName string
+	// Maps tells which disks are of the node's cluster. It may be nil for a node that never joins one.
+	Maps     cluster.MapSource
 	Metadata *metastore.Store
 	// MetadataDeviceNumber is the disk.Usage.DeviceNumber of the directory of Metadata.
 	MetadataDeviceNumber uint64

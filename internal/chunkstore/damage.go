@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/disk"
 )
 
 // reportDamage has maintenance check every body of segment.
@@ -62,9 +63,15 @@ func (v *volume) withSegmentFile(segment *segment, isWritable bool, use func(*de
 	return err
 }
 
-// checkMounted must succeed before an absent file counts as lost, since every file of an unmounted disk is absent.
+// checkMounted must succeed before an absent file counts as lost, since every file of an unmounted or exchanged disk is absent.
 func (v *volume) checkMounted(ctx context.Context, class Class) error {
-	_, err := v.device.getFileSize(ctx, class, labelName)
+	if _, err := v.device.getFileSize(ctx, class, labelName); err != nil {
+		return err
+	}
+	found, err := v.readLabel()
+	if found != nil && found.Disk != v.getDiskID() {
+		return deviceError{fmt.Errorf("%s has disk %s, so disk %s is %w", v.device.directory, found.Disk, v.getDiskID(), disk.ErrNotMounted)}
+	}
 	return err
 }
 

@@ -84,6 +84,8 @@ type deviceFile struct {
 	class          Class
 	file           disk.File
 	referenceCount atomic.Int32
+	// badBlockCount is the number of blocks that readIndexBytes has skipped.
+	badBlockCount int
 }
 
 func (f *deviceFile) retain() *deviceFile {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 )
 
@@ -23,7 +24,8 @@ func isSameDirectory(first, second string) bool {
 }
 
 // DrainDisk stops writes to directory and moves its bodies to the other disks. When it returns nil, the index
-// durably names no body there, and the disk takes no writes until CancelDrain or until its directory is emptied.
+// durably names no body there, only segments with quarantined copies remain, and the disk takes no writes until
+// CancelDrain or until its directory is emptied.
 // After an error the disk takes writes again. After a crash it does not, and a second call continues the move.
 func (s *Store) DrainDisk(ctx context.Context, directory string) error {
 	if err := s.beginTask(); err != nil {
@@ -40,6 +42,9 @@ func (s *Store) DrainDisk(ctx context.Context, directory string) error {
 	key := tableDraining.makeNumericKey(uint64(v.getDiskID()))
 	if err = s.config.Metadata.Set(key, nil, pebble.Sync); err == nil {
 		err = s.moveAllBodies(ctx, v)
+	}
+	if err == nil {
+		err = v.waitForSegmentRemoval(ctx)
 	}
 	if err == nil {
 		return s.config.Metadata.Sync()
@@ -111,6 +116,20 @@ func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
 		}
 	}
 	return fmt.Errorf("bodies remain after %d passes", maxPassCount)
+}
+
+// waitForSegmentRemoval returns once maintenance has unlinked the empty segments of a drained disk.
+func (v *volume) waitForSegmentRemoval(ctx context.Context) error {
+	isEmpty := func(segment *segment) bool { return segment.getRow().isEmpty() }
+	for v.retireIdleWriters(isEmpty); slices.ContainsFunc(v.catalog.listSegments(v.getDiskID()), isEmpty); {
+		if _, err := v.checkDrain(); err != nil {
+			return err
+		}
+		if !async.Sleep(ctx, minPause) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // checkDrain returns the number of bodies left on v, and the reason why its drain cannot continue.

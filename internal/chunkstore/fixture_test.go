@@ -17,6 +17,7 @@ import (
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
@@ -36,6 +37,8 @@ type fixture struct {
 	metadataFiles                *vfs.MemFS
 	bodyLossCount, bulkLossCount atomic.Int64
 	random                       *rand.Rand
+	// wrapBodyFiles, unless nil, makes the file system of the next start.
+	wrapBodyFiles func(disk.FileSystem) disk.FileSystem
 }
 
 // runWithStore runs test in a synctest bubble, and then checks that no file stays open.
@@ -44,7 +47,7 @@ func runWithStore(t *testing.T, directories []string, test func(*fixture)) {
 		f := &fixture{t: t, bodyFiles: disktest.New(), metadataFiles: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2))}
 		f.bodyFiles.SetCapacity(testCapacity)
 		f.config = Config{
-			Directories: directories, Node: 1, NodeName: "first", Logger: slog.New(slog.DiscardHandler),
+			Directories: directories, Node: 1, NodeName: "first", Maps: newTestMaps(testCluster), Logger: slog.New(slog.DiscardHandler),
 			OnBodyLost:   func(*pebble.Batch, cluster.GroupID, chunk.ID) { f.bodyLossCount.Add(1) },
 			OnBodiesLost: func(*pebble.Batch) { f.bulkLossCount.Add(1) },
 		}
@@ -60,6 +63,9 @@ func runWithTwoDisks(t *testing.T, test func(*fixture)) { runWithStore(t, []stri
 
 func (f *fixture) open() (err error) {
 	f.config.FileSystem, f.config.Registerer = f.bodyFiles, prometheus.NewPedanticRegistry()
+	if f.wrapBodyFiles != nil {
+		f.config.FileSystem = f.wrapBodyFiles(f.bodyFiles)
+	}
 	f.config.Metadata, err = metastore.Open(metastore.Config{
 		FileSystem: f.metadataFiles, Directory: "", MemoryBytes: 1 << 20, Logger: f.config.Logger,
 	})

@@ -69,7 +69,7 @@ func FuzzParseIndexValue(f *testing.F) {
 }
 
 func FuzzParseLabel(f *testing.F) {
-	seed, err := label{formatVersion, 1, 2, "node"}.encode()
+	seed, err := label{formatVersion, 1, 2, "node", 5}.encode()
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -29,8 +29,7 @@ const (
 	tableGarbage = table(metastore.SpaceDisk) + "g"
 	// tableDraining is the set of disk IDs that take no writes.
 	tableDraining = table(metastore.SpaceDisk) + "d"
-	// tableAdopting is one row without a value. See catalog.beginAdoption.
-	tableAdopting = table(metastore.SpaceDisk) + "a"
+	// Releases before cluster version 3 use the prefix "a" in metastore.SpaceDisk.
 )
 
 // bodyKey identifies a body.

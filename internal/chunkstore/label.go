@@ -23,6 +23,8 @@ type label struct {
 	Disk     DiskID         `json:"disk"`
 	Node     cluster.NodeID `json:"node"`
 	NodeName string         `json:"nodeName"`
+	// Cluster is zero before the node has joined one, and in a label that a release before cluster version 3 wrote.
+	Cluster cluster.ID `json:"cluster,omitempty"`
 }
 
 // labelFile is the content of the label file.
@@ -88,10 +90,10 @@ func (v *volume) checkWritable() error {
 	return err
 }
 
-// writeLabel atomically and durably labels the directory as disk id of this node.
-func (v *volume) writeLabel(id DiskID) error {
+// writeLabel atomically and durably labels the directory.
+func (v *volume) writeLabel(content label) error {
 	const temporaryName = labelName + ".new"
-	data, err := label{formatVersion, id, v.config.Node, v.config.NodeName}.encode()
+	data, err := content.encode()
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/metastore"
 )
 
-// openWithNewMetadata opens a store that adopts the disks of any other store of these tests.
+// openWithNewMetadata opens a store that adopts the empty disks of any other store of these tests.
 func openWithNewMetadata(t *testing.T, node cluster.NodeID, directories ...string) (*Store, error) {
 	logger := slog.New(slog.DiscardHandler)
 	metadata, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), Logger: logger})
@@ -50,7 +50,7 @@ func TestDrainedOrFailedDiskKeepsNoLockThatPreventsUnmounting(t *testing.T) {
 	waitForLockState := func(index int, isExpected bool) {
 		require.Eventually(t, func() bool { return (store.volumes[index].device.lock.Load() != nil) == isExpected }, time.Minute, 10*time.Millisecond)
 	}
-	foreignLabel, err := label{formatVersion, 7, 7, "other"}.encode()
+	foreignLabel, err := label{Version: formatVersion, Disk: 7, Node: 7, NodeName: "other"}.encode()
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(failed, labelName), foreignLabel, 0o600))
 	require.NoError(t, store.DrainDisk(t.Context(), drained))

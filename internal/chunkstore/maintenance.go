@@ -57,7 +57,7 @@ func (m *maintenance) runRound(isCheckDue bool) (pause time.Duration, err error)
 	switch {
 	case isCheckDue && m.isInService.Load():
 		err = m.runChecks()
-	case isCheckDue:
+	case isCheckDue, m.isAwaitingMap() && m.getMap() != nil:
 		m.uncheckedSegments = nil
 		m.reattachDisk()
 	}
@@ -116,7 +116,7 @@ func (m *maintenance) checkDisk() error {
 	if found == nil || found.Disk != m.getDiskID() {
 		return fmt.Errorf("%s is absent or does not name disk %s", m.device.getPath(labelName), m.getDiskID())
 	}
-	return errors.Join(m.updateLock(), m.checkWritable())
+	return errors.Join(m.updateLock(), m.updateLabel(found))
 }
 
 // checkSegments checks the sizes of the next few files, and of all files if one of those is wrong.

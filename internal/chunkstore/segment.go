@@ -1,15 +1,12 @@
 package chunkstore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
 	"sync/atomic"
-
-	"github.com/kavrel/kavrel/internal/buffer"
 )
 
 const (
@@ -80,13 +77,13 @@ func (s *segment) makeIndexRow(entry blockEntry) indexRow {
 
 // readIndexBlock reads the block at offset and reports whether it is a valid block of the given kind.
 func (s *segment) readIndexBlock(file *deviceFile, kind blockKind, offset int64) (indexBlock, bool, error) {
-	data := buffer.Get(blockSize)
-	defer data.Release()
-	if err := file.readAt(context.Background(), classMaintenance, offset, data); errors.Is(err, io.ErrUnexpectedEOF) {
+	data, err := file.readIndexBytes(offset, blockSize)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return indexBlock{}, false, nil
 	} else if err != nil {
 		return indexBlock{}, false, err
 	}
+	defer data.Release()
 	block, isValid := parseIndexBlock(data.Bytes(), kind, s.id, offset)
 	return block, isValid, nil
 }
@@ -111,23 +108,23 @@ func (s *segment) scanRecords(file *deviceFile, offset, end int64, visit func(in
 
 // findHeader returns the offset of the first valid header at or after offset, or end.
 func (s *segment) findHeader(file *deviceFile, offset, end int64) (int64, error) {
-	window := buffer.Get(searchWindowSize)
-	defer window.Release()
 	for {
 		dataOffset, err := file.findData(offset)
 		if err != nil || dataOffset >= end {
 			return end, err
 		}
 		offset = dataOffset - dataOffset%blockSize
-		window.Truncate(int(min(searchWindowSize, end-offset)))
-		if err := file.readAt(context.Background(), classMaintenance, offset, window); err != nil {
+		window, err := file.readIndexBytes(offset, int(min(searchWindowSize, end-offset)))
+		if err != nil {
 			return end, err
 		}
 		for data := window.Bytes(); len(data) > 0; data, offset = data[blockSize:], offset+blockSize {
 			if _, isValid := parseIndexBlock(data, kindHeader, s.id, offset); isValid {
+				window.Release()
 				return offset, nil
 			}
 		}
+		window.Release()
 	}
 }
 
@@ -140,11 +137,11 @@ func (s *segment) readFooter(file *deviceFile, size int64) ([]blockEntry, bool, 
 	if !isValid || size-last.link > maxFooterSize {
 		return nil, false, err
 	}
-	footer := buffer.Get(int(size - last.link))
-	defer footer.Release()
-	if err := file.readAt(context.Background(), classMaintenance, last.link, footer); err != nil {
+	footer, err := file.readIndexBytes(last.link, int(size-last.link))
+	if err != nil {
 		return nil, false, err
 	}
+	defer footer.Release()
 	entries, isValid := parseFooter(footer.Bytes(), s.id, last.link)
 	return entries, isValid, nil
 }

@@ -182,7 +182,6 @@ func TestNewMetadataAdoptsADiskThatIsMountedLate(t *testing.T) {
 		f.bodyFiles.SetInjector(nil)
 		require.NoError(f.t, f.open())
 		f.requireStored(bodies...)
-		require.False(f.t, f.catalog.isAdopting.Load())
 	})
 }
 

@@ -19,10 +19,11 @@ func (d *DiskStatus) getAvailableBytes() int64 { return max(d.FreeBytes-d.Reserv
 // GetSpace returns the space that the node has for bodies. A file system with several body directories counts once.
 func (s *Store) GetSpace() (space Space) {
 	isCounted := map[uint64]bool{}
-	for _, status := range s.ListDisks() {
-		if !status.isWritable() {
+	for _, v := range s.volumes {
+		if !v.isUsable() {
 			continue
 		}
+		status := v.getStatus()
 		space.LiveBytes += status.LiveBytes
 		if !isCounted[status.DeviceNumber] {
 			isCounted[status.DeviceNumber] = true

@@ -51,6 +51,9 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.tasks.Go(s.catalog.runMaintenance)
+	if config.Maps != nil {
+		s.tasks.Go(s.wakeVolumesAfterJoin)
+	}
 	for _, v := range s.volumes {
 		s.tasks.Go(v.runMaintenance)
 	}
@@ -107,7 +110,7 @@ func (s *Store) GetDiskSetID() (sum uint64) {
 }
 
 // IsUsable reports whether some disk is neither failed nor draining. A full disk is usable.
-func (s *Store) IsUsable() bool { return slices.ContainsFunc(s.volumes, (*volume).isWritable) }
+func (s *Store) IsUsable() bool { return slices.ContainsFunc(s.volumes, (*volume).isUsable) }
 
 // IsDiskInService reports whether the indexed bodies of a disk count as copies. The index keeps the bodies of
 // a disk that is out of service, because they may be readable now or later. OnBodiesLost follows each change to false.

@@ -274,7 +274,7 @@ func TestOpenFilesAreBounded(t *testing.T) {
 
 func TestIndexIsRebuiltOnOperatingSystemFiles(t *testing.T) {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(1, 2))}
-	f.config = Config{FileSystem: disk.OS{}, Directories: []string{t.TempDir() + "/x/y"}, Logger: slog.New(slog.DiscardHandler)}
+	f.config = Config{FileSystem: disk.OS{}, Directories: []string{t.TempDir() + "/x/y"}, Maps: newTestMaps(testCluster), Logger: slog.New(slog.DiscardHandler)}
 	var bodies []Body
 	for range 3 {
 		metadata, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), Logger: f.config.Logger})

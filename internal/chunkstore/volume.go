@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ type volume struct {
 	diskID atomic.Uint64
 	// isInService is written under mutex.
 	isInService, isDraining atomic.Bool
+	// isDiskAbsent means that the volume is out of service and did not find its disk, which another volume may then claim.
+	isDiskAbsent atomic.Bool
 	// isIndexed means that the index has been compared with the disk, so a body without a row is not on it.
 	isIndexed atomic.Bool
 	// hasGarbage means that garbage rows were added since the current pass over them began.
@@ -64,6 +67,13 @@ func newVolume(catalog *catalog, directory string) *volume {
 func (v *volume) getDiskID() DiskID { return DiskID(v.diskID.Load()) }
 
 func (v *volume) isWritable() bool { return v.isInService.Load() && !v.isDraining.Load() }
+
+// isUsable includes a disk that awaits the map, because the cluster places a node's replicas as soon as it has joined.
+func (v *volume) isUsable() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return (v.isInService.Load() || errors.Is(v.failure, errAwaitingMap)) && !v.isDraining.Load()
+}
 
 func (v *volume) wakeMaintenance() { async.Signal(v.wakeup) }
 

@@ -34,6 +34,8 @@ type Services struct {
 	Host *multiraft.Host
 	// HasUsableDisk reports whether the node can store bodies. If not, it counts as down. Nil means yes.
 	HasUsableDisk func() bool
+	// FindUsedDirectory returns a body directory of an existing cluster while the node has no map, or "". It may be nil.
+	FindUsedDirectory func() string
 	// HasSpace reports whether the metadata may grow. Nil means yes.
 	HasSpace func() bool
 	// GetUsage describes the body disks and, with includesReplicas, the replicas. It is nil on a gateway-only node.

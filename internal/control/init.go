@@ -36,7 +36,7 @@ const (
 
 // InitCluster waits until nodeCount storage nodes have offered themselves to the seeds, creates the cluster from
 // all that have, and returns its map once the control group serves. It returns ErrAlreadyInitialized if a seed
-// belongs to a cluster, or if an interrupted or concurrent call with other parameters came first.
+// or its body disk belongs to a cluster, or if an interrupted or concurrent call with other parameters came first.
 //
 // The seeds choose the first map by single-decree Paxos, so calls can be repeated and can race.
 func (b *Bootstrap) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSize int) (*cluster.Map, error) {
@@ -112,6 +112,12 @@ func (i *initializer) createCluster(ctx context.Context) (*cluster.Map, error) {
 	seeds, err := i.inspectSeeds(ctx)
 	if err != nil {
 		return nil, err
+	}
+	for _, seed := range seeds {
+		if seed.UsedDirectory != "" {
+			return nil, newRefusal(ErrAlreadyInitialized, "%s on node %q is a body disk of an existing cluster; correct --data-dir, or give a new cluster another --body-dir",
+				seed.UsedDirectory, seed.Node.Name)
+		}
 	}
 	nodes, err := i.collectNodes(seeds)
 	if err != nil {

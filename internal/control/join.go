@@ -171,6 +171,8 @@ func (b *Bootstrap) handleInspect(context.Context, cluster.NodeID, *peer.Empty) 
 	response := &inspection{Node: b.self, JoinAddresses: b.config.JoinAddresses}
 	if m := b.GetMap(); m != nil {
 		response.ClusterID = m.ClusterID
+	} else if b.services.FindUsedDirectory != nil {
+		response.UsedDirectory = b.services.FindUsedDirectory()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -101,6 +101,8 @@ type inspection struct {
 	ClusterID     cluster.ID     `cbor:"2,keyasint,omitempty"`
 	JoinAddresses []string       `cbor:"3,keyasint,omitempty"`
 	Candidates    []cluster.Node `cbor:"4,keyasint,omitempty"`
+	// UsedDirectory is the result of Services.FindUsedDirectory.
+	UsedDirectory string `cbor:"5,keyasint,omitempty"`
 }
 
 // voteRequest is a Paxos prepare request if Proposal is nil, and otherwise an accept request.

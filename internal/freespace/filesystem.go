@@ -15,8 +15,9 @@ import (
 
 // Files of these categories are deferrable: their writer survives an error and tries again later.
 const (
-	CategorySnapshot   vfs.DiskWriteCategory = "snapshot"
-	categoryCompaction vfs.DiskWriteCategory = "pebble-compaction"
+	CategorySnapshot    vfs.DiskWriteCategory = "snapshot"
+	CategoryMountRecord vfs.DiskWriteCategory = "mount-record"
+	categoryCompaction  vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 // failureDelay precedes the error of a deferrable write, because Pebble repeats a failed compaction immediately.
@@ -28,7 +29,7 @@ var ErrExhausted = fmt.Errorf("%w, and no ballast; free some space and start the
 // runWithBallast repeats operation while it lacks space. It must not be used for a sync, whose repetition may
 // succeed without the data.
 func (g *Guard) runWithBallast(category vfs.DiskWriteCategory, operation func() error) error {
-	isDeferrable := category == CategorySnapshot || category == categoryCompaction
+	isDeferrable := category == CategorySnapshot || category == CategoryMountRecord || category == categoryCompaction
 	for {
 		err := operation()
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {

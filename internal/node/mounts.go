@@ -14,9 +14,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/freespace"
 )
 
 const (
@@ -69,12 +72,23 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	content, err := json.Marshal(current)
 	// An unchanged record is not written, because the volume may be full.
 	if err == nil && !bytes.Equal(content, storedContent) {
-		err = errors.Join(disk.OS{}.MakeDirectory(config.DataDirectory), os.WriteFile(mounts.recordPath, content, 0o600))
+		err = errors.Join(disk.OS{}.MakeDirectory(config.DataDirectory), writeWithBallast(config, mounts.recordPath, content))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("record the mount points: %w", err)
 	}
 	return mounts, nil
+}
+
+// writeWithBallast writes a file in the data directory even if its volume is full.
+func writeWithBallast(config Config, path string, content []byte) error {
+	guard := freespace.NewGuard(freespace.Config{FileSystem: vfs.Default, DataDirectory: config.DataDirectory})
+	file, err := guard.Create(path, freespace.CategoryMountRecord)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
 }
 
 // inspection describes a body directory. It is zero if the disk is not mounted or does not answer.

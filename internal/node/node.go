@@ -193,7 +193,7 @@ func (n *Node) openStorage() (err error) {
 	// Only the size of background transfers depends on the result.
 	dataVolume, _ := n.environment.BodyFileSystem.GetUsage(config.DataDirectory)
 	n.Bodies, err = chunkstore.Open(chunkstore.Config{
-		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name,
+		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name, Maps: n.Control,
 		Reserve: config.Reserve, Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
 		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies, MetadataDeviceNumber: dataVolume.DeviceNumber,
 	})
@@ -246,6 +246,7 @@ func (n *Node) startServices() error {
 	services := control.Services{Endpoint: n.Endpoint, Host: n.Host}
 	if n.Bodies != nil {
 		services.HasUsableDisk, services.HasSpace, services.GetUsage = n.Bodies.IsUsable, n.Space.HasSpace, n.getUsage
+		services.FindUsedDirectory = n.Bodies.FindDirectoryAwaitingMap
 	}
 	n.Control.Start(services)
 	n.deferClose(n.Control.Close)

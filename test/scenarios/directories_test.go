@@ -115,3 +115,49 @@ func TestBadSectorInAnyMetadataFileHeals(t *testing.T) {
 		})
 	}
 }
+
+func TestInitIsRefusedOnTheDisksOfAnotherCluster(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		machines := f.ListMachines()
+		f.putObjects(machines[0], 40)
+		f.requireHealed()
+		var images []simcluster.Disks
+		var segmentPaths [][]string
+		for _, m := range machines {
+			m.Kill()
+		}
+		for _, m := range machines {
+			images = append(images, simcluster.Disks{Metadata: m.CaptureImage().Metadata})
+			segmentPaths = append(segmentPaths, m.GetDisks().Bodies.ListFiles(".segment"))
+			m.WipeMetadata()
+		}
+		f.startMachines(machines...)
+		_, err := simcluster.CallAdmin(t.Context(), machines[0], adminapi.InitCluster, &adminapi.InitRequest{NodeCount: 3, ShardCount: 1})
+		require.ErrorContains(t, err, "is a body disk of an existing cluster")
+		time.Sleep(time.Minute)
+		for index, m := range machines {
+			require.ElementsMatch(t, segmentPaths[index], m.GetDisks().Bodies.ListFiles(".segment"))
+		}
+		for index, m := range machines {
+			m.RestoreImage(images[index])
+			m.CutPower(0)
+		}
+		f.startMachines(machines...)
+		f.requireHealed()
+	})
+}
+
+func TestNodeRejoinsWithTheMetadataOfOneIncarnationAndTheDisksOfAnother(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, target, _ := f.getShardMachines()
+		f.putObjects(leader, 5)
+		image := simcluster.Disks{Metadata: target.CaptureImage().Metadata}
+		target.Wipe()
+		f.startMachines(target)
+		f.requireHealed()
+		target.RestoreImage(image)
+		f.startMachines(target)
+		time.Sleep(time.Minute)
+		f.requireHealed()
+	})
+}

@@ -42,10 +42,6 @@ func (f *fault) waitForBodyDisks() {
 	simcluster.WaitUntil(ctx, restartInterval, func() bool {
 		n := f.target.GetNode()
 		return n != nil && !slices.ContainsFunc(n.Bodies.ListDisks(), func(status chunkstore.DiskStatus) bool {
-			if strings.Contains(status.Error, chunkstore.ErrForeignDisk.Error()) {
-				// The fault hid this from the start, whose error the supervisor handles.
-				f.target.Kill()
-			}
 			return status.State == chunkstore.DiskFailed
 		})
 	})

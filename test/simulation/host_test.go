@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
@@ -101,10 +100,7 @@ func (r *run) supervise(ctx context.Context, h *host) {
 			capacity = fullVolumeBytes
 		}
 		h.GetDisks().Bodies.SetCapacity(capacity)
-		if err := h.GetExitError(); errors.Is(err, chunkstore.ErrForeignDisk) && r.getDamage().host == h {
-			// A rollback has combined the volumes of two incarnations, and the error asks the operator for this.
-			h.WipeBodies()
-		} else if err != nil && !isExpectedExit(err) {
+		if err := h.GetExitError(); err != nil && !isExpectedExit(err) {
 			r.fail("%v", err)
 		}
 		if h.downCount.Load() == 0 {
