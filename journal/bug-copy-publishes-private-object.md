@@ -13,11 +13,11 @@ A copy had no ACL, as on AWS, but here an object without one follows its bucket.
 A copy of a private object is private unless it names `public-read`. From cluster version 3, that includes an upload with a part from a
 private source, and a copy onto itself that races PutObjectAcl.
 
-An object that only the policy makes public has a grant to `bucket-policy`, and writing that back leaves an object without an ACL of its own.
+An object that only the policy makes public has a grant to `bucket-policy` beside that to all users, and writing both back leaves an object without an ACL of its own.
 
 | Other option for s3cmd | Why not |
 |---|---|
-| Report the grant to all users | `s3cmd mv` out of the public prefix would leave the object public. |
+| Report only the grant to all users | `s3cmd mv` out of the public prefix would leave the object public. |
 | Ignore a document that equals the present one | A request to hide the object would succeed without effect. |
 
 ## Tests

@@ -136,7 +136,18 @@ type LifecycleRule struct {
 
 	// HasLegacyPrefix means that the client sent a Prefix element instead of a Filter, and expects it back.
 	HasLegacyPrefix bool `cbor:"13,keyasint,omitempty"`
+	// IsEmptyFilterConfirmed means that the client asked for the whole bucket. It needs Version3.
+	IsEmptyFilterConfirmed bool `cbor:"30,keyasint,omitempty"`
 }
+
+// NeedsConfirmation reports whether the rule is enabled with an empty filter that may be a mistyped one,
+// which the release of Version1 stored as empty.
+func (r *LifecycleRule) NeedsConfirmation() bool {
+	return r.IsEnabled && !r.IsEmptyFilterConfirmed && r.Prefix == "" && len(r.Tags) == 0 && r.SizeGreaterThan == nil && r.SizeLessThan == 0
+}
+
+// IsActive reports whether the rule expires anything.
+func (r *LifecycleRule) IsActive() bool { return r.IsEnabled && !r.NeedsConfirmation() }
 
 // CORSRule allows cross-origin requests from browsers.
 type CORSRule struct {

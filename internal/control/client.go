@@ -40,6 +40,9 @@ type Client struct {
 // SyncMap returns a map that includes every change committed before the call, or ErrUnavailable.
 // Concurrent callers share one request.
 func (c *Client) SyncMap(ctx context.Context) (*cluster.Map, error) {
+	// The caller may first have to wait for a read that began earlier.
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	result := make(chan error, 1)
 	for requests := c.syncRequests; ; requests = nil {
 		select {

@@ -28,6 +28,29 @@ type listCursor struct {
 	hasMore  bool
 	marker   object.Marker
 	pageSize int
+	// partialCount is the number of final entries that are versions of a key which may have more. They follow marker,
+	// and the next query replaces them, because two queries can see two states of that key.
+	partialCount int
+	// isBlocking means that the page continues with those entries.
+	isBlocking bool
+}
+
+// addPage appends the result of a query that started at c.marker.
+func (c *listCursor) addPage(kind object.ListKind, page *object.QueryResult) {
+	c.entries = append(c.entries[:len(c.entries)-c.partialCount], page.Entries...)
+	c.hasMore, c.partialCount, c.isBlocking = page.IsTruncated, 0, false
+	if !page.IsTruncated {
+		return
+	}
+	last := &page.Entries[len(page.Entries)-1]
+	if kind != object.ListVersions || last.IsPrefix {
+		c.marker = last.GetMarker()
+		return
+	}
+	completeCount := slices.IndexFunc(page.Entries, func(entry object.ListEntry) bool { return entry.Key == last.Key })
+	if c.partialCount = len(page.Entries) - completeCount; completeCount > 0 {
+		c.marker = object.Marker{Key: page.Entries[completeCount-1].Key}
+	}
 }
 
 // cursorHeap orders cursors, each with at least one entry, by their first key.
@@ -108,11 +131,14 @@ func (l *listing) refillCursors(ctx context.Context) error {
 	for _, cursor := range l.cursors {
 		bufferedCount += len(cursor.entries)
 		isSufficient := isLastKeyKnown && cursor.marker.Key >= lastKey && len(cursor.entries) > 0
-		if !cursor.hasMore || isSufficient || len(cursor.entries) >= pageSizeLimit {
+		if !cursor.isBlocking && (!cursor.hasMore || isSufficient || len(cursor.entries) >= pageSizeLimit) {
 			continue
 		}
 		page := l.query
 		page.After, page.Limit = cursor.marker, min(cursor.pageSize, pageSizeLimit)
+		if cursor.isBlocking {
+			page.Limit = min(max(page.Limit, 4*cursor.partialCount), l.getMissingCount())
+		}
 		cursor.pageSize = 4 * page.Limit
 		bufferedCount += page.Limit
 		cursors = append(cursors, cursor)
@@ -136,10 +162,7 @@ func (l *listing) refillCursors(ctx context.Context) error {
 			_, err := l.gateway.checkBucketState(ctx, l.bucket, page, nil)
 			return cmp.Or(err, page.Error.AsError())
 		}
-		cursor.entries, cursor.hasMore = append(cursor.entries, page.Entries...), page.IsTruncated
-		if page.IsTruncated {
-			cursor.marker = page.Entries[len(page.Entries)-1].GetMarker()
-		}
+		cursor.addPage(l.query.Kind, page)
 	}
 	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *listCursor) bool { return len(cursor.entries) == 0 })
 	heap.Init(&l.cursors)
@@ -157,6 +180,13 @@ func (l *listing) mergeCursors() {
 		if !isDuplicate {
 			if len(drained) > 0 {
 				break
+			}
+			if cursor.partialCount == len(cursor.entries) {
+				if cursor.isBlocking = cursor.partialCount < l.query.Limit-len(l.entries); cursor.isBlocking {
+					break
+				}
+				// The page ends within these versions.
+				cursor.partialCount, cursor.marker = 0, cursor.entries[len(cursor.entries)-1].GetMarker()
 			}
 			l.entries = append(l.entries, *entry)
 		}

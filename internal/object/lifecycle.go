@@ -15,14 +15,14 @@ func AddLifecycleDays(startUnixMilli int64, dayCount int) int64 {
 	return ((startUnixMilli+millisecondsPerDay-1)/millisecondsPerDay + int64(dayCount)) * millisecondsPerDay
 }
 
-// MatchLifecycleRule reports whether rule is enabled and its filter selects the version of key.
+// MatchLifecycleRule reports whether rule is active and its filter selects the version of key.
 func MatchLifecycleRule(rule *cluster.LifecycleRule, key string, version *Version) bool {
 	for _, tag := range rule.Tags {
 		if !slices.Contains(version.Attributes.Tags, tag) {
 			return false
 		}
 	}
-	return rule.IsEnabled && strings.HasPrefix(key, rule.Prefix) &&
+	return rule.IsActive() && strings.HasPrefix(key, rule.Prefix) &&
 		(rule.SizeGreaterThan == nil || version.Size > *rule.SizeGreaterThan) &&
 		(rule.SizeLessThan == 0 || version.Size < rule.SizeLessThan)
 }

@@ -31,6 +31,8 @@ type ExpiredVersion struct {
 	Sequence Sequence `cbor:"2,keyasint,omitempty"`
 	// Revision counts the changes of the version's tags, lock and currency.
 	Revision uint32 `cbor:"3,keyasint,omitempty"`
+	// KeptNoncurrentCount is the number of newer noncurrent versions that the key must have. It needs cluster.Version3.
+	KeptNoncurrentCount int `cbor:"30,keyasint,omitempty"`
 }
 
 // ExpiredUpload names an abandoned multipart upload and the epoch of its latest part.

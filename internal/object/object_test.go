@@ -59,10 +59,10 @@ func TestDefaultRetentionDoesNotReplaceExplicitRetention(t *testing.T) {
 
 func TestFindExpirationReturnsEarliestEnabledRule(t *testing.T) {
 	rule, unixMilli := FindExpiration([]cluster.LifecycleRule{
-		{ID: "late", IsEnabled: true, ExpirationDays: 3},
+		{ID: "late", IsEnabled: true, Prefix: "k", ExpirationDays: 3},
 		{ID: "disabled", ExpirationUnixMilli: 1},
-		{ID: "early", IsEnabled: true, ExpirationDays: 2},
-		{ID: "no expiration", IsEnabled: true, NoncurrentDays: 1},
+		{ID: "early", IsEnabled: true, Prefix: "k", ExpirationDays: 2},
+		{ID: "no expiration", IsEnabled: true, Prefix: "k", NoncurrentDays: 1},
 	}, "key", &Version{Summary: Summary{ModifiedUnixMilli: 1}})
 	require.Equal(t, "early", rule.ID)
 	require.EqualValues(t, 3*millisecondsPerDay, unixMilli)

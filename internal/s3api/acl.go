@@ -15,7 +15,7 @@ const (
 	publicReadACL   = "public-read"
 	storedACLHeader = "X-Kavrel-Acl"
 	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
-	// policyGranteeID stands for the readers that the bucket policy allows.
+	// policyGranteeID marks a grant to all users as that of the bucket policy.
 	policyGranteeID = "bucket-policy"
 )
 
@@ -82,10 +82,10 @@ func checkCannedACL(value string) error {
 func (r *request) writeACL(readers aclReaders) error {
 	const schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 	var grants []grant
-	switch readers {
-	case allReaders:
+	if readers != noReaders {
 		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, allUsersURI}, "READ"})
-	case policyReaders:
+	}
+	if readers == policyReaders {
 		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{policyGranteeID, policyGranteeID}, ""}, "READ"})
 	}
 	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
@@ -111,7 +111,8 @@ func (r *request) readACL() (aclReaders, error) {
 }
 
 // parseGrants accepts only the documents that writeACL produces, with their grants in any order.
-func parseGrants(data []byte) (readers aclReaders, err error) {
+func parseGrants(data []byte) (aclReaders, error) {
+	var isPublicRead, hasPolicyGrant bool
 	var document aclRequest
 	if err := decodeXML(data, &document); err != nil {
 		return noReaders, err
@@ -125,9 +126,9 @@ func parseGrants(data []byte) (readers aclReaders, err error) {
 		case matches("CanonicalUser", ownerID, "", "FULL_CONTROL"):
 			hasOwnerGrant = true
 		case matches("Group", "", allUsersURI, "READ"):
-			readers = allReaders
+			isPublicRead = true
 		case matches("CanonicalUser", policyGranteeID, "", "READ"):
-			readers = max(readers, policyReaders)
+			hasPolicyGrant = true
 		default:
 			isSupported = false
 		}
@@ -135,7 +136,10 @@ func parseGrants(data []byte) (readers aclReaders, err error) {
 	if !isSupported || !hasOwnerGrant {
 		return noReaders, errNotImplemented.WithMessage("Only the owner %q and the grants of the canned ACLs private and public-read are implemented.", ownerID)
 	}
-	return readers, nil
+	if isPublicRead && hasPolicyGrant {
+		return policyReaders, nil
+	}
+	return getACLReaders(isPublicRead), nil
 }
 
 func getBucketACL(r *request) error { return r.writeACL(getACLReaders(r.bucket.IsPublicRead)) }

@@ -66,8 +66,8 @@ func buildHeaderRules() map[string]headerRule {
 	add(headerRule{acceptsRoute: copiesObject, isList: true}, copySourceHeader+"-If-Match", copySourceHeader+"-If-None-Match")
 	add(headerRule{acceptsRoute: copiesObject, checkValue: checkHTTPDate}, copySourceHeader+"-If-Modified-Since", copySourceHeader+"-If-Unmodified-Since")
 	add(headerRule{acceptsRoute: copiesObject}, copySourceHeader+"-Range")
-	// Clients send the directives with the creation of a multipart copy too, along with the attributes that result.
-	add(headerRule{acceptsRoute: matchOperations("CopyObject", "CreateMultipartUpload")}, "X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive")
+	// Clients send the directives with the requests of a multipart copy too, whose creation has the attributes that result.
+	add(headerRule{acceptsRoute: matchOperations("CopyObject", "UploadPartCopy", "CreateMultipartUpload")}, "X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive")
 
 	add(headerRule{acceptsRoute: createsVersion, isList: true, allowsEmpty: true}, userMetadataPrefix)
 	add(headerRule{acceptsRoute: createsVersion, allowsEmpty: true}, taggingHeader)

@@ -91,7 +91,9 @@ func (r *request) authorize() (err error) {
 	switch {
 	case !r.route.permission.isGrantedTo(r.accessKey, r.bucketName, key):
 		if flags&isPublic != 0 && !r.query.Has("versionId") {
-			r.bucket, err = r.findPublicBucket(r.bucketName, key, r.route.permission)
+			if r.bucket, err = r.findPublicBucket(r.bucketName, key, r.route.permission); err == nil && flags&prefersFreshMap != 0 {
+				err = r.confirmBucket(r.bucket)
+			}
 			return err
 		}
 		if r.accessKey == nil && flags&skipsBucketLookup == 0 {
@@ -99,6 +101,8 @@ func (r *request) authorize() (err error) {
 		}
 		return cmp.Or(err, r.route.permission.newDenial())
 	case flags&skipsBucketLookup != 0:
+	case flags&readsSettings != 0:
+		r.bucket, err = r.findSettledBucket(r.bucketName)
 	case flags&prefersFreshMap != 0:
 		r.bucket, err = r.findFreshBucket(r.bucketName)
 	default:

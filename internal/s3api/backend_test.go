@@ -80,6 +80,7 @@ func (b *fakeBackend) UpdateBucket(_ context.Context, _ *object.Call, name strin
 		bucket := *m.Buckets[name]
 		err := update(&bucket)
 		bucket.Revision, bucket.Versioning, m.Buckets[name] = m.Version, bucket.GetTargetVersioning(), &bucket
+		bucket.PendingVersioning = cluster.VersioningOff
 		return err
 	})
 }

@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -102,8 +103,13 @@ func TestACLThatIsWrittenBackNeitherHidesNorPublishes(t *testing.T) {
 		writer.requireSuccess("PUT", "/photos/"+key+"?acl", followingDocument)
 		f.requirePublic(key, key == "public/a")
 	}
-	writer.requireSuccess("PUT", "/photos/public/a?acl", privateDocument)
-	f.requirePublic("public/a", false)
+	// A client makes an object private by removing the grant to all users, if it finds one.
+	revokedDocument := regexp.MustCompile(`<Grant><Grantee[^>]*><URI>.*?</Grant>`).ReplaceAllString(followingDocument, "")
+	for _, document := range []string{revokedDocument, privateDocument} {
+		writer.requireSuccess("PUT", "/photos/public/a?acl", followingDocument)
+		writer.requireSuccess("PUT", "/photos/public/a?acl", document)
+		f.requirePublic("public/a", false)
+	}
 	f.requireCode("NotImplemented", "PUT", "/photos?acl", followingDocument)
 }
 

@@ -89,6 +89,7 @@ func (c *lifecycleConfiguration) parse() (rules []cluster.LifecycleRule, err err
 		if err := cmp.Or(element.parseFilter(&rule), element.parseExpiration(&rule), element.parseCleanup(&rule)); err != nil {
 			return nil, err
 		}
+		rule.IsEmptyFilterConfirmed = rule.NeedsConfirmation()
 		rules = append(rules, rule)
 	}
 	return rules, nil
@@ -167,7 +168,7 @@ func describeLifecycleRule(rule cluster.LifecycleRule) lifecycleRule {
 		Prefix: omitZero(rule.Prefix), Tags: describeTags(rule.Tags),
 		ObjectSizeGreaterThan: rule.SizeGreaterThan, ObjectSizeLessThan: omitZero(rule.SizeLessThan),
 	}}
-	if rule.IsEnabled {
+	if rule.IsActive() {
 		element.Status = "Enabled"
 	}
 	if rule.HasLegacyPrefix {
@@ -218,6 +219,11 @@ func putBucketLifecycle(r *request) error {
 	rules, err := document.parse()
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(rules, func(rule cluster.LifecycleRule) bool { return rule.IsEmptyFilterConfirmed }) {
+		if err := r.checkClusterVersion(cluster.Version3, "An enabled lifecycle rule for the whole bucket"); err != nil {
+			return err
+		}
 	}
 	return r.setLifecycleRules(http.StatusOK, rules)
 }

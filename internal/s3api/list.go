@@ -46,7 +46,7 @@ func (r *request) queryListing(kind object.ListKind, after object.Marker, limitN
 	}
 	page.Prefix, page.Delimiter = page.encodeText(query.Prefix), page.encodeText(query.Delimiter)
 	if limit == 0 {
-		return page, nil
+		return page, r.confirmBucket(r.bucket)
 	}
 	result, err := r.runQuery(&object.Query{List: query})
 	if err != nil {

@@ -40,8 +40,10 @@ const (
 	isPublic
 	// skipsBucketLookup leaves request.bucket nil.
 	skipsBucketLookup
-	// prefersFreshMap looks the bucket up in a synchronized map, and in the local one only if that fails.
+	// prefersFreshMap looks the bucket up in a synchronized map. If that fails, a shard confirms the local record.
 	prefersFreshMap
+	// readsSettings needs the control group, and a bucket without a change in progress.
+	readsSettings
 )
 
 // listRoutes returns every operation. Within one resource and method, those with a selector come first.
@@ -57,14 +59,14 @@ func listRoutes() []route {
 		{"ListObjectsV2", bucketResource, get, "list-type", list("max-keys", "continuation-token", "start-after", "fetch-owner"), permitList, listObjectsV2, isPublic},
 		{"ListObjectVersions", bucketResource, get, "versions", list("max-keys", "key-marker", "version-id-marker"), permitList, listObjectVersions, 0},
 		{"ListMultipartUploads", bucketResource, get, "uploads", list("max-uploads", "key-marker", "upload-id-marker"), permitList, listMultipartUploads, 0},
-		{"GetBucketLocation", bucketResource, get, "location", nil, permitReadInBucket, getBucketLocation, isPublic},
-		{"GetBucketVersioning", bucketResource, get, "versioning", nil, permitReadInBucket, getBucketVersioning, prefersFreshMap},
-		{"GetObjectLockConfiguration", bucketResource, get, "object-lock", nil, permitReadInBucket, getObjectLockConfiguration, prefersFreshMap},
-		{"GetBucketAcl", bucketResource, get, "acl", nil, permitReadBucket, getBucketACL, prefersFreshMap},
-		{"GetBucketCors", bucketResource, get, "cors", nil, permitReadBucket, getBucketCORS, prefersFreshMap},
-		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", []string{"withUpdatedAt"}, permitReadBucket, getBucketLifecycle, prefersFreshMap},
-		{"GetBucketPolicy", bucketResource, get, "policy", nil, permitReadBucket, getBucketPolicy, prefersFreshMap},
-		{"GetBucketTagging", bucketResource, get, "tagging", nil, permitReadBucket, getBucketTagging, prefersFreshMap},
+		{"GetBucketLocation", bucketResource, get, "location", nil, permitReadInBucket, getBucketLocation, isPublic | prefersFreshMap},
+		{"GetBucketVersioning", bucketResource, get, "versioning", nil, permitReadInBucket, getBucketVersioning, readsSettings},
+		{"GetObjectLockConfiguration", bucketResource, get, "object-lock", nil, permitReadInBucket, getObjectLockConfiguration, readsSettings},
+		{"GetBucketAcl", bucketResource, get, "acl", nil, permitReadBucket, getBucketACL, readsSettings},
+		{"GetBucketCors", bucketResource, get, "cors", nil, permitReadBucket, getBucketCORS, readsSettings},
+		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", []string{"withUpdatedAt"}, permitReadBucket, getBucketLifecycle, readsSettings},
+		{"GetBucketPolicy", bucketResource, get, "policy", nil, permitReadBucket, getBucketPolicy, readsSettings},
+		{"GetBucketTagging", bucketResource, get, "tagging", nil, permitReadBucket, getBucketTagging, readsSettings},
 		{"ListObjects", bucketResource, get, "", list("max-keys", "marker"), permitList, listObjects, isPublic},
 		{"HeadBucket", bucketResource, head, "", nil, permitReadInBucket, headBucket, isPublic | prefersFreshMap},
 		{"PutBucketVersioning", bucketResource, put, "versioning", nil, permitConfigureBucket, putBucketVersioning, 0},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
@@ -15,6 +16,8 @@ const (
 	syncTimeout = 5 * time.Second
 	// optionalSyncTimeout bounds that wait when the local map can answer instead.
 	optionalSyncTimeout = time.Second
+	// deliveryPollInterval is the pause between reads of a bucket whose change is in progress.
+	deliveryPollInterval = 100 * time.Millisecond
 )
 
 // syncMap returns a current map. Every failure is a 503, whatever code the backend gave it.
@@ -49,16 +52,47 @@ func (r *request) findBucket(name string) (*cluster.Bucket, error) {
 	return findInMap(r, object.ErrNoSuchBucket, func(m *cluster.Map) *cluster.Bucket { return m.Buckets[name] })
 }
 
-// findFreshBucket is findBucket that also sees the changes made through other nodes, while the control group is up.
+// findFreshBucket is findBucket for an answer that involves no shard. The record has every acknowledged change.
 func (r *request) findFreshBucket(name string) (*cluster.Bucket, error) {
 	clusterMap, err := r.syncMap(optionalSyncTimeout)
 	switch {
-	case err != nil:
-		return r.findBucket(name)
-	case clusterMap.Buckets[name] == nil:
+	case err == nil && clusterMap.Buckets[name] == nil:
 		return nil, object.ErrNoSuchBucket
+	case err == nil:
+		return clusterMap.Buckets[name], nil
 	}
-	return clusterMap.Buckets[name], nil
+	// Clients check their bucket before they use its objects, which must work without the control group.
+	bucket, err := r.findBucket(name)
+	if err != nil {
+		return nil, err
+	}
+	return bucket, r.confirmBucket(bucket)
+}
+
+// confirmBucket fails unless bucket has every acknowledged change. Any one shard can tell, because each change
+// and each deletion reaches all of them before it is acknowledged.
+func (r *request) confirmBucket(bucket *cluster.Bucket) error {
+	// The request ID selects another shard for each attempt.
+	_, err := r.server.backend.Query(r.ctx, bucket, &object.Query{Bucket: bucket.ID, Key: r.id, Get: &object.GetQuery{IsHead: true}})
+	return err
+}
+
+// findSettledBucket returns the record whose settings are in force in every shard. It waits for a change in progress.
+func (r *request) findSettledBucket(name string) (*cluster.Bucket, error) {
+	for deadline := time.Now().Add(syncTimeout); ; {
+		clusterMap, err := r.syncMap(syncTimeout)
+		if err != nil {
+			return nil, err
+		}
+		switch bucket := clusterMap.Buckets[name]; {
+		case bucket == nil:
+			return nil, object.ErrNoSuchBucket
+		case !bucket.NeedsDelivery():
+			return bucket, nil
+		case time.Now().After(deadline) || !async.Sleep(r.ctx, deliveryPollInterval):
+			return nil, object.ErrServiceUnavailable.WithMessage("A change of the bucket's settings has not reached every shard yet.")
+		}
+	}
 }
 
 // updateBucket commits a change of the request's bucket and responds with status.

@@ -70,10 +70,12 @@ func (t *transaction) expire(operation *object.Expire) *object.Result {
 	if t.bucket.Revision > t.command.Bucket.Revision {
 		return newFailure(object.ErrStaleCommand)
 	}
+	var noncurrent noncurrentCursor
 	for _, version := range operation.Versions {
 		n := name{t.name.bucket, version.Key}
 		switch row := t.findBySequence(n, version.Sequence); {
 		case row == nil || row.Revision != version.Revision:
+		case !t.hasNewerNoncurrent(&noncurrent, n, row.Sequence, version.KeptNoncurrentCount):
 		case !row.isInHistory():
 			t.deleteCurrent(n, row, false)
 		case row.IsNoncurrent || t.findInHistory(n, row.Sequence) == nil:

@@ -41,7 +41,7 @@ func TestMultipartVersionIsDatedAfterTheVersionThatItReplaces(t *testing.T) {
 func TestRetentionAndExpiryCountFromTheCompletion(t *testing.T) {
 	f := newFixture(t)
 	f.setVersioning(cluster.VersioningEnabled)
-	f.bucket.LifecycleRules = []cluster.LifecycleRule{{IsEnabled: true, ExpirationDays: 1, NoncurrentDays: 1}}
+	f.bucket.LifecycleRules = []cluster.LifecycleRule{{IsEnabled: true, Prefix: "video", ExpirationDays: 1, NoncurrentDays: 1}}
 	previous := f.put("video", 10)
 	f.bucket.ObjectLock = cluster.ObjectLock{IsEnabled: true, DefaultMode: cluster.RetentionCompliance, DefaultDays: 1}
 	version := f.completeAfterDelay("video", f.createUpload("video"))

@@ -47,7 +47,7 @@ func (p *plan) visitUpload(key, value []byte) bool {
 	if bucket := p.findBucket(n.bucket); bucket != nil {
 		state = object.NewBucketState(bucket)
 		isExpired = isExpired || slices.ContainsFunc(bucket.LifecycleRules, func(rule cluster.LifecycleRule) bool {
-			return rule.IsEnabled && strings.HasPrefix(n.key, rule.Prefix) &&
+			return rule.IsActive() && strings.HasPrefix(n.key, rule.Prefix) &&
 				p.hasElapsed(upload.InitiatedUnixMilli, rule.AbortUploadDays)
 		})
 	} else {
@@ -69,28 +69,46 @@ func (p *plan) visitVersion(key, value []byte) bool {
 	if bucket == nil || !slices.ContainsFunc(bucket.LifecycleRules, canExpireVersions) {
 		return false
 	}
-	if row := p.decodeVersion(value); row != nil && p.isVersionExpired(bucket.LifecycleRules, n, row) {
+	row := p.decodeVersion(value)
+	if row == nil {
+		return true
+	}
+	expired, isExpired := object.ExpiredVersion{Key: n.key, Sequence: row.Sequence, Revision: row.Revision}, false
+	if row.IsNoncurrent {
+		keptCount, isDue := p.findKeptCount(bucket.LifecycleRules, n, row)
+		isExpired = isDue && p.hasNewerNoncurrent(&p.noncurrent, n, row.Sequence, keptCount)
+		if p.clusterMap.ClusterVersion >= cluster.Version3 {
+			expired.KeptNoncurrentCount = keptCount
+		}
+	} else {
+		isExpired = p.isVersionExpired(bucket.LifecycleRules, n, row)
+	}
+	if isExpired {
 		operation := p.getExpire(object.NewBucketState(bucket))
-		operation.Versions = append(operation.Versions, object.ExpiredVersion{Key: n.key, Sequence: row.Sequence, Revision: row.Revision})
+		operation.Versions = append(operation.Versions, expired)
 	}
 	return true
 }
 
 func canExpireVersions(rule cluster.LifecycleRule) bool {
-	return rule.IsEnabled &&
+	return rule.IsActive() &&
 		(rule.ExpirationDays > 0 || rule.ExpirationUnixMilli != 0 || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
 }
 
-// isVersionExpired must see the noncurrent versions of a key newest first, because it counts them.
-func (p *plan) isVersionExpired(rules []cluster.LifecycleRule, n name, row *versionRow) bool {
-	if row.IsNoncurrent {
-		newerCount := p.planner.countNoncurrent(n)
-		return row.Attributes.Lock.AllowsDeletion(p.nowUnixMilli, false) &&
-			slices.ContainsFunc(rules, func(rule cluster.LifecycleRule) bool {
-				return newerCount >= rule.NewerNoncurrentVersions && p.hasElapsed(row.NoncurrentUnixMilli, rule.NoncurrentDays) &&
-					object.MatchLifecycleRule(&rule, n.key, &row.Version)
-			})
+// findKeptCount returns the lowest NewerNoncurrentVersions of the rules whose period has ended for a noncurrent row.
+func (p *plan) findKeptCount(rules []cluster.LifecycleRule, n name, row *versionRow) (keptCount int, isDue bool) {
+	for index := range rules {
+		rule := &rules[index]
+		if p.hasElapsed(row.NoncurrentUnixMilli, rule.NoncurrentDays) && object.MatchLifecycleRule(rule, n.key, &row.Version) &&
+			(!isDue || rule.NewerNoncurrentVersions < keptCount) {
+			keptCount, isDue = rule.NewerNoncurrentVersions, true
+		}
 	}
+	return keptCount, isDue && row.Attributes.Lock.AllowsDeletion(p.nowUnixMilli, false)
+}
+
+// isVersionExpired decides for a current version or delete marker.
+func (p *plan) isVersionExpired(rules []cluster.LifecycleRule, n name, row *versionRow) bool {
 	rule, unixMilli := object.FindExpiration(rules, n.key, &row.Version)
 	isExpired := rule != nil && unixMilli <= p.nowUnixMilli
 	if !row.IsDeleteMarker {
@@ -102,11 +120,29 @@ func (p *plan) isVersionExpired(rules []cluster.LifecycleRule, n name, row *vers
 	return isExpired && p.findInHistory(n, row.Sequence) == nil
 }
 
-// countNoncurrent records a noncurrent version of n and returns how many the scan has visited before it.
-func (p *Planner) countNoncurrent(n name) int {
-	if p.historyName != n {
-		p.historyName, p.noncurrentCount = n, 0
+// noncurrentCursor counts the noncurrent versions of one key, newest first.
+type noncurrentCursor struct {
+	name name
+	// count is the number of them with a sequence of at least lowest, which is zero before the first.
+	count  int
+	lowest object.Sequence
+}
+
+// hasNewerNoncurrent reports whether n has at least count noncurrent versions after sequence. It continues from cursor,
+// so calls for the descending sequences of one key read each row once. Rows that cursor has counted must remain.
+func (v *view) hasNewerNoncurrent(cursor *noncurrentCursor, n name, sequence object.Sequence, count int) bool {
+	if cursor.name != n || cursor.lowest <= sequence {
+		*cursor = noncurrentCursor{name: n}
 	}
-	p.noncurrentCount++
-	return p.noncurrentCount - 1
+	if cursor.count < count {
+		for row := range v.scanHistory(n, cursor.lowest) {
+			if row.Sequence <= sequence || cursor.count == count {
+				break
+			}
+			if row.IsNoncurrent {
+				cursor.count, cursor.lowest = cursor.count+1, row.Sequence
+			}
+		}
+	}
+	return cursor.count >= count
 }

@@ -30,9 +30,6 @@ type Planner struct {
 
 	shard cluster.GroupID
 	scans []tableScan
-	// noncurrentCount is the number of noncurrent versions of historyName that the scan of tableHistory has visited.
-	historyName     name
-	noncurrentCount int
 }
 
 // tableScan is the progress of the periodic scan of one table.
@@ -87,9 +84,10 @@ type plan struct {
 	nowUnixMilli int64
 	state        stateRow
 	// buckets indexes the buckets of clusterMap. It is built on first use.
-	buckets  map[cluster.BucketID]*cluster.Bucket
-	commands []*object.Command
-	hasMore  bool
+	buckets    map[cluster.BucketID]*cluster.Bucket
+	commands   []*object.Command
+	hasMore    bool
+	noncurrent noncurrentCursor
 }
 
 func (p *plan) addCommand(command *object.Command) *object.Command {
@@ -150,9 +148,6 @@ func (p *plan) continueScan(scan *tableScan, budget *int) {
 		scan.nextKey, p.hasMore = bytes.Clone(iterator.Key()), true
 	} else {
 		scan.nextKey, scan.nextEpoch = nil, p.state.Epoch+scan.intervalEpochs
-		if scan.table == tableHistory {
-			p.planner.historyName = name{}
-		}
 	}
 	p.check(iterator.Close())
 }

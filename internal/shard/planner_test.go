@@ -15,7 +15,7 @@ import (
 const day = 24 * time.Hour
 
 func (f *fixture) setRule(rule cluster.LifecycleRule) {
-	rule.IsEnabled = true
+	rule.IsEnabled, rule.IsEmptyFilterConfirmed = true, true
 	f.bucket.LifecycleRules = []cluster.LifecycleRule{rule}
 	f.bucket.Revision++
 }

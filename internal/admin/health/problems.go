@@ -84,6 +84,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	}
 	o.addSpace(list, status, groups[1:])
 	o.addClockProblems(list)
+	o.addLifecycleProblems(list)
 	o.addSlowNodes(list, status)
 	addSlowDisks(list, status.Nodes)
 	o.addRepairProblems(list, status, groups)
