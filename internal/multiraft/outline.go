@@ -34,6 +34,17 @@ func (g *Group) GetLogOutline(ctx context.Context) (LogOutline, error) {
 	})
 }
 
+// appendEntry extends the outline with the next entry of the log, and ignores an applied one.
+func (o LogOutline) appendEntry(entry EntryID) LogOutline {
+	if entry.Index <= o.GetApplied().Index {
+		return o
+	}
+	if len(o) > 1 && o.GetLast().Term == entry.Term {
+		o = o[:len(o)-1]
+	}
+	return append(o, entry)
+}
+
 // GetApplied returns the last applied entry.
 func (o LogOutline) GetApplied() EntryID { return o[0] }
 

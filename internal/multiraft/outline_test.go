@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -48,5 +49,10 @@ func TestOutlineShowsAnAppliedEntryThatALogOfAHigherTermLacks(t *testing.T) {
 		require.False(t, deposed.ContainsCommitted(committed.GetApplied()))
 		require.True(t, deposed.ContainsCommitted(EntryID{Term: base.Term, Index: base.Index + 1}))
 		require.True(t, committed.ContainsCommitted(deposed.GetApplied()))
+
+		require.NoError(t, first.host.QuarantineReplica(testGroup, errors.New("test")))
+		files, err := first.host.ListQuarantinedReplicas()
+		require.NoError(t, err)
+		require.Equal(t, deposed, files[0].Outline)
 	})
 }

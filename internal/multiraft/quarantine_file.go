@@ -45,6 +45,8 @@ type QuarantinedReplica struct {
 	Term       uint64  `cbor:"10,keyasint,omitempty"`
 	// FormerCluster is set if the replica is that of an earlier incarnation of the node, and names its cluster.
 	FormerCluster *cluster.ID `cbor:"11,keyasint,omitempty"`
+	// Outline is empty if Membership is zero, and in a file of a release without cluster.Version3.
+	Outline LogOutline `cbor:"70,keyasint,omitempty"`
 }
 
 // getQuarantinePath returns a path beside the database, so that its files outlast a salvage.
@@ -63,6 +65,7 @@ func (r *QuarantinedReplica) readPositions(store *metastore.Store) error {
 		return err
 	}
 	r.AppliedIndex, r.FirstIndex = r.Last.Index, r.Last.Index+1
+	r.Outline = LogOutline{r.Last}
 	var runStart uint64
 	var previous EntryID
 	err = metastore.ScanPrefix(store, metastore.SpaceLog.MakeGroupKey(r.Group), func(_, value []byte) error {
@@ -79,12 +82,12 @@ func (r *QuarantinedReplica) readPositions(store *metastore.Store) error {
 			runStart = id.Index
 		}
 		if previous = id; id.Index >= r.AppliedIndex && (!isKnown || runStart <= r.AppliedIndex+1) {
-			r.FirstIndex, r.Last = runStart, id
+			r.FirstIndex, r.Last, r.Outline = runStart, id, r.Outline.appendEntry(id)
 		}
 		return nil
 	})
 	if r.Term = max(state.Term, previous.Term, r.Last.Term); !isKnown {
-		r.AppliedIndex, r.Membership = r.Last.Index, cluster.Membership{}
+		r.AppliedIndex, r.Membership, r.Outline = r.Last.Index, cluster.Membership{}, nil
 	}
 	return err
 }

@@ -114,10 +114,9 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 		row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
 		row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
 		r.AnsweringMembers[group.ID] = survivors
-		// Such a log ends with entries that a later leader replaced, even if their term is higher.
 		// In a diverged group, any log may belong to the other history.
 		quarantined = slices.DeleteFunc(slices.Clone(quarantined), func(source multiraft.QuarantinedReplica) bool {
-			return best.IsDiverged || source.Last.Index < best.AppliedIndex && source.Membership.Generation != 0 && source.Membership.Generation <= best.Membership.Generation
+			return best.IsDiverged || group.hasReplacedEntries(&source, survivors, best)
 		})
 	}
 	if source := group.chooseQuarantinedReplica(quarantined, best); source != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -36,6 +37,18 @@ func (g *Group) chooseSurvivor(survivors []cluster.ReplicaID) *replica.Report {
 		candidates = survivors
 	}
 	return g.GetReport(slices.MaxFunc(candidates, g.compareSurvivors))
+}
+
+// hasReplacedEntries reports whether source ends with entries that a later leader replaced, even if their term is
+// higher than that of best: it lacks an entry that a survivor has applied, and has applied nothing that best lacks.
+func (g *Group) hasReplacedEntries(source *multiraft.QuarantinedReplica, survivors []cluster.ReplicaID, best *replica.Report) bool {
+	if source.Membership.Generation == 0 || source.Membership.Generation > best.Membership.Generation {
+		// Its applied index is unknown, or it continues a later recovery.
+		return false
+	}
+	log := &replica.Report{LastEntry: source.Last, AppliedIndex: source.AppliedIndex, LogOutline: source.Outline}
+	return hasAppliedEntries(best, log) &&
+		slices.ContainsFunc(survivors, func(survivor cluster.ReplicaID) bool { return !hasAppliedEntries(log, g.GetReport(survivor)) })
 }
 
 // listKeptMembers returns the survivors that can follow the log of best. With replacesUnapplied, a quarantined log

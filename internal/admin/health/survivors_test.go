@@ -60,6 +60,18 @@ func TestRecoveryIgnoresAQuarantinedLogThatEndsBeforeTheAppliedIndex(t *testing.
 	require.Equal(t, voter, recovery.Survivors[0])
 }
 
+func TestRecoveryUsesAQuarantinedLogOnlyIfItHasEveryAppliedEntry(t *testing.T) {
+	for termOneEnd, expectedSourceCount := range map[uint64]int{9: 0, 10: 1} {
+		f, _, _ := newFixtureWithTwoSurvivors(multiraft.LogOutline{{Term: 1, Index: 7}, {Term: 1, Index: 11}}, multiraft.LogOutline{{Term: 1, Index: 10}})
+		outline := multiraft.LogOutline{{Term: 1, Index: 7}, {Term: 1, Index: termOneEnd}, {Term: 2, Index: 12}}
+		recovery, err := f.PlanRecovery(multiraft.QuarantinedReplica{
+			Node: 5, Membership: cluster.Membership{Generation: 1}, FirstIndex: 1, AppliedIndex: 7, Last: outline.GetLast(), Outline: outline,
+		})
+		require.NoError(t, err)
+		require.Len(t, recovery.Sources, expectedSourceCount)
+	}
+}
+
 func TestRecoveryNamesAVoterThatTheSurvivorDoesNotKnow(t *testing.T) {
 	f := newFixture(7, 1)
 	f.Map.Shards[0] = f.Map.Shards[0].Retarget([]cluster.NodeID{1, 2, 4}, cluster.MoveDrain).Settle()
