@@ -8,5 +8,5 @@ Found by independent tests of the storage layer and of the operator's tools.
 | A node refused to start without its drained default directory. | The drain returned before the empty segments were unlinked. | It waits for that. | `TestDrainReturnsOnceTheDiskHasNoSegment` |
 | Two disks at each other's paths stayed failed, and `verify` called their copies corrupt. | Each directory kept its claim to the disk that had left it. Any label counted as proof that an absent file was lost. | A directory that did not find its disk yields the claim, and the label must name the disk. | `TestExchangedDisksReturnToService` |
 
-A drain now takes as long as the freeing of its space. A drained default directory that still has a quarantined copy blocks
-the start as before, because that copy may be the only one.
+A drain now takes as long as the freeing of its space. A drained default directory that still has a corrupt copy blocks
+the start as before, until repair has replaced that copy.

@@ -24,7 +24,7 @@ func isSameDirectory(first, second string) bool {
 }
 
 // DrainDisk stops writes to directory and moves its bodies to the other disks. When it returns nil, the index
-// durably names no body there, only segments with quarantined copies remain, and the disk takes no writes until
+// durably names no body there, only segments with corrupt copies remain, and the disk takes no writes until
 // CancelDrain or until its directory is emptied.
 // After an error the disk takes writes again. After a crash it does not, and a second call continues the move.
 func (s *Store) DrainDisk(ctx context.Context, directory string) error {
@@ -106,12 +106,20 @@ func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
 	if err := s.catalog.update(func(*transaction) {}); err != nil {
 		return err
 	}
-	for range maxPassCount {
-		err := tableIndex.forEachPage(s.config.Metadata,
+	runPass := func(table table) (isDone bool, err error) {
+		err = table.forEachPage(s.config.Metadata,
 			func(entry IndexEntry) bool { return entry.DiskID == v.getDiskID() },
 			func(rows []indexRow) error { return s.moveBodies(ctx, v, rows) })
 		bodyCount, failure := v.checkDrain()
-		if err = cmp.Or(failure, err); err != nil || bodyCount == 0 {
+		return bodyCount == 0, cmp.Or(failure, err)
+	}
+	for range maxPassCount {
+		isDone, err := runPass(tableIndex)
+		if isDone && err == nil {
+			// A copy that an I/O error has quarantined may be intact. No other can enter the quarantine now.
+			isDone, err = runPass(tableQuarantine)
+		}
+		if isDone || err != nil {
 			return err
 		}
 	}

@@ -64,3 +64,21 @@ func TestDrainReturnsOnceTheDiskHasNoSegment(t *testing.T) {
 		f.requireStored(bodies...)
 	})
 }
+
+func TestDrainFailsWhileAQuarantinedCopyIsUnreadable(t *testing.T) {
+	runWithTwoDisks(t, func(f *fixture) {
+		bodies, _ := f.fillBothDisks()
+		path, entry := f.locate(bodies[0])
+		f.setBadSector(path, entry.offset)
+		f.restart()
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), testShard, bodies[0].Reference.ID), chunk.ErrUnreadable)
+		require.EqualValues(f.t, 1, f.ListDisks()[0].QuarantinedCount)
+		require.ErrorIs(f.t, f.DrainDisk(f.t.Context(), "/a"), chunk.ErrUnreadable)
+
+		f.wrapBodyFiles = nil
+		f.restart()
+		require.NoError(f.t, f.DrainDisk(f.t.Context(), "/a"))
+		f.bodyFiles.DeleteAll("/a")
+		f.requireStored(bodies...)
+	})
+}
