@@ -71,6 +71,7 @@ func (h *cursorHeap) Pop() any {
 type listing struct {
 	gateway *Gateway
 	bucket  *cluster.Bucket
+	caller  object.Caller
 	query   object.ListQuery
 	memory  *admission.Reservation
 	cursors cursorHeap
@@ -79,8 +80,12 @@ type listing struct {
 
 // listEntries returns a complete page or an error: it never skips a shard that does not answer.
 func (g *Gateway) listEntries(ctx context.Context, bucket *cluster.Bucket, query object.ListQuery) (*object.QueryResult, error) {
+	return g.listEntriesForCaller(ctx, bucket, query, object.Caller{})
+}
+
+func (g *Gateway) listEntriesForCaller(ctx context.Context, bucket *cluster.Bucket, query object.ListQuery, caller object.Caller) (*object.QueryResult, error) {
 	query.Limit = min(max(query.Limit, 0), object.MaxPageSize)
-	l := &listing{gateway: g, bucket: bucket, query: query, memory: g.reads.Memory.NewReservation()}
+	l := &listing{gateway: g, bucket: bucket, caller: caller, query: query, memory: g.reads.Memory.NewReservation()}
 	defer l.memory.Release()
 	shards := g.GetMap().ListShardsForPrefix(bucket, query.Prefix)
 	// A shard's share of a page is about Poisson distributed. With this margin few shards need a second round.
@@ -142,7 +147,7 @@ func (l *listing) refillCursors(ctx context.Context) error {
 		cursor.pageSize = 4 * page.Limit
 		bufferedCount += page.Limit
 		cursors = append(cursors, cursor)
-		query := &object.Query{Bucket: l.bucket.ID, BucketRevision: l.bucket.Revision, List: &page}
+		query := &object.Query{Bucket: l.bucket.ID, BucketRevision: l.bucket.Revision, Caller: l.caller, List: &page}
 		queries = append(queries, shardQuery{shard: cursor.shard, query: query})
 	}
 	if err := l.memory.Grow(ctx, bufferedCount*listEntryBytes); err != nil {

@@ -25,6 +25,8 @@ type lookupKey struct {
 	partNumber int
 	hasRange   bool
 	isHead     bool
+	// caller is zero in the key of a hint.
+	caller object.Caller
 }
 
 func newLookupKey(query *object.Query) lookupKey {
@@ -71,8 +73,10 @@ func (h *lookupHints) recordWindow(slot *atomic.Pointer[contentPosition], window
 // Concurrent equal queries share one that starts after they arrived.
 func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *object.Query, d *download) (*object.QueryResult, error) {
 	key := newLookupKey(query)
+	slot := g.hints.getSlot(key)
+	key.caller = query.Caller
 	return g.lookups.call(ctx, key, func(ctx context.Context, isShared bool) (*object.QueryResult, error) {
-		method, request, slot := replica.Query, &replica.QueryRequest{Shard: shard.id, Query: query}, g.hints.getSlot(key)
+		method, request := replica.Query, &replica.QueryRequest{Shard: shard.id, Query: query}
 		expectedSize := int(g.hints.readSize.Load())
 		if !isShared && d != nil && !key.isHead && expectedSize > 0 &&
 			shard.getLikelyMembership().FindMember(g.endpoint.Node()) == 0 && g.windowMemory.tryReserve(expectedSize, prefetchLimit) {

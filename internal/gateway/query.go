@@ -35,7 +35,7 @@ func (g *Gateway) Query(ctx context.Context, bucket *cluster.Bucket, query *obje
 	}
 	defer g.reads.FinishRequest()
 	if query.List != nil {
-		return g.listEntries(ctx, bucket, *query.List)
+		return g.listEntriesForCaller(ctx, bucket, *query.List, query.Caller)
 	}
 	query.BucketRevision = bucket.Revision
 	shard := g.locateKey(bucket, query.Key)

@@ -52,6 +52,8 @@ type Command struct {
 	// Decisions are applied before the command, also if that is refused. They and Intent need cluster.Version2.
 	Decisions []Decision `cbor:"80,keyasint,omitempty"`
 	Intent    *Intent    `cbor:"81,keyasint,omitzero"`
+	// Caller is checked by the leader, which leaves it out of the log entry.
+	Caller Caller `cbor:"53,keyasint,omitzero"`
 	// Call is nil unless the client identified its call. It needs cluster.Version2, as do RenewCall and FailCall.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 

@@ -13,6 +13,8 @@ type Query struct {
 	Bucket cluster.BucketID `cbor:"1,keyasint,omitempty"`
 	// BucketRevision, unless zero, is that of the record which authorized the read. See ErrStaleBucket.
 	BucketRevision uint64 `cbor:"20,keyasint,omitempty"`
+	// Caller is checked by the leader.
+	Caller Caller `cbor:"21,keyasint,omitzero"`
 	// Key is the object key of Get and Parts.
 	Key string `cbor:"2,keyasint,omitempty"`
 

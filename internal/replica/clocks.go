@@ -114,12 +114,16 @@ func (s *Service) waitForShardTime(ctx context.Context, group *multiraft.Group) 
 	return shardTime{}, multiraft.ErrNotLeader
 }
 
-// proposeAtShardTime proposes a gateway's command with the shard's time in place of the gateway's.
+// proposeAtShardTime proposes a gateway's command with the shard's time in place of the gateway's, unless its key has ended.
 func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group, command object.Command) (*object.Result, error) {
 	now, err := s.waitForShardTime(ctx, group)
 	if err != nil {
 		return nil, err
 	}
+	if command.Caller.HasEnded(s.config.Control.GetMap(), now.latest.UnixMilli()) {
+		return &object.Result{Error: object.ErrInvalidAccessKeyID}, nil
+	}
+	command.Caller = object.Caller{}
 	now.stampCommand(&command)
 	return s.proposeCommand(ctx, group, &command)
 }

@@ -63,6 +63,9 @@ func (s *Service) proposeCommand(ctx context.Context, group *multiraft.Group, co
 
 // runQuery answers query on a leader that has applied an entry of its term. The result includes every acknowledged intent.
 func (s *Service) runQuery(ctx context.Context, group *multiraft.Group, query *object.Query) (*object.QueryResult, error) {
+	if query.Caller.IsRevoked(s.config.Control.GetMap()) {
+		return &object.QueryResult{Error: object.ErrInvalidAccessKeyID}, nil
+	}
 	intents := getIntentTable(group).selectIntents(func(intent *shard.OpenIntent) bool { return intent.IsVisibleTo(query) })
 	if err := waitUntilClosed(ctx, group, intents); err != nil {
 		return nil, err

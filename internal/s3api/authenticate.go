@@ -49,22 +49,43 @@ func (r *request) verifyAccessKey(id string, verifySignature func(secret string)
 	if err != nil {
 		return err
 	}
-	key, err := findInMap(r, errInvalidAccessKeyID, func(m *cluster.Map) *cluster.AccessKey { return m.AccessKeys[id] })
+	var mapVersion uint64
+	key, err := findInMap(r, object.ErrInvalidAccessKeyID, func(m *cluster.Map) *cluster.AccessKey {
+		mapVersion = m.Version
+		return m.AccessKeys[id]
+	})
 	if err != nil {
 		return err
 	}
 	if err := verifySignature(key.Secret); err != nil {
 		return err
 	}
+	r.caller = object.Caller{AccessKeyID: id, MapVersion: mapVersion, ExpiresUnixMilli: key.ExpiresUnixMilli}
 	return r.acceptAccessKey(key)
 }
 
 func (r *request) acceptAccessKey(key *cluster.AccessKey) error {
 	if key.ExpiresUnixMilli != 0 && r.startTime.UnixMilli() >= key.ExpiresUnixMilli {
-		return errInvalidAccessKeyID
+		return object.ErrInvalidAccessKeyID
 	}
 	r.accessKey = key
 	return nil
+}
+
+// getShardCaller returns the Caller of the request's commands and queries.
+func (r *request) getShardCaller() object.Caller {
+	if r.hasClusterVersion(cluster.Version3) {
+		return r.caller
+	}
+	return object.Caller{}
+}
+
+// confirmAccessKey precedes a change of a bucket, which no shard authorizes.
+func (r *request) confirmAccessKey() (err error) {
+	if r.caller != (object.Caller{}) {
+		_, err = r.syncMap(syncTimeout)
+	}
+	return err
 }
 
 // hoistQueryHeaders turns the x-amz-* parameters of a presigned URL into the headers that they stand for.

@@ -135,6 +135,9 @@ func headBucket(r *request) error {
 }
 
 func deleteBucket(r *request) error {
+	if err := r.confirmAccessKey(); err != nil {
+		return err
+	}
 	if err := r.server.backend.DeleteBucket(r.ctx, r.newCall(), r.bucketName); err != nil {
 		return err
 	}

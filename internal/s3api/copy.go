@@ -23,6 +23,7 @@ type copySource struct {
 	isPublicAccess bool
 	bucket         *cluster.Bucket
 	conditions     readConditions
+	caller         object.Caller
 }
 
 type copyResult struct {
@@ -61,12 +62,13 @@ func (r *request) openCopySource() (*copySource, error) {
 		err = object.ErrAccessDenied
 	}
 	source.conditions = parseReadConditions(r.http.Header, copySourceHeader+"-")
+	source.caller = r.getShardCaller()
 	return &source, err
 }
 
 func (s *copySource) newQuery(get object.GetQuery) *object.Query {
 	get.VersionID = s.versionID
-	return &object.Query{Bucket: s.bucket.ID, Key: s.key, Get: &get}
+	return &object.Query{Bucket: s.bucket.ID, Caller: s.caller, Key: s.key, Get: &get}
 }
 
 // checkResult returns the reason why the version in result cannot be copied, or nil.

@@ -18,7 +18,6 @@ var (
 	errContentSHA256        = newError("XAmzContentSHA256Mismatch", http.StatusBadRequest, "The SHA-256 of the body differs from x-amz-content-sha256.")
 	errCORSForbidden        = newError("AccessForbidden", http.StatusForbidden, "No CORS rule of the bucket allows this request.")
 	errIncompleteBody       = newError("IncompleteBody", http.StatusBadRequest, "The body does not have the declared length.")
-	errInvalidAccessKeyID   = newError("InvalidAccessKeyId", http.StatusForbidden, "The access key does not exist or has expired.")
 	errInvalidBucketState   = newError("InvalidBucketState", http.StatusConflict, "Object lock requires versioning to be enabled.")
 	errInvalidDigest        = newError("InvalidDigest", http.StatusBadRequest, "Content-MD5 is not the base64 form of 16 bytes.")
 	errInvalidPolicy        = newError("InvalidPolicyDocument", http.StatusBadRequest, "The policy is invalid.")

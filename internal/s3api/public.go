@@ -51,6 +51,9 @@ func (r *request) preparePublicRead() (isPublic bool, err error) {
 	if err := r.checkClusterVersion(cluster.Version2, "A public-read object in a private bucket"); err != nil {
 		return false, err
 	}
+	if err := r.confirmAccessKey(); err != nil {
+		return false, err
+	}
 	err = r.server.backend.UpdateBucket(r.ctx, nil, r.bucketName, func(bucket *cluster.Bucket) error {
 		if bucket.HasPublicObjects {
 			return errBucketUnchanged

@@ -44,6 +44,8 @@ type request struct {
 
 	// accessKey is nil for an anonymous caller.
 	accessKey *cluster.AccessKey
+	// caller is zero unless accessKey is from the cluster map.
+	caller object.Caller
 	// authorization is nonzero only if the request has a verified SigV4 signature.
 	authorization sigv4.Authorization
 	// bucket is set before the handler of a route runs, unless the route has skipsBucketLookup.

@@ -20,13 +20,16 @@ const (
 	deliveryPollInterval = 100 * time.Millisecond
 )
 
-// syncMap returns a current map. Every failure is a 503, whatever code the backend gave it.
+// syncMap returns a current map. It fails with 503, whatever code the backend gave, or if the request's key has ended.
 func (r *request) syncMap(timeout time.Duration) (*cluster.Map, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	clusterMap, err := r.server.backend.SyncMap(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The control group does not answer."), err)
+	}
+	if r.caller.HasEnded(clusterMap, r.server.clock.Now().UnixMilli()) {
+		return nil, object.ErrInvalidAccessKeyID
 	}
 	return clusterMap, nil
 }
@@ -60,6 +63,8 @@ func (r *request) findFreshBucket(name string) (*cluster.Bucket, error) {
 		return nil, object.ErrNoSuchBucket
 	case err == nil:
 		return clusterMap.Buckets[name], nil
+	case errors.Is(err, object.ErrInvalidAccessKeyID):
+		return nil, err
 	}
 	// Clients check their bucket before they use its objects, which must work without the control group.
 	bucket, err := r.findBucket(name)
@@ -73,7 +78,10 @@ func (r *request) findFreshBucket(name string) (*cluster.Bucket, error) {
 // and each deletion reaches all of them before it is acknowledged.
 func (r *request) confirmBucket(bucket *cluster.Bucket) error {
 	// The request ID selects another shard for each attempt.
-	_, err := r.server.backend.Query(r.ctx, bucket, &object.Query{Bucket: bucket.ID, Key: r.id, Get: &object.GetQuery{IsHead: true}})
+	result, err := r.server.backend.Query(r.ctx, bucket, &object.Query{Bucket: bucket.ID, Caller: r.getShardCaller(), Key: r.id, Get: &object.GetQuery{IsHead: true}})
+	if err == nil && !errors.Is(result.Error.AsError(), object.ErrNoSuchKey) {
+		return result.Error.AsError()
+	}
 	return err
 }
 
@@ -97,6 +105,9 @@ func (r *request) findSettledBucket(name string) (*cluster.Bucket, error) {
 
 // updateBucket commits a change of the request's bucket and responds with status.
 func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) error {
+	if err := r.confirmAccessKey(); err != nil {
+		return err
+	}
 	if err := r.server.backend.UpdateBucket(r.ctx, r.newCall(), r.bucketName, update); err != nil {
 		return err
 	}
@@ -104,7 +115,7 @@ func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) e
 }
 
 func (r *request) prepareCommand(command *object.Command) {
-	command.Key, command.Call = r.key, r.newCall()
+	command.Key, command.Call, command.Caller = r.key, r.newCall(), r.getShardCaller()
 	command.PastRetentionUnixMilli = r.pastRetentionUnixMilli
 }
 
@@ -127,7 +138,7 @@ func unwrapResult(result *object.Result, err error) (*object.Result, error) {
 
 // runQuery queries the request's bucket and key.
 func (r *request) runQuery(query *object.Query) (*object.QueryResult, error) {
-	query.Bucket, query.Key = r.bucket.ID, r.key
+	query.Bucket, query.Key, query.Caller = r.bucket.ID, r.key, r.getShardCaller()
 	result, err := r.server.backend.Query(r.ctx, r.bucket, query)
 	if err != nil {
 		return nil, err

@@ -73,7 +73,8 @@ func (p *plan) visitVersion(key, value []byte) bool {
 	if row == nil {
 		return true
 	}
-	expired, isExpired := object.ExpiredVersion{Key: n.key, Sequence: row.Sequence, Revision: row.Revision}, false
+	expired := object.ExpiredVersion{Key: n.key, Sequence: row.Sequence, Revision: row.Revision}
+	var isExpired bool
 	if row.IsNoncurrent {
 		keptCount, isDue := p.findKeptCount(bucket.LifecycleRules, n, row)
 		isExpired = isDue && p.hasNewerNoncurrent(&p.noncurrent, n, row.Sequence, keptCount)

@@ -69,6 +69,8 @@ type Request struct {
 	Body   []byte
 	// IsAnonymous omits the signature.
 	IsAnonymous bool
+	// Key, unless nil, signs in place of the root key.
+	Key *adminapi.Key
 }
 
 // Response is a complete HTTP response.
@@ -96,6 +98,9 @@ func (m *Machine) sendRequest(ctx context.Context, address string, request Reque
 		httpRequest.Header.Set("Content-Length", fmt.Sprint(len(request.Body)))
 	}
 	signer := sigv4.Signer{AccessKeyID: AccessKey, Secret: SecretKey}
+	if request.Key != nil {
+		signer.AccessKeyID, signer.Secret = request.Key.AccessKey, request.Key.SecretKey
+	}
 	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), time.Now()); err != nil {
 		return nil, err
 	}
