@@ -11,14 +11,15 @@ import (
 )
 
 // listDifferentBuckets returns the buckets that exported and current both have, with other identities or settings.
-func listDifferentBuckets(exported, current map[string]*cluster.Bucket) []adminapi.BucketDifference {
+// Identities are comparable only if isSameCluster.
+func listDifferentBuckets(exported, current map[string]*cluster.Bucket, isSameCluster bool) []adminapi.BucketDifference {
 	differences := []adminapi.BucketDifference{}
 	for _, name := range slices.Sorted(maps.Keys(exported)) {
 		if exported[name] == nil || current[name] == nil {
 			continue
 		}
 		difference := adminapi.BucketDifference{
-			Name: name, IsRecreated: exported[name].ID != current[name].ID, Settings: listDifferentSettings(exported[name], current[name]),
+			Name: name, IsRecreated: isSameCluster && exported[name].ID != current[name].ID, Settings: listDifferentSettings(exported[name], current[name]),
 		}
 		if difference.IsRecreated || len(difference.Settings) > 0 {
 			differences = append(differences, difference)

@@ -16,5 +16,5 @@ func TestImportNamesEachBucketSettingThatDiffers(t *testing.T) {
 		LifecycleRules: []cluster.LifecycleRule{{}}, CORSRules: []cluster.CORSRule{{}}, Tags: []cluster.Tag{{}}, IsPublicRead: true, Policy: "{}",
 	}}
 	expectedSettings := []string{"prefix depth", "versioning", "object lock", "lifecycle rules", "CORS rules", "tags", "ACL", "policy"}
-	require.Equal(t, []adminapi.BucketDifference{{Name: "changed", Settings: expectedSettings}}, listDifferentBuckets(exported, current))
+	require.Equal(t, []adminapi.BucketDifference{{Name: "changed", Settings: expectedSettings}}, listDifferentBuckets(exported, current, true))
 }

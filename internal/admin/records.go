@@ -127,7 +127,7 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 		return nil, err
 	}
 	result := &adminapi.ImportResult{
-		DifferentBuckets: listDifferentBuckets(exported.Buckets, current.Buckets),
+		DifferentBuckets: listDifferentBuckets(exported.Buckets, current.Buckets, exported.ClusterID == current.ClusterID),
 		DifferentKeys:    listDifferentKeys(exported.AccessKeys, current.AccessKeys),
 		PreviousSettings: describeSettings(current.Settings), ExportedSettings: describeSettings(exported.Settings),
 	}
@@ -149,6 +149,9 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 		if restored := exported.Buckets[bucket.Name]; restored != nil && len(restored.LifecycleRules) > 0 {
 			result.LifecycleBuckets = append(result.LifecycleBuckets, bucket.Name)
 		}
+	}
+	if err := s.renewBucketIDs(ctx, current, selectMissing(exported.Buckets, current.Buckets)); err != nil {
+		return nil, err
 	}
 	movedShards, err := control.PreviewImport(current, &exported)
 	if err != nil {

@@ -96,7 +96,7 @@ func (c *Client) ResetPlacement(ctx context.Context, shard cluster.GroupID, vote
 func (c *Client) Export(ctx context.Context) (*cluster.Map, error) { return c.SyncMap(ctx) }
 
 // Import restores the settings of an exported map and adds the buckets and keys that the cluster lacks.
-// Buckets keep their IDs, and so their objects. Where recovery rolled the placement of a shard back behind an
+// Buckets get the IDs in exported, and so any objects of those IDs. Where recovery rolled the placement of a shard back behind an
 // export of the same cluster, the exported voters become its targets again if all of them are active.
 func (c *Client) Import(ctx context.Context, exported *cluster.Map) error {
 	return c.executeAndConfirm(ctx, newImportCommand(exported))

@@ -142,5 +142,8 @@ func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
 	return writeDelta(batch, makeReplicatedMapPrefix(), newFullDelta(m))
 }
 
+// IsRecovered reports whether a recovery of the control group, which may have lost changes, led to m.
+func IsRecovered(m *cluster.Map) bool { return countRecoveries(m) > 0 }
+
 // countRecoveries returns the number of recoveries of the control group that led to m.
 func countRecoveries(m *cluster.Map) uint64 { return m.Version / recoveryVersionGap }

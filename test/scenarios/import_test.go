@@ -1,0 +1,74 @@
+package scenarios
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func TestImportedBucketInheritsNothingFromItsDeletedPredecessor(t *testing.T) {
+	for name, isRecovered := range map[string]bool{"plain": false, "after a recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+				voters := f.listVoters(cluster.ControlGroup)
+				asked := voters[0]
+				earlier := requireAdminCall(t, asked, adminapi.Export, adminapi.Empty{})
+				for range 8 {
+					f.requireStatus(http.StatusOK, asked, http.MethodPut, "?versioning", []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
+					f.requireStatus(http.StatusOK, asked, http.MethodPut, "?versioning", []byte("<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>"))
+				}
+				later := requireAdminCall(t, asked, adminapi.Export, adminapi.Empty{})
+				f.requireStatus(http.StatusNoContent, asked, http.MethodDelete, "", nil)
+				if isRecovered {
+					voters[1].Kill()
+					voters[2].Kill()
+					f.recoverLostMajority(asked)
+					time.Sleep(time.Minute)
+				}
+				requireAdminCall(t, asked, adminapi.Import, adminapi.ImportRequest{Backup: *later})
+				time.Sleep(10 * time.Second)
+				f.requireStatus(http.StatusNoContent, asked, http.MethodDelete, "", nil)
+				requireAdminCall(t, asked, adminapi.Import, adminapi.ImportRequest{Backup: *earlier})
+
+				f.putObject(asked, "key", objectSize)
+				f.deleteObject(asked, "key")
+				require.NotContains(t, string(f.requireStatus(http.StatusOK, asked, http.MethodGet, "?versions", nil).Body), "<Key>")
+			})
+		})
+	}
+}
+
+func TestImportedBucketThatARecoveryLostHasItsObjects(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		voters := f.listVoters(cluster.ControlGroup)
+		survivor, outsider := voters[0], excludeMachines(f.ListMachines(), voters...)[0]
+		survivor.Stop()
+		time.Sleep(5 * time.Second)
+		requireAdminCall(t, outsider, adminapi.CreateBucket, adminapi.Bucket{Name: "newer"})
+		require.Equal(t, http.StatusOK, f.sendWithHeader(outsider, http.MethodPut, "/newer/key", nil))
+		export := requireAdminCall(t, outsider, adminapi.Export, adminapi.Empty{})
+		time.Sleep(time.Second)
+		voters[1].Kill()
+		voters[2].Kill()
+		outsider.Stop()
+		f.startMachines(survivor)
+		time.Sleep(10 * time.Second)
+
+		// Only the control group is recovered, while every node with the newer map is absent.
+		recovery := &control.Recovery{Voter: cluster.NewReplicaID(survivor.GetNode().Endpoint.Node(), 256)}
+		require.NoError(t, survivor.GetNode().Control.RecoverControlGroup(t.Context(), 0, recovery))
+		f.startMachines(outsider, voters[1])
+		time.Sleep(time.Minute)
+		require.NotContains(t, f.GetMap().Buckets, "newer")
+
+		requireAdminCall(t, survivor, adminapi.Import, adminapi.ImportRequest{Backup: *export})
+		require.Equal(t, http.StatusOK, f.sendWithHeader(outsider, http.MethodGet, "/newer/key", nil))
+	})
+}
