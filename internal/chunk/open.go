@@ -11,21 +11,13 @@ import (
 // Opener verifies blocks of one body, and decrypts them if it is sealed. It is safe for concurrent use.
 type Opener struct {
 	reference Reference
-	// Format 1 has only chainingValues, and format 2 only aead and tags.
+	// aead and tags are nil for format 1, and chainingValues for a body of one block.
 	aead                 cipher.AEAD
 	chainingValues, tags []byte
 }
 
 // GetTableOffset returns where the block table of a sealed body starts. It ends with the body, and may be empty.
 func (r Reference) GetTableOffset() int { return getTableOffset(r.GetContentSize()) }
-
-// NewFirstBlockOpener returns an Opener for only the first block of a sealed body, which needs no block table.
-func NewFirstBlockOpener(reference Reference) *Opener {
-	o := &Opener{reference: reference}
-	seal := &o.reference.Seal
-	o.aead, o.tags = newAEAD(&seal.Key), seal.FirstTag[:]
-	return o
-}
 
 // NewOpener returns an error wrapping ErrCorrupt unless table, which it copies, is the block table of the sealed
 // body of reference.
@@ -35,13 +27,13 @@ func NewOpener(reference Reference, table []byte) (*Opener, error) {
 		return nil, fmt.Errorf("chunk %s: block table has %d bytes, expected %d: %w", reference.ID, len(table), expectedSize, ErrCorrupt)
 	}
 	if len(table) == 0 {
-		return NewFirstBlockOpener(reference), nil
+		return &Opener{reference: reference, aead: newAEAD(&reference.Seal.Key), tags: reference.Seal.FirstTag[:]}, nil
 	}
 	if err := reference.checkHash(computeHashFromValues(table, tableOffset, table)); err != nil {
 		return nil, err
 	}
-	tags := slices.Clone(table[countSubtrees(contentSize)*chainingValueSize:])
-	return &Opener{reference: reference, aead: newAEAD(&reference.Seal.Key), tags: tags}, nil
+	table, tagOffset := slices.Clone(table), countSubtrees(contentSize)*chainingValueSize
+	return &Opener{reference, newAEAD(&reference.Seal.Key), table[:tagOffset], table[tagOffset:]}, nil
 }
 
 // NewOpenerFromBody verifies a whole body of format 1, which has no block table, and keeps the chaining values of
@@ -71,9 +63,8 @@ func (o *Opener) GetTableSize() int { return len(o.chainingValues) + len(o.tags)
 // not match the reference, the error wraps ErrCorrupt and blocks is undefined.
 func (o *Opener) OpenBlocks(blocks []byte, offset int) error {
 	end, contentSize := offset+len(blocks), o.reference.GetContentSize()
-	if offset < 0 || offset%BlockSize != 0 || end > contentSize || end < contentSize && end%BlockSize != 0 ||
-		end > max(len(o.chainingValues)/chainingValueSize, len(o.tags)/tagSize, 1)*BlockSize {
-		return fmt.Errorf("chunk %s: range [%d, %d) of %d bytes, expected whole blocks of the block table: %w", o.reference.ID, offset, end, contentSize, ErrCorrupt)
+	if offset < 0 || offset%BlockSize != 0 || end > contentSize || end < contentSize && end%BlockSize != 0 {
+		return fmt.Errorf("chunk %s: range [%d, %d) of %d bytes, expected whole blocks: %w", o.reference.ID, offset, end, contentSize, ErrCorrupt)
 	}
 	for block := range slices.Chunk(blocks, BlockSize) {
 		if !o.openBlock(block, offset) {
@@ -84,19 +75,32 @@ func (o *Opener) OpenBlocks(blocks []byte, offset int) error {
 	return nil
 }
 
-// openBlock reports whether block matches the reference, and decrypts it if it is sealed. The reference commits to
-// each tag, so a sealed block needs no hash of its own (docs/body-format.md).
+// openBlock reports whether block matches the reference, and decrypts it if it is sealed.
 func (o *Opener) openBlock(block []byte, offset int) bool {
-	switch {
-	case o.reference.Size <= BlockSize && ComputeHash(block) != o.reference.Hash:
-		return false
-	case o.aead != nil:
-		scratch := scratchBlocks.Get().(*scratchBlock)
-		defer scratchBlocks.Put(scratch)
-		sealed := append(append(scratch[:0], block...), o.tags[offset/BlockSize*tagSize:][:tagSize]...)
-		_, err := o.aead.Open(block[:0], makeNonce(offset), sealed, nil)
-		return err == nil
+	if isValid := o.matchHash(block, offset); !isValid || o.aead == nil {
+		return isValid
 	}
-	return o.reference.Size <= BlockSize ||
-		guts.ChainingValue(compressSubtree(block, uint64(offset/guts.ChunkSize))) == parseChainingValue(o.chainingValues[offset/BlockSize*chainingValueSize:])
+	scratch := scratchBlocks.Get().(*scratchBlock)
+	defer scratchBlocks.Put(scratch)
+	sealed := append(append(scratch[:0], block...), o.tags[offset/BlockSize*tagSize:][:tagSize]...)
+	_, err := o.aead.Open(block[:0], makeNonce(offset), sealed, nil)
+	return err == nil
+}
+
+// matchHash reports whether the committed hash covers block. A tag cannot tell, because the chunk's key can forge it.
+func (o *Opener) matchHash(block []byte, offset int) bool {
+	if o.reference.Size <= BlockSize {
+		return ComputeHash(block) == o.reference.Hash
+	}
+	expected := o.chainingValues[offset/BlockSize*chainingValueSize:]
+	if o.aead == nil {
+		return guts.ChainingValue(compressSubtree(block, uint64(offset/guts.ChunkSize))) == parseChainingValue(expected)
+	}
+	for root := range compressBlock(block, offset) {
+		if guts.ChainingValue(root) != parseChainingValue(expected) {
+			return false
+		}
+		expected = expected[chainingValueSize:]
+	}
+	return true
 }

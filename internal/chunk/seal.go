@@ -27,7 +27,7 @@ type Seal struct {
 	_           struct{} `cbor:",toarray"`
 	ContentSize uint32
 	Key         Key
-	// FirstTag lets the first block be opened without the block table.
+	// FirstTag is needed for a body of one block, which has no block table.
 	FirstTag [tagSize]byte
 }
 

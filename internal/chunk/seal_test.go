@@ -2,6 +2,8 @@ package chunk_test
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -186,6 +188,8 @@ func openBody(r chunk.Reference, body []byte) error {
 
 func TestDamageToAnyBlockOrTagIsDetected(t *testing.T) {
 	reference, content, body := sealRandomContent(5*chunk.BlockSize + 100)
+	opener, err := chunk.NewOpener(reference, body[reference.GetTableOffset():])
+	require.NoError(t, err)
 	for index := range body {
 		if index < reference.GetTableOffset() && (index >= len(content) || index%chunk.BlockSize != 77) {
 			continue
@@ -193,12 +197,33 @@ func TestDamageToAnyBlockOrTagIsDetected(t *testing.T) {
 		damaged := slices.Clone(body)
 		damaged[index] ^= 1
 		if index < chunk.BlockSize {
-			require.ErrorIs(t, chunk.NewFirstBlockOpener(reference).OpenBlocks(slices.Clone(damaged[:chunk.BlockSize]), 0), chunk.ErrCorrupt)
+			require.ErrorIs(t, opener.OpenBlocks(slices.Clone(damaged[:chunk.BlockSize]), 0), chunk.ErrCorrupt)
 		}
 		require.ErrorIs(t, openBody(reference, damaged), chunk.ErrCorrupt, "index %d", index)
 	}
 	_, _, otherBody := sealRandomContent(len(content))
-	require.ErrorIs(t, chunk.NewFirstBlockOpener(reference).OpenBlocks(otherBody[:chunk.BlockSize], 0), chunk.ErrCorrupt)
+	require.ErrorIs(t, opener.OpenBlocks(otherBody[:chunk.BlockSize], 0), chunk.ErrCorrupt)
+}
+
+// The holder of a key can find other bytes with a given tag. A reference that commits to their tag stands for that search.
+func TestBlockThatMatchesOnlyItsTagIsRefused(t *testing.T) {
+	const blockCount, tagSize = 3, 16
+	for index := range blockCount {
+		reference, _, body := sealRandomContent(blockCount * chunk.BlockSize)
+		blockCipher, err := aes.NewCipher(reference.Seal.Key[:])
+		require.NoError(t, err)
+		aead, err := cipher.NewGCM(blockCipher)
+		require.NoError(t, err)
+		forged := aead.Seal(nil, append(make([]byte, 11), byte(index)), make([]byte, chunk.BlockSize), nil)
+		copy(body[len(body)-(blockCount-index)*tagSize:], forged[chunk.BlockSize:])
+		reference.Hash = blake3.Sum256(body)
+		opener, err := chunk.NewOpener(reference, body[reference.GetTableOffset():])
+		require.NoError(t, err)
+		require.ErrorIs(t, opener.OpenBlocks(forged[:chunk.BlockSize], index*chunk.BlockSize), chunk.ErrCorrupt)
+	}
+	reference, _, _ := sealRandomContent(blockCount * chunk.BlockSize)
+	firstBlock := chunk.NewWindow(reference, 0, 1)
+	require.True(t, firstBlock.NeedsTable())
 }
 
 func TestBodyThatWasHashedOnArrivalIsVerifiedExactly(t *testing.T) {

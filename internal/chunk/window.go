@@ -47,7 +47,11 @@ func (w *Window) LimitFirstRead() {
 }
 
 // NeedsTable reports whether w is verified with a block table that is stored in its body.
-func (w *Window) NeedsTable() bool { return w.Reference.IsSealed() && w.End > BlockSize }
+func (w *Window) NeedsTable() bool { return w.Reference.IsSealed() && w.Reference.Size > BlockSize }
+
+// CanAccompanyQuery reports whether w may be sent with the answer to a query, for which each side computes its ranges.
+// The release of cluster version 2 sends and expects a first block without the table.
+func (w *Window) CanAccompanyQuery() bool { return !w.NeedsTable() || w.End > BlockSize }
 
 // ListRanges returns the range of each piece. If includesTable is set, the last range ends with the block table:
 // it is that of the last piece if w reaches the end of the content, and an additional one otherwise.

@@ -93,7 +93,7 @@ func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *
 		}
 		window := answer.result.GetFirstWindow()
 		g.hints.recordWindow(slot, &window)
-		if len(answer.bodies) > 0 {
+		if len(answer.bodies) > 0 && window.CanAccompanyQuery() {
 			d.acceptFirstWindow(&answer, &window)
 		}
 		return answer.result, nil

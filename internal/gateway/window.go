@@ -37,22 +37,21 @@ func (r *windowRead) openBodies(bodies []*buffer.Buffer) (result readResult, err
 	}) {
 		return result, fmt.Errorf("chunk %s: the sizes of %d parts differ from ranges %v: %w", r.Reference.ID, len(bodies), r.ranges, chunk.ErrCorrupt)
 	}
-	if result.opener = r.opener; r.opener == nil && r.NeedsTable() {
-		last := len(bodies) - 1
-		if result.opener, err = chunk.NewOpener(r.Reference, bodies[last].Bytes()[r.Reference.GetTableOffset()-r.ranges[last].Start:]); err != nil {
+	if result.opener = r.opener; r.opener == nil {
+		var table []byte
+		if last := len(bodies) - 1; r.NeedsTable() {
+			table = bodies[last].Bytes()[r.Reference.GetTableOffset()-r.ranges[last].Start:]
+		}
+		if result.opener, err = chunk.NewOpener(r.Reference, table); err != nil {
 			return readResult{}, err
 		}
-	}
-	opener := result.opener
-	if opener == nil {
-		opener = chunk.NewFirstBlockOpener(r.Reference)
 	}
 	for index, piece := range r.ranges {
 		if piece.Start >= r.End {
 			break
 		}
 		bodies[index].Truncate(min(piece.End, r.End) - piece.Start)
-		if err := opener.OpenBlocks(bodies[index].Bytes(), piece.Start); err != nil {
+		if err := result.opener.OpenBlocks(bodies[index].Bytes(), piece.Start); err != nil {
 			buffer.ReleaseAll(result.pieces)
 			return readResult{}, err
 		}

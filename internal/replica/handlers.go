@@ -186,7 +186,7 @@ func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, 
 	}
 	window := response.Result.GetFirstWindow()
 	read := &ReadRequest{Shard: request.Shard, ID: window.Reference.ID, IsSealed: window.Reference.IsSealed()}
-	if request.CachedChunk != nil && *request.CachedChunk == read.ID {
+	if !window.CanAccompanyQuery() || request.CachedChunk != nil && *request.CachedChunk == read.ID {
 		return response, nil, nil
 	}
 	if read.IsSealed {
