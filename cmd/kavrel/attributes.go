@@ -6,13 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/backup"
 	"github.com/kavrel/kavrel/internal/sigv4"
 )
+
+// copyTimeout allows for a server-side copy of 5 GiB, whose response header arrives early.
+const copyTimeout = 15 * time.Minute
 
 // attributeFlags belong to the commands that reach a bucket through the S3 API.
 type attributeFlags struct {
@@ -33,16 +38,21 @@ func (f *attributeFlags) openBucket(t *terminal) (*backup.Bucket, error) {
 	return &backup.Bucket{
 		Endpoint: endpoint, Name: f.Name, Signer: &sigv4.Signer{AccessKeyID: rootKey.AccessKey, Secret: rootKey.SecretKey},
 		Client: &http.Client{
-			Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: backup.RequestConcurrency},
+			Timeout: copyTimeout,
+			Transport: &http.Transport{
+				DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext, TLSHandshakeTimeout: requestTimeout, ResponseHeaderTimeout: requestTimeout,
+				TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: backup.RequestConcurrency,
+			},
 		},
 		ReportProgress: func(objectCount int) { t.printProgress("%s objects done", formatCount(objectCount)) },
+		ReportProblem:  func(key, problem string) { t.printNotice("Object %q %s.", key, problem) },
 	}, errors.Join(keyErr, tlsErr)
 }
 
 type saveAttributesCommand struct{ attributeFlags }
 
 func (*saveAttributesCommand) Help() string {
-	return formatHelp("Saves what a copy of the objects lacks: the bucket's ACL and policy, and each object's ACL, tags, retention and legal hold.",
+	return formatHelp("Saves what a copy of the objects lacks: the bucket's ACL and policy, and each object's ACL, metadata, tags, retention and legal hold.",
 		"kavrel bucket save-attributes photos photos.jsonl")
 }
 
@@ -51,21 +61,30 @@ func (c *saveAttributesCommand) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return err
 	}
-	var objectCount int
+	var result *backup.SaveResult
 	if err := writeFileAtomically(c.File, func(file io.Writer) (err error) {
 		output := bufio.NewWriter(file)
-		objectCount, err = bucket.Save(ctx, output)
+		result, err = bucket.Save(ctx, output)
 		return errors.Join(err, output.Flush())
 	}); err != nil {
 		return err
 	}
-	return t.printMessage(map[string]int{"object_count": objectCount}, "Wrote the attributes of %s objects to %s.", formatCount(objectCount), c.File)
+	err = t.printResult(result, func() {
+		t.printLine("Wrote the attributes of %s objects to %s.", formatCount(result.ObjectCount), c.File)
+		if result.NoncurrentVersionCount > 0 {
+			t.printLine("The backup omits %s noncurrent versions.", formatCount(result.NoncurrentVersionCount))
+		}
+	})
+	if err == nil && result.OmittedCount > 0 {
+		err = fmt.Errorf("%s is complete, but rclone cannot copy %s objects; rename them, or copy them with another client", c.File, formatCount(result.OmittedCount))
+	}
+	return err
 }
 
 type restoreAttributesCommand struct {
 	attributeFlags
 	confirmFlags
-	AllowMissing bool `help:"Make the bucket public although it lacks some saved objects."`
+	AllowMissing bool `help:"Succeed, and make the bucket public, although some saved objects or attributes are missing."`
 }
 
 func (*restoreAttributesCommand) Help() string {
@@ -83,19 +102,17 @@ func (c *restoreAttributesCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	defer file.Close()
-	if err := c.confirm(ctx, t, "This restores the public access that %s had when %s was saved. Objects that the file lacks become private.", c.Name, c.File); err != nil {
+	if err := c.confirm(ctx, t, "This restores the public access and the metadata, tags and locks of objects that %s had when %s was saved. "+
+		"Objects that the file lacks become private.", c.Name, c.File); err != nil {
 		return err
 	}
-	result, err := bucket.Restore(ctx, file, c.AllowMissing)
+	result, err := bucket.Restore(ctx, newTextReader(file), c.AllowMissing)
 	if err != nil {
 		return fmt.Errorf("restore %s: %w", c.File, err)
 	}
 	return t.printResult(result, func() {
-		t.printLine("Restored the attributes of %s objects. %s objects were unknown or changed and are now private; %s are missing.",
-			formatCount(result.RestoredCount), formatCount(result.UnknownCount), formatCount(result.MissingCount))
-		if result.KeptRetentionCount > 0 {
-			t.printLine("%s objects keep their present retention, which the saved one may not replace.", formatCount(result.KeptRetentionCount))
-		}
+		t.printLine("Restored the attributes of %s objects. %s objects were unknown or changed and are now private; %s are missing; %s lack an attribute.",
+			formatCount(result.RestoredCount), formatCount(result.UnknownCount+result.ChangedCount), formatCount(result.MissingCount), formatCount(result.PartialCount))
 		if result.IsPublic {
 			t.printLine("Bucket %s is public again.", c.Name)
 		}

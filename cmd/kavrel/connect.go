@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -57,7 +56,7 @@ func readTLSConfig(flagName, path string) (*tls.Config, error) {
 	if path == "" {
 		return tlsConfig, nil
 	}
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", flagName, err)
 	}

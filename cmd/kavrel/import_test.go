@@ -2,11 +2,14 @@ package main
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/kavrel/kavrel/internal/sigv4"
 )
@@ -43,4 +46,18 @@ func TestImportReportsAnotherBucketOfTheSameName(t *testing.T) {
 
 	require.Regexp(t, `recreated +keep; it is another bucket`, c.runCommand("cluster import --dry-run "+exportPath))
 	require.Contains(t, c.runCommand("cluster import --yes "+exportPath), "still differ from the export: 1 bucket")
+}
+
+func TestImportReadsAFileWithAByteOrderMark(t *testing.T) {
+	c := startTestCluster(t, 1)
+	exportPath := filepath.Join(t.TempDir(), "export.json")
+	c.runCommand("cluster export " + exportPath)
+	content, err := os.ReadFile(exportPath)
+	require.NoError(t, err)
+	for _, format := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		encoded, err := format.NewEncoder().Bytes(content)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(exportPath, encoded, 0o600))
+		require.Contains(t, c.runCommand("cluster import --dry-run "+exportPath), "The cluster has every")
+	}
 }

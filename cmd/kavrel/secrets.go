@@ -34,7 +34,7 @@ func (f *rootKeyFlags) getSecretKey() secret {
 func (s secret) readOptional() (string, error) {
 	source, text := s.variable, os.Getenv(s.variable)
 	if s.path != "" {
-		content, err := os.ReadFile(s.path)
+		content, err := readTextFile(s.path)
 		if err != nil {
 			return "", fmt.Errorf("read %s: %w", s.getFileFlag(), err)
 		}
@@ -42,7 +42,7 @@ func (s secret) readOptional() (string, error) {
 	} else if text == "" {
 		return "", nil
 	}
-	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
+	text = strings.TrimSpace(text)
 	if strings.ContainsFunc(text, unicode.IsControl) {
 		return "", fmt.Errorf("%s contains a line break or control character; expected one line of UTF-8 text", source)
 	}

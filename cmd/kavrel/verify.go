@@ -132,7 +132,7 @@ func printVerification(t *terminal, v *adminapi.Verification) {
 }
 
 func readJSONFile(path string, document any) error {
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,10 @@ const (
 	RequestConcurrency = 32
 	maxAttemptCount    = 10
 	retryDelay         = time.Second
+	aclQuery           = "acl&x-amz-acl="
 )
+
+var errReadOnly = errors.New("a change is needed")
 
 // Bucket is a bucket at an S3 endpoint.
 type Bucket struct {
@@ -35,6 +38,10 @@ type Bucket struct {
 	Signer         *sigv4.Signer
 	// ReportProgress receives the number of objects done, after each page of the listing.
 	ReportProgress func(objectCount int)
+	// ReportProblem receives each key that is not saved or restored whole. The calls are not concurrent.
+	ReportProblem func(key, problem string)
+	// isReadOnly makes each PUT fail with errReadOnly.
+	isReadOnly bool
 }
 
 // sendRequest sends an idempotent request for key, or for the bucket if key is empty, and repeats it after a 503.
@@ -47,6 +54,9 @@ func (b *Bucket) sendWithHeader(
 	ctx context.Context, method, key, query, body string, requestHeader http.Header,
 ) (header http.Header, responseBody string, err error) {
 	target := strings.TrimSuffix(b.Endpoint, "/") + sigv4.EscapePath("/"+b.Name+"/"+key) + "?" + query
+	if b.isReadOnly && method == http.MethodPut {
+		return nil, "", fmt.Errorf("key %q: %w", key, errReadOnly)
+	}
 	for attempt := 1; ; attempt++ {
 		if header, responseBody, err = b.sendAttempt(ctx, method, target, body, requestHeader); err == nil {
 			return header, responseBody, nil
@@ -94,16 +104,18 @@ func (b *Bucket) getDocument(ctx context.Context, key, subresource string) (stri
 	return document, err
 }
 
-// putDocument sets a subresource of key, unless document is empty.
-func (b *Bucket) putDocument(ctx context.Context, key, subresource, document string) (err error) {
-	if document != "" {
-		_, _, err = b.sendRequest(ctx, http.MethodPut, key, subresource, document)
+// putAccess gives a private bucket its ACL and policy atomically.
+func (b *Bucket) putAccess(ctx context.Context, access bucketAccess) error {
+	query := aclQuery + publicReadACL
+	switch {
+	case access == bucketAccess{}:
+		return nil
+	case !access.IsPublicRead:
+		query = "policy"
+	case access.Policy != "":
+		query += "&x-kavrel-policy"
 	}
-	return err
-}
-
-func (b *Bucket) putACL(ctx context.Context, key, cannedACL string) error {
-	_, _, err := b.sendRequest(ctx, http.MethodPut, key, "acl&x-amz-acl="+cannedACL, "")
+	_, _, err := b.sendRequest(ctx, http.MethodPut, "", query, access.Policy)
 	return err
 }
 
@@ -116,6 +128,15 @@ func (b *Bucket) getAccess(ctx context.Context) (bucketAccess, error) {
 	return bucketAccess{strings.Contains(acl, "/groups/global/AllUsers"), policy}, err
 }
 
+// getPage decodes the response to a listing request into page.
+func (b *Bucket) getPage(ctx context.Context, parameters url.Values, page any) error {
+	_, document, err := b.sendRequest(ctx, http.MethodGet, "", parameters.Encode(), "")
+	if err != nil {
+		return err
+	}
+	return xml.Unmarshal([]byte(document), page)
+}
+
 // walkPages calls visit for each page of the bucket's listing, in key order. The records have no attributes yet.
 func (b *Bucket) walkPages(ctx context.Context, visit func([]record) error) (objectCount int, err error) {
 	for parameters := (url.Values{"list-type": {"2"}, "encoding-type": {"url"}}); ; {
@@ -124,10 +145,7 @@ func (b *Bucket) walkPages(ctx context.Context, visit func([]record) error) (obj
 			Contents              []record
 			NextContinuationToken string
 		}
-		_, document, err := b.sendRequest(ctx, http.MethodGet, "", parameters.Encode(), "")
-		if err == nil {
-			err = xml.Unmarshal([]byte(document), &page)
-		}
+		err := b.getPage(ctx, parameters, &page)
 		for index := 0; index < len(page.Contents) && err == nil; index++ {
 			page.Contents[index].Key, err = url.PathUnescape(page.Contents[index].Key)
 		}

@@ -48,19 +48,20 @@ func (b *Bucket) hasSavedData(ctx context.Context, listed, saved *record) (bool,
 	if saved.ETag == listed.ETag || saved.getPartCount() == 0 && listed.getPartCount() == 0 {
 		return saved.ETag == listed.ETag, nil
 	}
-	etag, err := b.computeETag(ctx, saved)
+	etag, err := b.computeETag(ctx, listed, saved)
 	return etag == saved.ETag, err
 }
 
-// computeETag returns the ETag that the bucket's object would have with the parts of saved.
-func (b *Bucket) computeETag(ctx context.Context, saved *record) (string, error) {
+// computeETag returns the ETag that the listed object would have with the parts of saved.
+func (b *Bucket) computeETag(ctx context.Context, listed, saved *record) (string, error) {
 	var digests []byte
 	var offset int64
 	for _, size := range append(slices.Clone(saved.PartSizes), saved.Size) {
 		hasher := md5.New()
 		for partEnd := min(offset+size, saved.Size); offset < partEnd; {
 			end := min(offset+rangeSize, partEnd)
-			_, data, err := b.sendWithHeader(ctx, http.MethodGet, saved.Key, "", "", http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, end-1)}})
+			_, data, err := b.sendWithHeader(ctx, http.MethodGet, saved.Key, "", "",
+				http.Header{"If-Match": {listed.ETag}, "Range": {fmt.Sprintf("bytes=%d-%d", offset, end-1)}})
 			if err != nil {
 				return "", err
 			}

@@ -1,16 +1,19 @@
 // Package backup saves and restores what a copy of a bucket's objects lacks: public access, and each object's ACL,
-// tags, retention and legal hold. It is a client of the S3 API.
+// metadata, tags, retention and legal hold. It is a client of the S3 API.
 package backup
 
 import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 )
 
 const (
-	fileFormat    = 1
+	// fileFormat 1 has no Metadata.
+	fileFormat    = 2
 	privateACL    = "private"
 	publicReadACL = "public-read"
 	// inheritedACL is that of an object that follows its bucket.
@@ -41,6 +44,8 @@ type record struct {
 	ACL  string `json:"acl,omitempty"`
 	// PartSizes, which a multipart ETag depends on, omits the last part.
 	PartSizes []int64 `json:"part_sizes,omitempty"`
+	// Metadata holds the content headers and the user metadata by header name.
+	Metadata map[string]string `json:"metadata,omitempty" xml:"-"`
 	// Tagging is the XML document.
 	Tagging       string    `json:"tagging,omitempty"`
 	RetentionMode string    `json:"retention_mode,omitempty"`
@@ -49,13 +54,19 @@ type record struct {
 	IsEnd         bool      `json:"end,omitempty"`
 }
 
+// isOmittedByRclone reports whether rclone takes the object for a directory, or its key for a relative path.
+func (r *record) isOmittedByRclone() bool {
+	segments := strings.Split(r.Key, "/")
+	return r.Size == 0 && strings.HasSuffix(r.Key, "/") || slices.Contains(segments, ".") || slices.Contains(segments, "..")
+}
+
 // fileReader joins the records of a file with keys that arrive in ascending order.
 type fileReader struct {
 	decoder *json.Decoder
 	header  fileHeader
 	next    record
-	// skippedCount is the number of records that findRecord has passed without a match.
-	skippedCount int
+	// handleUnmatched receives each record that findRecord passes without a match.
+	handleUnmatched func(*record) error
 }
 
 func newFileReader(input io.Reader, bucketName string) (*fileReader, error) {
@@ -64,8 +75,8 @@ func newFileReader(input io.Reader, bucketName string) (*fileReader, error) {
 	if err := f.decoder.Decode(&f.header); err != nil {
 		return nil, fmt.Errorf("the file was not written by `kavrel bucket save-attributes`: %w", err)
 	}
-	if f.header.Format != fileFormat || f.header.Bucket != bucketName {
-		return nil, fmt.Errorf("the file has bucket %q in format %d, expected %q in format %d", f.header.Bucket, f.header.Format, bucketName, fileFormat)
+	if f.header.Format < 1 || f.header.Format > fileFormat || f.header.Bucket != bucketName {
+		return nil, fmt.Errorf("the file has bucket %q in format %d, expected %q in format 1 to %d", f.header.Bucket, f.header.Format, bucketName, fileFormat)
 	}
 	return f, f.readNext()
 }
@@ -89,7 +100,9 @@ func (f *fileReader) findRecord(key string) (*record, error) {
 		if err := f.readNext(); err != nil || candidate.Key == key {
 			return &candidate, err
 		}
-		f.skippedCount++
+		if err := f.handleUnmatched(&candidate); err != nil {
+			return nil, err
+		}
 	}
 	return nil, nil
 }

@@ -3,15 +3,26 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 )
 
+// SaveResult counts what Save has written, and what a backup omits.
+type SaveResult struct {
+	ObjectCount int `json:"object_count"`
+	// OmittedCount objects have data that rclone does not copy.
+	OmittedCount           int `json:"omitted_count"`
+	NoncurrentVersionCount int `json:"noncurrent_version_count"`
+}
+
 // Save writes the bucket's public access and the attributes of its current versions to output.
-func (b *Bucket) Save(ctx context.Context, output io.Writer) (objectCount int, err error) {
+func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error) {
+	result := &SaveResult{}
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	access, err := b.getAccess(ctx)
@@ -19,9 +30,9 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (objectCount int, e
 		err = encoder.Encode(fileHeader{fileFormat, b.Name, access})
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	objectCount, err = b.walkPages(ctx, func(page []record) error {
+	result.ObjectCount, err = b.walkPages(ctx, func(page []record) error {
 		records := make([]*record, len(page))
 		err := runConcurrently(ctx, len(page), func(ctx context.Context, index int) (err error) {
 			if records[index], err = b.readRecord(ctx, page[index].Key); err != nil || records[index] == nil {
@@ -32,21 +43,54 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (objectCount int, e
 		for _, saved := range records {
 			if err == nil && saved != nil {
 				err = encoder.Encode(saved)
+				if saved.Size > 0 && saved.isOmittedByRclone() {
+					result.OmittedCount++
+					b.ReportProblem(saved.Key, `has the path segment "." or "..", so rclone omits it`)
+				}
 			}
 		}
 		return err
 	})
+	if err == nil {
+		result.NoncurrentVersionCount, err = b.countNoncurrentVersions(ctx)
+	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	// Otherwise the file could combine a public bucket with objects that were stored after it became private.
 	switch finalAccess, err := b.getAccess(ctx); {
 	case err != nil:
-		return 0, err
+		return nil, err
 	case finalAccess != access:
-		return 0, fmt.Errorf("the ACL or policy of bucket %q changed meanwhile; repeat the command", b.Name)
+		return nil, fmt.Errorf("the ACL or policy of bucket %q changed meanwhile; repeat the command", b.Name)
 	}
-	return objectCount, encoder.Encode(record{IsEnd: true})
+	return result, encoder.Encode(record{IsEnd: true})
+}
+
+func (b *Bucket) countNoncurrentVersions(ctx context.Context) (count int, err error) {
+	for parameters := (url.Values{"versions": {""}, "encoding-type": {"url"}}); ; {
+		var page struct {
+			XMLName             xml.Name `xml:"ListVersionsResult"`
+			Version             []struct{ IsLatest bool }
+			IsTruncated         bool
+			NextKeyMarker       string
+			NextVersionIDMarker string `xml:"NextVersionIdMarker"`
+		}
+		if err := b.getPage(ctx, parameters, &page); err != nil {
+			return 0, err
+		}
+		for _, version := range page.Version {
+			if !version.IsLatest {
+				count++
+			}
+		}
+		key, err := url.PathUnescape(page.NextKeyMarker)
+		if err != nil || !page.IsTruncated {
+			return count, err
+		}
+		parameters.Set("key-marker", key)
+		parameters.Set("version-id-marker", page.NextVersionIDMarker)
+	}
 }
 
 // readRecord returns nil if the object is absent.
@@ -59,7 +103,7 @@ func (b *Bucket) readRecord(ctx context.Context, key string) (*record, error) {
 		return nil, err
 	}
 	result := &record{
-		Key: key, ETag: header.Get("ETag"), ACL: header.Get("X-Kavrel-Acl"),
+		Key: key, ETag: header.Get("ETag"), ACL: header.Get("X-Kavrel-Acl"), Metadata: extractMetadata(header),
 		RetentionMode: header.Get("X-Amz-Object-Lock-Mode"), HasLegalHold: header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON",
 	}
 	if !isKnownACL(result.ACL) {

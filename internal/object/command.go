@@ -189,6 +189,8 @@ type UpdateVersion struct {
 	// IsPrivate is nil for an unchanged ACL. Otherwise it and IsPublic replace those of Attributes.
 	IsPrivate *bool `cbor:"7,keyasint,omitzero"`
 	IsPublic  bool  `cbor:"8,keyasint,omitempty"`
+	// Conditions must hold for the version, unless they are nil. They need cluster.Version3.
+	Conditions *Conditions `cbor:"9,keyasint,omitzero"`
 }
 
 // CreateUpload starts a multipart upload. The result has Upload.

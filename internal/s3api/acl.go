@@ -145,6 +145,9 @@ func parseGrants(data []byte) (aclReaders, error) {
 func getBucketACL(r *request) error { return r.writeACL(getACLReaders(r.bucket.IsPublicRead)) }
 
 func putBucketACL(r *request) error {
+	if r.query.Has("x-kavrel-policy") {
+		return putBucketPolicy(r)
+	}
 	readers, err := r.readACL()
 	if err != nil {
 		return err

@@ -39,7 +39,8 @@ func buildHeaderRules() map[string]headerRule {
 	readsObject := matchOperations("GetObject", "HeadObject")
 	copiesObject := matchOperations("CopyObject", "UploadPartCopy")
 	hasConditions := matchOperations("GetObject", "HeadObject", "PutObject", "PostObject", "CopyObject",
-		"CreateMultipartUpload", "CompleteMultipartUpload", "DeleteObject")
+		"CreateMultipartUpload", "CompleteMultipartUpload", "DeleteObject",
+		"PutObjectAcl", "PutObjectTagging", "DeleteObjectTagging", "PutObjectRetention", "PutObjectLegalHold")
 	// These check a checksum of their body, or of the object that they complete.
 	hasChecksum := func(o *route) bool {
 		return (o.method == http.MethodPut || o.method == http.MethodPost) && !copiesObject(o) && o.name != "CreateMultipartUpload" && o.name != "PostObject"

@@ -63,7 +63,8 @@ func TestHeaderIsRefusedIfEmptyRepeatedOrOnAnotherOperation(t *testing.T) {
 		name, value, operations string
 		isList, allowsEmpty     bool
 	}{
-		{name: "If-Match", value: "*", isList: true, operations: newVersion + " " + reads + " PostObject CompleteMultipartUpload DeleteObject"},
+		{name: "If-Match", value: "*", isList: true, operations: newVersion + " " + reads + " PostObject CompleteMultipartUpload DeleteObject" +
+			" PutObjectAcl PutObjectTagging DeleteObjectTagging PutObjectRetention PutObjectLegalHold"},
 		{name: "If-Unmodified-Since", value: sampleHTTPDate, allowsEmpty: true, operations: reads},
 		{name: "Content-Range", value: "bytes 0-3/8"},
 		{name: "x-amz-if-match-size", value: "1", operations: "DeleteObject"},
@@ -147,6 +148,23 @@ func TestConditionOfAMultipartUploadHoldsAtItsCompletion(t *testing.T) {
 
 	f.setClusterVersion(cluster.Version2)
 	f.requireCode("NotImplemented", "POST", "/photos/b?uploads", "", "If-None-Match", "*")
+}
+
+func TestAttributeChangeHonoursConditions(t *testing.T) {
+	f := newFixture(t)
+	staleETag := f.requireSuccess("PUT", "/photos/a", "first").header.Get("ETag")
+	etag := f.requireSuccess("PUT", "/photos/a", "second").header.Get("ETag")
+	getACL := func() string {
+		return f.requireSuccess("HEAD", "/photos/a?x-kavrel-acl", "").header.Get(storedACLHeader)
+	}
+	f.requireCode("PreconditionFailed", "PUT", "/photos/a?acl", "", aclHeader, privateACL, "If-Match", staleETag)
+	f.requireCode("PreconditionFailed", "PUT", "/photos/a?acl", "", aclHeader, privateACL, "If-None-Match", etag)
+	require.Equal(t, "none", getACL())
+	f.requireSuccess("PUT", "/photos/a?acl", "", aclHeader, privateACL, "If-Match", etag)
+	require.Equal(t, privateACL, getACL())
+
+	f.setClusterVersion(cluster.Version2)
+	f.requireCode("NotImplemented", "DELETE", "/photos/a?tagging", "", "If-Match", etag)
 }
 
 func TestFormHonoursConditionsAndExpandsTheFileName(t *testing.T) {

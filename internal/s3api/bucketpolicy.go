@@ -155,6 +155,10 @@ func deleteBucketPolicy(r *request) error { return r.setPolicy("", nil) }
 func (r *request) setPolicy(policy string, prefixes []string) error {
 	return r.updateBucket(http.StatusNoContent, func(bucket *cluster.Bucket) error {
 		bucket.Policy, bucket.PublicPrefixes = policy, prefixes
+		// Only PutBucketAcl with x-kavrel-policy has both.
+		if cannedACL := r.getHeader(aclHeader); cannedACL != "" {
+			bucket.IsPublicRead = cannedACL == publicReadACL
+		}
 		return nil
 	})
 }

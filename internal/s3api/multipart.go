@@ -85,15 +85,8 @@ func createMultipartUpload(r *request) (err error) {
 	if create.Attributes, err = r.parseAttributes(r.http.Header); err != nil {
 		return err
 	}
-	if create.Conditions, err = r.parseConditions(r.http.Header); err != nil {
+	if create.Conditions, err = r.parseVersion3Conditions(); err != nil {
 		return err
-	}
-	// That limit belongs to the key that completes the upload.
-	create.Conditions.IsOverwriteDenied = false
-	if create.Conditions != (object.Conditions{}) {
-		if err := r.checkClusterVersion(cluster.Version3, "A condition on CreateMultipartUpload"); err != nil {
-			return err
-		}
 	}
 	if r.hasClusterVersion(cluster.Version3) {
 		create.OwnerKeyID, create.InheritsPrivate = r.accessKey.ID, r.inheritsPrivate()

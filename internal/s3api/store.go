@@ -177,6 +177,11 @@ func (r *request) updateVersion(status int, update *object.UpdateVersion) (err e
 	if update.VersionID, err = r.getVersionID(); err != nil {
 		return err
 	}
+	conditions, err := r.parseVersion3Conditions()
+	if err != nil {
+		return err
+	}
+	update.Conditions = omitZero(conditions)
 	result, err := r.runCommand(&object.Command{UpdateVersion: update})
 	if err != nil {
 		return err

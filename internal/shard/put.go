@@ -109,6 +109,9 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	if failure := checkReadable(row, operation.VersionID); failure != nil {
 		return newFailure(failure)
 	}
+	if operation.Conditions != nil && !operation.Conditions.Match(&row.Summary) {
+		return newFailure(object.ErrPreconditionFailed)
+	}
 	lock := &row.Attributes.Lock
 	if next := operation.Retention; next != nil {
 		if !lock.Retention.AllowsChange(*next, t.getReachedUnixMilli(), operation.BypassesGovernance) {

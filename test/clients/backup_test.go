@@ -16,12 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func readBackupCommands(t *testing.T) (backupLines, restoreLines []string) {
+func readBackupCommands(t *testing.T) (backupLines, restoreLines, copyBackLines []string) {
 	manual, err := os.ReadFile("../../docs/operations.md")
 	require.NoError(t, err)
-	blocks := regexp.MustCompile("(?s)### Back up\n.*?```sh\n(.*?)\n```.*?```sh\n(.*?)\n```").FindStringSubmatch(string(manual))
-	require.Len(t, blocks, 3)
-	return strings.Split(blocks[1], "\n"), strings.Split(blocks[2], "\n")
+	blocks := regexp.MustCompile("(?s)### Back up\n" + strings.Repeat(".*?```sh\n(.*?)\n```", 3)).FindStringSubmatch(string(manual))
+	require.Len(t, blocks, 4)
+	return strings.Split(blocks[1], "\n"), strings.Split(blocks[2], "\n"), strings.Split(blocks[3], "\n")
 }
 
 func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
@@ -40,7 +40,7 @@ func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
 		}, []string{"marked", "shared/plain"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			backupLines, restoreLines := readBackupCommands(t)
+			backupLines, restoreLines, copyBackLines := readBackupCommands(t)
 			source := startSite(t, t.TempDir())
 			source.requireStatus(200, "PUT", "?x-amz-bucket-object-lock-enabled=true", "")
 			for _, path := range []string{
@@ -65,7 +65,8 @@ func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
 				restored.runCommands(line)
 				require.Empty(t, restored.selectPublicKeys(keys))
 			}
-			restored.runCommands(restoreLines[len(restoreLines)-1])
+			restored.requireFailure(restoreLines[len(restoreLines)-1], `"shared/replaced" has other data`)
+			restored.runCommands(restoreLines[len(restoreLines)-1] + " --allow-missing")
 			require.Equal(t, testCase.publicKeys, restored.selectPublicKeys(keys))
 			for _, path := range []string{"?acl", "/plain", "/plain?tagging", "/plain?legal-hold", "/plain?retention", "/" + url.PathEscape(privateKey) + "?x-kavrel-acl"} {
 				expectedHeader, expected := source.requireStatus(200, "GET", path, "")
@@ -76,7 +77,7 @@ func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
 				}
 			}
 
-			source.runCommands("rclone copy --metadata offsite:photos kavrel:photos --s3-acl private --s3-no-check-bucket")
+			source.runCommands(strings.Join(copyBackLines, "\n"))
 			source.requireStatus(200, "GET", "/shared/deleted", "")
 			require.Equal(t, testCase.publicKeys, source.selectPublicKeys(keys))
 		})
@@ -94,6 +95,7 @@ func TestIncompleteRestoreLeavesTheBucketPrivate(t *testing.T) {
 	}
 	s.requireStatus(200, "PUT", "/private?x-amz-acl=private", "data")
 	s.runCommands("kavrel bucket save-attributes photos complete")
+	s.requireStatus(200, "PUT", "/private", "data")
 	s.requireFailure(restoreLine+"complete", "already public")
 	s.requireFailure("kavrel bucket save-attributes absent complete", "NoSuchBucket")
 	s.requireFailure("kavrel bucket restore-attributes other complete", `expected "other"`)
@@ -163,6 +165,6 @@ func TestRestorePublishesAMultipartObjectOnlyWithItsSavedData(t *testing.T) {
 	for index, key := range keys {
 		layouts[(index/2+1)%len(layouts)](key, key[:len(key)-1])
 	}
-	s.runCommands("kavrel bucket restore-attributes photos saved")
+	s.runCommands("kavrel bucket restore-attributes photos saved --allow-missing")
 	require.Equal(t, expectedKeys, s.selectPublicKeys(keys))
 }
