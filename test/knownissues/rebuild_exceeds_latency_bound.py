@@ -10,7 +10,7 @@ from harness.scenario import run_scenario
 
 
 def has_bug_shown(is_control):
-    figures = measure_rebuild("--scenario wiped-node --objects 15000 --put-rate 500 --no-refill" + " --control 10s" * is_control)
+    figures = measure_rebuild("--scenario wiped-node --objects 15000 --size 32KiB-64KiB --put-rate 500 --no-refill" + " --control 10s" * is_control)
     return max(figures["put_p50_ratio"], figures["put_p99_ratio"]) > 2
 
 
