@@ -10,15 +10,12 @@ import signal
 import time
 
 from harness.cluster import Cluster
-from harness.scenario import log_message, map_concurrently, require, run_scenario, wait_until
+from harness.scenario import log_message, map_concurrently, run_scenario
 
 
 def has_bug_shown(is_control):
     cluster = Cluster(3)
-    storage_nodes, gateway = cluster.initialize(6), cluster.add_node("zone1")
-    gateway.extra_arguments = ["--gateway-only"]
-    gateway.start()
-    require(wait_until(lambda: gateway.client.send_request("HEAD", "/photos").status == 200, 60), "the gateway did not serve within 60 s")
+    storage_nodes, gateway = cluster.initialize(6), cluster.start_gateway()
     keys = [f"key{index}" for index in range(24)]
     gateway.put_objects(keys, 10)
     gateway.require_command("wait-healed")

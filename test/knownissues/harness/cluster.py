@@ -24,12 +24,12 @@ class Node:
         self.data_directory = os.path.join(cluster.directory, self.name)
         self.runtime_directory, self.log_path = self.data_directory + ".runtime", self.data_directory + ".log"
         self.extra_arguments, self.open_file_limit, self.process = [], None, None
-        self.client = Client(self.s3_address)
+        self.binary, self.client = os.environ["KAVREL_BINARY"], Client(self.s3_address)
 
     def start(self):
         os.makedirs(self.runtime_directory, exist_ok=True)
         command = [
-            os.environ["KAVREL_BINARY"], "server", "--name", self.name, "--zone", self.zone, "--data-dir", self.data_directory,
+            self.binary, "server", "--name", self.name, "--zone", self.zone, "--data-dir", self.data_directory,
             "--runtime-dir", self.runtime_directory, "--peer-addr", self.peer_address, "--s3-addr", self.s3_address,
             "--admin-addr", self.admin_address, "--join", ",".join(node.peer_address for node in self.cluster.nodes[:3]),
             *self.cluster.server_arguments, *self.extra_arguments,
@@ -70,8 +70,8 @@ class Node:
             return float(re.search(rf"^{re.escape(name)} (\S+)", response.read().decode(), re.MULTILINE)[1])
 
     def start_command(self, *arguments):
-        command = [os.environ["KAVREL_BINARY"], *map(str, arguments), "--admin-addr", self.admin_address]
-        return subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        environment = ENVIRONMENT | {"KAVREL_ADMIN_ADDR": self.admin_address, "KAVREL_ENDPOINT": f"http://{self.s3_address}"}
+        return subprocess.Popen([self.binary, *map(str, arguments)], env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
     def run_command(self, *arguments):
         process = self.start_command(*arguments)
@@ -85,6 +85,15 @@ class Node:
 
     def get_status(self, *arguments):
         return json.loads(self.require_command("status", "--json", *arguments))
+
+    def create_key(self, *flags):
+        key = json.loads(self.require_command("key", "create", "--json", *flags))
+        return key["access_key"], key["secret_key"]
+
+    def run_attribute_command(self, name, path):
+        """Runs `bucket save-attributes` or `restore-attributes` on the bucket photos, and returns its JSON."""
+        flags = ["--yes"] * name.startswith("restore")
+        return json.loads(self.require_command("bucket", name, "photos", path, "--json", *flags))
 
     def wait_healed(self, timeout, *flags):
         """Returns whether the cluster healed within timeout seconds."""
@@ -105,6 +114,14 @@ class Cluster:
     def add_node(self, zone):
         self.nodes.append(Node(self, len(self.nodes), zone))
         return self.nodes[-1]
+
+    def start_gateway(self):
+        """Adds a node without replicas, and returns it once it serves."""
+        gateway = self.add_node("zone1")
+        gateway.extra_arguments = ["--gateway-only"]
+        gateway.start()
+        require(gateway.client.send_until_answered("HEAD", "/photos", timeout=60).status == 200, "the gateway did not serve within 60 s")
+        return gateway
 
     def find_node(self, name):
         return next(node for node in self.nodes if node.name == name)

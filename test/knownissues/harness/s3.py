@@ -5,6 +5,8 @@ import hashlib
 import hmac
 import http.client
 import itertools
+import re
+import socket
 import threading
 import time
 import urllib.parse
@@ -36,10 +38,24 @@ def sign_request(host, method, path, query=None, headers=None, key=(ACCESS_KEY, 
     return target, headers
 
 
-def format_request_head(host, method, path, query=None, headers=None):
+def format_request_head(host, method, path, query=None, headers=None, key=(ACCESS_KEY, SECRET_KEY)):
     """Returns the bytes of a signed request without its body."""
-    target, headers = sign_request(host, method, path, query, headers)
+    target, headers = sign_request(host, method, path, query, headers, key)
     return (f"{method} {target} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items()) + "\r\n").encode()
+
+
+def open_connection(address):
+    ip_address, port = address.split(":")
+    return socket.create_connection((ip_address, int(port)), timeout=60)
+
+
+def make_attempt_headers(invocation_id, attempt_number):
+    """Returns the headers with which an AWS SDK identifies one attempt of a call."""
+    return {"amz-sdk-invocation-id": invocation_id, "amz-sdk-request": f"attempt={attempt_number}; max=5"}
+
+
+def find_elements(response, name):
+    return re.findall(f"<{name}>([^<]*)</{name}>", response.body.decode())
 
 
 def generate_body(key, size):
@@ -65,6 +81,16 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             return Response(0, repr(error).encode(), {})
+
+    def send_until_answered(self, *arguments, timeout=30, **options):
+        """Repeats a request while it gets 503 or a transport error, and returns the last response."""
+        deadline = time.monotonic() + timeout
+        while (response := self.send_request(*arguments, **options)).status in (0, 503) and time.monotonic() < deadline:
+            time.sleep(0.2)
+        return response
+
+    def set_versioning(self, status):
+        self.require_success("PUT", "/photos", f"<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>".encode(), {"versioning": ""})
 
     def require_success(self, method, path, body=b"", query=None, headers=None):
         response = self.send_request(method, path, body, query, headers)
