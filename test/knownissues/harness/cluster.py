@@ -90,11 +90,6 @@ class Node:
         key = json.loads(self.require_command("key", "create", "--json", *flags))
         return key["access_key"], key["secret_key"]
 
-    def run_attribute_command(self, name, path):
-        """Runs `bucket save-attributes` or `restore-attributes` on the bucket photos, and returns its JSON."""
-        flags = ["--yes"] * name.startswith("restore")
-        return json.loads(self.require_command("bucket", name, "photos", path, "--json", *flags))
-
     def wait_healed(self, timeout, *flags):
         """Returns whether the cluster healed within timeout seconds."""
         return self.run_command("wait-healed", "--timeout", f"{timeout}s", *flags).returncode == 0
