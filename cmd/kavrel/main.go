@@ -15,6 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/node"
 )
 
 const (
@@ -79,7 +80,7 @@ func runCommandLine(ctx context.Context, arguments []string, t *terminal) int {
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	if err := parsed.Run(t); err != nil {
 		t.printNotice("kavrel: %v", err)
-		if errors.Is(err, control.ErrNodeRemoved) {
+		if errors.Is(err, control.ErrNodeRemoved) || errors.Is(err, node.ErrDuplicateNode) {
 			return exitRemoved
 		}
 		return exitFailure

@@ -83,7 +83,7 @@ func (s *Server) listLocalGroups() []*multiraft.Group {
 }
 
 func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Empty) (*health.NodeReport, error) {
-	report := &health.NodeReport{Release: s.release, SlowNodes: s.config.Endpoint.ListSlowNodes()}
+	report := &health.NodeReport{Release: s.release, SlowNodes: s.config.Endpoint.ListSlowNodes(), Duplicates: s.config.Endpoint.ListDuplicates()}
 	defer func() { report.ClockUnixMilli = s.config.Clock.Now().UnixMilli() }()
 	if m := s.config.Control.GetMap(); m != nil {
 		report.MapVersion = m.Version

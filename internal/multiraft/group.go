@@ -97,6 +97,8 @@ type Group struct {
 	notices   commitNotices
 	// committedEntry is the latest one that a voter had applied when this replica's lineage was confirmed.
 	committedEntry EntryID
+	// restartedVoters have begun a new lineage while this replica led in its term, and have not answered it since.
+	restartedVoters map[cluster.ReplicaID]bool
 	// cancelRegistration ends the goroutines of registerWithMembers.
 	cancelRegistration context.CancelFunc
 	// isLineageStored means that the replica has a rowLineage, or has queued its first write.
@@ -121,6 +123,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 		incomingSnapshot:   make(chan *incomingSnapshot, 1),
 		storage:            storage{host: host, group: id},
 		snapshotTargets:    map[cluster.ReplicaID]bool{},
+		restartedVoters:    map[cluster.ReplicaID]bool{},
 		cancelRegistration: func() {},
 	}
 	g.incomingSnapshot <- nil
@@ -314,6 +317,7 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 		g.recordLeaderContact()
 	} else if message.GetType() == raftpb.MsgHeartbeatResp {
 		g.unansweredHeartbeatCount.Add(-1)
+		delete(g.restartedVoters, cluster.ReplicaID(message.GetFrom()))
 	}
 }
 

@@ -93,6 +93,9 @@ type Host struct {
 	lifecycle chan struct{}
 	// snapshotSlots bounds the outgoing snapshots.
 	snapshotSlots chan struct{}
+	// savedHolders maps a cluster.NodeID to its durable transport.Holder. holderWrite is a semaphore of one.
+	savedHolders sync.Map
+	holderWrite  chan struct{}
 
 	mutex  sync.RWMutex
 	groups map[cluster.GroupID]*Group
@@ -111,6 +114,7 @@ func Open(config Config) (*Host, error) {
 		creations:     make(chan envelope, 256),
 		lifecycle:     make(chan struct{}, 1),
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
+		holderWrite:   make(chan struct{}, 1),
 		groupAdded:    make(chan struct{}),
 		groups:        map[cluster.GroupID]*Group{},
 	}
@@ -142,6 +146,9 @@ func (h *Host) load() error {
 		return err
 	}
 	if h.hasLostReplicas, err = metastore.GetRow(h.config.Metadata, makeLostReplicasKey(), nil); err != nil {
+		return err
+	}
+	if err := h.loadHolders(); err != nil {
 		return err
 	}
 	if err := h.resetSnapshotDirectory(); err != nil {

@@ -79,6 +79,9 @@ func (h *Host) storeLineagesAfterUpgrade() {
 func (g *Group) recordLineage(node cluster.NodeID, expected, lineage uint64) {
 	row := g.lineage.Load().lineageRow
 	if record := row.getRecord(node); record == expected && record != lineage {
+		if row.Records[node] != 0 {
+			g.distrustTermViews(node)
+		}
 		records := map[cluster.NodeID]uint64{}
 		maps.Copy(records, row.Records)
 		records[node], row.Records = lineage, records

@@ -70,6 +70,11 @@ func (h *Host) getPlacement(group cluster.GroupID) *cluster.Placement {
 }
 
 func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
+	if request.Lineage != 0 {
+		if err := h.saveHolder(ctx, from); err != nil {
+			return nil, err
+		}
+	}
 	group := h.GetGroup(request.Group)
 	if group == nil {
 		// A replica that is created later runs the check itself.

@@ -177,6 +177,7 @@ func (g *Group) handleRoleChange(state *raft.SoftState) {
 // handleTermChange fails the requests of the previous term, which Raft may have dropped.
 func (g *Group) handleTermChange() {
 	g.withdrawTerm()
+	clear(g.restartedVoters)
 	g.proposals.failAll()
 	g.reads.failUnconfirmed()
 }

@@ -10,7 +10,8 @@ package multiraft
 type TermView struct {
 	// Term is zero during an election and during the start-up check. The replica has sent no vote for a later term.
 	Term uint64
-	// IsLeading means that the replica leads in Term and has applied an entry of Term.
+	// IsLeading means that the replica leads in Term and has applied an entry of Term, and that no voter
+	// may have two processes.
 	IsLeading bool
 }
 
@@ -27,7 +28,7 @@ func (g *Group) publishTerm() {
 	var view TermView
 	if status := g.status.Load(); status.Leader != 0 && g.check == nil {
 		term := g.storage.state.Term
-		view = TermView{Term: term, IsLeading: status.IsLeader && g.storage.applied.Term == term}
+		view = TermView{Term: term, IsLeading: status.IsLeader && g.storage.applied.Term == term && len(g.restartedVoters) == 0}
 	}
 	if view != g.GetTermView() {
 		g.termView.Store(new(view))

@@ -81,7 +81,7 @@ func Start(config Config, environment Environment) (*Node, error) {
 
 // IsRestartRequired reports whether Start resolves err, a result of Serve.
 func IsRestartRequired(err error) bool {
-	return errors.Is(err, metastore.ErrCorrupt) || errors.Is(err, control.ErrNodeReplaced)
+	return errors.Is(err, metastore.ErrCorrupt) || errors.Is(err, control.ErrNodeReplaced) || errors.Is(err, errEpochTooLow)
 }
 
 func newNode(config Config, environment Environment) *Node {
@@ -162,10 +162,14 @@ func (n *Node) openTransport() error {
 	if err != nil {
 		return err
 	}
+	holder, err := n.createHolder()
+	if err != nil {
+		return err
+	}
 	peers, err := transport.New(transport.Config{
 		Network: n.environment.Network, ListenAddress: config.PeerAddress,
 		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.PeerAddress),
-		Node:             id, Name: config.Name, Secrets: config.ClusterSecrets, Maps: n.Control,
+		Node:             id, Name: config.Name, Holder: holder, Secrets: config.ClusterSecrets, Maps: n.Control,
 		MemoryBytes: n.getMemoryShare(transportMemoryPercent), RepairLimiter: n.repairLimiter,
 		Logger: config.Logger, Registerer: n.Registry,
 	})

@@ -87,6 +87,8 @@ func (n *Node) Serve(ctx context.Context) error {
 		n.leaveLoadBalancers()
 		n.drainAndTransferLeaderships()
 	case err = <-n.Control.Failure():
+	case refusal := <-n.Endpoint.WatchRefusal():
+		err = n.handleRefusal(refusal)
 	case err = <-n.serveErrors:
 	case err = <-n.Metadata.WatchCorruption():
 		n.config.Logger.Warn("restarting to salvage the metadata", "cause", err)

@@ -38,6 +38,8 @@ type connection struct {
 	stream           *tls.Conn
 	acceptsRawBodies bool
 	isEstablished    atomic.Bool
+	// process is the Holder.Process of the admitted peer, or zero.
+	process atomic.Uint64
 	// established is closed after a successful handshake.
 	established chan struct{}
 

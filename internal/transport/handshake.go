@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 )
@@ -29,6 +30,9 @@ type hello struct {
 	Class Class `cbor:"5,keyasint,omitempty"`
 	// SupportedVersion is the highest cluster version of the sender's release. Zero means cluster.Version1.
 	SupportedVersion uint32 `cbor:"6,keyasint,omitempty"`
+	// Holder is the sender's process. Refusal, unless nil, names a process of the receiver's node ID.
+	Holder  Holder   `cbor:"7,keyasint"`
+	Refusal *Refusal `cbor:"8,keyasint,omitempty"`
 }
 
 func (h *hello) encode() []byte {
@@ -69,11 +73,12 @@ func readHello(source io.Reader, clusterMap *cluster.Map) (*hello, error) {
 	return h, nil
 }
 
-func (c *connection) writeHello(class Class) error {
+// writeHello addresses receiver, which is zero if it is unknown.
+func (c *connection) writeHello(class Class, receiver cluster.NodeID) error {
 	config := &c.transport.config
 	h := hello{
 		ClusterID: c.transport.getMap().ClusterID, Node: config.Node, Name: config.Name, Address: config.AdvertiseAddress,
-		Class: class, SupportedVersion: cluster.SupportedVersion,
+		Class: class, SupportedVersion: cluster.SupportedVersion, Holder: config.Holder, Refusal: c.transport.makeRefusal(receiver),
 	}
 	_, err := c.stream.Write(h.encode())
 	return err
@@ -105,15 +110,21 @@ func (c *connection) dial(address string) error {
 	if err := c.startTLS(tls.Client); err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
-	if err := c.writeHello(c.class); err != nil {
+	var expected cluster.NodeID
+	if c.remote != nil {
+		expected = c.remote.id
+	}
+	if err := c.writeHello(c.class, expected); err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	clusterMap := c.transport.getMap()
 	h, err := readHello(c.stream, clusterMap)
+	if err == nil {
+		err = c.recordHello(h)
+	}
 	if err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
-	c.recordHello(h)
 	if c.remote == nil || c.remote.id == h.Node {
 		return nil
 	}
@@ -124,7 +135,7 @@ func (c *connection) dial(address string) error {
 	return fmt.Errorf("%w: %s is served by node %s named %q", mismatch, address, h.Node, h.Name)
 }
 
-// accept makes the acceptor's handshake. It also answers an incompatible dialer, which can then report the reason.
+// accept makes the acceptor's handshake. It also answers an incompatible or refused dialer, which can then report the reason.
 func (c *connection) accept() error {
 	if err := c.startTLS(tls.Server); err != nil {
 		return err
@@ -132,22 +143,31 @@ func (c *connection) accept() error {
 	h, err := readHello(c.stream, c.transport.getMap())
 	if err == nil {
 		c.class = h.Class
-		c.recordHello(h)
+		err = c.recordHello(h)
 	}
-	if err == nil || errors.Is(err, ErrIncompatible) {
-		err = errors.Join(err, c.writeHello(c.class))
+	if err == nil || errors.Is(err, ErrIncompatible) || errors.Is(err, errSuperseded) {
+		err = errors.Join(err, c.writeHello(c.class, c.node))
 	}
 	return err
 }
 
 // recordHello notes that the sender of h is reachable at its advertised address. An unspecified host in that address
-// stands for the host at the other end of this connection.
-func (c *connection) recordHello(h *hello) {
+// stands for the host at the other end of this connection. It fails unless both sides admit each other's process.
+func (c *connection) recordHello(h *hello) error {
 	c.node, c.acceptsRawBodies = h.Node, h.SupportedVersion >= cluster.Version2
 	address := h.Address
 	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())
 		address = net.JoinHostPort(host, port)
 	}
+	if h.Refusal != nil && h.Refusal.Process == c.transport.config.Holder.Process {
+		async.TrySend(c.transport.refusals, *h.Refusal)
+		return fmt.Errorf("%w: node %q has recorded the one at %s", errSuperseded, h.Name, h.Refusal.Holder.Address)
+	}
+	h.Holder.Address = address
+	if err := c.admitHolder(h.Node, h.Holder); err != nil {
+		return err
+	}
 	c.transport.getRemoteNode(h.Node).recordHandshake(address, c)
+	return nil
 }

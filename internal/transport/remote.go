@@ -178,6 +178,7 @@ func (r *remoteNode) recordHandshake(address string, source *connection) {
 
 func (r *remoteNode) recordPong(sample time.Duration) {
 	r.updateMinRoundTrip(sample)
+	r.transport.holders.recordAnswer(r.id)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.clearSuspicionLocked()

@@ -42,6 +42,8 @@ type Transport struct {
 	budgets   [classCount]budget
 	workers   async.Pool
 	examiner  *examiner
+	holders   holderTable
+	refusals  chan Refusal
 	// tickCount and the fields that hold one of its values belong to the monitor goroutine.
 	tickCount        int
 	hasSuspectedNode atomic.Bool
@@ -91,6 +93,8 @@ func New(config Config) (*Transport, error) {
 		connections:        map[*connection]struct{}{},
 		handshakeSemaphore: make(chan struct{}, permitsPerCore*runtime.GOMAXPROCS(0)),
 		preconnectDemand:   make(chan struct{}, 1),
+		holders:            holderTable{holders: map[cluster.NodeID]Holder{}, refused: map[cluster.NodeID]*refusedProcess{}},
+		refusals:           make(chan Refusal, 1),
 	}
 	for class := range Class(classCount) {
 		t.budgets[class].configure(class, config.MemoryBytes)

@@ -71,6 +71,8 @@ type Config struct {
 	ListenAddress, AdvertiseAddress string
 	Node                            cluster.NodeID
 	Name                            string
+	// Holder identifies this process. With the zero value, peers admit any number of processes of the node.
+	Holder Holder
 	// Secrets are the accepted cluster secrets. The first one identifies this node.
 	Secrets [][]byte
 	// Maps resolves node addresses and supplies the cluster ID.

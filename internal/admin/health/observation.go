@@ -35,6 +35,8 @@ type NodeReport struct {
 	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
 	// SlowNodes are the peers that the node avoids as slow.
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
+	// Duplicates are the peers of which the node has refused a second process.
+	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty"`
 }
 
 // Observation is one round of reports.

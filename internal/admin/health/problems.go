@@ -67,6 +67,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	list := &problemList{problems: []adminapi.Problem{}, counts: map[string]int{}}
 	o.addStartupProblems(list, groups)
 	o.addMismatchProblems(list, groups)
+	o.addDuplicateProblems(list)
 	o.addUndecidedProblems(list, groups[1:])
 	addShardProblems(list, status, groups[1:])
 	o.addUnreadableProblems(list, status, groups[1:])

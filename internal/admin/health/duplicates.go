@@ -1,0 +1,25 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+func (o *Observation) addDuplicateProblems(list *problemList) {
+	duplicates := map[cluster.NodeID]transport.Duplicate{}
+	for _, report := range o.Reports {
+		maps.Copy(duplicates, report.Duplicates)
+	}
+	for _, node := range slices.Sorted(maps.Keys(duplicates)) {
+		duplicate := duplicates[node]
+		list.add(adminapi.SeverityWarning, "duplicate_node",
+			fmt.Sprintf("%s runs at %s, and a second process with a copy of its data directory was refused at %s.",
+				o.getName(node), duplicate.HolderAddress, duplicate.RefusedAddress),
+			fmt.Sprintf("Disable the server at %s. It would take over with its old data once the other is unreachable.", duplicate.RefusedAddress))
+	}
+}

@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// Copies of a data directory share a node ID. Each node admits only one process of an ID, its holder, and replaces
+// that only with a process of a higher epoch. So a process that a majority has replaced is never part of one again.
+
+// duplicateRetention is how long ListDuplicates reports a refused process.
+const duplicateRetention = 5 * time.Minute
+
+var errSuperseded = errors.New("another process holds the node ID")
+
+// Holder identifies one process of a storage node.
+type Holder struct {
+	// Process is random.
+	Process uint64 `cbor:"1,keyasint,omitempty"`
+	// Epoch exceeds PreviousEpoch, which is that of the previous process on the same data directory.
+	Epoch         uint64 `cbor:"2,keyasint,omitempty"`
+	PreviousEpoch uint64 `cbor:"3,keyasint,omitempty"`
+	// Address is set by the node that records the holder.
+	Address string `cbor:"4,keyasint,omitempty"`
+}
+
+// canReplace refuses a copy of the data directory that is older than recorded, unless it has taken the same address.
+func (h Holder) canReplace(recorded Holder) bool {
+	return h.Epoch > recorded.Epoch && (h.PreviousEpoch >= recorded.Epoch || h.Address == recorded.Address)
+}
+
+// Refusal tells a process that a peer has recorded another holder of its node ID.
+type Refusal struct {
+	Process uint64 `cbor:"1,keyasint,omitempty"`
+	Holder  Holder `cbor:"2,keyasint"`
+	// IsHolderAnswering means that Holder has answered the peer since it first refused Process. Otherwise it is unreachable.
+	IsHolderAnswering bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Duplicate describes two processes that have claimed one node ID.
+type Duplicate struct {
+	HolderAddress  string `cbor:"1,keyasint,omitempty"`
+	RefusedAddress string `cbor:"2,keyasint,omitempty"`
+}
+
+type refusedProcess struct {
+	Holder
+	refusalTime       time.Time
+	isHolderAnswering bool
+}
+
+// holderTable has the holder of each node. No other lock is taken while its mutex is held.
+type holderTable struct {
+	mutex   sync.Mutex
+	holders map[cluster.NodeID]Holder
+	// refused has the latest refused process of each node.
+	refused map[cluster.NodeID]*refusedProcess
+}
+
+// GetHolder returns the recorded holder of node, which is zero if there is none.
+func (t *Transport) GetHolder(node cluster.NodeID) Holder {
+	t.holders.mutex.Lock()
+	defer t.holders.mutex.Unlock()
+	return t.holders.holders[node]
+}
+
+// RestoreHolder sets the record of node to an earlier result of GetHolder. It precedes Start and every call.
+func (t *Transport) RestoreHolder(node cluster.NodeID, holder Holder) {
+	t.SuggestAddress(NodeAddress{node, holder.Address})
+	t.holders.mutex.Lock()
+	defer t.holders.mutex.Unlock()
+	t.holders.holders[node] = holder
+}
+
+// WatchRefusal returns a channel that receives the first refusal of this process.
+func (t *Transport) WatchRefusal() <-chan Refusal { return t.refusals }
+
+// ListDuplicates returns the nodes of which a second process was refused recently while the holder answered.
+func (t *Transport) ListDuplicates() map[cluster.NodeID]Duplicate {
+	t.holders.mutex.Lock()
+	defer t.holders.mutex.Unlock()
+	duplicates := map[cluster.NodeID]Duplicate{}
+	for node, refused := range t.holders.refused {
+		// The delayed hello of a process that has ended comes from the holder's own address.
+		if address := t.holders.holders[node].Address; address != refused.Address && refused.isHolderAnswering && time.Since(refused.refusalTime) < duplicateRetention {
+			duplicates[node] = Duplicate{HolderAddress: address, RefusedAddress: refused.Address}
+		}
+	}
+	return duplicates
+}
+
+// admitHolder returns an error unless the process claim may speak for node on c. It closes the connections of the
+// process that claim replaces.
+func (c *connection) admitHolder(node cluster.NodeID, claim Holder) error {
+	t := c.transport
+	if claim.Process == 0 {
+		return nil
+	}
+	if node == t.Node() {
+		if claim.Process != t.config.Holder.Process {
+			return fmt.Errorf("%s serves this node's ID too", claim.Address)
+		}
+		return nil
+	}
+	// An earlier release sends no claim, so a record is complete only from cluster.Version3 on.
+	previous, isAdmitted := t.holders.admit(c, node, claim, t.getMap().ClusterVersion >= cluster.Version3)
+	if !isAdmitted {
+		t.getRemoteNode(node).probe()
+		return fmt.Errorf("%w: node %s is at %s, not at %s", errSuperseded, node, previous.Address, claim.Address)
+	}
+	if previous.Process != 0 && previous.Process != claim.Process {
+		for _, other := range t.listConnections() {
+			if other.process.Load() == previous.Process {
+				_ = other.close(errSuperseded)
+			}
+		}
+	}
+	return nil
+}
+
+func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, isEnforced bool) (previous Holder, isAdmitted bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if previous = h.holders[node]; previous.Process != claim.Process {
+		if isEnforced && !claim.canReplace(previous) {
+			if refused := h.refused[node]; refused == nil || refused.Process != claim.Process {
+				h.refused[node] = &refusedProcess{Holder: claim, refusalTime: time.Now()}
+			}
+			return previous, false
+		}
+		h.holders[node] = claim
+		delete(h.refused, node)
+	}
+	c.process.Store(claim.Process)
+	return previous, true
+}
+
+func (h *holderTable) recordAnswer(node cluster.NodeID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if refused := h.refused[node]; refused != nil {
+		refused.isHolderAnswering = true
+	}
+}
+
+// makeRefusal returns nil unless a process of node was refused, and the probe of the holder has ended.
+func (t *Transport) makeRefusal(node cluster.NodeID) *Refusal {
+	t.holders.mutex.Lock()
+	var refusal *Refusal
+	if refused := t.holders.refused[node]; refused != nil {
+		refusal = &Refusal{Process: refused.Process, Holder: t.holders.holders[node], IsHolderAnswering: refused.isHolderAnswering}
+	}
+	t.holders.mutex.Unlock()
+	if refusal == nil || !refusal.IsHolderAnswering && !t.getRemoteNode(node).isSuspected.Load() {
+		return nil
+	}
+	return refusal
+}

@@ -1,0 +1,45 @@
+package transport_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+func TestSuccessorEndsTheCallsOfThePreviousHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The endpoints at indexes 1 and 2 are successive processes of one node.
+		c := transporttest.NewCluster(t, 3, func(index int, config *transport.Config) {
+			config.Node = cluster.NodeID(min(index, 1) + 1)
+			config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: uint64(index + 1), PreviousEpoch: uint64(index)}
+		})
+		clusterMap := *c.Maps.GetMap()
+		clusterMap.ClusterVersion = cluster.Version3
+		c.Maps.SetMap(&clusterMap)
+		c.Endpoints[0].Handle("empty", func(context.Context, cluster.NodeID, transport.Message) transport.Message { return transport.Message{} })
+		callFrom := func(index int) error {
+			synctest.Wait()
+			_, err := c.Endpoints[index].Call(t.Context(), 1, transport.ClassMetadata, "empty", transport.Message{})
+			return err
+		}
+		require.NoError(t, callFrom(1))
+		require.NoError(t, callFrom(2))
+		// The refusal comes with a handshake after the holder has answered a probe.
+		for range 5 {
+			require.Error(t, callFrom(1))
+			time.Sleep(time.Second)
+		}
+		require.Len(t, c.Endpoints[1].WatchRefusal(), 1)
+		refusal := <-c.Endpoints[1].WatchRefusal()
+		require.True(t, refusal.IsHolderAnswering)
+		require.Equal(t, transporttest.GetAddress(2), refusal.Holder.Address)
+		require.NoError(t, callFrom(2))
+	})
+}

@@ -1,0 +1,27 @@
+# Two processes acted as one voter
+
+**Found by** an independent test of the operator's procedures.
+
+**Symptom.** A node was moved by copying its data directory, and the old machine then started its server again. Both ran, and
+`status` said HEALED. The old process later elected leaders with a lagging voter, and acknowledged objects were lost.
+
+**Cause.** Peers identified a voter by its node ID alone. The start-up check protects against forgotten state, but each copy
+passed it in turn, and the first stayed a voter after the second had started.
+
+**Fix.** Each start draws a process ID and syncs a higher epoch. Both travel in the handshake.
+
+| Rule | Reason |
+|---|---|
+| A peer admits one process of a node ID, its holder, and replaces it only with a higher epoch. It then closes the old connections. | The check of a copy needs answers from every majority, so the old process is in none afterwards. |
+| The record is durable before the peer answers a probe. | The copies need not run at the same time as the peer. |
+| A copy that is older than the record, and has another address, is refused while the holder answers. It exits with status 3 and keeps its data. | The newer copy should win, and a service manager must not retry. |
+| If the holder is unreachable, that copy takes a higher epoch and runs the full check. | This is the restore of a backup on another machine. |
+| A leader confirms reads itself until a voter with a new lineage has answered a heartbeat. | A gateway that has met only the old process would count its term. |
+
+`status` names both addresses for five minutes. Records are enforced from cluster version 3, because an earlier release sends no epoch.
+
+**Cost.** One metadata sync at each start, and one on each peer that shares a group with the node. Neither was timed.
+
+**Tests.** `TestOldCopyOfAMovedNodeIsRefused`, `TestReplacedProcessElectsNoLeaderAfterItsPeerRestarts`,
+`transport.TestSuccessorEndsTheCallsOfThePreviousHolder`, `multiraft.TestLeaderConfirmsItsOwnReadsAfterAVoterChangesItsLineage`
+and `startupmodel.TestOnlyOneCopyOfAVoterIsInAMajority`.

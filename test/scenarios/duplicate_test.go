@@ -1,0 +1,91 @@
+package scenarios
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+// runWithCopiedNode provides copyNode, which returns a new machine with the disks and the node name of original.
+func runWithCopiedNode(t *testing.T, scenario func(t *testing.T, f *fixture, copyNode func(original *machine) *machine)) {
+	const nodeCount = 3
+	var copiedName atomic.Value
+	config := simcluster.Config{NodeCount: nodeCount, ConfigureNode: func(m *machine, config *node.Config) {
+		if m.Index >= nodeCount {
+			config.Name = copiedName.Load().(string)
+			config.Zone = config.Name
+		}
+	}}
+	runScenario(t, config, func(t *testing.T, f *fixture) {
+		scenario(t, f, func(original *machine) *machine {
+			copiedName.Store(original.Name)
+			copied := f.AddMachine()
+			copied.RestoreImage(original.CaptureImage())
+			return copied
+		})
+	})
+}
+
+func TestOldCopyOfAMovedNodeIsRefused(t *testing.T) {
+	runWithCopiedNode(t, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
+		original, a, b := f.getShardMachines()
+		original.Stop()
+		moved := copyNode(original)
+		f.startMachines(moved)
+		f.putObjects(a, 5)
+		require.NoError(t, f.WaitHealed(healTimeout))
+		// A service manager starts the refused process again.
+		for range 3 {
+			original.CutPower(0)
+			f.startMachines(original)
+			f.waitUntil("the old copy exits", time.Minute, func() bool { return errors.Is(original.GetExitError(), node.ErrDuplicateNode) })
+			require.ErrorContains(t, original.GetExitError(), moved.GetPeerAddress())
+		}
+		status := requireAdminCall(t, a, adminapi.GetStatus, adminapi.Empty{})
+		index := slices.IndexFunc(status.Problems, func(problem adminapi.Problem) bool { return problem.Code == "duplicate_node" })
+		require.NotEqual(t, -1, index, "problems: %v", status.Problems)
+		require.Contains(t, status.Problems[index].Message, original.GetPeerAddress())
+		require.Contains(t, status.Problems[index].Message, moved.GetPeerAddress())
+		b.Kill()
+		f.putObjects(a, 10)
+		f.requireObjects(a, moved)
+
+		// Without the holder, the old copy counts as a restored disk.
+		f.startMachines(b)
+		require.NoError(t, f.WaitHealed(healTimeout))
+		moved.CutPower(0)
+		f.startMachines(original)
+		require.NoError(t, f.WaitHealed(healTimeout))
+		a.Kill()
+		f.requireObjects(original, b)
+	})
+}
+
+func TestReplacedProcessElectsNoLeaderAfterItsPeerRestarts(t *testing.T) {
+	runWithCopiedNode(t, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
+		a, b, original := f.getShardMachines()
+		f.Network.Isolate(original.Name)
+		moved := copyNode(original)
+		f.startMachines(moved)
+		time.Sleep(30 * time.Second)
+		b.Kill()
+		f.putObjects(a, 20)
+		a.Kill()
+		moved.Kill()
+		f.Network.ResetConnections(original.Name)
+		f.Network.Reconnect(original.Name)
+		f.startMachines(b)
+		f.requireUnavailable(formatKey(0), b)
+		f.startMachines(a)
+		require.NoError(t, f.WaitHealed(healTimeout))
+		f.requireObjects(a, b, original)
+	})
+}
