@@ -24,13 +24,14 @@ import (
 	"github.com/kavrel/kavrel/test/prerequisite"
 )
 
-// nginxMainConfig runs one process, which keeps all its files in its prefix directory.
+// nginxMainConfig runs one process, which keeps all its files in its prefix directory. As in Debian, another site is the default.
 const nginxMainConfig = `daemon off; master_process off; pid nginx.pid; error_log stderr;
 events {}
 http {
 	access_log off;
 	client_body_temp_path temporary; proxy_temp_path temporary;
 	fastcgi_temp_path temporary; uwsgi_temp_path temporary; scgi_temp_path temporary;
+	server { listen %s default_server; return 404; }
 	%s
 }`
 
@@ -44,12 +45,12 @@ func startNginx(t *testing.T, bed *testbed.Testbed, upstreams []string) (string,
 	}
 	// This is the S3 port of a further node, so it is free.
 	address := net.JoinHostPort(bed.GetConfig().Host, strconv.Itoa(bed.GetConfig().BasePort+len(bed.ListNodes())))
-	replacements := []string{"listen 80;", "listen " + address + ";"}
+	replacements := []string{"listen 80;", "listen " + address + ";", "server_name s3.example.com;", "server_name " + bed.GetConfig().Host + ";"}
 	for index, upstream := range upstreams {
 		replacements = append(replacements, fmt.Sprintf("192.0.2.%d:9000", index+1), upstream)
 	}
-	config := fmt.Sprintf(nginxMainConfig, strings.NewReplacer(replacements...).Replace(string(site)))
-	if strings.Contains(config, "192.0.2.") || !strings.Contains(config, address) {
+	config := fmt.Sprintf(nginxMainConfig, address, strings.NewReplacer(replacements...).Replace(string(site)))
+	if strings.Contains(config, "192.0.2.") || strings.Count(config, address) != 2 {
 		return "", fmt.Errorf("the example addresses were not all replaced:\n%s", config)
 	}
 	directory := t.TempDir()

@@ -93,3 +93,20 @@ func TestRequestThatNginxRepeatsTakesEffectOnce(t *testing.T) {
 		return nil
 	})
 }
+
+// The object is larger than the socket buffers between a node and the client, who reads nothing during the restarts.
+func TestSlowDownloadThroughNginxOutlastsARollingRestart(t *testing.T) {
+	const size = 64 << 20
+	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
+		client, bucket := createBucketBehindNginx(t, bed, endpoint)
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: new("key"), Body: strings.NewReader(strings.Repeat("x", size))})
+		require.NoError(t, err)
+		download, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: new("key")})
+		require.NoError(t, err)
+		require.NoError(t, restartNodesInTurn(ctx, bed))
+		byteCount, err := io.Copy(io.Discard, download.Body)
+		require.NoError(t, err)
+		require.EqualValues(t, size, byteCount)
+		return download.Body.Close()
+	})
+}
