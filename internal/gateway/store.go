@@ -236,8 +236,14 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 	if len(s.fullNodes) > 0 && !membership.HasQuorum(slices.DeleteFunc(membership.ListBodyTargets(), func(target cluster.ReplicaID) bool { return !s.hasSpace(target.Node()) })) {
 		return object.ErrInsufficientStorage
 	}
-	if err := s.retry.recordFailure(s.err); err != nil {
-		return err
+	// Copies that are merely slow are no outage, which would shorten the timeout of the shard's later requests.
+	isAwaited := membership.HasQuorum(slices.DeleteFunc(s.listExpectedReceipts(membership), func(target cluster.ReplicaID) bool {
+		return s.shard.gateway.isSuspected(target.Node())
+	}))
+	if !isAwaited || s.shard.gateway.getUptime()-s.retry.startTime >= retryTimeout {
+		if err := s.retry.recordFailure(s.err); err != nil {
+			return err
+		}
 	}
 	s.startCopies(s.hasSpace)
 	return nil

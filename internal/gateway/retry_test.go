@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/replica"
+)
+
+func TestSlowCopiesDoNotProlongAnOutage(t *testing.T) {
+	const uploadInterval, outageUploadCount = outageRetryTimeout / 2, 30
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.modify(func() { c.shards[0].leader = 0 })
+		time.AfterFunc(retryTimeout, func() { c.setDelay(replica.StoreBody.Name, 2*outageRetryTimeout, 1, 2, 3) })
+		time.AfterFunc(outageUploadCount*uploadInterval, func() { c.modify(func() { c.shards[0].leader = 1 }) })
+		errs := runConcurrently(2*outageUploadCount, func(index int) error {
+			time.Sleep(time.Duration(index) * uploadInterval)
+			return c.putObject("key", []byte("x"))
+		})
+		require.ErrorIs(t, errs[0], object.ErrServiceUnavailable)
+		for _, err := range errs[outageUploadCount:] {
+			require.NoError(t, err)
+		}
+	})
+}
