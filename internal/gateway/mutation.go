@@ -46,7 +46,7 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 	retry := m.shard.newRetry()
 	for {
 		if !m.hasUnknownOutcome {
-			epoch, _, err := m.shard.selectEpoch(ctx)
+			epoch, err := m.shard.selectRequestEpoch(ctx)
 			if err != nil {
 				return nil, err
 			}

@@ -76,6 +76,16 @@ func (s *shardRouter) selectEpoch(ctx context.Context) (epoch chunk.Epoch, isPre
 	return route.Epoch, false, nil
 }
 
+// selectRequestEpoch returns the epoch for a proposal. It predicts none: after a proposal without an answer, the request
+// can change to no other epoch. The receipts of an upload have already refreshed the route.
+func (s *shardRouter) selectRequestEpoch(ctx context.Context) (chunk.Epoch, error) {
+	route, err := s.getFreshRoute(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return route.Epoch, nil
+}
+
 // hasUnknownHost reports whether a placement that is newer than membership names a node outside it.
 func (s *shardRouter) hasUnknownHost(membership cluster.Membership) bool {
 	placement := s.gateway.GetMap().GetPlacement(s.id)

@@ -58,7 +58,7 @@ func TestWronglyPredictedEpochIsCorrectedBeforeTheProposal(t *testing.T) {
 	}
 }
 
-func TestRequestWithAPredictedEpochTakesEffectAtMostOnce(t *testing.T) {
+func TestRequestOnAStaleRouteTakesEffectOnceDespiteALostResponse(t *testing.T) {
 	for epochCount := range 20 {
 		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 			c.setClusterVersion(cluster.Version2)
@@ -67,11 +67,9 @@ func TestRequestWithAPredictedEpochTakesEffectAtMostOnce(t *testing.T) {
 			time.Sleep(10 * time.Minute)
 			c.advanceAllEpochs(epochCount)
 			var firstProposal object.Command
-			var isPredictionRight bool
 			c.modify(func() {
 				c.afterApply = func(command *object.Command) error {
 					firstProposal, c.afterApply = *command, nil
-					isPredictionRight = c.shards[0].machine.GetState().IsEpochOpen(command.Epoch)
 					return errors.New("leadership lost")
 				}
 			})
@@ -80,13 +78,8 @@ func TestRequestWithAPredictedEpochTakesEffectAtMostOnce(t *testing.T) {
 				c.modify(func() { c.apply(0, &firstProposal) })
 				c.advanceAllEpochs(1)
 			}
-			require.LessOrEqual(t, c.getVersionCount(), 2, "%d epochs", epochCount)
-			if isPredictionRight {
-				require.NoError(t, err)
-				require.Equal(t, 2, c.getVersionCount())
-			} else {
-				require.ErrorIs(t, err, object.ErrServiceUnavailable)
-			}
+			require.NoError(t, err, "%d epochs", epochCount)
+			require.Equal(t, 2, c.getVersionCount(), "%d epochs", epochCount)
 		})
 	}
 }
