@@ -17,6 +17,9 @@ const maxSwapAttempts = 32
 // errUnchanged ends a compare-and-swap that has nothing to do.
 var errUnchanged = errors.New("record is unchanged")
 
+// ErrDeletionAttemptEnded means that the deletion attempt was canceled, or can no longer begin.
+var ErrDeletionAttemptEnded = errors.New("the deletion attempt has ended")
+
 // CreateBucket records a bucket with the name and configuration of template, and assigns its ID, revision and
 // creation time. It returns once every live node knows the bucket, or with ErrBucketExists.
 // Here and in UpdateBucket, call may be nil; otherwise the errors include those of RecordCall.
@@ -93,8 +96,12 @@ func (c *Client) advanceBucket(ctx context.Context, bucket *cluster.Bucket, step
 
 // BeginBucketDeletion records a deletion attempt, or joins the one in progress. The caller then seals every shard
 // with the result's DeletionAttempt and passes the result to FinishBucketDeletion or CancelBucketDeletion.
-func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error) {
+// Unless attempt is zero, it begins or joins only that one, or returns ErrDeletionAttemptEnded.
+func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error) {
 	return c.advanceBucket(ctx, bucket, func(current *cluster.Bucket) error {
+		if attempt != 0 && attempt != SelectDeletionAttempt(current) {
+			return ErrDeletionAttemptEnded
+		}
 		if isDeletionActive(current, current.DeletionAttempt) {
 			return errUnchanged
 		}
@@ -150,6 +157,14 @@ func (c *Client) FinishBucketDelivery(ctx context.Context, bucket *cluster.Bucke
 		return nil
 	})
 	return err
+}
+
+// SelectDeletionAttempt returns the attempt that BeginBucketDeletion would begin or join at bucket.Revision.
+func SelectDeletionAttempt(bucket *cluster.Bucket) uint64 {
+	if isDeletionActive(bucket, bucket.DeletionAttempt) {
+		return bucket.DeletionAttempt
+	}
+	return bucket.Revision + 1
 }
 
 func isDeletionActive(bucket *cluster.Bucket, attempt uint64) bool {

@@ -45,13 +45,13 @@ func TestBucketDeletionEitherFinishesOrIsCanceled(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		node, ctx := c.nodes[0], t.Context()
 		bucket := createBucket(t, node, "photos")
-		first, err := node.BeginBucketDeletion(ctx, bucket)
+		first, err := node.BeginBucketDeletion(ctx, bucket, 0)
 		require.NoError(t, err)
 		require.Len(t, slices.DeleteFunc(slices.Clone(c.nodes), (*testNode).IsLeader), len(c.nodes)-1, "one node would resume the deletion")
 		require.NoError(t, node.CancelBucketDeletion(ctx, first))
 		require.ErrorIs(t, node.FinishBucketDeletion(ctx, first), ErrConflict)
 
-		second, err := node.BeginBucketDeletion(ctx, bucket)
+		second, err := node.BeginBucketDeletion(ctx, bucket, 0)
 		require.NoError(t, err)
 		require.Greater(t, second.DeletionAttempt, first.DeletionAttempt)
 		require.NoError(t, node.FinishBucketUnseal(ctx, first))

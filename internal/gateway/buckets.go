@@ -39,44 +39,6 @@ func (g *Gateway) UpdateBucket(ctx context.Context, call *object.Call, name stri
 	return convertControlError(err)
 }
 
-// DeleteBucket deletes an empty bucket. It implements s3api.Backend.
-func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name string) error {
-	bucket, err := g.findDeletionTarget(ctx, g.getRecordableCall(call), name)
-	if bucket == nil {
-		return err
-	}
-	// Seals block writes, so the attempt is finished or undone even if the client disconnects.
-	if bucket, err = g.control.BeginBucketDeletion(g.tasks.ctx, bucket); err == nil {
-		err = g.finishDeletion(g.tasks.ctx, bucket)
-	}
-	return convertControlError(err)
-}
-
-// findDeletionTarget returns the empty bucket that call may delete, or nil. Without an error, nil means that the
-// bucket which an earlier attempt found is gone, even if a new one has its name.
-func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, name string) (*cluster.Bucket, error) {
-	clusterMap, err := g.SyncMap(ctx)
-	if err != nil {
-		return nil, err
-	}
-	bucket := clusterMap.Buckets[name]
-	if bucket == nil {
-		return nil, g.finishBucketCall(ctx, call, object.ErrNoSuchBucket)
-	}
-	// The seals decide. This check only keeps them from pausing the writes to a bucket that is in use.
-	page, listError := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
-	if listError == nil && page.IsTruncated {
-		listError = object.ErrBucketNotEmpty
-	}
-	switch targetID, err := g.recordBucketCall(ctx, call, bucket.ID, listError); {
-	case err != nil || targetID != bucket.ID:
-		return nil, err
-	case listError != nil:
-		return nil, listError
-	}
-	return bucket, nil
-}
-
 // ResumeBucketOperation finishes or undoes the deletion or change of settings that bucket records.
 // Any number of nodes may call it concurrently.
 func (g *Gateway) ResumeBucketOperation(ctx context.Context, bucket *cluster.Bucket) error {
@@ -107,10 +69,11 @@ func (g *Gateway) finishDeletion(ctx context.Context, bucket *cluster.Bucket) er
 	if errors.Is(err, control.ErrNoSuchBucket) {
 		return nil
 	}
-	if err == nil {
-		err = g.undoDeletion(ctx, bucket)
-	}
 	if err != nil {
+		// The reconciler may still finish the attempt, so sealError is not its outcome.
+		return err
+	}
+	if err := g.undoDeletion(ctx, bucket); err != nil {
 		g.logger.Warn("bucket deletion is left to the reconciler", "bucket", bucket.Name, "error", err)
 	}
 	return sealError

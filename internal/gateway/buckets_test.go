@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"testing"
@@ -53,7 +54,7 @@ func TestQueriesWithTheRecordOfADeletedBucketFail(t *testing.T) {
 			start := func(*object.QueryResult) (io.Writer, error) { return nil, nil }
 			require.ErrorIs(t, c.gateway.Download(t.Context(), c.bucket, get, start), expected)
 		}
-		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket)
+		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket, 0)
 		require.NoError(t, err)
 		require.NoError(t, c.gateway.broadcastCommand(t.Context(), pending, object.Command{SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}))
 		requireQueryErrors(nil)
@@ -68,7 +69,7 @@ func TestQueriesWithTheRecordOfADeletedBucketFail(t *testing.T) {
 func TestResumedDeletionOfNonEmptyBucketIsUndone(t *testing.T) {
 	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("kept", nil))
-		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket)
+		pending, err := c.gateway.control.BeginBucketDeletion(t.Context(), c.bucket, 0)
 		require.NoError(t, err)
 		for shard := range cluster.GroupID(8) {
 			seal := &object.Command{Bucket: object.NewBucketState(pending), SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}
@@ -108,5 +109,27 @@ func TestVersioningChangeReachesEveryShard(t *testing.T) {
 			require.NoError(t, c.putObject(fmt.Sprint(index/2), nil))
 		}
 		require.Equal(t, 100, c.getVersionCount())
+	})
+}
+
+// interruptedControl runs afterBegin once a deletion has begun, and cannot cancel one.
+type interruptedControl struct {
+	Control
+	afterBegin func()
+}
+
+func (c interruptedControl) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error) {
+	defer c.afterBegin()
+	return c.Control.BeginBucketDeletion(ctx, bucket, attempt)
+}
+
+func (interruptedControl) CancelBucketDeletion(context.Context, *cluster.Bucket) error {
+	return context.DeadlineExceeded
+}
+
+func TestUncanceledBucketDeletionHasAnUnknownOutcome(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.gateway.control = interruptedControl{c.gateway.control, func() { require.NoError(t, c.putObject("key", nil)) }}
+		require.ErrorIs(t, c.gateway.DeleteBucket(t.Context(), nil, c.bucket.Name), object.ErrServiceUnavailable)
 	})
 }

@@ -92,22 +92,22 @@ func (g *Gateway) finishBucketCall(ctx context.Context, call *object.Call, err e
 	if err == nil {
 		return nil
 	}
-	_, err = g.recordBucketCall(ctx, call, 0, convertControlError(err))
+	_, err = g.recordBucketCall(ctx, call, control.CallResult{}, convertControlError(err))
 	return err
 }
 
-// recordBucketCall offers bucket or attemptError as the outcome of call, and returns the outcome that was offered first.
-func (g *Gateway) recordBucketCall(ctx context.Context, call *object.Call, bucket cluster.BucketID, attemptError error) (cluster.BucketID, error) {
-	failure, _ := errors.AsType[*object.Error](attemptError)
-	if call == nil || attemptError != nil && (failure == nil || failure.IsRetryable()) {
-		return bucket, attemptError
+// recordBucketCall offers result or attemptError as the outcome of call, and returns the outcome that was offered first.
+func (g *Gateway) recordBucketCall(ctx context.Context, call *object.Call, result control.CallResult, attemptError error) (control.CallResult, error) {
+	result.Error, _ = errors.AsType[*object.Error](attemptError)
+	if call == nil || attemptError != nil && (result.Error == nil || result.Error.IsRetryable()) {
+		return result, attemptError
 	}
-	err := g.control.RecordCall(ctx, call, control.CallResult{Error: failure, Bucket: bucket})
+	err := g.control.RecordCall(ctx, call, result)
 	if first := control.GetFirstResult(err); first != nil {
-		return first.Bucket, first.Error.AsError()
+		return *first, first.Error.AsError()
 	}
 	if err != nil {
-		return 0, convertControlError(err)
+		return result, convertControlError(err)
 	}
-	return bucket, attemptError
+	return result, attemptError
 }

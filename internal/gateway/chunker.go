@@ -64,6 +64,16 @@ func (c *chunker) fillChunk(ctx context.Context, incoming *incomingChunk, size i
 	}
 }
 
+// hashRemainder completes c.digest without storing the rest of the body.
+func (c *chunker) hashRemainder() error {
+	for c.finishHashing(); !c.isFinished; c.finishHashing() {
+		if err := c.readPiece(replica.FragmentSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // readPiece sets c.piece to at most maxSize bytes.
 func (c *chunker) readPiece(maxSize int) error {
 	c.reservedBytes = c.shard.gateway.transferMemory.Reserve(maxSize)

@@ -72,6 +72,8 @@ type fakeShard struct {
 	leader     cluster.NodeID
 	// staleLeader reports itself as the leader, regardless of leader.
 	staleLeader cluster.NodeID
+	// refusal, unless nil, is the result of each proposal, which is then not applied.
+	refusal *object.Error
 }
 
 type fakeNode struct {
@@ -290,7 +292,9 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 	serveMethod(c, endpoint, replica.Propose, func(request *replica.ProposeRequest, _ []*buffer.Buffer) (response *replica.ProposeResponse, _ [][]byte, err error) {
 		response = &replica.ProposeResponse{}
 		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
-			if response.Result = c.apply(request.Shard, request.Command); c.afterApply != nil {
+			if refusal := c.shards[request.Shard].refusal; refusal != nil {
+				response.Result = &object.Result{Error: refusal}
+			} else if response.Result = c.apply(request.Shard, request.Command); c.afterApply != nil {
 				err = c.afterApply(request.Command)
 			}
 		}
@@ -374,7 +378,7 @@ func (f *fakeControl) UpdateBucket(_ context.Context, _ *object.Call, name strin
 	return updated, err
 }
 
-func (f *fakeControl) BeginBucketDeletion(_ context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error) {
+func (f *fakeControl) BeginBucketDeletion(_ context.Context, bucket *cluster.Bucket, _ uint64) (*cluster.Bucket, error) {
 	return f.changeBucket(bucket.Name, func(b *cluster.Bucket) { b.DeletionAttempt = b.Revision }), nil
 }
 

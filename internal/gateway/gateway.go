@@ -27,7 +27,7 @@ type Control interface {
 	RecordCall(ctx context.Context, call *object.Call, result control.CallResult) error
 	CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error)
 	UpdateBucket(ctx context.Context, call *object.Call, name string, modify func(*cluster.Bucket) error) (*cluster.Bucket, error)
-	BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket) (*cluster.Bucket, error)
+	BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket, attempt uint64) (*cluster.Bucket, error)
 	FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
 	CancelBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error
 	FinishBucketUnseal(ctx context.Context, bucket *cluster.Bucket) error

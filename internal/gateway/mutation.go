@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,9 +42,18 @@ func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, comman
 	return &mutation{shard: shard, bucket: bucket, command: command}
 }
 
-// commit proposes the command until the shard gives a result other than a closed request epoch, a seal or
-// a stale bucket revision.
+// commit returns the result of the command, which all attempts of its call share if it is final.
 func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
+	result, err := m.proposeUntilDecided(ctx)
+	if refusal := m.shard.gateway.findUnrecordedRefusal(m.command.Call, result, err); refusal != nil && m.command.FailCall == nil {
+		return m.shard.recordRefusal(ctx, m.command, refusal)
+	}
+	return result, err
+}
+
+// proposeUntilDecided proposes the command until the shard gives a result other than a closed request epoch, a seal or
+// a stale bucket revision.
+func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, error) {
 	retry := m.shard.newRetry()
 	for {
 		if !m.hasUnknownOutcome {
@@ -56,8 +67,9 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case errors.Is(result.Error, object.ErrInsufficientStorage) && m.hasUnknownOutcome:
-			return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: shard %s has become full.", m.shard.id)
+		case m.hasUnknownOutcome && m.command.FailCall == nil && (result.Error.Is(object.ErrInsufficientStorage) || result.Error.Is(object.ErrInvalidAccessKeyID)):
+			// A leader gives these refusals without consulting the log.
+			return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: shard %s now refuses it with %s.", m.shard.id, result.Error.Code)
 		case errors.Is(result.Error, object.ErrRequestEpoch):
 			if m.hasUnknownOutcome {
 				return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: epoch %d of shard %s is not open.", m.command.Epoch, m.shard.id)
@@ -126,7 +138,8 @@ func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *o
 	return g.newMutation(g.locateKey(bucket, command.Key), bucket, command).commit(ctx)
 }
 
-// deleteItems commits one command per shard. If any of them fails, so does the request.
+// deleteItems commits one command per shard. If any of them has an unknown outcome, so does the request.
+// A final refusal concerns only the items of its shard, unless every shard refuses.
 func (g *Gateway) deleteItems(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
 	items := command.Delete.Items
 	indexesByShard := map[*shardRouter][]int{}
@@ -135,6 +148,7 @@ func (g *Gateway) deleteItems(ctx context.Context, bucket *cluster.Bucket, comma
 		indexesByShard[shard] = append(indexesByShard[shard], index)
 	}
 	deleted := make([]object.DeleteResult, len(items))
+	var refusalCount atomic.Int32
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelShardCount)
 	for shard, indexes := range indexesByShard {
@@ -146,7 +160,11 @@ func (g *Gateway) deleteItems(ctx context.Context, bucket *cluster.Bucket, comma
 			}
 			result, err := g.newMutation(shard, bucket, &share).commit(ctx)
 			if err := getResultError(result, err); err != nil {
-				return err
+				refusal, isCoded := errors.AsType[*object.Error](err)
+				if !isCoded || refusal.IsRetryable() || int(refusalCount.Add(1)) == len(indexesByShard) {
+					return err
+				}
+				result = &object.Result{Deleted: slices.Repeat([]object.DeleteResult{{Error: refusal}}, len(indexes))}
 			}
 			if len(result.Deleted) != len(indexes) {
 				return object.ErrInvalidRequest.WithMessage("The invocation ID belongs to a request with other keys.")

@@ -47,7 +47,11 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 	defer source.finishHashing()
 	defer u.startCallRenewal(ctx)()
 	result, err := u.run(ctx, source)
-	if u.content.Attempt != 0 && getResultError(result, err) != nil {
+	// A copy need not be read to its end. Its caller records the refusal.
+	if refusal := g.findUnrecordedRefusal(command.Call, result, err); refusal != nil && err != nil && !body.IsCopy {
+		result, err = u.recordRefusal(ctx, source, refusal)
+	}
+	if u.content.Attempt != 0 && (getResultError(result, err) != nil || result.IsFromOtherAttempt) {
 		u.abortAttempt()
 	}
 	return result, err

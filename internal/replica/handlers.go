@@ -131,7 +131,7 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 	case !status.IsLeader:
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	case s.lacksSpace(status.Membership, request):
-		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: object.ErrInsufficientStorage}}, nil
+		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
 	}
 	result, err := s.proposeAtShardTime(ctx, group, *request.Command)
 	if errors.Is(err, multiraft.ErrNotLeader) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -114,7 +115,7 @@ func (s *Service) transferToVoterWithSpace(ctx context.Context, group *multiraft
 // before the members of any quorum would refuse its log entry.
 func (s *Service) lacksSpace(membership cluster.Membership, request *ProposeRequest) bool {
 	limit, addsData := freespace.LevelCritical, request.Command.AddsData()
-	if !addsData && !request.Command.AddsDeleteMarker() {
+	if !addsData && !request.Command.AddsDeleteMarker() && !isSpaceRefusal(request.Command) {
 		return false
 	}
 	// Only the log can tell the outcome of an interrupted proposal, and those are few.
@@ -129,6 +130,19 @@ func (s *Service) lacksSpace(membership cluster.Membership, request *ProposeRequ
 		return isFull(member) || s.config.Endpoint.IsSuspected(member.Node())
 	})
 	return !membership.HasQuorum(available) || s.config.Space.GetStatus().Level == freespace.LevelCritical
+}
+
+// isSpaceRefusal reports whether command records that a call was refused for lack of space. Such records need space too.
+func isSpaceRefusal(command *object.Command) bool {
+	return errors.Is(command.FailCall.AsError(), object.ErrInsufficientStorage)
+}
+
+// buildSpaceRefusal returns the answer to a command for which the shard lacks space.
+func buildSpaceRefusal(command *object.Command) *object.Error {
+	if isSpaceRefusal(command) {
+		return object.ErrServiceUnavailable.WithMessage("The metadata volumes are too full to tell whether another attempt of the request takes effect.")
+	}
+	return object.ErrInsufficientStorage
 }
 
 // NewEntryFilter returns a multiraft.Config.AcceptsEntry that keeps the last space of a node for deletes and restarts.

@@ -23,7 +23,7 @@ func listCallGuards() []guard {
 			"internal/control/calls.go", "row != nil", "false",
 			nameScenario("TestLateAttemptOfABucketSettingChangesNothing")},
 		{"I10", "a DeleteBucket call deletes only the bucket that it first found",
-			"internal/gateway/buckets.go", "targetID != bucket.ID", "targetID == 0",
+			"internal/gateway/deletion.go", "step.Bucket != bucket.ID", "step.Bucket == 0",
 			nameScenario("TestLateAttemptNeitherCreatesNorDeletesAnotherBucket")},
 		{"P1", "a metadata self-copy keeps the current tags",
 			"internal/shard/put.go", "operation.KeepsTags && t.state.Version >= cluster.Version2", "false",

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// A DeleteBucket call is a sequence of steps, which all its attempts follow. The record of a step is either the call's
+// refusal or the one deletion attempt that it may run. The next step exists only once that attempt can never finish.
+// So nothing of the call deletes the bucket after a refusal.
+
+// maxDeletionStepCount bounds how often concurrent changes of a bucket restart its deletion.
+const maxDeletionStepCount = 32
+
+// DeleteBucket deletes an empty bucket. It implements s3api.Backend.
+func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name string) error {
+	call = g.getRecordableCall(call)
+	var step control.CallResult
+	for range maxDeletionStepCount {
+		bucket, err := g.findDeletionTarget(ctx, call, name, &step)
+		if bucket == nil {
+			return err
+		}
+		// Seals block writes, so the attempt is finished or undone even if the client disconnects.
+		if bucket, err = g.control.BeginBucketDeletion(g.tasks.ctx, bucket, step.DeletionAttempt); err == nil {
+			err = g.finishDeletion(g.tasks.ctx, bucket)
+		}
+		switch {
+		case call != nil && errors.Is(err, control.ErrNoSuchBucket):
+			// Another attempt of the call may have deleted it.
+			return nil
+		case step.DeletionAttempt != 0 && errors.Is(err, object.ErrBucketNotEmpty):
+			step.Error = object.ErrBucketNotEmpty
+		case !errors.Is(err, control.ErrDeletionAttemptEnded):
+			return convertControlError(err)
+		}
+		call = deriveNextStep(call, step)
+	}
+	return object.ErrServiceUnavailable.WithMessage("Bucket %q has changed %d times during its deletion.", name, maxDeletionStepCount)
+}
+
+// findDeletionTarget replaces step, the previous one or zero, with the record of call. It returns the bucket that call may
+// delete, or nil. Without an error, nil means that the bucket which the call first found is gone, even if a new one has its name.
+func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, name string, step *control.CallResult) (*cluster.Bucket, error) {
+	clusterMap, err := g.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket := clusterMap.Buckets[name]
+	if step.Bucket != 0 && (bucket == nil || bucket.ID != step.Bucket) {
+		return nil, nil
+	} else if bucket == nil {
+		return nil, g.finishBucketCall(ctx, call, object.ErrNoSuchBucket)
+	}
+	refusal := step.Error.AsError()
+	if refusal == nil {
+		// The seals decide. This check only keeps them from pausing the writes to a bucket that is in use.
+		page, err := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
+		if refusal = err; err == nil && page.IsTruncated {
+			refusal = object.ErrBucketNotEmpty
+		}
+	}
+	offer := control.CallResult{Bucket: bucket.ID}
+	if call != nil && clusterMap.ClusterVersion >= cluster.Version3 {
+		offer.DeletionAttempt = control.SelectDeletionAttempt(bucket)
+	}
+	switch *step, err = g.recordBucketCall(ctx, call, offer, refusal); {
+	case err != nil || step.Bucket != bucket.ID:
+		return nil, err
+	case refusal != nil && step.DeletionAttempt == 0:
+		return nil, refusal
+	}
+	return bucket, nil
+}
+
+// deriveNextStep returns call with the keys of the step after step.
+func deriveNextStep(call *object.Call, step control.CallResult) *object.Call {
+	deriveID := func(id [16]byte) [16]byte {
+		digest := chunk.ComputeHash(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id[:], uint64(step.Bucket)), step.DeletionAttempt))
+		return [16]byte(digest[:])
+	}
+	next := *call
+	if next.Key.ID = deriveID(call.Key.ID); call.ProxyID != [16]byte{} {
+		next.ProxyID = deriveID(call.ProxyID)
+	}
+	return &next
+}
