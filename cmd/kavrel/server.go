@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -79,9 +80,17 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	options := &slog.HandlerOptions{Level: level}
-	config.Logger = slog.New(slog.NewTextHandler(t.stderr, options))
-	if t.isJSON {
-		config.Logger = slog.New(slog.NewJSONHandler(t.stderr, options))
+	newLogger := func(output io.Writer) *slog.Logger {
+		if t.isJSON {
+			return slog.New(slog.NewJSONHandler(output, options))
+		}
+		return slog.New(slog.NewTextHandler(output, options))
+	}
+	queue := &logQueue{output: t.stderr, directLogger: newLogger(t.stderr)}
+	defer queue.flushRecords()
+	config.Logger = newLogger(queue)
+	if config.MaxS3Connections, err = node.ReadS3ConnectionLimit(); err != nil {
+		return err
 	}
 	adviseHugePages(int(node.GetRuntimeMemoryLimit(config.MemoryBytes) / 2))
 	if os.Getenv("GOMEMLIMIT") == "" {
@@ -93,7 +102,10 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		go adjustProcessorCount(ctx)
 	}
-	return node.Run(ctx, config)
+	return node.Run(ctx, config, func(status int) {
+		queue.flushRecords()
+		os.Exit(status)
+	})
 }
 
 // buildConfig reports all invalid flags and secrets in one error.

@@ -21,7 +21,7 @@ import (
 
 const (
 	// maxRequestBytes admits the export of a large cluster.
-	maxRequestBytes = 64 << 20
+	maxRequestBytes = 1 << 30
 	// operationTimeout bounds the operations that are expected to be short.
 	operationTimeout     = 30 * time.Second
 	maxConcurrentScrapes = 4

@@ -23,6 +23,10 @@ const (
 	// hangTimeout is how long a device may have stalled operations without finishing one of them.
 	// An overloaded device keeps finishing them, however long each takes.
 	hangTimeout = 30 * time.Second
+	// maxAbandonedBytes bounds the memory of the running reads and inspections whose callers have left, and which
+	// no caller's budget counts any longer. Each also counts abandonedThreadBytes.
+	maxAbandonedBytes    = 16 << 20
+	abandonedThreadBytes = 128 << 10
 )
 
 var errHung = fmt.Errorf("the disk finished no stalled operation in %s", hangTimeout)
@@ -124,6 +128,9 @@ type device struct {
 	// hung is closed while isHung is true, which lasts until every running call has returned.
 	hung              chan struct{}
 	isHung, isClosing bool
+	abandonedBytes    int
+	// readsResumed is nil unless abandonedBytes has reached maxAbandonedBytes. It is closed when that ends.
+	readsResumed chan struct{}
 	// writeError is the first I/O error of an operation that modifies the disk.
 	writeError error
 }
@@ -140,6 +147,7 @@ type runningOperation struct {
 	hung                  <-chan struct{}
 	stallTimer            *time.Timer
 	isStalled, isFinished bool
+	abandonedBytes        int
 }
 
 // runOperation admits o and runs call on another goroutine, because a system call cannot be interrupted.
@@ -167,7 +175,32 @@ func runOperation[Value any](ctx context.Context, d *device, o operation, call f
 	case <-running.hung:
 		return value, deviceError{errHung}
 	case <-ctx.Done():
+		d.markAbandoned(running)
 		return value, ctx.Err()
+	}
+}
+
+func (d *device) markAbandoned(running *runningOperation) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if running.isFinished || running.kind > operationInspect {
+		return
+	}
+	running.abandonedBytes = abandonedThreadBytes
+	for _, data := range running.buffers {
+		running.abandonedBytes += len(data.Bytes())
+	}
+	d.addAbandonedBytes(running.abandonedBytes)
+}
+
+// addAbandonedBytes requires d.mutex.
+func (d *device) addAbandonedBytes(byteCount int) {
+	d.abandonedBytes += byteCount
+	if isFull := d.abandonedBytes >= maxAbandonedBytes; isFull && d.readsResumed == nil {
+		d.readsResumed = make(chan struct{})
+	} else if !isFull && d.readsResumed != nil {
+		close(d.readsResumed)
+		d.readsResumed = nil
 	}
 }
 
@@ -182,11 +215,20 @@ func (d *device) admit(ctx context.Context, o operation) (*runningOperation, err
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	d.mutex.Lock()
+	hung, readsResumed := d.hung, d.readsResumed
+	d.mutex.Unlock()
+	if readsResumed != nil && o.kind <= operationInspect {
+		select {
+		case <-readsResumed:
+		case <-hung:
+			return nil, deviceError{errHung}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	request := o.makeRequest()
 	if request != nil {
-		d.mutex.Lock()
-		hung := d.hung
-		d.mutex.Unlock()
 		if err := d.admission.waitForDispatch(ctx, request, hung); err != nil {
 			return nil, err
 		}
@@ -235,6 +277,7 @@ func (d *device) finishCall(running *runningOperation, err error) {
 	if running.kind > operationInspect && d.writeError == nil && isMediaError(err) && !isWriteRefusal(err) {
 		d.writeError = err
 	}
+	d.addAbandonedBytes(-running.abandonedBytes)
 	if running.isFinished = true; running.isStalled {
 		d.stalledCount.Add(-1)
 		d.restartHangTimer()

@@ -10,12 +10,17 @@ import (
 // maxHistoryRecords bounds the deltas of a history. A node that is further behind receives the whole map.
 const maxHistoryRecords = 4096
 
+// getHistoryWeight counts each KiB of the buckets and keys of d as another record.
+func (d *delta) getHistoryWeight() int { return 1 + d.countRecords() + d.getRecordBytes()>>10 }
+
 // history holds the newest map and the deltas that led to it. It has one writer at a time and many readers.
 type history struct {
 	mu          sync.Mutex
 	current     *cluster.Map
 	deltas      []*delta // ordered by version, without gaps, ending at current
 	recordCount int
+	// recordBytes is the size of the buckets and keys of current.
+	recordBytes int
 	changed     chan struct{}
 }
 
@@ -37,17 +42,21 @@ func (h *history) getMap() *cluster.Map {
 func (h *history) publish(next *cluster.Map, change *delta) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.current = next
 	if change == nil || change.isFull() {
-		h.deltas, h.recordCount = nil, 0
+		h.deltas, h.recordCount, h.recordBytes = nil, 0, 0
+		if next != nil {
+			h.recordBytes = (&delta{Buckets: next.Buckets, AccessKeys: next.AccessKeys}).getRecordBytes()
+		}
 	} else {
+		h.recordBytes += change.getAddedBytes(h.current)
 		h.deltas = append(h.deltas, change)
-		h.recordCount += change.countRecords() + 1
+		h.recordCount += change.getHistoryWeight()
 		for h.recordCount > maxHistoryRecords && len(h.deltas) > 1 {
-			h.recordCount -= h.deltas[0].countRecords() + 1
+			h.recordCount -= h.deltas[0].getHistoryWeight()
 			h.deltas = h.deltas[1:]
 		}
 	}
+	h.current = next
 	close(h.changed)
 	h.changed = make(chan struct{})
 }

@@ -49,6 +49,8 @@ func (l *leader) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, requ
 		_, err = group.ReadIndex(ctx)
 	case l.services.HasSpace != nil && !l.services.HasSpace() && request.Command.addsData(history.getMap()):
 		err = newRefusal(ErrNoSpace, "node %q has no space for more buckets, keys or settings", l.self.Name)
+	case history.exceedsSizeLimit(request.Command):
+		err = newRefusal(ErrInvalidArgument, "the buckets, their settings and the access keys would exceed %d MiB together; delete some first", maxRecordBytes>>20)
 	case request.Command.Register != nil:
 		err = l.admitNode(ctx, group, *request.Command)
 	case request.Command.RemoveNode != nil:

@@ -10,6 +10,7 @@ const (
 	stagingMemoryPercent   = 5
 	rowCacheMemoryPercent  = 1
 	repairMemoryPercent    = 3
+	documentMemoryPercent  = 3
 )
 
 // unmanagedMemoryBytes is resident memory that the limit of the Go runtime does not count, mostly the executable.

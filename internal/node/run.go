@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -24,7 +23,8 @@ const (
 )
 
 // Run serves on the operating system's disks and network until ctx ends, and then stops gracefully.
-func Run(ctx context.Context, config Config) error {
+// It calls exit, which must end the process, where it cannot stop.
+func Run(ctx context.Context, config Config, exit func(status int)) error {
 	if relative, err := filepath.Rel(getAbsolutePath(config.DataDirectory), getAbsolutePath(config.RuntimeDirectory)); err == nil && filepath.IsLocal(relative) {
 		return fmt.Errorf("--runtime-dir %s is inside --data-dir %s, so a restored disk would go unnoticed; choose another directory",
 			config.RuntimeDirectory, config.DataDirectory)
@@ -40,14 +40,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	defer enforceStopTimeout(ctx, config.StopDelay+stopTimeout, config.Logger, os.Exit)()
+	defer enforceStopTimeout(ctx, config.StopDelay+stopTimeout, config.Logger, exit)()
 	mounts, err := checkMounts(config, fstabPath)
 	if err != nil {
 		return err
 	}
 	exitProcess := func(err error) {
 		config.Logger.Error("stopping, because the metadata disk failed", "error", err)
-		os.Exit(1)
+		exit(1)
 	}
 	return runIncarnations(ctx, config, Environment{
 		Network: &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},

@@ -1,13 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/kavrel/kavrel/internal/admin"
+	"github.com/kavrel/kavrel/internal/headerlimit"
 	"github.com/kavrel/kavrel/internal/s3api"
 )
 
@@ -31,8 +35,9 @@ func (n *Node) startS3Server() (err error) {
 	n.s3, err = s3api.NewServer(s3api.Config{
 		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock,
 		TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
-		MaxConnections: int(min(config.MemoryBytes/memoryPerS3Connection, s3api.DefaultMaxConnections)),
-		Logger:         config.Logger, Registerer: n.Registry,
+		MaxConnections:      min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
+		DocumentMemoryBytes: n.getMemoryShare(documentMemoryPercent),
+		Logger:              config.Logger, Registerer: n.Registry,
 	})
 	if err != nil {
 		return err
@@ -58,11 +63,11 @@ func (n *Node) startAdminServer() error {
 	}
 	server := &http.Server{
 		Handler: http.HandlerFunc(n.serveAdminRequest), ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
+		MaxHeaderBytes: headerlimit.MaxHeaderBytes, ConnState: headerlimit.RecordState,
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() {
-		n.serveErrors <- server.Serve(admin.AcceptTLS(listener, n.s3.GetCertificateSource()))
-	}()
+	listener = admin.AcceptTLS(netutil.LimitListener(listener, maxAdminConnections), n.s3.GetCertificateSource())
+	go func() { n.serveErrors <- server.Serve(headerlimit.NewListener(listener)) }()
 	n.closers = append(n.closers, func() error {
 		if n.Control.IsRemoved() {
 			// The command that removed this node may wait for its answer here.

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/headerlimit"
 )
 
 const (
@@ -102,6 +104,7 @@ type announcer interface{ AnnounceBytes(size int) }
 type connectionKey struct{}
 
 func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	connection = connection.(*headerlimit.Connection).Conn
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}

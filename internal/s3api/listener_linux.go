@@ -22,6 +22,14 @@ func blockHandshakes(listener net.Listener) bool {
 	})
 }
 
+// limitUnsentBytes lets a write on each connection of listener return as the client reads. By default it returns only
+// once a third of a send buffer of up to 4 MiB is free, which takes a slow client longer than stallTimeout.
+func limitUnsentBytes(listener net.Listener) {
+	testSocket(listener, func(descriptor int) bool {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxWriteBytes/2) == nil
+	})
+}
+
 func hasQueuedConnection(listener net.Listener) bool {
 	return testSocket(listener, func(descriptor int) bool {
 		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)

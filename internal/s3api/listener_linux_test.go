@@ -3,11 +3,14 @@ package s3api
 import (
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/kavrel/kavrel/internal/headerlimit"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -31,4 +34,27 @@ func TestBlockedListenerKeepsItsQueueAndEstablishesNoConnection(t *testing.T) {
 	require.NoError(t, err)
 	_, err = accepted.Read(make([]byte, 1))
 	require.NoError(t, err)
+}
+
+// A write that the kernel buffers by megabytes says nothing about a slow client's progress for minutes.
+func TestDownloadIsWrittenAsItsClientReads(t *testing.T) {
+	f := newFixture(t)
+	listener, err := (&transport.OSNetwork{}).Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = f.server.Serve(listener) }()
+	f.endpoint = "http://" + listener.Addr().String()
+	require.Equal(t, 200, f.send("HEAD", "/photos", "").status)
+	f.server.connections.mutex.Lock()
+	defer f.server.connections.mutex.Unlock()
+	require.Len(t, f.server.connections.idleTimes, 1)
+	for connection := range f.server.connections.idleTimes {
+		socket, err := connection.(*headerlimit.Connection).Conn.(syscall.Conn).SyscallConn()
+		require.NoError(t, err)
+		require.NoError(t, socket.Control(func(descriptor uintptr) {
+			limit, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+			require.NoError(t, err)
+			require.Positive(t, limit)
+			require.Less(t, limit, maxWriteBytes)
+		}))
+	}
 }

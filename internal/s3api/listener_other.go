@@ -6,4 +6,6 @@ import "net"
 
 func blockHandshakes(net.Listener) bool { return false }
 
+func limitUnsentBytes(net.Listener) {}
+
 func hasQueuedConnection(net.Listener) bool { return false }

@@ -34,6 +34,8 @@ type request struct {
 	signedTime time.Time
 	// documentMD5 is the digest of an XML body, once it has been read.
 	documentMD5 [md5.Size]byte
+	// reservedBytes is the request's part of Server.documentMemory.
+	reservedBytes int64
 
 	bucketName    string
 	key           string
@@ -63,6 +65,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	r := &request{server: s, http: httpRequest, ctx: httpRequest.Context(), id: newRequestID(), startTime: s.clock.Now()}
 	r.writer, r.responseHeader = writer, writer.Header()
 	defer r.logPanic()
+	defer r.releaseDocumentMemory()
 	r.body.initialize(writer, httpRequest)
 	r.setHeader("X-Amz-Request-Id", r.id)
 	if s.isKeepAliveDisabled.Load() {
@@ -186,7 +189,7 @@ func (s *Server) getHostBucketName(host string) string {
 // getObjectURL returns the URL of the request's object in the addressing style of the request.
 func (r *request) getObjectURL() string {
 	scheme, path := "http://", "/"+r.key
-	if r.http.TLS != nil {
+	if r.server.usesTLS {
 		scheme = "https://"
 	}
 	if !r.isVirtualHost {

@@ -17,7 +17,9 @@ import (
 const (
 	maxXMLDepth        = 8
 	maxXMLElementCount = 5 * object.MaxPartCount
-	byteOrderMark      = "\uFEFF"
+	// maxEqualSignCount bounds the attributes of a tag, which encoding/xml allocates at once. Its text may be a key.
+	maxEqualSignCount = 2 * object.MaxKeyLength
+	byteOrderMark     = "\uFEFF"
 )
 
 // requestDocument is a pointer to a struct whose fields are the complete schema of an XML body.
@@ -30,6 +32,11 @@ type requestDocument interface {
 // decodeXML is xml.Unmarshal, but refuses all content that would not reach a field of document.
 // An unknown element gets errNotImplemented, and every other fault errMalformedXML.
 func decodeXML(data []byte, document requestDocument) error {
+	for tagAndText := range bytes.SplitSeq(data, []byte("<")) {
+		if bytes.Count(tagAndText, []byte("=")) > maxEqualSignCount {
+			return errMalformedXML.WithMessage("An element has more than %d attributes or equal signs.", maxEqualSignCount)
+		}
+	}
 	decoder := xml.NewTokenDecoder(&schemaValidator{
 		source:   xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark)))),
 		document: document,

@@ -18,9 +18,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/headerlimit"
 	"github.com/kavrel/kavrel/internal/sigv4"
 )
 
@@ -28,7 +30,7 @@ import (
 const DefaultMaxConnections = 16384
 
 const (
-	maxHeaderBytes = 32 << 10
+	maxHeaderBytes = headerlimit.MaxHeaderBytes
 	headerTimeout  = 20 * time.Second
 	idleTimeout    = 2 * time.Minute
 	// stallTimeout bounds one read of a request body and one write of at most maxWriteBytes.
@@ -54,6 +56,8 @@ type Config struct {
 	// Above MaxConnections a request gets 503 and its connection is closed;
 	// above twice as many, new connections are closed at once.
 	MaxConnections int
+	// DocumentMemoryBytes bounds the large XML bodies and responses of running requests. At least 16 MiB are used.
+	DocumentMemoryBytes int64
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
 	// Registerer receives the metrics unless it is nil.
@@ -75,6 +79,7 @@ type Server struct {
 	router            router
 	verifier          sigv4.Verifier
 	documents         partialDocuments
+	documentMemory    *semaphore.Weighted
 
 	httpServer      *http.Server
 	usesTLS         bool
@@ -107,6 +112,7 @@ func NewServer(config Config) (*Server, error) {
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		logLimiter:        rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 		router:            newRouter(),
+		documentMemory:    semaphore.NewWeighted(max(config.DocumentMemoryBytes, minDocumentMemoryBytes)),
 		connections:       connectionTracker{idleTimes: map[net.Conn]time.Time{}},
 		usesTLS:           config.TLSCertificateFile != "" || config.TLSKeyFile != "",
 	}
@@ -137,7 +143,7 @@ func NewServer(config Config) (*Server, error) {
 			return nil, err
 		}
 		server.getCertificate = loader.getCertificate
-		server.httpServer.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12}
+		server.httpServer.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	}
 	server.metrics = newMetrics(config.Registerer, &server.connectionCount)
 	baseContext, cancel := context.WithCancel(context.Background())
@@ -149,12 +155,11 @@ func NewServer(config Config) (*Server, error) {
 // Serve accepts connections from listener, which it closes. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	defer s.connections.addListener(listener)()
-	var err error
+	limitUnsentBytes(listener)
 	if s.usesTLS {
-		err = s.httpServer.ServeTLS(listener, "", "")
-	} else {
-		err = s.httpServer.Serve(listener)
+		listener = tls.NewListener(listener, s.httpServer.TLSConfig)
 	}
+	err := s.httpServer.Serve(headerlimit.NewListener(listener))
 	if errors.Is(err, http.ErrServerClosed) || s.isKeepAliveDisabled.Load() && errors.Is(err, net.ErrClosed) {
 		return nil
 	}
@@ -196,6 +201,7 @@ func (s *Server) addActiveRequest() bool {
 
 func (s *Server) countConnection(connection net.Conn, state http.ConnState) {
 	s.connections.recordState(connection, state)
+	headerlimit.RecordState(connection, state)
 	switch state {
 	case http.StateNew:
 		if s.connectionCount.Add(1) > 2*s.maxConnections {

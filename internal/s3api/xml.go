@@ -37,6 +37,9 @@ func (r *request) readBody(maxSize int64, checksumHeader http.Header) ([]byte, e
 	if err == nil && expectedMD5 != nil && r.documentMD5 != [md5.Size]byte(expectedMD5) {
 		err = object.ErrBadDigest
 	}
+	if err == nil {
+		err = r.reserveDocumentMemory(len(data))
+	}
 	return data, err
 }
 
@@ -67,6 +70,11 @@ func (r *request) writeDocument(status int, root xml.StartElement, document any)
 	buffer := bytes.NewBufferString(xml.Header)
 	if err := xml.NewEncoder(buffer).EncodeElement(document, root); err != nil {
 		return fmt.Errorf("%w: encode %s: %w", object.ErrInternal, root.Name.Local, err)
+	}
+	if root.Name.Local != "Error" {
+		if err := r.reserveDocumentMemory(buffer.Len()); err != nil {
+			return err
+		}
 	}
 	if r.isKeptAlive {
 		buffer.Next(len(xml.Header))

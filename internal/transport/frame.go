@@ -20,7 +20,8 @@ const (
 	framePrefixSize = 16
 	maxMethodSize   = math.MaxUint8
 	maxBodyCount    = math.MaxUint16
-	maxHeaderSize   = 64 << 20
+	// maxHeaderSize admits a cluster map that grew before its size was limited.
+	maxHeaderSize = 512 << 20
 	// maxFrameMemory bounds the memory that the header and the bodies of one frame occupy.
 	maxFrameMemory = 1 << 30
 	nilBodySize    = math.MaxUint32

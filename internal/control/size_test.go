@@ -1,0 +1,46 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func TestMapGrowsOnlyUpToItsLimit(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		ctx, client, megabyte := t.Context(), c.nodes[0].client, strings.Repeat("p", 1<<20)
+		createBucket := func(index int) error {
+			_, err := client.CreateBucket(ctx, nil, cluster.Bucket{Name: fmt.Sprint("bucket-", index), Policy: megabyte})
+			return err
+		}
+		for index := range 15 {
+			require.NoError(t, createBucket(index))
+		}
+		require.ErrorContains(t, createBucket(15), "would exceed 16 MiB")
+		_, err := client.CreateAccessKey(ctx, cluster.AccessKey{Prefixes: []string{megabyte}})
+		require.ErrorContains(t, err, "would exceed 16 MiB")
+		setPolicy := func(policy string) error {
+			_, err := client.UpdateBucket(ctx, nil, "bucket-0", func(bucket *cluster.Bucket) error { bucket.Policy = policy; return nil })
+			return err
+		}
+		require.ErrorContains(t, setPolicy(megabyte+megabyte), "would exceed 16 MiB")
+		require.NoError(t, setPolicy(""))
+		require.NoError(t, createBucket(15))
+	})
+}
+
+func TestHistoryIsBoundedInBytes(t *testing.T) {
+	h := newHistory()
+	h.publish(&cluster.Map{Version: 1}, nil)
+	for version := uint64(1); version <= 200; version++ {
+		change := newDelta(version, header{Version: version + 1})
+		change.Buckets["photos"] = &cluster.Bucket{Policy: strings.Repeat("p", 256<<10)}
+		h.publish(change.applyTo(h.getMap()), change)
+	}
+	require.Len(t, h.deltas, 15)
+	require.Equal(t, newFullDelta(h.getMap()).getRecordBytes(), h.recordBytes)
+}

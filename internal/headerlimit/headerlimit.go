@@ -1,0 +1,120 @@
+// Package headerlimit bounds the memory that the request headers of all connections of an HTTP/1 server take together.
+// net/http bounds only the bytes of one header, whose parsed fields can take 25 times as much.
+package headerlimit
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// MaxHeaderBytes is the value for http.Server.MaxHeaderBytes.
+	MaxHeaderBytes = 32 << 10
+	// fieldBytes is the memory of a parsed field, without its text.
+	fieldBytes = 128
+	// A header takes its memory above unreservedBytes from budgetBytes, which a listener's connections share.
+	unreservedBytes = 8 << 10
+	budgetBytes     = 16 << 20
+	refusalTimeout  = time.Second
+)
+
+var errBudgetExhausted = fmt.Errorf("the large request headers of all connections exceed %d MiB", budgetBytes>>20)
+
+type listener struct {
+	net.Listener
+	budget *semaphore.Weighted
+}
+
+// NewListener returns a listener whose connections are of type *Connection. Those of source must yield plain text.
+// The server's ConnState must call RecordState.
+func NewListener(source net.Listener) net.Listener {
+	return listener{source, semaphore.NewWeighted(budgetBytes)}
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &Connection{Conn: accepted, budget: l.budget}, nil
+}
+
+// Connection answers 503 and fails the read if a header does not fit the budget. net/http never calls Read and
+// RecordState concurrently.
+type Connection struct {
+	net.Conn
+	budget *semaphore.Weighted
+	header headerState
+}
+
+type headerState struct {
+	memoryBytes, reservedBytes int64
+	// lineEndCount is the number of line feeds since the last text. Those before the request line do not count.
+	lineEndCount        int
+	hasText, isComplete bool
+}
+
+// RecordState is an http.Server.ConnState for the connections of NewListener.
+func RecordState(connection net.Conn, state http.ConnState) {
+	c := connection.(*Connection)
+	if state == http.StateActive {
+		c.header.isComplete = true
+		return
+	}
+	if c.header.reservedBytes > 0 {
+		c.budget.Release(c.header.reservedBytes)
+	}
+	c.header = headerState{}
+}
+
+func (h *headerState) scanBytes(data []byte) {
+	for index := 0; index < len(data) && !h.isComplete; index++ {
+		switch h.memoryBytes++; data[index] {
+		case '\n':
+			h.memoryBytes += fieldBytes
+			h.lineEndCount++
+			h.isComplete = h.hasText && h.lineEndCount == 2
+		case '\r':
+		default:
+			h.hasText, h.lineEndCount = true, 0
+		}
+	}
+}
+
+func (c *Connection) Read(output []byte) (int, error) {
+	count, err := c.Conn.Read(output)
+	if plain, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain && plain.Conn != nil {
+		// net/http gives this answer only on a bare *tls.Conn.
+		return 0, refuseRequest(plain.Conn, http.StatusBadRequest, errors.New("the client sent an HTTP request to an HTTPS server"))
+	}
+	c.header.scanBytes(output[:count])
+	if missing := c.header.memoryBytes - unreservedBytes - c.header.reservedBytes; missing > 0 {
+		if !c.budget.TryAcquire(missing) {
+			return 0, refuseRequest(c.Conn, http.StatusServiceUnavailable, errBudgetExhausted)
+		}
+		c.header.reservedBytes += missing
+	}
+	return count, err
+}
+
+// refuseRequest answers and closes connection. It returns an error to which net/http adds no response.
+func refuseRequest(connection net.Conn, status int, cause error) error {
+	_ = connection.SetWriteDeadline(time.Now().Add(refusalTimeout)) // The write reports a closed connection.
+	_, err := fmt.Fprintf(connection, "HTTP/1.1 %d %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s",
+		status, http.StatusText(status), len(cause.Error()), cause)
+	return &net.OpError{Op: "read", Err: errors.Join(cause, err, connection.Close())}
+}
+
+// CloseWrite lets net/http deliver a response before it closes a connection with unread data.
+func (c *Connection) CloseWrite() error {
+	if closer, isCloser := c.Conn.(interface{ CloseWrite() error }); isCloser {
+		return closer.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}

@@ -1,0 +1,66 @@
+package process
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/bench/testbed"
+)
+
+// runWrappedCluster is runCluster for three servers whose shell first runs preamble.
+func runWrappedCluster(t *testing.T, preamble string, test func(context.Context, *testbed.Testbed) error) {
+	config := buildConfig(t, 3)
+	config.Binary = filepath.Join(t.TempDir(), "kavrel")
+	script := fmt.Appendf(nil, "#!/bin/sh\nif [ \"$1\" = server ]; then %s; fi\nexec '%s' \"$@\"\n", preamble, binaryPath)
+	// A child of another test would inherit the open script, which cannot be executed until it is closed.
+	syscall.ForkLock.RLock()
+	err := os.WriteFile(config.Binary, script, 0o700)
+	syscall.ForkLock.RUnlock()
+	require.NoError(t, err)
+	require.NoError(t, testbed.Run(t.Context(), config, test))
+}
+
+func TestClusterWorksWhileNobodyReadsItsLog(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	pipe, err := syscall.Open(path, syscall.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, syscall.Close(pipe)) }()
+	for err == nil {
+		_, err = syscall.Write(pipe, make([]byte, 512))
+	}
+	require.ErrorIs(t, err, syscall.EAGAIN)
+	runWrappedCluster(t, "exec 2>'"+path+"'", func(ctx context.Context, bed *testbed.Testbed) error {
+		_, err := newGenerator(ctx, bed, bed.ListEndpoints(), 3)
+		return err
+	})
+}
+
+func TestClientsCannotUseUpTheDescriptors(t *testing.T) {
+	const descriptorLimit = 4096
+	runWrappedCluster(t, fmt.Sprint("ulimit -n ", descriptorLimit), func(ctx context.Context, bed *testbed.Testbed) error {
+		node := bed.GetNode(0)
+		var last net.Conn
+		for range descriptorLimit {
+			connection, err := net.Dial("tcp", node.S3Address)
+			require.NoError(t, err)
+			defer connection.Close()
+			last = connection
+		}
+		// Without a free descriptor, this connection would stay in the listener's queue.
+		require.NoError(t, last.SetReadDeadline(time.Now().Add(15*time.Second)))
+		_, err := last.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+		_, err = newGenerator(ctx, bed, listOtherEndpoints(bed, node), 3)
+		return err
+	})
+}
