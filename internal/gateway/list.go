@@ -48,8 +48,9 @@ func (c *listCursor) addPage(kind object.ListKind, page *object.QueryResult) {
 		return
 	}
 	completeCount := slices.IndexFunc(page.Entries, func(entry object.ListEntry) bool { return entry.Key == last.Key })
-	if c.partialCount = len(page.Entries) - completeCount; completeCount > 0 {
-		c.marker = object.Marker{Key: page.Entries[completeCount-1].Key}
+	if c.partialCount = len(page.Entries) - completeCount; last.Key != c.marker.Key {
+		// The next query starts at this key, because the page may have passed every earlier one by then.
+		c.marker = object.Marker{Key: last.Key, VersionID: math.MaxUint64}
 	}
 }
 

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +67,29 @@ func TestKeyWithMoreVersionsThanAPageIsListedWhole(t *testing.T) {
 		}
 		require.Equal(t, listExpectedKeys(versionCounts, query), actual)
 	})
+}
+
+func TestPageOfVersionsStaysOrderedWhileKeysAreCreated(t *testing.T) {
+	const queryDelay = 10 * time.Millisecond
+	for queryCount := range 3 {
+		runCluster(t, 48, testChunkSize, func(t *testing.T, c *fakeCluster) {
+			c.bucket = &cluster.Bucket{ID: 8, Versioning: cluster.VersioningEnabled}
+			putKeys := func(prefix string, keyCount int) {
+				c.modify(func() {
+					for index := range 300 {
+						key := prefix + strconv.Itoa(index%keyCount)
+						c.apply(c.Maps.GetMap().LocateKey(c.bucket, key), &object.Command{Bucket: object.NewBucketState(c.bucket), Key: key, Put: &object.Put{}})
+					}
+				})
+			}
+			putKeys("m", 20)
+			putKeys("z", 2)
+			c.setDelay(replica.QueryMany.Name, queryDelay, 1, 2, 3)
+			defer time.AfterFunc(time.Duration(queryCount)*queryDelay+queryDelay/2, func() { putKeys("a", 300) }).Stop()
+			page, err := c.listPage(object.ListQuery{Kind: object.ListVersions, Limit: object.MaxPageSize})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, len(page.Entries), 600)
+			require.True(t, slices.IsSortedFunc(page.Entries, func(a, b object.ListEntry) int { return strings.Compare(a.Key, b.Key) }))
+		})
+	}
 }

@@ -145,6 +145,8 @@ type PartsQuery struct {
 	AfterNumber int       `cbor:"3,keyasint,omitempty"`
 	// Limit is clamped to the range from 0 to MaxPageSize.
 	Limit int `cbor:"4,keyasint,omitempty"`
+	// IncludesAttributes asks for an upload's attributes, in QueryResult.Version. It needs cluster.Version3.
+	IncludesAttributes bool `cbor:"30,keyasint,omitempty"`
 }
 
 // ChunkOwner names what refers to a chunk. Sequence and UploadID are both zero if the chunk belongs to a pending

@@ -182,6 +182,17 @@ func putObjectACL(r *request) error {
 		return err
 	}
 	update := &object.UpdateVersion{IsPrivate: new(readers == noReaders)}
+	if readers == policyReaders {
+		version, err := r.getVersion()
+		if err != nil {
+			return err
+		}
+		if version.Attributes.IsPrivate || version.Attributes.IsPublic {
+			// s3cmd continues after this code, so its copy keeps the ACL that the user named.
+			return errNotImplemented.WithMessage("Grantee %q cannot replace the object's own ACL. Use private or public-read.", policyGranteeID)
+		}
+		update.IsPrivate = nil
+	}
 	if readers == allReaders {
 		if update.IsPublic, err = r.preparePublicRead(); err != nil {
 			return err

@@ -35,7 +35,7 @@ func buildHeaderRules() map[string]headerRule {
 			rules[name] = rule
 		}
 	}
-	createsVersion := matchOperations("PutObject", "CopyObject", "CreateMultipartUpload")
+	createsVersion := matchOperations("PutObject", "CopyObject", "CreateMultipartUpload", "CompleteMultipartUpload")
 	readsObject := matchOperations("GetObject", "HeadObject")
 	copiesObject := matchOperations("CopyObject", "UploadPartCopy")
 	hasConditions := matchOperations("GetObject", "HeadObject", "PutObject", "PostObject", "CopyObject",
@@ -72,9 +72,11 @@ func buildHeaderRules() map[string]headerRule {
 
 	add(headerRule{acceptsRoute: createsVersion, isList: true, allowsEmpty: true}, userMetadataPrefix)
 	add(headerRule{acceptsRoute: createsVersion, allowsEmpty: true}, taggingHeader)
+	// s3cmd copies these from a response. They ask for nothing.
+	add(headerRule{acceptsRoute: matchOperations("CopyObject", "CreateMultipartUpload")}, "X-Amz-Tagging-Count", "X-Amz-Expiration")
 	add(headerRule{acceptsRoute: createsVersion}, lockModeHeader, retainUntilHeader, legalHoldHeader)
 	add(headerRule{
-		acceptsRoute: matchOperations("PutObject", "CopyObject", "CreateMultipartUpload", "PutObjectAcl", "CreateBucket", "PutBucketAcl"),
+		acceptsRoute: matchOperations("PutObject", "CopyObject", "CreateMultipartUpload", "CompleteMultipartUpload", "PutObjectAcl", "CreateBucket", "PutBucketAcl"),
 		checkValue:   func(_, value string) error { return checkCannedACL(value) },
 	}, aclHeader)
 	add(headerRule{acceptsRoute: matchOperations("DeleteObject", "DeleteObjects", "PutObjectRetention"), checkValue: checkBoolean},

@@ -54,7 +54,7 @@ func (f *fixture) sendRouteWithHeader(entry route, name string, values ...string
 // The operations are listed by name, so a new one refuses each header until it is listed here.
 func TestHeaderIsRefusedIfEmptyRepeatedOrOnAnotherOperation(t *testing.T) {
 	const (
-		newVersion = "PutObject CopyObject CreateMultipartUpload"
+		newVersion = "PutObject CopyObject CreateMultipartUpload CompleteMultipartUpload"
 		reads      = "GetObject HeadObject"
 		copies     = "CopyObject UploadPartCopy"
 	)
@@ -63,7 +63,7 @@ func TestHeaderIsRefusedIfEmptyRepeatedOrOnAnotherOperation(t *testing.T) {
 		name, value, operations string
 		isList, allowsEmpty     bool
 	}{
-		{name: "If-Match", value: "*", isList: true, operations: newVersion + " " + reads + " PostObject CompleteMultipartUpload DeleteObject" +
+		{name: "If-Match", value: "*", isList: true, operations: newVersion + " " + reads + " PostObject DeleteObject" +
 			" PutObjectAcl PutObjectTagging DeleteObjectTagging PutObjectRetention PutObjectLegalHold"},
 		{name: "If-Unmodified-Since", value: sampleHTTPDate, allowsEmpty: true, operations: reads},
 		{name: "Content-Range", value: "bytes 0-3/8"},

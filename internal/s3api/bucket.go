@@ -94,7 +94,7 @@ func createBucket(r *request) error {
 				existing, err = winner, nil
 			}
 		}
-	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
+	} else if err == nil && !r.hasFailedSync && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
 		if commitBucket(r) == nil {
 			existing = template

@@ -106,7 +106,8 @@ func TestACLThatIsWrittenBackNeitherHidesNorPublishes(t *testing.T) {
 	// A client makes an object private by removing the grant to all users, if it finds one.
 	revokedDocument := regexp.MustCompile(`<Grant><Grantee[^>]*><URI>.*?</Grant>`).ReplaceAllString(followingDocument, "")
 	for _, document := range []string{revokedDocument, privateDocument} {
-		writer.requireSuccess("PUT", "/photos/public/a?acl", followingDocument)
+		writer.requireSuccess("PUT", "/photos/public/a?acl", "", aclHeader, publicReadACL)
+		f.requirePublic("public/a", true)
 		writer.requireSuccess("PUT", "/photos/public/a?acl", document)
 		f.requirePublic("public/a", false)
 	}

@@ -43,6 +43,9 @@ func TestDownloadIsWrittenAsItsClientReads(t *testing.T) {
 	require.NoError(t, err)
 	go func() { _ = f.server.Serve(listener) }()
 	f.endpoint = "http://" + listener.Addr().String()
+	// The first connection may be established before Serve has set the option.
+	require.Equal(t, 200, f.send("HEAD", "/photos", "", "Connection", "close").status)
+	require.Eventually(t, func() bool { return f.server.connectionCount.Load() == 0 }, time.Minute, time.Millisecond)
 	require.Equal(t, 200, f.send("HEAD", "/photos", "").status)
 	f.server.connections.mutex.Lock()
 	defer f.server.connections.mutex.Unlock()

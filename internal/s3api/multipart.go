@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -175,7 +176,7 @@ func completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkChecksumType(complete); err != nil {
+	if err := cmp.Or(r.checkChecksumType(complete), r.checkRepeatedAttributes(complete.UploadID)); err != nil {
 		return err
 	}
 	result, err := r.runCommand(&object.Command{CompleteUpload: complete})
@@ -187,6 +188,37 @@ func completeMultipartUpload(r *request) error {
 		Location, Bucket, Key, ETag string
 		objectChecksum
 	}{r.getObjectURL(), r.bucketName, r.key, quoteETag(result.ETag), newObjectChecksum(result.Checksum)})
+}
+
+// checkRepeatedAttributes refuses a completion that names other attributes than its upload has.
+// Applications of minio-go pass the options of the creation to the completion too.
+func (r *request) checkRepeatedAttributes(id object.UploadID) error {
+	metadata, metadataErr := parseMetadata(r.http.Header)
+	tags, tagErr := parseTaggingHeader(r.getHeader(taggingHeader))
+	lock, lockErr := r.parseLockHeaders(r.http.Header)
+	acl := r.getHeader(aclHeader)
+	hasAttributes := len(metadata.User)+len(tags) > 0 || acl != "" || lock != object.Lock{}
+	if err := cmp.Or(metadataErr, tagErr, lockErr); err != nil || !hasAttributes || !r.hasClusterVersion(cluster.Version3) {
+		return err
+	}
+	result, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: id, IncludesAttributes: true}})
+	if errors.Is(err, object.ErrNoSuchUpload) {
+		// This may repeat a completion.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	stored := &result.Version.Attributes
+	isPublic := !stored.IsPrivate && (stored.IsPublic || r.bucket.IsKeyPublic(r.key))
+	isEqual := (len(tags) == 0 || slices.Equal(tags, stored.Tags)) && (lock == object.Lock{} || lock == stored.Lock) &&
+		(acl != privateACL || stored.IsPrivate) && (acl != publicReadACL || isPublic)
+	for name, value := range metadata.User {
+		isEqual = isEqual && stored.Metadata.User[name] == value
+	}
+	if !isEqual {
+		return errNotImplemented.WithMessage("CompleteMultipartUpload cannot change the metadata, tags, ACL or lock that CreateMultipartUpload set.")
+	}
+	return nil
 }
 
 // checkChecksumType refuses a completion that names another checksum type than the object would get.

@@ -52,6 +52,8 @@ type request struct {
 	authorization sigv4.Authorization
 	// bucket is set before the handler of a route runs, unless the route has skipsBucketLookup.
 	bucket *cluster.Bucket
+	// hasFailedSync means that the control group did not answer the latest syncMap.
+	hasFailedSync bool
 	// pastRetentionUnixMilli is passed on as object.Command.PastRetentionUnixMilli.
 	pastRetentionUnixMilli *int64
 }

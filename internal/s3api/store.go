@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -16,6 +17,8 @@ const (
 	syncTimeout = 5 * time.Second
 	// optionalSyncTimeout bounds that wait when the local map can answer instead.
 	optionalSyncTimeout = time.Second
+	// confirmationQueryCount is the number of random shards that confirmBucket asks.
+	confirmationQueryCount = 16
 	// deliveryPollInterval is the pause between reads of a bucket whose change is in progress.
 	deliveryPollInterval = 100 * time.Millisecond
 )
@@ -25,7 +28,7 @@ func (r *request) syncMap(timeout time.Duration) (*cluster.Map, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	clusterMap, err := r.server.backend.SyncMap(ctx)
-	if err != nil {
+	if r.hasFailedSync = err != nil; r.hasFailedSync {
 		return nil, fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The control group does not answer."), err)
 	}
 	if r.caller.HasEnded(clusterMap, r.server.clock.Now().UnixMilli()) {
@@ -77,10 +80,27 @@ func (r *request) findFreshBucket(name string) (*cluster.Bucket, error) {
 // confirmBucket fails unless bucket has every acknowledged change. Any one shard can tell, because each change
 // and each deletion reaches all of them before it is acknowledged.
 func (r *request) confirmBucket(bucket *cluster.Bucket) error {
-	// The request ID selects another shard for each attempt.
-	result, err := r.server.backend.Query(r.ctx, bucket, &object.Query{Bucket: bucket.ID, Caller: r.getShardCaller(), Key: r.id, Get: &object.GetQuery{IsHead: true}})
-	if err == nil && !errors.Is(result.Error.AsError(), object.ErrNoSuchKey) {
-		return result.Error.AsError()
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	answers := make(chan error, confirmationQueryCount)
+	for index := range confirmationQueryCount {
+		query := &object.Query{Bucket: bucket.ID, Caller: r.getShardCaller(), Key: fmt.Sprint(r.id, index), Get: &object.GetQuery{IsHead: true}}
+		queries.Go(func() {
+			result, err := r.server.backend.Query(ctx, bucket, query)
+			if err == nil && !errors.Is(result.Error.AsError(), object.ErrNoSuchKey) {
+				err = result.Error.AsError()
+			}
+			answers <- err
+		})
+	}
+	var err error
+	for range confirmationQueryCount {
+		err = <-answers
+		if refusal, isRefusal := errors.AsType[*object.Error](err); err == nil || isRefusal && !refusal.IsRetryable() {
+			break
+		}
 	}
 	return err
 }

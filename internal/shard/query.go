@@ -132,6 +132,9 @@ func (v *view) queryParts(n name, query *object.PartsQuery) *object.QueryResult 
 			return &object.QueryResult{Error: object.ErrNoSuchUpload}
 		}
 		result := &object.QueryResult{Upload: &upload.Upload}
+		if query.IncludesAttributes {
+			result.Version = &object.Version{Attributes: upload.Attributes}
+		}
 		addParts(result, v.scanUploadParts(upload.ID, afterNumber), query.Limit, func(row partRow) object.Part { return row.Part })
 		return result
 	}

@@ -202,9 +202,9 @@ func (a *Authorization) checkTime(now time.Time) error {
 	return nil
 }
 
-// ParseHTTPDate parses the date formats of HTTP and the variant with a numeric zone that S3 clients send.
+// ParseHTTPDate parses the date formats of HTTP and the variants with UTC or a numeric zone that S3 clients send.
 func ParseHTTPDate(text string) (time.Time, error) {
-	if date, err := http.ParseTime(text); err == nil {
+	if date, err := http.ParseTime(strings.Replace(text, " UTC", " GMT", 1)); err == nil {
 		return date, nil
 	}
 	return time.Parse(time.RFC1123Z, text)

@@ -1,0 +1,79 @@
+package s3api
+
+import (
+	"context"
+	"encoding/xml"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// s3cmd reads the ACL of a source, copies it with the user's headers, and writes that ACL to the copy.
+func TestACLOfASourceThatFollowsItsBucketPublishesNoPrivateCopy(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos?policy", samplePolicy)
+	f.requireSuccess("PUT", "/photos/public/a", "data")
+	document := f.requireSuccess("GET", "/photos/public/a?acl", "").body
+	f.requireSuccess("PUT", "/photos/public/b", "", copySourceHeader, "photos/public/a", aclHeader, privateACL)
+	f.requireCode("NotImplemented", "PUT", "/photos/public/b?acl", document)
+	f.requirePublic("public/b", false)
+}
+
+func TestCopyAcceptsHeadersAsClientsSendThem(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a", "data")
+	for name, value := range map[string]string{
+		"X-Amz-Tagging-Count": "1", "X-Amz-Expiration": `rule-id="old"`, copySourceHeader + "-If-Modified-Since": "Mon, 02 Jan 2006 15:04:05 UTC",
+	} {
+		f.requireSuccess("PUT", "/photos/b", "", copySourceHeader, "photos/a", name, value)
+	}
+}
+
+func TestCompletionMayRepeatButNotChangeTheAttributes(t *testing.T) {
+	f := newFixture(t)
+	header := []string{"X-Amz-Meta-Camera", "x100", taggingHeader, "a=1&b=2", aclHeader, privateACL}
+	var created struct {
+		UploadID string `xml:"UploadId"`
+	}
+	response := f.requireSuccess("POST", "/photos/a?uploads", "", append(header, "Content-Type", "image/jpeg")...)
+	require.NoError(t, xml.Unmarshal([]byte(response.body), &created))
+	target := "/photos/a?uploadId=" + created.UploadID
+	etag := f.requireSuccess("PUT", target+"&partNumber=1", "data").header.Get("ETag")
+	parts := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+	for name, value := range map[string]string{"X-Amz-Meta-Camera": "x200", "X-Amz-Meta-Lens": "35", taggingHeader: "a=1", aclHeader: publicReadACL} {
+		f.requireCode("NotImplemented", "POST", target, parts, name, value)
+	}
+	f.requireSuccess("POST", target, parts, append(header, "Content-Type", xmlContentType)...)
+}
+
+// degradedBackend answers every third query, and counts the calls that need the control group.
+type degradedBackend struct {
+	Backend
+	queryCount, creationCount atomic.Int64
+}
+
+func (b *degradedBackend) Query(ctx context.Context, bucket *cluster.Bucket, query *object.Query) (*object.QueryResult, error) {
+	if b.queryCount.Add(1)%3 != 0 {
+		return nil, object.ErrServiceUnavailable
+	}
+	return b.Backend.Query(ctx, bucket, query)
+}
+
+func (b *degradedBackend) CreateBucket(context.Context, *object.Call, *cluster.Bucket) error {
+	b.creationCount.Add(1)
+	return object.ErrServiceUnavailable
+}
+
+func TestBucketCheckNeedsNeitherTheControlGroupNorEveryShard(t *testing.T) {
+	backend := &degradedBackend{}
+	f := newFixture(t, func(config *Config) { backend.Backend, config.Backend = config.Backend, backend })
+	f.backend.isControlDown.Store(true)
+	require.Equal(t, http.StatusOK, f.send("HEAD", "/photos", "").status)
+	f.requireSuccess("PUT", "/photos", "", proxyRequestIDHeader, "1")
+	require.Zero(t, backend.creationCount.Load())
+}
