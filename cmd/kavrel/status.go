@@ -165,7 +165,7 @@ func (c *waitHealedCommand) Run(ctx context.Context, t *terminal) error {
 		if err != nil {
 			return false, "", err
 		}
-		summary, request.MaxWaitMillis = latest, 1000
+		summary, request.ContinuationToken, request.MaxWaitMillis = &latest.Summary, latest.ContinuationToken, 1000
 		return request.IsSatisfiedBy(summary), describeHealing(summary), nil
 	})
 	if summary == nil {

@@ -32,7 +32,7 @@ func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*
 	if err != nil {
 		return nil, err
 	}
-	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key)), s, m, bucket}, nil
+	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket}, nil
 }
 
 func (k *keyShard) newNoLeaderError() error {

@@ -13,7 +13,6 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
-	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -22,6 +21,30 @@ const reportTimeout = 1600 * time.Millisecond
 
 // maxParallelReportCount keeps the TLS handshakes of a first round in a large cluster from starving each other.
 const maxParallelReportCount = 128
+
+type reportRequest struct {
+	// RequiredIndexes has the replica.ReportRequest.RequiredIndex of some of the node's groups.
+	RequiredIndexes map[cluster.GroupID]uint64 `cbor:"1,keyasint,omitempty"`
+}
+
+// reportRequests has the request for some nodes. The others report on all writes so far.
+type reportRequests map[cluster.NodeID]reportRequest
+
+// buildRepeatedRequests returns the requests of a round that requires the same bodies as o, which may be nil.
+func buildRepeatedRequests(o *health.Observation) reportRequests {
+	requests := reportRequests{}
+	if o == nil {
+		return requests
+	}
+	for node, report := range o.Reports {
+		indexes := map[cluster.GroupID]uint64{}
+		for _, replicaReport := range report.Replicas {
+			indexes[replicaReport.Group] = replicaReport.RequiredIndex
+		}
+		requests[node] = reportRequest{RequiredIndexes: indexes}
+	}
+	return requests
+}
 
 var errKnownDown = errors.New("it is down")
 
@@ -90,12 +113,16 @@ func (s *Server) getNewestMap(ctx context.Context) (m *cluster.Map, isCurrent bo
 // control group nor a silent node makes it outlast timeout, up to maxParallelReportCount nodes.
 // It fails only if this node has no map.
 func (s *Server) observe(ctx context.Context, timeout time.Duration) (*health.Observation, error) {
+	return s.observeWithRequests(ctx, timeout, nil)
+}
+
+func (s *Server) observeWithRequests(ctx context.Context, timeout time.Duration, requests reportRequests) (*health.Observation, error) {
 	m := s.config.Control.GetMap()
 	if m == nil {
 		return nil, control.ErrNotInitialized
 	}
 	requestReport := func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
-		report, err := reportMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
+		report, err := reportMethod.Call(ctx, s.config.Endpoint, node, new(requests[node]))
 		if err == nil {
 			report.ReceivedUnixMilli = s.config.Clock.Now().UnixMilli()
 		}
@@ -117,13 +144,14 @@ func (s *Server) observe(ctx context.Context, timeout time.Duration) (*health.Ob
 }
 
 // observeGroup asks only the nodes that may host a member of one group.
-func (s *Server) observeGroup(ctx context.Context, m *cluster.Map, group cluster.GroupID) *health.Group {
+func (s *Server) observeGroup(ctx context.Context, m *cluster.Map, group cluster.GroupID, requests reportRequests) *health.Group {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	o := &health.Observation{Map: m}
 	hosts := slices.DeleteFunc(m.GetPlacement(group).ListHosts(), m.IsGone)
 	o.Reports, o.Errors = callNodes(ctx, s, m, hosts, func(node cluster.NodeID) (*health.NodeReport, error) {
-		report, err := replica.GetReport.Call(ctx, s.config.Endpoint, node, &replica.RouteRequest{Shard: group})
+		request := &replica.ReportRequest{Shard: group, RequiredIndex: requests[node].RequiredIndexes[group]}
+		report, err := replica.GetReport.Call(ctx, s.config.Endpoint, node, request)
 		if err != nil {
 			return nil, err
 		}

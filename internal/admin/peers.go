@@ -21,7 +21,7 @@ import (
 
 // The parts of operations that run on the node concerned.
 var (
-	reportMethod      = peer.Method[peer.Empty, health.NodeReport]{Name: "admin.report", Class: transport.ClassMetadata}
+	reportMethod      = peer.Method[reportRequest, health.NodeReport]{Name: "admin.report", Class: transport.ClassMetadata}
 	trafficMethod     = peer.Method[peer.Empty, traffic]{Name: "admin.traffic", Class: transport.ClassMetadata}
 	skipMethod        = peer.Method[skipRequest, adminapi.SkipResult]{Name: "admin.skip", Class: transport.ClassMetadata}
 	forceMethod       = peer.Method[forceRequest, peer.Empty]{Name: "admin.force", Class: transport.ClassMetadata}
@@ -82,7 +82,7 @@ func (s *Server) listLocalGroups() []*multiraft.Group {
 	return s.config.Host.ListGroups()
 }
 
-func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Empty) (*health.NodeReport, error) {
+func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *reportRequest) (*health.NodeReport, error) {
 	report := &health.NodeReport{Release: s.release, SlowNodes: s.config.Endpoint.ListSlowNodes(), Duplicates: s.config.Endpoint.ListDuplicates()}
 	defer func() { report.ClockUnixMilli = s.config.Clock.Now().UnixMilli() }()
 	if m := s.config.Control.GetMap(); m != nil {
@@ -98,7 +98,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, _ *peer.Emp
 	report.Usage = s.config.Control.GetUsage()
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
-	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx), s.config.Repair.GetStatus()
+	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx, request.RequiredIndexes), s.config.Repair.GetStatus()
 	if names, err := s.config.Host.ListQuarantineFiles(); err == nil {
 		report.QuarantineFileCount = len(names)
 	}

@@ -13,7 +13,11 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-const defaultInitTimeout = 10 * time.Minute
+const (
+	defaultInitTimeout = 10 * time.Minute
+	// stopBackfillTimeout is how long CheckStop waits for the bodies of the writes that preceded it.
+	stopBackfillTimeout = 5 * time.Second
+)
 
 // GetStatus asks every node and describes the cluster. It gives each reportTimeout to answer, and never fails.
 func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.Status, error) {
@@ -22,7 +26,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.St
 }
 
 func (s *Server) buildStatusWithUsage(ctx context.Context) (status *adminapi.Status, buckets []adminapi.Bucket) {
-	status, o := s.buildStatus(ctx)
+	status, o := s.buildStatus(ctx, nil)
 	if o == nil {
 		return status, []adminapi.Bucket{}
 	}
@@ -31,8 +35,8 @@ func (s *Server) buildStatusWithUsage(ctx context.Context) (status *adminapi.Sta
 }
 
 // buildStatus returns a nil observation if this node has no map.
-func (s *Server) buildStatus(ctx context.Context) (*adminapi.Status, *health.Observation) {
-	o, err := s.observe(ctx, reportTimeout)
+func (s *Server) buildStatus(ctx context.Context, requests reportRequests) (*adminapi.Status, *health.Observation) {
+	o, err := s.observeWithRequests(ctx, reportTimeout, requests)
 	if err != nil {
 		return health.BuildUninitializedStatus(s.config.Name), nil
 	}
@@ -58,7 +62,7 @@ func (s *Server) InitCluster(ctx context.Context, request *adminapi.InitRequest)
 		return nil, err
 	}
 	for {
-		status, o := s.buildStatus(ctx)
+		status, o := s.buildStatus(ctx, nil)
 		if status.IsHealed && hasMapOnAnsweringNodes(o) {
 			return &status.Summary, nil
 		}
@@ -91,5 +95,13 @@ func (s *Server) CheckStop(ctx context.Context, request *adminapi.StopRequest) (
 		}
 		nodes = append(nodes, node.ID)
 	}
-	return o.CheckStop(nodes), nil
+	for deadline := time.Now().Add(stopBackfillTimeout); ; {
+		result := o.CheckStop(nodes)
+		if result.IsSafe || !o.HasQuorumsWithout(nodes) || time.Now().After(deadline) || !async.Sleep(ctx, pageRetryDelay) {
+			return result, nil
+		}
+		if o, err = s.observeWithRequests(ctx, reportTimeout, buildRepeatedRequests(o)); err != nil {
+			return nil, err
+		}
+	}
 }

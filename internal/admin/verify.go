@@ -263,7 +263,7 @@ func (s *Server) waitUntilCurrent(ctx context.Context, node cluster.NodeID, shar
 	defer cancel()
 	for {
 		report, err := retryPage(ctx, func(ctx context.Context) (*replica.Report, error) {
-			return replica.GetReport.Call(ctx, s.config.Endpoint, node, &replica.RouteRequest{Shard: shard})
+			return replica.GetReport.Call(ctx, s.config.Endpoint, node, &replica.ReportRequest{Shard: shard})
 		})
 		if err != nil || report.IsCurrent || !async.Sleep(ctx, pageRetryDelay) {
 			return err == nil && report.IsCurrent

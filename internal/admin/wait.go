@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/codec"
 )
 
 const (
@@ -27,28 +28,35 @@ func getRoundInterval(status *adminapi.Status) time.Duration {
 
 // WaitHealed returns as soon as a round finds the cluster healed, or with the latest summary after MaxWaitMillis.
 // Between rounds it polls only groups with a defect, so it sends few requests and returns promptly.
-func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) (*adminapi.Summary, error) {
+// A replica needs the bodies of the writes that preceded the wait or, if that is later, its own return to a leader.
+func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) (*adminapi.WaitResult, error) {
+	var requests reportRequests
+	if len(request.ContinuationToken) > 0 {
+		if err := codec.Unmarshal(request.ContinuationToken, &requests); err != nil {
+			return nil, newBadRequest("continuation_token is not from a result of this operation: %v", err)
+		}
+	}
 	waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.MaxWaitMillis)*time.Millisecond)
 	defer cancel()
-	status, o := s.buildStatus(ctx)
+	status, o := s.buildStatus(ctx, requests)
 	rounds := rate.NewLimiter(rate.Every(getRoundInterval(status)), 1)
 	for !request.IsSatisfiedBy(&status.Summary) {
-		if o != nil {
-			s.waitForGroups(waitCtx, o.ListGroups())
+		if requests = buildRepeatedRequests(o); o != nil {
+			s.waitForGroups(waitCtx, o.ListGroups(), requests)
 		}
 		if waitCtx.Err() != nil || !async.Sleep(waitCtx, rounds.Reserve().Delay()) {
-			break
+			return &adminapi.WaitResult{Summary: status.Summary, ContinuationToken: codec.Marshal(requests)}, nil
 		}
-		status, o = s.buildStatus(ctx)
+		status, o = s.buildStatus(ctx, requests)
 	}
-	return &status.Summary, nil
+	return &adminapi.WaitResult{Summary: status.Summary}, nil
 }
 
 // waitForGroups returns when ctx ends, or when those of groups with the largest backlogs have no defect.
 // It polls the slowest one, and asks the others again each time that one has healed.
-func (s *Server) waitForGroups(ctx context.Context, groups []*health.Group) {
+func (s *Server) waitForGroups(ctx context.Context, groups []*health.Group, requests reportRequests) {
 	refreshGroup := func(group *health.Group) *health.Group {
-		return s.observeGroup(ctx, s.config.Control.GetMap(), group.ID)
+		return s.observeGroup(ctx, s.config.Control.GetMap(), group.ID, requests)
 	}
 	isHealed := func(group *health.Group) bool { return group.FindDefect() == "" }
 	for ctx.Err() == nil {

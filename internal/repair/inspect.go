@@ -47,8 +47,13 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 	if s.bodies.HasUnresolvedDamage() || !s.bodies.IsUsable() {
 		return false
 	}
-	if backlog := s.GetBacklog(group); backlog.IsScanRequired || backlog.BodyCount > urgentQueueLength {
+	backlog := s.GetBacklog(group)
+	if backlog.IsScanRequired {
 		return false
+	}
+	if backlog.BodyCount > urgentQueueLength {
+		// No wait would be brief, but the whole backlog may have been referenced after logIndex.
+		return s.isMissingSetEmpty(ctx, group.ID(), logRange{last: logIndex})
 	}
 	endGracePeriod := func() {
 		if w := s.getWorker(group.ID()); w != nil {
@@ -98,7 +103,7 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 	if request.IsRehash {
 		page, err = s.readReferencePage(request)
 	} else {
-		page, err = s.readMissingPage(request.Shard, request.After, logRange{last: math.MaxUint64})
+		page, err = s.readMissingPage(request.Shard, request.After, logRange{last: math.MaxUint64}, missingPageSize)
 	}
 	if err != nil {
 		return nil, err

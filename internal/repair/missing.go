@@ -107,8 +107,8 @@ type missingPage struct {
 type logRange struct{ first, last uint64 }
 
 // readMissingPage checks the rows after the given ID that were referenced within indexes,
-// and deletes those that are no longer needed.
-func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, indexes logRange) (page missingPage, err error) {
+// and deletes those that are no longer needed. The page ends early once it has maxChunkCount chunks.
+func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, indexes logRange, maxChunkCount int) (page missingPage, err error) {
 	view, err := s.openShardView(shardID, after)
 	if err != nil {
 		return page, err
@@ -116,7 +116,7 @@ func (s *Service) readMissingPage(shardID cluster.GroupID, after chunk.ID, index
 	defer func() { err = errors.Join(err, view.close()) }()
 	var storedIDs, obsoleteIDs []chunk.ID
 	rows := view.openCursor(metastore.SpaceMissing.MakeGroupKey(shardID))
-	for count := 0; rows.IsValid() && count < missingPageSize; count++ {
+	for count := 0; rows.IsValid() && count < missingPageSize && len(page.chunks) < maxChunkCount; count++ {
 		id := rows.GetID()
 		logIndex, _ := binary.Uvarint(rows.GetValue())
 		switch {
@@ -150,7 +150,7 @@ var errStopWalk = errors.New("stop")
 func (s *Service) walkMissing(ctx context.Context, shardID cluster.GroupID, indexes logRange, visit func([]shard.ChunkRow) error) (err error) {
 	for page := (missingPage{}); !page.isDone && err == nil; {
 		if err = ctx.Err(); err == nil {
-			page, err = s.readMissingPage(shardID, page.last, indexes)
+			page, err = s.readMissingPage(shardID, page.last, indexes, missingPageSize)
 		}
 		if err == nil && len(page.chunks) > 0 {
 			err = visit(page.chunks)
@@ -160,6 +160,17 @@ func (s *Service) walkMissing(ctx context.Context, shardID cluster.GroupID, inde
 		return nil
 	}
 	return err
+}
+
+// isMissingSetEmpty reports whether no chunk that was referenced within indexes lacks its body. It is false after an error.
+func (s *Service) isMissingSetEmpty(ctx context.Context, shardID cluster.GroupID, indexes logRange) bool {
+	for page := (missingPage{}); !page.isDone; {
+		var err error
+		if page, err = s.readMissingPage(shardID, page.last, indexes, 1); err != nil || len(page.chunks) > 0 || ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func isCancellation(err error) bool {

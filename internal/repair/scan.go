@@ -70,7 +70,9 @@ func (s *Service) runPeriodicScans() {
 		start := time.Now()
 		for _, w := range s.listWorkers() {
 			if w.isBodyTarget() {
+				appliedIndex := w.group.GetStatus().AppliedIndex
 				s.logError("scan shard "+w.group.ID().String(), w.scan(false))
+				w.endGracePeriod(appliedIndex)
 				async.Signal(w.wakeup)
 			}
 		}
@@ -81,7 +83,7 @@ func (s *Service) runPeriodicScans() {
 func (w *worker) scan(isRequired bool) (err error) {
 	for after, isDone := (chunk.ID{}), false; !isDone && err == nil; {
 		start := time.Now()
-		after, isDone, err = w.service.scanPage(w.ctx, w.group.ID(), after)
+		after, isDone, err = w.service.scanPage(w.ctx, w.group.ID(), after, isRequired)
 		if !isRequired {
 			async.Sleep(w.ctx, min(scanIdleFactor*time.Since(start), maxScanPause))
 		} else if !isDone && w.service.HasClientLoad() {
@@ -93,7 +95,8 @@ func (w *worker) scan(isRequired bool) (err error) {
 
 // scanPage merge-joins a page of the chunk table with the body index. A reference without a counted body enters the
 // missing set. A body without a reference is deleted if its epoch is closed in the same snapshot.
-func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after chunk.ID) (last chunk.ID, isDone bool, err error) {
+// An existing row of the missing set keeps its log index unless isRequired, when it may be from another log.
+func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after chunk.ID, isRequired bool) (last chunk.ID, isDone bool, err error) {
 	if err := ctx.Err(); err != nil {
 		return last, false, err
 	}
@@ -106,15 +109,21 @@ func (s *Service) scanPage(ctx context.Context, shardID cluster.GroupID, after c
 	defer batch.Close()
 	var orphans []chunk.ID
 	references, bodies := view.getReferences(), view.getBodies()
+	missing := view.openCursor(metastore.SpaceMissing.MakeGroupKey(shardID))
+	addMissing := func(id chunk.ID) {
+		if isRequired || !missing.AdvanceTo(id) {
+			err = errors.Join(err, setMissing(batch, shardID, id, 0))
+		}
+	}
 	for count := 0; count < scanPageSize && (references.IsValid() || bodies.IsValid()); count++ {
 		switch {
 		case !bodies.IsValid() || references.IsValid() && references.GetID().Compare(bodies.GetID()) < 0:
 			last = references.GetID()
-			err = errors.Join(err, setMissing(batch, shardID, last, 0))
+			addMissing(last)
 			references.Next()
 		case references.IsValid() && references.GetID() == bodies.GetID():
 			if last = references.GetID(); !bodies.IsCounted() {
-				err = errors.Join(err, setMissing(batch, shardID, last, 0))
+				addMissing(last)
 			}
 			references.Next()
 			bodies.Next()

@@ -25,6 +25,7 @@ const (
 func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 	interval, lastLeaderCheck := minStepInterval, time.Now()
 	var preferredLeader cluster.NodeID
+	var completeness completenessCheck
 	for {
 		status := waitForLeadership(ctx, group)
 		if status == nil {
@@ -34,7 +35,7 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 		delay := leaderCheckInterval
 		if clusterMap != nil && clusterMap.GetPlacement(group.ID()) != nil {
 			placement := clusterMap.GetPlacement(group.ID())
-			if !s.reconcileMembership(ctx, group, status, clusterMap) {
+			if !s.reconcileMembership(ctx, group, status, clusterMap, &completeness) {
 				delay, interval = interval, min(2*interval, maxStepInterval)
 			} else {
 				interval = minStepInterval
@@ -59,7 +60,8 @@ func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
 }
 
 // reconcileMembership takes at most one step. It reports whether the placement is settled and needs none.
-func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Group, status *multiraft.Status, clusterMap *cluster.Map) bool {
+func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Group, status *multiraft.Status, clusterMap *cluster.Map,
+	completeness *completenessCheck) bool {
 	step := transition{current: status.Membership, placement: clusterMap.GetPlacement(group.ID()), clusterMap: clusterMap}
 	step.leader, step.quarantined = status.ID, status.QuarantinedMembers
 	if step.isFinished() && step.placement.IsSettled() {
@@ -67,10 +69,9 @@ func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Grou
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
+	completeness.setGeneration(status.Membership.Generation)
 	step.areComplete = func(replicas ...cluster.ReplicaID) bool {
-		return !slices.ContainsFunc(s.fetchReports(ctx, group.ID(), replicas), func(report Report) bool {
-			return !report.IsComplete || report.Membership.Generation != status.Membership.Generation
-		})
+		return completeness.checkReports(s.fetchReports(ctx, group.ID(), replicas, completeness.requiredIndexes), replicas)
 	}
 	var err error
 	if step.isFinished() {
@@ -113,7 +114,7 @@ func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group,
 	candidates = removeMatching(candidates, func(candidate cluster.ReplicaID) bool {
 		return candidate == status.ID || !slices.Contains(status.Membership.Voters, candidate)
 	})
-	for _, report := range s.fetchReports(ctx, group.ID(), candidates) {
+	for _, report := range s.fetchReports(ctx, group.ID(), candidates, nil) {
 		if report.IsComplete && report.CanLead {
 			group.TransferLeadership(report.ID)
 			return

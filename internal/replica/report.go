@@ -22,10 +22,18 @@ const reportTimeout = time.Second
 // Peer methods that operator commands and membership changes call.
 var (
 	// GetReport reports on the node's replica of one group. Report.ID is zero if there is none.
-	GetReport = peer.Method[RouteRequest, Report]{Name: "replica.report", Class: transport.ClassMetadata}
+	GetReport = peer.Method[ReportRequest, Report]{Name: "replica.report", Class: transport.ClassMetadata}
 	// VerifyChunks inspects one page of a replica's chunks after ReadIndex; without a leader, of its local state.
 	VerifyChunks = peer.Method[repair.InspectRequest, repair.InspectResult]{Name: "replica.verify", Class: transport.ClassMetadata}
 )
+
+// ReportRequest is the argument of GetReport.
+type ReportRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	// RequiredIndex is zero, or that of an earlier Report. A caller that waits for IsComplete repeats it, because under
+	// write load a replica may always lack the newest body. A release without cluster.Version3 ignores it.
+	RequiredIndex uint64 `cbor:"2,keyasint,omitempty"`
+}
 
 // Report describes one replica of a shard or of the control group.
 type Report struct {
@@ -38,8 +46,11 @@ type Report struct {
 	AppliedIndex uint64            `cbor:"6,keyasint,omitempty"`
 	// IsCurrent means that the replica has applied past a fresh ReadIndex, so its group has a quorum.
 	IsCurrent bool `cbor:"7,keyasint,omitempty"`
-	// IsComplete means that the replica is current, lacks no body up to that index and requires no scan.
+	// IsComplete means that the replica is current, lacks no body up to RequiredIndex and requires no scan.
 	IsComplete bool `cbor:"8,keyasint,omitempty"`
+	// RequiredIndex is that of the request, or else covers every write that was acknowledged before the request.
+	// It is zero unless the replica is current, for the control group, and on a release without cluster.Version3.
+	RequiredIndex uint64 `cbor:"80,keyasint,omitempty"`
 	// AwaitedNodes are the voters without whose answer the start-up check cannot finish.
 	AwaitedNodes []cluster.NodeID `cbor:"9,keyasint,omitempty"`
 	Backlog      repair.Backlog   `cbor:"10,keyasint"`
@@ -64,9 +75,10 @@ type Report struct {
 }
 
 // GetReplicaReports reports on every replica of this node. It takes at most reportTimeout.
-func (s *Service) GetReplicaReports(ctx context.Context) []Report {
+// requiredIndexes has the ReportRequest.RequiredIndex of some groups.
+func (s *Service) GetReplicaReports(ctx context.Context, requiredIndexes map[cluster.GroupID]uint64) []Report {
 	return async.Map(s.config.Host.ListGroups(), func(group *multiraft.Group) Report {
-		return s.buildReport(ctx, group)
+		return s.buildReport(ctx, group, requiredIndexes[group.ID()])
 	})
 }
 
@@ -83,15 +95,15 @@ func (s *Service) GetReplicaUsages() map[cluster.GroupID]placement.ReplicaUsage 
 	return usages
 }
 
-func (s *Service) handleGetReport(ctx context.Context, _ cluster.NodeID, request *RouteRequest) (*Report, error) {
+func (s *Service) handleGetReport(ctx context.Context, _ cluster.NodeID, request *ReportRequest) (*Report, error) {
 	group := s.config.Host.GetGroup(request.Shard)
 	if group == nil {
 		return &Report{Group: request.Shard}, nil
 	}
-	return new(s.buildReport(ctx, group)), nil
+	return new(s.buildReport(ctx, group, request.RequiredIndex)), nil
 }
 
-func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Report {
+func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requiredIndex uint64) Report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	// The entry stays zero if the replica does not answer in time.
@@ -109,7 +121,14 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group) Repor
 		if err == nil {
 			readIndex, err = s.extendReadIndex(ctx, group, readIndex)
 		}
-		report.IsComplete = err == nil && s.config.Repair.HasAllBodies(ctx, group, readIndex)
+		if err == nil {
+			report.RequiredIndex = readIndex
+			// A stalled backfill will not fetch the newer bodies either.
+			if requiredIndex > 0 && s.config.Repair.GetBacklog(group).StallReason == "" {
+				report.RequiredIndex = min(requiredIndex, readIndex)
+			}
+		}
+		report.IsComplete = err == nil && s.config.Repair.HasAllBodies(ctx, group, report.RequiredIndex)
 		if write := getIntentTable(group).undecided.Load(); write != nil && err != nil && group.GetStatus().IsLeader {
 			report.Undecided = write
 		}
@@ -140,11 +159,12 @@ func readIndexAcrossElection(ctx context.Context, group *multiraft.Group) (uint6
 }
 
 // fetchReports returns the report of each replica. That of one which does not answer as that replica is zero.
-func (s *Service) fetchReports(ctx context.Context, group cluster.GroupID, replicas []cluster.ReplicaID) []Report {
+// requiredIndexes has the ReportRequest.RequiredIndex of some replicas.
+func (s *Service) fetchReports(ctx context.Context, group cluster.GroupID, replicas []cluster.ReplicaID, requiredIndexes map[cluster.ReplicaID]uint64) []Report {
 	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
 	defer cancel()
 	return async.Map(replicas, func(replica cluster.ReplicaID) Report {
-		report, err := GetReport.Call(ctx, s.config.Endpoint, replica.Node(), &RouteRequest{Shard: group})
+		report, err := GetReport.Call(ctx, s.config.Endpoint, replica.Node(), &ReportRequest{Shard: group, RequiredIndex: requiredIndexes[replica]})
 		if err != nil || report.ID != replica {
 			return Report{}
 		}

@@ -62,7 +62,7 @@ func (f *fixture) missWrites(m *machine, write func()) {
 // isReplicaComplete asks over the network, because m may crash during the call.
 func (f *fixture) isReplicaComplete(m *machine) bool {
 	caller := excludeMachines(f.ListRunningMachines(), m)[0].GetNode().Endpoint
-	report, err := replica.GetReport.Call(f.t.Context(), caller, m.GetNode().Endpoint.Node(), &replica.RouteRequest{Shard: onlyShard})
+	report, err := replica.GetReport.Call(f.t.Context(), caller, m.GetNode().Endpoint.Node(), &replica.ReportRequest{Shard: onlyShard})
 	return err == nil && report.IsComplete
 }
 

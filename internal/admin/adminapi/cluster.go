@@ -12,6 +12,15 @@ type WaitRequest struct {
 	MaxWaitMillis int64 `json:"max_wait_millis"`
 	// IncludesMoves also waits until MoveSummary.IsIdle.
 	IncludesMoves bool `json:"includes_moves,omitempty"`
+	// ContinuationToken is empty or that of the previous result. With it, writes since the first request do not prolong the wait.
+	ContinuationToken []byte `json:"continuation_token,omitempty"`
+}
+
+// WaitResult is the result of WaitHealed.
+type WaitResult struct {
+	Summary
+	// ContinuationToken is empty if Summary satisfies the request.
+	ContinuationToken []byte `json:"continuation_token,omitempty"`
 }
 
 // IsSatisfiedBy reports whether summary ends the wait.

@@ -13,7 +13,7 @@ const (
 // The operations. The admin.Server method of the same name documents each.
 var (
 	GetStatus   = Operation[Empty, Status]{PathPrefix + "status"}
-	WaitHealed  = Operation[WaitRequest, Summary]{PathPrefix + "wait-healed"}
+	WaitHealed  = Operation[WaitRequest, WaitResult]{PathPrefix + "wait-healed"}
 	InitCluster = Operation[InitRequest, Summary]{PathPrefix + "cluster/init"}
 	Export      = Operation[Empty, Backup]{PathPrefix + "cluster/export"}
 	Import      = Operation[ImportRequest, ImportResult]{PathPrefix + "cluster/import"}

@@ -68,6 +68,11 @@ func (g *Group) explainMissingQuorum(nodes []cluster.NodeID, findDefect func(clu
 	return cause
 }
 
+// HasQuorumsWithout reports whether nothing but missing bodies can make CheckStop refuse nodes.
+func (o *Observation) HasQuorumsWithout(nodes []cluster.NodeID) bool {
+	return !slices.ContainsFunc(o.ListGroups(), func(group *Group) bool { return group.explainMissingQuorum(nodes, group.findQuorumDefect) != "" })
+}
+
 // CheckRemoval returns an error if a group needs node for its majority, or if node may have the last copy of a body.
 // It uses the voters that the replicas report, because the map does not say when the target of a move begins to vote.
 func (o *Observation) CheckRemoval(node cluster.NodeID) error {

@@ -78,9 +78,12 @@ func (m *measurement) waitForRebuild(ctx context.Context) error {
 			sample.BodyCount < before.BodyCount || !slices.Equal(sample.NodeIDs, before.NodeIDs)
 		return hasSeenFault && (sample.IsHealed || !m.result.IsSecondary)
 	})
+	request := &adminapi.WaitRequest{MaxWaitMillis: 1000}
 	for ; err == nil && !m.result.IsSecondary; err = s3client.Sleep(ctx, pollInterval) {
-		if summary, err := adminapi.WaitHealed.Call(ctx, m.admin, &adminapi.WaitRequest{MaxWaitMillis: 1000}); err == nil && summary.IsHealed {
-			break
+		if result, err := adminapi.WaitHealed.Call(ctx, m.admin, request); err == nil {
+			if request.ContinuationToken = result.ContinuationToken; result.IsHealed {
+				break
+			}
 		}
 	}
 	if err == nil {
