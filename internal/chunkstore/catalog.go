@@ -34,7 +34,7 @@ type catalog struct {
 }
 
 // diskTotals sums the rows of the segments of one disk.
-type diskTotals struct{ segmentCount, bodyCount, liveBytes, quarantinedCount int64 }
+type diskTotals struct{ segmentCount, bodyCount, liveBytes, occupiedBytes, quarantinedCount int64 }
 
 func newCatalog(environment *environment) *catalog {
 	return &catalog{
@@ -74,6 +74,7 @@ func (c *catalog) setSegmentRow(segment *segment, row *segmentRow) {
 	previous, totals := segment.row.Swap(row), c.totals[segment.disk]
 	totals.bodyCount += row.BodyCount - previous.BodyCount
 	totals.liveBytes += row.LiveBytes - previous.LiveBytes
+	totals.occupiedBytes += row.getOccupiedBytes() - previous.getOccupiedBytes()
 	totals.quarantinedCount += row.QuarantinedCount - previous.QuarantinedCount
 	c.quarantinedCount += row.QuarantinedCount - previous.QuarantinedCount
 	c.totals[segment.disk] = totals

@@ -36,6 +36,12 @@ type segmentRow struct {
 
 func (r segmentRow) isEmpty() bool { return r.BodyCount == 0 && r.QuarantinedCount == 0 }
 
+// getOccupiedBytes estimates the space of the indexed bodies with their padding and their entries in a header and
+// the footer. It is an upper bound for the padding once a body has been deleted.
+func (r segmentRow) getOccupiedBytes() int64 {
+	return min(max(r.End, r.LiveBytes), r.LiveBytes+r.BodyCount*(blockSize+2*blockEntrySize))
+}
+
 // isSizeExpected reports whether an intact file can have the given size.
 func (r segmentRow) isSizeExpected(size int64) bool {
 	return size == r.End || (!r.IsSealed && size > r.End)

@@ -9,7 +9,10 @@ import (
 
 // Space sums the disks that are neither failed nor draining, without the reserves that client writes leave.
 type Space struct {
+	// LiveBytes includes the padding and the headers of the bodies.
 	CapacityBytes, LiveBytes, AvailableBytes int64
+	// OverheadBytesPerBody is the mean space that a body occupies beyond its size.
+	OverheadBytesPerBody int64
 }
 
 func (d *DiskStatus) isWritable() bool { return d.State != DiskFailed && d.State != DiskDraining }
@@ -19,20 +22,23 @@ func (d *DiskStatus) getAvailableBytes() int64 { return max(d.FreeBytes-d.Reserv
 // GetSpace returns the space that the node has for bodies. A file system with several body directories counts once.
 func (s *Store) GetSpace() (space Space) {
 	isCounted := map[uint64]bool{}
+	var overheadBytes, bodyCount int64
 	for _, v := range s.volumes {
 		if !v.isUsable() {
 			continue
 		}
 		status := v.getStatus()
-		space.LiveBytes += status.LiveBytes
+		space.LiveBytes += status.OccupiedBytes
+		overheadBytes, bodyCount = overheadBytes+status.OccupiedBytes-status.LiveBytes, bodyCount+status.BodyCount
 		if !isCounted[status.DeviceNumber] {
 			isCounted[status.DeviceNumber] = true
 			space.CapacityBytes += max(status.CapacityBytes-status.ReservedBytes, 0)
 			space.AvailableBytes += status.getAvailableBytes()
 			// Repair may have written into the reserve.
-			space.LiveBytes -= min(max(status.ReservedBytes-status.FreeBytes, 0), status.LiveBytes)
+			space.LiveBytes -= min(max(status.ReservedBytes-status.FreeBytes, 0), status.OccupiedBytes)
 		}
 	}
+	space.OverheadBytesPerBody = overheadBytes / max(bodyCount, 1)
 	return space
 }
 
@@ -43,7 +49,7 @@ func (s *Store) checkDrainSpace(drained *volume) error {
 	isCounted := map[uint64]bool{}
 	for _, status := range s.ListDisks() {
 		if status.State == DiskDraining || status.Directory == drained.device.directory {
-			requiredBytes += status.LiveBytes
+			requiredBytes += status.OccupiedBytes
 		} else if status.isWritable() && !isCounted[status.DeviceNumber] {
 			isCounted[status.DeviceNumber] = true
 			availableBytes += status.getAvailableBytes()

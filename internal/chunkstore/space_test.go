@@ -15,7 +15,7 @@ func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
 		for index, setCapacity := range []func(int64){f.bodyFiles.SetCapacity, f.bodyFiles.SetDirectoryCapacity} {
 			setCapacity(64 << 20)
 			f.restart()
-			expected := Space{LiveBytes: 4 * 8 << 10}
+			expected := Space{LiveBytes: 4 * (8<<10 + blockSize), OverheadBytesPerBody: blockSize}
 			for _, status := range f.ListDisks()[:index+1] {
 				expected.CapacityBytes += 64<<20 - status.ReservedBytes
 				expected.AvailableBytes += status.FreeBytes - status.ReservedBytes
@@ -38,9 +38,9 @@ func TestDrainCountsEachFileSystemOnce(t *testing.T) {
 			}
 		}
 		synctest.Wait()
-		setAvailableBytes(drained.getStatus().LiveBytes)
+		setAvailableBytes(drained.getStatus().OccupiedBytes)
 		require.NoError(t, f.checkDrainSpace(drained))
-		setAvailableBytes(drained.getStatus().LiveBytes - 1)
+		setAvailableBytes(drained.getStatus().OccupiedBytes - 1)
 		require.ErrorContains(t, f.checkDrainSpace(drained), "1 B of space is missing")
 	})
 }

@@ -46,6 +46,8 @@ type DiskStatus struct {
 	InodeCount, FreeInodeCount int64
 	// LiveBytes is the total size of the BodyCount indexed bodies.
 	LiveBytes, BodyCount int64
+	// OccupiedBytes estimates LiveBytes with the padding and the headers of the bodies.
+	OccupiedBytes int64
 	// QuarantinedCount is the number of copies that failed verification and are not yet replaced.
 	QuarantinedCount int64
 	// WriteDuration is the median time to write and sync a recent client batch, or zero if it is unknown.
@@ -61,7 +63,7 @@ func (v *volume) getStatus() DiskStatus {
 		CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes, DeviceNumber: v.usage.DeviceNumber,
 		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
 		InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
-		LiveBytes: totals.liveBytes, BodyCount: totals.bodyCount, QuarantinedCount: totals.quarantinedCount,
+		LiveBytes: totals.liveBytes, OccupiedBytes: totals.occupiedBytes, BodyCount: totals.bodyCount, QuarantinedCount: totals.quarantinedCount,
 	}
 	if v.readError != nil && time.Since(v.readErrorTime) < statusLifetime {
 		status.Error = v.readError.Error()

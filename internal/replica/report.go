@@ -83,12 +83,16 @@ func (s *Service) GetReplicaReports(ctx context.Context, requiredIndexes map[clu
 }
 
 // GetReplicaUsages returns the size and the backlog of each replica that knows which bodies it lacks. It asks no peer.
-func (s *Service) GetReplicaUsages() map[cluster.GroupID]placement.ReplicaUsage {
+// Each body counts with overheadBytesPerBody.
+func (s *Service) GetReplicaUsages(overheadBytesPerBody int64) map[cluster.GroupID]placement.ReplicaUsage {
 	usages := map[cluster.GroupID]placement.ReplicaUsage{}
 	for _, group := range s.config.Host.ListGroups() {
-		if byteCount := getShardState(group).ChunkBytes; byteCount > 0 {
+		if state := getShardState(group); state.ChunkBytes > 0 {
 			if backlog := s.config.Repair.GetBacklog(group); !backlog.IsScanRequired {
-				usages[group.ID()] = placement.ReplicaUsage{ByteCount: byteCount, MissingBytes: backlog.ByteCount}
+				usages[group.ID()] = placement.ReplicaUsage{
+					ByteCount:    state.ChunkBytes + state.ChunkCount*overheadBytesPerBody,
+					MissingBytes: backlog.ByteCount + backlog.BodyCount*overheadBytesPerBody,
+				}
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -187,5 +188,23 @@ func TestSlowTargetLosesItsRebuildsToFasterNodes(t *testing.T) {
 		t.Log("healed after", f.wipeAndHeal(f.GetMachine(4), f.GetMachine(0)))
 		require.Zero(t, f.countShards(f.GetMachine(4)))
 		require.NoError(t, f.Verify(t.Context()))
+	})
+}
+
+func TestDrainsCountThePaddingOfSmallBodies(t *testing.T) {
+	const objectCount, size = 1500, 1000
+	runScenario(t, simcluster.Config{NodeCount: 4, BodyDirectoryCount: 2}, func(t *testing.T, f *fixture) {
+		voters := f.listVoters(onlyShard)
+		drained, spare := voters[0], excludeMachines(f.ListMachines(), voters...)[0]
+		drained.GetDisks().Bodies.SetDirectoryCapacity(8 << 20)
+		spare.GetDisks().Bodies.SetDirectoryCapacity(2 << 20)
+		for index := range objectCount {
+			f.putObject(drained, formatKey(index), size)
+		}
+		f.waitForBalance()
+		_, nodeErr := simcluster.CallAdmin(t.Context(), spare, adminapi.PreviewDrain, &adminapi.NodeRequest{Node: drained.Name})
+		_, diskErr := simcluster.CallAdmin(t.Context(), spare, adminapi.DrainDisk, &adminapi.DiskRequest{Node: drained.Name, Directory: simcluster.GetBodyDirectory(0)})
+		assert.ErrorContains(t, nodeErr, "of space is missing")
+		assert.ErrorContains(t, diskErr, "of space is missing")
 	})
 }
