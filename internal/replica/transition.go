@@ -88,16 +88,40 @@ func (t transition) adjustLearners(next *cluster.Membership) bool {
 	return true
 }
 
+// hasZoneConflict reports whether voter is in the zone of learner, which the placement gives no second voter.
+func (t transition) hasZoneConflict(learner, voter cluster.ReplicaID) bool {
+	sharesZone := func(id cluster.NodeID) bool {
+		first, second := t.clusterMap.Nodes[learner.Node()], t.clusterMap.Nodes[id]
+		return first != nil && second != nil && first != second && second.State != cluster.NodeGone && first.Zone == second.Zone
+	}
+	return sharesZone(voter.Node()) && !slices.ContainsFunc(t.placement.Nodes, sharesZone)
+}
+
+// canReplace reports whether learner is ready to vote instead of voter.
+func (t transition) canReplace(learner, voter cluster.ReplicaID) bool {
+	replacesHealthyVoter := !t.isLost(voter) && !t.isAbandonedTarget(voter)
+	return slices.Contains(t.caughtUp, learner) && (!replacesHealthyVoter || t.areComplete(learner))
+}
+
 // swapVoters enters a joint configuration that promotes the learners which are ready.
 func (t transition) swapVoters(next *cluster.Membership) bool {
 	outgoing := t.listOutgoingVoters()
 	// Gone voters go first, even one that is still a target: a voter that may return can still complete a quorum. Lost ones follow.
 	present, healthy := removeMatching(t.current.Voters, t.isGone), removeMatching(outgoing, t.isLost)
 	outgoing = slices.Concat(subtract(t.current.Voters, present), subtract(removeMatching(outgoing, t.isGone), healthy), healthy)
-	var promoted []cluster.ReplicaID
+	// A learner replaces the outgoing voter of its zone or none, so that the two never vote together.
+	var promoted, replaced, unpaired []cluster.ReplicaID
 	for _, learner := range t.current.Learners {
-		replacesHealthyVoter := len(promoted) < len(outgoing) && !t.isLost(outgoing[len(promoted)]) && !t.isAbandonedTarget(outgoing[len(promoted)])
-		if slices.Contains(t.caughtUp, learner) && (!replacesHealthyVoter || t.areComplete(learner)) {
+		if index := slices.IndexFunc(outgoing, func(voter cluster.ReplicaID) bool { return t.hasZoneConflict(learner, voter) }); index < 0 {
+			unpaired = append(unpaired, learner)
+		} else if t.canReplace(learner, outgoing[index]) {
+			promoted, replaced = append(promoted, learner), append(replaced, outgoing[index])
+		}
+	}
+	outgoing = slices.Concat(replaced, subtract(outgoing, replaced))
+	for _, learner := range unpaired {
+		if len(promoted) < len(outgoing) && t.canReplace(learner, outgoing[len(promoted)]) ||
+			len(promoted) >= len(outgoing) && slices.Contains(t.caughtUp, learner) {
 			promoted = append(promoted, learner)
 		}
 	}
@@ -105,7 +129,7 @@ func (t transition) swapVoters(next *cluster.Membership) bool {
 	if len(t.current.Voters)-len(outgoing)+len(promoted) < len(t.placement.Nodes) {
 		// A learner first fills the vacancy of a quarantined voter, because a group of two tolerates no failure.
 		vacancyCount := max(min(len(t.placement.Nodes), placement.ShardVoterCount)-len(t.current.Voters), 0)
-		outgoing = outgoing[:min(len(outgoing), max(len(promoted)-vacancyCount, 0))]
+		outgoing = outgoing[:min(len(outgoing), max(len(promoted)-vacancyCount, len(replaced)))]
 	}
 	if len(promoted)+len(outgoing) == 0 {
 		return false

@@ -127,3 +127,16 @@ func TestAbandonedRebuildTargetRetiresUnlessItIsComplete(t *testing.T) {
 		require.Equal(t, !isComplete, slices.Contains(listNodes(step.current.Retiring), 4))
 	}
 }
+
+func TestLearnerReplacesTheOutgoingVoterOfItsZone(t *testing.T) {
+	step := newTransition([]cluster.NodeID{4, 2, 3}, []cluster.NodeID{1, 5, 3}, nil)
+	for id, zone := range map[cluster.NodeID]string{1: "a", 2: "b", 3: "c", 4: "a", 5: "d"} {
+		step.clusterMap.Nodes[id] = &cluster.Node{ID: id, Zone: zone}
+	}
+	step.clusterMap.Nodes[2].State = cluster.NodeLost
+	step.runSteps()
+	require.Equal(t, []cluster.NodeID{4, 3, 5}, listNodes(step.current.Voters))
+	step.areComplete = func(...cluster.ReplicaID) bool { return true }
+	step.runSteps()
+	require.True(t, step.isFinished())
+}
