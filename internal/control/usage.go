@@ -77,11 +77,11 @@ func (u *update) setCapacities(capacities map[cluster.NodeID]int64) *refusal {
 	return nil
 }
 
-// needsUsages reports whether a shard is moving, a capacity is missing or a node has asked for a round.
+// needsUsages reports whether a group is moving, a capacity is missing or a node has asked for a round.
 func (r *reconciler) needsUsages(m *cluster.Map) bool {
 	lacksCapacity := func(node *cluster.Node) bool { return isStorageNodeUp(node) && node.CapacityBytes == 0 }
 	return m.ClusterVersion >= cluster.Version2 && (r.isUsageRoundRequested.Load() || len(listNodes(m, lacksCapacity)) > 0 ||
-		slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() }))
+		!m.Control.IsSettled() || slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() }))
 }
 
 // refreshUsages asks every node unless the last round is recent. It returns the capacities to record.

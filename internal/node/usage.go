@@ -9,7 +9,7 @@ func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
 	if !includesReplicas {
 		return usage
 	}
-	usage.Replicas = n.Replicas.GetReplicaUsages(space.OverheadBytesPerBody)
+	usage.Replicas, usage.IsMetadataFull = n.Replicas.GetReplicaUsages(space.OverheadBytesPerBody), !n.Space.HasSpace()
 	if status := n.Repair.GetStatus(); status.BytesPerSecond > 0 {
 		usage.ReceiveBytesPerSecond = status.MeasuredBytesPerSecond
 		n.latestReceiveRate.Store(int64(status.MeasuredBytesPerSecond))

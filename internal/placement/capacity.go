@@ -28,9 +28,12 @@ type Usage struct {
 	Replicas map[cluster.GroupID]ReplicaUsage `cbor:"5,keyasint,omitempty"`
 	// LatestReceiveBytesPerSecond is the latest ReceiveBytesPerSecond that was not zero.
 	LatestReceiveBytesPerSecond float64 `cbor:"6,keyasint,omitempty"`
+	// IsMetadataFull means that the metadata volume has no space for another replica. A release without
+	// cluster.Version3 never sets it.
+	IsMetadataFull bool `cbor:"7,keyasint,omitempty"`
 }
 
-// ReplicaUsage is the size of a shard's chunks, and of those whose body one replica lacks.
+// ReplicaUsage is the size on disk of a shard's chunks, and of those whose body one replica lacks.
 type ReplicaUsage struct {
 	ByteCount    int64 `cbor:"1,keyasint,omitempty"`
 	MissingBytes int64 `cbor:"2,keyasint,omitempty"`
@@ -105,6 +108,8 @@ func (n *nodeLoad) getSpaceLevel(addedBytes int64) spaceLevel {
 	}
 	return spaceSufficient
 }
+
+func (n *nodeLoad) hasFullMetadata() bool { return n.usage != nil && n.usage.IsMetadataFull }
 
 // lacksReport reports whether node missed a round of reports, and so may be full.
 func (p *planner) lacksReport(node *nodeLoad) bool {

@@ -60,7 +60,14 @@ func CheckDrainSpace(m *cluster.Map, node cluster.NodeID, usages map[cluster.Nod
 	var overfull []*nodeLoad
 	for _, group := range p.nodes[node].groups {
 		peers := subtract(m.Shards[group].Nodes, []cluster.NodeID{node})
-		if target := p.chooseTarget(group, peers, p.eligible, cluster.MoveDrain); target != nil && p.shardBytes[group] > 0 {
+		target := p.chooseTarget(group, peers, p.eligible, cluster.MoveDrain)
+		if target == nil {
+			// Only its metadata volume can have excluded a node that the zone rule allows.
+			if allowed := filter(p.eligible, func(other *nodeLoad) bool { return p.canJoin(group, other, peers) }); len(allowed) > 0 {
+				return fmt.Errorf("space is missing on the metadata volume of %q, and shard %s has no other target", allowed[0].Name, group)
+			}
+		}
+		if target != nil && p.shardBytes[group] > 0 {
 			p.addMove(group, append(peers, target.ID), cluster.MoveDrain)
 			if target.getSpaceLevel(0) == spaceExceeded && !slices.Contains(overfull, target) {
 				overfull = append(overfull, target)

@@ -55,8 +55,10 @@ func Plan(m *cluster.Map, options Options) []Move {
 }
 
 // PlanRepairs returns what Plan does if a voter has failed or a move is obsolete, and otherwise nothing.
+// It needs no Options.Usages, and omits the rebuilds that depend on them.
 func PlanRepairs(m *cluster.Map, options Options) []Move {
 	p := newPlanner(m, options, MaxMovesPerNode)
+	p.isAwaitingUsages = true
 	p.repairGroups()
 	return p.moves
 }
@@ -69,6 +71,9 @@ func (p *planner) repairGroups() {
 
 func (p *planner) plan() {
 	if p.repairGroups(); len(p.moves) > 0 {
+		return
+	}
+	if p.replaceBlockingVoters(); len(p.moves) > 0 {
 		return
 	}
 	// No shard of an overfull node can settle, so the moves that relieve it do not wait for a rebuild.

@@ -26,6 +26,8 @@ type nodeLoad struct {
 	assignedBytes, backlogBytes int64
 	// leavingBytes are stored bodies of no assigned shard. They occupy space until their moves have ended.
 	leavingBytes int64
+	// missingBytes is what the node lacks of its shards.
+	missingBytes int64
 	// isSuccessor means that the node has the name of a gone node whose shards have no new target yet.
 	isSuccessor bool
 }
@@ -50,6 +52,10 @@ type planner struct {
 	draining []*nodeLoad
 	// zoneCount counts the zones with a node that is not gone. A zone that is down still counts.
 	zoneCount int
+	// lostSurpluses has, for each zone, the number of its lost nodes minus that of its other nodes that are not gone.
+	lostSurpluses map[string]int
+	// isAwaitingUsages postpones each choice that needs Options.Usages to the next run.
+	isAwaitingUsages bool
 	// stayingCount counts the nodes that are neither gone nor being drained.
 	stayingCount   int
 	unsettledCount int
@@ -66,9 +72,10 @@ type planner struct {
 func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 	p := &planner{
 		m: m, options: options, moveLimit: moveLimit,
-		nodes:       make(map[cluster.NodeID]*nodeLoad, len(m.Nodes)),
-		movedGroups: map[cluster.GroupID]bool{},
-		shardBytes:  collectShardBytes(options.Usages),
+		nodes:         make(map[cluster.NodeID]*nodeLoad, len(m.Nodes)),
+		movedGroups:   map[cluster.GroupID]bool{},
+		lostSurpluses: map[string]int{},
+		shardBytes:    collectShardBytes(options.Usages),
 	}
 	zoneIndexes := map[string]int{}
 	for id, node := range m.Nodes {
@@ -87,6 +94,11 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 			zoneIndexes[node.Zone] = len(zoneIndexes)
 		}
 		load.zoneIndex = zoneIndexes[node.Zone]
+		if node.State == cluster.NodeLost {
+			p.lostSurpluses[node.Zone]++
+		} else {
+			p.lostSurpluses[node.Zone]--
+		}
 		if !node.IsDrainRequested {
 			p.stayingCount++
 		}
@@ -133,9 +145,8 @@ func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placeme
 		node.groups = append(node.groups, group)
 		node.replicaCount++
 		node.assignedBytes += p.shardBytes[group]
-		if node.usage != nil {
-			node.leavingBytes -= p.shardBytes[group] - p.getMissingBytes(node, group)
-		}
+		node.missingBytes += p.getMissingBytes(node, group)
+		node.leavingBytes -= p.shardBytes[group] - p.getMissingBytes(node, group)
 		if slot == 0 {
 			node.leaderCount++
 		}
@@ -162,10 +173,12 @@ func (p *planner) addMove(group cluster.GroupID, voters []cluster.NodeID, reason
 		for _, id := range placement.Nodes {
 			p.nodes[id].replicaCount--
 			p.nodes[id].assignedBytes -= p.shardBytes[group]
+			p.nodes[id].missingBytes -= p.getMissingBytes(p.nodes[id], group)
 		}
 		for _, id := range voters {
 			p.nodes[id].replicaCount++
 			p.nodes[id].assignedBytes += p.shardBytes[group]
+			p.nodes[id].missingBytes += p.getMissingBytes(p.nodes[id], group)
 		}
 		for _, id := range subtract(placement.Nodes, voters) {
 			p.nodes[id].leavingBytes += p.shardBytes[group]
@@ -244,7 +257,7 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 			}
 			sharedCount += int(p.sharedCounts[peer.index*len(p.nodes)+candidate.index])
 		}
-		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) {
+		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) || candidate.hasFullMetadata() {
 			continue
 		}
 		var rebuildDuration, transferCount, receiveRate, refillCount float64

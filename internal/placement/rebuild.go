@@ -11,8 +11,13 @@ func (p *planner) isFailed(id cluster.NodeID, sources []cluster.NodeID) bool {
 	return p.nodes[id].isLost() || p.options.StalledNodes[id] && !slices.Contains(sources, id)
 }
 
-// isMoveObsolete reports whether the cause of an unsettled move has ended.
+// isMoveObsolete reports whether the cause of an unsettled move has ended, or it would swap a voter that is up for a draining node.
 func (p *planner) isMoveObsolete(placement *cluster.Placement) bool {
+	isDraining := func(id cluster.NodeID) bool { return p.nodes[id].State == cluster.NodeDraining }
+	if len(placement.Nodes) == len(placement.SourceNodes) && p.areAllUp(placement.SourceNodes) &&
+		slices.ContainsFunc(subtract(placement.Nodes, placement.SourceNodes), isDraining) {
+		return true
+	}
 	return slices.ContainsFunc(subtract(placement.SourceNodes, placement.Nodes), func(id cluster.NodeID) bool {
 		outgoing := p.nodes[id]
 		switch placement.Reason {
@@ -57,11 +62,7 @@ func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placemen
 		}
 	}
 	for range voterCount - len(voters) {
-		addVoter(p.chooseTarget(group, voters, p.eligible, cluster.MoveRebuild))
-	}
-	if p.stayingCount < ShardVoterCount {
-		// Too few nodes remain for a drain to finish, so a draining node is better than a missing voter.
-		addVoter(p.chooseTarget(group, voters, p.draining, cluster.MoveRebuild))
+		addVoter(p.chooseRebuildTarget(group, voters))
 	}
 	// Without a target, a failed voter keeps its slot: a smaller group would tolerate no more failures.
 	// One that may return has precedence.
@@ -75,6 +76,19 @@ func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placemen
 			p.addMove(group, voters, reason)
 		}
 	}
+}
+
+// chooseRebuildTarget returns the node to join peers in group, or nil. A draining node is better than a missing voter.
+func (p *planner) chooseRebuildTarget(group cluster.GroupID, peers []cluster.NodeID) *nodeLoad {
+	// The first nodes to return from the outage of a zone may be the only targets for all of its shards.
+	isAccepted := func(node *nodeLoad) bool {
+		return group == cluster.ControlGroup || p.lostSurpluses[node.Zone] <= 0 ||
+			!p.isAwaitingUsages && !p.lacksReport(node) && node.getSpaceLevel(p.shardBytes[group]) == spaceSufficient
+	}
+	if target := p.chooseTarget(group, peers, filter(p.eligible, isAccepted), cluster.MoveRebuild); target != nil || p.isAwaitingUsages {
+		return target
+	}
+	return p.chooseTarget(group, peers, filter(p.draining, isAccepted), cluster.MoveRebuild)
 }
 
 // preferSurvivingLeader gives the first slot of voters to a source instead of a new target. Gateways can then predict

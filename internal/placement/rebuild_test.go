@@ -53,3 +53,37 @@ func TestLargeClusterGivesEachRebuildToANodeWithoutAnotherTransfer(t *testing.T)
 		}
 	}
 }
+
+func TestDrainingNodeRebuildsIfNoOtherTargetIsUp(t *testing.T) {
+	m := newTestMap(4, 4, 6)
+	setState(m, 3, cluster.NodeDraining)
+	converge(t, m)
+	setState(m, 4, cluster.NodeLost)
+	converge(t, m)
+	for group, placement := range m.IteratePlacements {
+		require.ElementsMatch(t, []cluster.NodeID{1, 2, 3}, placement.Nodes, "group %s", group)
+	}
+}
+
+func TestFirstNodeBackFromAZoneOutageIsNotFilled(t *testing.T) {
+	m := newTestMap(12, 3, 40)
+	setCapacities(m, func(cluster.NodeID) int64 { return 200 })
+	for _, id := range []cluster.NodeID{4, 7, 10} {
+		setState(m, id, cluster.NodeLost)
+	}
+	for _, move := range PlanRepairs(m, Options{}) {
+		require.Equal(t, cluster.ControlGroup, move.Group)
+	}
+	applyPlan(m, Options{Usages: makeUsages(m, 10)})
+	require.Equal(t, 6, countRebuilds(m, 1))
+	require.Empty(t, Plan(m, Options{Usages: makeUsages(m, 10)}))
+}
+
+func TestDrainRevertsThePlannedMovesToItsNode(t *testing.T) {
+	m := newTestMap(4, 4, 40)
+	added := addNode(m, "zone4")
+	require.Len(t, applyPlan(m, Options{}), MaxMovesPerNode)
+	setState(m, added, cluster.NodeDraining)
+	applyPlan(m, Options{})
+	require.Equal(t, DrainProgress{MovingCount: MaxMovesPerNode}, GetDrainProgress(m, added))
+}

@@ -59,13 +59,16 @@ func (p *planner) listRebuilds(node *nodeLoad) []cluster.GroupID {
 }
 
 func (p *planner) getMissingBytes(node *nodeLoad, group cluster.GroupID) int64 {
+	if node.usage == nil {
+		return p.shardBytes[group]
+	}
 	if replica, isKnown := node.usage.Replicas[group]; isKnown {
 		return replica.MissingBytes
 	}
 	return p.shardBytes[group]
 }
 
-// retargetRebuilds gives running rebuilds to other nodes where their targets lack space or have proved slow.
+// retargetRebuilds gives running rebuilds to other nodes where their targets have proved slow.
 func (p *planner) retargetRebuilds() {
 	reporting := filter(p.eligible, func(node *nodeLoad) bool { return node.usage != nil })
 	for _, node := range reporting {
@@ -98,11 +101,8 @@ func (p *planner) retargetRebuilds() {
 // may be what is slow. So a rebuild cannot restart forever.
 func (p *planner) isBetterTarget(group cluster.GroupID, current, candidate *nodeLoad) bool {
 	placement, size := p.m.Shards[group], p.shardBytes[group]
-	switch {
-	case candidate.getSpaceLevel(size) == spaceExceeded || slices.Contains(placement.PreviousNodes, candidate.ID):
+	if !candidate.canComplete(size) || slices.Contains(placement.PreviousNodes, candidate.ID) {
 		return false
-	case current.getSpaceLevel(0) == spaceExceeded:
-		return true
 	}
 	seconds := float64(current.backlogBytes) / current.receiveRate
 	candidateSeconds := float64(candidate.backlogBytes+size) / candidate.receiveRate

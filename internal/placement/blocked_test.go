@@ -1,0 +1,64 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func TestFullVoterLeavesAShardThatIsAlreadyMoving(t *testing.T) {
+	for _, reason := range []cluster.MoveReason{cluster.MoveRebalance, cluster.MoveDrain, cluster.MoveRebuild} {
+		m := newTestMap(3, 3, 1)
+		setState(m, 1, map[cluster.MoveReason]cluster.NodeState{cluster.MoveDrain: cluster.NodeDraining, cluster.MoveRebuild: cluster.NodeLost}[reason])
+		m.Shards[0] = m.Shards[0].Retarget([]cluster.NodeID{addNode(m, "zone3"), 2, 3}, reason)
+		m.Control.Nodes = []cluster.NodeID{2, 3, addNode(m, "zone4")}
+		setCapacities(m, func(cluster.NodeID) int64 { return 100 })
+		options := Options{Usages: makeUsages(m, 10)}
+		options.Usages[4] = options.Usages[2]
+		options.Usages[3] = &Usage{StoredBytes: 6, Replicas: map[cluster.GroupID]ReplicaUsage{0: {ByteCount: 10, MissingBytes: 4}}}
+		applyPlan(m, options)
+		require.Equal(t, []cluster.NodeID{4, 2}, m.Shards[0].Nodes[:2], reason)
+		require.NotContains(t, m.Shards[0].Nodes, cluster.NodeID(3), reason)
+		require.Empty(t, PlanRepairs(m, Options{}), reason)
+		require.Empty(t, Plan(m, options), reason)
+	}
+}
+
+func TestRebuildReturnsFromAFullTargetToAnEarlierOne(t *testing.T) {
+	m := newTestMap(3, 3, 1)
+	setState(m, 3, cluster.NodeGone)
+	first := addNode(m, "zone2")
+	applyPlan(m, Options{})
+	small := addNode(m, "zone3")
+	m.Nodes[first].IsDown = true
+	applyPlan(m, Options{StalledNodes: map[cluster.NodeID]bool{first: true}})
+	require.Contains(t, m.Shards[0].Nodes, small)
+	m.Nodes[first].IsDown = false
+	setCapacities(m, func(cluster.NodeID) int64 { return 100 })
+	m.Nodes[small].CapacityBytes = 5
+	applyPlan(m, Options{Usages: makeUsages(m, 10)})
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, first}, m.Shards[0].Nodes)
+}
+
+func TestRebuildLeavesATargetWithAFullMetadataVolume(t *testing.T) {
+	m, successor := newWipedMap()
+	applyPlan(m, Options{Successors: map[cluster.NodeID]cluster.NodeID{1: successor}})
+	options := Options{Usages: makeUsages(m, 10)}
+	options.Usages[successor].IsMetadataFull = true
+	for range 3 {
+		applyPlan(m, options)
+		require.Zero(t, GetDrainProgress(m, successor).WaitingCount)
+		settleAll(m)
+	}
+}
+
+func TestDrainNeedsATargetWithMetadataSpace(t *testing.T) {
+	m := newTestMap(4, 4, 8)
+	setCapacities(m, func(cluster.NodeID) int64 { return 1000 })
+	usages := makeUsages(m, 10)
+	usages[4].IsMetadataFull = true
+	require.ErrorContains(t, CheckDrainSpace(m, 1, usages), `metadata volume of "node4"`)
+	require.NoError(t, CheckDrainSpace(m, 4, usages))
+}
