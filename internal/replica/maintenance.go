@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -30,7 +31,7 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 		if err != nil {
 			continue
 		}
-		planner.UsualEpoch = s.getMedianEpoch()
+		planner.UsualEpoch = s.medianEpoch.getMedian(s.listEpochs)
 		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.earliest)
 		if err != nil {
 			s.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
@@ -51,17 +52,34 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 	}
 }
 
-// getMedianEpoch returns the lower median of the epochs of this node's shards, or zero.
-func (s *Service) getMedianEpoch() chunk.Epoch {
-	var epochs []chunk.Epoch
+// medianEpochCache shares one median among the leaders of a node. One median each would cost the square of the shard count.
+type medianEpochCache struct {
+	mutex      sync.Mutex
+	epoch      chunk.Epoch
+	expiryTime time.Time
+}
+
+// getMedian returns the lower median of a recent result of listEpochs, or zero if that is empty.
+func (c *medianEpochCache) getMedian(listEpochs func() []chunk.Epoch) chunk.Epoch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !time.Now().Before(c.expiryTime) {
+		c.epoch = 0
+		if epochs := listEpochs(); len(epochs) > 0 {
+			slices.Sort(epochs)
+			c.epoch = epochs[(len(epochs)-1)/2]
+		}
+		c.expiryTime = time.Now().Add(maintenanceInterval / 2)
+	}
+	return c.epoch
+}
+
+// listEpochs returns the epoch of each of this node's initialized shards.
+func (s *Service) listEpochs() (epochs []chunk.Epoch) {
 	for _, group := range s.config.Host.ListGroups() {
 		if epoch := getShardState(group).Epoch; epoch > 0 {
 			epochs = append(epochs, epoch)
 		}
 	}
-	if len(epochs) == 0 {
-		return 0
-	}
-	slices.Sort(epochs)
-	return epochs[(len(epochs)-1)/2]
+	return epochs
 }

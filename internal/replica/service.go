@@ -54,6 +54,7 @@ type Service struct {
 	recoveryBodies *semaphore.Weighted
 
 	spaceReports spaceReports
+	medianEpoch  medianEpochCache
 	// isStopping makes the node transfer its leaderships and decline new ones.
 	isStopping atomic.Bool
 }
