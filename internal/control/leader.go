@@ -21,6 +21,7 @@ type leader struct {
 	detector *liveness.Detector
 	// isUsageRoundRequested asks the reconciler to measure the nodes.
 	isUsageRoundRequested atomic.Bool
+	outages               outageTracker
 
 	mu sync.Mutex
 	// probedNodes are the nodes whose liveness is being confirmed.

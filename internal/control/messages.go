@@ -23,6 +23,7 @@ var (
 func (a *Agent) registerHandlers() {
 	endpoint := a.services.Endpoint
 	leaderMethod.Handle(endpoint, a.leader.handleLeaderRequest)
+	outagesMethod.Handle(endpoint, a.leader.handleOutages)
 	fetchMethod.Handle(endpoint, a.distributor.handleFetch)
 	confirmMethod.Handle(endpoint, a.handleConfirm)
 	offerMethod.Handle(endpoint, a.handleOffer)

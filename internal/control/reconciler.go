@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -28,12 +27,11 @@ const (
 	pruneAfter = 30 * 24 * time.Hour
 )
 
-// reconciler is the state of one term of control leadership. Its timeouts restart with each term.
+// reconciler is the state of one term of control leadership.
 type reconciler struct {
 	*leader
-	group     *multiraft.Group
-	downTimes map[cluster.NodeID]time.Time
-	rebuilds  *rebuildTracker
+	group    *multiraft.Group
+	rebuilds *rebuildTracker
 	// idleMap and idleOptions are the latest inputs for which the planner had nothing to do.
 	idleMap     *cluster.Map
 	idleOptions placement.Options
@@ -44,6 +42,8 @@ type reconciler struct {
 	receiveRates map[cluster.NodeID]float64
 	// hasPlannedRebuild is false while any running rebuild is that of an earlier leader, whose receiveRates are lost.
 	hasPlannedRebuild bool
+	// hasPeerOutages means that a peer has reported how long it has known each outage.
+	hasPeerOutages bool
 }
 
 // rebuildTracker knows when a rebuild last ran. Every node has one, so that a new leader observes rebalanceDelay too.
@@ -73,6 +73,7 @@ func (l *leader) runReconciler() {
 		// Until there is a replica, it is a change of the node's map that announces one.
 		localMap, mapChanged := l.WatchMap()
 		rebuilds.observeMap(localMap)
+		l.outages.observeMap(localMap)
 		var statusChanged <-chan struct{}
 		if group := l.getControlGroup(); group != nil {
 			status := group.GetStatus()
@@ -105,12 +106,14 @@ func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
 		// The node's map is newer than the first only if a command is committed, and then this one does nothing.
 		return propose(ctx, r.group, command{Initialize: r.GetMap()})
 	}
-	r.trackDownNodes(m)
+	r.outages.observeMap(m)
 	if err := r.moveReplicas(ctx, m); err != nil {
 		return err
 	}
-	overdue := slices.DeleteFunc(r.listDownNodes(m.Settings.ReplaceAfter), func(id cluster.NodeID) bool {
-		return m.Nodes[id].State == cluster.NodeLost || m.Nodes[id].IsInMaintenance
+	r.adoptPeerOutages(ctx, m)
+	overdue := slices.DeleteFunc(r.outages.listDownNodes(m.Settings.ReplaceAfter), func(id cluster.NodeID) bool {
+		// The map of a deposed leader may be older than its node's.
+		return m.Nodes[id] == nil || m.Nodes[id].State == cluster.NodeLost || m.Nodes[id].IsInMaintenance
 	})
 	r.confirmLiveness(ctx, r.group, overdue, true)
 	if version := getCommonVersion(m.Nodes); version > m.ClusterVersion && !m.Settings.IsUpgradeHeld {
@@ -122,33 +125,13 @@ func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
 	return nil
 }
 
-func (r *reconciler) trackDownNodes(m *cluster.Map) {
-	downTimes := map[cluster.NodeID]time.Time{}
-	for id, node := range m.Nodes {
-		if node.IsDown && node.State != cluster.NodeGone {
-			downTimes[id] = cmp.Or(r.downTimes[id], time.Now())
-		}
-	}
-	r.downTimes = downTimes
-}
-
-// listDownNodes returns the nodes that have been down for at least duration.
-func (r *reconciler) listDownNodes(duration time.Duration) (nodes []cluster.NodeID) {
-	for id, downTime := range r.downTimes {
-		if time.Since(downTime) >= duration {
-			nodes = append(nodes, id)
-		}
-	}
-	return nodes
-}
-
 func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 	r.rebuilds.observeMap(m)
 	options := placement.Options{
 		StalledNodes:        map[cluster.NodeID]bool{},
 		IsRebalanceDeferred: time.Since(r.rebuilds.lastTime) < rebalanceDelay,
 	}
-	for _, id := range r.listDownNodes(retargetAfter) {
+	for _, id := range r.outages.listDownNodes(retargetAfter) {
 		options.StalledNodes[id] = true
 	}
 	if m == r.idleMap && options.IsRebalanceDeferred == r.idleOptions.IsRebalanceDeferred &&

@@ -1,0 +1,106 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// maxOutagePeerCount bounds the nodes that a new control leader asks about outages.
+const maxOutagePeerCount = 16
+
+var outagesMethod = peer.Method[peer.Empty, []outageAge]{Name: "control.outages", Class: transport.ClassMetadata}
+
+// outage identifies one period in which a node is down. DownUnixMilli is not compared with a clock.
+type outage struct {
+	Node          cluster.NodeID `cbor:"1,keyasint,omitempty"`
+	DownUnixMilli int64          `cbor:"2,keyasint,omitempty"`
+}
+
+// outageAge says how long a process has known an outage.
+type outageAge struct {
+	Outage outage        `cbor:"1,keyasint"`
+	Age    time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// outageTracker times outages on the monotonic clock. Every storage node has one, so that the timeouts outlast a
+// control leader, but not a stop of the whole cluster.
+type outageTracker struct {
+	mutex      sync.Mutex
+	mapVersion uint64
+	startTimes map[outage]time.Time
+}
+
+// observeMap ignores a nil map and one that is not the newest so far.
+func (t *outageTracker) observeMap(m *cluster.Map) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if m == nil || m.Version <= t.mapVersion {
+		return
+	}
+	startTimes := map[outage]time.Time{}
+	for id, node := range m.Nodes {
+		if key := (outage{id, node.DownUnixMilli}); node.IsDown && node.State != cluster.NodeGone {
+			startTimes[key] = cmp.Or(t.startTimes[key], time.Now())
+		}
+	}
+	t.mapVersion, t.startTimes = m.Version, startTimes
+}
+
+func (t *outageTracker) listAges() (ages []outageAge) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for key, startTime := range t.startTimes {
+		ages = append(ages, outageAge{key, time.Since(startTime)})
+	}
+	return ages
+}
+
+// mergeAges moves the start of each current outage back to what a peer reports.
+func (t *outageTracker) mergeAges(ages []outageAge) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, reported := range ages {
+		if startTime, isCurrent := t.startTimes[reported.Outage]; isCurrent && time.Since(startTime) < reported.Age {
+			t.startTimes[reported.Outage] = time.Now().Add(-reported.Age)
+		}
+	}
+}
+
+// listDownNodes returns the nodes that have been down for at least duration.
+func (t *outageTracker) listDownNodes(duration time.Duration) (nodes []cluster.NodeID) {
+	for _, known := range t.listAges() {
+		if known.Age >= duration {
+			nodes = append(nodes, known.Outage.Node)
+		}
+	}
+	return nodes
+}
+
+func (l *leader) handleOutages(context.Context, cluster.NodeID, *peer.Empty) (*[]outageAge, error) {
+	return new(l.outages.listAges()), nil
+}
+
+// adoptPeerOutages asks some peers once per term, because this process may have started after an outage.
+func (r *reconciler) adoptPeerOutages(ctx context.Context, m *cluster.Map) {
+	if r.hasPeerOutages = r.hasPeerOutages || len(r.outages.listAges()) == 0; r.hasPeerOutages || m.ClusterVersion < cluster.Version3 {
+		return
+	}
+	peers := slices.DeleteFunc(listNodes(m, isStorageNodeUp), func(id cluster.NodeID) bool {
+		return id == r.self.ID || r.services.Endpoint.IsSuspected(id)
+	})
+	r.hasPeerOutages = slices.Contains(async.Map(peers[:min(len(peers), maxOutagePeerCount)], func(id cluster.NodeID) bool {
+		ages, err := callNode(ctx, r.localNode, outagesMethod, id, usageTimeout, &peer.Empty{})
+		if err == nil {
+			r.outages.mergeAges(*ages)
+		}
+		return err == nil
+	}), true)
+}
