@@ -58,7 +58,7 @@ func (OS) GetUsage(directory string) (Usage, error) {
 	var status unix.Statfs_t
 	var fileStatus unix.Stat_t
 	err := runSystemCall("statfs", directory, func() error { return cmp.Or(unix.Statfs(directory, &status), unix.Stat(directory, &fileStatus)) })
-	blockSize := uint64(status.Bsize)
+	blockSize := getBlockSize(&status)
 	return Usage{
 		CapacityBytes: int64(status.Blocks * blockSize), FreeBytes: int64(status.Bavail * blockSize),
 		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree),

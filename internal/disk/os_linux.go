@@ -21,6 +21,9 @@ func punchHole(descriptor int, offset, length int64) error {
 	return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
 
+// getBlockSize returns the unit of the block counts of status. Bsize is only the preferred size of a transfer.
+func getBlockSize(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
+
 func isInMemory(descriptor int) bool {
 	var status unix.Statfs_t
 	return unix.Fstatfs(descriptor, &status) == nil && status.Type == unix.TMPFS_MAGIC

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
+	"github.com/kavrel/kavrel/internal/disk"
 )
 
 // minFreeBytes is the free space below which a benchmark is cancelled instead of filling the file system.
@@ -53,11 +54,11 @@ func sumAllocatedBytes(directory string) (total int64) {
 // watchHealth returns an error once a node has crashed or the file system is nearly full, or nil when ctx ends.
 func (b *Testbed) watchHealth(ctx context.Context) error {
 	for s3client.Sleep(ctx, 200*time.Millisecond) == nil {
-		var fileSystem syscall.Statfs_t
-		if err := syscall.Statfs(b.directory, &fileSystem); err != nil {
+		usage, err := disk.OS{}.GetUsage(b.directory)
+		if err != nil {
 			return fmt.Errorf("read free space of %s: %w", b.directory, err)
 		}
-		if freeBytes := fileSystem.Bavail * uint64(fileSystem.Bsize); freeBytes < minFreeBytes {
+		if freeBytes := usage.FreeBytes; freeBytes < minFreeBytes {
 			return fmt.Errorf("%s has %d free bytes, expected at least %d: use fewer objects or a shorter run", b.directory, freeBytes, minFreeBytes)
 		}
 		for _, node := range b.ListNodes() {
