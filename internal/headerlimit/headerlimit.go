@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -45,11 +46,11 @@ func (l listener) Accept() (net.Conn, error) {
 	return &Connection{Conn: accepted, budget: l.budget}, nil
 }
 
-// Connection answers 503 and fails the read if a header does not fit the budget. net/http never calls Read and
-// RecordState concurrently.
+// Connection answers 503 and fails the read if a header does not fit the budget.
 type Connection struct {
 	net.Conn
 	budget *semaphore.Weighted
+	mutex  sync.Mutex
 	header headerState
 }
 
@@ -63,6 +64,8 @@ type headerState struct {
 // RecordState is an http.Server.ConnState for the connections of NewListener.
 func RecordState(connection net.Conn, state http.ConnState) {
 	c := connection.(*Connection)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if state == http.StateActive {
 		c.header.isComplete = true
 		return
@@ -70,7 +73,7 @@ func RecordState(connection net.Conn, state http.ConnState) {
 	if c.header.reservedBytes > 0 {
 		c.budget.Release(c.header.reservedBytes)
 	}
-	c.header = headerState{}
+	c.header = headerState{isComplete: state == http.StateClosed}
 }
 
 func (h *headerState) scanBytes(data []byte) {
@@ -93,14 +96,24 @@ func (c *Connection) Read(output []byte) (int, error) {
 		// net/http gives this answer only on a bare *tls.Conn.
 		return 0, refuseRequest(plain.Conn, http.StatusBadRequest, errors.New("the client sent an HTTP request to an HTTPS server"))
 	}
-	c.header.scanBytes(output[:count])
+	if !c.reserveMemory(output[:count]) {
+		return 0, refuseRequest(c.Conn, http.StatusServiceUnavailable, errBudgetExhausted)
+	}
+	return count, err
+}
+
+// reserveMemory counts the part of data that belongs to a header, and reports whether it fits the budget.
+func (c *Connection) reserveMemory(data []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.header.scanBytes(data)
 	if missing := c.header.memoryBytes - unreservedBytes - c.header.reservedBytes; missing > 0 {
 		if !c.budget.TryAcquire(missing) {
-			return 0, refuseRequest(c.Conn, http.StatusServiceUnavailable, errBudgetExhausted)
+			return false
 		}
 		c.header.reservedBytes += missing
 	}
-	return count, err
+	return true
 }
 
 // refuseRequest answers and closes connection. It returns an error to which net/http adds no response.
