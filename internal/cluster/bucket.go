@@ -15,6 +15,9 @@ type Bucket struct {
 	// PrefixDepth is the number of leading path segments that select a key's shards. It is immutable.
 	PrefixDepth      int   `cbor:"3,keyasint,omitempty"`
 	CreatedUnixMilli int64 `cbor:"4,keyasint,omitempty"`
+	// IsRoutedByName gives a key the shard that it had in an earlier bucket with this Name and PrefixDepth, which has
+	// the records of the calls on that key. It is immutable, and needs Version3.
+	IsRoutedByName bool `cbor:"40,keyasint,omitempty"`
 	// Revision increases with each change of the bucket's record.
 	Revision uint64 `cbor:"5,keyasint,omitempty"`
 	// Versioning is the mode that every shard has applied, and the one that clients are told.

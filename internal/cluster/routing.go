@@ -53,8 +53,13 @@ func (b *Bucket) computePosition(key string) uint64 {
 	return b.computeHash(routingPrefix) + keyHash%prefixSpread*prefixStride
 }
 
-// computeHash is XXH3-64, seeded with the bucket ID.
-func (b *Bucket) computeHash(text string) uint64 { return xxh3.HashStringSeed(text, uint64(b.ID)) }
+// computeHash is XXH3-64, seeded with the bucket's ID or the hash of its name.
+func (b *Bucket) computeHash(text string) uint64 {
+	if b.IsRoutedByName {
+		return xxh3.HashStringSeed(text, xxh3.HashString(b.Name))
+	}
+	return xxh3.HashStringSeed(text, uint64(b.ID))
+}
 
 // cutRoutingPrefix returns the first PrefixDepth segments of key, each with its slash, if key has that many.
 func (b *Bucket) cutRoutingPrefix(key string) (prefix string, isComplete bool) {

@@ -24,6 +24,7 @@ func TestPositionsAreFixed(t *testing.T) {
 		expected uint64
 	}{
 		{Bucket{ID: 1}, "photos/2027/a.jpg", 0xceb90043b6809f57},
+		{Bucket{ID: 1, Name: "photos", IsRoutedByName: true}, "photos/2027/a.jpg", 0xb94a18dd6c801124},
 		{Bucket{ID: 2}, "photos/2027/a.jpg", 0x32288c41d3488d34},
 		{Bucket{ID: 1}, fmt.Sprintf("%01000d", 7), 0x7365050dc1e32e78},
 		{Bucket{ID: 1, PrefixDepth: 2}, "photos/2027/a.jpg", 0x565839750a547b1b},

@@ -59,7 +59,7 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 		return nil, g.finishBucketCall(ctx, call, object.ErrNoSuchBucket)
 	}
 	refusal := step.Error.AsError()
-	if refusal == nil {
+	if step.Bucket == 0 {
 		// The seals decide. This check only keeps them from pausing the writes to a bucket that is in use.
 		page, err := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
 		if refusal = err; err == nil && page.IsTruncated {

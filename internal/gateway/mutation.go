@@ -75,7 +75,7 @@ func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, err
 				return nil, object.ErrServiceUnavailable.WithMessage("The outcome of the request is unknown: epoch %d of shard %s is not open.", m.command.Epoch, m.shard.id)
 			}
 		case errors.Is(result.Error, object.ErrBucketSealed) && m.bucket != nil:
-			if err := m.shard.gateway.checkBucketExists(ctx, m.bucket); err != nil {
+			if err := m.shard.gateway.checkBucketExists(ctx, m.bucket); err != nil && !m.adoptRecreatedBucket() {
 				return nil, err
 			}
 		case errors.Is(result.Error, object.ErrStaleBucket) && m.bucket != nil:
@@ -93,6 +93,22 @@ func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, err
 			return nil, err
 		}
 	}
+}
+
+// adoptRecreatedBucket moves the command to the bucket that now has the name of m.bucket. It returns false if there is
+// none, if the command depends on earlier ones, or if it was routed or validated by a property that the new bucket lacks.
+func (m *mutation) adoptRecreatedBucket() bool {
+	deleted, current := m.bucket, m.shard.gateway.GetMap().Buckets[m.bucket.Name]
+	switch content := m.command.GetContent(); {
+	case current == nil || current.ID == deleted.ID:
+	case content != nil && content.Attempt != 0, m.command.Put != nil && m.command.Put.ReservedID != 0:
+	case !deleted.IsRoutedByName || !current.IsRoutedByName || deleted.PrefixDepth != current.PrefixDepth:
+	case deleted.ObjectLock.IsEnabled && !current.ObjectLock.IsEnabled, deleted.HasPublicObjects && !current.HasPublicObjects:
+	default:
+		m.bucket = current
+		m.command.SetBucket(current)
+	}
+	return m.bucket != deleted
 }
 
 func (m *mutation) newRequest() *replica.ProposeRequest {
@@ -129,6 +145,9 @@ func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *o
 		return nil, err
 	}
 	defer g.writes.FinishRequest()
+	if bucket.ID == 0 {
+		return g.refuseAbsentBucket(ctx, bucket.Name, command)
+	}
 	if command.RenewCall != nil || command.FailCall != nil {
 		return g.commitCallCommand(ctx, bucket, command)
 	}

@@ -35,7 +35,8 @@ func (g *Gateway) Query(ctx context.Context, bucket *cluster.Bucket, query *obje
 	}
 	defer g.reads.FinishRequest()
 	if query.List != nil {
-		return g.listEntriesForCaller(ctx, bucket, *query.List, query.Caller)
+		page, err := g.listEntriesForCaller(ctx, bucket, *query.List, query.Caller)
+		return page, g.markRecreation(bucket, err)
 	}
 	query.BucketRevision = bucket.Revision
 	shard := g.locateKey(bucket, query.Key)
@@ -51,7 +52,7 @@ func (g *Gateway) Query(ctx context.Context, bucket *cluster.Bucket, query *obje
 // After object.ErrStaleBucket the node's map has the newer record.
 func (g *Gateway) checkBucketState(ctx context.Context, bucket *cluster.Bucket, result *object.QueryResult, err error) (*object.QueryResult, error) {
 	if err == nil && result.IsBucketSealed {
-		err = g.checkBucketExists(ctx, bucket)
+		err = g.markRecreation(bucket, g.checkBucketExists(ctx, bucket))
 	}
 	if err == nil && errors.Is(result.Error, object.ErrStaleBucket) {
 		_, err = g.refreshBucket(ctx, bucket)
@@ -61,6 +62,14 @@ func (g *Gateway) checkBucketState(ctx context.Context, bucket *cluster.Bucket, 
 		return nil, err
 	}
 	return result, nil
+}
+
+// markRecreation adds object.ErrStaleBucket to the error of a query on bucket if another bucket now has its name.
+func (g *Gateway) markRecreation(bucket *cluster.Bucket, err error) error {
+	if current := g.GetMap().Buckets[bucket.Name]; err != nil && current != nil && current.ID != bucket.ID {
+		return errors.Join(err, object.ErrStaleBucket)
+	}
+	return err
 }
 
 // QueryShard runs any query on shard, linearizably. A refusal is in the result.

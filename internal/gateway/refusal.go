@@ -4,7 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -37,6 +41,48 @@ func (u *upload) recordRefusal(ctx context.Context, source *chunker, refusal *ob
 	if err := u.setDigests(source.body, source.digest.Sum(nil)); err != nil {
 		return nil, err
 	}
+	if u.bucket.ID == 0 {
+		return u.gateway.refuseAbsentBucket(ctx, u.bucket.Name, u.command)
+	}
 	u.command.SetBucket(u.bucket)
 	return u.shard.recordRefusal(ctx, u.command, refusal)
+}
+
+// refuseAbsentBucket records object.ErrNoSuchBucket as the result of the call of command, in each shard that a bucket with
+// name may have used or may use for its keys. It returns the result of another attempt if that has succeeded.
+func (g *Gateway) refuseAbsentBucket(ctx context.Context, name string, command *object.Command) (*object.Result, error) {
+	items := []object.DeleteItem{{Key: command.Key}}
+	if command.Delete != nil {
+		items = command.Delete.Items
+	}
+	shards := map[*shardRouter]bool{}
+	for _, item := range items {
+		for depth := range object.MaxPrefixDepth + 1 {
+			shards[g.locateKey(&cluster.Bucket{Name: name, IsRoutedByName: true, PrefixDepth: depth}, item.Key)] = true
+		}
+	}
+	var success atomic.Pointer[object.Result]
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShardCount)
+	for shard := range shards {
+		group.Go(func() error {
+			result, err := shard.recordRefusal(ctx, command, object.ErrNoSuchBucket)
+			if err != nil || result.Error != nil && result.Error.IsRetryable() {
+				return getResultError(result, err)
+			}
+			if result.Error == nil {
+				success.Store(result)
+			}
+			return nil
+		})
+	}
+	switch err := group.Wait(); {
+	case err != nil:
+		return nil, err
+	case success.Load() == nil:
+		return &object.Result{Error: object.ErrNoSuchBucket}, nil
+	case len(items) > 1:
+		return nil, object.ErrServiceUnavailable.WithMessage("Another attempt of the request took effect before bucket %q was deleted.", name)
+	}
+	return success.Load(), nil
 }

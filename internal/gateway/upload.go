@@ -46,6 +46,9 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 	source := &chunker{shard: u.shard, body: body, chunkSize: g.GetMap().ChunkSize, digest: md5.New()}
 	defer source.finishHashing()
 	defer u.startCallRenewal(ctx)()
+	if bucket.ID == 0 {
+		return u.recordRefusal(ctx, source, object.ErrNoSuchBucket)
+	}
 	result, err := u.run(ctx, source)
 	// A copy need not be read to its end. Its caller records the refusal.
 	if refusal := g.findUnrecordedRefusal(command.Call, result, err); refusal != nil && err != nil && !body.IsCopy {

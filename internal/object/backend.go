@@ -13,8 +13,8 @@ var (
 	ErrInvalidBucketName       = &Error{"InvalidBucketName", http.StatusBadRequest, "A bucket name is a lower-case DNS name of 3 to 63 characters."}
 )
 
-// maxPrefixDepth is the largest prefix depth of a bucket.
-const maxPrefixDepth = 16
+// MaxPrefixDepth is the largest prefix depth of a bucket.
+const MaxPrefixDepth = 16
 
 // ValidateNewBucket returns ErrInvalidBucketName or ErrInvalidArgument unless a bucket may have these properties.
 func ValidateNewBucket(name string, prefixDepth int) error {
@@ -26,8 +26,8 @@ func ValidateNewBucket(name string, prefixDepth int) error {
 			return ErrInvalidBucketName
 		}
 	}
-	if prefixDepth < 0 || prefixDepth > maxPrefixDepth {
-		return ErrInvalidArgument.WithMessage("The prefix depth is %d, expected 0 to %d.", prefixDepth, maxPrefixDepth)
+	if prefixDepth < 0 || prefixDepth > MaxPrefixDepth {
+		return ErrInvalidArgument.WithMessage("The prefix depth is %d, expected 0 to %d.", prefixDepth, MaxPrefixDepth)
 	}
 	return nil
 }

@@ -36,6 +36,9 @@ type Backend interface {
 	//
 	// The items of a Delete may belong to any shards; the result has one element of Deleted for each, in order.
 	// object.ErrVersionChanged and object.ErrCopyRequired are passed on to the server.
+	//
+	// Here and in Upload, a bucket with a zero ID stands for an absent one. The command must then have a Call,
+	// which ends with object.ErrNoSuchBucket unless another attempt has succeeded.
 	Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error)
 	// Upload stores body and commits command, a Put or PutPart that is prepared as for Mutate. The backend sets
 	// Content, ETag (the hexadecimal MD5) and Checksum (from body.Reader) in command, where the server reads them.

@@ -3,6 +3,7 @@ package s3api
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,6 +54,23 @@ func computeCallID(seed []byte) [16]byte {
 
 // isPossibleRetry reports whether another attempt of the request's call may have been sent before it.
 func (r *request) isPossibleRetry() bool { return r.newCall().IsPossibleRetry() }
+
+func (r *request) isMutation() bool {
+	return r.http.Method == http.MethodPut || r.http.Method == http.MethodPost || r.http.Method == http.MethodDelete
+}
+
+// convertRefusalOfRetry returns what the client is told of failure, given that its call may have other attempts.
+func (r *request) convertRefusalOfRetry(failure *object.Error) *object.Error {
+	isUnauthenticated := failure.Is(object.ErrInvalidAccessKeyID) || failure.Is(errSignatureMismatch) || failure.Is(errTimeSkewed)
+	switch {
+	case isUnauthenticated && r.isMutation() && parseAttemptNumber(r.getHeader("Amz-Sdk-Request")) > 1:
+		// Such a request may neither read nor write the call's record.
+		return object.ErrServiceUnavailable.WithMessage("The outcome of an earlier attempt is unknown, and this one is refused: %v", failure)
+	case r.bucket != nil && r.bucket.ID == 0 && !failure.IsRetryable() && !failure.Is(errRequestTimeout):
+		return object.ErrNoSuchBucket
+	}
+	return failure
+}
 
 func appendFields(seed []byte, fields ...string) []byte {
 	seed = binary.AppendUvarint(seed, uint64(len(fields)))

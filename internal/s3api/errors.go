@@ -60,6 +60,11 @@ type errorDocument struct {
 
 // convertError returns the error that the client sees. isExpected is false if err has no S3 code of its own.
 func (r *request) convertError(err error) (converted *object.Error, isExpected bool) {
+	converted, isExpected = r.classifyError(err)
+	return r.convertRefusalOfRetry(converted), isExpected
+}
+
+func (r *request) classifyError(err error) (converted *object.Error, isExpected bool) {
 	if coded, isCoded := errors.AsType[*object.Error](err); isCoded {
 		// SDKs retry by error code, and they do not know the codes of the shards' refusals.
 		if coded.IsRetryable() && !coded.Is(object.ErrSlowDown) && !coded.Is(errClientDisconnected) {

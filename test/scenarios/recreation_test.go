@@ -1,0 +1,112 @@
+package scenarios
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func (f *fixture) createOtherBucket(prefixDepth int) {
+	f.t.Helper()
+	f.newCall(http.MethodPut, "/other", "", "X-Kavrel-Prefix-Depth", fmt.Sprint(prefixDepth)).requireAttempt(1, http.StatusOK)
+}
+
+// listWriteCalls returns calls that each change the object a/b/key in the bucket "other", or that bucket's ACL.
+func (f *fixture) listWriteCalls() []*sdkCall {
+	f.putObject(f.GetMachine(0), "source", objectSize)
+	return []*sdkCall{
+		f.newCall(http.MethodPut, "/other/a/b/key", string(makeBody(5*objectSize))),
+		f.newCall(http.MethodPut, "/other/a/b/key", "", "X-Amz-Copy-Source", "bucket/source"),
+		f.newCall(http.MethodDelete, "/other/a/b/key", ""),
+		f.newCall(http.MethodPut, "/other?acl", "", "X-Amz-Acl", "public-read"),
+		f.newCall(http.MethodPost, "/other?delete", "<Delete><Object><Key>a/b/key</Key></Object></Delete>"),
+	}
+}
+
+func (f *fixture) requireNoEffectOnNewBucket(prefixDepth int, calls []*sdkCall) {
+	f.t.Helper()
+	f.createOtherBucket(prefixDepth)
+	f.newCall(http.MethodPut, "/other/a/b/key", "new").requireAttempt(1, http.StatusOK)
+	for _, call := range calls {
+		call.sendAttempt(1)
+		require.True(f.t, f.fetchText("/other/a/b/key") == "new", "%s %s", call.request.Method, call.request.Target)
+	}
+	require.NotContains(f.t, f.fetchText("/other?acl"), "AllUsers")
+}
+
+func TestLateAttemptChangesNothingInARecreatedBucket(t *testing.T) {
+	for _, prefixDepth := range []int{0, 2} {
+		runScenario(t, simcluster.Config{ShardCount: 16}, func(_ *testing.T, f *fixture) {
+			f.createOtherBucket(prefixDepth)
+			calls := f.listWriteCalls()
+			statuses := []int{http.StatusOK, http.StatusOK, http.StatusNoContent, http.StatusOK, http.StatusOK}
+			for index, call := range calls {
+				call.requireAttempt(2, statuses[index])
+			}
+			f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+			for index, call := range calls {
+				call.requireAttempt(3, statuses[index])
+			}
+			f.requireNoEffectOnNewBucket(prefixDepth, calls)
+		})
+	}
+}
+
+func TestNoAttemptTakesEffectAfterNoSuchBucket(t *testing.T) {
+	for _, prefixDepth := range []int{0, 2} {
+		runScenario(t, simcluster.Config{ShardCount: 16}, func(t *testing.T, f *fixture) {
+			calls := f.listWriteCalls()
+			for _, call := range calls {
+				require.Contains(t, string(call.requireAttempt(2, http.StatusNotFound).Body), "NoSuchBucket")
+			}
+			form := f.newCall(http.MethodPost, "/other", "")
+			form.request.IsAnonymous = true
+			form.requireAttempt(2, http.StatusNotFound)
+			f.requireNoEffectOnNewBucket(prefixDepth, calls)
+		})
+	}
+}
+
+func TestRetryWithARevokedKeyGetsNoFinalRefusal(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		call := f.newCall(http.MethodPut, "/bucket/key", "content")
+		call.request.Key = requireAdminCall(t, f.GetMachine(0), adminapi.CreateKey, adminapi.Key{})
+		call.requireAttempt(1, http.StatusOK)
+		requireAdminCall(t, f.GetMachine(0), adminapi.RevokeKey, adminapi.RevokeRequest{AccessKey: call.request.Key.AccessKey})
+		require.Contains(t, string(call.requireAttempt(2, http.StatusServiceUnavailable).Body), "InvalidAccessKeyId")
+		call.requireAttempt(1, http.StatusForbidden)
+	})
+}
+
+// The gateway accepts each request while it is cut off, under its record of the deleted bucket.
+func TestGatewayThatMissedARecreationServesTheNewBucket(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		gateway := f.GetMachine(0)
+		f.createOtherBucket(0)
+		f.Partition(gateway)
+		time.Sleep(time.Minute)
+		f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+		f.createOtherBucket(0)
+		f.newCall(http.MethodPut, "/other/first", "first").requireAttempt(1, http.StatusOK)
+		time.AfterFunc(10*time.Millisecond, f.Network.Heal)
+		statuses := async.Map([]simcluster.Request{
+			{Method: http.MethodGet, Target: "/other/first"},
+			{Method: http.MethodGet, Target: "/other?list-type=2"},
+			{Method: http.MethodPut, Target: "/other/second", Body: []byte("second")},
+		}, func(request simcluster.Request) int {
+			if response, err := gateway.SendS3Request(t.Context(), request); err == nil {
+				return response.Status
+			}
+			return 0
+		})
+		require.Equal(t, []int{http.StatusOK, http.StatusOK, http.StatusOK}, statuses)
+		require.Equal(t, "second", f.fetchText("/other/second"))
+	})
+}
