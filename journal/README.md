@@ -56,3 +56,114 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [upgrades](upgrades.md) | how a cluster version starts |
 | | [full-volumes](full-volumes.md), [restarts](restarts.md) | the ballast and who refuses; changed addresses, the lock and nginx |
 | | [usage-and-console](usage-and-console.md) | counting per bucket, logout, and what the status hid |
+
+## Bugs
+
+One entry per bug: how it showed, its cause, and its fix or why it has none. The [known issues](../README.md#known-issues) are the open ones.
+
+### Replication
+
+- [A leader counted the acknowledgement of entries that it lacked](bug-acknowledgement-beyond-the-leaders-log.md)
+- [A late ReadIndex answer was dropped](bug-late-read-index-answer-is-dropped.md)
+- [Thousands of shards per node caused endless elections](bug-many-shards-cause-endless-elections.md)
+- [A restored node passed its start-up check](bug-restored-marker-passes-as-current.md)
+- [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
+- [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
+
+### Commits and retries
+
+- [An acknowledged PUT reverted, and an interrupted one blocked its key](bug-acknowledged-put-reverts.md)
+- [A call's answer contradicted its effect](bug-answer-contradicts-effect.md)
+- [A late attempt took effect again in a recreated bucket](bug-late-attempt-after-bucket-recreation.md)
+- [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
+- [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
+- [A request that nginx repeated took effect twice](bug-proxy-replay-applies-twice.md)
+- [An attempt took effect after another was refused](bug-refused-call-takes-effect.md)
+- [Slow copies kept a gateway failing after an outage](bug-slow-copies-prolong-outage.md)
+
+### Disks and metadata
+
+- [Three disk procedures left a node unable to start, or its disks failed](bug-disk-procedures-block-start.md)
+- [A drain called a disk with an only copy safe to remove](bug-drain-ignores-quarantined-copy.md)
+- [A new cluster deleted the bodies on another cluster's disks](bug-foreign-cluster-disk-adopted.md)
+- [A lost manifest marker made a node serve a partial state](bug-lost-manifest-marker.md)
+- [An unreadable metadata sector was not salvaged](bug-metadata-bad-sector.md)
+- [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
+- [A salvage stops the node, and needs space for a second database](bug-salvage-needs-space.md)
+- [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
+
+### Recovery, backup and upgrade
+
+- [A file with a byte-order mark was refused without the cause](bug-byte-order-mark-is-refused.md)
+- [The manual's backup and copy-back commands lost data](bug-documented-backup-loses-data.md)
+- [A failed restore left the bucket public and could not be repeated](bug-failed-restore-leaves-bucket-public.md)
+- [`cluster import` reused the ID of a deleted bucket](bug-import-reuses-the-id-of-a-deleted-bucket.md)
+- [An interrupted `cluster recover` split the cluster map](bug-interrupted-recovery-splits-the-map.md)
+- [A mistyped lifecycle filter expired the whole bucket after an upgrade](bug-mistyped-lifecycle-filter-survives-upgrade.md)
+- [`cluster recover` could choose a log that lacks applied entries](bug-recovery-chooses-a-log-without-applied-entries.md)
+- [`cluster recover` rolled the cluster map back](bug-recovery-rolls-back-the-cluster-map.md)
+- [One start with a wrong data directory lost shards](bug-replaced-metadata-unusable.md)
+- [A restore counted objects that stayed private as restored](bug-restore-counts-unrestored-objects.md)
+- [A restore published or locked data that a client had just stored](bug-restore-publishes-concurrent-overwrite.md)
+- [A restore replaced years of COMPLIANCE with the bucket's default](bug-restore-weakens-retention.md)
+
+### Access
+
+- [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
+- [Copying a public object revealed its tags](bug-copy-reveals-tags.md)
+- [A revoked or expired key still wrote and deleted](bug-ended-key-still-writes.md)
+- [A key that cannot delete could destroy data](bug-no-delete-key-destroys-data.md)
+- [An anonymous listing named private objects](bug-public-listing-names-private-objects.md)
+- [Readers accepted a block forged with its chunk's key](bug-reader-accepts-forged-block.md)
+- [`s3cmd --acl-private` left an object public](bug-s3cmd-acl-private-leaves-object-public.md)
+- [s3cmd published a copy that it had made private](bug-s3cmd-publishes-private-copy.md)
+- [The holder of a SigV2 listing URL could list any prefix](bug-sigv2-listing-prefix-is-unsigned.md)
+- [A SigV2 URL reached other objects](bug-sigv2-url-reaches-other-objects.md)
+
+### S3 requests
+
+- [Without the control group, bucket checks failed at random](bug-bucket-check-needs-a-random-shard.md)
+- [The framing of an aws-chunked body was stored as data](bug-chunk-framing-is-stored.md)
+- [An empty value counted as an absent one](bug-empty-value-counts-as-absent.md)
+- [Versioning read Enabled while overwrites destroyed versions](bug-half-applied-setting-is-reported.md)
+- [Three clients had harmless headers refused](bug-harmless-headers-are-refused.md)
+- [A cut-off node answered bucket calls from its stale map](bug-isolated-node-answers-bucket-calls.md)
+- [`NewerNoncurrentVersions` could expire a version that must be kept](bug-kept-noncurrent-version-expires.md)
+- [Multipart checksums were not those that the client asked for](bug-multipart-checksums.md)
+- [The version marker `null` repeats versions](bug-null-version-marker-repeats.md)
+- [Five small faults of the S3 API](bug-small-s3-faults.md)
+- [A gateway that missed a bucket's recreation answered 503](bug-stale-gateway-fails-recreated-bucket.md)
+- [`aws s3 sync` missed an edit that was made during a multipart upload](bug-sync-misses-edit-during-upload.md)
+- [A page of versions was out of order](bug-version-page-is-unordered.md)
+- [One page of versions mixed two states of a key](bug-version-page-mixes-states.md)
+- [A conditional multipart upload or form overwrote the object](bug-write-conditions-are-ignored.md)
+
+### Healing and placement
+
+- [Capacity used the transfer size as the block size](bug-capacity-uses-the-transfer-size.md)
+- [A slow replica was never complete under load](bug-completeness-never-holds-under-load.md)
+- [A drain of small objects filled the other nodes](bug-drain-ignores-padding.md)
+- [A draining node was no rebuild target](bug-draining-node-is-no-rebuild-target.md)
+- [The first node back from a zone's outage got every shard](bug-first-node-of-a-zone-gets-every-shard.md)
+- [A voter without space blocked moves and rebuilds](bug-full-voter-blocks-moves.md)
+- [A cluster map over 64 MiB kept a wiped node out](bug-large-map-blocks-wiped-node.md)
+- [Nothing took a planned move off a slow target](bug-planned-move-keeps-a-draining-target.md)
+- [A rebuild during a planned move put two voters in one zone](bug-rebuild-puts-two-voters-in-one-zone.md)
+- [`replace-after` started again with each control leader](bug-replace-after-restarts.md)
+- [Some returns of a node needed an operator](bug-returns-that-need-an-operator.md)
+
+### Commands and the console
+
+- [Commands had effects and results that they did not state](bug-commands-have-unstated-effects.md)
+- [Safety checks counted voters that a group could not depend on](bug-safety-checks-count-unusable-voters.md)
+
+### Resources and proxies
+
+- [A full log pipe stopped all rebuilds](bug-blocked-log-stops-work.md)
+- [Client connections ended nodes](bug-clients-use-up-descriptors.md)
+- [Requests without a key took a node to four times its memory](bug-headers-exceed-memory.md)
+- [Ordinary input took a node to five times its memory](bug-input-exceeds-memory.md)
+- [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
+- [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)
+- [A rolling restart cut slow downloads behind nginx](bug-restart-cuts-slow-download.md)
+- [A download at 16 kB/s was closed as stalled](bug-slow-download-is-closed.md)

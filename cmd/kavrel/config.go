@@ -117,7 +117,8 @@ type configSetCommand struct {
 }
 
 func (*configSetCommand) Help() string {
-	return formatHelp("Returns once every live node uses the new value.", "kavrel config set repair-rate 800MiB", "kavrel config set replace-after 15m")
+	return formatHelp("Returns once every node that answers uses the new value, or after 5 seconds.",
+		"kavrel config set repair-rate 800MiB", "kavrel config set replace-after 15m")
 }
 
 func (c *configSetCommand) Run(ctx context.Context, t *terminal) error {
