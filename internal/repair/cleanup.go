@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/scrub"
 )
 
 const (
@@ -114,7 +115,7 @@ func (s *Service) listBodies(shardID cluster.GroupID, after chunk.ID) (ids []chu
 // The node's map must not be older than the replica's membership, or it could predate a suspension.
 func (s *Service) mayDeleteOrphans(ctx context.Context, shardID cluster.GroupID) bool {
 	group, clusterMap := s.host.GetGroup(shardID), s.config.Maps.GetMap()
-	if group == nil || clusterMap == nil || ctx.Err() != nil {
+	if group == nil || clusterMap == nil || !scrub.IsStateTrusted(s.config.Metadata, group, clusterMap) || ctx.Err() != nil {
 		return false
 	}
 	placement := clusterMap.GetPlacement(shardID)

@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/scrub"
 )
 
 // getShard returns the node's replica of a shard, or nil if it has none or that replica has no state yet.
@@ -24,6 +25,12 @@ func (s *Service) getShard(id cluster.GroupID) (*multiraft.Group, *multiraft.Sta
 		}
 	}
 	return nil, nil
+}
+
+// canServe reports whether the replica leads, and has no mismatch that could make its answers wrong.
+func (s *Service) canServe(group *multiraft.Group, status *multiraft.Status) bool {
+	hasMismatch, err := scrub.HasMismatch(s.config.Metadata, group)
+	return status.IsLeader && err == nil && !hasMismatch
 }
 
 func buildRoute(group *multiraft.Group) *Route {
@@ -128,7 +135,7 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 		return &ProposeResponse{Refusal: RefusalNoReplica}, nil
 	case request.Command == nil:
 		return nil, errors.New("propose request has no command")
-	case !status.IsLeader:
+	case !s.canServe(group, status):
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	case s.lacksSpace(status.Membership, request):
 		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
@@ -150,7 +157,7 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 		return &QueryResponse{Refusal: RefusalNoReplica}, nil
 	case request.Query == nil:
 		return nil, errors.New("query request has no query")
-	case !status.IsLeader:
+	case !s.canServe(group, status):
 		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	}
 	// The route precedes the view, because the membership of a later term says nothing about a quorum of this one.

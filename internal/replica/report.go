@@ -138,9 +138,10 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 		}
 		report.Backlog = s.config.Repair.GetBacklog(group)
 	}
+	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group, s.config.Control.GetMap())
 	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)
 	// A refuted replica stops before its mismatch is cleared.
-	report.IsComplete = report.IsComplete && !report.HasMismatch && err == nil && !s.config.Metadata.IsCorrupt() && group.Context().Err() == nil
+	report.IsComplete = report.IsComplete && !report.HasMismatch && err == nil && isTrusted && !s.config.Metadata.IsCorrupt() && group.Context().Err() == nil
 	report.IsStopping, report.IsLogStalled = s.isStopping.Load(), s.config.Host.IsDiskStalled()
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership

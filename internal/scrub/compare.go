@@ -10,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/transport"
 )
@@ -54,6 +55,14 @@ func ComparePage(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.N
 	return <-results, nil
 }
 
+func (s *Service) askLeaderToCompare(ctx context.Context, group *multiraft.Group, start []byte) (Comparison, error) {
+	leader := group.GetStatus().Leader
+	if leader == 0 {
+		return nil, multiraft.ErrNotLeader
+	}
+	return ComparePage(ctx, s.config.Endpoint, []cluster.NodeID{leader.Node()}, group.ID(), start)
+}
+
 func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *compareRequest) (*Comparison, error) {
 	group := s.config.Host.GetGroup(request.Group)
 	if group == nil || !group.GetStatus().IsLeader {
@@ -96,11 +105,23 @@ func (c Comparison) countEqual(digest Digest) int {
 	return len(c.listAnswers().filter(func(other Digest) bool { return other.Hash == digest.Hash }))
 }
 
-// ListSuspects returns the voters that differ from another voter and belong to no majority of equal voters.
+func (c Comparison) findDigest(replica cluster.ReplicaID) *Digest {
+	if index := slices.IndexFunc(c, func(digest Digest) bool { return digest.Replica == replica }); index >= 0 {
+		return &c[index]
+	}
+	return nil
+}
+
+// hasWitnessMajority reports whether the witnesses that equal digest are a majority of the voters.
+func (c Comparison) hasWitnessMajority(digest Digest) bool {
+	return c.filter(Digest.isWitness).countEqual(digest) > len(c)/2
+}
+
+// ListSuspects returns the voters that differ from another voter and equal no majority of witnesses.
 func (c Comparison) ListSuspects() (suspects []cluster.ReplicaID) {
 	answers := c.listAnswers()
 	for _, digest := range answers {
-		if equalCount := c.countEqual(digest); equalCount < len(answers) && equalCount <= len(c)/2 {
+		if c.countEqual(digest) < len(answers) && !c.hasWitnessMajority(digest) {
 			suspects = append(suspects, digest.Replica)
 		}
 	}

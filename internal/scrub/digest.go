@@ -44,7 +44,16 @@ type Digest struct {
 	SnapshotIndex uint64 `cbor:"6,keyasint,omitempty"`
 	// MismatchIndex is the log index of the voter's first unresolved mismatch, or zero.
 	MismatchIndex uint64 `cbor:"7,keyasint,omitempty"`
+	// Index is that of the checkpoint. IsConfirmed means that other voters have confirmed the snapshot at SnapshotIndex.
+	// A release without cluster.Version3 sets neither.
+	Index       uint64 `cbor:"8,keyasint,omitempty"`
+	IsConfirmed bool   `cbor:"9,keyasint,omitempty"`
 }
+
+// isWitness reports whether the voter's state is more than a repetition of another's.
+func (d Digest) isWitness() bool { return d.IsConfirmed || d.SnapshotIndex == bootstrapIndex }
+
+func (d Digest) hasMismatch() bool { return d.MismatchIndex != 0 }
 
 func (s *Service) getReplica(request *checkpointRequest) (*multiraft.Group, error) {
 	if group := s.config.Host.GetGroup(request.Group); group != nil && group.GetStatus().ID == request.Replica {
@@ -62,9 +71,10 @@ func (s *Service) handleDigest(ctx context.Context, _ cluster.NodeID, request *c
 	if err != nil {
 		return nil, err
 	}
-	digest := &Digest{Replica: request.Replica, MismatchIndex: mismatch.FirstIndex}
-	return digest, group.ReadCheckpoint(ctx, request.Index, func(rows pebble.Reader) (err error) {
-		digest.SnapshotIndex, err = multiraft.GetSnapshotIndex(rows, request.Group)
+	digest := &Digest{Replica: request.Replica, Index: request.Index, MismatchIndex: mismatch.FirstIndex}
+	return digest, group.ReadCheckpoint(ctx, request.Index, func(rows pebble.Reader) error {
+		snapshot, err := readSnapshotRow(rows, group)
+		digest.SnapshotIndex, digest.IsConfirmed = snapshot.Index, snapshot.Status == snapshotConfirmed
 		return errors.Join(err, digest.hashPage(rows, request.Group, request.Start))
 	})
 }

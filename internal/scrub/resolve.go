@@ -60,8 +60,12 @@ func (s *Service) resolveMismatch(ctx context.Context, group *multiraft.Group) e
 	if err != nil || mismatch.Replica == 0 {
 		return err
 	}
-	outcome, err := s.compareWholeState(ctx, group)
+	total, err := s.compareWholeState(ctx, group)
+	outcome := total.decideVerdict(mismatch.Replica)
 	if outcome == verdictUndecided {
+		if successor := total.chooseLeader(mismatch.Replica); successor != mismatch.Replica {
+			group.TransferLeadership(successor)
+		}
 		return errors.Join(errors.New("no majority of the voters has equal states"), err)
 	}
 	if outcome == verdictRefuted {
@@ -81,22 +85,33 @@ func (s *Service) resolveMismatch(ctx context.Context, group *multiraft.Group) e
 
 // compareWholeState requires the same majority on every page. A majority on one page is not enough: the leader
 // may be wrong on another page, and the rebuilt replica would copy that and then outvote the only correct one.
-func (s *Service) compareWholeState(ctx context.Context, group *multiraft.Group) (verdict, error) {
+func (s *Service) compareWholeState(ctx context.Context, group *multiraft.Group) (Comparison, error) {
 	var total Comparison
 	for {
-		status := group.GetStatus()
-		if status.Leader == 0 {
-			return verdictUndecided, multiraft.ErrNotLeader
-		}
-		page, err := ComparePage(ctx, s.config.Endpoint, []cluster.NodeID{status.Leader.Node()}, group.ID(), total.GetNext())
+		page, err := s.askLeaderToCompare(ctx, group, total.GetNext())
 		if err != nil {
-			return verdictUndecided, err
+			return nil, err
 		}
 		total = total.appendPage(page)
-		if outcome := total.decideVerdict(status.ID); outcome == verdictUndecided || len(total.GetNext()) == 0 {
-			return outcome, nil
+		if outcome := total.decideVerdict(group.GetStatus().ID); outcome == verdictUndecided || len(total.GetNext()) == 0 {
+			return total, nil
 		}
 	}
+}
+
+// chooseLeader returns the voter that should lead in place of suspect: one without a mismatch, which can serve,
+// or else a witness, so that a rebuilt replica copies a state that the operator has kept.
+func (c Comparison) chooseLeader(suspect cluster.ReplicaID) cluster.ReplicaID {
+	witnesses := c.filter(Digest.isWitness)
+	for _, digest := range witnesses {
+		if !digest.hasMismatch() {
+			return digest.Replica
+		}
+	}
+	if len(witnesses) > 0 && witnesses.findDigest(suspect) == nil {
+		return witnesses[0].Replica
+	}
+	return suspect
 }
 
 // appendPage returns page with hashes that also cover the pages of c, which is nil before the first.
@@ -107,8 +122,8 @@ func (c Comparison) appendPage(page Comparison) Comparison {
 	total := slices.Clone(page)
 	answers := c.listAnswers()
 	for index, digest := range page {
-		if found := slices.IndexFunc(answers, func(earlier Digest) bool { return earlier.Replica == digest.Replica }); found >= 0 {
-			total[index].Hash = sha256.Sum256(slices.Concat(answers[found].Hash[:], digest.Hash[:]))
+		if earlier := answers.findDigest(digest.Replica); earlier != nil {
+			total[index].Hash = sha256.Sum256(slices.Concat(earlier.Hash[:], digest.Hash[:]))
 		} else {
 			total[index] = Digest{Replica: digest.Replica, Error: "the voter gave no digest of an earlier page"}
 		}
@@ -116,23 +131,14 @@ func (c Comparison) appendPage(page Comparison) Comparison {
 	return total
 }
 
-// decideVerdict compares replica with the majority. A voter that has installed a snapshot since the first mismatch
-// only repeats the state of its leader, so it does not count towards that majority unless all voters are equal.
+// decideVerdict compares replica with the majority. Unless all voters are equal, only witnesses count towards it.
 func (c Comparison) decideVerdict(replica cluster.ReplicaID) verdict {
-	own := c.listAnswers().filter(func(digest Digest) bool { return digest.Replica == replica })
-	if len(own) == 0 {
-		return verdictUndecided
-	}
-	witnesses := c.listAnswers().filter(func(digest Digest) bool {
-		return !slices.ContainsFunc(c, func(other Digest) bool {
-			return other.MismatchIndex != 0 && other.MismatchIndex <= digest.SnapshotIndex
-		})
-	})
-	hasMajority := func(digest Digest) bool { return witnesses.countEqual(digest) > len(c)/2 }
-	switch {
-	case c.countEqual(own[0]) == len(c) || hasMajority(own[0]):
+	answers := c.listAnswers()
+	switch own := answers.findDigest(replica); {
+	case own == nil:
+	case c.countEqual(*own) == len(c) || c.hasWitnessMajority(*own):
 		return verdictConfirmed
-	case slices.ContainsFunc(witnesses, hasMajority):
+	case slices.ContainsFunc(answers, c.hasWitnessMajority):
 		return verdictRefuted
 	}
 	return verdictUndecided

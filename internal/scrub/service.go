@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -28,14 +30,15 @@ type Service struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	// mismatchMutex serializes the updates of mismatch rows, and mismatchAdded wakes runResolver.
-	mismatchMutex sync.Mutex
-	mismatchAdded chan struct{}
+	mismatchMutex  sync.Mutex
+	mismatchAdded  chan struct{}
+	snapshotChecks *semaphore.Weighted
 }
 
 // Start registers the peer methods and starts the periodic passes.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, cancel: cancel, mismatchAdded: make(chan struct{}, 1)}
+	s := &Service{config: config, cancel: cancel, mismatchAdded: make(chan struct{}, 1), snapshotChecks: semaphore.NewWeighted(maxSnapshotCheckCount)}
 	VerifyFile.Handle(config.Endpoint, s.handleVerifyFile)
 	compareMethod.Handle(config.Endpoint, s.handleCompare)
 	digestMethod.Handle(config.Endpoint, s.handleDigest)
@@ -43,6 +46,7 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runPasses(ctx, s.scrubFiles) })
 	s.tasks.Go(func() { s.runPasses(ctx, s.scrubStates) })
 	s.tasks.Go(func() { s.runResolver(ctx) })
+	s.tasks.Go(func() { s.runSnapshotChecks(ctx) })
 	return s
 }
 

@@ -17,10 +17,14 @@ func listScrubGuards() []guard {
 			"internal/multiraft/checkpoint.go", "g.applyEntries(entries[:count])", "count = len(entries); g.applyEntries(entries)",
 			nameScenario("TestComparisonUnderWritesFindsNoDifference")},
 		{"P5", "a replica with a mismatch is not complete",
-			"internal/replica/report.go", "&& !report.HasMismatch", "", differentPages},
+			"internal/replica/report.go", "&& !report.HasMismatch && err == nil && isTrusted", "&& err == nil && (isTrusted || report.HasMismatch)", differentPages},
 		{"P1", "a replica is discarded only for a majority that is equal on all pages",
 			"internal/scrub/resolve.go", "outcome == verdictUndecided || len", "outcome != verdictConfirmed || len", differentPages},
 		{"P1", "a copy of the leader does not decide a mismatch",
-			"internal/scrub/resolve.go", "other.MismatchIndex != 0 &&", "false &&", nameScenario("TestCopyOfTheLeaderDoesNotDecideAMismatch")},
+			"internal/scrub/digest.go", "return d.IsConfirmed ||", "return true ||", nameScenario("TestCopyOfTheLeaderDoesNotDecideAMismatch")},
+		{"P5", "a snapshot is compared before its receiver is complete",
+			"internal/scrub/confirm.go", "return m != nil && m.ClusterVersion >= cluster.Version3", "return false", nameScenario("TestMoveSpreadsNoStateThatTheVotersContradict")},
+		{"P2", "a replica with a mismatch serves nothing",
+			"internal/replica/handlers.go", "&& !hasMismatch", "&& (true || hasMismatch)", nameScenario("TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter")},
 	}
 }

@@ -155,6 +155,64 @@ func TestCopyOfTheLeaderDoesNotDecideAMismatch(t *testing.T) {
 	})
 }
 
+// deleteObjectRows pauses the scrub, and makes the state of m wrong without a bad checksum.
+func (f *fixture) deleteObjectRows(m *machine) {
+	requireAdminCall(f.t, m, adminapi.UpdateSettings, adminapi.Settings{ScrubBytesPerSecond: new(int64(0))})
+	require.NoError(f.t, f.WaitHealed(healTimeout))
+	require.NoError(f.t, metastore.DeletePrefix(m.GetNode().Metadata, makeObjectTablePrefix(onlyShard)))
+}
+
+func TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		wrong, intact, rebuilt := f.getShardMachines()
+		f.putObjects(wrong, 3)
+		f.deleteObjectRows(wrong)
+		rebuilt.WipeMetadata()
+		f.startMachines(rebuilt)
+		f.requireNotHealed(intact, scrubInterval)
+		f.requireBadMetadata(wrong, intact, rebuilt)
+		f.requireUnavailable(formatKey(0), intact)
+
+		// The operator keeps the intact state.
+		wrong.Stop()
+		f.waitUntil("the intact voter leads", scrubInterval, func() bool { return f.FindLeader(onlyShard) == intact })
+		for _, m := range []*machine{wrong, rebuilt} {
+			m.WipeMetadata()
+			f.startMachines(m)
+			time.Sleep(time.Minute)
+		}
+		f.requireHealed()
+	})
+}
+
+func TestSnapshotBesideAnAbsentVoterDoesNotOutvoteIt(t *testing.T) {
+	runScenario(t, simcluster.Config{RetainedEntryCount: 16}, func(t *testing.T, f *fixture) {
+		wrong, intact, lagging := f.getShardMachines()
+		lagging.Kill()
+		f.putObjects(wrong, 100)
+		f.writeForeignRow(wrong, onlyShard, "a", 1)
+		intact.Kill()
+		f.startMachines(lagging)
+		f.waitUntil("the snapshot is installed", time.Minute, func() bool { return f.hasForeignRow(lagging, onlyShard, "a") })
+		time.Sleep(time.Second)
+		f.startMachines(intact)
+		time.Sleep(scrubInterval)
+		require.False(t, f.hasForeignRow(intact, onlyShard, "a"))
+		require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("state_mismatch")))
+	})
+}
+
+func TestMoveSpreadsNoStateThatTheVotersContradict(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		wrong, _, drained := f.getShardMachines()
+		f.putObjects(wrong, 3)
+		f.deleteObjectRows(wrong)
+		requireAdminCall(t, wrong, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: drained.Name, IsSet: true})
+		f.waitUntil("the replica has moved", healTimeout, func() bool { return drained.GetNode().Host.GetGroup(onlyShard) == nil })
+		f.requireHealed()
+	})
+}
+
 func TestComparisonUnderWritesFindsNoDifference(t *testing.T) {
 	runScenario(t, simcluster.Config{RetainedEntryCount: 4096}, func(t *testing.T, f *fixture) {
 		var writers sync.WaitGroup
