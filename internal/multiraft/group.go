@@ -105,8 +105,8 @@ type Group struct {
 	isLineageStored bool
 	// checkpoints are the newest views, some of which may have ended.
 	checkpoints []checkpointView
-	// snapshotTargets are the replicas to which a snapshot is being sent.
-	snapshotTargets map[cluster.ReplicaID]bool
+	// sentSnapshots has the replicas that are receiving a snapshot or catching up after one.
+	sentSnapshots map[cluster.ReplicaID]sentSnapshot
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
 	receivedSnapshotPath string
 	scratch              []byte
@@ -122,7 +122,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 		wakeup:             make(chan struct{}, 1),
 		incomingSnapshot:   make(chan *incomingSnapshot, 1),
 		storage:            storage{host: host, group: id},
-		snapshotTargets:    map[cluster.ReplicaID]bool{},
+		sentSnapshots:      map[cluster.ReplicaID]sentSnapshot{},
 		restartedVoters:    map[cluster.ReplicaID]bool{},
 		cancelRegistration: func() {},
 	}

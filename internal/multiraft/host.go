@@ -22,7 +22,11 @@ import (
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
-const defaultRetainedEntryCount = 8192
+const (
+	defaultRetainedEntryCount = 8192
+	// entryCacheBytes bounds the applied entries that all groups keep in memory.
+	entryCacheBytes = 4 << 20
+)
 
 var (
 	// ErrNotLeader means that the request had no effect, because the replica does not lead or knows no leader.
@@ -66,7 +70,7 @@ type Config struct {
 	RuntimeFileSystem vfs.FS
 	RuntimeDirectory  string
 	BootID            string
-	// RetainedEntryCount is the number of applied entries that truncation keeps. Zero selects the default.
+	// RetainedEntryCount is the number of applied entries that truncation keeps, if they are small. Zero selects the default.
 	RetainedEntryCount uint64
 	Logger             *slog.Logger
 	// OnFatalError is called when metadata cannot be read or written. It must not return. Nil panics.
@@ -183,6 +187,12 @@ func (h *Host) GetGroup(group cluster.GroupID) *Group {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	return h.groups[group]
+}
+
+func (h *Host) getEntryCacheShare() int64 {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return entryCacheBytes / int64(max(len(h.groups), 1))
 }
 
 // ListGroups returns the node's replicas in group order.

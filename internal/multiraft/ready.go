@@ -8,12 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 )
-
-const maxRetentionFactor = 32
 
 // processReady performs the I/O that Raft asks for until it asks for none.
 func (g *Group) processReady() {
@@ -101,6 +98,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		g.host.requireNoError(g.applyEntry(batch, entry))
 	}
+	g.host.requireNoError(g.storage.recordWeights(entries))
 	g.storage.applied = getEntryID(entries[len(entries)-1])
 	g.host.requireNoError(setRow(batch, g.id, rowApplied, &g.storage.applied))
 	g.host.requireNoError(g.truncateLog(batch))
@@ -137,29 +135,6 @@ func (g *Group) applyEntry(batch *pebble.Batch, entry *raftpb.Entry) error {
 	}
 	g.proposals.recordOutcome(binary.BigEndian.Uint64(data), outcome{result: result})
 	return nil
-}
-
-// truncateLog keeps RetainedEntryCount applied entries. A leader keeps up to maxRetentionFactor times as many
-// for a member that is catching up and is not retiring.
-func (g *Group) truncateLog(batch *pebble.Batch) error {
-	retainedCount, applied := g.host.config.RetainedEntryCount, g.storage.applied.Index
-	// Truncating in steps keeps range deletions rare.
-	minimumIndex := g.storage.truncated.Index + retainedCount/4 + 1
-	if applied < minimumIndex+retainedCount {
-		return nil
-	}
-	index := applied - retainedCount
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		member := cluster.ReplicaID(id)
-		isCatchingUp := g.snapshotTargets[member] || progress.State == tracker.StateReplicate
-		if isCatchingUp && !g.isRetiring(member) && applied-g.storage.truncated.Index < maxRetentionFactor*retainedCount {
-			index = min(index, progress.Match)
-		}
-	})
-	if index < minimumIndex {
-		return nil
-	}
-	return g.storage.truncate(batch, index)
 }
 
 func (g *Group) handleRoleChange(state *raft.SoftState) {

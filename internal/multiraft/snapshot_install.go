@@ -35,7 +35,7 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 	g.host.requireNoError(codec.Unmarshal(snapshot.GetData(), &membership))
 	g.host.requireNoError(g.ingestSnapshot(installRow{Entry: entry, State: g.storage.state, Membership: membership}))
 	g.storage.applied, g.storage.truncated, g.storage.state.Last = entry, entry, entry
-	g.storage.membership, g.storage.cache = membership, nil
+	g.storage.membership, g.storage.cache, g.storage.weights = membership, nil, nil
 	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
 	g.appliedIndex.Store(entry.Index)
 	g.updateStatus(func(status *Status) { status.Membership = membership })

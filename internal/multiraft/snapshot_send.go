@@ -53,10 +53,10 @@ func makeSnapshot(entry EntryID, membership cluster.Membership) *raftpb.Snapshot
 // startSnapshotTransfer sends the state at the current applied index, which may be later than Raft asked for.
 func (g *Group) startSnapshotTransfer(message *raftpb.Message) {
 	target := cluster.ReplicaID(message.GetTo())
-	if g.snapshotTargets[target] {
+	if g.sentSnapshots[target].isRunning() {
 		return
 	}
-	g.snapshotTargets[target] = true
+	g.sentSnapshots[target] = sentSnapshot{index: g.storage.applied.Index}
 	page := snapshotPage{
 		Group: g.id, From: g.replica, To: target, Term: message.GetTerm(),
 		Entry: g.storage.applied, Membership: g.storage.membership, TransferID: rand.Uint64(),
@@ -69,9 +69,11 @@ func (g *Group) startSnapshotTransfer(message *raftpb.Message) {
 			status = raft.SnapshotFailure
 		}
 		g.post(func() {
-			delete(g.snapshotTargets, target)
+			delete(g.sentSnapshots, target)
 			g.raft.ReportSnapshot(uint64(target), status)
 			if status == raft.SnapshotFinish {
+				// Raft probes the target until its acknowledgement arrives.
+				g.sentSnapshots[target] = sentSnapshot{index: page.Entry.Index, deliveryIndex: g.storage.applied.Index}
 				g.updateStatus(func(status *Status) { status.SentSnapshotCount++ })
 			}
 		})

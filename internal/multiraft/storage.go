@@ -13,8 +13,12 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// cachedAppliedEntryCount is the number of applied entries that stay in memory for lagging followers.
-const cachedAppliedEntryCount = 64
+const (
+	// cachedAppliedEntryCount bounds the applied entries that stay in memory for lagging followers.
+	cachedAppliedEntryCount = 64
+	// entryOverheadBytes is the memory of a cached entry without its data.
+	entryOverheadBytes = 128
+)
 
 // storage implements raft.Storage for one group. Only the group's goroutine uses it.
 //
@@ -28,6 +32,7 @@ type storage struct {
 	truncated, applied EntryID
 	membership         cluster.Membership
 	cache              []*raftpb.Entry
+	weights            logWeights
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -123,10 +128,14 @@ func (s *storage) append(entries []*raftpb.Entry) {
 
 // evictAppliedEntries shrinks the cache. An applied entry is durable, so it can be read back.
 func (s *storage) evictAppliedEntries() {
-	firstCached := s.getFirstCachedIndex()
-	if s.applied.Index >= firstCached+2*cachedAppliedEntryCount {
-		s.cache = slices.Delete(s.cache, 0, int(s.applied.Index-cachedAppliedEntryCount-firstCached))
+	appliedCount := max(len(s.cache)-int(s.state.Last.Index-s.applied.Index), 0)
+	evictedCount := appliedCount
+	for freeBytes := s.host.getEntryCacheShare(); evictedCount > 0 && appliedCount-evictedCount < cachedAppliedEntryCount; evictedCount-- {
+		if freeBytes -= int64(len(s.cache[evictedCount-1].GetData())) + entryOverheadBytes; freeBytes < 0 {
+			break
+		}
 	}
+	s.cache = slices.Delete(s.cache, 0, evictedCount)
 }
 
 // truncate deletes the entries through index, which is applied, when batch is committed.

@@ -1,0 +1,101 @@
+package multiraft
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	maxRetentionFactor = 32
+	// An entry weighs one, plus one for each entryWeightBytes of its data. So a limit on weight also limits bytes.
+	entryWeightBytes = 2 << 10
+)
+
+// largeEntry has the weight in excess of one for each entry, summed through index.
+type largeEntry struct{ index, excessWeight uint64 }
+
+// logWeights lists the applied entries that weigh more than one, in order. It is empty until a replica applies
+// the first such entry after its start or a snapshot.
+type logWeights []largeEntry
+
+func (w logWeights) countThrough(index uint64) int {
+	return sort.Search(len(w), func(offset int) bool { return w[offset].index > index })
+}
+
+// getPosition returns a number that rises by the weight of each entry through index.
+func (w logWeights) getPosition(index uint64) uint64 {
+	if count := w.countThrough(index); count > 0 {
+		return index + w[count-1].excessWeight
+	}
+	return index
+}
+
+func isLargeEntry(entry *raftpb.Entry) bool { return len(entry.GetData()) >= entryWeightBytes }
+
+// recordWeights adds entries, which follow the applied index, to s.weights.
+func (s *storage) recordWeights(entries []*raftpb.Entry) (err error) {
+	addEntry := func(entry *raftpb.Entry) bool {
+		if index := entry.GetIndex(); isLargeEntry(entry) {
+			s.weights = append(s.weights, largeEntry{index, s.weights.getPosition(index) - index + uint64(len(entry.GetData())/entryWeightBytes)})
+		}
+		return true
+	}
+	if len(s.weights) == 0 && slices.ContainsFunc(entries, isLargeEntry) {
+		err = s.readEntries(s.truncated.Index+1, s.applied.Index+1, addEntry)
+	}
+	for _, entry := range entries {
+		addEntry(entry)
+	}
+	return err
+}
+
+// sentSnapshot is the latest snapshot for a member, which needs the entries after index.
+type sentSnapshot struct {
+	index uint64
+	// deliveryIndex is the leader's applied index at the end of the transfer, or zero while that runs.
+	deliveryIndex uint64
+}
+
+func (s sentSnapshot) isRunning() bool { return s.index != 0 && s.deliveryIndex == 0 }
+
+// truncateLog keeps applied entries that weigh RetainedEntryCount. For a member that is not retiring, a leader also keeps
+// the entries that are written during a snapshot's transfer, and maxRetentionFactor times that weight while it catches up.
+func (g *Group) truncateLog(batch *pebble.Batch) error {
+	retainedWeight, getPosition := g.host.config.RetainedEntryCount, g.storage.weights.getPosition
+	truncated, applied := g.storage.truncated.Index, g.storage.applied.Index
+	getWeightAfter := func(index uint64) uint64 { return getPosition(applied) - getPosition(index) }
+	// Truncating in steps keeps range deletions rare.
+	stepWeight := retainedWeight/4 + 1
+	if getWeightAfter(truncated) < retainedWeight+stepWeight {
+		return nil
+	}
+	limit := truncated + uint64(sort.Search(int(applied-truncated), func(offset int) bool {
+		return getWeightAfter(truncated+uint64(offset)+1) < retainedWeight
+	}))
+	index := limit
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member := cluster.ReplicaID(id)
+		sent := g.sentSnapshots[member]
+		isCatchingUp := sent.index != 0 || progress.State == tracker.StateReplicate
+		isWithinLimit := sent.isRunning() || getWeightAfter(max(truncated, sent.deliveryIndex)) < maxRetentionFactor*retainedWeight
+		if isCatchingUp && isWithinLimit && !g.isRetiring(member) {
+			index = min(index, max(progress.Match, sent.index))
+		}
+		if !sent.isRunning() && (progress.Match >= limit || !isWithinLimit || !g.status.Load().IsLeader) {
+			delete(g.sentSnapshots, member)
+		}
+	})
+	if index <= truncated || getWeightAfter(truncated)-getWeightAfter(index) < stepWeight {
+		return nil
+	}
+	// The last element through index stays, because later positions include its sum.
+	g.storage.weights = g.storage.weights[max(g.storage.weights.countThrough(index), 1)-1:]
+	return g.storage.truncate(batch, index)
+}
