@@ -16,11 +16,17 @@ import (
 func (g *Group) processReady() {
 	for g.requestReadIndex(); g.raft.HasReady() && g.ctx.Err() == nil; g.requestReadIndex() {
 		ready := g.raft.Ready()
+		var voteRequests []*raftpb.Message
 		for _, message := range ready.Messages {
-			switch message.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case message.GetType() == raftpb.MsgVote:
+				// The append with the candidate's term follows in this Ready. Raft would let the candidate win before
+				// that is durable, and so lead the term again after a crash.
+				voteRequests = append(voteRequests, message)
+			case message.GetTo() == raft.LocalAppendThread:
+				message.Responses = append(message.Responses, voteRequests...)
 				g.handleAppend(message)
-			case raft.LocalApplyThread:
+			case message.GetTo() == raft.LocalApplyThread:
 				g.applyCommitted(message.GetEntries())
 				g.deliverResponses(message.GetResponses())
 			default:
