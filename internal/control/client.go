@@ -12,6 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
 )
 
 const (
@@ -146,6 +147,9 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 		}
 		tried = append(tried, node)
 		response, err := callNode(ctx, c.localNode, leaderMethod, node, attemptTimeout, &request)
+		if err == nil && !response.IsServed && response.Leader != 0 && c.services.Endpoint.IsSuspected(response.Leader) && m.ClusterVersion >= cluster.Version2 {
+			response, err = callNode(peer.WithRelay(ctx, response.Leader, node), c.localNode, leaderMethod, response.Leader, attemptTimeout, &request)
+		}
 		switch {
 		case err != nil:
 			lastError = err
