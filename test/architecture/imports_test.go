@@ -93,6 +93,6 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 
 func TestS3FrontEndImportsOnlySharedPackages(t *testing.T) {
 	table := readPackageTable(t)
-	allowed := append([]string{"internal/sigv4"}, table[slices.Index(table, "internal/object"):]...)
+	allowed := append([]string{"internal/sigv4", "internal/headerlimit"}, table[slices.Index(table, "internal/object"):]...)
 	require.Subset(t, allowed, readImports(t)["internal/s3api"])
 }

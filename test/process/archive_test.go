@@ -256,8 +256,9 @@ func (a *archive) check(node *localcluster.Node) error {
 		}
 		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(actual.header)), maps.Keys(read.expected.header)) {
 			expected := read.expected.header[name]
-			// The release omits Vary from some responses.
-			mayDiffer := name == "Date" || name == "X-Amz-Request-Id" || name == "Vary" && expected == nil
+			// The release omits Vary from some responses, and tells anonymous readers the number of tags.
+			mayDiffer := name == "Date" || name == "X-Amz-Request-Id" || name == "Vary" && expected == nil ||
+				name == "X-Amz-Tagging-Count" && !read.credentials.HasKeys()
 			if !mayDiffer && !slices.Equal(actual.header[name], expected) {
 				return fmt.Errorf("GET %s on %s: header %s is %q, expected %q", read.target, node.Name, name, actual.header[name], expected)
 			}
