@@ -33,17 +33,20 @@ func (c *calibration) recordProbe(now time.Time, isCalibrating bool) {
 
 // isCalibrating extends a link's calibration until it has yielded a round trip.
 func (s *Scheduler) isCalibrating(now time.Time, l *link) bool {
-	isDue := time.Duration(s.readClock(now))%calibrationPeriod < calibrationDuration
+	isDue := uint64(s.readClock(now))%uint64(calibrationPeriod) < uint64(calibrationDuration)
 	return l.hasClientLoad && (isDue || !l.calibration.startTime.IsZero() && !l.calibration.isDrained)
 }
 
+// readClock may wrap around, because every forward jump of any node's wall clock adds to it.
 func (s *Scheduler) readClock(now time.Time) (unixNano int64) {
-	return now.Add(s.clockOffset).UnixNano()
+	return now.UnixNano() + int64(s.clockOffset)
 }
 
 // MergeClock advances the calibration clock to at least a peer's reading, and returns its own.
 // So the nodes of a rebuild agree on it, however skewed their wall clocks are.
 func (s *Scheduler) MergeClock(now time.Time, peerUnixNano int64) (unixNano int64) {
-	s.clockOffset = max(s.clockOffset, time.Unix(0, peerUnixNano).Sub(now))
+	if peerUnixNano != 0 {
+		s.clockOffset += time.Duration(max(peerUnixNano-s.readClock(now), 0))
+	}
 	return s.readClock(now)
 }
