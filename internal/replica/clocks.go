@@ -2,7 +2,10 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,89 +27,155 @@ const (
 // readClock returns the node's wall clock in Unix microseconds.
 var readClock = peer.Method[peer.Empty, int64]{Name: "replica.clock", Class: transport.ClassMetadata}
 
-// peerClocks holds the latest sample of each node that is a voter in one of this node's shards.
+// relayClock returns a time in Unix microseconds that the clock of the given node has not passed, by the callee's
+// sample of it. It needs cluster.Version3.
+var relayClock = peer.Method[cluster.NodeID, int64]{Name: "replica.relay-clock", Class: transport.ClassMetadata}
+
+var errClocksDisagree = errors.New("the clocks of two voters differ by over a minute, and the third is unknown")
+
+// peerClocks holds the latest sample of each node of a changing set.
 type peerClocks struct {
+	endpoint *peer.Endpoint
+	maps     cluster.MapSource
+	clock    cluster.Clock
+
 	mutex   sync.RWMutex
 	samples map[cluster.NodeID]clockSample
 	// pendingNodes is the set of cluster.NodeID with a request in flight.
 	pendingNodes sync.Map
 	// demand starts the next round of samples early.
 	demand chan struct{}
+	// leaderChangeTime belongs to the latest demand of a leader. It is guarded by mutex.
+	leaderChangeTime time.Time
 }
 
-func newPeerClocks() *peerClocks {
-	return &peerClocks{samples: map[cluster.NodeID]clockSample{}, demand: make(chan struct{}, 1)}
+func newPeerClocks(endpoint *peer.Endpoint, maps cluster.MapSource, clock cluster.Clock) *peerClocks {
+	return &peerClocks{endpoint: endpoint, maps: maps, clock: clock, samples: map[cluster.NodeID]clockSample{}, demand: make(chan struct{}, 1)}
 }
 
 func (s *Service) handleReadClock(context.Context, cluster.NodeID, *peer.Empty) (*int64, error) {
 	return new(s.config.Clock.Now().UnixMicro()), nil
 }
 
-// runClockSampler samples on followers too, so that a new leader waits for no sample and has one of its predecessor.
+func (c *peerClocks) handleRelayClock(_ context.Context, _ cluster.NodeID, node *cluster.NodeID) (*int64, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	sample := c.samples[*node]
+	if sample.reading.IsZero() || sample.isUnsupported {
+		return nil, fmt.Errorf("no sample of the clock of node %s", *node)
+	}
+	_, upper := sample.getBounds(c.clock.Now(), time.Now())
+	return new(upper.UnixMicro()), nil
+}
+
+// runClockSampler samples on followers too, so that a new leader has a sample of its predecessor.
 func (s *Service) runClockSampler(ctx context.Context) {
-	for async.Sleep(ctx, clockRetryInterval) {
-		s.sampleClocks(ctx)
+	s.clocks.runSampler(ctx, func() map[cluster.NodeID]bool {
+		isVoter := map[cluster.NodeID]bool{}
+		for _, group := range s.config.Host.ListGroups() {
+			if group.ID() != cluster.ControlGroup {
+				for _, member := range group.GetStatus().Membership.ListBodyTargets() {
+					isVoter[member.Node()] = true
+				}
+			}
+		}
+		delete(isVoter, s.config.Endpoint.Node())
+		return isVoter
+	})
+}
+
+// runSampler samples each node of listNodes until ctx ends, and drops the samples of other nodes.
+func (c *peerClocks) runSampler(ctx context.Context, listNodes func() map[cluster.NodeID]bool) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for isRunning := true; isRunning; {
+		isListed := listNodes()
+		c.mutex.Lock()
+		maps.DeleteFunc(c.samples, func(node cluster.NodeID, _ clockSample) bool { return !isListed[node] })
+		for node := range isListed {
+			sample := c.samples[node]
+			if time.Since(sample.sendTime) < clockSampleInterval/2 && !sample.mayPrecedeSuspend(c.clock.Now(), c.leaderChangeTime, time.Now()) {
+				continue
+			}
+			if _, isPending := c.pendingNodes.LoadOrStore(node, true); !isPending {
+				requests.Go(func() { c.sampleClock(ctx, node) })
+			}
+		}
+		c.mutex.Unlock()
+		async.Sleep(ctx, clockRetryInterval)
 		select {
 		case <-ctx.Done():
-		case <-s.clocks.demand:
+			isRunning = false
+		case <-c.demand:
 		case <-time.After(async.GetTickDelay(clockSampleInterval)):
 		}
 	}
 }
 
-// sampleClocks starts a request to each voter without a recent sample, and drops the samples of other nodes.
-func (s *Service) sampleClocks(ctx context.Context) {
-	isVoter := map[cluster.NodeID]bool{}
-	for _, group := range s.config.Host.ListGroups() {
-		if group.ID() != cluster.ControlGroup && s.getActiveVersion(group) >= cluster.Version2 {
-			for _, member := range group.GetStatus().Membership.ListBodyTargets() {
-				isVoter[member.Node()] = true
+// sampleClock reads the clock of node. If that fails and has never succeeded, it takes over another peer's sample.
+func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
+	defer c.pendingNodes.Delete(node)
+	sample, err := takeClockSample(ctx, c, readClock, node, &peer.Empty{})
+	// The release of cluster version 1 reports an unknown method only by this text.
+	if sample.isUnsupported = err != nil && strings.Contains(err.Error(), "no handler for method"); sample.isUnsupported {
+		sample.reading = sample.localReading
+	} else if err != nil {
+		sample = c.findEarlierSample(ctx, node)
+		sample.isAbsent = true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.samples[node] = sample
+}
+
+func (c *peerClocks) findEarlierSample(ctx context.Context, node cluster.NodeID) clockSample {
+	c.mutex.RLock()
+	samples := maps.Clone(c.samples)
+	c.mutex.RUnlock()
+	if clusterMap := c.maps.GetMap(); samples[node].reading.IsZero() && clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version3 {
+		maps.DeleteFunc(samples, func(_ cluster.NodeID, sample clockSample) bool { return sample.isAbsent })
+		for relay := range samples {
+			if sample, err := takeClockSample(ctx, c, relayClock, relay, &node); err == nil {
+				sample.isRelayed = true
+				return sample
 			}
 		}
 	}
-	delete(isVoter, s.config.Endpoint.Node())
-	s.clocks.mutex.Lock()
-	defer s.clocks.mutex.Unlock()
-	maps.DeleteFunc(s.clocks.samples, func(node cluster.NodeID, _ clockSample) bool { return !isVoter[node] })
-	for node := range isVoter {
-		if time.Since(s.clocks.samples[node].sendTime) < clockSampleInterval/2 {
-			continue
-		}
-		if _, isPending := s.clocks.pendingNodes.LoadOrStore(node, true); !isPending {
-			s.tasks.Go(func() { s.sampleClock(ctx, node) })
-		}
-	}
+	return samples[node]
 }
 
-func (s *Service) sampleClock(ctx context.Context, node cluster.NodeID) {
-	defer s.clocks.pendingNodes.Delete(node)
+// takeClockSample calls method on node. After an error, the sample has no reading.
+func takeClockSample[Request any](ctx context.Context, c *peerClocks, method peer.Method[Request, int64], node cluster.NodeID, request *Request) (clockSample, error) {
 	ctx, cancel := context.WithTimeout(ctx, clockSampleTimeout)
 	defer cancel()
-	sendTime := time.Now()
-	if unixMicro, err := readClock.Call(ctx, s.config.Endpoint, node, &peer.Empty{}); err == nil {
-		sample := clockSample{reading: time.UnixMicro(*unixMicro), sendTime: sendTime, receiveTime: time.Now()}
-		s.clocks.mutex.Lock()
-		defer s.clocks.mutex.Unlock()
-		s.clocks.samples[node] = sample
+	sample := clockSample{sendTime: time.Now(), localReading: c.clock.Now().Round(0)}
+	unixMicro, err := method.Call(ctx, c.endpoint, node, request)
+	if sample.receiveTime = time.Now(); err == nil {
+		sample.reading = time.UnixMicro(*unixMicro)
 	}
+	return sample, err
 }
 
-// waitForShardTime returns the time of a shard that this node leads, or multiraft.ErrNotLeader. It waits only while
-// the samples of a quorum are missing.
+// waitForShardTime returns the time of a shard that this node leads, multiraft.ErrNotLeader or errClocksDisagree.
+// It waits only while the samples of a quorum are missing.
 func (s *Service) waitForShardTime(ctx context.Context, group *multiraft.Group) (shardTime, error) {
-	if s.getActiveVersion(group) < cluster.Version2 {
-		// A voter may not serve readClock yet.
-		now := s.config.Clock.Now()
-		return shardTime{earliest: now, latest: now}, nil
-	}
 	for status := group.GetStatus(); status.IsLeader; status = group.GetStatus() {
 		s.clocks.mutex.RLock()
-		result, isKnown := computeShardTime(status.Membership, status.ID, s.config.Clock.Now(), s.clocks.samples, time.Now())
+		result, isKnown := computeShardTime(status.Membership, status.ID, s.config.Clock.Now(), s.clocks.samples, status.LeaderChangeTime, time.Now())
 		s.clocks.mutex.RUnlock()
-		if isKnown {
+		if isKnown && !result.isAmbiguous {
+			if s.getActiveVersion(group) < cluster.Version2 {
+				// Such an entry has one time.
+				result.earliest = result.latest
+			}
 			return result, nil
 		}
-		async.Signal(s.clocks.demand)
+		s.clocks.mutex.Lock()
+		s.clocks.leaderChangeTime = status.LeaderChangeTime
+		s.clocks.mutex.Unlock()
+		if async.Signal(s.clocks.demand); isKnown {
+			return shardTime{}, errClocksDisagree
+		}
 		if !async.Sleep(ctx, clockRetryInterval) {
 			return shardTime{}, ctx.Err()
 		}

@@ -62,7 +62,8 @@ type Service struct {
 // Start registers the peer methods and starts the leaders' duties.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, cancel: cancel, clocks: newPeerClocks(), rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
+	s := &Service{config: config, cancel: cancel, rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
+	s.clocks = newPeerClocks(config.Endpoint, config.Control, config.Clock)
 	s.recoveryBodies = semaphore.NewWeighted(maxRecoveryBodies)
 	proposeIntent.Handle(config.Endpoint, refuseIntent)
 	closeIntents.Handle(config.Endpoint, s.handleCloseIntents)
@@ -79,6 +80,7 @@ func Start(config Config) *Service {
 	QueryMany.Handle(config.Endpoint, s.handleQueryMany)
 	GetReport.Handle(config.Endpoint, s.handleGetReport)
 	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
+	relayClock.Handle(config.Endpoint, s.clocks.handleRelayClock)
 	readClock.Handle(config.Endpoint, s.handleReadClock)
 	config.Endpoint.Receive(spaceMethod, s.spaceReports.receiveReport)
 	s.tasks.Go(func() { s.runSpaceReports(ctx) })

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -18,6 +19,9 @@ const emptyBodyCRC32 = "AAAAAA=="
 
 // authenticate verifies the request's signature, if it has one, and sets r.accessKey.
 func (r *request) authenticate() error {
+	if err := r.correctStartTime(); err != nil {
+		return err
+	}
 	r.signedTime = r.startTime
 	if strings.HasPrefix(r.getHeader("Authorization"), sigV2Prefix) || r.query.Has(sigV2KeyParameter) {
 		return r.authenticateSigV2()
@@ -35,6 +39,23 @@ func (r *request) authenticate() error {
 		return err
 	}
 	return r.hoistQueryHeaders()
+}
+
+// correctStartTime keeps a slow clock from extending a signature or a key.
+func (r *request) correctStartTime() error {
+	if r.server.waitForTime == nil {
+		return nil
+	}
+	now, err := r.server.waitForTime(r.ctx)
+	if err != nil {
+		return err
+	}
+	if now.Sub(r.startTime) > time.Second {
+		// SDKs sign by this header once they have noticed a skew.
+		r.setHeader("Date", now.UTC().Format(http.TimeFormat))
+	}
+	r.startTime = now
+	return nil
 }
 
 // verifyAccessKey sets r.accessKey to the key with the given ID whose secret verifySignature accepts.

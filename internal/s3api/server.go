@@ -46,6 +46,8 @@ const (
 type Config struct {
 	Backend Backend
 	Clock   cluster.Clock
+	// WaitForTime, unless nil, replaces Clock as the time of a request's arrival.
+	WaitForTime func(context.Context) (time.Time, error)
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
 	RootKeys []cluster.AccessKey
 	// Domains enable virtual-host addressing: a request to the host BUCKET.DOMAIN names that bucket.
@@ -66,9 +68,10 @@ type Config struct {
 
 // Server is an S3 endpoint.
 type Server struct {
-	backend  Backend
-	clock    cluster.Clock
-	rootKeys []cluster.AccessKey
+	backend     Backend
+	clock       cluster.Clock
+	waitForTime func(context.Context) (time.Time, error)
+	rootKeys    []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
 	domains           []string
 	maxConnections    int64
@@ -106,6 +109,7 @@ func NewServer(config Config) (*Server, error) {
 	server := &Server{
 		backend:           config.Backend,
 		clock:             config.Clock,
+		waitForTime:       config.WaitForTime,
 		rootKeys:          slices.Clone(config.RootKeys),
 		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		keepAliveInterval: defaultKeepAliveInterval,

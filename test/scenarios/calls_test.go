@@ -81,9 +81,10 @@ func TestRepeatedAttemptNumberStartsANewCall(t *testing.T) {
 	})
 }
 
-// The machine of the late attempts has a clock that stopped with them, so it accepts their signatures at any time.
+// The clocks of the machines without a replica stop with the late attempts. They outvote the voters among the peers of
+// at least one of them, which accepts the old signatures.
 func TestLateAttemptChangesNothingAfterAnyDelay(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{NodeCount: 6}, func(t *testing.T, f *fixture) {
 		signedTime := time.Now()
 		put, deletion := f.newCall(http.MethodPut, "/bucket/key", "old"), f.newCall(http.MethodDelete, "/bucket/key", "")
 		put.requireAttempt(2, http.StatusOK)
@@ -96,12 +97,26 @@ func TestLateAttemptChangesNothingAfterAnyDelay(t *testing.T) {
 		f.requireObject(f.GetMachine(0), "key")
 
 		time.Sleep(65 * time.Minute)
-		f.GetMachine(1).SetClockOffset(-time.Since(signedTime))
-		require.Contains(t, string(put.requireAttempt(4, http.StatusServiceUnavailable).Body), "signed too long ago")
-		deletion.requireAttempt(4, http.StatusServiceUnavailable)
+		gateways := excludeMachines(f.ListMachines(), f.listVoters(onlyShard)...)
+		setClockOffsets(-time.Since(signedTime), gateways...)
+		time.Sleep(clockSampleDelay)
+		for _, late := range []simcluster.Request{put.request, deletion.request} {
+			late.Header.Set("Amz-Sdk-Request", "attempt=4")
+			late.SignedTime = signedTime
+			var messages []byte
+			for _, gateway := range gateways {
+				response, err := gateway.SendS3Request(t.Context(), late)
+				require.NoError(t, err)
+				require.Equal(t, http.StatusServiceUnavailable, response.Status)
+				messages = append(messages, response.Body...)
+			}
+			require.Contains(t, string(messages), "signed too long ago")
+		}
+		setClockOffsets(0, gateways...)
 		f.requireObject(f.GetMachine(0), "key")
-		f.GetMachine(1).SetClockOffset(-15 * time.Minute)
-		f.newCall(http.MethodDelete, "/bucket/key", "").requireAttempt(1, http.StatusNoContent)
+		timely := f.newCall(http.MethodDelete, "/bucket/key", "")
+		timely.request.SignedTime = time.Now().Add(-15*time.Minute + 2*time.Second)
+		timely.requireAttempt(1, http.StatusNoContent)
 	})
 }
 

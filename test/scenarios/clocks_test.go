@@ -224,3 +224,49 @@ func TestSlowClockDoesNotBackdateTheDeleteMarkerOfAnExpiry(t *testing.T) {
 		f.requireStatus(http.StatusOK, leader, http.MethodGet, version, nil)
 	})
 }
+
+func TestFastClockPostdatesNoVersionAfterRestartsDuringAnAbsence(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, fast, absent := f.getShardMachines()
+		f.enableDefaultRetention(leader)
+		setClockOffsets(year, fast)
+		absent.Kill()
+		f.startLifecycleScan(leader)
+		f.requireCurrentTimestamps(leader, "relayed")
+
+		// No process has a sample of the absent voter any more.
+		leader.Stop()
+		fast.Stop()
+		f.startMachines(leader, fast)
+		f.waitForLeader(onlyShard)
+		f.requireStatus(http.StatusServiceUnavailable, leader, http.MethodPut, "refused", nil)
+		require.Contains(t, string(f.requireStatus(http.StatusServiceUnavailable, fast, http.MethodPut, "refused", nil).Body), "clocks")
+		setClockOffsets(0, fast)
+		f.requireCurrentTimestamps(leader, "corrected")
+	})
+}
+
+func TestGatewayWithASlowClockRefusesExpiredSignaturesAndKeys(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, gateway, absent := f.getShardMachines()
+		f.putObject(leader, "key", objectSize)
+		startTime := time.Now()
+		key := requireAdminCall(t, leader, adminapi.CreateKey, adminapi.Key{ExpiresUnixMilli: startTime.Add(15 * time.Minute).UnixMilli()})
+		time.Sleep(16 * time.Minute)
+		readObject := func(key *adminapi.Key, signedTime time.Time) int {
+			response, err := gateway.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/bucket/key", Key: key, SignedTime: signedTime})
+			require.NoError(t, err)
+			return response.Status
+		}
+		restartGateway := func() {
+			gateway.Stop()
+			f.startMachines(gateway)
+		}
+		for step, change := range []func(){func() { gateway.SetClockOffset(-10 * time.Minute) }, restartGateway, f.requireHealed, absent.Kill, restartGateway} {
+			change()
+			require.Equal(t, http.StatusForbidden, readObject(nil, startTime), "step %d", step)
+			require.Equal(t, http.StatusForbidden, readObject(key, time.Now()), "step %d", step)
+			require.Equal(t, http.StatusOK, readObject(nil, time.Now()), "step %d", step)
+		}
+	})
+}

@@ -141,7 +141,7 @@ func (d *duplication) newDuplicate(request *http.Request) (*http.Request, error)
 	_, numberError := fmt.Sscanf(request.Header.Get(attemptHeader), attemptFormat, &number)
 	[...]*http.Request{request, duplicate}[rand.N(2)].Header.Set(attemptHeader, fmt.Sprintf(attemptFormat, number+maxAttemptCount))
 	signer := sigv4.Signer{AccessKeyID: simcluster.AccessKey, Secret: simcluster.SecretKey}
-	return duplicate, errors.Join(readError, numberError, signer.Sign(duplicate, request.Header.Get(sigv4.PayloadHashHeader), d.target.ReadClock()))
+	return duplicate, errors.Join(readError, numberError, signer.Sign(duplicate, request.Header.Get(sigv4.PayloadHashHeader), d.target.ReadS3Clock()))
 }
 
 func (d *duplication) deliverDuplicate(next http.RoundTripper, duplicate *http.Request) {

@@ -62,7 +62,9 @@ func (c *Cluster) NewHTTPClient() *http.Client { return &http.Client{Transport: 
 
 // Request is an HTTP request that the root key signs.
 type Request struct {
-	Method string
+	// SignedTime, unless zero, is used whatever the machine's clock shows.
+	SignedTime time.Time
+	Method     string
 	// Target is the escaped path with the query, such as /bucket/key?tagging.
 	Target string
 	Header http.Header
@@ -101,13 +103,17 @@ func (m *Machine) sendRequest(ctx context.Context, address string, request Reque
 	if request.Key != nil {
 		signer.AccessKeyID, signer.Secret = request.Key.AccessKey, request.Key.SecretKey
 	}
-	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), time.Now()); err != nil {
+	signedTime, transport := time.Now(), http.RoundTripper(m.cluster.requests)
+	if !request.SignedTime.IsZero() {
+		signedTime, transport = request.SignedTime, m.cluster.requests.clientTransport
+	}
+	if err := signer.Sign(httpRequest, sigv4.HashPayload(request.Body), signedTime); err != nil {
 		return nil, err
 	}
 	if request.IsAnonymous {
 		httpRequest.Header.Del("Authorization")
 	}
-	response, err := m.cluster.requests.RoundTrip(httpRequest)
+	response, err := transport.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", request.Method, httpRequest.URL, err)
 	}

@@ -26,6 +26,16 @@ func (m *Machine) ReadClock() time.Time {
 	return time.Now()
 }
 
+// ReadS3Clock returns the time by which the machine checks S3 signatures, unless a majority's clocks have just been set.
+func (m *Machine) ReadS3Clock() time.Time {
+	var readings []time.Time
+	for _, machine := range m.cluster.ListMachines() {
+		readings = append(readings, machine.ReadClock())
+	}
+	slices.SortFunc(readings, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{m.ReadClock(), readings[len(readings)/2]}, time.Time.Compare)
+}
+
 // skewCorrector signs each signed request again with its server's clock, as an SDK does once it has measured the skew.
 type skewCorrector struct {
 	*clientTransport
@@ -42,7 +52,11 @@ func (s skewCorrector) RoundTrip(request *http.Request) (*http.Response, error) 
 	offset := server.clockOffset.Load()
 	if offset != nil && request.Header.Get("Authorization") != "" {
 		signer := sigv4.Signer{AccessKeyID: AccessKey, Secret: SecretKey}
-		if err := signer.Sign(request, request.Header.Get(sigv4.PayloadHashHeader), server.ReadClock()); err != nil {
+		now := server.ReadClock()
+		if address == server.GetS3Address() {
+			now = server.ReadS3Clock()
+		}
+		if err := signer.Sign(request, request.Header.Get(sigv4.PayloadHashHeader), now); err != nil {
 			return nil, err
 		}
 	}
