@@ -147,6 +147,15 @@ func (p *planner) relieveFullNodes() {
 	}
 }
 
+// getReplicaBytes returns the size of group on node. Nodes differ in their overhead per body, so a complete replica
+// counts with its own report: a node asks for a plan only if Usage.IsShortOfSpace holds by its own figures.
+func (p *planner) getReplicaBytes(node *nodeLoad, group cluster.GroupID) int64 {
+	if node.usage != nil && p.getMissingBytes(node, group) == 0 {
+		return node.usage.Replicas[group].ByteCount
+	}
+	return p.shardBytes[group]
+}
+
 // collectShardBytes returns the largest size that any replica reports for each shard.
 func collectShardBytes(usages map[cluster.NodeID]*Usage) map[cluster.GroupID]int64 {
 	sizes := map[cluster.GroupID]int64{}

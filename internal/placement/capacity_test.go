@@ -125,6 +125,16 @@ func TestMovesAreRevertedWhenAFailedDiskReturns(t *testing.T) {
 	require.Zero(t, converge(t, m))
 }
 
+func TestNodeIsNotRelievedForTheOverheadOfOtherNodes(t *testing.T) {
+	m := newTestMap(4, 4, 16)
+	setCapacities(m, func(cluster.NodeID) int64 { return 1000 })
+	usages := makeUsages(m, 11)
+	usages[1] = makeUsages(m, 10)[1]
+	usages[1].AvailableBytes = 25
+	require.False(t, usages[1].IsShortOfSpace())
+	require.Empty(t, Plan(m, Options{Usages: usages}))
+}
+
 func TestSilentNodeReceivesNoPlannedMove(t *testing.T) {
 	m := newTestMap(4, 4, 16)
 	setCapacities(m, func(cluster.NodeID) int64 { return 130 })

@@ -144,9 +144,9 @@ func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placeme
 		node := p.nodes[id]
 		node.groups = append(node.groups, group)
 		node.replicaCount++
-		node.assignedBytes += p.shardBytes[group]
+		node.assignedBytes += p.getReplicaBytes(node, group)
 		node.missingBytes += p.getMissingBytes(node, group)
-		node.leavingBytes -= p.shardBytes[group] - p.getMissingBytes(node, group)
+		node.leavingBytes -= p.getReplicaBytes(node, group) - p.getMissingBytes(node, group)
 		if slot == 0 {
 			node.leaderCount++
 		}
@@ -172,16 +172,16 @@ func (p *planner) addMove(group cluster.GroupID, voters []cluster.NodeID, reason
 		p.buildSharedCounts()
 		for _, id := range placement.Nodes {
 			p.nodes[id].replicaCount--
-			p.nodes[id].assignedBytes -= p.shardBytes[group]
+			p.nodes[id].assignedBytes -= p.getReplicaBytes(p.nodes[id], group)
 			p.nodes[id].missingBytes -= p.getMissingBytes(p.nodes[id], group)
 		}
 		for _, id := range voters {
 			p.nodes[id].replicaCount++
-			p.nodes[id].assignedBytes += p.shardBytes[group]
+			p.nodes[id].assignedBytes += p.getReplicaBytes(p.nodes[id], group)
 			p.nodes[id].missingBytes += p.getMissingBytes(p.nodes[id], group)
 		}
 		for _, id := range subtract(placement.Nodes, voters) {
-			p.nodes[id].leavingBytes += p.shardBytes[group]
+			p.nodes[id].leavingBytes += p.getReplicaBytes(p.nodes[id], group)
 		}
 		p.addSharedCounts(placement.Nodes, -1)
 		p.addSharedCounts(voters, 1)
