@@ -196,7 +196,7 @@ func TestDrainsCountThePaddingOfSmallBodies(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4, BodyDirectoryCount: 2}, func(t *testing.T, f *fixture) {
 		voters := f.listVoters(onlyShard)
 		drained, spare := voters[0], excludeMachines(f.ListMachines(), voters...)[0]
-		drained.GetDisks().Bodies.SetDirectoryCapacity(8 << 20)
+		drained.GetDisks().Bodies.SetDirectoryCapacity(9 << 20)
 		spare.GetDisks().Bodies.SetDirectoryCapacity(2 << 20)
 		for index := range objectCount {
 			f.putObject(drained, formatKey(index), size)

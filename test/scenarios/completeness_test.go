@@ -4,23 +4,23 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-// runSlowVoterUnderLoad runs scenario while uploads skip the voter slow, so that it always lacks the newest bodies.
+// runSlowVoterUnderLoad runs scenario under write load. The voter slow stores no body as fast as a report waits for it.
 func runSlowVoterUnderLoad(t *testing.T, scenario func(f *fixture, leader, follower, slow *machine)) {
 	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, follower, slow := f.getShardMachines()
 		f.Network.SetConditions(transporttest.Conditions{Delay: 150 * time.Millisecond}, slow.Name)
+		restoreDisk := slowDownVolumes(slow, 250*time.Millisecond, simcluster.VolumeBodies)
+		defer restoreDisk()
 		var writes sync.WaitGroup
 		stopWrites := repeatFault(func() func() {
 			writes.Go(func() { send(leader, http.MethodPut, fmt.Sprint("load", time.Now().UnixNano()), makeBody(objectSize)) })
@@ -33,6 +33,7 @@ func runSlowVoterUnderLoad(t *testing.T, scenario func(f *fixture, leader, follo
 		scenario(f, leader, follower, slow)
 		stopWrites()
 		writes.Wait()
+		restoreDisk()
 		f.requireHealed()
 	})
 }
@@ -58,15 +59,17 @@ func TestWaitHealedEndsUnderLoadWithASlowVoter(t *testing.T) {
 }
 
 func TestWaitHealedRequiresLaterWritesOfAVoterThatCannotStoreThem(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{ChunkSize: largeChunkSize}, func(t *testing.T, f *fixture) {
 		leader, restarted, failing := f.getShardMachines()
+		f.putObject(leader, "earlier", objectSize)
+		f.requireHealed()
 		restarted.Kill()
 		var request adminapi.WaitRequest
 		require.False(t, f.pollHealed(leader, &request, 1))
 		f.startMachines(restarted)
 		require.NoError(t, f.WaitHealed(healTimeout))
-		failBodyOperations(failing, syscall.ENOSPC, disktest.OpWrite)
-		f.putObjects(leader, 3)
+		failing.GetDisks().Bodies.SetCapacity(2 << 20)
+		f.putLargeObjects(4 << 20)
 		time.Sleep(5 * time.Second)
 		require.False(t, f.pollHealed(leader, &request, 5))
 
