@@ -33,7 +33,8 @@ type byteSize int64
 
 func (s *byteSize) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
-	if err != nil || size == 0 || size > math.MaxInt64/2 {
+	// humanize drops commas, also a decimal one.
+	if err != nil || size == 0 || size > math.MaxInt64/2 || strings.Contains(string(text), ",") {
 		return fmt.Errorf("size is %q, expected a positive size such as 64KiB", text)
 	}
 	*s = byteSize(size)

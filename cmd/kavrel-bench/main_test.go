@@ -68,3 +68,7 @@ func FuzzSizeRange(f *testing.F) {
 		}
 	})
 }
+
+func TestSizeWithADecimalCommaIsRefused(t *testing.T) {
+	require.Error(t, new(byteSize).UnmarshalText([]byte("1,5GB")))
+}

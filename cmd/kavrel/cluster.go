@@ -113,7 +113,7 @@ type importCommand struct {
 	adminFlags
 	confirmFlags
 	File        string   `arg:"" help:"File written by cluster export."`
-	RestoreKeys []string `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all. Default: none, because they may have been revoked since the export."`
+	RestoreKeys nameList `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all. Default: none, because they may have been revoked since the export."`
 	DryRun      bool     `help:"List what the cluster lacks or has in another form, and change nothing."`
 }
 

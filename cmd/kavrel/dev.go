@@ -43,11 +43,12 @@ func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
 	accessKey, accessKeyErr := c.getAccessKey().readOptional()
 	secretKey, secretKeyErr := c.getSecretKey().readOptional()
 	clusterSecret, clusterSecretErr := secret{variable: "KAVREL_CLUSTER_SECRET", minLength: minClusterSecretLength}.readOptional()
-	if err := errors.Join(binaryErr, accessKeyErr, secretKeyErr, clusterSecretErr, checkMemory(c.Memory)); err != nil {
+	directory, directoryErr := parseDirectory("--data-dir", c.DataDir)
+	if err := errors.Join(binaryErr, accessKeyErr, secretKeyErr, clusterSecretErr, checkMemory(c.Memory), directoryErr); err != nil {
 		return err
 	}
 	local, err := localcluster.New(localcluster.Config{
-		Binary: binary, Directory: c.DataDir, NodeCount: c.Nodes, ShardCount: c.Shards, BasePort: c.BasePort,
+		Binary: binary, Directory: directory, NodeCount: c.Nodes, ShardCount: c.Shards, BasePort: c.BasePort,
 		Credentials: localcluster.Credentials{AccessKey: accessKey, SecretKey: secretKey, ClusterSecret: clusterSecret},
 		ServerFlags: []string{"--memory", strconv.FormatInt(int64(c.Memory), 10)},
 	})

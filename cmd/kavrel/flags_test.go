@@ -29,7 +29,7 @@ func TestByteSize(t *testing.T) {
 		require.NoError(t, size.UnmarshalText([]byte(text)), text)
 		require.Equal(t, expected, size, text)
 	}
-	for _, text := range []string{"", "MB", "-1MB", "1,5GB", "400Mbit", "400Mbps", "9EiB", "1e3"} {
+	for _, text := range []string{"", "MB", "-1MB", "1,5GB", "400Mbit", "400Mbps", "9EiB", "1e3", "400Mb/s", "1 Gib", "0.5", "1.5 B/s"} {
 		require.Error(t, new(byteSize).UnmarshalText([]byte(text)), text)
 	}
 }
@@ -40,7 +40,7 @@ func TestDuration(t *testing.T) {
 		require.NoError(t, value.UnmarshalText([]byte(text)), text)
 		require.EqualValues(t, expected, value, text)
 	}
-	for _, text := range []string{"", "10", "-1s", "d", "-1d", "999999d"} {
+	for _, text := range []string{"", "10", "-1s", "d", "-1d", "999999d", "6M", "6 M\n", "1 30m"} {
 		require.Error(t, new(duration).UnmarshalText([]byte(text)), text)
 	}
 }
@@ -113,6 +113,33 @@ func TestServerConfig(t *testing.T) {
 	config, err = parseServerConfig(t, "--peer-addr", ":7000", "--join", "127.0.0.1:7001")
 	require.NoError(t, err)
 	require.Equal(t, "127.0.0.1:7000", config.AdvertiseAddress)
+}
+
+func TestListsAndNumbersMeanWhatWasTyped(t *testing.T) {
+	setSecrets(t)
+	t.Setenv("KAVREL_S3_DOMAIN", "s3.example.com, S3.example.org.\r\n")
+	config, err := parseServerConfig(t, "--body-dir", "/mnt/disk 1 , /mnt/pci-0:1\r", "--join", "[::1]:1, b:2", "--join", "c:3")
+	require.NoError(t, err)
+	require.Equal(t, []string{"s3.example.com", "S3.example.org."}, config.S3Domains)
+	require.Equal(t, []string{"/mnt/disk 1", "/mnt/pci-0:1"}, config.BodyDirectories)
+	require.Equal(t, []string{"[::1]:1", "b:2", "c:3"}, config.JoinAddresses)
+	misreadDirectory := filepath.Join(t.TempDir(), "disk ")
+	require.NoError(t, os.Mkdir(misreadDirectory, 0o700))
+	for flag, values := range map[string][]string{
+		"--body-dir": {misreadDirectory, "/a /b", "/a;/b", "/a:/b", "/a\n/b", "/a\u00a0/b", "./a ./b", `"/a","/b"`, "/a,~/b", "$HOME/a", "\ufeff/a"},
+		"--data-dir": {"/a,/b"}, "--runtime-dir": {"~/run"}, "--join": {"a b:1", "a;b:1"},
+		"--s3-domain": {"a.com b.com", "a.com;b.com", "https://a.com", "a.com:9000", "*.a.com", "fotó.com"},
+	} {
+		for _, value := range values {
+			_, err := parseServerConfig(t, flag, value)
+			require.ErrorContains(t, err, flag+" is", "%q", value)
+		}
+	}
+
+	var commands commandLine
+	_, err = newSilentParser(&commands).Parse(strings.Fields("cluster init --nodes 010 --shards 0720"))
+	require.NoError(t, err)
+	require.Equal(t, []int{10, 720}, []int{commands.Cluster.Init.Nodes, commands.Cluster.Init.Shards})
 }
 
 func TestServerRefusesInvalidFlags(t *testing.T) {

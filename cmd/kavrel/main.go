@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"runtime"
 	"syscall"
 
@@ -57,6 +58,8 @@ func newParser(commands *commandLine, t *terminal) *kong.Kong {
 		kong.Name("kavrel"),
 		kong.Description("An S3-compatible object store that repairs lost copies automatically. To try it, run `kavrel dev`."),
 		kong.DefaultEnvars("KAVREL"),
+		kong.KindMapper(reflect.Int, kong.MapperFunc(decodeDecimal)),
+		kong.KindMapper(reflect.Uint32, kong.MapperFunc(decodeDecimal)),
 		kong.Writers(t.stdout, t.stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
 }

@@ -68,7 +68,7 @@ type keyCommands struct {
 type keyCreateCommand struct {
 	adminFlags
 	Name      string    `arg:"" optional:"" help:"Label that says who uses the key."`
-	Bucket    []string  `help:"Limit the key to these buckets."`
+	Bucket    nameList  `help:"Limit the key to these buckets."`
 	Prefix    []string  `sep:"none" help:"Limit the key to object keys with this prefix. Repeat it for more."`
 	ReadOnly  bool      `help:"Allow only reads and listings."`
 	NoDelete  bool      `help:"Forbid deletes, and overwrites that versioning would not keep."`

@@ -46,8 +46,8 @@ type serverCommand struct {
 	AdvertiseAddr string      `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr. If that names no host: the local IP that reaches the first --join address, if that is an IP, or else the host name."`
 	S3Addr        string      `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
 	AdminAddr     string      `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on."`
-	Join          []string    `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
-	S3Domain      []string    `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
+	Join          nameList    `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
+	S3Domain      nameList    `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
 	TLSCert       string      `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS on the S3 and admin addresses. It is reread when it changes."`
 	TLSKey        string      `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
 
@@ -116,7 +116,7 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 	}
 	config := node.Config{
 		Name: cmp.Or(c.Name, hostName), Zone: cmp.Or(c.Zone, hostName), IsGatewayOnly: c.GatewayOnly,
-		PeerAddress: c.PeerAddr, S3Address: c.S3Addr, AdminAddress: c.AdminAddr,
+		PeerAddress: c.PeerAddr, S3Address: c.S3Addr, AdminAddress: c.AdminAddr, JoinAddresses: c.Join,
 		S3Domains: c.S3Domain, TLSCertificateFile: c.TLSCert, TLSKeyFile: c.TLSKey,
 		MemoryBytes: int64(c.Memory), RepairBytesPerSecond: int64(c.RepairRate),
 		Reserve: disk.Reserve(c.Reserve), StopDelay: time.Duration(c.StopDelay),
@@ -127,10 +127,10 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 		c.resolveDirectories(&config), c.readSecrets(&config),
 	}
 	for _, address := range c.Join {
-		if address = strings.TrimSpace(address); address != "" {
-			config.JoinAddresses = append(config.JoinAddresses, address)
-			problems = append(problems, checkAddress("--join", address))
-		}
+		problems = append(problems, checkAddress("--join", address))
+	}
+	for _, domain := range c.S3Domain {
+		problems = append(problems, checkDomain(domain))
 	}
 	config.AdvertiseAddress, err = c.resolveAdvertiseAddress(hostName, config.JoinAddresses)
 	problems = append(problems, err)
@@ -185,9 +185,12 @@ func checkName(flag, name string) error {
 }
 
 func checkAddress(flag, address string) error {
-	_, port, err := net.SplitHostPort(address)
+	host, port, err := net.SplitHostPort(address)
 	if err == nil {
 		_, err = net.LookupPort("tcp", port)
+	}
+	if err == nil && host != "" && !domainPattern.MatchString(host) {
+		_, err = netip.ParseAddr(host)
 	}
 	if err != nil || port == "" {
 		return fmt.Errorf("%s is %q, expected HOST:PORT", flag, address)
@@ -198,10 +201,8 @@ func checkAddress(flag, address string) error {
 func (c *serverCommand) resolveDirectories(config *node.Config) error {
 	var problems []error
 	resolvePath := func(flag, path string) string {
-		absolute, err := filepath.Abs(path)
-		if path == "" || err != nil {
-			problems = append(problems, fmt.Errorf("%s is %q, expected a directory", flag, path))
-		}
+		absolute, err := parseDirectory(flag, path)
+		problems = append(problems, err)
 		return absolute
 	}
 	config.DataDirectory = resolvePath("--data-dir", c.DataDir)

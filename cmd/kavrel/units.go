@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -10,6 +12,13 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kavrel/kavrel/internal/disk"
+)
+
+var (
+	// ambiguousSizePattern matches a unit of bits, and a fraction without a unit.
+	ambiguousSizePattern = regexp.MustCompile(`[KMGTPE]i?b|\.\d*[\s\pZ]*(?i:b?(/s)?)$`)
+	// ambiguousDurationPattern matches M, which may mean months, and white space inside a number.
+	ambiguousDurationPattern = regexp.MustCompile(`M($|[^Ss])|[\d.] +[\d.]`)
 )
 
 // byteSize is a flag value such as 400MB, "400 MiB" or 400mib/s.
@@ -22,6 +31,9 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(number)
 	if err != nil || size > math.MaxInt64 || strings.Contains(number, ",") {
 		return fmt.Errorf("invalid size %q: expected a number and a unit, such as 400MB or 1.5GiB", text)
+	}
+	if ambiguousSizePattern.Match(bytes.TrimSpace(text)) {
+		return fmt.Errorf("ambiguous size %q: expected a unit of bytes, such as 400MB or 1.5GiB", text)
 	}
 	*s = byteSize(size)
 	return nil
@@ -60,7 +72,7 @@ type duration time.Duration
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *duration) UnmarshalText(text []byte) error {
-	number := strings.ToLower(strings.ReplaceAll(string(text), " ", ""))
+	number := strings.ToLower(strings.ReplaceAll(strings.TrimSpace(string(text)), " ", ""))
 	value, err := time.ParseDuration(number)
 	if days, hasDays := strings.CutSuffix(number, "d"); hasDays {
 		var dayCount uint64
@@ -69,6 +81,9 @@ func (d *duration) UnmarshalText(text []byte) error {
 	}
 	if err != nil || value < 0 {
 		return fmt.Errorf("invalid duration %q: expected a number and a unit, such as 90s, 10m, 1h30m or 30d", text)
+	}
+	if ambiguousDurationPattern.Match(text) {
+		return fmt.Errorf("ambiguous duration %q: expected a unit after each number, m for minutes, and days in place of months, such as 6m or 180d", text)
 	}
 	*d = duration(value)
 	return nil

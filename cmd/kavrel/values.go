@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+// nameList is a flag value of comma-separated names. White space around a name is no part of it.
+type nameList []string
+
+// Decode implements kong.MapperValue. It appends, because the flag can be repeated.
+func (l *nameList) Decode(ctx *kong.DecodeContext) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("list", &text); err != nil {
+		return err
+	}
+	// An empty list differs from an absent flag.
+	*l = append(nameList{}, *l...)
+	for name := range strings.SplitSeq(text, ",") {
+		if name = strings.TrimSpace(name); name != "" {
+			*l = append(*l, name)
+		}
+	}
+	return nil
+}
+
+// decodeDecimal replaces kong's decoder of integers, which reads 010 as 8.
+func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("integer", &text); err != nil {
+		return err
+	}
+	switch number, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); {
+	case err == nil && target.CanInt() && !target.OverflowInt(number):
+		target.SetInt(number)
+	case err == nil && target.CanUint() && number >= 0 && !target.OverflowUint(uint64(number)):
+		target.SetUint(uint64(number))
+	default:
+		return fmt.Errorf("invalid number %q: expected a decimal %s", text, target.Kind())
+	}
+	return nil
+}
+
+var (
+	domainPattern = regexp.MustCompile(`^\.?([\w-]+\.)*[\w-]+\.?$`)
+	// mistypedPathPattern matches a control character, shell syntax that was not expanded, and a second path.
+	mistypedPathPattern = regexp.MustCompile(`^[~$"']|\pC|[\pZ,;:]\.{0,2}/`)
+)
+
+func checkDomain(domain string) error {
+	if !domainPattern.MatchString(domain) {
+		return fmt.Errorf("--s3-domain is %q, expected an ASCII domain name without a scheme, wildcard or port", domain)
+	}
+	return nil
+}
+
+// parseDirectory returns the absolute path that text, a value of flag, names without its outer white space.
+func parseDirectory(flag, text string) (string, error) {
+	path := strings.TrimSpace(text)
+	if _, err := os.Stat(text); err == nil && path != text {
+		return "", fmt.Errorf("%s is %q, and an earlier release created that directory with its white space; move its contents to %q and delete it", flag, text, path)
+	}
+	if mistake := mistypedPathPattern.FindString(path); mistake != "" {
+		return "", fmt.Errorf("%s is %q, expected one path without %q", flag, text, mistake)
+	}
+	if path == "" {
+		return "", fmt.Errorf("%s is %q, expected a directory", flag, text)
+	}
+	return filepath.Abs(path)
+}
