@@ -17,8 +17,12 @@ func markPartial(text string, isPartial bool) string {
 // printUsage prints the lines of a status that say how much is stored and how much is free.
 func printUsage(t *terminal, s *adminapi.Summary) {
 	data := fmt.Sprintf("%s objects, %s in %s chunks", formatCount(s.ObjectCount), formatBytes(s.LogicalBytes), formatCount(s.ChunkCount))
-	t.printLine("Data     %s; %s unreachable, %s lost", markPartial(data, s.UnconfirmedShardCount > 0),
-		formatCount(s.Repair.UnreachableChunks+s.Repair.UnreadableChunks), formatCount(s.Repair.LostChunks))
+	loss := formatCount(s.Repair.LostChunks) + " lost"
+	if s.Repair.IsLossUnknown {
+		loss = "an unknown number lost"
+	}
+	t.printLine("Data     %s; %s unreachable, %s", markPartial(data, s.UnconfirmedShardCount > 0),
+		formatCount(s.Repair.UnreachableChunks+s.Repair.UnreadableChunks), loss)
 	if usage := s.Usage; usage != nil && usage.BucketCount > 0 {
 		var sizes []string
 		for _, bucket := range usage.LargestBuckets {
@@ -33,7 +37,7 @@ func printUsage(t *terminal, s *adminapi.Summary) {
 		t.printLine("Deleted  %s of the data is deleted but not yet freed, or in unfinished uploads", markPartial(formatBytes(usage.UnreleasedBytes), usage.IsPartial))
 	}
 	if space := s.Space; space.CapacityBytes > 0 {
-		t.printLine("Space    %s", markPartial(fmt.Sprintf("%.0f%% of %s used, %s free for uploads, counting every copy",
-			100*(1-float64(space.FreeBytes)/float64(space.CapacityBytes)), formatBytes(space.CapacityBytes), formatBytes(space.AvailableBytes)), space.IsPartial))
+		t.printLine("Space    %s", markPartial(fmt.Sprintf("%.0f%% of %s used, %s of uploads fit with every copy",
+			100*(1-float64(space.FreeBytes)/float64(space.CapacityBytes)), formatBytes(space.CapacityBytes), formatBytes(space.UploadBytes)), space.IsPartial))
 	}
 }

@@ -106,7 +106,9 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 	for _, extent := range result.Extents {
 		ids = append(ids, extent.Reference.ID)
 	}
-	for index, states := range shard.checkCopies(ctx, shard.ListNodes(), ids) {
+	statesByChunk := shard.checkCopies(ctx, shard.ListNodes(), ids)
+	location.Shard = shard.BuildCheckedStatus(statesByChunk)
+	for index, states := range statesByChunk {
 		extent := result.Extents[index]
 		location.Chunks = append(location.Chunks, adminapi.ChunkLocation{
 			ChunkID: ids[index].String(), Offset: extent.Offset, Size: int64(extent.Reference.GetContentSize()), Copies: states,

@@ -28,7 +28,9 @@ import (
 // Config configures New.
 type Config struct {
 	// Name is the node's name.
-	Name     string
+	Name string
+	// BootID is equal for the nodes of one machine.
+	BootID   string
 	Endpoint *peer.Endpoint
 	Metadata *metastore.Store
 	Control  *control.Agent

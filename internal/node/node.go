@@ -259,7 +259,7 @@ func (n *Node) startServices() error {
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
-		Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
+		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

@@ -8,8 +8,10 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -179,6 +181,81 @@ func TestConsoleFindsAnObject(t *testing.T) {
 		f.waitForText("#copies", node.Name+"1")
 	}
 	f.saveScreenshot("lookup")
+}
+
+func TestConsoleLookupShowsCorruptionAndEndsWhenTheShardFails(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 1, nil)
+	f.runCommand("config", "set", "scrub-rate", "0")
+	require.NoError(t, f.WaitHealed(t.Context(), waitTimeout))
+	f.typeText("#lookup [name=bucket]", bucketName)
+	f.typeText("#lookup [name=key]", "key0")
+	f.pressKey("Enter")
+	f.waitForText("#location", "Shard 0 is healed")
+
+	for _, node := range f.ListNodes() {
+		requireResult(node.CorruptBodies(rand.New(rand.NewPCG(1, 1)), 30*consoleObjectCount))(t)
+	}
+	require.Regexp(t, `\n0 +lost `, f.runCommand("object", "locate", bucketName, "key0"))
+	f.waitForText("#location", "Find the object again")
+	f.waitFor("document.querySelector('#copies').childElementCount === 0")
+	waitUntil(t, func() error {
+		f.pressKey("Enter")
+		f.waitFor("!document.querySelector('#location').textContent.startsWith('Checking')")
+		return f.checkExpression("document.querySelector('#location').textContent.includes('Shard 0 is lost')")
+	})
+}
+
+func TestConsoleDoesNotDenyTheLossOfAWipedShard(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 8, 8, nil)
+	f.runCommand("wait-healed", "--moves", "--timeout", waitTimeout.String())
+	var status adminapi.Status
+	require.NoError(t, f.ReadStatus(t.Context(), &status))
+	// The nodes share one file system.
+	require.InEpsilon(t, status.Nodes[0].Disks[0].CapacityBytes, status.Space.CapacityBytes, 0.001)
+	require.InEpsilon(t, status.Space.AvailableBytes/3, status.Space.UploadBytes, 0.001)
+
+	selectHosts := func(group adminapi.GroupStatus, nodes []*localcluster.Node) []*localcluster.Node {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node *localcluster.Node) bool {
+			return !slices.ContainsFunc(group.Replicas, func(replica adminapi.ReplicaStatus) bool { return replica.Node == node.Name })
+		})
+	}
+	// The console's node and a majority of the control group survive.
+	index := slices.IndexFunc(status.Shards, func(shard adminapi.GroupStatus) bool {
+		hosts := selectHosts(shard, f.ListNodes())
+		return hosts[0].Index != 0 && 2*len(selectHosts(*status.Control, hosts)) < len(status.Control.Replicas)
+	})
+	require.GreaterOrEqual(t, index, 0)
+	hosts := selectHosts(status.Shards[index], f.ListNodes())
+	for _, node := range hosts {
+		node.Kill()
+	}
+	for _, node := range hosts {
+		require.NoError(t, errors.Join(node.Wipe(), node.Start(t.Context()), node.WaitReady(t.Context())))
+	}
+	f.waitForText("#problems", "which no absent node can restore")
+	f.waitForText("#figures", "Nodes answering8 / 8")
+	f.waitForText("#figures", "Lost chunksunknown")
+	f.waitFor("!document.querySelector('#problems').textContent.includes('Start ')")
+	f.saveScreenshot("wiped-shard")
+	require.Contains(t, f.runCommand("status"), "an unknown number lost")
+}
+
+func TestConsoleShowsAFailedLogoutAndNoErrorAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 1, 1, nil)
+	f.GetNode(0).Kill()
+	f.waitForText("#error", "does not answer")
+	f.waitFor("document.querySelector('#keys').scrollIntoView(), document.querySelector('#logout').click(), scrollY > 0")
+	f.waitForText("#error", "The logout failed")
+	f.waitForRefresh()
+	require.NoError(t, f.checkExpression("(e => e.textContent.includes('The logout failed') && e.getBoundingClientRect().top >= 0)(document.querySelector('#error'))"))
+	f.saveScreenshot("failed-logout")
+
+	require.NoError(t, f.GetNode(0).Start(t.Context()))
+	f.waitForText("#login", "Log in")
+	f.waitFor("document.querySelector('#error').hidden")
 }
 
 func TestConsoleShowsTheAgeOfItsData(t *testing.T) {

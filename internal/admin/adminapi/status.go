@@ -91,6 +91,8 @@ type RepairSummary struct {
 	MissingBytes  int64 `json:"missing_bytes"`
 	// LostChunks counts committed chunks of which every member confirms that it has no good or unreadable copy.
 	LostChunks int64 `json:"lost_chunks"`
+	// IsLossUnknown means that LostChunks may be too low: no replica of some shard answers, or its majority is gone.
+	IsLossUnknown bool `json:"loss_unknown"`
 	// UnreachableChunks counts committed chunks that only absent nodes can have.
 	UnreachableChunks int64 `json:"unreachable_chunks"`
 	// UnreadableChunks counts committed chunks whose remaining copies cannot be read now.
@@ -187,7 +189,8 @@ type DiskStatus struct {
 	ReservedBytes int64 `json:"reserved_bytes"`
 	// WriteDuration is the median time to write and sync a recent batch of uploads, or zero if there is none.
 	WriteDuration time.Duration `json:"write_nanoseconds,omitempty"`
-	// FileSystemID is equal for a node's directories that share a file system. The first release leaves it empty.
+	// FileSystemID is MACHINE:DEVICE, and equal for directories that share a file system. The first release leaves it
+	// empty, and the second sends only DEVICE.
 	FileSystemID string `json:"file_system_id,omitempty"`
 }
 

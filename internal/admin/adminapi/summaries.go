@@ -19,12 +19,14 @@ type UsageSummary struct {
 	IsPartial bool `json:"partial"`
 }
 
-// SpaceSummary sums the body disks in service, so it counts every copy. A volume counts once for each body directory.
+// SpaceSummary sums the body disks in service, so all but UploadBytes count every copy. A file system counts once.
 type SpaceSummary struct {
 	CapacityBytes int64 `json:"capacity_bytes"`
 	FreeBytes     int64 `json:"free_bytes"`
 	// AvailableBytes is the part of FreeBytes that uploads may take.
 	AvailableBytes int64 `json:"available_bytes"`
+	// UploadBytes is the size of the objects that fit into AvailableBytes with all their copies.
+	UploadBytes int64 `json:"upload_bytes"`
 	// FullShardCount is the number of shards that refuse uploads for lack of space.
 	FullShardCount int `json:"full_shard_count"`
 	// IsPartial means that some storage node did not answer.

@@ -3,11 +3,14 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/placement"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -29,6 +32,44 @@ func selectDiskPerFileSystem(disks []adminapi.DiskStatus) map[string]adminapi.Di
 	return selected
 }
 
+// sumSpace returns the byte counts of a SpaceSummary. Nodes that share a file system get equal parts of it.
+func sumSpace(nodes []adminapi.NodeStatus) (space adminapi.SpaceSummary) {
+	nodeCounts := map[string]int64{}
+	for _, node := range nodes {
+		for id, disk := range selectDiskPerFileSystem(node.Disks) {
+			if strings.Contains(disk.FileSystemID, ":") {
+				nodeCounts[id]++
+			}
+		}
+	}
+	bytesByNode, bytesByZone := map[string]int64{}, map[string]int64{}
+	for _, node := range nodes {
+		var availableBytes int64
+		for id, disk := range selectDiskPerFileSystem(node.Disks) {
+			nodeCount := max(nodeCounts[id], 1)
+			space.CapacityBytes += disk.CapacityBytes / nodeCount
+			space.FreeBytes += disk.FreeBytes / nodeCount
+			availableBytes += getAvailableBytes(disk) / nodeCount
+		}
+		if space.AvailableBytes += availableBytes; len(node.Disks) > 0 {
+			bytesByNode[node.Name] += availableBytes
+			bytesByZone[node.Zone] += availableBytes
+		}
+	}
+	domains := bytesByZone
+	if len(domains) < placement.ShardVoterCount {
+		domains = bytesByNode
+	}
+	// Each domain holds at most one copy, so the others must hold the remaining copies.
+	sizes, remainingBytes := slices.Sorted(maps.Values(domains)), space.AvailableBytes
+	space.UploadBytes = remainingBytes
+	for copyCount := min(placement.ShardVoterCount, len(sizes)); copyCount > 0; copyCount-- {
+		space.UploadBytes = min(space.UploadBytes, remainingBytes/int64(copyCount))
+		sizes, remainingBytes = sizes[:len(sizes)-1], remainingBytes-sizes[len(sizes)-1]
+	}
+	return space
+}
+
 // isFull reports whether the node of report would refuse an upload of one whole chunk.
 func (o *Observation) isFull(report *NodeReport) bool {
 	if len(report.Disks) == 0 {
@@ -41,16 +82,12 @@ func (o *Observation) isFull(report *NodeReport) bool {
 // addSpace sets status.Space and adds the problem of the shards whose quorum needs a full node.
 func (o *Observation) addSpace(list *problemList, status *adminapi.Status, shards []*Group) {
 	var fullNodes, fullShards []string
+	status.Space = sumSpace(status.Nodes)
 	space := &status.Space
 	for _, node := range status.Nodes {
 		space.IsPartial = space.IsPartial || !node.IsAnswering && !node.IsGatewayOnly && node.Error != goneNodeError
 		if node.IsFull {
 			fullNodes = append(fullNodes, node.Name)
-		}
-		for _, disk := range selectDiskPerFileSystem(node.Disks) {
-			space.CapacityBytes += disk.CapacityBytes
-			space.FreeBytes += disk.FreeBytes
-			space.AvailableBytes += getAvailableBytes(disk)
 		}
 	}
 	if len(fullNodes) == 0 {

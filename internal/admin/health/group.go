@@ -60,7 +60,20 @@ func isInitialized(report *replica.Report) bool { return report.Membership.Gener
 
 // hasAnsweringMajority does not count a rolled-back voter, which grants no vote.
 func (g *Group) hasAnsweringMajority() bool {
-	return g.Membership.HasQuorum(g.listMembers(func(report *replica.Report) bool { return isInitialized(report) && !report.IsRolledBack }))
+	return g.Membership.HasQuorum(g.listMembers(canVote))
+}
+
+func canVote(report *replica.Report) bool { return isInitialized(report) && !report.IsRolledBack }
+
+// canRegainMajority reports whether a majority would answer if every silent node returned.
+func (g *Group) canRegainMajority() bool {
+	silent := slices.DeleteFunc(g.Membership.ListMembers(), func(member cluster.ReplicaID) bool { return !g.isSilent(member) })
+	return g.Membership.HasQuorum(append(g.listMembers(canVote), silent...))
+}
+
+// isSilent reports whether the node of member does not answer and may return.
+func (g *Group) isSilent(member cluster.ReplicaID) bool {
+	return g.observation.Reports[member.Node()] == nil && g.isPresent(member)
 }
 
 // GetLeader returns the leader that a replica with a quorum reports, or zero.
@@ -154,7 +167,7 @@ func (g *Group) isPresent(member cluster.ReplicaID) bool { return !g.observation
 // listSilentVoters returns the names of the voters' nodes that do not answer and may return.
 func (g *Group) listSilentVoters() (names []string) {
 	for _, voter := range g.Membership.Voters {
-		if g.observation.Reports[voter.Node()] == nil && g.isPresent(voter) {
+		if g.isSilent(voter) {
 			names = append(names, g.observation.getName(voter.Node()))
 		}
 	}

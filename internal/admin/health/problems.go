@@ -23,8 +23,9 @@ const (
 	minFreeDiskPercent = 10
 	maxListedCount     = 5
 
-	noMajorityAction = "Start the absent nodes. If they are lost permanently, run `kavrel cluster recover --dry-run`."
-	noLeaderAction   = "A majority answers, so an election ends this within seconds, unless a start-up check waits or the nodes cannot reach each other."
+	noMajorityAction   = "Start the absent nodes. If they are lost permanently, run `kavrel cluster recover --dry-run`."
+	goneMajorityAction = "Too many voters were wiped, removed or have no usable replica. If this lasts, `kavrel cluster recover --dry-run` says what is lost."
+	noLeaderAction     = "A majority answers, so an election ends this within seconds, unless a start-up check waits or the nodes cannot reach each other."
 )
 
 // problemList keeps at most maxListedCount problems of each code.
@@ -75,6 +76,8 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 		action := noMajorityAction
 		if groups[0].hasAnsweringMajority() {
 			action = noLeaderAction
+		} else if !groups[0].canRegainMajority() {
+			action = goneMajorityAction
 		}
 		list.add(adminapi.SeverityCritical, "control_unavailable", "The control group has no leader, so buckets, keys and placement cannot change.", action)
 	} else if !o.IsMapCurrent {
@@ -97,7 +100,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 }
 
 func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
-	var withoutMajority, silentVoters, leaderless, onAbsentNodes, lost, atRisk, absentObjects, lostObjects []string
+	var withoutMajority, withGoneMajority, silentVoters, leaderless, onAbsentNodes, lost, atRisk, absentObjects, lostObjects []string
 	for index, row := range status.Shards {
 		switch {
 		case row.Health == adminapi.HealthLost:
@@ -110,6 +113,8 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 			}
 		case row.Health == adminapi.HealthUnavailable && shards[index].hasAnsweringMajority():
 			leaderless = append(leaderless, row.Group)
+		case row.Health == adminapi.HealthUnavailable && !shards[index].canRegainMajority():
+			withGoneMajority = append(withGoneMajority, row.Group)
 		case row.Health == adminapi.HealthUnavailable:
 			withoutMajority, silentVoters = append(withoutMajority, row.Group), append(silentVoters, shards[index].listSilentVoters()...)
 		}
@@ -128,6 +133,7 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 		cause = ": " + strings.ReplaceAll(describeSilentNodes(silentVoters), "%", "%%")
 	}
 	addShards(withoutMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s"+cause+".", noMajorityAction)
+	addShards(withGoneMajority, "no_quorum", "Reads and writes fail for lack of a majority in %s, which no absent node can restore.", goneMajorityAction)
 	addShards(leaderless, "no_leader", "Reads and writes wait for a leader in %s.", noLeaderAction)
 	addShards(onAbsentNodes, "chunks_unavailable", "Only absent nodes can have some chunks in %s.", "Start the absent nodes.", absentObjects...)
 	addShards(atRisk, "shards_at_risk", "Fewer than a majority of the voters is complete in %s.",
@@ -160,6 +166,8 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 		switch {
 		case node.Error == goneNodeError:
 			action = "It rejoins by itself while the control group has a quorum."
+		case !o.IsMapCurrent:
+			action = "Start it. A rebuild or a removal needs the control group."
 		case node.IsInMaintenance:
 			action = fmt.Sprintf("It keeps its replicas until `kavrel node maintenance %s off`.", node.Name)
 		case node.IsGatewayOnly || node.State == cluster.NodeLost.String():

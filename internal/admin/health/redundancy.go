@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/replica"
 )
 
 // missingCopy says since when a shard has lacked a copy, and how it gets one back. Either time is zero if unknown.
@@ -23,6 +24,7 @@ type missingCopy struct {
 // addRedundancy sets summary and adds one problem for the shards that share a missingCopy.
 func (o *Observation) addRedundancy(list *problemList, summary *adminapi.RedundancySummary, shards []*Group) {
 	replaceable, shardsByCopy := o.findReplaceableGroups(), map[missingCopy][]string{}
+	hasControlLeader := o.GetGroup(cluster.ControlGroup).GetLeader() != 0
 	for _, shard := range shards {
 		for _, voter := range shard.Membership.Voters {
 			if shard.GetReport(voter) == nil {
@@ -30,7 +32,7 @@ func (o *Observation) addRedundancy(list *problemList, summary *adminapi.Redunda
 			}
 		}
 		if len(shard.listMembers(isComplete)) == 2 && shard.FindDefect() != "" {
-			missing := shard.describeMissingCopy(replaceable[shard.ID])
+			missing := shard.describeMissingCopy(replaceable[shard.ID], hasControlLeader)
 			shardsByCopy[missing] = append(shardsByCopy[missing], shard.ID.String())
 			summary.TwoCopyShardCount++
 		}
@@ -53,7 +55,7 @@ func (o *Observation) formatTime(unixMilli int64) string {
 	return fmt.Sprintf("%s (%s)", moment.Format("Jan 2 15:04:05 MST"), humanize.RelTime(moment, o.Time, "ago", "from now"))
 }
 
-func (g *Group) describeMissingCopy(isReplaceable bool) missingCopy {
+func (g *Group) describeMissingCopy(isReplaceable, hasControlLeader bool) missingCopy {
 	o, absent := g.observation, &cluster.Node{}
 	for _, id := range slices.Concat(g.Placement.GetSettledNodes(), g.Placement.Nodes) {
 		if node := o.Map.Nodes[id]; node != nil && (o.Reports[id] == nil || o.IsGone(id)) {
@@ -61,13 +63,20 @@ func (g *Group) describeMissingCopy(isReplaceable bool) missingCopy {
 		}
 	}
 	missing := missingCopy{sinceUnixMilli: cmp.Or(absent.DownUnixMilli, absent.GoneUnixMilli)}
-	switch {
-	case !slices.Contains(g.Placement.Nodes, absent.ID):
+	isStalled := func(report *replica.Report) bool {
+		return !report.IsComplete && report.Backlog.StallReason != "" && slices.Contains(g.Placement.Nodes, report.ID.Node())
+	}
+	switch hasTarget := !slices.Contains(g.Placement.Nodes, absent.ID); {
+	case hasTarget && len(g.listMembers(isStalled)) > 0:
+		missing.nextStep = "The repair of the third is stalled."
+	case hasTarget:
 		missing.nextStep = "The third is being rebuilt."
 	case absent.IsInMaintenance && !o.IsGone(absent.ID):
 		missing.nextStep = "No rebuild starts while " + absent.Name + " is in maintenance."
 	case !isReplaceable:
 		missing.nextStep = "No rebuild can start, because no node can replace " + absent.Name + "."
+	case !hasControlLeader:
+		missing.nextStep = "No rebuild can start while the control group has no leader."
 	case o.IsGone(absent.ID) || absent.State == cluster.NodeLost:
 		missing.nextStep = "The rebuild is starting."
 	case absent.DownUnixMilli == 0:

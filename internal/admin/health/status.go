@@ -82,6 +82,9 @@ func addGroup(status *adminapi.Status, group *Group) {
 	if !newest.IsCurrent {
 		status.UnconfirmedShardCount++
 	}
+	if !isInitialized(newest) || !group.canRegainMajority() {
+		status.Repair.IsLossUnknown = true
+	}
 	if group.hasAbsentMember() {
 		status.Repair.UnreachableChunks += group.countUnavailableChunks()
 	} else {
@@ -171,12 +174,15 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 	return row
 }
 
-// estimateRepairSeconds returns nil if a node with incomplete voters receives nothing, or no backlog is known yet.
+// estimateRepairSeconds returns nil if a repair is stalled, a node with incomplete voters receives nothing, or no backlog is known yet.
 func (o *Observation) estimateRepairSeconds(status *adminapi.Status, groups []*Group) *float64 {
 	missingBytes := map[cluster.NodeID]int64{}
 	for _, group := range groups {
 		for _, voter := range group.Membership.Voters {
 			if report := group.GetReport(voter); report != nil && !report.IsComplete && report.Backlog.ByteCount > 0 {
+				if report.Backlog.StallReason != "" {
+					return nil
+				}
 				missingBytes[voter.Node()] += report.Backlog.ByteCount
 			}
 		}

@@ -27,13 +27,13 @@ func TestUploadsAreRefusedOnceAQuorumNeedsAFullNode(t *testing.T) {
 	for node, freeBytes := range map[cluster.NodeID]int64{1: 340, 2: 500, 3: 500} {
 		f.Reports[node].Disks = []adminapi.DiskStatus{{IsInService: true, CapacityBytes: 1000, FreeBytes: freeBytes, ReservedBytes: 300}, {FreeBytes: 900}}
 	}
-	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 3000, FreeBytes: 1340, AvailableBytes: 440}, f.BuildStatus("").Space)
+	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 3000, FreeBytes: 1340, AvailableBytes: 440, UploadBytes: 40}, f.BuildStatus("").Space)
 
 	f.Reports[2].MetadataVolume = &adminapi.MetadataVolume{Level: "low"}
 	require.Contains(t, f.getMessage(t, "uploads_refused"), "in 1 shard (0), for lack of space on node1, node2.")
 
 	f.silence(transport.ErrUnreachable, 2)
-	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 2000, FreeBytes: 840, AvailableBytes: 240, FullShardCount: 1, IsPartial: true}, f.BuildStatus("").Space)
+	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 2000, FreeBytes: 840, AvailableBytes: 240, UploadBytes: 40, FullShardCount: 1, IsPartial: true}, f.BuildStatus("").Space)
 }
 
 func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
@@ -44,7 +44,7 @@ func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
 			IsInService: true, CapacityBytes: 1000, FreeBytes: 500, ReservedBytes: 300,
 		})
 	}
-	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 2000, FreeBytes: 1000, AvailableBytes: 400}, f.BuildStatus("").Space)
+	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 2000, FreeBytes: 1000, AvailableBytes: 400, UploadBytes: 400}, f.BuildStatus("").Space)
 }
 
 func TestTwoCopiesAreReportedWithTheirAgeAndNextStep(t *testing.T) {
@@ -130,4 +130,47 @@ func TestZoneWithAMajorityIsAWarning(t *testing.T) {
 	f.Map.Nodes[2].Zone = "zone1"
 	require.Contains(t, f.getMessage(t, "zone_majority"), "Zone zone1 holds a majority of the voters of 2 shards")
 	require.True(t, f.BuildStatus("").IsHealed)
+}
+
+func TestUploadSpaceAllowsForEveryCopyAndForSharedFileSystems(t *testing.T) {
+	for name, test := range map[string]struct {
+		fileSystemIDs                          []string
+		freeBytes                              []int64
+		zoneCount                              int
+		expectedFreeBytes, expectedUploadBytes int64
+	}{
+		"one node":        {[]string{"a:1"}, []int64{900}, 1, 900, 900},
+		"one machine":     {[]string{"a:1", "a:1", "a:1"}, []int64{900, 900, 900}, 3, 900, 300},
+		"earlier release": {[]string{"1", "1", "1"}, []int64{900, 900, 900}, 3, 2700, 900},
+		"one large node":  {[]string{"a:1", "b:1", "c:1", "d:1"}, []int64{900, 100, 100, 100}, 4, 1200, 150},
+		"one large zone":  {[]string{"a:1", "b:1", "c:1", "d:1"}, []int64{300, 300, 300, 300}, 3, 1200, 300},
+		"one zone":        {[]string{"a:1", "b:1", "c:1", "d:1"}, []int64{300, 300, 300, 300}, 1, 1200, 400},
+	} {
+		var nodes []adminapi.NodeStatus
+		for index, id := range test.fileSystemIDs {
+			nodes = append(nodes, adminapi.NodeStatus{
+				Name: fmt.Sprint(index), Zone: fmt.Sprint(index % test.zoneCount),
+				Disks: []adminapi.DiskStatus{{FileSystemID: id, IsInService: true, FreeBytes: test.freeBytes[index]}},
+			})
+		}
+		space := sumSpace(nodes)
+		require.Equal(t, test.expectedFreeBytes, space.FreeBytes, name)
+		require.Equal(t, test.expectedUploadBytes, space.UploadBytes, name)
+	}
+}
+
+func TestNoRebuildIsAnnouncedWithoutControlLeaderOrDuringAStall(t *testing.T) {
+	f := newFixture(7, 1)
+	f.silence(transport.ErrUnreachable, 3, 6, 7)
+	f.modify(loseQuorum, 5)
+	f.IsMapCurrent, f.Map.Nodes[3].DownUnixMilli = false, 1
+	require.Contains(t, f.getMessage(t, "two_copies"), "No rebuild can start while the control group has no leader")
+	require.Zero(t, f.BuildStatus("").Redundancy.RebuildUnixMilli)
+	require.NotContains(t, fmt.Sprint(f.BuildStatus("").Problems), "rebuilt")
+
+	f = newFixture(7, 1)
+	f.modify(func(r *replica.Report) { loseBodies(r); r.Backlog.StallReason = "no space" }, 3)
+	f.Reports[3].Repair.BytesPerSecond = 1000
+	require.Contains(t, f.getMessage(t, "two_copies"), "is stalled")
+	require.Nil(t, f.BuildStatus("").Repair.EstimatedSeconds)
 }

@@ -39,7 +39,7 @@ func newProcessLocked(m *Machine) *process {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	m.disks.Bodies.SetInjector(func(operation disktest.Operation, path string) error { return p.inject(VolumeBodies, operation, path) })
 	p.environment = node.Environment{
-		Network: m.host, ServerNetwork: m.host, BodyFileSystem: m.disks.Bodies, BootID: strconv.Itoa(m.bootCount),
+		Network: m.host, ServerNetwork: m.host, BodyFileSystem: m.disks.Bodies, BootID: strconv.Itoa(m.Index) + "-" + strconv.Itoa(m.bootCount),
 		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, metadataVolume{m.disks.Metadata, p}),
 		RuntimeFileSystem:  p.wrapFileSystem(VolumeRuntime, m.runtime),
 		ExitProcess:        func(err error) { m.recordExit(p, err) },

@@ -1,6 +1,6 @@
 // Login and polling of the overview.
 import { formatBytes, formatCount, formatSeconds, getElement } from "./format.js";
-import { clearLookup } from "./lookup.js";
+import { clearLookup, clearOutdatedLookup } from "./lookup.js";
 import { renderMaps } from "./maps.js";
 import { drawPlot, plotWindowMillis } from "./plot.js";
 import { renderSummary } from "./summary.js";
@@ -14,6 +14,7 @@ const staleAfterMillis = 4000;
 let overview, receivedTime, pollTimer;
 let pollIntervalMillis = 2000;
 let samples = [];
+const errorMessages = { session: "", poll: "" };
 
 function renderPlots() {
   drawPlot(getElement("requests-plot"), samples, { all: "requests", "5xx": "errors" }, (rate) => `${formatCount(rate)}/s`);
@@ -37,14 +38,20 @@ function renderOverview() {
   renderPlots();
   renderMaps(overview.status);
   renderTables(overview);
+  clearOutdatedLookup(overview.status);
 }
 
-function showError(message) {
+// showError replaces the message of source, a property of errorMessages.
+function showError(source, text) {
+  errorMessages[source] = text;
+  const message = errorMessages.session || errorMessages.poll;
   getElement("error").textContent = message;
   getElement("error").hidden = !message;
 }
 
 function setLoggedIn(isLoggedIn) {
+  // An error of a login or logout is obsolete once the session has begun or ended.
+  if (getElement("overview").hidden === isLoggedIn) showError("session", "");
   getElement("login").hidden = isLoggedIn;
   for (const id of ["overview", "logout", "health", "age"]) getElement(id).hidden = !isLoggedIn;
   if (!isLoggedIn) clearLookup();
@@ -55,6 +62,7 @@ async function pollOverview() {
     // A hidden tab does not ask, because each answer costs a request to every node.
     if (!document.hidden) {
       const response = await fetch("console/overview", { signal: AbortSignal.timeout(15000) });
+      if (response.ok || response.status === 401) showError("poll", "");
       if (response.status === 401) return setLoggedIn(false);
       if (!response.ok) throw new Error(await response.text());
       const current = await response.json();
@@ -64,11 +72,10 @@ async function pollOverview() {
       [overview, receivedTime] = [current, Date.now()];
       pollIntervalMillis = Math.max(pollIntervalMillis, 10 * current.status.node_count);
       setLoggedIn(true);
-      showError("");
       renderOverview();
     }
   } catch (error) {
-    showError(`This node does not answer, so the page is out of date: ${error.message}`);
+    showError("poll", `This node does not answer, so the page is out of date: ${error.message}`);
   }
   clearTimeout(pollTimer);
   pollTimer = setTimeout(pollOverview, pollIntervalMillis);
@@ -79,10 +86,10 @@ async function changeSession(method, body) {
     const response = await fetch("console/session", { method, body });
     if (!response.ok) throw new Error(await response.text());
     getElement("login").reset();
-    showError("");
+    showError("session", "");
     await pollOverview();
   } catch (error) {
-    showError(error.message);
+    showError("session", method === "DELETE" ? `The logout failed, so the session may still be valid: ${error.message}` : error.message);
   }
 }
 

@@ -1,14 +1,27 @@
 // The lookup of one object's shard and copies.
-import { fillTable, formatBytes, formatCount, getElement } from "./format.js";
+import { fillTable, formatBytes, formatCount, formatHealth, getElement } from "./format.js";
 import { describeShard } from "./maps.js";
 
 let pendingLookup;
+// shownShardIndex is undefined while no result is shown. latestShards are those of the latest overview.
+let shownShardIndex;
+let latestShards = [];
 
 // clearLookup also cancels a lookup in progress, whose answer would replace message.
 export function clearLookup(message = "") {
   pendingLookup?.abort();
+  shownShardIndex = undefined;
   getElement("location").textContent = message;
   getElement("copies").replaceChildren();
+}
+
+// clearOutdatedLookup removes the result if status shows a new fault of its shard.
+export function clearOutdatedLookup(status) {
+  const [previous, current] = [latestShards[shownShardIndex], status.shards[shownShardIndex]];
+  latestShards = status.shards;
+  if (current && current.health !== "healed" && current.health !== previous?.health) {
+    clearLookup(`Shard ${current.group} became ${formatHealth(current.health)} at ${new Date().toLocaleTimeString()}. Find the object again.`);
+  }
 }
 
 function renderLocation({ shard, error, version_id: versionID, size, chunks, next_offset: nextOffset }) {
@@ -30,7 +43,10 @@ getElement("lookup").onsubmit = async (event) => {
   try {
     const response = await fetch("console/object", { method: "POST", body: new URLSearchParams(new FormData(event.target)), signal });
     if (!response.ok) throw new Error(await response.text());
-    renderLocation(await response.json());
+    const result = await response.json();
+    renderLocation(result);
+    getElement("location").append(` Checked at ${new Date().toLocaleTimeString()}.`);
+    shownShardIndex = Number(result.shard.group);
   } catch (error) {
     if (!signal.aborted) clearLookup(error.message);
   }

@@ -23,8 +23,8 @@ function listFigures(status) {
       note: status.usage?.unreleased_bytes > 0 && `${formatBytes(status.usage.unreleased_bytes)} deleted or unfinished`,
     },
     {
-      label: "Free for uploads", value: formatBytes(space.available_bytes), isPartial: space.partial,
-      note: `of ${formatBytes(space.capacity_bytes)} raw`, severity: space.full_shard_count > 0 && "critical",
+      label: "Free for uploads", value: formatBytes(space.upload_bytes), isPartial: space.partial,
+      note: `${formatBytes(space.available_bytes)} of ${formatBytes(space.capacity_bytes)} raw`, severity: space.full_shard_count > 0 && "critical",
     },
     { label: "Missing bodies", value: formatCount(missingCount), isPartial, note: missingNotes.filter(Boolean).join(", "), severity: missingCount > 0 && "warning" },
     moves.running_count + moves.waiting_count > 0 && {
@@ -34,7 +34,10 @@ function listFigures(status) {
     },
     repair.unreachable_chunks > 0 && { label: "Unreachable chunks", value: formatCount(repair.unreachable_chunks), note: "on absent nodes", severity: "critical" },
     repair.unreadable_chunks > 0 && { label: "Unreadable chunks", value: formatCount(repair.unreadable_chunks), note: "on failing disks", severity: "critical" },
-    { label: "Lost chunks", value: formatCount(repair.lost_chunks), severity: repair.lost_chunks > 0 && "critical" },
+    {
+      label: "Lost chunks", value: repair.loss_unknown ? "unknown" : formatCount(repair.lost_chunks),
+      severity: (repair.loss_unknown || repair.lost_chunks > 0) && "critical",
+    },
   ].filter(Boolean);
 }
 
