@@ -106,6 +106,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A restore counted objects that stayed private as restored](bug-restore-counts-unrestored-objects.md)
 - [A restore published or locked data that a client had just stored](bug-restore-publishes-concurrent-overwrite.md)
 - [A restore replaced years of COMPLIANCE with the bucket's default](bug-restore-weakens-retention.md)
+- [Settings were misread silently](bug-settings-are-misread.md)
+- [The console and the status said untrue things](bug-console-says-untrue-things.md)
 
 ### Access
 
