@@ -14,14 +14,14 @@ voter never settled, and the unsettled rebuild kept every planned move from star
 |---|---|
 | All | after the replica was silent or not current, and while its backfill is stalled |
 | A group's leader | also after each membership change. Later references need receipts from the new voters, so none depends on a retiring member. |
-| `ok-to-stop` | also for each poll, which waits up to 5 s if only bodies are missing |
+| `ok-to-stop` | also for each poll, which waits up to 15 s if only bodies are missing |
 
 `wait-healed` carries the indexes between its calls in a token. Two other paths would have counted new bodies again: a backlog above 64
 bodies meant incomplete whatever their age, and the periodic scan reset each missing row's index to zero.
 
 Counting a group as healed once it had been seen healed was rejected: a fault during the wait would go unnoticed.
 
-**Cost.** A refusal of `ok-to-stop` for missing bodies takes 5 s. A node of an earlier release still answers for a fresh index.
+**Cost.** A refusal of `ok-to-stop` for missing bodies takes 15 s. A node of an earlier release still answers for a fresh index.
 The run on 1,000 nodes was not repeated.
 
 **Tests.** `TestWaitHealedEndsUnderLoadWithASlowVoter`, `TestStopIsSafeUnderLoadWithASlowVoter`, `TestDrainEndsUnderLoadWithASlowVoter`,

@@ -16,7 +16,7 @@ import (
 const (
 	defaultInitTimeout = 10 * time.Minute
 	// stopBackfillTimeout is how long CheckStop waits for the bodies of the writes that preceded it.
-	stopBackfillTimeout = 5 * time.Second
+	stopBackfillTimeout = 15 * time.Second
 )
 
 // GetStatus asks every node and describes the cluster. It gives each reportTimeout to answer, and never fails.
