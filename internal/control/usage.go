@@ -57,7 +57,7 @@ func (c *Client) requestUsageRounds() {
 	for async.WaitForTick(c.ctx, usageCheckInterval) {
 		m, usage := c.GetMap(), c.services.GetUsage(false)
 		record := m.Nodes[c.self.ID]
-		if m.ClusterVersion < cluster.Version2 || record.IsDown || !usage.IsShortOfSpace() && !usage.IsCapacityOutdated(record) {
+		if m.ClusterVersion < cluster.Version2 || record.IsDown || !usage.IsShortOfSpace() && !usage.IsMetadataCritical && !usage.IsCapacityOutdated(record) {
 			continue
 		}
 		if _, err := c.tryControlNodes(c.ctx, leaderRequest{NeedsUsageRound: true}); err != nil {

@@ -1,15 +1,20 @@
 package node
 
-import "github.com/kavrel/kavrel/internal/placement"
+import (
+	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/placement"
+)
 
 // getUsage implements control.Services.GetUsage.
 func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
 	space := n.Bodies.GetSpace()
 	usage := &placement.Usage{CapacityBytes: max(space.CapacityBytes, 1), StoredBytes: space.LiveBytes, AvailableBytes: space.AvailableBytes}
+	level := n.Space.GetStatus().Level
+	usage.IsMetadataFull, usage.IsMetadataCritical = level != freespace.LevelNormal, level == freespace.LevelCritical
 	if !includesReplicas {
 		return usage
 	}
-	usage.Replicas, usage.IsMetadataFull = n.Replicas.GetReplicaUsages(space.OverheadBytesPerBody), !n.Space.HasSpace()
+	usage.Replicas = n.Replicas.GetReplicaUsages(space.OverheadBytesPerBody)
 	if status := n.Repair.GetStatus(); status.BytesPerSecond > 0 {
 		usage.ReceiveBytesPerSecond = status.MeasuredBytesPerSecond
 		n.latestReceiveRate.Store(int64(status.MeasuredBytesPerSecond))

@@ -19,10 +19,13 @@ func (p *planner) isBlockingMove(node *nodeLoad, group cluster.GroupID) bool {
 
 // replaceBlockingVoters gives each moving group another node for a voter that lacks space. A move frees the space of
 // its outgoing replica only once every voter is complete, so moves that waited for space could wait for each other.
+// A voter that refuses log entries for lack of space leaves settled groups too, because it cannot apply later deletes.
 func (p *planner) replaceBlockingVoters() {
 	for group, placement := range p.m.IteratePlacements {
 		for _, id := range placement.Nodes {
-			if node := p.nodes[id]; !placement.IsSettled() && !p.movedGroups[group] && p.isBlockingMove(node, group) {
+			node := p.nodes[id]
+			isEvacuated := node.usage != nil && node.usage.IsMetadataCritical && p.hasMoveSlot(node)
+			if (!placement.IsSettled() || isEvacuated) && !p.movedGroups[group] && p.isBlockingMove(node, group) {
 				p.replaceBlockingVoter(group, node)
 			}
 		}

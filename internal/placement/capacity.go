@@ -31,6 +31,8 @@ type Usage struct {
 	// IsMetadataFull means that the metadata volume has no space for another replica. A release without
 	// cluster.Version3 never sets it.
 	IsMetadataFull bool `cbor:"7,keyasint,omitempty"`
+	// IsMetadataCritical implies IsMetadataFull, and means that the node's replicas take no new data.
+	IsMetadataCritical bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ReplicaUsage is the size on disk of a shard's chunks, and of those whose body one replica lacks.

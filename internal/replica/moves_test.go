@@ -53,7 +53,8 @@ func (c *moveModel) startMoves() int {
 		available := c.getAvailableBytes(id)
 		usages[id] = &placement.Usage{
 			CapacityBytes: node.CapacityBytes, StoredBytes: node.CapacityBytes - available, AvailableBytes: available,
-			Replicas: map[cluster.GroupID]placement.ReplicaUsage{}, IsMetadataFull: c.hasFullMetadata[id],
+			Replicas:       map[cluster.GroupID]placement.ReplicaUsage{},
+			IsMetadataFull: c.hasFullMetadata[id], IsMetadataCritical: c.hasFullMetadata[id] && id%2 == 0,
 		}
 		for group, size := range c.shardBytes {
 			if c.memberships[group].FindMember(id) != 0 {

@@ -171,3 +171,18 @@ func TestStoppingNodeFailsItsReadinessProbeAndServesDuringTheStopDelay(t *testin
 		f.waitUntil("the node has stopped", time.Minute, func() bool { return m.GetNode() == nil })
 	})
 }
+
+func TestReplicasLeaveANodeWhoseMetadataVolumeIsCritical(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, full, _ := f.getShardMachines()
+		f.putObjects(leader, 3)
+		full.FillMetadataVolume(0)
+		// These objects are larger than the ballast.
+		for index := range 3000 {
+			require.Equal(t, http.StatusOK, f.putEmptyObject(leader, index))
+			time.Sleep(5 * time.Millisecond)
+		}
+		f.requireHealed()
+		require.NotContains(t, f.listVoters(onlyShard), full)
+	})
+}
