@@ -65,9 +65,12 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 - [A leader counted the acknowledgement of entries that it lacked](bug-acknowledgement-beyond-the-leaders-log.md)
 - [A late ReadIndex answer was dropped](bug-late-read-index-answer-is-dropped.md)
+- [Large log entries exhausted memory and metadata space](bug-log-entries-are-counted-not-weighed.md)
 - [Thousands of shards per node caused endless elections](bug-many-shards-cause-endless-elections.md)
 - [A restored node passed its start-up check](bug-restored-marker-passes-as-current.md)
 - [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
+- [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
+- [A node led one term twice](bug-term-is-led-twice.md)
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
 
 ### Commits and retries
@@ -86,6 +89,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Three disk procedures left a node unable to start, or its disks failed](bug-disk-procedures-block-start.md)
 - [A drain called a disk with an only copy safe to remove](bug-drain-ignores-quarantined-copy.md)
 - [A new cluster deleted the bodies on another cluster's disks](bug-foreign-cluster-disk-adopted.md)
+- [A follower with a critically full metadata volume never caught up](bug-full-metadata-volume-keeps-replicas.md)
 - [A lost manifest marker made a node serve a partial state](bug-lost-manifest-marker.md)
 - [An unreadable metadata sector was not salvaged](bug-metadata-bad-sector.md)
 - [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
@@ -106,14 +110,14 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A restore counted objects that stayed private as restored](bug-restore-counts-unrestored-objects.md)
 - [A restore published or locked data that a client had just stored](bug-restore-publishes-concurrent-overwrite.md)
 - [A restore replaced years of COMPLIANCE with the bucket's default](bug-restore-weakens-retention.md)
-- [Settings were misread silently](bug-settings-are-misread.md)
-- [The console and the status said untrue things](bug-console-says-untrue-things.md)
 
 ### Access
 
+- [The admin address has no TLS by default](bug-admin-address-has-no-tls.md)
 - [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
 - [Copying a public object revealed its tags](bug-copy-reveals-tags.md)
 - [A revoked or expired key still wrote and deleted](bug-ended-key-still-writes.md)
+- [The metadata holds keys in plain text](bug-metadata-holds-plain-keys.md)
 - [A key that cannot delete could destroy data](bug-no-delete-key-destroys-data.md)
 - [An anonymous listing named private objects](bug-public-listing-names-private-objects.md)
 - [Readers accepted a block forged with its chunk's key](bug-reader-accepts-forged-block.md)
@@ -121,12 +125,16 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [s3cmd published a copy that it had made private](bug-s3cmd-publishes-private-copy.md)
 - [The holder of a SigV2 listing URL could list any prefix](bug-sigv2-listing-prefix-is-unsigned.md)
 - [A SigV2 URL reached other objects](bug-sigv2-url-reaches-other-objects.md)
+- [A gateway with a slow clock accepted expired signatures and keys](bug-slow-gateway-accepts-expired-signature.md)
 
 ### S3 requests
 
+- [Two accepted inputs have no lasting effect](bug-accepted-acl-and-checksum.md)
+- [One blocked link failed bucket calls](bug-blocked-link-fails-bucket-calls.md)
 - [Without the control group, bucket checks failed at random](bug-bucket-check-needs-a-random-shard.md)
 - [The framing of an aws-chunked body was stored as data](bug-chunk-framing-is-stored.md)
 - [An empty value counted as an absent one](bug-empty-value-counts-as-absent.md)
+- [One fast clock postdated versions](bug-fast-clock-postdates-version.md)
 - [Versioning read Enabled while overwrites destroyed versions](bug-half-applied-setting-is-reported.md)
 - [Three clients had harmless headers refused](bug-harmless-headers-are-refused.md)
 - [A cut-off node answered bucket calls from its stale map](bug-isolated-node-answers-bucket-calls.md)
@@ -135,6 +143,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The version marker `null` repeats versions](bug-null-version-marker-repeats.md)
 - [Five small faults of the S3 API](bug-small-s3-faults.md)
 - [A gateway that missed a bucket's recreation answered 503](bug-stale-gateway-fails-recreated-bucket.md)
+- [A resumed leader could backdate versions](bug-suspend-backdates-version.md)
 - [`aws s3 sync` missed an edit that was made during a multipart upload](bug-sync-misses-edit-during-upload.md)
 - [A page of versions was out of order](bug-version-page-is-unordered.md)
 - [One page of versions mixed two states of a key](bug-version-page-mixes-states.md)
@@ -142,6 +151,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Healing and placement
 
+- [Clock jumps overflowed the calibration clock](bug-calibration-clock-overflows.md)
 - [Capacity used the transfer size as the block size](bug-capacity-uses-the-transfer-size.md)
 - [A slow replica was never complete under load](bug-completeness-never-holds-under-load.md)
 - [A drain of small objects filled the other nodes](bug-drain-ignores-padding.md)
@@ -157,7 +167,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 ### Commands and the console
 
 - [Commands had effects and results that they did not state](bug-commands-have-unstated-effects.md)
+- [The console and the status said untrue things](bug-console-says-untrue-things.md)
 - [Safety checks counted voters that a group could not depend on](bug-safety-checks-count-unusable-voters.md)
+- [Settings were misread silently](bug-settings-are-misread.md)
 
 ### Resources and proxies
 
