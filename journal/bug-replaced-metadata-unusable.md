@@ -22,7 +22,7 @@ incarnation that the map still names are candidates as well.
 Saving the replicas at every replacement was rejected: it would delay the start by minutes and need twice the metadata's
 space, although the peers nearly always rebuild the node. Letting the old incarnation return would reuse replica IDs.
 
-A recovery at cluster version 1 still uses no quarantined replica.
+A recovery at cluster version 1 is refused if it needs a quarantined replica.
 
 ## Tests
 

@@ -292,6 +292,7 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	}
 	fmt.Fprintln(output, "\nWhat may be lost:")
 	fmt.Fprintln(output, "  - Writes and deletes after a group's last log index, even acknowledged ones.")
+	fmt.Fprintln(output, "    If nodes last ran with another --data-dir, those writes are there: start them with it again instead.")
 	fmt.Fprintln(output, "  - Objects with a body that no survivor has.")
 	if plan.Groups[0].Group == "control" {
 		fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement after map version %d, the newest that an answering node has.\n", plan.MapVersion)

@@ -24,12 +24,12 @@ var (
 	quarantineMethod      = peer.Method[forceRequest, peer.Empty]{Name: "admin.quarantine", Class: transport.ClassMetadata}
 )
 
-// fetchQuarantinedReplicas asks the nodes that answered in o. Before cluster version 2, a recovery cannot use any.
+// fetchQuarantinedReplicas asks the nodes that answered in o.
 func (s *Server) fetchQuarantinedReplicas(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
-	if o.Map.ClusterVersion < cluster.Version2 {
-		return nil, nil
-	}
-	lists, failures := callNodes(ctx, s, o.Map, slices.Collect(maps.Keys(o.Reports)), limitCalls(ctx, recoveryReportTimeout,
+	nodes := slices.DeleteFunc(slices.Collect(maps.Keys(o.Reports)), func(node cluster.NodeID) bool {
+		return o.Map.Nodes[node] != nil && o.Map.Nodes[node].SupportedVersion < cluster.Version2
+	})
+	lists, failures := callNodes(ctx, s, o.Map, nodes, limitCalls(ctx, recoveryReportTimeout,
 		func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
 			return listQuarantinedMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
 		}))
@@ -54,7 +54,9 @@ func newQuarantineListError(m *cluster.Map, node cluster.NodeID, cause error) er
 // fetchReplicasOfSuccessors asks the new incarnations that cannot join before the control group is recovered, and
 // so cannot supply that group. It omits an address that does not answer.
 func (s *Server) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
-	silentNodes := slices.DeleteFunc(listPresentNodes(o.Map), func(node cluster.NodeID) bool { return o.Reports[node] != nil })
+	silentNodes := slices.DeleteFunc(listPresentNodes(o.Map), func(node cluster.NodeID) bool {
+		return o.Reports[node] != nil || o.Map.Nodes[node].SupportedVersion < cluster.Version2
+	})
 	fetchList := limitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
 		return listQuarantinedMethod.CallAddress(ctx, s.config.Endpoint, o.Map.Nodes[node].PeerAddress, &peer.Empty{})
 	})

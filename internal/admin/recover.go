@@ -53,6 +53,10 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if o.Map.ClusterVersion < cluster.Version2 && len(recovery.Sources) > 0 {
+		return nil, newBadRequest("the newest state of %d groups is quarantined, and cluster version 1 cannot use it; upgrade every node and run "+
+			"`kavrel config set hold-upgrade false`, or pass --ignore-quarantined to lose it", len(recovery.Sources))
+	}
 	recovery.IgnoresQuarantined = request.ShouldIgnoreQuarantined
 	if request.IsDryRun || len(recovery.Groups) == 0 {
 		return &recovery.RecoveryPlan, nil
