@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/object"
 )
@@ -34,4 +35,23 @@ func TestBucketCallIsRememberedAndThenFenced(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, isFound)
 	require.ErrorIs(t, applyAttempt(1), ErrCallExpired)
+}
+
+// The leader reads the clock of the test, which is a day behind those of the gateway and the clients.
+func TestSlowLeaderKeepsTheFenceOfBucketCalls(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		node, now := c.nodes[0], time.Now().Add(24*time.Hour)
+		node.stop()
+		node.config.Clock = func() time.Time { return now }
+		c.start(node)
+		recordAttempt := func(id uint64, number uint32, signedTime time.Time) error {
+			call := &object.Call{AttemptNumber: number, SignedUnixMilli: signedTime.UnixMilli()}
+			binary.BigEndian.PutUint64(call.Key.ID[:], id)
+			return node.RecordCall(t.Context(), call, CallResult{})
+		}
+		window := callWindowRow{Window: object.CallWindow{Generation: 2, FenceUnixMilli: now.Add(-time.Hour).UnixMilli()}}
+		require.NoError(t, node.Agent.config.Metadata.Set(makeCallWindowKey(), codec.Marshal(&window), nil))
+		require.NoError(t, recordAttempt(1, 1, now))
+		require.ErrorIs(t, recordAttempt(2, 2, now.Add(-2*time.Hour)), ErrCallExpired)
+	})
 }

@@ -94,7 +94,7 @@ func (c *Client) execute(ctx context.Context, change *command) error {
 		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
 	}
 	if change.Call != nil {
-		change.RequiredVersion = cluster.Version2
+		change.RequiredVersion, change.UnixMilli = cluster.Version2, c.config.Clock.Now().UnixMilli()
 	}
 	return c.callLeader(ctx, leaderRequest{Command: change})
 }

@@ -13,7 +13,7 @@ type command struct {
 	// RequiredVersion is the lowest cluster version at which every replica understands the command.
 	RequiredVersion uint32 `cbor:"2,keyasint,omitempty"`
 	// UnixMilli is the proposer's time. It decides when the records of gone nodes are pruned, and whether the fence of the
-	// call records lies in the future.
+	// call records lies in the future. With a Call, it is the later of the leader's and the gateway's.
 	UnixMilli int64 `cbor:"3,keyasint,omitempty"`
 	// Call, unless nil, is the S3 client's call that a CreateBucket, UpdateBucket or RecordCall finishes.
 	Call *object.Call `cbor:"60,keyasint,omitzero"`

@@ -78,7 +78,7 @@ func propose(ctx context.Context, group *multiraft.Group, change command) error 
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	change.UnixMilli = time.Now().UnixMilli()
+	change.UnixMilli = max(change.UnixMilli, time.Now().UnixMilli())
 	result, err := group.Propose(ctx, codec.Marshal(&change))
 	if err != nil {
 		return fmt.Errorf("propose to the control group: %w", err)
