@@ -22,6 +22,8 @@ type Config struct {
 	Name, Zone    string
 	IsGatewayOnly bool
 	Clock         cluster.Clock
+	// MaxClusterVersion, unless zero, is reported instead of cluster.SupportedVersion.
+	MaxClusterVersion uint32
 	// JoinAddresses are the peer addresses of the seeds. They may include this node's own.
 	JoinAddresses []string
 	Logger        *slog.Logger

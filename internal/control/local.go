@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func newLocalNode(config Config) (*localNode, error) {
 		config: config,
 		self: cluster.Node{
 			ID: config.Node, Name: config.Name, Zone: config.Zone,
-			IsGatewayOnly: config.IsGatewayOnly, SupportedVersion: cluster.SupportedVersion,
+			IsGatewayOnly: config.IsGatewayOnly, SupportedVersion: cmp.Or(config.MaxClusterVersion, cluster.SupportedVersion),
 		},
 		failure:   make(chan error, 1),
 		history:   newHistory(),

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -35,6 +37,40 @@ func deriveRequestID(command *object.Command) {
 	command.Call, command.RequestID = nil, object.RequestID(digest[:])
 	// The remembered result of an earlier attempt would have another version ID than the client was told.
 	command.IsRequestIDDerived = command.Put == nil || command.Put.ReservedID == 0
+}
+
+// separateNewCall gives the command a random request ID if its attempt number has been seen, except in a proxy's replay.
+// At cluster version 1, that replaces the attempt numbers in a call's record.
+func (m *mutation) separateNewCall(ctx context.Context) error {
+	call := m.unmarkedCall
+	if m.unmarkedCall = nil; call == nil || call.AttemptNumber == 0 {
+		return nil
+	}
+	if call.ProxyID != [16]byte{} {
+		if isReplay, err := m.commitMarker(ctx, call.ProxyID[:]); err != nil || isReplay {
+			return err
+		}
+	}
+	isNewCall, err := m.commitMarker(ctx, binary.BigEndian.AppendUint32(nil, call.AttemptNumber))
+	if isNewCall {
+		m.command.IsRequestIDDerived = false
+		rand.Read(m.command.RequestID[:])
+	}
+	return err
+}
+
+// commitMarker commits a command without an effect, whose request ID is derived from that of m and from label.
+// isRepeated means that another request has certainly committed it before.
+func (m *mutation) commitMarker(ctx context.Context, label []byte) (isRepeated bool, err error) {
+	digest := chunk.ComputeHash(slices.Concat(m.command.RequestID[:], label))
+	marker := &mutation{shard: m.shard, command: &object.Command{
+		RequestID: object.RequestID(digest[:]), IsRequestIDDerived: true, AbortAttempt: &object.AbortAttempt{},
+	}}
+	result, err := marker.proposeUntilDecided(ctx)
+	if err := getResultError(result, err); err != nil {
+		return false, err
+	}
+	return result.IsRepeated && !marker.hasUnknownOutcome, nil
 }
 
 // commitCallCommand commits a RenewCall or FailCall.

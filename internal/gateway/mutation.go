@@ -27,23 +27,30 @@ type mutation struct {
 	command *object.Command
 	// hasUnknownOutcome means that a proposal may have been, or may still be, applied.
 	hasUnknownOutcome bool
+	// unmarkedCall is the call that command.RequestID was derived from, until separateNewCall has run.
+	unmarkedCall *object.Call
 }
 
 func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
+	m := &mutation{shard: shard, bucket: bucket, command: command}
 	command.SetBucket(bucket)
 	if call := g.getRecordableCall(command.Call); call != nil {
 		command.Call = call
 	} else if command.Call != nil {
+		m.unmarkedCall = command.Call
 		deriveRequestID(command)
 	}
 	if !command.IsRequestIDDerived {
 		rand.Read(command.RequestID[:])
 	}
-	return &mutation{shard: shard, bucket: bucket, command: command}
+	return m
 }
 
 // commit returns the result of the command, which all attempts of its call share if it is final.
 func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
+	if err := m.separateNewCall(ctx); err != nil {
+		return nil, err
+	}
 	result, err := m.proposeUntilDecided(ctx)
 	if refusal := m.shard.gateway.findUnrecordedRefusal(m.command.Call, result, err); refusal != nil && m.command.FailCall == nil {
 		return m.shard.recordRefusal(ctx, m.command, refusal)

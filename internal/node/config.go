@@ -37,6 +37,8 @@ type Config struct {
 	StopDelay time.Duration
 	// RetainedEntryCount is the length of each Raft log after truncation. Zero selects the default.
 	RetainedEntryCount uint64
+	// MaxClusterVersion, unless zero, keeps a simulated cluster at that version.
+	MaxClusterVersion uint32
 	// Clock is the node's wall clock.
 	Clock cluster.Clock
 	// ClusterSecrets and RootKeys list the current value first and then the others that are accepted.

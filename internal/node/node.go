@@ -157,7 +157,7 @@ func (n *Node) openTransport() error {
 	n.writeIdentityFile(id)
 	n.Control, err = control.NewAgent(control.Config{
 		Metadata: n.Metadata, Clock: config.Clock, Node: id, Name: config.Name, Zone: config.Zone, IsGatewayOnly: config.IsGatewayOnly,
-		JoinAddresses: config.JoinAddresses, Logger: config.Logger,
+		JoinAddresses: config.JoinAddresses, MaxClusterVersion: config.MaxClusterVersion, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

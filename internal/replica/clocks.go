@@ -194,6 +194,9 @@ func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group
 	}
 	command.Caller = object.Caller{}
 	now.stampCommand(&command)
+	if s.getActiveVersion(group) < cluster.Version2 {
+		addDefaultRetention(&command, s.config.Control.GetMap())
+	}
 	return s.proposeCommand(ctx, group, &command)
 }
 

@@ -1,0 +1,30 @@
+# A cluster that was held at version 1 kept that release's faults
+
+The changelog implied it. An independent test of the operator's tools showed a forked client losing a write on the current build under `hold-upgrade`.
+
+## Cause
+
+Each fix had changed what a log entry does, so it waited for version 2.
+
+## Fix
+
+These need no new entry, so a return to the first release stays possible:
+
+| Fault | Fix at version 1 | Needs |
+|---|---|---|
+| Forked clients lose writes. | Each attempt first commits an empty command whose request ID covers its number. If that is a repetition, the attempt is a new call. | the gateway on this release |
+| One wrong clock expires objects and ends a retention. | The leader uses the voters' clocks. A voter of the first release counts as agreeing with it. | all voters on this release |
+| A paused gateway omits the default retention. | The leader adds it if its own record of the bucket is newer. | the leader on this release |
+
+A write by an SDK takes two commits at version 1, and three behind nginx.
+
+## What remains
+
+- A result is kept for five minutes, so a later attempt takes effect again. Refusing older signatures instead would refuse clients whose clocks are behind.
+- A copy onto itself undoes concurrent tags, because the entry carries the tags and has no condition on them.
+- A retry can get a refusal although its call took effect, and a quarantined replica keeps its ID. No fix without a new entry was tried.
+
+## Tests
+
+`TestVersion1TellsANewCallFromARetryAndAReplay`, `TestOneWrongClockEndsNoRetentionAndExpiresNothingAtVersion1` and
+`TestGatewayThatMissedTheDefaultRetentionCannotOmitItAtVersion1`.
