@@ -258,7 +258,7 @@ func (a *archive) check(node *localcluster.Node) error {
 			expected := read.expected.header[name]
 			// The release omits Vary from some responses, and tells anonymous readers the number of tags.
 			mayDiffer := name == "Date" || name == "X-Amz-Request-Id" || name == "Vary" && expected == nil ||
-				name == "X-Amz-Tagging-Count" && !read.credentials.HasKeys()
+				name == "X-Amz-Tagging-Count" && !read.credentials.HasKeys() && (expected == nil || actual.header[name] == nil)
 			if !mayDiffer && !slices.Equal(actual.header[name], expected) {
 				return fmt.Errorf("GET %s on %s: header %s is %q, expected %q", read.target, node.Name, name, actual.header[name], expected)
 			}
