@@ -221,6 +221,11 @@ func (w *versionWorkload) deleteObjects(key, other *versionedKey) error {
 	actualCodes, markerIDs := map[string]string{}, map[string]string{}
 	for _, entry := range result.Entries {
 		actualCodes[entry.Key], markerIDs[entry.Key] = entry.Code, entry.DeleteMarkerVersionID
+		if _, isRequested := expectedCodes[entry.Key]; isRequested && entry.Code == "InsufficientStorage" {
+			// As after status 507, the key stays uncertain.
+			expectedCodes[entry.Key] = entry.Code
+			keys = slices.DeleteFunc(keys, func(k *versionedKey) bool { return k.name == entry.Key })
+		}
 	}
 	if !maps.Equal(actualCodes, expectedCodes) {
 		return fmt.Errorf("DeleteObjects returned %s, expected the error codes %q", response.Body, expectedCodes)
