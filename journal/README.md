@@ -126,6 +126,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The holder of a SigV2 listing URL could list any prefix](bug-sigv2-listing-prefix-is-unsigned.md)
 - [A SigV2 URL reached other objects](bug-sigv2-url-reaches-other-objects.md)
 - [A gateway with a slow clock accepted expired signatures and keys](bug-slow-gateway-accepts-expired-signature.md)
+- [A gateway without a map trusted its own clock](bug-gateway-without-a-map-trusts-its-clock.md)
 
 ### S3 requests
 

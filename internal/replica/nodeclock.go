@@ -73,13 +73,15 @@ func (c *NodeClock) hasLivePeer() bool {
 	return false
 }
 
-// WaitForTime returns the current time. It fails with 503 if no peer answers, or if only one does and its clock is far ahead.
+// WaitForTime returns the current time. It fails with 503 if the node has no map, if no peer answers,
+// or if only one does and its clock is far ahead.
 func (c *NodeClock) WaitForTime(ctx context.Context) (time.Time, error) {
 	for startTime := time.Now(); ; {
+		hasMap := c.maps.GetMap() != nil
 		c.clocks.mutex.RLock()
 		now, isKnown := computeNodeTime(c.clocks.clock.Now(), c.clocks.samples, time.Now())
 		c.clocks.mutex.RUnlock()
-		if isKnown || !c.hasLivePeer() {
+		if isKnown || hasMap && !c.hasLivePeer() {
 			return now, nil
 		}
 		async.Signal(c.clocks.demand)

@@ -270,3 +270,18 @@ func TestGatewayWithASlowClockRefusesExpiredSignaturesAndKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayWithoutAMapDoesNotTrustItsSlowClock(t *testing.T) {
+	for age, expectedStatus := range map[time.Duration]int{0: http.StatusOK, day: http.StatusForbidden} {
+		runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+			leader, gateway, _ := f.getShardMachines()
+			f.putObject(leader, "key", objectSize)
+			gateway.Wipe()
+			gateway.SetClockOffset(-day)
+			f.startMachines(gateway)
+			response, err := gateway.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/bucket/key", SignedTime: time.Now().Add(-age)})
+			require.NoError(t, err)
+			require.Equal(t, expectedStatus, response.Status, "signature of age %s", age)
+		})
+	}
+}
