@@ -71,9 +71,11 @@ type Config struct {
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// OnBodyLost is called in the batch that drops the index row of one bad body.
-	// Both hooks may be nil, may run inside Open, and must not call the Store.
+	// The hooks may be nil, may run inside Open, and must not call the Store.
 	OnBodyLost func(batch *pebble.Batch, shard cluster.GroupID, id chunk.ID)
 	// OnBodiesLost is called in every batch that drops index rows of a lost disk or a damaged segment,
 	// and after a disk has left service.
 	OnBodiesLost func(batch *pebble.Batch)
+	// OnBodyAdopted is called in the batch that indexes a body from a footer, possibly without hashing it.
+	OnBodyAdopted func(batch *pebble.Batch, shard cluster.GroupID, id chunk.ID)
 }

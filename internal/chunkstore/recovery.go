@@ -191,6 +191,9 @@ func (v *volume) indexEntries(
 			switch _, isIndexed := t.getEntry(tableIndex, row.key); {
 			case states[index] == copyGood:
 				t.putBody(row)
+				if hook := v.config.OnBodyAdopted; isFromFooter && hook != nil {
+					hook(t.batch, row.key.shard, row.key.id)
+				}
 			case states[index] == copyBad && !isIndexed:
 				t.quarantine(row)
 			default:
@@ -213,7 +216,7 @@ func eraseTornCopy(file *deviceFile, entry IndexEntry) error {
 }
 
 // examineCopy hashes a body, unless a footer lists it, it has no hole, and it would replace no other copy.
-// Such a body is left to the scrubber, because hashing every sealed segment would take days.
+// Such a body is left to Config.OnBodyAdopted, because hashing every sealed segment would delay the start by days.
 func (v *volume) examineCopy(file *deviceFile, row indexRow, isFromFooter bool) (copyState, error) {
 	hole, err := file.findHole(row.entry.offset)
 	if err != nil {

@@ -32,6 +32,8 @@ const (
 	SpaceMismatch Space = 'r'
 	// SpaceState holds (group) state machine rows, which a snapshot replaces. Owner: shard or control.
 	SpaceState Space = 's'
+	// SpaceUnverified holds the bodies of (group) that a replica has adopted and not yet hashed. Owner: repair.
+	SpaceUnverified Space = 'u'
 )
 
 // GroupPrefixSize is the length of a space byte followed by a group ID.

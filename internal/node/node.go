@@ -199,7 +199,8 @@ func (n *Node) openStorage() (err error) {
 	n.Bodies, err = chunkstore.Open(chunkstore.Config{
 		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name, Maps: n.Control,
 		Reserve: config.Reserve, Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
-		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies, MetadataDeviceNumber: dataVolume.DeviceNumber,
+		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies, OnBodyAdopted: n.Repair.RecordAdoptedBody,
+		MetadataDeviceNumber: dataVolume.DeviceNumber,
 	})
 	if err != nil {
 		return err

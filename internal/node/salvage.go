@@ -122,8 +122,10 @@ func listInvalidSpaces(unreadable metastore.KeyRanges) []metastore.Space {
 	if unreadable.OverlapsSpace(metastore.SpaceBodyIndex, metastore.SpaceDisk) {
 		spaces = append(spaces, metastore.SpaceBodyIndex, metastore.SpaceDisk)
 	}
-	if unreadable.OverlapsSpace(metastore.SpaceControl) {
-		spaces = append(spaces, metastore.SpaceControl)
+	for _, space := range []metastore.Space{metastore.SpaceControl, metastore.SpaceUnverified} {
+		if unreadable.OverlapsSpace(space) {
+			spaces = append(spaces, space)
+		}
 	}
 	return spaces
 }

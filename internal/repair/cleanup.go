@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -44,23 +42,43 @@ func (s *Service) runShardCleanup() {
 	}
 }
 
-// deleteMovedQuarantine frees the bad copies of moved shards, which the body index does not list.
+// deleteMovedQuarantine frees the bad copies of moved shards and of orphans, which the body index does not list.
 func (s *Service) deleteMovedQuarantine() error {
 	chunks, err := s.bodies.ListQuarantinedChunks(cleanupPageSize)
 	for shardID, ids := range chunks {
 		if s.isHeldElsewhere(shardID) {
 			err = errors.Join(err, s.host.RunWithoutReplica(shardID, func() error { return s.bodies.DeleteNow(s.ctx, shardID, ids...) }))
+		} else if w := s.getWorker(shardID); w != nil && w.isBodyTarget() {
+			orphans, readErr := s.selectOrphans(shardID, ids)
+			if err = errors.Join(err, readErr); readErr == nil && s.mayDeleteOrphans(w.ctx, shardID) {
+				err = errors.Join(err, s.bodies.DeleteNow(w.ctx, shardID, orphans...))
+			}
 		}
 	}
 	return err
 }
 
+// selectOrphans returns those of ids, which are in ascending order, that have no reference and a closed epoch.
+func (s *Service) selectOrphans(shardID cluster.GroupID, ids []chunk.ID) (orphans []chunk.ID, err error) {
+	view, err := s.openShardView(shardID, chunk.ID{})
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		if view.isEpochClosed(id) && !view.getReferences().AdvanceTo(id) {
+			orphans = append(orphans, id)
+		}
+	}
+	return orphans, errors.Join(view.getError(), view.close())
+}
+
 func (s *Service) listShardsWithRows() ([]cluster.GroupID, error) {
 	shards, err := s.bodies.ListShards()
 	incompleteShards, missingErr := metastore.SpaceMissing.ListGroups(s.config.Metadata)
-	shards = append(shards, incompleteShards...)
+	adoptedShards, adoptedErr := metastore.SpaceUnverified.ListGroups(s.config.Metadata)
+	shards = slices.Concat(shards, incompleteShards, adoptedShards)
 	slices.Sort(shards)
-	return slices.Compact(shards), errors.Join(err, missingErr)
+	return slices.Compact(shards), errors.Join(err, missingErr, adoptedErr)
 }
 
 // isHeldElsewhere reports whether the control log has recorded the shard as settled, and so complete,
@@ -92,8 +110,8 @@ func (s *Service) deleteMovedShard(shardID cluster.GroupID) (err error) {
 				after = ids[len(ids)-1]
 				return s.bodies.DeleteNow(s.ctx, shardID, ids...)
 			}
-			prefix := metastore.SpaceMissing.MakeGroupKey(shardID)
-			return s.config.Metadata.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), pebble.NoSync)
+			return errors.Join(metastore.DeletePrefix(s.config.Metadata, metastore.SpaceMissing.MakeGroupKey(shardID)),
+				metastore.DeletePrefix(s.config.Metadata, metastore.SpaceUnverified.MakeGroupKey(shardID)))
 		})
 		yieldAfter(start)
 	}
@@ -111,7 +129,7 @@ func (s *Service) listBodies(shardID cluster.GroupID, after chunk.ID) (ids []chu
 	return ids, errors.Join(view.getError(), view.close())
 }
 
-// mayDeleteOrphans is called by the replica's worker, whose context is ctx, after it has found orphans.
+// mayDeleteOrphans is called after orphans were found. ctx is the context of the replica's worker.
 // The node's map must not be older than the replica's membership, or it could predate a suspension.
 func (s *Service) mayDeleteOrphans(ctx context.Context, shardID cluster.GroupID) bool {
 	group, clusterMap := s.host.GetGroup(shardID), s.config.Maps.GetMap()

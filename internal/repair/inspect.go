@@ -37,6 +37,8 @@ func (s *Service) GetBacklog(group *multiraft.Group) (backlog Backlog) {
 		backlog.BodyCount, backlog.ByteCount = max(w.missingBodies.Load(), 0), max(w.missingBytes.Load(), 0)
 	}
 	_, backlog.IsScanRequired, _ = s.readScanBasis(group)
+	// The unverified set is filled before a scan ends.
+	backlog.HasUnverifiedBodies = s.hasUnverifiedBodies(group.ID())
 	return backlog
 }
 
@@ -48,7 +50,7 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 		return false
 	}
 	backlog := s.GetBacklog(group)
-	if backlog.IsScanRequired {
+	if backlog.IsScanRequired || backlog.HasUnverifiedBodies {
 		return false
 	}
 	if backlog.BodyCount > urgentQueueLength {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -41,13 +42,18 @@ func makeScrubProgressKey() []byte { return metastore.SpaceNode.MakeNamedKey("sc
 type scrubber struct {
 	service *Service
 	wakeup  chan struct{}
+	// adoptedReads bounds the adopted bodies that are being hashed.
+	adoptedReads *semaphore.Weighted
 
 	mutex        sync.Mutex
 	suspectDisks map[chunkstore.DiskID]bool
 }
 
 func newScrubber(service *Service) *scrubber {
-	return &scrubber{service: service, wakeup: make(chan struct{}, 1), suspectDisks: map[chunkstore.DiskID]bool{}}
+	return &scrubber{
+		service: service, wakeup: make(chan struct{}, 1), suspectDisks: map[chunkstore.DiskID]bool{},
+		adoptedReads: semaphore.NewWeighted(maxAdoptedReadCount),
+	}
 }
 
 // getRate returns the bytes per second for each disk. Zero pauses the scrub.

@@ -25,6 +25,8 @@ type Backlog struct {
 	// UnreadableCount is the number of those chunks that a node may have but could not read. ReadFailure is one cause.
 	UnreadableCount int64        `cbor:"8,keyasint,omitempty"`
 	ReadFailure     *ReadFailure `cbor:"9,keyasint,omitempty"`
+	// HasUnverifiedBodies means that the replica has adopted bodies which it has not hashed yet.
+	HasUnverifiedBodies bool `cbor:"20,keyasint,omitempty"`
 }
 
 // ReadFailure says why a node could not read a body.

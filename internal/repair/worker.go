@@ -35,6 +35,8 @@ type worker struct {
 	ctx context.Context
 	// wakeup asks for a pass. referenced tells runGraceTimer that pendingIndex has risen.
 	wakeup, referenced chan struct{}
+	// adopted wakes runVerifier.
+	adopted chan struct{}
 	// missingBodies and missingBytes are counted at the start of a pass and reduced as it stores bodies.
 	missingBodies, missingBytes atomic.Int64
 	// settledIndex bounds the references that backfill fetches. Later ones, up to pendingIndex, are in their grace period.
@@ -49,13 +51,14 @@ func (s *Service) runWorker(ctx context.Context, group *multiraft.Group) {
 	if group.ID() == cluster.ControlGroup {
 		return
 	}
-	w := &worker{service: s, group: group, ctx: ctx, wakeup: make(chan struct{}, 1), referenced: make(chan struct{}, 1)}
+	w := &worker{service: s, group: group, ctx: ctx, wakeup: make(chan struct{}, 1), referenced: make(chan struct{}, 1), adopted: make(chan struct{}, 1)}
 	s.workers.Store(group.ID(), w)
 	defer s.workers.CompareAndDelete(group.ID(), w)
 	defer w.setBacklog(0, 0)
-	var graceTimer sync.WaitGroup
-	defer graceTimer.Wait()
-	graceTimer.Go(w.runGraceTimer)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(w.runGraceTimer)
+	tasks.Go(w.runVerifier)
 	raiseIndex(&w.settledIndex, group.GetStatus().AppliedIndex)
 	// The entries that were being applied during the worker's registration have not told it.
 	async.Signal(w.referenced)
@@ -92,7 +95,10 @@ func (w *worker) backfill() passResult {
 	}
 	// The loss hooks wake the worker before their batch is committed.
 	w.service.bodies.WaitForIndexUpdate(w.ctx)
-	result, err := passStalled, w.scanIfRequired()
+	result, err := passStalled, w.adoptStoredBodies()
+	if err == nil {
+		err = w.scanIfRequired()
+	}
 	if err == nil {
 		result, err = w.runPass()
 	}

@@ -24,6 +24,10 @@ func listScrubGuards() []guard {
 			"internal/scrub/digest.go", "return d.IsConfirmed ||", "return true ||", nameScenario("TestCopyOfTheLeaderDoesNotDecideAMismatch")},
 		{"P5", "a snapshot is compared before its receiver is complete",
 			"internal/scrub/confirm.go", "return m != nil && m.ClusterVersion >= cluster.Version3", "return false", nameScenario("TestMoveSpreadsNoStateThatTheVotersContradict")},
+		{"P5", "a body from a footer is hashed before it counts",
+			"internal/chunkstore/recovery.go", "isFromFooter && hook != nil", "false", nameScenario("TestBodiesOfAReturnedDiskAreHashed")},
+		{"I7", "a new replica hashes the bodies that its node already has",
+			"internal/repair/adoption.go", "scanned.Replica != replica", "false", nameScenario("TestMoveHashesTheBodiesOfAnEarlierReplica")},
 		{"P2", "a replica with a mismatch serves nothing",
 			"internal/replica/handlers.go", "&& !hasMismatch", "&& (true || hasMismatch)", nameScenario("TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter")},
 	}

@@ -209,6 +209,8 @@ func (g *Group) findVoterDefect(voter cluster.ReplicaID) string {
 		return findServiceDefect(report)
 	case !report.IsComplete && report.Backlog.IsScanRequired:
 		return "is scanning for missing bodies"
+	case !report.IsComplete && report.Backlog.BodyCount == 0 && report.Backlog.HasUnverifiedBodies:
+		return "is hashing the bodies that its node already had"
 	case !report.IsComplete && report.Backlog.BodyCount == 0:
 		return "cannot confirm that it has every body"
 	case !report.IsComplete:

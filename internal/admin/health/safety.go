@@ -77,7 +77,7 @@ func (o *Observation) HasQuorumsWithout(nodes []cluster.NodeID) bool {
 // It uses the voters that the replicas report, because the map does not say when the target of a move begins to vote.
 func (o *Observation) CheckRemoval(node cluster.NodeID) error {
 	lacksNoBody := func(report *replica.Report) bool {
-		return report.ID.Node() != node && isInitialized(report) && (report.IsComplete || report.Backlog.BodyCount == 0 && !report.Backlog.IsScanRequired)
+		return report.ID.Node() != node && isInitialized(report) && (report.IsComplete || report.Backlog.BodyCount == 0 && !report.Backlog.IsScanRequired && !report.Backlog.HasUnverifiedBodies)
 	}
 	for _, group := range o.ListGroups() {
 		if cause := group.explainMissingQuorum([]cluster.NodeID{node}, group.findQuorumDefect); cause != "" {

@@ -1,0 +1,89 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+// putSealedObjects pauses the scrub, and stores objects whose segments on m have footers.
+func (f *fixture) putSealedObjects(m *machine) {
+	requireAdminCall(f.t, m, adminapi.UpdateSettings, adminapi.Settings{ScrubBytesPerSecond: new(int64(0))})
+	f.putObjects(m, 5)
+	f.requireHealed()
+	m.Stop()
+	f.startMachines(m)
+	time.Sleep(time.Minute)
+}
+
+func TestRebuildHashesTheBodiesThatItAdopts(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		_, _, target := f.getShardMachines()
+		f.putSealedObjects(target)
+		f.rotBody(target, f.objects[formatKey(0)])
+		target.WipeMetadata()
+		f.startMachines(target)
+		f.requireHealed()
+	})
+}
+
+func TestBodiesOfAReturnedDiskAreHashed(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		_, _, target := f.getShardMachines()
+		f.putSealedObjects(target)
+		f.rotBody(target, f.objects[formatKey(0)])
+		image := target.CaptureImage()
+		f.Network.Isolate(target.Name)
+		target.WipeBodies()
+		require.NoError(t, target.Start())
+		time.Sleep(10 * time.Second)
+		require.Empty(t, f.listBodies(target))
+		target.Stop()
+		target.RestoreImage(simcluster.Disks{Bodies: image.Bodies})
+		f.Network.Heal()
+		f.startMachines(target)
+		f.requireHealed()
+	})
+}
+
+func TestMoveHashesTheBodiesOfAnEarlierReplica(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, outgoing, target := f.getShardMachines()
+		f.putSealedObjects(target)
+		setDraining := func(m *machine, isSet bool) {
+			requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: m.Name, IsSet: isSet})
+		}
+		// The suspension makes the target keep its bodies without a replica.
+		require.NoError(t, leader.GetNode().Control.SetOrphanDeletion(t.Context(), onlyShard, true))
+		setDraining(target, true)
+		f.waitUntil("the shard has left", healTimeout, func() bool { return target.GetNode().Host.GetGroup(onlyShard) == nil })
+		require.Len(t, f.listBodies(target), 5)
+		f.rotBody(target, f.objects[formatKey(0)])
+		setDraining(target, false)
+		setDraining(outgoing, true)
+		f.waitUntil("the shard has returned", healTimeout, func() bool { return outgoing.GetNode().Host.GetGroup(onlyShard) == nil })
+		require.Zero(t, f.countBadCopies(target))
+	})
+}
+
+func TestQuarantinedOrphanIsFreed(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		holder, content := f.waitForLeader(onlyShard), makeBody(objectSize)
+		f.storeBody("orphan", content, holder)
+		for path, offset := range f.findCopies(holder, content) {
+			require.True(t, holder.GetDisks().Bodies.CorruptByte(path, offset))
+		}
+		bodies := holder.GetNode().Bodies
+		require.ErrorIs(t, bodies.Verify(t.Context(), onlyShard, f.listBodies(holder)[0]), chunk.ErrCorrupt)
+		f.closeOpenEpochs()
+		f.waitUntil("the quarantine is empty", healTimeout, func() bool {
+			chunks, err := bodies.ListQuarantinedChunks(1)
+			return err == nil && len(chunks) == 0
+		})
+	})
+}
