@@ -18,6 +18,9 @@ A check by the shard's leader would need no samples, but it would miss bucket ca
 
 The admin port still uses the node's own clock, so that `status` works on a node that nobody confirms.
 
-## Test
+A wrong guess: a peer without the method first counted as one of the first release, which agrees with any clock. Two of 600 simulated schedules
+failed, because a starting node has no handler either. The map now tells the release.
 
-`TestGatewayWithASlowClockRefusesExpiredSignaturesAndKeys`.
+## Tests
+
+`TestGatewayWithASlowClockRefusesExpiredSignaturesAndKeys` and `replica.TestStartingPeersConfirmNoClock`.

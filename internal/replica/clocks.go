@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strings"
 	"sync"
 	"time"
 
@@ -116,8 +115,7 @@ func (c *peerClocks) runSampler(ctx context.Context, listNodes func() map[cluste
 func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
 	defer c.pendingNodes.Delete(node)
 	sample, err := takeClockSample(ctx, c, readClock, node, &peer.Empty{})
-	// The release of cluster version 1 reports an unknown method only by this text.
-	if sample.isUnsupported = err != nil && strings.Contains(err.Error(), "no handler for method"); sample.isUnsupported {
+	if sample.isUnsupported = err != nil && c.runsFirstRelease(node); sample.isUnsupported {
 		sample.reading = sample.localReading
 	} else if err != nil {
 		sample = c.findEarlierSample(ctx, node)
@@ -126,6 +124,13 @@ func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.samples[node] = sample
+}
+
+// runsFirstRelease reports whether node lacks readClock. An error cannot tell, because a starting node has no handler either.
+func (c *peerClocks) runsFirstRelease(node cluster.NodeID) bool {
+	clusterMap := c.maps.GetMap()
+	return clusterMap != nil && clusterMap.ClusterVersion < cluster.Version2 &&
+		clusterMap.Nodes[node] != nil && clusterMap.Nodes[node].SupportedVersion < cluster.Version2
 }
 
 func (c *peerClocks) findEarlierSample(ctx context.Context, node cluster.NodeID) clockSample {
