@@ -82,6 +82,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
 - [A request that nginx repeated took effect twice](bug-proxy-replay-applies-twice.md)
 - [An attempt took effect after another was refused](bug-refused-call-takes-effect.md)
+- [A slow control leader admitted a forgotten bucket attempt](bug-slow-control-leader-ignores-fence.md)
 - [Slow copies kept a gateway failing after an outage](bug-slow-copies-prolong-outage.md)
 
 ### Disks and metadata
@@ -110,6 +111,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A restore counted objects that stayed private as restored](bug-restore-counts-unrestored-objects.md)
 - [A restore published or locked data that a client had just stored](bug-restore-publishes-concurrent-overwrite.md)
 - [A restore replaced years of COMPLIANCE with the bucket's default](bug-restore-weakens-retention.md)
+- [A cluster that was held at version 1 kept that release's faults](bug-version-1-keeps-faults.md)
+- [The procedure for a wrong data directory lost writes](bug-wrong-directory-procedure-loses-writes.md)
 
 ### Access
 
@@ -117,6 +120,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
 - [Copying a public object revealed its tags](bug-copy-reveals-tags.md)
 - [A revoked or expired key still wrote and deleted](bug-ended-key-still-writes.md)
+- [A gateway without a map trusted its own clock](bug-gateway-without-a-map-trusts-its-clock.md)
 - [The metadata holds keys in plain text](bug-metadata-holds-plain-keys.md)
 - [A key that cannot delete could destroy data](bug-no-delete-key-destroys-data.md)
 - [An anonymous listing named private objects](bug-public-listing-names-private-objects.md)
@@ -126,7 +130,6 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The holder of a SigV2 listing URL could list any prefix](bug-sigv2-listing-prefix-is-unsigned.md)
 - [A SigV2 URL reached other objects](bug-sigv2-url-reaches-other-objects.md)
 - [A gateway with a slow clock accepted expired signatures and keys](bug-slow-gateway-accepts-expired-signature.md)
-- [A gateway without a map trusted its own clock](bug-gateway-without-a-map-trusts-its-clock.md)
 
 ### S3 requests
 

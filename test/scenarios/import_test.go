@@ -45,30 +45,37 @@ func TestImportedBucketInheritsNothingFromItsDeletedPredecessor(t *testing.T) {
 	}
 }
 
+// importLostBucket exports the bucket "newer" with the object "key", loses it in a recovery and imports it. It needs four nodes.
+func (f *fixture) importLostBucket(t *testing.T, afterExport func(gateway *machine)) (gateway *machine) {
+	voters := f.listVoters(cluster.ControlGroup)
+	survivor, outsider := voters[0], excludeMachines(f.ListMachines(), voters...)[0]
+	survivor.Stop()
+	time.Sleep(5 * time.Second)
+	requireAdminCall(t, outsider, adminapi.CreateBucket, adminapi.Bucket{Name: "newer"})
+	require.Equal(t, http.StatusOK, f.sendWithHeader(outsider, http.MethodPut, "/newer/key", nil))
+	export := requireAdminCall(t, outsider, adminapi.Export, adminapi.Empty{})
+	afterExport(outsider)
+	time.Sleep(time.Second)
+	voters[1].Kill()
+	voters[2].Kill()
+	outsider.Stop()
+	f.startMachines(survivor)
+	time.Sleep(10 * time.Second)
+
+	// Only the control group is recovered, while every node with the newer map is absent.
+	recovery := &control.Recovery{Voter: cluster.NewReplicaID(survivor.GetNode().Endpoint.Node(), 256)}
+	require.NoError(t, survivor.GetNode().Control.RecoverControlGroup(t.Context(), 0, recovery))
+	f.startMachines(outsider, voters[1])
+	time.Sleep(time.Minute)
+	require.NotContains(t, f.GetMap().Buckets, "newer")
+
+	requireAdminCall(t, survivor, adminapi.Import, adminapi.ImportRequest{Backup: *export})
+	return outsider
+}
+
 func TestImportedBucketThatARecoveryLostHasItsObjects(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
-		voters := f.listVoters(cluster.ControlGroup)
-		survivor, outsider := voters[0], excludeMachines(f.ListMachines(), voters...)[0]
-		survivor.Stop()
-		time.Sleep(5 * time.Second)
-		requireAdminCall(t, outsider, adminapi.CreateBucket, adminapi.Bucket{Name: "newer"})
-		require.Equal(t, http.StatusOK, f.sendWithHeader(outsider, http.MethodPut, "/newer/key", nil))
-		export := requireAdminCall(t, outsider, adminapi.Export, adminapi.Empty{})
-		time.Sleep(time.Second)
-		voters[1].Kill()
-		voters[2].Kill()
-		outsider.Stop()
-		f.startMachines(survivor)
-		time.Sleep(10 * time.Second)
-
-		// Only the control group is recovered, while every node with the newer map is absent.
-		recovery := &control.Recovery{Voter: cluster.NewReplicaID(survivor.GetNode().Endpoint.Node(), 256)}
-		require.NoError(t, survivor.GetNode().Control.RecoverControlGroup(t.Context(), 0, recovery))
-		f.startMachines(outsider, voters[1])
-		time.Sleep(time.Minute)
-		require.NotContains(t, f.GetMap().Buckets, "newer")
-
-		requireAdminCall(t, survivor, adminapi.Import, adminapi.ImportRequest{Backup: *export})
-		require.Equal(t, http.StatusOK, f.sendWithHeader(outsider, http.MethodGet, "/newer/key", nil))
+		gateway := f.importLostBucket(t, func(*machine) {})
+		require.Equal(t, http.StatusOK, f.sendWithHeader(gateway, http.MethodGet, "/newer/key", nil))
 	})
 }
