@@ -42,7 +42,7 @@ func (s secret) readOptional() (string, error) {
 	} else if text == "" {
 		return "", nil
 	}
-	text = strings.TrimSpace(text)
+	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
 	if strings.ContainsFunc(text, unicode.IsControl) {
 		return "", fmt.Errorf("%s contains a line break or control character; expected one line of UTF-8 text", source)
 	}

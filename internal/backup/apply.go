@@ -14,7 +14,20 @@ import (
 // ACL private or a legal hold. The problem says what the object still lacks.
 func (b *Bucket) applyAttributes(ctx context.Context, current, saved *record) (problem string, err error) {
 	var problems []string
+	// If-Match keeps each attribute off data that a client has stored since the comparison.
+	putAttribute := func(query, document string, header http.Header) {
+		if err == nil {
+			header.Set("If-Match", current.ETag)
+			_, _, err = b.sendWithHeader(ctx, http.MethodPut, saved.Key, query, document, header)
+		}
+	}
 	if !current.hasMetadata(saved.Metadata) {
+		if saved.ACL == privateACL {
+			// A versioned bucket keeps the source of the copy.
+			if putAttribute(aclQuery+privateACL, "", http.Header{}); err != nil {
+				return "", err
+			}
+		}
 		switch replaced, err := b.replaceMetadata(ctx, current, saved); {
 		case hasStatus(err, http.StatusBadRequest):
 			problems = append(problems, fmt.Sprintf("lacks its saved metadata: %v", err))
@@ -22,13 +35,6 @@ func (b *Bucket) applyAttributes(ctx context.Context, current, saved *record) (p
 			return "", err
 		default:
 			current = replaced
-		}
-	}
-	// If-Match keeps each attribute off data that a client has stored since the comparison.
-	putAttribute := func(query, document string, header http.Header) {
-		if err == nil {
-			header.Set("If-Match", current.ETag)
-			_, _, err = b.sendWithHeader(ctx, http.MethodPut, saved.Key, query, document, header)
 		}
 	}
 	if saved.HasLegalHold && !current.HasLegalHold {

@@ -45,7 +45,7 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error
 				err = encoder.Encode(saved)
 				if saved.Size > 0 && saved.isOmittedByRclone() {
 					result.OmittedCount++
-					b.ReportProblem(saved.Key, `has the path segment "." or "..", so rclone omits it`)
+					b.ReportProblem(saved.Key, `has the path segment "." or "..", or is only a slash, so rclone omits it`)
 				}
 			}
 		}

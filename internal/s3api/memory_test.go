@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -95,21 +96,32 @@ func TestStalledXMLResponsesShareOneBudget(t *testing.T) {
 	f := newFixture(t)
 	// The request and its response have over 1 MB each.
 	body := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat("k", object.MaxKeyLength)+"</Key></Object>", 1000) + "</Delete>"
+	f.requireStalledRequestLimit(2, "POST", "/photos?delete", body)
+	for index := range 1000 {
+		f.requireSuccess("PUT", fmt.Sprintf("/photos/%01024d", index), "")
+	}
+	f.requireStalledRequestLimit(7, "GET", "/photos", "")
+}
+
+func (f *fixture) requireStalledRequestLimit(limit int, method, target, body string) {
+	t := f.t
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	resumed, statusCounts := make(chan struct{}), map[int]int{}
-	startRequest := func() int {
+	startRequest := func(f *fixture) int {
 		writer := stalledWriter{httptest.NewRecorder(), make(chan int, 1), resumed}
-		request := f.newRequest("POST", "/photos?delete", body)
+		request := f.newRequest(method, target, body)
 		request.Host = f.address
 		requests.Go(func() { f.server.serveHTTP(writer, request) })
 		return <-writer.statuses
 	}
 	for range 10 {
-		statusCounts[startRequest()]++
+		statusCounts[startRequest(f)]++
 	}
+	otherKeyStatus := startRequest(f.withKey(&cluster.AccessKey{}))
 	close(resumed)
 	requests.Wait()
-	require.Equal(t, map[int]int{http.StatusOK: 7, http.StatusServiceUnavailable: 3}, statusCounts)
-	require.Equal(t, http.StatusOK, startRequest())
+	require.Equal(t, map[int]int{http.StatusOK: limit, http.StatusServiceUnavailable: 10 - limit}, statusCounts)
+	require.Equal(t, http.StatusOK, otherKeyStatus)
+	require.Equal(t, http.StatusOK, startRequest(f))
 }

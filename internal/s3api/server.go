@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -82,7 +81,7 @@ type Server struct {
 	router            router
 	verifier          sigv4.Verifier
 	documents         partialDocuments
-	documentMemory    *semaphore.Weighted
+	documentMemory    documentMemory
 
 	httpServer      *http.Server
 	usesTLS         bool
@@ -116,7 +115,7 @@ func NewServer(config Config) (*Server, error) {
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		logLimiter:        rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 		router:            newRouter(),
-		documentMemory:    semaphore.NewWeighted(max(config.DocumentMemoryBytes, minDocumentMemoryBytes)),
+		documentMemory:    documentMemory{freeBytes: max(config.DocumentMemoryBytes, minDocumentMemoryBytes), bytesByKeyID: map[string]int64{}},
 		connections:       connectionTracker{idleTimes: map[net.Conn]time.Time{}},
 		usesTLS:           config.TLSCertificateFile != "" || config.TLSKeyFile != "",
 	}

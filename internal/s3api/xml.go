@@ -38,7 +38,7 @@ func (r *request) readBody(maxSize int64, checksumHeader http.Header) ([]byte, e
 		err = object.ErrBadDigest
 	}
 	if err == nil {
-		err = r.reserveDocumentMemory(len(data))
+		err = r.reserveDocumentMemory(bodyMemoryFactor * len(data))
 	}
 	return data, err
 }

@@ -211,6 +211,27 @@ func TestDocumentedBackupRestoresEveryObjectWithItsMetadata(t *testing.T) {
 	require.Contains(t, source.runCommands(saveCommand), "omits 3 noncurrent versions")
 	source.requireStatus(200, "PUT", "/a/../b", "data")
 	source.requireFailure(saveCommand, `"a/../b" has the path segment`)
+	source.requireStatus(200, "PUT", "//", "data")
+	source.requireFailure(saveCommand, "cannot copy 2 objects")
+}
+
+func TestRestoreLeavesNoPublicVersionOfAPrivateObject(t *testing.T) {
+	t.Parallel()
+	source := startSite(t, t.TempDir())
+	source.runCommands("kavrel bucket create photos")
+	source.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read", "")
+	source.requireStatus(200, "PUT", "/secret?x-amz-acl=private&x-amz-meta-caption=a", "data")
+	source.runCommands(saveCommand)
+
+	restored := startSite(t, source.directory)
+	restored.runCommands("kavrel bucket create photos")
+	restored.requireStatus(200, "PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	restored.requireStatus(200, "PUT", "/secret", "data")
+	restored.runCommands(restoreCommand)
+	header, _ := restored.requireStatus(200, "GET", "/secret", "")
+	restored.requireStatus(204, "DELETE", "/secret?versionId="+header.Get("X-Amz-Version-Id"), "")
+	header, _ = restored.requireStatus(200, "GET", "/secret?x-kavrel-acl", "")
+	require.Equal(t, "private", header.Get("X-Kavrel-Acl"))
 }
 
 func TestDocumentedCopyBackReplacesNoObject(t *testing.T) {
