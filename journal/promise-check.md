@@ -388,8 +388,8 @@ The schedule and the workloads are those above, run once. Every restart after a 
 | P5 | held | Healed 47 s after the last restart. The 158 rotted copies were repaired 15 s after `verify --node` began. The final `verify` found 560,079 good copies and no bad one. |
 | I8 | held | No request failed around the clock jumps, except eight to node 1 while it was paused. Both skewed nodes' own histories pass. |
 
-`load` gave up on 189 operations. One answer of `status` said UNAVAILABLE during the final `verify`, with no fault in force; the cause
-is unknown. The first evaluation of P3 took the launch of `load` for the schedule's origin, 0.3 s late, and so counted successes
+`load` gave up on 189 operations. One answer of `status` said UNAVAILABLE during the final `verify`, with no fault in force; [an election](bug-transfer-looks-unavailable.md)
+had that effect. The first evaluation of P3 took the launch of `load` for the schedule's origin, 0.3 s late, and so counted successes
 from just after a fault had ended. The table uses the schedule's own origin.
 
 ### Power losses during snapshots

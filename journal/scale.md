@@ -9,8 +9,8 @@ the draining node and a seed, removed the node, and wiped two more. All 40,000 k
 copies, and the nodes ended with 22 or 23 replicas and 7 or 8 leaders. Copy counts were not sampled during the moves.
 
 After the wipes `wait-healed` timed out at 60 s, with 3 to 18 shards incomplete in each round and no backlog. The machine's
-load was three times its cores. A later build did not show it, locally with 14 nodes or on separate machines. The cause
-was not found. The guess is gateways with old routes, whose bodies miss a new voter and arrive after the report's wait.
+load was three times its cores. A later build did not show it, locally with 14 nodes or on separate machines. The symptom
+is that of [a slow replica under load](bug-completeness-never-holds-under-load.md).
 
 ## Wrong guesses
 

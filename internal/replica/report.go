@@ -151,9 +151,10 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 	return report
 }
 
-// readIndexAcrossElection waits for the end of an election that interrupts the read, as clients' requests do.
-// It fails immediately on a replica that knows no leader.
+// readIndexAcrossElection waits for the end of an election that precedes or interrupts the read, as clients' requests do.
+// It fails immediately on a replica that has known no leader for reportTimeout.
 func readIndexAcrossElection(ctx context.Context, group *multiraft.Group) (uint64, error) {
+	waitForElection(ctx, group, reportTimeout)
 	for hadLeader := group.GetStatus().Leader != 0; ; {
 		index, err := group.ReadIndex(ctx)
 		if !hadLeader || !errors.Is(err, multiraft.ErrNotLeader) || !async.Sleep(ctx, minStepInterval) {
