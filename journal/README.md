@@ -133,6 +133,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### S3 requests
 
+- [An interrupted expiry waited for the next hourly scan](bug-lost-expiry-waits-an-hour.md)
 - [Two accepted inputs have no lasting effect](bug-accepted-acl-and-checksum.md)
 - [One blocked link failed bucket calls](bug-blocked-link-fails-bucket-calls.md)
 - [Without the control group, bucket checks failed at random](bug-bucket-check-needs-a-random-shard.md)
@@ -155,6 +156,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Healing and placement
 
+- [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
 - [Clock jumps overflowed the calibration clock](bug-calibration-clock-overflows.md)
 - [Capacity used the transfer size as the block size](bug-capacity-uses-the-transfer-size.md)
 - [A slow replica was never complete under load](bug-completeness-never-holds-under-load.md)

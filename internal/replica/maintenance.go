@@ -26,7 +26,15 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 		return
 	}
 	planner := shard.NewPlanner(group.ID())
+	var plannedTerm uint64
 	for delay := async.GetTickDelay(maintenanceInterval); async.Sleep(ctx, delay) && waitForLeadership(ctx, group) != nil; {
+		// A scan before a new leader has applied its log would miss rows until the next one.
+		if term := group.GetStatus().Term; term != plannedTerm {
+			if _, err := group.ReadIndex(ctx); err != nil {
+				continue
+			}
+			plannedTerm = term
+		}
 		now, err := s.waitForShardTime(ctx, group)
 		if err != nil {
 			continue
@@ -42,10 +50,12 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 				// Its delete markers start the periods of noncurrent versions.
 				now.stampCommand(commands[index])
 			}
-			// A lost command is planned again.
 			_, err = s.proposeCommand(proposalCtx, group, commands[index])
 		}
 		cancel()
+		if err != nil && len(commands) > 0 {
+			planner.RewindScans()
+		}
 		if delay = async.GetTickDelay(maintenanceInterval); hasMore && err == nil {
 			delay = maintenancePause
 		}

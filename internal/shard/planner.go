@@ -29,7 +29,8 @@ type Planner struct {
 	UsualEpoch chunk.Epoch
 
 	shard cluster.GroupID
-	scans []tableScan
+	// previousScans is scans before the latest call of Plan.
+	scans, previousScans []tableScan
 }
 
 // tableScan is the progress of the periodic scan of one table.
@@ -60,6 +61,7 @@ func NewPlanner(shard cluster.GroupID) *Planner {
 func (p *Planner) Plan(
 	reader pebble.Reader, clusterMap *cluster.Map, now time.Time,
 ) (commands []*object.Command, hasMore bool, err error) {
+	p.previousScans = append(p.previousScans[:0], p.scans...)
 	current := plan{planner: p, clusterMap: clusterMap, nowUnixMilli: now.UnixMilli()}
 	err = readConsistently(reader, p.shard, func(v *view) {
 		current.view, current.state = v, v.getState()
@@ -75,6 +77,9 @@ func (p *Planner) Plan(
 	}
 	return current.commands, current.hasMore, nil
 }
+
+// RewindScans makes the next call of Plan visit the rows of the latest one again.
+func (p *Planner) RewindScans() { copy(p.scans, p.previousScans) }
 
 // plan is the state of one call of Planner.Plan.
 type plan struct {
