@@ -24,3 +24,8 @@ In soaks of 30 minutes, bodies grew by about 8 MiB a minute. That is about one 4
 segment is empty, so the growth should end once the first segments die. In a soak of 65 minutes and 1,033,500 operations, none failed
 or wrong, a node's bodies took 1,554 MiB at minute 28 and 1,546 at minute 56. They rose to 1,742 in the last minutes, while rebuild
 benchmarks used the same disk; that rise was not investigated. Metadata still grew by 0.4 MiB a minute, and RSS from 415 to 436 MiB.
+
+That soak ended just as the results of calls reached their retention of up to 64 minutes. A soak of eight simulated hours then sent one request
+a second for 50 keys to three nodes, and sampled one node every 30 minutes. Its shard had 2,176 rows after 30 minutes, 3,458 after 60 and never over 3,511.
+Its metadata files took 0.51 to 0.67 MB, and its bodies 4 to 6 segments. From minute 60 on, the heap of all three nodes with their disks stayed at 20.1 to 22.8 MB.
+The soak on real processes was not repeated. `TestMetadataStopsGrowingUnderOverwrites` checks the rows.
