@@ -31,6 +31,16 @@ type attemptFaults struct {
 
 	mutex        sync.Mutex
 	duplications []*duplication
+	// lastDeliveryTime is the latest end of a duplication.
+	lastDeliveryTime time.Time
+}
+
+// getEffectDeadline returns the time until which an attempt of an earlier call can take effect: a sender waits
+// for requestTimeout, and a gateway continues for at most as long.
+func (a *attemptFaults) getEffectDeadline() time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return time.Now().Add(max(time.Until(a.lastDeliveryTime), 0) + 2*requestTimeout)
 }
 
 // duplication is a fault that adds an attempt to each mutation, and has delivered all of them when it ends.
@@ -61,6 +71,9 @@ func (f *fault) startDuplication() (finish func()) {
 	faults.mutex.Lock()
 	defer faults.mutex.Unlock()
 	faults.duplications = append(faults.duplications, d)
+	if deadline, _ := f.ctx.Deadline(); deadline.After(faults.lastDeliveryTime) {
+		faults.lastDeliveryTime = deadline
+	}
 	return func() {
 		faults.mutex.Lock()
 		faults.duplications = slices.DeleteFunc(faults.duplications, func(other *duplication) bool { return other == d })

@@ -15,10 +15,14 @@ import (
 
 const (
 	day = 24 * time.Hour
+	// maxPostdating is by how much the later of two clocks may be wrong.
+	maxPostdating = time.Minute
 	// deadlineOperationCount is about the number of mutations that the client attempts in a schedule.
 	deadlineOperationCount = 20
 	oneDayExpiryDocument   = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter></Filter>" +
-		"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
+		"<Expiration><Days>1</Days></Expiration><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>" +
+		"<AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload></Rule></LifecycleConfiguration>"
+	pendingUploadKey       = "pending"
 	defaultRetentionFormat = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>" +
 		"<Mode>COMPLIANCE</Mode><Days>%d</Days></DefaultRetention></Rule></ObjectLockConfiguration>"
 )
@@ -52,13 +56,18 @@ type retainedVersion struct {
 	key, id  string
 	sendTime time.Time
 	dayCount int
+	// retentionEnd is known after checkVersions.
+	retentionEnd time.Time
+	isDeleted    bool
 }
 
+func (v *retainedVersion) getTarget() string { return v.key + "?versionId=" + v.id }
+
 // deadlineWorkload writes to a bucket whose expiry and default retention outlast the schedule, and lengthens the
-// retention meanwhile. No version may expire, be deleted or backdated, or miss an acknowledged retention.
+// retention meanwhile. No version may expire, be deleted, backdated or postdated, or miss an acknowledged retention.
 type deadlineWorkload struct {
 	*bucketClient
-	versions []retainedVersion
+	versions []*retainedVersion
 	// dayCount is the acknowledged default retention. A change without an answer may have added one day.
 	dayCount int
 	// hasUnansweredChange ends the changes, because that one could take effect after a later one.
@@ -68,6 +77,8 @@ type deadlineWorkload struct {
 func newDeadlineWorkload(r *run) *deadlineWorkload {
 	w := &deadlineWorkload{bucketClient: newBucketClient(r, "deadlines", 20)}
 	_, err := w.send(http.MethodPut, "?versioning", nil, []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
+	require.NoError(r.t, err)
+	_, err = w.send(http.MethodPost, pendingUploadKey+"?uploads", nil, nil)
 	require.NoError(r.t, err)
 	_, err = w.send(http.MethodPut, "?lifecycle", nil, []byte(oneDayExpiryDocument))
 	require.NoError(r.t, errors.Join(err, w.extendRetention()))
@@ -82,7 +93,7 @@ func (w *deadlineWorkload) runClient(ctx context.Context) {
 			err = w.extendRetention()
 		case percentile < 50 && len(w.versions) > 0:
 			target := choose(w.random, w.versions...)
-			_, err = w.send(http.MethodDelete, target.key+"?versionId="+target.id, nil, nil)
+			_, err = w.send(http.MethodDelete, target.getTarget(), nil, nil)
 			err = checkRefusal("deletion of retained version of "+target.key, err, "AccessDenied")
 		default:
 			err = w.putVersion(fmt.Sprint("key-", index))
@@ -105,7 +116,7 @@ func (w *deadlineWorkload) putVersion(key string) error {
 	sendTime := time.Now()
 	response, err := w.send(http.MethodPut, key, nil, nil)
 	if err == nil {
-		w.versions = append(w.versions, retainedVersion{key, response.Header.Get("X-Amz-Version-Id"), sendTime, w.dayCount})
+		w.versions = append(w.versions, &retainedVersion{key: key, id: response.Header.Get("X-Amz-Version-Id"), sendTime: sendTime, dayCount: w.dayCount})
 	}
 	return err
 }
@@ -119,9 +130,11 @@ func (w *deadlineWorkload) checkVersions() error {
 		modifiedTime, modifiedError := http.ParseTime(response.Header.Get("Last-Modified"))
 		retentionEnd, retentionError := time.Parse(time.RFC3339, response.Header.Get("X-Amz-Object-Lock-Retain-Until-Date"))
 		start := expected.sendTime.Truncate(time.Second)
-		if errors.Join(modifiedError, retentionError) != nil || modifiedTime.Before(start) || retentionEnd.Before(start.AddDate(0, 0, expected.dayCount)) {
+		if errors.Join(modifiedError, retentionError) != nil || modifiedTime.Before(start) || retentionEnd.Before(start.AddDate(0, 0, expected.dayCount)) ||
+			retentionEnd.After(time.Now().Add(maxPostdating).AddDate(0, 0, w.dayCount+1)) {
 			return fmt.Errorf("version %+v was modified at %v and is retained until %v", expected, modifiedTime, retentionEnd)
 		}
+		expected.retentionEnd = retentionEnd
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -39,8 +38,7 @@ func (f *fault) beginVolumeDamage(volume simcluster.Volume) bool {
 	if f.damage.host != nil {
 		f.target = f.damage.host
 	}
-	// An empty node at another address is no successor, but a replacement that needs the operator.
-	if f.target.isRetired.Load() || volume == simcluster.VolumeMetadata && f.target.hasChangedAddress.Load() {
+	if f.target.isRetired.Load() {
 		return false
 	}
 	if volume == simcluster.VolumeMetadata {
@@ -48,6 +46,15 @@ func (f *fault) beginVolumeDamage(volume simcluster.Volume) bool {
 	}
 	f.damage = damageRecord{host: f.target, time: time.Now()}
 	return true
+}
+
+// holdDamage keeps the damage record of the target until release is called.
+func (f *fault) holdDamage() (release func()) {
+	decrement := increment(&f.target.bodyFaultCount)
+	return func() {
+		f.beginDamage()
+		decrement()
+	}
 }
 
 func (r *run) getDamage() damageRecord {
@@ -84,7 +91,7 @@ func (f *fault) restoreVolumes(image simcluster.Disks) {
 	switch f.random.IntN(4) {
 	case 0:
 		image.Metadata = nil
-		f.target.hasOldBodies.Store(true)
+		f.target.recordReplacedBodies()
 	case 1:
 		image.Bodies = nil
 	}
@@ -157,14 +164,11 @@ func (f *fault) damageMetadataFile(pattern *regexp.Regexp) {
 	}
 	f.drawCrash()(f.target)
 	image := simcluster.Disks{Metadata: f.target.CaptureImage().Metadata}
-	const directory = simcluster.DataDirectory + "/metadata/"
-	names, _ := image.Metadata.List(directory) // A wiped machine has none.
-	names = slices.DeleteFunc(names, func(name string) bool { return !pattern.MatchString(name) })
-	if len(names) == 0 {
+	paths := listMetadataFiles(image.Metadata, pattern)
+	if len(paths) == 0 {
 		return
 	}
-	slices.Sort(names)
-	path := directory + choose(f.random, names...)
+	path := choose(f.random, paths...)
 	content, err := image.Metadata.UnsafeGetFileDataBuffer(path)
 	if err != nil || len(content) == 0 {
 		return
@@ -221,5 +225,14 @@ func (f *fault) damageSegments() {
 				}
 			}
 		}
+	}
+}
+
+// damageSegmentsBeforeMove makes new replicas find rotted bodies on their disk, while another node gives up its copies.
+func (f *fault) damageSegmentsBeforeMove() {
+	if f.damageSegments(); f.beginDamage() {
+		f.target.WipeMetadata()
+		f.target = choose(f.random, f.listHosts()...)
+		f.drainNode()
 	}
 }

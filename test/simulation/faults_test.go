@@ -66,6 +66,15 @@ func listFaultKinds() []*faultKind {
 		{"crashes before body syncs", (*fault).crashBeforeBodySyncs},
 		{"wipe beside a crashed leader", (*fault).wipeBesideCrashedLeader},
 		{"leadership transfers", (*fault).transferLeaderships},
+		{"kill of a stalled candidate", (*fault).killStalledCandidate},
+		{"lost or old metadata markers", (*fault).replaceMarkerFiles},
+		{"bad metadata sector", (*fault).failMetadataSector},
+		{"metadata device outage", (*fault).startWithoutMetadataDevice},
+		{"rollback with a copied marker", (*fault).rollBackWithMarker},
+		{"copied data directory", (*fault).runCopyOfNode},
+		{"empty data directory", (*fault).startWithEmptyDirectory},
+		{"data directory of another node", (*fault).startWithForeignDirectory},
+		{"unread rot before a move", (*fault).damageSegmentsBeforeMove},
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -36,16 +38,18 @@ type host struct {
 	// isRetired means that the machine never starts again.
 	isRetired atomic.Bool
 	// hasOldIndex means that a fault may have restored the index rows of deleted bodies.
-	hasOldIndex atomic.Bool
-	// hasOldBodies means that a fault has restored the body volume without the index.
-	hasOldBodies      atomic.Bool
-	hasChangedAddress atomic.Bool
+	hasOldIndex       atomic.Bool
 	hadMetadataDamage atomic.Bool
+	// copyCount other machines run with a copy of the disks.
+	copyCount atomic.Int32
+	hadCopy   atomic.Bool
 
 	mutex         sync.Mutex
 	injectors     []*simcluster.Injector
 	damagedRanges []damagedRange
 	damagedTables []damagedTable
+	// replacedBodies has the body volumes that a fault has replaced without the index.
+	replacedBodies []*disktest.FileSystem
 }
 
 // addHost installs the injectors of machine and starts its supervisor.
@@ -62,6 +66,7 @@ func (r *run) addHost(machine *simcluster.Machine) {
 	r.hosts = append(r.hosts, h)
 	r.mutex.Unlock()
 	r.services.Go(func() { r.supervise(r.ctx, h) })
+	r.services.Go(func() { r.runRejoinProcedure(h) })
 }
 
 // isSync reports whether a delay of the operation acts as a slow sync. The metadata volume cannot be delayed,
@@ -100,8 +105,11 @@ func (r *run) supervise(ctx context.Context, h *host) {
 			capacity = fullVolumeBytes
 		}
 		h.GetDisks().Bodies.SetCapacity(capacity)
-		if err := h.GetExitError(); err != nil && !isExpectedExit(err) {
+		if err := h.GetExitError(); err != nil && !h.isExpectedExit(err) {
 			r.fail("%v", err)
+		} else if errors.Is(err, control.ErrNodeRemoved) && h.hadMetadataDamage.Load() {
+			// A rollback has restored a removed predecessor, and the error asks for an empty directory.
+			h.WipeMetadata()
 		}
 		if h.downCount.Load() == 0 {
 			// A failed start is also the exit error.
@@ -110,7 +118,12 @@ func (r *run) supervise(ctx context.Context, h *host) {
 	}
 }
 
-func isExpectedExit(err error) bool {
+func (h *host) isExpectedExit(err error) bool {
+	hadOtherAddress := h.hadCopy.Load() || h.GetPeerAddress() != transporttest.GetAddress(h.Index)
+	if h.hadCopy.Load() && errors.Is(err, node.ErrDuplicateNode) ||
+		hadOtherAddress && h.hadMetadataDamage.Load() && errors.Is(err, control.ErrDuplicateName) {
+		return true
+	}
 	// Pebble passes on only the text of a fatal error.
 	return strings.Contains(err.Error(), disktest.ErrInjected.Error()) || errors.Is(err, disk.ErrNoSpace) || errors.Is(err, control.ErrNodeRemoved)
 }

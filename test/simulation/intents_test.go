@@ -73,7 +73,7 @@ func (f *fault) wipeBesideCrashedLeader() {
 		defer increment(&leader.downCount)()
 		f.drawCrash()(leader)
 		if f.beginDamage() {
-			f.target.hasOldBodies.Store(true)
+			f.target.recordReplacedBodies()
 			f.target.WipeBodies()
 		}
 		f.wait()

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"sync"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunkstore"
@@ -43,8 +45,11 @@ type stateDigest struct {
 type invariantChecker struct {
 	*run
 	hashSeed maphash.Seed
-	leaders  map[groupPosition]cluster.ReplicaID
-	digests  map[groupPosition]stateDigest
+	// leaderMutex guards leaders and leaderProcesses.
+	leaderMutex     sync.Mutex
+	leaders         map[groupPosition]cluster.ReplicaID
+	leaderProcesses map[groupPosition]weak.Pointer[node.Node]
+	digests         map[groupPosition]stateDigest
 }
 
 // replicaSample is an initialized replica on a running node.
@@ -57,6 +62,7 @@ type replicaSample struct {
 func newInvariantChecker(r *run) *invariantChecker {
 	return &invariantChecker{
 		run: r, hashSeed: maphash.MakeSeed(), leaders: map[groupPosition]cluster.ReplicaID{}, digests: map[groupPosition]stateDigest{},
+		leaderProcesses: map[groupPosition]weak.Pointer[node.Node]{},
 	}
 }
 
@@ -89,8 +95,10 @@ func (r *run) sampleReplicas() (replicas []replicaSample) {
 	return replicas
 }
 
-// checkLeaders checks that no term has two leaders.
+// checkLeaders checks that no term has two leaders, not even two processes of one replica.
 func (c *invariantChecker) checkLeaders(replicas []replicaSample) error {
+	c.leaderMutex.Lock()
+	defer c.leaderMutex.Unlock()
 	for _, replica := range replicas {
 		if status := replica.status; status.Leader != 0 {
 			term := groupPosition{replica.group, status.Term}
@@ -98,6 +106,12 @@ func (c *invariantChecker) checkLeaders(replicas []replicaSample) error {
 				return fmt.Errorf("group %s has leaders %s and %s in term %d", replica.group, leader, status.Leader, status.Term)
 			}
 			c.leaders[term] = status.Leader
+			if status.IsLeader {
+				if process, isKnown := c.leaderProcesses[term]; isKnown && process.Value() != replica.node {
+					return fmt.Errorf("two processes of replica %s have led group %s in term %d", status.ID, replica.group, status.Term)
+				}
+				c.leaderProcesses[term] = weak.Make(replica.node)
+			}
 		}
 	}
 	return nil

@@ -108,7 +108,7 @@ func (w *lifecycleWorkload) checkKeys(isScanned bool) error {
 	return nil
 }
 
-// checkExpiry must be the last check, since it may restart all nodes.
+// checkExpiry may restart all nodes.
 func (w *lifecycleWorkload) checkExpiry() error {
 	err := w.checkKeys(false)
 	if err != nil || w.schedule.cluster.Seed%expiryCheckRatio != 1 {

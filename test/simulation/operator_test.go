@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -16,6 +19,25 @@ const (
 	commandTimeout       = 15 * time.Second
 	commandRetryInterval = time.Second
 )
+
+// nodeOverrides holds the flags that the operator changes during a run.
+type nodeOverrides struct {
+	// nodeNames maps each *simcluster.Machine that runs a copy of another one to its node name.
+	nodeNames sync.Map
+	// addressSource is set once a stable seed is retired. Every --join list then has the current addresses.
+	addressSource atomic.Pointer[simcluster.Cluster]
+}
+
+func (o *nodeOverrides) configureNode(machine *simcluster.Machine, config *node.Config) {
+	if name, isCopy := o.nodeNames.Load(machine); isCopy {
+		config.Name, config.Zone = name.(string), name.(string)
+	}
+	if source := o.addressSource.Load(); source != nil {
+		for index := range config.JoinAddresses {
+			config.JoinAddresses[index] = source.GetMachine(index).GetPeerAddress()
+		}
+	}
+}
 
 // runCommand runs an admin operation on a random node.
 func runCommand[Input, Output any](ctx context.Context, r *run, operation adminapi.Operation[Input, Output], input Input) (*Output, error) {
@@ -34,13 +56,18 @@ func runCommand[Input, Output any](ctx context.Context, r *run, operation admina
 
 func (f *fault) addNode() { f.addMachine() }
 
-func (r *run) addMachine() (isAdded bool) {
+// createMachine returns a machine without a supervisor, or nil at maxMachineCount.
+func (r *run) createMachine() *simcluster.Machine {
 	r.mutex.Lock()
-	var machine *simcluster.Machine
-	if len(r.cluster.ListMachines()) < maxMachineCount {
-		machine = r.cluster.AddMachine()
+	defer r.mutex.Unlock()
+	if len(r.cluster.ListMachines()) >= maxMachineCount {
+		return nil
 	}
-	r.mutex.Unlock()
+	return r.cluster.AddMachine()
+}
+
+func (r *run) addMachine() (isAdded bool) {
+	machine := r.createMachine()
 	if machine != nil {
 		r.addHost(machine)
 	}
@@ -82,16 +109,23 @@ func (f *fault) replaceMachine() {
 func (r *run) retireHost(h *host) {
 	h.isRetired.Store(true)
 	h.Kill()
+	if h.Index < stableSeedCount {
+		r.overrides.addressSource.Store(r.cluster)
+	}
 	r.services.Go(func() {
 		for isRunning := true; isRunning; isRunning = async.Sleep(r.ctx, commandRetryInterval) {
 			r.cluster.RedirectS3Clients(h.Machine, slices.MaxFunc(r.listHosts(), func(first, second *host) int { return first.Index - second.Index }).Machine)
 			if clusterMap := r.cluster.GetMap(); clusterMap != nil && clusterMap.FindNode(h.Name) != nil {
-				if _, err := runCommand(r.ctx, r, adminapi.RemoveNode, adminapi.RemoveRequest{Node: h.Name}); err != nil {
-					_, _ = runCommand(r.ctx, r, adminapi.SkipNode, adminapi.NodeRequest{Node: h.Name})
-				}
+				r.removeNode(h.Name)
 			}
 		}
 	})
+}
+
+func (r *run) removeNode(name string) {
+	if _, err := runCommand(r.ctx, r, adminapi.RemoveNode, adminapi.RemoveRequest{Node: name}); err != nil {
+		_, _ = runCommand(r.ctx, r, adminapi.SkipNode, adminapi.NodeRequest{Node: name})
+	}
 }
 
 func (f *fault) drainDisk() {

@@ -36,15 +36,17 @@ const (
 
 // run is one execution of a schedule.
 type run struct {
-	t        *testing.T
-	cluster  *simcluster.Cluster
-	schedule *schedule
+	t         *testing.T
+	cluster   *simcluster.Cluster
+	schedule  *schedule
+	overrides *nodeOverrides
 	// ctx ends with the run or at its first failure. The goroutines of services run until then.
 	ctx        context.Context
 	cancel     context.CancelFunc
 	services   sync.WaitGroup
 	isDraining atomic.Bool
 	attempts   attemptFaults
+	invariants *invariantChecker
 
 	registerClient *s3client.Client
 
@@ -54,8 +56,8 @@ type run struct {
 	recorders []*history.Recorder
 }
 
-func newRun(t *testing.T, c *simcluster.Cluster, s *schedule) *run {
-	r := &run{t: t, cluster: c, schedule: s}
+func newRun(t *testing.T, c *simcluster.Cluster, s *schedule, overrides *nodeOverrides) *run {
+	r := &run{t: t, cluster: c, schedule: s, overrides: overrides}
 	r.ctx, r.cancel = context.WithCancel(t.Context())
 	c.SetInterceptor(r.interceptRequest)
 	return r
@@ -108,8 +110,8 @@ func (r *run) execute() (operations history.History) {
 	for _, machine := range r.cluster.ListMachines() {
 		r.addHost(machine)
 	}
-	invariants := newInvariantChecker(r)
-	r.services.Go(func() { invariants.watch(r.ctx) })
+	r.invariants = newInvariantChecker(r)
+	r.services.Go(func() { r.invariants.watch(r.ctx) })
 
 	r.runFaults(registers.Run, versions.runClient, lifecycle.runClient, deadlines.runClient, buckets.runClient, r.watchDamage)
 	r.cluster.Logf("all faults have ended")
@@ -124,7 +126,7 @@ func (r *run) execute() (operations history.History) {
 	if s.isLong {
 		r.requireSuccess("abort uploads", versions.abortUploads())
 		async.Sleep(r.ctx, time.Until(faultEndTime.Add(scrubTime)))
-		r.requireSuccess("collect garbage", invariants.waitForCollection())
+		r.requireSuccess("collect garbage", r.invariants.waitForCollection())
 	}
 	r.requireSuccess("verify", r.verifyCopies())
 	r.requireSuccess("compare replicas", r.checkNoReplicaDiverged())
@@ -136,6 +138,7 @@ func (r *run) execute() (operations history.History) {
 	r.requireSuccess("check buckets", buckets.checkBuckets())
 	r.requireSuccess("check deadlines", deadlines.checkVersions())
 	r.requireSuccess("check expiry", lifecycle.checkExpiry())
+	r.requireSuccess("end deadlines", deadlines.checkDeadlinesEnd())
 	return operations
 }
 

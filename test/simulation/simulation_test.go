@@ -38,7 +38,9 @@ func TestSchedules(t *testing.T) {
 		s := generateSchedule(*firstSeed)
 		t.Log(s)
 		var operations history.History
-		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) { operations = newRun(t, c, s).execute() })
+		overrides := &nodeOverrides{}
+		s.cluster.ConfigureNode = overrides.configureNode
+		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) { operations = newRun(t, c, s, overrides).execute() })
 		t.Log(operations.CountOutcomes())
 		require.NoError(t, checkHistory(operations))
 		return

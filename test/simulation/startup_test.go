@@ -49,6 +49,14 @@ func (f *fault) rollBackToOldMarker() {
 	f.rollBackAfterLaggingWrites(image, f.target.SwapRuntimeDirectory)
 }
 
+// rollBackWithMarker restores the disks together with a copy of the marker that matched them.
+func (f *fault) rollBackWithMarker() {
+	if f.beginDamage() {
+		choose(f.random, f.target.Stop, f.target.Kill, func() {})()
+		f.rollBackAfterLaggingWrites(f.target.CaptureImage(), f.target.CaptureMarkers())
+	}
+}
+
 // rollBackToCleanStop restores disks whose tokens an earlier start has used.
 func (f *fault) rollBackToCleanStop() {
 	if !f.beginDamage() {

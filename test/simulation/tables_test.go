@@ -40,15 +40,18 @@ func (h *host) hasDamagedTable() bool {
 	h.mutex.Lock()
 	tables := h.damagedTables
 	h.mutex.Unlock()
-	return slices.ContainsFunc(tables, func(table damagedTable) bool {
-		file, err := h.GetDisks().Metadata.Open(table.path)
-		if err != nil {
-			return false
-		}
-		defer file.Close()
-		content, err := io.ReadAll(file)
-		return err == nil && bytes.Equal(content, table.content)
-	})
+	return slices.ContainsFunc(tables, func(table damagedTable) bool { return bytes.Equal(h.readMetadataFile(table.path), table.content) })
+}
+
+// readMetadataFile bypasses the injectors. It returns nil for an absent file.
+func (h *host) readMetadataFile(path string) []byte {
+	file, err := h.GetDisks().Metadata.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(file) // A file in memory is readable.
+	return content
 }
 
 // getInspectableNode returns nil while a check's read could find damage that the node must find by itself.

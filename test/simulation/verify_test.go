@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"path"
@@ -12,8 +11,10 @@ import (
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/chunkstore"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/node"
 )
 
 // endOfFile is the end of a damagedRange that a truncation or a deletion caused.
@@ -23,6 +24,8 @@ const endOfFile = math.MaxInt64
 type damagedRange struct {
 	fileName   string
 	start, end int64
+	// replicas, unless nil, has all of the node's replicas at that time. A later one must hash the bodies that it adopts.
+	replicas map[cluster.GroupID]cluster.ReplicaID
 }
 
 // bodyCopy names one node's copy of a chunk, as a verification reports it.
@@ -33,9 +36,31 @@ type bodyCopy struct {
 }
 
 func (h *host) recordDamagedRange(filePath string, start, end int64) {
+	damaged := damagedRange{fileName: path.Base(filePath), start: start, end: end}
+	// A later replica can still write new bodies to a deleted file.
+	if n := h.GetNode(); n != nil && end != endOfFile {
+		damaged.replicas = listReplicaIDs(n)
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.damagedRanges = append(h.damagedRanges, damagedRange{path.Base(filePath), start, end})
+	h.damagedRanges = append(h.damagedRanges, damaged)
+}
+
+func listReplicaIDs(n *node.Node) map[cluster.GroupID]cluster.ReplicaID {
+	replicas := map[cluster.GroupID]cluster.ReplicaID{}
+	for _, group := range n.Host.ListGroups() {
+		replicas[group.ID()] = group.GetStatus().ID
+	}
+	return replicas
+}
+
+// recordReplacedBodies ends the process, so that the record has every body that it has stored.
+func (h *host) recordReplacedBodies() {
+	h.Kill()
+	bodies := h.GetDisks().Bodies.Clone()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.replacedBodies = append(h.replacedBodies, bodies)
 }
 
 // verifyCopies requires a clean verification of a converged cluster. It repeats only if a planned move overlapped it.
@@ -105,11 +130,12 @@ func (h *host) listSilentlyDamagedCopies() (copies []bodyCopy, err error) {
 	if n == nil {
 		return nil, nil
 	}
-	bodies := h.GetDisks().Bodies.Clone()
+	bodies, replicas := h.GetDisks().Bodies.Clone(), listReplicaIDs(n)
 	err = metastore.ScanPrefix(n.Metadata, []byte{byte(metastore.SpaceBodyIndex)}, func(key, value []byte) error {
 		entry, err := chunkstore.ParseIndexValue(value)
-		if id := metastore.ParseChunkID(key); err == nil && h.isSilentlyDamaged(bodies, id, entry) {
-			copies = append(copies, bodyCopy{h.Name, uint32(metastore.ParseGroup(key)), id.String()})
+		group, id := metastore.ParseGroup(key), metastore.ParseChunkID(key)
+		if err == nil && h.isSilentlyDamaged(bodies, group, replicas[group], id, entry) {
+			copies = append(copies, bodyCopy{h.Name, uint32(group), id.String()})
 		}
 		return err
 	})
@@ -117,33 +143,41 @@ func (h *host) listSilentlyDamagedCopies() (copies []bodyCopy, err error) {
 }
 
 // isSilentlyDamaged reports whether a body's bytes are wrong for a reason that the schedule accounts for:
-// a fault changed them or restored the zeros before them, or the node deleted the body and a fault then restored its index row.
-func (h *host) isSilentlyDamaged(bodies *disktest.FileSystem, id chunk.ID, entry chunkstore.IndexEntry) bool {
+// a fault changed them or replaced the volume that had them, or the node deleted the body and a fault then restored its index row.
+func (h *host) isSilentlyDamaged(bodies *disktest.FileSystem, group cluster.GroupID, replica cluster.ReplicaID, id chunk.ID, entry chunkstore.IndexEntry) bool {
 	fileName, start, end := entry.GetLocation()
+	hasOldIndex := h.hasOldIndex.Load()
 	h.mutex.Lock()
 	isInDamagedRange := slices.ContainsFunc(h.damagedRanges, func(damaged damagedRange) bool {
-		return damaged.fileName == fileName && damaged.start < end && start < damaged.end
+		return damaged.fileName == fileName && damaged.start < end && start < damaged.end &&
+			(damaged.replicas == nil || damaged.replicas[group] == replica || hasOldIndex)
 	})
+	replacedBodies := h.replacedBodies
 	h.mutex.Unlock()
-	hasOldIndex := h.hasOldIndex.Load()
 	if !isInDamagedRange && !hasOldIndex {
 		return false
 	}
+	isIntact, isAbsent := inspectBody(bodies, id, entry)
+	return !isIntact && (isInDamagedRange || isAbsent || slices.ContainsFunc(replacedBodies, func(replaced *disktest.FileSystem) bool {
+		wasIntact, _ := inspectBody(replaced, id, entry)
+		return wasIntact
+	}))
+}
+
+// inspectBody sets isAbsent if the body's file is missing or has a hole in the body.
+func inspectBody(bodies *disktest.FileSystem, id chunk.ID, entry chunkstore.IndexEntry) (isIntact, isAbsent bool) {
+	fileName, start, end := entry.GetLocation()
 	filePaths := bodies.ListFiles(fileName)
 	if len(filePaths) == 0 {
-		return true
+		return false, true
 	}
 	file, err := bodies.Open(filePaths[0])
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer file.Close()
 	body := buffer.Get(int(entry.Size))
 	defer body.Release()
-	if file.ReadAt(start, body.AlignedBytes()) == nil && chunk.NewReference(id, body.Bytes()).Hash == entry.Hash {
-		return false
-	}
 	holeOffset, err := file.FindHole(start)
-	isUnwritten := h.hasOldBodies.Load() && len(bytes.Trim(body.Bytes(), "\x00")) == 0
-	return isInDamagedRange || isUnwritten || err == nil && holeOffset < end
+	return file.ReadAt(start, body.AlignedBytes()) == nil && chunk.NewReference(id, body.Bytes()).Hash == entry.Hash, err == nil && holeOffset < end
 }

@@ -44,9 +44,11 @@ type versionedKey struct {
 	// isUncertain means that the key has either versions or possibleVersions. It is not written again.
 	isUncertain      bool
 	possibleVersions []version
-	// copySource is that of a copy with an unknown outcome. A late attempt may store any of lateCopies instead.
-	copySource *versionedKey
-	lateCopies []version
+	// copySource is that of a copy with an unknown outcome. A late attempt may store any of lateCopies instead,
+	// which were current before copyDeadline.
+	copySource   *versionedKey
+	lateCopies   []version
+	copyDeadline time.Time
 }
 
 // versionWorkload writes to a bucket with versioning and object lock. A retry that takes effect twice
@@ -76,8 +78,9 @@ func (w *versionWorkload) runClient(ctx context.Context) {
 			w.keys = append(w.keys, key)
 		}
 		key.mutationCount++
+		startTime := time.Now()
 		err := w.mutateKey(key)
-		w.recordLateCopies()
+		w.recordLateCopies(startTime)
 		if checked := choose(w.random, w.keys...); err == nil && !checked.isUncertain && w.random.IntN(6) == 0 {
 			err = w.checkKey(checked)
 		}
@@ -87,10 +90,10 @@ func (w *versionWorkload) runClient(ctx context.Context) {
 	}
 }
 
-// recordLateCopies adds the current version of each copySource to lateCopies.
-func (w *versionWorkload) recordLateCopies() {
+// recordLateCopies adds the current version of each copySource to lateCopies, after a mutation that began at startTime.
+func (w *versionWorkload) recordLateCopies(startTime time.Time) {
 	for _, key := range w.keys {
-		if key.copySource == nil {
+		if key.copySource == nil || startTime.After(key.copyDeadline) {
 			continue
 		}
 		for _, versions := range [][]version{key.copySource.versions, key.copySource.possibleVersions} {
@@ -141,7 +144,7 @@ func (w *versionWorkload) mutateKey(key *versionedKey) error {
 		header := http.Header{"X-Amz-Copy-Source": {versionBucket + "/" + source.name}}
 		err := w.commit(key, key.prepend(source.versions[0].makeCopy()), http.MethodPut, "", header, nil)
 		if err != nil {
-			key.copySource = source
+			key.copySource, key.copyDeadline = source, w.attempts.getEffectDeadline()
 		}
 		return err
 	case percentile >= 62 && percentile < 80:
