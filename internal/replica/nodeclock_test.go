@@ -13,7 +13,7 @@ import (
 
 func TestStartingPeersConfirmNoClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := transporttest.NewCluster(t, 3, nil)
+		c := transporttest.NewCluster(t, 3)
 		clusterMap := *c.Maps.GetMap()
 		clusterMap.ClusterVersion = cluster.Version3
 		c.Maps.SetMap(&clusterMap)
