@@ -70,6 +70,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A restored node passed its start-up check](bug-restored-marker-passes-as-current.md)
 - [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
+- [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
 
@@ -93,6 +94,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A follower with a critically full metadata volume never caught up](bug-full-metadata-volume-keeps-replicas.md)
 - [A lost manifest marker made a node serve a partial state](bug-lost-manifest-marker.md)
 - [An unreadable metadata sector was not salvaged](bug-metadata-bad-sector.md)
+- [A quarantined orphan was never freed](bug-quarantined-orphan-is-never-freed.md)
 - [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
 - [A salvage stops the node, and needs space for a second database](bug-salvage-needs-space.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
@@ -133,7 +135,6 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### S3 requests
 
-- [An interrupted expiry waited for the next hourly scan](bug-lost-expiry-waits-an-hour.md)
 - [Two accepted inputs have no lasting effect](bug-accepted-acl-and-checksum.md)
 - [One blocked link failed bucket calls](bug-blocked-link-fails-bucket-calls.md)
 - [Without the control group, bucket checks failed at random](bug-bucket-check-needs-a-random-shard.md)
@@ -144,6 +145,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Three clients had harmless headers refused](bug-harmless-headers-are-refused.md)
 - [A cut-off node answered bucket calls from its stale map](bug-isolated-node-answers-bucket-calls.md)
 - [`NewerNoncurrentVersions` could expire a version that must be kept](bug-kept-noncurrent-version-expires.md)
+- [An interrupted expiry waited for the next hourly scan](bug-lost-expiry-waits-an-hour.md)
 - [Multipart checksums were not those that the client asked for](bug-multipart-checksums.md)
 - [The version marker `null` repeats versions](bug-null-version-marker-repeats.md)
 - [Five small faults of the S3 API](bug-small-s3-faults.md)
@@ -156,7 +158,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Healing and placement
 
-- [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
+- [An adopted body counted as a copy without being hashed](bug-adopted-body-counts-unhashed.md)
 - [Clock jumps overflowed the calibration clock](bug-calibration-clock-overflows.md)
 - [Capacity used the transfer size as the block size](bug-capacity-uses-the-transfer-size.md)
 - [A slow replica was never complete under load](bug-completeness-never-holds-under-load.md)
@@ -169,6 +171,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A rebuild during a planned move put two voters in one zone](bug-rebuild-puts-two-voters-in-one-zone.md)
 - [`replace-after` started again with each control leader](bug-replace-after-restarts.md)
 - [Some returns of a node needed an operator](bug-returns-that-need-an-operator.md)
+- [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
 
 ### Commands and the console
 

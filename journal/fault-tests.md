@@ -90,3 +90,16 @@ unchanged. The package now runs one cluster per two cores instead of one per cor
 
 `TestStartDefersTheCheckOfSealedSegments` sometimes passed without the rule that unchecked segments count as unresolved damage, which failed a run of the guards.
 The rule now has a test without any damage, `TestUncheckedSegmentsCountAsUnresolvedDamage`.
+
+## Two failures that did not repeat
+
+Each of these tests failed once, and no output was kept. They were repeated on 1d27b62 and on later commits, with `GOMAXPROCS` from 1 to 8,
+on saturated cores, and a few times under the race detector. Neither cause was found, and both tests are unchanged.
+
+| Test | Runs, all passed | Finding |
+|---|---|---|
+| `TestWipedNodeRebuildsAloneOnlyIfItKeptItsBodies` | over 3,000 | The wiped node got 2 or 3 shards in 200 runs; the limit is 4. |
+| `TestRebuildTimelineHasNoIdleWait` | over 350 | In 2,476 rebuilds, no stage took over 35% of its limit. |
+
+The suspect for the first was `findSuccessors`, which takes any stored body for a kept one. But an empty node stores no body before it has a
+replica, and one update plans all its replicas.
