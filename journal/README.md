@@ -122,6 +122,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
 - [Copying a public object revealed its tags](bug-copy-reveals-tags.md)
 - [A revoked or expired key still wrote and deleted](bug-ended-key-still-writes.md)
+- [One fast peer set a gateway's clock](bug-one-fast-peer-sets-the-clock.md)
 - [A gateway without a map trusted its own clock](bug-gateway-without-a-map-trusts-its-clock.md)
 - [The metadata holds keys in plain text](bug-metadata-holds-plain-keys.md)
 - [A key that cannot delete could destroy data](bug-no-delete-key-destroys-data.md)

@@ -63,10 +63,14 @@ func (c *NodeClock) listPeers() map[cluster.NodeID]bool {
 	return peers
 }
 
-// hasLivePeer reports whether the map has another storage node that is not down.
+// hasLivePeer reports whether the map has another storage node that is not down, or that answers nevertheless.
 func (c *NodeClock) hasLivePeer() bool {
-	for id := range c.listPeers() {
-		if node := c.maps.GetMap().Nodes[id]; node != nil && !node.IsDown {
+	peers := c.listPeers()
+	c.clocks.mutex.RLock()
+	defer c.clocks.mutex.RUnlock()
+	for id := range peers {
+		sample, isSampled := c.clocks.samples[id]
+		if node := c.maps.GetMap().Nodes[id]; node != nil && !node.IsDown || isSampled && !sample.isAbsent {
 			return true
 		}
 	}
@@ -81,8 +85,10 @@ func (c *NodeClock) WaitForTime(ctx context.Context) (time.Time, error) {
 		c.clocks.mutex.RLock()
 		now, isKnown := computeNodeTime(c.clocks.clock.Now(), c.clocks.samples, time.Now())
 		c.clocks.mutex.RUnlock()
-		if isKnown || hasMap && !c.hasLivePeer() {
+		if isKnown {
 			return now, nil
+		} else if hasMap && !c.hasLivePeer() {
+			return c.clocks.clock.Now(), nil
 		}
 		async.Signal(c.clocks.demand)
 		if time.Since(startTime) >= nodeTimeTimeout || !async.Sleep(ctx, max(clockRetryInterval, time.Since(startTime)/8)) {
