@@ -85,7 +85,7 @@ half of some machines' time, and one stalled for seconds. Its nodes were slow or
 | A history of 27 s, which began about 20 s after that wipe | linearizable |
 
 - **The cluster never reported healed.** One wiped node did not return, and its log was not kept. The guess is that the script restarted
-  it while the old process was still closing thousands of sockets and held the ports.
+  it while the old process was still closing thousands of sockets and held the ports. In 20 simulated wipes of 20 of 40 nodes, none of which had a replica, all rejoined within 0.1 s.
 - The wipe of four nodes gave no valid figure, and a power loss was not tested at this size. 36 nodes on three machines served at
   their full rate within 2 s of the restart, and all 21,000 writes were read back.
 - `status` asks 128 nodes at a time, twice, and a stalled node holds its slot for 1.6 s. Each round also makes 24,000 replicas confirm their

@@ -87,7 +87,8 @@ Two inversions showed only later:
 
 - Less urgent batches run slowly, so they held the node's memory and the links' windows. An urgent shard got 48% of the model's rate. With half of the memory
   reserved, separate windows and a weight of 255 instead of 64, it gets 90%. The one run on machines with that change was no better than the two before it:
-  one receiver fetched no urgent batch for five seconds, for an unknown reason.
+  one receiver fetched no urgent batch for five seconds, for an unknown reason. The division of chunks by their second of creation can do that:
+  of 100 that were written within one second, two simulated receivers fetched 100 and 0 as urgent, and 43 and 57 if the writes took five seconds.
 - If a peer lost copies after the walk for one-copy chunks had ended, the other walk skipped them, and they came last. They now restart the pass.
 - A pass took only the references that had settled at its start. A restarted replica thus fetched its part of the newest one-copy chunks last, and `TestReplicasDivideTheChunksThatHaveOneCopy` failed in 12 of 32 runs. That walk now adds the references that were applied since, at doubling intervals. Adding them only at its end, after their grace period, queued them behind other batches: over 1,000 bodies came first instead of 750, in 12 of 130 runs. Restarting the pass instead first drained the other walk, and 4,600 to 5,200 of 6,144 fetches still came first in the worst runs.
 

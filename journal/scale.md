@@ -57,7 +57,8 @@ The third is no clear gain, and leaves little of the two minutes.
   of six nodes took 200 PUT/s of 160 KiB while it sent at 100 Mbit/s with 100 ms of delay for 15 s. Most PUTs failed and the
   others took up to 9.7 s, but from one second after the restoration none failed or took over 8 ms. That network loses no
   packets, and the client's link was not slowed. The guess is TCP's retransmission backoff on client connections, followed
-  by the generator's 10 s timeout.
+  by the generator's 10 s timeout. Four real processes support it: with their loopback limited to 50 Mbit/s for 15 s under 80 PUT/s, 240 sockets were in
+  backoff at the restoration and none 6 s later. Retries went on for 3 s, and no request failed. That run added no delay.
 - **A receiver does not see its own link.** Its latency monitor times disk writes and commits, and its verdict is averaged
   with those of all its sources. Ten nodes refilled at about 250 MiB/s each while they served as gateways, and the
   cluster's p99 rose 2.3 times. That the link is the cause is inferred. Timing the gateway's requests, and taking the

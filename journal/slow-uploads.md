@@ -68,3 +68,5 @@ shared their cores with other jobs. Two on earlier builds, at load averages of 4
 
 **Not explained.** One of three rebuilds left 1,857 third copies to repair, and the others about 20. With two saturated
 clusters on four cores, the backlog reached up to 35 bodies in 8 s, against 11 for f128536.
+One slow voter can leave as many, since a PUT needs only two. During a simulated rebuild on six nodes with about 2,700 PUTs, the other nodes fetched 178 and 254 bodies,
+or 1,196 and 1,401 if one of them had 100 ms of delay. No PUT failed, and the cluster was healed 0.2 s after the load and the delay ended.
