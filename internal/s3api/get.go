@@ -10,6 +10,10 @@ import (
 	"github.com/kavrel/kavrel/internal/object"
 )
 
+// maxProxyBufferBytes is below proxy_max_temp_file_size in deploy/nginx.conf. Once that file is full, nginx reads nothing
+// until its client has received all of it, which can outlast stallTimeout. So a larger response must be streamed.
+const maxProxyBufferBytes = 128 << 20
+
 const defaultContentType = "binary/octet-stream"
 
 // download is the response to GetObject or HeadObject. It holds its header back until the first verified bytes
@@ -161,6 +165,9 @@ func (d *download) setContentHeaders() error {
 	}
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setNumberHeader("Content-Length", result.Length)
+	if result.Length > maxProxyBufferBytes {
+		r.setHeader("X-Accel-Buffering", "no")
+	}
 	if d.status == http.StatusPartialContent {
 		text := strconv.AppendInt(append(make([]byte, 0, 64), "bytes "...), result.Offset, 10)
 		text = strconv.AppendInt(append(text, '-'), result.Offset+result.Length-1, 10)
