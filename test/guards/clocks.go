@@ -8,7 +8,7 @@ func listClockGuards() []guard {
 			nameScenario("TestSlowClockDoesNotBackdateTheDeleteMarkerOfAnExpiry")},
 		{"I8", "expiry uses the time that a majority has reached",
 			"internal/replica/maintenance.go", "now.earliest", "now.latest",
-			nameScenario("TestLifecycleExpiryNeedsTheClocksOfAMajority")},
+			nameScenario("TestOldSampleOfAFastClockExpiresNothing")},
 		{"I8", "retention ends by the time that a majority has reached",
 			"internal/shard/clock.go", " - t.command.ClockUncertaintyMillis", "", retention},
 		{"I8", "an old clock sample ends no retention",

@@ -230,6 +230,13 @@ func TestLateAttemptNeitherCreatesNorDeletesAnotherBucket(t *testing.T) {
 		failedDeletion.requireAttempt(1, http.StatusNotFound)
 		publication.requireAttempt(1, http.StatusOK)
 		require.NotContains(t, f.fetchText("/other?acl"), "AllUsers")
+
+		// Both of these buckets have the same revision.
+		deletion = f.newCall(http.MethodDelete, "/other", "")
+		deletion.requireAttempt(2, http.StatusNoContent)
+		f.newCall(http.MethodPut, "/other", "").requireAttempt(1, http.StatusOK)
+		deletion.requireAttempt(1, http.StatusNoContent)
+		require.Contains(t, f.fetchText("/"), "other")
 	})
 }
 

@@ -285,3 +285,18 @@ func TestGatewayWithoutAMapDoesNotTrustItsSlowClock(t *testing.T) {
 		})
 	}
 }
+
+func TestOldSampleOfAFastClockExpiresNothing(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+		leader, correct, absent := f.getShardMachines()
+		f.configureBucket(correct, "lifecycle", expiryDocument)
+		f.putObject(correct, "key", objectSize)
+		setClockOffsets(year, absent)
+		time.Sleep(clockSampleDelay)
+		absent.Kill()
+		time.Sleep(time.Minute)
+		leader.SetClockOffset(year)
+		f.startLifecycleScan(leader)
+		f.requireObject(leader, "key")
+	})
+}
