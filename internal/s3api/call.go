@@ -63,11 +63,19 @@ func (r *request) isMutation() bool {
 func (r *request) convertRefusalOfRetry(failure *object.Error) *object.Error {
 	isUnauthenticated := failure.Is(object.ErrInvalidAccessKeyID) || failure.Is(errSignatureMismatch) || failure.Is(errTimeSkewed)
 	switch {
-	case isUnauthenticated && r.isMutation() && parseAttemptNumber(r.getHeader("Amz-Sdk-Request")) > 1:
+	case isUnauthenticated:
 		// Such a request may neither read nor write the call's record.
-		return object.ErrServiceUnavailable.WithMessage("The outcome of an earlier attempt is unknown, and this one is refused: %v", failure)
+		return r.refuseAttempt(failure)
 	case r.bucket != nil && r.bucket.ID == 0 && !failure.IsRetryable() && !failure.Is(errRequestTimeout):
 		return object.ErrNoSuchBucket
+	}
+	return failure
+}
+
+// refuseAttempt returns failure as it is, or as 503 for the retry of a write: an earlier attempt may have passed the same check.
+func (r *request) refuseAttempt(failure *object.Error) *object.Error {
+	if r.isMutation() && parseAttemptNumber(r.getHeader("Amz-Sdk-Request")) > 1 {
+		return object.ErrServiceUnavailable.WithMessage("The outcome of an earlier attempt is unknown, and this one is refused: %v", failure)
 	}
 	return failure
 }

@@ -59,7 +59,7 @@ func deleteObject(r *request) (err error) {
 }
 
 func (r *request) runDelete(items []object.DeleteItem) ([]object.DeleteResult, error) {
-	if len(items) == 0 {
+	if len(items) == 0 && r.bucket.ID != 0 {
 		return nil, nil
 	}
 	result, err := r.runCommand(&object.Command{Delete: &object.Delete{Items: items, BypassesGovernance: r.bypassesGovernance()}})

@@ -66,7 +66,7 @@ func (r *request) checkLockEnabled() error {
 	}
 	bucket := clusterMap.Buckets[r.bucketName]
 	if bucket == nil || !bucket.ObjectLock.IsEnabled {
-		return object.ErrInvalidRequest.WithMessage("The bucket has no object lock configuration.")
+		return r.refuseAttempt(object.ErrInvalidRequest.WithMessage("The bucket has no object lock configuration."))
 	}
 	r.bucket = bucket
 	return nil

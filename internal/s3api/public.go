@@ -44,7 +44,7 @@ func (r *request) preparePublicRead() (isPublic bool, err error) {
 	case r.bucket.IsKeyPublic(r.key):
 		return false, nil
 	case !r.accessKey.CanPublish && !r.accessKey.CanConfigure:
-		return false, object.ErrAccessDenied.WithMessage("A public-read object in a private bucket needs the root key, or a key created with --publish.")
+		return false, r.refuseAttempt(object.ErrAccessDenied.WithMessage("A public-read object in a private bucket needs the root key, or a key created with --publish."))
 	case r.bucket.HasPublicObjects:
 		return true, nil
 	}

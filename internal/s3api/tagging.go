@@ -127,7 +127,7 @@ func (r *request) checkTagsExpireNothing(tags []object.Tag) error {
 	for _, rule := range r.bucket.LifecycleRules {
 		lacksTag := slices.ContainsFunc(rule.Tags, func(tag object.Tag) bool { return !slices.Contains(tags, tag) })
 		if len(rule.Tags) > 0 && !lacksTag && strings.HasPrefix(r.key, rule.Prefix) {
-			return object.ErrAccessDenied.WithMessage("A key that cannot delete cannot set the tags that lifecycle rule %q selects.", rule.ID)
+			return r.refuseAttempt(object.ErrAccessDenied.WithMessage("A key that cannot delete cannot set the tags that lifecycle rule %q selects.", rule.ID))
 		}
 	}
 	return nil

@@ -66,6 +66,7 @@ func TestNoAttemptTakesEffectAfterNoSuchBucket(t *testing.T) {
 			for _, call := range calls {
 				require.Contains(t, string(call.requireAttempt(2, http.StatusNotFound).Body), "NoSuchBucket")
 			}
+			f.newCall(http.MethodPost, "/other?delete", "<Delete><Object><Key></Key></Object></Delete>").requireAttempt(2, http.StatusNotFound)
 			form := f.newCall(http.MethodPost, "/other", "")
 			form.request.IsAnonymous = true
 			form.requireAttempt(2, http.StatusNotFound)
@@ -108,5 +109,17 @@ func TestGatewayThatMissedARecreationServesTheNewBucket(t *testing.T) {
 		})
 		require.Equal(t, []int{http.StatusOK, http.StatusOK, http.StatusOK}, statuses)
 		require.Equal(t, "second", f.fetchText("/other/second"))
+	})
+}
+
+func TestRetryGetsNoFinalRefusalByAChangedBucketSetting(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.setBucketACL(f.GetMachine(0), "public-read")
+		call := f.newCall(http.MethodPut, "/bucket/key", "content", "X-Amz-Acl", "public-read")
+		call.request.Key = requireAdminCall(t, f.GetMachine(0), adminapi.CreateKey, adminapi.Key{})
+		call.requireAttempt(1, http.StatusOK)
+		f.setBucketACL(f.GetMachine(0), "private")
+		require.Contains(t, string(call.requireAttempt(2, http.StatusServiceUnavailable).Body), "AccessDenied")
+		call.requireAttempt(1, http.StatusForbidden)
 	})
 }
