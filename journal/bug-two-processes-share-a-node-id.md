@@ -14,14 +14,19 @@ passed it in turn, and the first stayed a voter after the second had started.
 |---|---|
 | A peer admits one process of a node ID, its holder, and replaces it only with a higher epoch. It then closes the old connections. | The check of a copy needs answers from every majority, so the old process is in none afterwards. |
 | The record is durable before the peer answers a probe. | The copies need not run at the same time as the peer. |
-| A copy that is older than the record, and has another address, is refused while the holder answers. It exits with status 3 and keeps its data. | The newer copy should win, and a service manager must not retry. |
-| If the holder is unreachable, that copy takes a higher epoch and runs the full check. | This is the restore of a backup on another machine. |
+| A process at another address is refused while the holder answers. It exits with status 3 and keeps its data. | The running node should win, and a service manager must not retry. |
+| A refused directory stays refused until its file `duplicate` is deleted. | It would otherwise take over by booting first. |
+| If the holder is unreachable, an older copy takes a higher epoch, and its replicas count as rolled back. | This is the restore of a backup on another machine. |
 | A leader confirms reads itself until a voter with a new lineage has answered a heartbeat. | A gateway that has met only the old process would count its term. |
 
 `status` names both addresses for five minutes. Records are enforced from cluster version 3, because an earlier release sends no epoch.
 
-**Cost.** One metadata sync at each start, and one on each peer that shares a group with the node. Neither was timed.
+An independent test broke the first version twice. A snapshot of a running node has that node's epoch, so it passed as a successor
+and evicted it. And old copies of two nodes that booted first counted as intact for each other, and lost writes.
 
-**Tests.** `TestOldCopyOfAMovedNodeIsRefused`, `TestReplacedProcessElectsNoLeaderAfterItsPeerRestarts`,
+**Cost.** A node at a new address waits until each peer has failed to reach the old one. One metadata sync at each start, and one on each peer that shares a group with the node. Neither was timed.
+
+**Tests.** `TestSnapshotOfARunningNodeDoesNotReplaceIt`, `TestOutdatedCopiesOfTwoNodesElectNoLeader`,
+`TestOldCopyOfAMovedNodeIsRefused`, `TestReplacedProcessElectsNoLeaderAfterItsPeerRestarts`,
 `transport.TestSuccessorEndsTheCallsOfThePreviousHolder`, `multiraft.TestLeaderConfirmsItsOwnReadsAfterAVoterChangesItsLineage`
 and `startupmodel.TestOnlyOneCopyOfAVoterIsInAMajority`.

@@ -18,6 +18,13 @@ import (
 
 func makeHolderPrefix() []byte { return metastore.SpaceNode.MakeNamedKey("holders/") }
 
+func makeRollbackKey() []byte { return metastore.SpaceNode.MakeNamedKey("rolled-back") }
+
+// RecordRollback makes every replica count as rolled back at the next Open.
+func (h *Host) RecordRollback() error {
+	return h.config.Metadata.Set(makeRollbackKey(), nil, pebble.Sync)
+}
+
 // loadHolders restores the transport's records, and deletes those of nodes that are gone.
 func (h *Host) loadHolders() error {
 	clusterMap, prefix := h.config.Maps.GetMap(), makeHolderPrefix()

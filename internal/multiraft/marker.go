@@ -84,6 +84,11 @@ func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_
 	}
 	batch := config.Metadata.NewBatch()
 	defer batch.Close()
+	isOutdated, err := metastore.GetRow(config.Metadata, makeRollbackKey(), nil)
+	if err = errors.Join(err, batch.Delete(makeRollbackKey(), nil)); err != nil {
+		return nil, err
+	}
+	isRolledBack = isRolledBack || isOutdated
 	for _, group := range groups {
 		if err := planStart(config, batch, group, isMatched, isRolledBack); err != nil {
 			return nil, err

@@ -3,14 +3,20 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/transport"
 )
+
+// duplicateFileName names a file in a refused copy of a data directory. It has the address of the holder.
+const duplicateFileName = "duplicate"
 
 var (
 	// ErrDuplicateNode means that another running process has a copy of the data directory, and holds its node ID.
@@ -30,6 +36,9 @@ func (n *Node) createHolder() (holder transport.Holder, err error) {
 	if n.config.IsGatewayOnly {
 		return holder, nil
 	}
+	if err := n.checkDuplicateFile(); err != nil {
+		return holder, err
+	}
 	if _, err := metastore.GetRow(n.Metadata, makeEpochKey(), &holder.PreviousEpoch); err != nil {
 		return holder, err
 	}
@@ -41,12 +50,40 @@ func (n *Node) createHolder() (holder transport.Holder, err error) {
 func (n *Node) handleRefusal(refusal transport.Refusal) error {
 	if !refusal.IsHolderAnswering {
 		n.config.Logger.Warn("restarting to replace an unreachable process that had this node's ID and a newer data directory", "address", refusal.Holder.Address)
+		if err := n.Host.RecordRollback(); err != nil {
+			return err
+		}
 		if err := n.saveEpoch(refusal.Holder.Epoch); err != nil {
 			return err
 		}
 		return errEpochTooLow
 	}
 	// The next process on this directory must not pass as the holder's successor.
-	return errors.Join(fmt.Errorf("%w: node %q runs at %s, and %s at %s is a copy of its data directory; the copy is kept, but only one may run",
-		ErrDuplicateNode, n.config.Name, refusal.Holder.Address, n.config.DataDirectory, n.Endpoint.Address()), n.saveEpoch(0))
+	return errors.Join(n.makeDuplicateError(refusal.Holder.Address), n.saveEpoch(0), n.writeDuplicateFile(refusal.Holder.Address))
+}
+
+func (n *Node) makeDuplicateError(holderAddress string) error {
+	return fmt.Errorf("%w: node %q ran at %s while %s, a copy of its data directory, was started; the copy is kept; to use it once the other is gone for good, delete %s",
+		ErrDuplicateNode, n.config.Name, holderAddress, n.config.DataDirectory, n.getDataPath(duplicateFileName))
+}
+
+func (n *Node) writeDuplicateFile(holderAddress string) error {
+	fileSystem := n.environment.MetadataFileSystem
+	file, err := fileSystem.Create(n.getDataPath(duplicateFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(file, holderAddress)
+	return errors.Join(err, file.Sync(), file.Close(), metastore.SyncDirectory(fileSystem, n.config.DataDirectory))
+}
+
+func (n *Node) checkDuplicateFile() error {
+	file, err := n.environment.MetadataFileSystem.Open(n.getDataPath(duplicateFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	holderAddress, err := io.ReadAll(file)
+	return errors.Join(n.makeDuplicateError(string(holderAddress)), err, file.Close())
 }

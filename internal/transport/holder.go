@@ -28,9 +28,9 @@ type Holder struct {
 	Address string `cbor:"4,keyasint,omitempty"`
 }
 
-// canReplace refuses a copy of the data directory that is older than recorded, unless it has taken the same address.
-func (h Holder) canReplace(recorded Holder) bool {
-	return h.Epoch > recorded.Epoch && (h.PreviousEpoch >= recorded.Epoch || h.Address == recorded.Address)
+// canReplace admits a process at another address only if recorded is unreachable and had no newer data directory.
+func (h Holder) canReplace(recorded Holder, isUnreachable bool) bool {
+	return h.Epoch > recorded.Epoch && (recorded.Process == 0 || isUnreachable && h.PreviousEpoch >= recorded.Epoch || h.Address == recorded.Address)
 }
 
 // Refusal tells a process that a peer has recorded another holder of its node ID.
@@ -107,7 +107,7 @@ func (c *connection) admitHolder(node cluster.NodeID, claim Holder) error {
 		return nil
 	}
 	// An earlier release sends no claim, so a record is complete only from cluster.Version3 on.
-	previous, isAdmitted := t.holders.admit(c, node, claim, t.getMap().ClusterVersion >= cluster.Version3)
+	previous, isAdmitted := t.holders.admit(c, node, claim, t.getMap().ClusterVersion >= cluster.Version3, t.getRemoteNode(node).isSuspected.Load())
 	if !isAdmitted {
 		t.getRemoteNode(node).probe()
 		return fmt.Errorf("%w: node %s is at %s, not at %s", errSuperseded, node, previous.Address, claim.Address)
@@ -122,11 +122,11 @@ func (c *connection) admitHolder(node cluster.NodeID, claim Holder) error {
 	return nil
 }
 
-func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, isEnforced bool) (previous Holder, isAdmitted bool) {
+func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, isEnforced, isUnreachable bool) (previous Holder, isAdmitted bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if previous = h.holders[node]; previous.Process != claim.Process {
-		if isEnforced && !claim.canReplace(previous) {
+		if isEnforced && !claim.canReplace(previous, isUnreachable) {
 			if refused := h.refused[node]; refused == nil || refused.Process != claim.Process {
 				h.refused[node] = &refusedProcess{Holder: claim, refusalTime: time.Now()}
 			}

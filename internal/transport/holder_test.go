@@ -15,9 +15,10 @@ import (
 
 func TestSuccessorEndsTheCallsOfThePreviousHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The endpoints at indexes 1 and 2 are successive processes of one node.
+		// The endpoints at indexes 1 and 2 are successive processes of one node, which advertise one address.
 		c := transporttest.NewCluster(t, 3, func(index int, config *transport.Config) {
 			config.Node = cluster.NodeID(min(index, 1) + 1)
+			config.AdvertiseAddress = transporttest.GetAddress(min(index, 1))
 			config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: uint64(index + 1), PreviousEpoch: uint64(index)}
 		})
 		clusterMap := *c.Maps.GetMap()
@@ -31,15 +32,14 @@ func TestSuccessorEndsTheCallsOfThePreviousHolder(t *testing.T) {
 		}
 		require.NoError(t, callFrom(1))
 		require.NoError(t, callFrom(2))
-		// The refusal comes with a handshake after the holder has answered a probe.
+		// The refusal comes with a handshake after the probe of the holder has ended.
 		for range 5 {
 			require.Error(t, callFrom(1))
 			time.Sleep(time.Second)
 		}
 		require.Len(t, c.Endpoints[1].WatchRefusal(), 1)
 		refusal := <-c.Endpoints[1].WatchRefusal()
-		require.True(t, refusal.IsHolderAnswering)
-		require.Equal(t, transporttest.GetAddress(2), refusal.Holder.Address)
+		require.Equal(t, uint64(102), refusal.Holder.Process)
 		require.NoError(t, callFrom(2))
 	})
 }

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -34,6 +33,51 @@ func runWithCopiedNode(t *testing.T, scenario func(t *testing.T, f *fixture, cop
 	})
 }
 
+// requireDuplicate starts m, which must exit because holder has its node ID.
+func (f *fixture) requireDuplicate(m, holder *machine) {
+	f.t.Helper()
+	err := m.Start()
+	if err == nil {
+		f.waitUntil("the copy exits", time.Minute, func() bool { return m.GetExitError() != nil })
+		err = m.GetExitError()
+	}
+	require.ErrorIs(f.t, err, node.ErrDuplicateNode)
+	require.ErrorContains(f.t, err, holder.GetPeerAddress())
+}
+
+func TestSnapshotOfARunningNodeDoesNotReplaceIt(t *testing.T) {
+	runWithCopiedNode(t, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
+		original, a, b := f.getShardMachines()
+		snapshot := copyNode(original)
+		b.Kill()
+		f.putObjects(a, 5)
+		f.requireDuplicate(snapshot, original)
+		f.putObjects(a, 10)
+		f.requireObjects(a, original)
+	})
+}
+
+func TestOutdatedCopiesOfTwoNodesElectNoLeader(t *testing.T) {
+	runWithCopiedNode(t, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
+		first, second, lagging := f.getShardMachines()
+		var moved []*machine
+		for index, original := range []*machine{first, second} {
+			original.Stop()
+			moved = append(moved, copyNode(original))
+			f.startMachines(moved[index])
+			require.NoError(t, f.WaitHealed(healTimeout))
+		}
+		lagging.Stop()
+		f.putObjects(moved[0], 5)
+		for _, m := range f.ListMachines() {
+			m.CutPower(0)
+		}
+		f.startMachines(lagging, first, second)
+		time.Sleep(10 * time.Second)
+		f.requireUnavailable(formatKey(0), lagging)
+	})
+}
+
 func TestOldCopyOfAMovedNodeIsRefused(t *testing.T) {
 	runWithCopiedNode(t, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
 		original, a, b := f.getShardMachines()
@@ -45,9 +89,7 @@ func TestOldCopyOfAMovedNodeIsRefused(t *testing.T) {
 		// A service manager starts the refused process again.
 		for range 3 {
 			original.CutPower(0)
-			f.startMachines(original)
-			f.waitUntil("the old copy exits", time.Minute, func() bool { return errors.Is(original.GetExitError(), node.ErrDuplicateNode) })
-			require.ErrorContains(t, original.GetExitError(), moved.GetPeerAddress())
+			f.requireDuplicate(original, moved)
 		}
 		status := requireAdminCall(t, a, adminapi.GetStatus, adminapi.Empty{})
 		index := slices.IndexFunc(status.Problems, func(problem adminapi.Problem) bool { return problem.Code == "duplicate_node" })
@@ -58,10 +100,12 @@ func TestOldCopyOfAMovedNodeIsRefused(t *testing.T) {
 		f.putObjects(a, 10)
 		f.requireObjects(a, moved)
 
-		// Without the holder, the old copy counts as a restored disk.
+		// Without the holder, the old copy counts as a restored disk once the operator allows it.
 		f.startMachines(b)
 		require.NoError(t, f.WaitHealed(healTimeout))
 		moved.CutPower(0)
+		f.requireDuplicate(original, moved)
+		require.NoError(t, original.GetDisks().Metadata.Remove("/data/duplicate"))
 		f.startMachines(original)
 		require.NoError(t, f.WaitHealed(healTimeout))
 		a.Kill()

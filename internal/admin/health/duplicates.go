@@ -20,6 +20,6 @@ func (o *Observation) addDuplicateProblems(list *problemList) {
 		list.add(adminapi.SeverityWarning, "duplicate_node",
 			fmt.Sprintf("%s runs at %s, and a second process with a copy of its data directory was refused at %s.",
 				o.getName(node), duplicate.HolderAddress, duplicate.RefusedAddress),
-			fmt.Sprintf("Disable the server at %s. It would take over with its old data once the other is unreachable.", duplicate.RefusedAddress))
+			fmt.Sprintf("Disable the server at %s, unless its data is the newer; see Change addresses in docs/operations.md.", duplicate.RefusedAddress))
 	}
 }
