@@ -226,6 +226,11 @@ func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
 		return g.mayElect(EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
 	case raftpb.MsgTimeoutNow:
 		return g.mayElect(g.storage.state.Last)
+	case raftpb.MsgApp:
+		if g.isForeignAppend(message) {
+			g.stopForDivergence(cluster.ReplicaID(message.GetFrom()))
+			return false
+		}
 	case raftpb.MsgHeartbeat:
 		// A heartbeat commits only what this replica has acknowledged, so the replica has forgotten entries.
 		if message.GetCommit() > g.storage.state.Last.Index && message.GetTerm() >= g.storage.state.Term {

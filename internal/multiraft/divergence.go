@@ -61,6 +61,24 @@ func (g *Group) isForeignAcknowledgement(message *raftpb.Message) bool {
 	return digest != nil && !bytes.Equal(digest, message.GetContext())
 }
 
+// addPreviousEntryDigest stores, in the context of an append that probes a follower's log, the digest of the entry that
+// it continues. Raft compares only the term of that entry, and ignores the context.
+func (g *Group) addPreviousEntryDigest(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgApp && !g.isReplicating(message.GetTo()) {
+		message.Context = g.storage.computeEntryDigest(message.GetIndex())
+	}
+}
+
+// isForeignAppend reports whether message continues an entry whose term and index this log has with other data.
+func (g *Group) isForeignAppend(message *raftpb.Message) bool {
+	received := message.GetContext()
+	if len(received) == 0 || message.GetTerm() < g.storage.state.Term || !g.isMember(cluster.ReplicaID(message.GetFrom())) {
+		return false
+	}
+	digest := g.storage.computeEntryDigest(message.GetIndex())
+	return len(digest) > crc32.Size && bytes.HasPrefix(received, digest[:len(digest)-crc32.Size]) && !bytes.Equal(received, digest)
+}
+
 func (g *Group) isMember(replica cluster.ReplicaID) bool {
 	return replica != 0 && g.storage.membership.FindMember(replica.Node()) == replica
 }

@@ -95,3 +95,34 @@ func TestAcknowledgementOfAnEarlierTermHasNoDigest(t *testing.T) {
 		require.NotEmpty(t, responses[1].GetContext())
 	})
 }
+
+// Both histories have the same term, so Raft's comparison of the entry before an append succeeds.
+func TestFollowerAppendsNothingToAnotherHistory(t *testing.T) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+		index := slices.IndexFunc([]int{0, 1, 2}, func(index int) bool { return !c.getGroup(index).GetStatus().IsLeader })
+		follower := c.getGroup(index)
+		c.readValues(index)
+		c.Network.Isolate(transporttest.GetHostName(index))
+		_, err := callInGroup(t.Context(), follower, func() bool {
+			last := follower.storage.state.Last
+			follower.stepPeerMessage(&raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), From: new(uint64(follower.GetStatus().Leader)), To: new(uint64(follower.replica)),
+				Term: &last.Term, LogTerm: &last.Term, Index: &last.Index, Commit: new(last.Index + 1),
+				Entries: []*raftpb.Entry{{Term: &last.Term, Index: new(last.Index + 1)}},
+			})
+			follower.processReady()
+			return follower.waitForWrites()
+		})
+		require.NoError(t, err)
+		c.crashNode(index)
+		c.Network.ResetConnections(transporttest.GetHostName(index))
+		c.Network.Heal()
+		c.write("a", "b", "c")
+		// A new leader does not know the follower's last match, and probes from the end of its own log.
+		c.crashNodes((index+1)%3, (index+2)%3)
+		c.startNodes((index+1)%3, (index+2)%3)
+		c.waitForLeader()
+		c.startNode(index)
+		c.requireDivergence()
+	})
+}

@@ -46,6 +46,7 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
 		g.startSnapshotTransfer(message)
 	} else if !g.deferNotice(message) {
+		g.addPreviousEntryDigest(message)
 		g.transmit(message)
 	}
 }

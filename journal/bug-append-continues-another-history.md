@@ -1,0 +1,18 @@
+# A follower appended its leader's entries to another history
+
+**Found by** a developer, in 3 of 80 runs of a new simulated test of the recovery from a divergence.
+
+**Symptom.** After a majority had returned to memory images, a group did not stop. The cluster counted as healed, one history's
+writes were gone, and only `verify` reported that a voter's state differed.
+
+**Cause.** A restored majority repeats terms. Raft then finds a false match at the end of the follower's log, and appends behind it.
+The [digest in the acknowledgement](bug-acknowledgement-beyond-the-leaders-log.md) covers the last new entry, which is equal.
+
+**Fix.** An append that probes a follower's log carries the digest of the entry that it continues, in a field that earlier releases ignore.
+A follower that has other data at that term and index appends nothing and stops the group. The test then passed 320 of 320 runs.
+
+**Cost.** 14 bytes, and one read and CRC of an entry on each side, for an append that probes or fills the follower's window. Not timed.
+
+**Limit.** One entry is compared, and not the log before it. Two histories can have an equal empty entry there. The metadata scrub finds that case.
+
+**Test.** `multiraft.TestFollowerAppendsNothingToAnotherHistory`.
