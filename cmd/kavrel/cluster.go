@@ -294,7 +294,12 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	fmt.Fprintln(output, "  - Writes and deletes after a group's last log index, even acknowledged ones.")
 	fmt.Fprintln(output, "    If nodes last ran with another --data-dir, those writes are there: start them with it again instead.")
 	fmt.Fprintln(output, "  - Objects with a body that no survivor has.")
-	if plan.Groups[0].Group == "control" {
+	if slices.ContainsFunc(plan.Groups, func(group adminapi.GroupRecovery) bool { return group.IsDiverged }) {
+		fmt.Fprintln(output, "  - In each diverged group, all writes of the history that its survivor lacks.")
+	}
+	if first := plan.Groups[0]; first.Group == "control" && first.IsDiverged {
+		fmt.Fprintln(output, "    That includes its keys, revocations and settings, and its buckets with their objects in every shard.")
+	} else if first.Group == "control" {
 		fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement after map version %d, the newest that an answering node has.\n", plan.MapVersion)
 		if len(plan.AbsentNodes) > 0 {
 			fmt.Fprintf(output, "    These nodes do not answer either and may have such changes, so start them first if you can: %s\n", strings.Join(plan.AbsentNodes, " "))

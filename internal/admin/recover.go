@@ -91,6 +91,7 @@ func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recov
 	defer cancel()
 	request := &controlRecoveryRequest{Recovery: control.Recovery{
 		Voter: recovery.NewVoters[cluster.ControlGroup], MapVersion: recovery.MapVersion, LostNodes: recovery.LostNodeIDs,
+		IsDiverged: recovery.Groups[0].IsDiverged,
 	}}
 	if _, hasSurvivor := recovery.Survivors[cluster.ControlGroup]; hasSurvivor {
 		request.LogSource = recovery.Sources[cluster.ControlGroup]

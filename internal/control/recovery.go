@@ -24,6 +24,8 @@ type Recovery struct {
 	LostNodes []cluster.NodeID `cbor:"3,keyasint,omitempty"`
 	// Source, unless nil, supplies the state and the log in place of the node's replica.
 	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
+	// IsDiverged means that the replica's log supplies the map, because the newest map may be of another history.
+	IsDiverged bool `cbor:"5,keyasint,omitempty"`
 }
 
 // FetchNewestMap installs the newest map of the members, the seeds and the unknown nodes that have connected to this
@@ -117,7 +119,7 @@ func (s *recoveryMachine) hasNewestMap() bool {
 // FinishState implements multiraft.RecoveryMachine.
 func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
 	m := s.history.getMap()
-	if !s.includesNewest {
+	if !s.includesNewest && !s.recovery.IsDiverged {
 		// The outcomes of the log's requests and calls do not describe the newest map.
 		if err := metastore.DeletePrefix(batch, metastore.SpaceState.MakeGroupKey(cluster.ControlGroup)); err != nil {
 			return err
@@ -130,7 +132,7 @@ func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
 			changes = append(changes, command{UnixMilli: s.unixMilli, RemoveNode: &nodeRemoval{Name: m.Nodes[node].Name, IsForced: true}})
 		}
 	}
-	reset := &placementReset{Group: cluster.ControlGroup, Voters: []cluster.NodeID{s.recovery.Voter.Node()}}
+	reset := &placementReset{Group: cluster.ControlGroup, Voters: []cluster.NodeID{s.recovery.Voter.Node()}, KnownMapVersion: s.newest.Version}
 	for _, change := range append(changes, command{ResetPlacement: reset}) {
 		result, refused := change.computeDelta(m)
 		if refused != nil {

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -46,4 +47,61 @@ func TestDivergedGroupStopsUntilItIsRecovered(t *testing.T) {
 		f.requireHealed()
 		f.putObject(second, "after the recovery", objectSize)
 	})
+}
+
+// writeHistory creates keyCount access keys, and a bucket with objectCount objects.
+func (f *fixture) writeHistory(m *machine, bucket string, keyCount, objectCount int) {
+	f.t.Helper()
+	requireAdminCall(f.t, m, adminapi.CreateBucket, adminapi.Bucket{Name: bucket})
+	for range keyCount {
+		requireAdminCall(f.t, m, adminapi.CreateKey, adminapi.Key{Name: bucket})
+	}
+	for index := range objectCount {
+		response, err := m.SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/" + bucket + "/" + formatKey(index), Body: []byte(bucket)})
+		require.NoError(f.t, err)
+		require.Equal(f.t, http.StatusOK, response.Status)
+	}
+}
+
+// recoverFromTwoHistories calls writeOriginal, undoes that on two of three machines, calls writeRestored without the
+// third, and recovers the diverged groups.
+func (f *fixture) recoverFromTwoHistories(writeOriginal, writeRestored func(*machine)) {
+	intact, first, second := f.GetMachine(0), f.GetMachine(1), f.GetMachine(2)
+	restoreFirst, restoreSecond := first.CaptureMemoryImage(), second.CaptureMemoryImage()
+	f.startMachines(first, second)
+	f.requireHealed()
+	writeOriginal(intact)
+	f.requireHealed()
+	intact.Stop()
+	restoreFirst()
+	restoreSecond()
+	f.startMachines(first, second)
+	time.Sleep(10 * time.Second)
+	writeRestored(first)
+	f.startMachines(intact)
+	time.Sleep(10 * time.Second)
+	require.NotEmpty(f.t, requireAdminCall(f.t, first, adminapi.Recover, adminapi.RecoverRequest{}).Groups)
+	f.requireHealed()
+}
+
+func TestRecoveryKeepsOneHistoryInAllDivergedGroups(t *testing.T) {
+	for _, expected := range []string{"original", "restored"} {
+		t.Run(expected, func(t *testing.T) {
+			runScenario(t, simcluster.Config{RetainedEntryCount: 1024}, func(t *testing.T, f *fixture) {
+				// The other history has the longer log in the control group, and the newer map.
+				keyCounts, objectCounts := map[string]int{"original": 6, "restored": 6}, map[string]int{"original": 1, "restored": 1}
+				keyCounts[expected], objectCounts[expected] = 0, 15
+				f.recoverFromTwoHistories(
+					func(m *machine) { f.writeHistory(m, "original", keyCounts["original"], objectCounts["original"]) },
+					func(m *machine) { f.writeHistory(m, "restored", keyCounts["restored"], objectCounts["restored"]) })
+				for _, m := range f.ListMachines() {
+					require.Equal(t, []string{"bucket", expected}, slices.Sorted(maps.Keys(m.GetNode().Control.GetMap().Buckets)))
+				}
+				for index := range objectCounts[expected] {
+					require.Equal(t, expected, f.fetchText("/"+expected+"/"+formatKey(index)))
+				}
+				f.requireRecoveredCluster(f.GetMachine(0))
+			})
+		})
+	}
 }

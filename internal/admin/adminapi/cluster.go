@@ -124,7 +124,8 @@ type RecoveryPlan struct {
 	// LostNodes are the absent voters of those groups that are not known to be wiped. Recovery removes them permanently.
 	LostNodes []string        `json:"lost_nodes"`
 	Groups    []GroupRecovery `json:"groups"`
-	// MapVersion is that of the newest map that an answering node has. A recovered control group has all its changes.
+	// MapVersion is that of the newest map that an answering node has. A recovered control group has all its changes,
+	// unless it has diverged.
 	MapVersion uint64 `json:"map_version"`
 	// AbsentNodes are the other nodes that do not answer, if Groups has the control group. They may have a newer map.
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
@@ -183,6 +184,8 @@ type GroupRecovery struct {
 	ObjectCount int64  `json:"object_count"`
 	// MissingBodies are lost too, unless another answering member has them.
 	MissingBodies int64 `json:"missing_bodies"`
+	// IsDiverged means that the group has two histories, and that the one which Survivor lacks is discarded.
+	IsDiverged bool `json:"diverged,omitempty"`
 	// Quarantined is a quarantined replica that is ahead of Survivor.
 	Quarantined *QuarantinedSource `json:"quarantined,omitempty"`
 }

@@ -39,6 +39,8 @@ type Recovery struct {
 	NewVoters map[cluster.GroupID]cluster.ReplicaID
 	// Sources has the quarantined replicas that supply the log of one of Survivors, or all rows of one of NewVoters.
 	Sources map[cluster.GroupID]*multiraft.QuarantinedReplica
+
+	history *historySelection
 }
 
 // PlanRecovery omits a group whose answering voters form a majority, even if it has no leader right now.
@@ -50,8 +52,9 @@ func (o *Observation) PlanRecovery(quarantined ...multiraft.QuarantinedReplica) 
 		NewVoters:        map[cluster.GroupID]cluster.ReplicaID{},
 		Sources:          map[cluster.GroupID]*multiraft.QuarantinedReplica{},
 	}
-	newHosts := o.listNewHosts()
-	for _, group := range o.ListGroups() {
+	newHosts, groups := o.listNewHosts(), o.ListGroups()
+	recovery.history = selectHistory(groups)
+	for _, group := range groups {
 		if group.GetNewestReport().IsCurrent || group.hasAnsweringMajority() {
 			continue
 		}
@@ -110,7 +113,7 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	o, row := group.observation, adminapi.GroupRecovery{Group: group.ID.String()}
 	var best *replica.Report
 	if len(survivors) > 0 {
-		best = group.chooseSurvivor(survivors)
+		best, row.IsDiverged = group.chooseSurvivor(survivors, r.history), group.isDiverged()
 		row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
 		row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
 		r.AnsweringMembers[group.ID] = survivors

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -21,12 +20,9 @@ func hasAppliedEntries(holder, other *replica.Report) bool {
 // chooseSurvivor returns the most advanced of the survivors that have every entry which any of them has applied.
 // The log with the highest term may lack one, because a leader also commits the entries of earlier terms.
 // No survivor has them all only if the group's history has diverged, and then each is a candidate.
-func (g *Group) chooseSurvivor(survivors []cluster.ReplicaID) *replica.Report {
+func (g *Group) chooseSurvivor(survivors []cluster.ReplicaID, history *historySelection) *replica.Report {
 	if g.isDiverged() {
-		// Terms do not rank two histories. The one with the most committed entries loses the fewest.
-		return g.GetReport(slices.MaxFunc(survivors, func(a, b cluster.ReplicaID) int {
-			return cmp.Or(cmp.Compare(g.GetReport(a).AppliedIndex, g.GetReport(b).AppliedIndex), g.compareSurvivors(a, b))
-		}))
+		return g.GetReport(history.chooseSurvivor(g, survivors))
 	}
 	candidates := slices.DeleteFunc(slices.Clone(survivors), func(candidate cluster.ReplicaID) bool {
 		return slices.ContainsFunc(survivors, func(other cluster.ReplicaID) bool {
