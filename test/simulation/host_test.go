@@ -110,6 +110,9 @@ func (r *run) supervise(ctx context.Context, h *host) {
 		} else if errors.Is(err, control.ErrNodeRemoved) && h.hadMetadataDamage.Load() {
 			// A rollback has restored a removed predecessor, and the error asks for an empty directory.
 			h.WipeMetadata()
+		} else if errors.Is(err, node.ErrDuplicateNode) && h.copyCount.Load() == 0 {
+			// The error asks for this once the copy is gone. A wipe may have deleted the file already.
+			h.EditDisks(func(disks simcluster.Disks) { _ = disks.Metadata.Remove(simcluster.DataDirectory + "/duplicate") })
 		}
 		if h.downCount.Load() == 0 {
 			// A failed start is also the exit error.
