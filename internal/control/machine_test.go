@@ -130,6 +130,8 @@ func TestGoneNodeIsPrunedLateAndNeverReturns(t *testing.T) {
 		require.Equal(t, current, s.getMap().GetPlacement(group))
 		require.Nil(t, s.apply(command{Settle: &settlement{Group: group, Version: current.Version}}))
 	}
+	require.Empty(t, listPrunableNodes(s.getMap(), goneTime.Add(pruneAfter)), "the record keeps a removed node out")
+	s.getMap().Nodes[1].IsRemoved = false
 	require.Empty(t, listPrunableNodes(s.getMap(), goneTime.Add(pruneAfter/2)))
 	require.Nil(t, s.apply(command{PruneNodes: listPrunableNodes(s.getMap(), goneTime.Add(pruneAfter))}))
 	require.NotContains(t, s.getMap().Nodes, cluster.NodeID(1))

@@ -167,13 +167,13 @@ func (r *reconciler) startMoves(ctx context.Context, moves []placement.Move) err
 }
 
 // listPrunableNodes returns the nodes that have been gone for pruneAfter and that no placement names.
-// A recovered map keeps every record, because a node that it lacks registers again.
+// A node that the map lacks registers again, so a removed one keeps its record, and a recovered map keeps all.
 func listPrunableNodes(m *cluster.Map, now time.Time) (nodes []cluster.NodeID) {
 	if countRecoveries(m) > 0 {
 		return nil
 	}
 	for id, node := range m.Nodes {
-		if node.State == cluster.NodeGone && now.Sub(time.UnixMilli(node.GoneUnixMilli)) >= pruneAfter &&
+		if node.State == cluster.NodeGone && !node.IsRemoved && now.Sub(time.UnixMilli(node.GoneUnixMilli)) >= pruneAfter &&
 			placement.GetDrainProgress(m, id).IsSafeToRemove() {
 			nodes = append(nodes, id)
 		}

@@ -35,7 +35,7 @@ func (p *planner) replaceBlockingVoters() {
 func (p *planner) replaceBlockingVoter(group cluster.GroupID, voter *nodeLoad) {
 	placement := p.m.GetPlacement(group)
 	peers, reason := subtract(placement.Nodes, []cluster.NodeID{voter.ID}), placement.Reason
-	if slices.Contains(placement.SourceNodes, voter.ID) {
+	if slices.Contains(placement.GetSettledNodes(), voter.ID) {
 		isRebuilding := slices.ContainsFunc(peers, func(id cluster.NodeID) bool {
 			return isRebuildTarget(placement, id) && p.getMissingBytes(p.nodes[id], group) > 0
 		})

@@ -68,6 +68,9 @@ func (c *moveModel) startMoves() int {
 	}
 	for _, move := range moves {
 		current := c.m.GetPlacement(move.Group)
+		if move.Reason == cluster.MoveNone && !slices.Equal(slices.Sorted(slices.Values(move.Nodes)), slices.Sorted(slices.Values(current.Nodes))) {
+			panic("a move without a reason changes the voters, so the map would not record it")
+		}
 		*current = *current.Retarget(move.Nodes, move.Reason)
 	}
 	return len(moves)
