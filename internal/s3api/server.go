@@ -45,7 +45,7 @@ const (
 type Config struct {
 	Backend Backend
 	Clock   cluster.Clock
-	// WaitForTime, unless nil, replaces Clock as the time of a request's arrival.
+	// WaitForTime, unless nil, replaces Clock as the time of a request's arrival and of later checks of its key.
 	WaitForTime func(context.Context) (time.Time, error)
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
 	RootKeys []cluster.AccessKey

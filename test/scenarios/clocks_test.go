@@ -300,3 +300,22 @@ func TestOldSampleOfAFastClockExpiresNothing(t *testing.T) {
 		f.requireObject(leader, "key")
 	})
 }
+
+func TestKeyThatExpiresDuringABucketCallIsRefusedByASlowGateway(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, gateway, _ := f.getShardMachines()
+		setClockOffsets(-10*time.Minute, gateway)
+		expiry := time.Now().Add(time.Minute)
+		key := requireAdminCall(t, leader, adminapi.CreateKey, adminapi.Key{CanConfigure: true, ExpiresUnixMilli: expiry.UnixMilli()})
+		// The partition delays the call from before the expiry until after it.
+		f.Partition(gateway)
+		time.Sleep(time.Until(expiry) - 100*time.Millisecond)
+		time.AfterFunc(200*time.Millisecond, f.Network.Heal)
+		response, err := gateway.SendS3Request(t.Context(), simcluster.Request{
+			Method: http.MethodPut, Target: "/bucket?acl", Header: http.Header{"X-Amz-Acl": {"public-read"}}, Key: key, SignedTime: time.Now(),
+		})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusForbidden, response.Status, "%s", response.Body)
+		require.False(t, f.GetMap().Buckets[bucketName].IsPublicRead)
+	})
+}
