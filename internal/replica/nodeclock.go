@@ -1,10 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -16,17 +17,21 @@ import (
 const (
 	// clockPeerCount leaves three clocks to compare while two of those peers are down.
 	clockPeerCount = 4
+	// minClockVoteCount is the number of votes among which one wrong clock is a minority.
+	minClockVoteCount = 3
 	// nodeTimeTimeout bounds a request's wait for the first samples.
 	nodeTimeTimeout = 10 * time.Second
 )
 
-// NodeClock is a node's wall clock, advanced to the median of its own and some peers' clocks if it is behind that.
+// NodeClock is a node's wall clock, advanced to the time that a majority of its own and some peers' clocks has reached.
 // It decides whether a signature has expired.
 type NodeClock struct {
 	clocks *peerClocks
 	maps   cluster.MapSource
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	// isVotingByZone means that the storage nodes have minClockVoteCount zones. listPeers sets it.
+	isVotingByZone atomic.Bool
 }
 
 // StartNodeClock starts to sample the peers of endpoint.
@@ -43,27 +48,53 @@ func (c *NodeClock) Close() {
 	c.tasks.Wait()
 }
 
-// listPeers returns the storage nodes that follow this node in the order of IDs, until clockPeerCount of them may answer.
+// clockDomain is a zone or a node. Its clocks may share a wrong time source, so they have one vote.
+type clockDomain struct {
+	zone string
+	node cluster.NodeID
+}
+
+func (c *NodeClock) getDomain(clusterMap *cluster.Map, id cluster.NodeID) clockDomain {
+	if clusterMap != nil && clusterMap.Nodes[id] != nil && c.isVotingByZone.Load() {
+		return clockDomain{zone: clusterMap.Nodes[id].Zone}
+	}
+	return clockDomain{node: id}
+}
+
+// listPeers returns storage nodes that follow this node in the order of IDs, until one may answer in each of
+// clockPeerCount other domains.
 func (c *NodeClock) listPeers() map[cluster.NodeID]bool {
 	peers, clusterMap, self := map[cluster.NodeID]bool{}, c.maps.GetMap(), c.clocks.endpoint.Node()
 	if clusterMap == nil {
 		return peers
 	}
-	ids := slices.Sorted(maps.Keys(clusterMap.Nodes))
+	var ids []cluster.NodeID
+	zones := map[string]bool{}
+	for id, node := range clusterMap.Nodes {
+		if !node.IsGatewayOnly && node.State != cluster.NodeGone {
+			ids, zones[node.Zone] = append(ids, id), true
+		}
+	}
+	c.isVotingByZone.Store(len(zones) >= minClockVoteCount)
+	slices.Sort(ids)
 	start, _ := slices.BinarySearch(ids, self)
+	isListed, isAnswering := map[clockDomain]bool{}, map[clockDomain]bool{c.getDomain(clusterMap, self): true}
 	c.clocks.mutex.RLock()
 	defer c.clocks.mutex.RUnlock()
-	for offset, answeringCount := 0, 0; offset < len(ids) && answeringCount < clockPeerCount; offset++ {
-		if node := clusterMap.Nodes[ids[(start+offset)%len(ids)]]; node.ID != self && !node.IsGatewayOnly && node.State != cluster.NodeGone {
-			if peers[node.ID] = true; !node.IsDown && !c.clocks.samples[node.ID].isAbsent {
-				answeringCount++
-			}
+	for offset := 0; offset < len(ids) && len(isAnswering) <= clockPeerCount; offset++ {
+		node := clusterMap.Nodes[ids[(start+offset)%len(ids)]]
+		domain := c.getDomain(clusterMap, node.ID)
+		if isAnswering[domain] || isListed[domain] && node.IsDown {
+			continue
+		}
+		if peers[node.ID], isListed[domain] = true, true; !node.IsDown && !c.clocks.samples[node.ID].isAbsent {
+			isAnswering[domain] = true
 		}
 	}
 	return peers
 }
 
-// hasLivePeer reports whether the map has another storage node that is not down, or that answers nevertheless.
+// hasLivePeer reports whether listPeers has a node that is not down, or that answers nevertheless.
 func (c *NodeClock) hasLivePeer() bool {
 	peers := c.listPeers()
 	c.clocks.mutex.RLock()
@@ -82,9 +113,7 @@ func (c *NodeClock) hasLivePeer() bool {
 func (c *NodeClock) WaitForTime(ctx context.Context) (time.Time, error) {
 	for startTime := time.Now(); ; {
 		hasMap := c.maps.GetMap() != nil
-		c.clocks.mutex.RLock()
-		now, isKnown := computeNodeTime(c.clocks.clock.Now(), c.clocks.samples, time.Now())
-		c.clocks.mutex.RUnlock()
+		now, isKnown := c.computeNodeTime()
 		if isKnown {
 			return now, nil
 		} else if hasMap && !c.hasLivePeer() {
@@ -97,16 +126,43 @@ func (c *NodeClock) WaitForTime(ctx context.Context) (time.Time, error) {
 	}
 }
 
-// computeNodeTime returns the later of localTime and the median of all clocks, as of the monotonic time now.
-func computeNodeTime(localTime time.Time, samples map[cluster.NodeID]clockSample, now time.Time) (nodeTime time.Time, isKnown bool) {
-	localTime = localTime.Round(0)
-	leads := append(make([]time.Duration, 0, 8), 0)
-	for _, sample := range samples {
-		if lower, _ := sample.getBounds(localTime, now); !sample.reading.IsZero() {
-			leads = append(leads, lower.Sub(localTime))
+// computeNodeTime returns the later of the local time and the time that a majority of the domains has reached.
+func (c *NodeClock) computeNodeTime() (nodeTime time.Time, isKnown bool) {
+	clusterMap := c.maps.GetMap()
+	c.clocks.mutex.RLock()
+	defer c.clocks.mutex.RUnlock()
+	localTime, now := c.clocks.clock.Now().Round(0), time.Now()
+	votes := append(make([]clockVote, 0, 8), clockVote{domain: c.getDomain(clusterMap, c.clocks.endpoint.Node())})
+	addVotes := func(isAbsent bool) {
+		for id, sample := range c.clocks.samples {
+			if lower, _ := sample.getBounds(localTime, now); !sample.reading.IsZero() && sample.isAbsent == isAbsent {
+				votes = addClockVote(votes, clockVote{c.getDomain(clusterMap, id), lower.Sub(localTime)})
+			}
 		}
 	}
-	slices.Sort(leads)
-	lead := max(leads[len(leads)/2], 0)
-	return localTime.Add(lead), len(leads) > 2 || len(leads) == 2 && lead <= maxClockDisagreement
+	// The old samples of absent peers only decide between two clocks.
+	if addVotes(false); len(votes) < minClockVoteCount {
+		addVotes(true)
+	}
+	slices.SortFunc(votes, func(a, b clockVote) int { return cmp.Compare(b.lead, a.lead) })
+	if len(votes) < minClockVoteCount {
+		return localTime.Add(votes[0].lead), len(votes) == 2 && votes[0].lead <= maxClockDisagreement
+	}
+	return localTime.Add(max(votes[len(votes)/2].lead, 0)), true
+}
+
+// clockVote says how far the clocks of a domain are ahead of the local clock.
+type clockVote struct {
+	domain clockDomain
+	lead   time.Duration
+}
+
+// addClockVote keeps the smallest lead of each domain.
+func addClockVote(votes []clockVote, vote clockVote) []clockVote {
+	index := slices.IndexFunc(votes, func(other clockVote) bool { return other.domain == vote.domain })
+	if index < 0 {
+		return append(votes, vote)
+	}
+	votes[index].lead = min(votes[index].lead, vote.lead)
+	return votes
 }
