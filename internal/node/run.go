@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/transport"
@@ -25,6 +26,10 @@ const (
 // Run serves on the operating system's disks and network until ctx ends, and then stops gracefully.
 // It calls exit, which must end the process, where it cannot stop.
 func Run(ctx context.Context, config Config, exit func(status int)) error {
+	if err := cluster.CheckClockRange(time.Now()); err != nil {
+		return err
+	}
+	defer enforceClockRange(config.Logger, exit)()
 	if relative, err := filepath.Rel(getAbsolutePath(config.DataDirectory), getAbsolutePath(config.RuntimeDirectory)); err == nil && filepath.IsLocal(relative) {
 		return fmt.Errorf("--runtime-dir %s is inside --data-dir %s, so a restored disk would go unnoticed; choose another directory",
 			config.RuntimeDirectory, config.DataDirectory)

@@ -63,8 +63,15 @@ func (c *peerClocks) handleRelayClock(_ context.Context, _ cluster.NodeID, node 
 	if sample.reading.IsZero() || sample.isUnsupported {
 		return nil, fmt.Errorf("no sample of the clock of node %s", *node)
 	}
-	_, upper := sample.getBounds(c.clock.Now(), time.Now())
-	return new(upper.UnixMicro()), nil
+	now := time.Now()
+	for _, other := range c.samples {
+		if other.isRecent(now) {
+			_, upper := sample.getBounds(c.clock.Now(), now)
+			return new(upper.UnixMicro()), nil
+		}
+	}
+	async.Signal(c.demand)
+	return nil, errors.New("no recent sample confirms the monotonic clock of this node")
 }
 
 // runClockSampler samples on followers too, so that a new leader has a sample of its predecessor.
@@ -111,18 +118,31 @@ func (c *peerClocks) runSampler(ctx context.Context, listNodes func() map[cluste
 	}
 }
 
-// sampleClock reads the clock of node. If that fails and has never succeeded, it takes over another peer's sample.
+// sampleClock reads the clock of node. If that fails and there is no earlier reading, it takes over another peer's sample.
 func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
 	defer c.pendingNodes.Delete(node)
 	sample, err := takeClockSample(ctx, c, readClock, node, &peer.Empty{})
 	if sample.isUnsupported = err != nil && c.runsFirstRelease(node); sample.isUnsupported {
 		sample.reading = sample.localReading
 	} else if err != nil {
-		sample = c.findEarlierSample(ctx, node)
+		sample = c.fetchRelayedSample(ctx, node)
 		sample.isAbsent = true
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	previous := c.samples[node]
+	isInRange := cluster.CheckClockRange(sample.sendTime) == nil && cluster.CheckClockRange(sample.receiveTime) == nil
+	if sample.reading.IsZero() || !isInRange || time.Since(sample.sendTime) > clockSampleLifetime {
+		sample = previous
+		sample.isAbsent = true
+	} else if sample.mayFollowMonotonicJump(&previous) {
+		// Extrapolation would add the jump to every earlier sample.
+		for id, other := range c.samples {
+			if time.Since(other.sendTime) > clockSampleLifetime {
+				c.samples[id] = clockSample{isAbsent: other.isAbsent}
+			}
+		}
+	}
 	c.samples[node] = sample
 }
 
@@ -133,7 +153,8 @@ func (c *peerClocks) runsFirstRelease(node cluster.NodeID) bool {
 		clusterMap.Nodes[node] != nil && clusterMap.Nodes[node].SupportedVersion < cluster.Version2
 }
 
-func (c *peerClocks) findEarlierSample(ctx context.Context, node cluster.NodeID) clockSample {
+// fetchRelayedSample returns a sample without a reading if node has one here already, or if no peer relays one.
+func (c *peerClocks) fetchRelayedSample(ctx context.Context, node cluster.NodeID) clockSample {
 	c.mutex.RLock()
 	samples := maps.Clone(c.samples)
 	c.mutex.RUnlock()
@@ -146,7 +167,7 @@ func (c *peerClocks) findEarlierSample(ctx context.Context, node cluster.NodeID)
 			}
 		}
 	}
-	return samples[node]
+	return clockSample{}
 }
 
 // takeClockSample calls method on node. After an error, the sample has no reading.

@@ -19,7 +19,7 @@ const (
 
 // clockSample is a reading of a peer's wall clock, taken between two readings of this node's monotonic clock.
 type clockSample struct {
-	// reading is zero if the peer has never answered.
+	// reading is zero if the peer has never answered, or if its answer was discarded.
 	reading, sendTime, receiveTime time.Time
 	// localReading is this node's wall clock at sendTime.
 	localReading time.Time
@@ -46,6 +46,18 @@ func (s *clockSample) getBounds(localTime, now time.Time) (lower, upper time.Tim
 // which either the wall clock continues, or else the node loses the leadership that it has had since leaderChangeTime.
 func (s *clockSample) mayPrecedeSuspend(localTime, leaderChangeTime, now time.Time) bool {
 	return s.sendTime.Before(leaderChangeTime) || localTime.Sub(s.localReading)-now.Sub(s.sendTime) > maxClockStep
+}
+
+// isRecent reports whether this node has read the peer's clock within clockSampleLifetime of the monotonic time now.
+func (s *clockSample) isRecent(now time.Time) bool {
+	return !s.isRelayed && now.Sub(s.sendTime) <= clockSampleLifetime
+}
+
+// mayFollowMonotonicJump reports whether the monotonic clock has gained over clockSampleLifetime on the peer's clock
+// since previous. A reading that has decreased shows a step of the peer's clock instead.
+func (s *clockSample) mayFollowMonotonicJump(previous *clockSample) bool {
+	peerElapsed := s.reading.Sub(previous.reading)
+	return !previous.reading.IsZero() && peerElapsed >= 0 && s.sendTime.Sub(previous.receiveTime)-peerElapsed > clockSampleLifetime
 }
 
 // shardTime is an interval that contains the true time while only a minority of a shard's voters has a wrong clock.
@@ -80,7 +92,7 @@ func computeShardTime(
 				continue
 			}
 			lower, upper := sample.getBounds(localTime, now)
-			if !isOutdated && !sample.isRelayed && now.Sub(sample.sendTime) <= clockSampleLifetime {
+			if !isOutdated && sample.isRecent(now) {
 				lowerBounds = append(lowerBounds, voterTime{voter, lower})
 			}
 			// An absent voter's old sample still counts here. Otherwise one fast clock would postdate every version

@@ -12,7 +12,7 @@ func listClockGuards() []guard {
 		{"I8", "retention ends by the time that a majority has reached",
 			"internal/shard/clock.go", " - t.command.ClockUncertaintyMillis", "", retention},
 		{"I8", "an old clock sample ends no retention",
-			"internal/replica/shardtime.go", "now.Sub(sample.sendTime) <= clockSampleLifetime", "true", retention},
+			"internal/replica/shardtime.go", "now.Sub(s.sendTime) <= clockSampleLifetime", "true", retention},
 		{"I8", "a slow clock backdates no version",
 			"internal/replica/clocks.go", "t.latest.UnixMilli()", "t.earliest.UnixMilli()",
 			nameScenario("TestOneWrongClockDoesNotDateANewVersion")},

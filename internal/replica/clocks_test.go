@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+const year = 365 * 24 * time.Hour
+
+// clockFixture has the samples that node 1 takes of nodes 2 and 3. time.Now is node 1's clock.
+type clockFixture struct {
+	*transporttest.Cluster
+	clocks *peerClocks
+	// leadNanos is how far node 1 is ahead of the true time, which its peers have.
+	leadNanos atomic.Int64
+}
+
+func newClockFixture(t *testing.T) *clockFixture {
+	f := &clockFixture{Cluster: transporttest.NewCluster(t, 3)}
+	clusterMap := *f.Maps.GetMap()
+	clusterMap.ClusterVersion = cluster.Version3
+	f.Maps.SetMap(&clusterMap)
+	f.clocks = newPeerClocks(f.Endpoints[0], f.Maps, nil)
+	for _, endpoint := range f.Endpoints[1:] {
+		readClock.Handle(endpoint, f.handleReadClock)
+		f.clocks.sampleClock(t.Context(), endpoint.Node())
+	}
+	return f
+}
+
+func (f *clockFixture) handleReadClock(context.Context, cluster.NodeID, *peer.Empty) (*int64, error) {
+	return new(time.Now().Add(-time.Duration(f.leadNanos.Load())).UnixMicro()), nil
+}
+
+// advanceLocalClocks moves node 1's wall and monotonic clocks ahead by jump. Node 3 is down afterwards.
+func (f *clockFixture) advanceLocalClocks(t *testing.T, jump time.Duration) {
+	for _, endpoint := range f.Endpoints {
+		require.NoError(t, endpoint.Close())
+	}
+	time.Sleep(jump)
+	f.leadNanos.Add(int64(jump))
+	readClock.Handle(f.RestartNode(t, 1), f.handleReadClock)
+	f.clocks.endpoint = f.RestartNode(t, 0)
+}
+
+func TestClockOutsideTheSupportedRangeTakesNoSample(t *testing.T) {
+	for jump, isSupported := range map[time.Duration]bool{150 * year: true, 160 * year: false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newClockFixture(t)
+			f.advanceLocalClocks(t, jump)
+			f.clocks.sampleClock(t.Context(), 2)
+			require.Equal(t, isSupported, time.Since(f.clocks.samples[2].sendTime) < jump)
+		})
+	}
+}
+
+func TestJumpOfBothClocksPostdatesNothing(t *testing.T) {
+	for _, isAbsenceKnown := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, membership := newClockFixture(t), cluster.NewMembership([]cluster.NodeID{1, 2, 3})
+			f.advanceLocalClocks(t, year)
+			f.clocks.sampleClock(t.Context(), 2)
+			if isAbsenceKnown {
+				f.clocks.sampleClock(t.Context(), 3)
+			}
+			result, _ := computeShardTime(membership, membership.Voters[0], time.Now(), f.clocks.samples, time.Time{}, time.Now())
+			require.True(t, result.isAmbiguous)
+		})
+	}
+}
+
+func TestNodeWithoutARecentSampleRelaysNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newClockFixture(t)
+		_, err := f.clocks.handleRelayClock(t.Context(), 2, new(cluster.NodeID(3)))
+		require.NoError(t, err)
+		f.advanceLocalClocks(t, year)
+		_, err = f.clocks.handleRelayClock(t.Context(), 2, new(cluster.NodeID(3)))
+		require.Error(t, err)
+	})
+}

@@ -1,0 +1,25 @@
+# A jump of both clocks of a leader postdated versions
+
+Found by a tester. Release 1d27b62 has it too.
+
+## Symptom
+
+A leader's wall and monotonic clocks jumped a year ahead, ten times. With one voter down, 497 of 1,546 versions were postdated, with their default
+COMPLIANCE retention. With all voters up, it was 5 of 1,617.
+
+## Cause
+
+Samples advance with the monotonic clock, so the jump moved them too. The leader and one old sample then outvoted the first new sample.
+
+## Fix
+
+If a new sample shows that the monotonic clock has gained over 30 s on that peer's clock, the node discards all samples older than 30 s.
+It reads them again, or [takes an absent voter's from a peer](bug-fast-clock-postdates-version.md). Until then, writes get 503 if the two known clocks disagree.
+A node relays a sample only while it has a recent one of some peer, so it does not pass on a jump that it has yet to notice.
+
+An age limit for absent voters would instead refuse writes during every absence with one wrong wall clock.
+Jumps of under 30 s each go unnoticed, and add up in an absent voter's sample.
+
+## Tests
+
+`replica.TestJumpOfBothClocksPostdatesNothing` and `replica.TestNodeWithoutARecentSampleRelaysNone`.
