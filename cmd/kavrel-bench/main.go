@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/kavrel/kavrel/internal/decimalflag"
 )
 
 // heapBallastBytes of untouched memory make garbage collections rare. With its small live heap, the generator would
@@ -53,6 +55,7 @@ func runCommand(ctx context.Context, arguments []string, terminal console) error
 	parser, err := kong.New(&commands{}, kong.Name("kavrel-bench"),
 		kong.Description("Load generator, benchmarks and consistency checker for Kavrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.OptionFunc(decimalflag.RegisterMappers),
 		kong.Writers(terminal.output, terminal.progress),
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(terminal), defineDefaults())
 	if err != nil {

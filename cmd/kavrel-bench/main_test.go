@@ -72,3 +72,14 @@ func FuzzSizeRange(f *testing.F) {
 func TestSizeWithADecimalCommaIsRefused(t *testing.T) {
 	require.Error(t, new(byteSize).UnmarshalText([]byte("1,5GB")))
 }
+
+func TestIntegerFlagsAreDecimal(t *testing.T) {
+	command := "load --size 1KiB --read-back" + startMock(t, s3mock.DefectNone)
+	output, err := runForOutput(t, command+" --preload 010 --seed 018446744073709551615")
+	require.NoError(t, err)
+	require.Regexp(t, `read-back +10 `, output)
+	for _, flag := range []string{"--preload=0x10", "--seed=-1", "--seed=18446744073709551616", "--start-at=0b1"} {
+		_, err := runForOutput(t, command+" "+flag)
+		require.ErrorContains(t, err, "expected a decimal", flag)
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"reflect"
 	"runtime"
 	"syscall"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/decimalflag"
 	"github.com/kavrel/kavrel/internal/node"
 )
 
@@ -58,8 +58,7 @@ func newParser(commands *commandLine, t *terminal) *kong.Kong {
 		kong.Name("kavrel"),
 		kong.Description("An S3-compatible object store that repairs lost copies automatically. To try it, run `kavrel dev`."),
 		kong.DefaultEnvars("KAVREL"),
-		kong.KindMapper(reflect.Int, kong.MapperFunc(decodeDecimal)),
-		kong.KindMapper(reflect.Uint32, kong.MapperFunc(decodeDecimal)),
+		kong.OptionFunc(decimalflag.RegisterMappers),
 		kong.Writers(t.stdout, t.stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
 }

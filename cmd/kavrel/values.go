@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -27,23 +25,6 @@ func (l *nameList) Decode(ctx *kong.DecodeContext) error {
 		if name = strings.TrimSpace(name); name != "" {
 			*l = append(*l, name)
 		}
-	}
-	return nil
-}
-
-// decodeDecimal replaces kong's decoder of integers, which reads 010 as 8.
-func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
-	var text string
-	if err := ctx.Scan.PopValueInto("integer", &text); err != nil {
-		return err
-	}
-	switch number, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); {
-	case err == nil && target.CanInt() && !target.OverflowInt(number):
-		target.SetInt(number)
-	case err == nil && target.CanUint() && number >= 0 && !target.OverflowUint(uint64(number)):
-		target.SetUint(uint64(number))
-	default:
-		return fmt.Errorf("invalid number %q: expected a decimal %s", text, target.Kind())
 	}
 	return nil
 }
