@@ -111,6 +111,8 @@ func (m *mutation) adoptRecreatedBucket() bool {
 	case content != nil && content.Attempt != 0, m.command.Put != nil && m.command.Put.ReservedID != 0:
 	case !deleted.IsRoutedByName || !current.IsRoutedByName || deleted.PrefixDepth != current.PrefixDepth:
 	case deleted.ObjectLock.IsEnabled && !current.ObjectLock.IsEnabled, deleted.HasPublicObjects && !current.HasPublicObjects:
+	case deleted.IsKeyPublic(m.command.Key) && !current.IsKeyPublic(m.command.Key):
+		// The command omits the ACL public-read if its bucket made the key public.
 	default:
 		m.bucket = current
 		m.command.SetBucket(current)
