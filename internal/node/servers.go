@@ -5,10 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/headerlimit"
@@ -64,12 +63,17 @@ func (n *Node) startAdminServer() error {
 	if err != nil {
 		return fmt.Errorf("listen on --admin-addr: %w", err)
 	}
+	connections := &connectionLimiter{maxCount: maxAdminConnections}
 	server := &http.Server{
-		Handler: http.HandlerFunc(n.serveAdminRequest), ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
-		MaxHeaderBytes: headerlimit.MaxHeaderBytes, ConnState: headerlimit.RecordState,
+		Handler: connections.wrapHandler(n.serveAdminRequest), ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
+		MaxHeaderBytes: headerlimit.MaxHeaderBytes, ConnContext: connections.admitConnection,
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			headerlimit.RecordState(connection, state)
+			connections.recordState(connection, state)
+		},
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
-	listener = admin.AcceptTLS(netutil.LimitListener(listener, maxAdminConnections), n.s3.GetCertificateSource())
+	listener = admin.AcceptTLS(listener, n.s3.GetCertificateSource())
 	go func() { n.serveErrors <- server.Serve(headerlimit.NewListener(listener)) }()
 	n.closers = append(n.closers, func() error {
 		if n.Control.IsRemoved() {
