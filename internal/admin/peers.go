@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
@@ -101,6 +102,11 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *re
 	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx, request.RequiredIndexes), s.config.Repair.GetStatus()
 	if names, err := s.config.Host.ListQuarantineFiles(); err == nil {
 		report.QuarantineFileCount = len(names)
+		for _, name := range names {
+			if strings.HasPrefix(name, multiraft.IntactFilePrefix) {
+				report.IntactFileCount++
+			}
+		}
 	}
 	for _, disk := range s.config.Bodies.ListDisks() {
 		report.Disks = append(report.Disks, adminapi.DiskStatus{

@@ -82,9 +82,10 @@ func (s *Server) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observ
 // waitForSources returns once every answering node knows the nodes of recovery.Sources, which planned may lack.
 func (s *Server) waitForSources(ctx context.Context, planned *cluster.Map, recovery *health.Recovery) error {
 	var nodes []cluster.NodeID
+	var names []string
 	for _, source := range recovery.Sources {
 		if planned.Nodes[source.Node] == nil && !slices.Contains(nodes, source.Node) {
-			nodes = append(nodes, source.Node)
+			nodes, names = append(nodes, source.Node), append(names, health.GetSourceNodeName(planned, source))
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
@@ -98,7 +99,7 @@ func (s *Server) waitForSources(ctx context.Context, planned *cluster.Map, recov
 			}
 		}
 		if !async.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("nodes %v have quarantined replicas but have not joined; repeat the command, or pass --ignore-quarantined", nodes)
+			return fmt.Errorf("nodes %v have quarantined replicas but have not joined; repeat the command, or pass --ignore-quarantined", names)
 		}
 	}
 	return nil
@@ -112,6 +113,9 @@ func (s *Server) handleListQuarantined(ctx context.Context, _ cluster.NodeID, _ 
 		return nil, err
 	}
 	replicas, err := s.config.Host.ListQuarantinedReplicas()
+	for index := range replicas {
+		replicas[index].NodeName = s.config.Name
+	}
 	return &replicas, err
 }
 

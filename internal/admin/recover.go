@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,8 +67,7 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	}
 	if recovery.Groups[0].Group == cluster.ControlGroup.String() {
 		if err := s.recoverControlGroup(ctx, recovery); err != nil {
-			return nil, fmt.Errorf("recover the control group on %s, which must run a release that supports cluster version %d: %w",
-				health.GetNodeName(o.Map, recovery.NewVoters[cluster.ControlGroup].Node()), cluster.Version3, err)
+			return nil, fmt.Errorf("recover the control group on %s: %w", health.GetNodeName(o.Map, recovery.NewVoters[cluster.ControlGroup].Node()), err)
 		}
 	}
 	for _, node := range recovery.LostNodeIDs {
@@ -99,6 +99,10 @@ func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recov
 		request.Recovery.Source = recovery.Sources[cluster.ControlGroup]
 	}
 	if _, err := recoverControlMethod.Call(ctx, s.config.Endpoint, request.Recovery.Voter.Node(), request); err != nil {
+		// Earlier releases report an unknown method only as text.
+		if strings.Contains(err.Error(), "no handler for method") {
+			return fmt.Errorf("it must run a release that supports cluster version %d: %w", cluster.Version3, err)
+		}
 		return err
 	}
 	_, err := s.config.Control.SyncMap(ctx)

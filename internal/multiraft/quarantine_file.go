@@ -27,6 +27,13 @@ const (
 	recordKey               = "\x00"
 )
 
+const (
+	// CauseReplaced is the QuarantinedReplica.Cause of an earlier incarnation whose database could be opened.
+	CauseReplaced = "the node was replaced by a later incarnation"
+	// IntactFilePrefix begins the name of a file with CauseReplaced that lacks no row.
+	IntactFilePrefix = "intact-"
+)
+
 // QuarantinedReplica describes the saved rows of a replica.
 type QuarantinedReplica struct {
 	FileName string          `cbor:"1,keyasint,omitempty"`
@@ -47,6 +54,8 @@ type QuarantinedReplica struct {
 	FormerCluster *cluster.ID `cbor:"11,keyasint,omitempty"`
 	// Outline is empty if Membership is zero, and in a file of a release without cluster.Version3.
 	Outline LogOutline `cbor:"70,keyasint,omitempty"`
+	// NodeName is that of Node, which may not have joined. It is not stored, and a release without cluster.Version3 omits it.
+	NodeName string `cbor:"71,keyasint,omitempty"`
 }
 
 // getQuarantinePath returns a path beside the database, so that its files outlast a salvage.
@@ -103,6 +112,9 @@ func saveReplica(store *metastore.Store, record QuarantinedReplica) error {
 		return nil
 	}
 	record.FileName = fmt.Sprintf("group-%s-%s%s", record.Group, GenerateQuarantineLabel(), quarantineFileSuffix)
+	if record.Cause == CauseReplaced && len(record.Unreadable) == 0 {
+		record.FileName = IntactFilePrefix + record.FileName
+	}
 	temporaryPath := getQuarantinePath(store, "unfinished-"+fileSystem.PathBase(store.Directory))
 	writer, err := createTableFile(store, temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

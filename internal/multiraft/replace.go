@@ -37,7 +37,7 @@ func (h *Host) ReplaceReplica(ctx context.Context, id cluster.GroupID, membershi
 			knownGeneration = max(knownGeneration, status.ID.Generation(), status.Membership.Generation)
 		}
 		if replica.Generation() <= knownGeneration {
-			return fmt.Errorf("group %s: replica %s needs a generation above %d", id, replica, knownGeneration)
+			return fmt.Errorf("group %s: replica %s needs a generation above %d; another recovery may have run, so repeat the command with --dry-run", id, replica, knownGeneration)
 		}
 		if existing != nil {
 			// The stopped group stays registered, so a probe fails instead of reporting that the node has no replica.

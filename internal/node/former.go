@@ -63,7 +63,7 @@ func (n *Node) saveFormerReplicasOnce(directoryName string) error {
 	if _, err := fileSystem.Stat(recordPath); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	err := n.saveFormerReplicas(directoryName, metastore.Salvage, "the node was replaced by a later incarnation")
+	err := n.saveFormerReplicas(directoryName, metastore.Salvage, multiraft.CauseReplaced)
 	if errors.Is(err, metastore.ErrCorrupt) {
 		err = n.saveFormerReplicas(directoryName, metastore.SalvageEarlierState, "a damaged manifest or write-ahead log, whose later writes are lost")
 	}

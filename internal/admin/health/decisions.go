@@ -124,7 +124,7 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	}
 	if source := group.chooseQuarantinedReplica(quarantined, best); source != nil {
 		r.Sources[group.ID] = source
-		row.Quarantined = &adminapi.QuarantinedSource{Node: o.getName(source.Node), FileName: source.FileName, LastIndex: source.Last.Index}
+		row.Quarantined = &adminapi.QuarantinedSource{Node: GetSourceNodeName(o.Map, source), FileName: source.FileName, LastIndex: source.Last.Index}
 		if !continuesLog(source, best) {
 			row.Quarantined.IsStateUsed, row.Quarantined.UnreadableRanges = true, o.describeUnreadableRanges(source)
 			row.Quarantined.Cause, best, newHosts = source.Cause, nil, []cluster.NodeID{source.Node}
@@ -139,7 +139,9 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 		if err != nil {
 			return err
 		}
-		if r.NewVoters[group.ID] = voter; best == nil {
+		if r.NewVoters[group.ID] = voter; best == nil && row.Quarantined != nil {
+			row.RecreatedOn = row.Quarantined.Node
+		} else if best == nil {
 			row.RecreatedOn = o.getName(voter.Node())
 		}
 	}

@@ -33,6 +33,8 @@ type NodeReport struct {
 	LatestSalvage string `cbor:"15,keyasint,omitempty"`
 	// QuarantineFileCount is the number of quarantined replicas whose rows the node keeps.
 	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
+	// IntactFileCount is the number of those that are undamaged replicas of an earlier incarnation.
+	IntactFileCount int `cbor:"45,keyasint,omitempty"`
 	// SlowNodes are the peers that the node avoids as slow.
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 	// Duplicates are the peers of which the node has refused a second process.

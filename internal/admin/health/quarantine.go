@@ -15,6 +15,11 @@ import (
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
+// GetSourceNodeName returns the name of the node that has source, even if m lacks that node.
+func GetSourceNodeName(m *cluster.Map, source *multiraft.QuarantinedReplica) string {
+	return cmp.Or(source.NodeName, GetNodeName(m, source.Node))
+}
+
 // continuesLog reports whether survivor, which may be nil, can reach the end of source without the state of source.
 func continuesLog(source *multiraft.QuarantinedReplica, survivor *replica.Report) bool {
 	return survivor != nil && source.FirstIndex <= survivor.AppliedIndex+1 && survivor.AppliedIndex < source.Last.Index
@@ -54,7 +59,7 @@ func (o *Observation) describeUnreadableRanges(source *multiraft.QuarantinedRepl
 }
 
 func (o *Observation) addQuarantineProblems(list *problemList) {
-	var suspended, nodeNames []string
+	var suspended []string
 	for index, placement := range o.Map.Shards {
 		if placement.IsOrphanDeletionSuspended {
 			suspended = append(suspended, cluster.GroupID(index).String())
@@ -65,15 +70,25 @@ func (o *Observation) addQuarantineProblems(list *problemList) {
 			fmt.Sprintf("Bodies without a reference are kept in %s, which a recovery restored from quarantined metadata.", describeShards(suspended)),
 			"Once you no longer need the bodies of the objects that it lost, run `kavrel cluster resume-orphan-deletion` with the shard numbers.")
 	}
-	fileCount := 0
-	for node, report := range o.Reports {
-		if fileCount += report.QuarantineFileCount; report.QuarantineFileCount > 0 {
-			nodeNames = append(nodeNames, o.getName(node))
-		}
+	if fileCount, nodeNames := o.sumFileCounts(func(r *NodeReport) int { return r.IntactFileCount }); fileCount > 0 {
+		list.add(adminapi.SeverityWarning, "former_metadata_kept",
+			fmt.Sprintf("The intact metadata of %s of a replaced incarnation is kept on %s.", english.Plural(fileCount, "replica", ""), summarizeNames(nodeNames)),
+			"Once the cluster is healed, delete quarantine/ and metadata.suspect-*/ in the data directory.")
 	}
-	if slices.Sort(nodeNames); fileCount > 0 {
+	if fileCount, nodeNames := o.sumFileCounts(func(r *NodeReport) int { return r.QuarantineFileCount - r.IntactFileCount }); fileCount > 0 {
 		list.add(adminapi.SeverityWarning, "metadata_quarantined",
 			fmt.Sprintf("The damaged metadata of %s is quarantined on %s.", english.Plural(fileCount, "replica", ""), summarizeNames(nodeNames)),
 			"Check the metadata disk and the memory. Once the cluster is healed, delete quarantine/ and metadata.suspect-*/ in the data directory.")
 	}
+}
+
+// sumFileCounts returns the sum of getCount over all reports, and the sorted names of the nodes that add to it.
+func (o *Observation) sumFileCounts(getCount func(*NodeReport) int) (fileCount int, nodeNames []string) {
+	for node, report := range o.Reports {
+		if count := getCount(report); count > 0 {
+			fileCount, nodeNames = fileCount+count, append(nodeNames, o.getName(node))
+		}
+	}
+	slices.Sort(nodeNames)
+	return fileCount, nodeNames
 }
