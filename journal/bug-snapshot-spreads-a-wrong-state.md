@@ -18,10 +18,14 @@ mismatch also kept serving.
 | A replica with a mismatch or an uncompared snapshot deletes no orphan. | Missing references destroy bodies. |
 
 Refusing the snapshot until the voters agree was rejected. It cannot ask an absent voter, and an operator who discards the wrong one
-of two voters would then have no majority left. The comparison starts at cluster version 3, because a learner needs the checkpoint's
-index from the digests. Before that, no copy is a witness.
+of two voters would then have no majority left. Completeness needs the comparison only from cluster version 3, because a learner
+needs the checkpoint's index from the digests.
 
-**Cost.** Each snapshot is followed by one pass over the state on every voter and the receiver, as is the start of version 3 for
+An independent test found two faults in the first version. It confirmed no copy at cluster version 2, so one wrong replica stopped
+its shard (`TestReplicaThatWasRebuiltAtVersion2DecidesALaterMismatch`). And each page waited 10 s for a voter with a hung disk,
+although a majority of witnesses had answered (`TestSnapshotCheckDoesNotWaitForAStalledVoter`).
+
+**Cost.** Each snapshot is followed by one pass over the state on every voter and the receiver, as is the upgrade for
 each replica that was ever rebuilt. Each shard request reads one more metadata key. A shard whose mismatch has no majority is
 unavailable until an absent voter returns or an operator decides.
 

@@ -44,7 +44,7 @@ func (h *Host) loadHolders() error {
 
 // saveHolder returns once the transport's record of node is durable.
 func (h *Host) saveHolder(ctx context.Context, node cluster.NodeID) error {
-	holder := h.config.Endpoint.GetHolder(node)
+	holder := h.config.Endpoint.PinHolder(node)
 	if saved, _ := h.savedHolders.Load(node); holder.Process == 0 || saved == holder {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (h *Host) saveHolder(ctx context.Context, node cluster.NodeID) error {
 	case h.holderWrite <- struct{}{}:
 	}
 	// Reading the record again under holderWrite keeps an earlier one from overwriting a later one.
-	holder = h.config.Endpoint.GetHolder(node)
+	holder = h.config.Endpoint.PinHolder(node)
 	err := h.config.Metadata.Set(binary.BigEndian.AppendUint64(makeHolderPrefix(), uint64(node)), codec.Marshal(&holder), pebble.NoSync)
 	<-h.holderWrite
 	if err = errors.Join(err, h.syncMetadata()); err == nil {

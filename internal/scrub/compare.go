@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -27,6 +28,8 @@ var compareMethod = peer.Method[compareRequest, Comparison]{Name: "scrub.compare
 type compareRequest struct {
 	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Start []byte          `cbor:"2,keyasint,omitempty"`
+	// Receiver, unless zero, is checking its snapshot, and needs no digests beyond those of isSufficient.
+	Receiver cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
 }
 
 // Comparison has each voter's digest of one page, all at the same log index.
@@ -38,11 +41,15 @@ func CanCompare(m *cluster.Map) bool { return m != nil && m.ClusterVersion >= cl
 // ComparePage has the leader among hosts compare the page of group that begins at the key start.
 // Every replica in ListSuspects of the result has recorded its mismatch durably.
 func ComparePage(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.NodeID, group cluster.GroupID, start []byte) (Comparison, error) {
+	return requestComparison(ctx, endpoint, hosts, &compareRequest{Group: group, Start: start})
+}
+
+func requestComparison(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.NodeID, request *compareRequest) (Comparison, error) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	results := make(chan Comparison, len(hosts))
 	failures := async.Map(hosts, func(host cluster.NodeID) error {
-		comparison, err := compareMethod.Call(ctx, endpoint, host, &compareRequest{Group: group, Start: start})
+		comparison, err := compareMethod.Call(ctx, endpoint, host, request)
 		if err == nil && len(*comparison) > 0 {
 			results <- *comparison
 			cancel()
@@ -50,17 +57,17 @@ func ComparePage(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.N
 		return err
 	})
 	if len(results) == 0 {
-		return nil, errors.Join(fmt.Errorf("no leader of group %s compared its replicas", group), errors.Join(failures...))
+		return nil, errors.Join(fmt.Errorf("no leader of group %s compared its replicas", request.Group), errors.Join(failures...))
 	}
 	return <-results, nil
 }
 
-func (s *Service) askLeaderToCompare(ctx context.Context, group *multiraft.Group, start []byte) (Comparison, error) {
+func (s *Service) askLeaderToCompare(ctx context.Context, group *multiraft.Group, start []byte, receiver cluster.ReplicaID) (Comparison, error) {
 	leader := group.GetStatus().Leader
 	if leader == 0 {
 		return nil, multiraft.ErrNotLeader
 	}
-	return ComparePage(ctx, s.config.Endpoint, []cluster.NodeID{leader.Node()}, group.ID(), start)
+	return requestComparison(ctx, s.config.Endpoint, []cluster.NodeID{leader.Node()}, &compareRequest{Group: group.ID(), Start: start, Receiver: receiver})
 }
 
 func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *compareRequest) (*Comparison, error) {
@@ -80,10 +87,18 @@ func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *
 	}
 	digestCtx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
+	var mutex sync.Mutex
+	var received Comparison
 	comparison := Comparison(async.Map(checkpoint.Membership.Voters, func(voter cluster.ReplicaID) Digest {
 		digest, err := digestMethod.Call(digestCtx, s.config.Endpoint, voter.Node(), makeRequest(voter))
 		if err != nil {
 			return Digest{Replica: voter, Error: err.Error()}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		received = append(received, *digest)
+		if request.Receiver != 0 && received.isSufficient(checkpoint.Membership.Voters, request.Receiver, group.GetStatus().ID) {
+			cancel()
 		}
 		return *digest
 	}))
@@ -91,6 +106,14 @@ func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *
 		_, err := mismatchMethod.Call(ctx, s.config.Endpoint, voter.Node(), makeRequest(voter))
 		return err
 	})...)
+}
+
+// isSufficient reports whether the digests so far are equal, and include a majority of witnesses and each voter among required.
+func (c Comparison) isSufficient(voters []cluster.ReplicaID, required ...cluster.ReplicaID) bool {
+	return c.countEqual(c[0]) == len(c) && len(c.filter(Digest.isWitness)) > len(voters)/2 &&
+		!slices.ContainsFunc(required, func(replica cluster.ReplicaID) bool {
+			return slices.Contains(voters, replica) && c.findDigest(replica) == nil
+		})
 }
 
 func (c Comparison) filter(predicate func(Digest) bool) Comparison {

@@ -62,7 +62,10 @@ func readSnapshotRow(reader pebble.Reader, group *multiraft.Group) (snapshotRow,
 	return row, errors.Join(err, rowErr)
 }
 
-func canCheckSnapshots(m *cluster.Map) bool { return m != nil && m.ClusterVersion >= cluster.Version3 }
+// isSnapshotCheckRequired is false while a digest may lack the Index without which a learner cannot compare itself.
+func isSnapshotCheckRequired(m *cluster.Map) bool {
+	return m != nil && m.ClusterVersion >= cluster.Version3
+}
 
 // IsStateTrusted reports whether the replica has no mismatch and, from cluster.Version3 on, has compared its latest
 // snapshot with the voters. It is false after a read error.
@@ -70,11 +73,11 @@ func IsStateTrusted(reader pebble.Reader, group *multiraft.Group, m *cluster.Map
 	// A snapshot's check ends only after any mismatch that it found is recorded.
 	row, rowErr := readSnapshotRow(reader, group)
 	hasMismatch, err := HasMismatch(reader, group)
-	return errors.Join(err, rowErr) == nil && !hasMismatch && (row.Status != snapshotUnchecked || !canCheckSnapshots(m))
+	return errors.Join(err, rowErr) == nil && !hasMismatch && (row.Status != snapshotUnchecked || !isSnapshotCheckRequired(m))
 }
 
 func (s *Service) runSnapshotChecks(ctx context.Context) {
-	for m, changed := s.config.Maps.WatchMap(); !canCheckSnapshots(m); m, changed = s.config.Maps.WatchMap() {
+	for m, changed := s.config.Maps.WatchMap(); !CanCompare(m); m, changed = s.config.Maps.WatchMap() {
 		select {
 		case <-ctx.Done():
 			return
@@ -146,8 +149,9 @@ func (s *Service) compareOwnPage(ctx context.Context, group *multiraft.Group, st
 		return nil, nil, err
 	}
 	defer s.snapshotChecks.Release(1)
-	page, err := s.askLeaderToCompare(ctx, group, start)
-	answers, self := page.listAnswers(), group.GetStatus().ID
+	self := group.GetStatus().ID
+	page, err := s.askLeaderToCompare(ctx, group, start, self)
+	answers := page.listAnswers()
 	if len(answers) == 0 {
 		return nil, nil, errors.Join(errors.New("no voter gave a digest"), err)
 	}

@@ -88,7 +88,7 @@ func (s *Service) resolveMismatch(ctx context.Context, group *multiraft.Group) e
 func (s *Service) compareWholeState(ctx context.Context, group *multiraft.Group) (Comparison, error) {
 	var total Comparison
 	for {
-		page, err := s.askLeaderToCompare(ctx, group, total.GetNext())
+		page, err := s.askLeaderToCompare(ctx, group, total.GetNext(), 0)
 		if err != nil {
 			return nil, err
 		}

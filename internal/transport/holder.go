@@ -57,23 +57,30 @@ type refusedProcess struct {
 type holderTable struct {
 	mutex   sync.Mutex
 	holders map[cluster.NodeID]Holder
+	// pinned has the latest results of PinHolder. It is nil before the first.
+	pinned map[cluster.NodeID]Holder
 	// refused has the latest refused process of each node.
 	refused map[cluster.NodeID]*refusedProcess
 }
 
-// GetHolder returns the recorded holder of node, which is zero if there is none.
-func (t *Transport) GetHolder(node cluster.NodeID) Holder {
+// PinHolder returns the holder of node, which is zero if there is none. From then on, only its successors are admitted.
+func (t *Transport) PinHolder(node cluster.NodeID) Holder {
 	t.holders.mutex.Lock()
 	defer t.holders.mutex.Unlock()
+	if t.holders.pinned == nil {
+		t.holders.pinned = map[cluster.NodeID]Holder{}
+	}
+	t.holders.pinned[node] = t.holders.holders[node]
 	return t.holders.holders[node]
 }
 
-// RestoreHolder sets the record of node to an earlier result of GetHolder. It precedes Start and every call.
+// RestoreHolder sets the record of node to an earlier result of PinHolder. It precedes Start and every call.
 func (t *Transport) RestoreHolder(node cluster.NodeID, holder Holder) {
 	t.SuggestAddress(NodeAddress{node, holder.Address})
 	t.holders.mutex.Lock()
-	defer t.holders.mutex.Unlock()
 	t.holders.holders[node] = holder
+	t.holders.mutex.Unlock()
+	t.PinHolder(node)
 }
 
 // WatchRefusal returns a channel that receives the first refusal of this process.
@@ -126,7 +133,10 @@ func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, is
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if previous = h.holders[node]; previous.Process != claim.Process {
-		if isEnforced && !claim.canReplace(previous, isUnreachable) {
+		// A holder that is not pinned may itself be an outdated copy, so it excludes no process.
+		pinned := h.pinned[node]
+		isUnreachable = isUnreachable || previous != pinned
+		if isEnforced && !claim.canReplace(pinned, isUnreachable) {
 			if refused := h.refused[node]; refused == nil || refused.Process != claim.Process {
 				h.refused[node] = &refusedProcess{Holder: claim, refusalTime: time.Now()}
 			}

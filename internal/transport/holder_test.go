@@ -32,6 +32,10 @@ func TestSuccessorEndsTheCallsOfThePreviousHolder(t *testing.T) {
 		}
 		require.NoError(t, callFrom(1))
 		require.NoError(t, callFrom(2))
+		// A node that has answered no probe of either process refuses neither.
+		require.NoError(t, callFrom(1))
+		require.NoError(t, callFrom(2))
+		c.Endpoints[0].PinHolder(2)
 		// The refusal comes with a handshake after the probe of the holder has ended.
 		for range 5 {
 			require.Error(t, callFrom(1))

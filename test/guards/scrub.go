@@ -23,7 +23,7 @@ func listScrubGuards() []guard {
 		{"P1", "a copy of the leader does not decide a mismatch",
 			"internal/scrub/digest.go", "return d.IsConfirmed ||", "return true ||", nameScenario("TestCopyOfTheLeaderDoesNotDecideAMismatch")},
 		{"P5", "a snapshot is compared before its receiver is complete",
-			"internal/scrub/confirm.go", "return m != nil && m.ClusterVersion >= cluster.Version3", "return false", nameScenario("TestMoveSpreadsNoStateThatTheVotersContradict")},
+			"internal/scrub/confirm.go", "if index == bootstrapIndex {", "if index >= bootstrapIndex {", nameScenario("TestMoveSpreadsNoStateThatTheVotersContradict")},
 		{"P5", "a body from a footer is hashed before it counts",
 			"internal/chunkstore/recovery.go", "isFromFooter && hook != nil", "false", nameScenario("TestBodiesOfAReturnedDiskAreHashed")},
 		{"I7", "a new replica hashes the bodies that its node already has",

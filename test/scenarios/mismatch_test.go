@@ -18,6 +18,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -172,6 +173,7 @@ func TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter(t *testing.T) {
 		f.requireNotHealed(intact, scrubInterval)
 		f.requireBadMetadata(wrong, intact, rebuilt)
 		f.requireUnavailable(formatKey(0), intact)
+		require.Equal(t, adminapi.HealthUnavailable, requireAdminCall(t, intact, adminapi.GetStatus, adminapi.Empty{}).Health)
 
 		// The operator keeps the intact state.
 		wrong.Stop()
@@ -210,6 +212,34 @@ func TestMoveSpreadsNoStateThatTheVotersContradict(t *testing.T) {
 		requireAdminCall(t, wrong, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: drained.Name, IsSet: true})
 		f.waitUntil("the replica has moved", healTimeout, func() bool { return drained.GetNode().Host.GetGroup(onlyShard) == nil })
 		f.requireHealed()
+	})
+}
+
+func TestReplicaThatWasRebuiltAtVersion2DecidesALaterMismatch(t *testing.T) {
+	limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = cluster.Version2 }
+	runScenario(t, simcluster.Config{ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+		leader, rebuilt, wrong := f.getShardMachines()
+		f.putObjects(leader, 3)
+		rebuilt.Wipe()
+		f.startMachines(rebuilt)
+		f.requireHealed()
+		time.Sleep(time.Second)
+		f.writeForeignRow(wrong, onlyShard, "a", 1)
+		f.requireBadMetadata(wrong)
+		f.requireHealed()
+	})
+}
+
+func TestSnapshotCheckDoesNotWaitForAStalledVoter(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, _, stalled := f.getShardMachines()
+		f.putObjects(leader, 3)
+		f.padState()
+		f.stallLog(stalled)
+		time.Sleep(20 * time.Second)
+		requireAdminCall(t, leader, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: stalled.Name, IsSet: true})
+		// Each of the two pages would wait for a timeout of 10 s of simulated time.
+		f.waitUntil("the voter is replaced", 15*time.Second, func() bool { return !slices.Contains(f.listVoters(onlyShard), stalled) })
 	})
 }
 

@@ -228,13 +228,18 @@ func (g *Group) hasAbsentMember() bool {
 	})
 }
 
+func (g *Group) isStoppedByMismatch() bool {
+	leader := g.GetReport(g.GetLeader())
+	return g.ID != cluster.ControlGroup && leader != nil && leader.HasMismatch
+}
+
 func (g *Group) getHealth(defect string) adminapi.Health {
 	switch unavailableCount := g.countUnavailableChunks(); {
 	case defect == "":
 		return adminapi.HealthHealed
 	case unavailableCount > 0 && !g.hasAbsentMember():
 		return adminapi.HealthLost
-	case unavailableCount > 0 || g.countUnreadableChunks() > 0 || !g.GetNewestReport().IsCurrent:
+	case unavailableCount > 0 || g.countUnreadableChunks() > 0 || !g.GetNewestReport().IsCurrent || g.isStoppedByMismatch():
 		return adminapi.HealthUnavailable
 	case !g.Membership.HasQuorum(g.listMembers(isComplete)):
 		return adminapi.HealthAtRisk
