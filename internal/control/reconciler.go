@@ -23,6 +23,8 @@ const (
 	retargetAfter = 30 * time.Second
 	// rebalanceDelay keeps balancing moves from competing with the tail of a rebuild or with a series of failures.
 	rebalanceDelay = 30 * time.Second
+	// limitCheckInterval is how often the leader checks whether the volume of a node with a replica limit has grown.
+	limitCheckInterval = time.Minute
 	// pruneAfter is how long the record of a gone node is kept at least.
 	pruneAfter = 30 * 24 * time.Hour
 )
@@ -38,6 +40,8 @@ type reconciler struct {
 	// usages is the round of reports that ended at usageTime.
 	usages    map[cluster.NodeID]*placement.Usage
 	usageTime time.Time
+	// replicaLimits result from all rounds of this term.
+	replicaLimits placement.ReplicaLimits
 	// receiveRates were measured in the latest rebuild.
 	receiveRates map[cluster.NodeID]float64
 	// hasPlannedRebuild is false while any running rebuild is that of an earlier leader, whose receiveRates are lost.
@@ -82,7 +86,10 @@ func (l *leader) runReconciler() {
 				current = nil
 			} else {
 				if current == nil || current.group != group {
-					current = &reconciler{leader: l, group: group, rebuilds: &rebuilds, receiveRates: map[cluster.NodeID]float64{}}
+					current = &reconciler{
+						leader: l, group: group, rebuilds: &rebuilds,
+						receiveRates: map[cluster.NodeID]float64{}, replicaLimits: placement.ReplicaLimits{},
+					}
 				}
 				var m *cluster.Map
 				m, mapChanged = getMachineHistory(group).watch()
@@ -127,7 +134,11 @@ func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
 
 func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 	r.rebuilds.observeMap(m)
+	if r.replicaLimits.RemoveExpired(time.Now()) || len(r.replicaLimits) > 0 && time.Since(r.usageTime) >= limitCheckInterval {
+		r.isUsageRoundRequested.Store(true)
+	}
 	options := placement.Options{
+		ReplicaLimits:       r.replicaLimits,
 		StalledNodes:        map[cluster.NodeID]bool{},
 		IsRebalanceDeferred: time.Since(r.rebuilds.lastTime) < rebalanceDelay,
 	}

@@ -106,6 +106,7 @@ func (r *reconciler) refreshUsages(ctx context.Context, m *cluster.Map) map[clus
 		}
 	}
 	r.usages, r.usageTime = usages, time.Now()
+	r.replicaLimits.RecordUsages(m, usages, r.usageTime)
 	return capacities
 }
 

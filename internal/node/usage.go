@@ -9,8 +9,9 @@ import (
 func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
 	space := n.Bodies.GetSpace()
 	usage := &placement.Usage{CapacityBytes: max(space.CapacityBytes, 1), StoredBytes: space.LiveBytes, AvailableBytes: space.AvailableBytes}
-	level := n.Space.GetStatus().Level
-	usage.IsMetadataFull, usage.IsMetadataCritical = level != freespace.LevelNormal, level == freespace.LevelCritical
+	volume := n.Space.GetStatus()
+	usage.MetadataCapacityBytes = volume.CapacityBytes
+	usage.IsMetadataFull, usage.IsMetadataCritical = volume.Level != freespace.LevelNormal, volume.Level == freespace.LevelCritical
 	if !includesReplicas {
 		return usage
 	}

@@ -39,13 +39,19 @@ func (p *planner) replaceBlockingVoter(group cluster.GroupID, voter *nodeLoad) {
 		isRebuilding := slices.ContainsFunc(peers, func(id cluster.NodeID) bool {
 			return isRebuildTarget(placement, id) && p.getMissingBytes(p.nodes[id], group) > 0
 		})
-		if isRebuilding || !p.areAllUp(peers) || reason == cluster.MoveRevert && p.m.Settings.IsRebalancePaused {
+		isPaused := reason == cluster.MoveRevert && p.m.Settings.IsRebalancePaused && !voter.usage.IsMetadataCritical
+		if isRebuilding || !p.areAllUp(peers) || isPaused {
 			return
 		}
 		// With another reason, an active outgoing voter would make the move obsolete.
 		reason = cluster.MoveRedundancy
 	}
-	hasSpace := func(node *nodeLoad) bool { return node.canComplete(p.shardBytes[group]) }
+	isRequired := placement.Reason == cluster.MoveRebuild || placement.Reason == cluster.MoveDrain
+	hasSpace := func(node *nodeLoad) bool {
+		// Neither exemption lets a replica alternate between two metadata volumes that are too small for it.
+		isExempt := !voter.hasFullMetadata() || isRequired && !slices.Contains(placement.PreviousNodes, node.ID)
+		return node.canComplete(p.shardBytes[group]) && (isExempt || p.isBelowReplicaLimit(node))
+	}
 	target := p.chooseTarget(group, peers, filter(p.eligible, hasSpace), reason)
 	if target == nil && reason == cluster.MoveRebuild {
 		target = p.chooseTarget(group, peers, filter(p.draining, hasSpace), reason)

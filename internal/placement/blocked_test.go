@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,4 +63,78 @@ func TestDrainNeedsATargetWithMetadataSpace(t *testing.T) {
 	usages[4].IsMetadataFull = true
 	require.ErrorContains(t, CheckDrainSpace(m, 1, usages), `metadata volume of "node4"`)
 	require.NoError(t, CheckDrainSpace(m, 4, usages))
+}
+
+func TestPauseKeepsAVoterOfARevertedMoveUnlessItsVolumeIsCritical(t *testing.T) {
+	for _, isCritical := range []bool{false, true} {
+		m := newTestMap(3, 3, 1)
+		m.Shards[0] = m.Shards[0].Retarget([]cluster.NodeID{addNode(m, "zone3"), 2, 3}, cluster.MoveRebalance).
+			Retarget([]cluster.NodeID{1, 2, 3}, cluster.MoveRevert)
+		m.Settings.IsRebalancePaused = true
+		setCapacities(m, func(cluster.NodeID) int64 { return 100 })
+		options := Options{Usages: makeUsages(m, 10)}
+		options.Usages[3].IsMetadataFull, options.Usages[3].IsMetadataCritical = true, isCritical
+		applyPlan(m, options)
+		require.Equal(t, !isCritical, slices.Contains(m.Shards[0].Nodes, 3))
+	}
+}
+
+func TestMovesEndIfMetadataVolumesAreTooSmallForTheirShare(t *testing.T) {
+	const fittingCount = 5
+	for _, smallNodeCount := range []int{1, 2} {
+		for _, roundsPerMove := range []int{1, 3} {
+			m := newTestMap(3, 3, 32)
+			var smallNodes []cluster.NodeID
+			for range smallNodeCount {
+				smallNodes = append(smallNodes, addNode(m, "zone3"))
+			}
+			setCapacities(m, func(cluster.NodeID) int64 { return 1000 })
+			countReplicas := func(id cluster.NodeID) int { return newPlanner(m, Options{}, 0).nodes[id].replicaCount }
+			options := Options{ReplicaLimits: ReplicaLimits{}}
+			for round, idleCount := 1, 0; idleCount <= roundsPerMove; round++ {
+				require.Less(t, round, 100, "%d small nodes, %d rounds per move", smallNodeCount, roundsPerMove)
+				options.Usages = makeUsages(m, 10)
+				for _, id := range smallNodes {
+					isFull := countReplicas(id) > fittingCount
+					options.Usages[id].IsMetadataFull, options.Usages[id].IsMetadataCritical = isFull, isFull
+				}
+				options.ReplicaLimits.RecordUsages(m, options.Usages, time.Time{})
+				if idleCount++; len(applyPlan(m, options)) > 0 {
+					idleCount = 0
+				}
+				if round%roundsPerMove == 0 {
+					settleAll(m)
+				}
+			}
+			for _, id := range smallNodes {
+				require.Positive(t, countReplicas(id))
+				require.LessOrEqual(t, countReplicas(id), fittingCount)
+			}
+		}
+	}
+}
+
+func TestReplicaLimitEndsWithALargerVolumeOrItsLifetime(t *testing.T) {
+	m, limits, startTime := newTestMap(3, 3, 8), ReplicaLimits{}, time.Unix(1, 0)
+	full := &Usage{IsMetadataFull: true, MetadataCapacityBytes: 100}
+	limits.RecordUsages(m, map[cluster.NodeID]*Usage{1: full, 2: full, addNode(m, "zone3"): full}, startTime)
+	require.Len(t, limits, 2, "a node without replicas gets no limit")
+	limits.RecordUsages(m, map[cluster.NodeID]*Usage{1: {MetadataCapacityBytes: 200}, 2: {MetadataCapacityBytes: 100}}, startTime)
+	require.NotContains(t, limits, cluster.NodeID(1))
+	require.False(t, limits.RemoveExpired(startTime.Add(replicaLimitLifetime-time.Second)))
+	require.True(t, limits.RemoveExpired(startTime.Add(replicaLimitLifetime)))
+	require.Empty(t, limits)
+}
+
+func TestReplicaLimitDoesNotBlockARebuild(t *testing.T) {
+	m := newTestMap(3, 3, 1)
+	setState(m, 3, cluster.NodeGone)
+	full := addNode(m, "zone2")
+	applyPlan(m, Options{})
+	limited := addNode(m, "zone3")
+	setCapacities(m, func(cluster.NodeID) int64 { return 100 })
+	options := Options{Usages: makeUsages(m, 10), ReplicaLimits: ReplicaLimits{limited: {}}}
+	options.Usages[full].IsMetadataFull = true
+	applyPlan(m, options)
+	require.Contains(t, m.Shards[0].Nodes, limited)
 }

@@ -33,6 +33,8 @@ type Usage struct {
 	IsMetadataFull bool `cbor:"7,keyasint,omitempty"`
 	// IsMetadataCritical implies IsMetadataFull, and means that the node's replicas take no new data.
 	IsMetadataCritical bool `cbor:"8,keyasint,omitempty"`
+	// MetadataCapacityBytes is the size of the metadata volume. A release without cluster.Version3 never sets it.
+	MetadataCapacityBytes int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // ReplicaUsage is the size on disk of a shard's chunks, and of those whose body one replica lacks.

@@ -61,6 +61,9 @@ func (p *planner) moveVoter(group cluster.GroupID, source *nodeLoad, reason clus
 	if !p.areAllUp(peers) {
 		return false
 	}
+	if reason != cluster.MoveDrain && len(p.options.ReplicaLimits) > 0 {
+		candidates = filter(candidates, p.isBelowReplicaLimit)
+	}
 	target := p.chooseTarget(group, peers, candidates, reason)
 	if target == nil || target == source || !p.hasMoveSlot(target) ||
 		group != cluster.ControlGroup && !p.hasSpaceForMove(target, source, p.shardBytes[group], reason) {

@@ -44,6 +44,8 @@ type Options struct {
 	ReceiveRates map[cluster.NodeID]float64
 	// Usages has the reports of some nodes. Unless it is empty, the others are the target of no planned move of a replica.
 	Usages map[cluster.NodeID]*Usage
+	// ReplicaLimits may be nil.
+	ReplicaLimits ReplicaLimits
 }
 
 // Plan returns the moves to start now, at most one per group, that of the control group first.
