@@ -83,7 +83,7 @@ type okToStopCommand struct {
 
 func (*okToStopCommand) Help() string {
 	return formatHelp("Exits with status 0 if every group on these nodes keeps a majority of complete voters without them. "+
-		"A voter does not count while its node is stopping or has no space for uploads.",
+		"A voter does not count while its node is stopping, has a stalled body disk or has no space for uploads.",
 		"kavrel node ok-to-stop node3 --wait 10m && ssh node3 systemctl restart kavrel")
 }
 

@@ -111,7 +111,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *re
 	for _, disk := range s.config.Bodies.ListDisks() {
 		report.Disks = append(report.Disks, adminapi.DiskStatus{
 			Directory: disk.Directory, State: string(disk.State), IsInService: disk.State != chunkstore.DiskFailed, Error: disk.Error,
-			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes,
+			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes, IsStalled: disk.IsStalled,
 			FileSystemID: s.config.BootID + ":" + strconv.FormatUint(disk.DeviceNumber, 16),
 			LiveBytes:    disk.LiveBytes, BodyCount: disk.BodyCount, ReservedBytes: disk.ReservedBytes, WriteDuration: disk.WriteDuration,
 		})

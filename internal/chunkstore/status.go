@@ -35,6 +35,8 @@ type DiskStatus struct {
 	ID        DiskID
 	Directory string
 	State     DiskState
+	// IsStalled is the condition of DiskStalled, which every other state but DiskActive overrides.
+	IsStalled bool
 	// Error is the cause of DiskFailed. In other states it is that of a read within statusLifetime, or empty.
 	Error string
 	// CapacityBytes, FreeBytes and UsedBytes describe the whole volume, which other programs may share.
@@ -59,7 +61,7 @@ func (v *volume) getStatus() DiskStatus {
 	defer v.mutex.Unlock()
 	totals := v.catalog.getTotals(v.getDiskID())
 	status := DiskStatus{
-		ID: v.getDiskID(), Directory: v.device.directory, State: DiskActive, WriteDuration: v.writeTimes.getMedian(),
+		ID: v.getDiskID(), Directory: v.device.directory, State: DiskActive, IsStalled: v.device.isStalled(), WriteDuration: v.writeTimes.getMedian(),
 		CapacityBytes: v.usage.CapacityBytes, FreeBytes: v.usage.FreeBytes, DeviceNumber: v.usage.DeviceNumber,
 		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
 		InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
@@ -75,7 +77,7 @@ func (v *volume) getStatus() DiskStatus {
 		status.State = DiskDraining
 	case v.getAvailableBytes(v.usage, ClassClient) < minAllocationSize:
 		status.State = DiskFull
-	case v.device.isStalled():
+	case status.IsStalled:
 		status.State = DiskStalled
 	}
 	return status

@@ -115,3 +115,26 @@ func TestNodeReportsItsOwnRemovalAsASuccess(t *testing.T) {
 		require.Nil(t, f.GetMap().FindNode(removed.Name))
 	})
 }
+
+func TestVoterWhoseBodyDiskHangsCountsForNoSafetyCheck(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		asked, hung, next := f.getShardMachines()
+		f.putObjects(asked, 2)
+		f.requireHealed()
+		require.True(t, checkStop(t, asked, next).IsSafe)
+		operations := f.stallOperations([]*machine{hung}, func(volume simcluster.Volume, _ disktest.Operation, _ string) bool {
+			return volume == simcluster.VolumeBodies
+		})
+		requireRefusal := func(delay time.Duration, expectedReason string) {
+			time.Sleep(delay)
+			result := checkStop(t, asked, next)
+			require.False(t, result.IsSafe)
+			require.Equal(t, hung.Name+expectedReason, result.BlockingGroups[0].Reason)
+			require.True(t, checkStop(t, asked, hung).IsSafe)
+		}
+		requireRefusal(3*time.Second, " has a stalled body disk")
+		requireRefusal(35*time.Second, " has no body disk in service")
+		operations.release()
+		f.waitUntil("the stop is safe", time.Minute, func() bool { return checkStop(t, asked, next).IsSafe })
+	})
+}

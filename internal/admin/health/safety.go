@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/chunkstore"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/replica"
 )
@@ -32,7 +34,24 @@ func (g *Group) findQuorumDefect(member cluster.ReplicaID) string {
 		return "does not answer"
 	case findServiceDefect(report) != "":
 		return findServiceDefect(report)
-	case g.ID != cluster.ControlGroup && g.observation.isFull(g.observation.Reports[member.Node()]):
+	case g.ID != cluster.ControlGroup:
+		return g.observation.findDiskDefect(g.observation.Reports[member.Node()])
+	}
+	return ""
+}
+
+// findDiskDefect returns why the node of report may not serve its bodies or store new ones, or "" if it can.
+func (o *Observation) findDiskDefect(report *NodeReport) string {
+	isInService := func(disk adminapi.DiskStatus) bool { return disk.IsInService }
+	isStalled := func(disk adminapi.DiskStatus) bool {
+		return disk.IsInService && (disk.IsStalled || chunkstore.DiskState(disk.State) == chunkstore.DiskStalled)
+	}
+	switch {
+	case slices.ContainsFunc(report.Disks, isStalled):
+		return "has a stalled body disk"
+	case len(report.Disks) > 0 && !slices.ContainsFunc(report.Disks, isInService):
+		return "has no body disk in service"
+	case o.isFull(report):
 		return "has no space for uploads"
 	}
 	return ""

@@ -22,6 +22,10 @@ func TestStopAndRemovalCountTheSameVoters(t *testing.T) {
 		"full body disk": func(f fixture) {
 			f.Reports[3].Disks[0].State = string(chunkstore.DiskFull)
 		},
+		"stalled body disk of an older release": func(f fixture) { f.Reports[3].Disks[0].State = string(chunkstore.DiskStalled) },
+		"stalled second body disk that is full": func(f fixture) {
+			f.Reports[3].Disks = append(f.Reports[3].Disks, adminapi.DiskStatus{IsInService: true, IsStalled: true, State: string(chunkstore.DiskFull)})
+		},
 		"full metadata volume": func(f fixture) {
 			f.Reports[3].MetadataVolume = &adminapi.MetadataVolume{Level: freespace.LevelLow.String()}
 		},
