@@ -12,15 +12,16 @@ These need no new entry, so a return to the first release stays possible:
 
 | Fault | Fix at version 1 | Needs |
 |---|---|---|
-| Forked clients lose writes. | Each attempt first commits an empty command whose request ID covers its number. If that is a repetition, the attempt is a new call. | the gateway on this release |
+| Forked clients lose writes. | Each attempt first commits a [marker](bug-version-1-marker-has-no-owner.md) whose request ID covers its number. If another request owns it, the attempt is a new call. | the gateway on this release |
 | One wrong clock expires objects and ends a retention. | The leader uses the voters' clocks. A voter of the first release counts as agreeing with it. | all voters on this release |
 | A paused gateway omits the default retention. | The leader adds it if its own record of the bucket is newer. | the leader on this release |
 
-A write by an SDK takes two commits at version 1, and three behind nginx.
+A write by an SDK takes three commits at version 1.
 
 ## What remains
 
 - A result is kept for five minutes, so a later attempt takes effect again. Refusing older signatures instead would refuse clients whose clocks are behind.
+- A marker expires one epoch before its result if an epoch began between them. In that time, a forked client's call gets that result. This was derived, not reproduced.
 - A copy onto itself undoes concurrent tags, because the entry carries the tags and has no condition on them.
 - A retry can get a refusal although its call took effect, and a quarantined replica keeps its ID. No fix without a new entry was tried.
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -20,11 +21,13 @@ const callRenewalInterval = 2 * time.Minute
 
 // getRecordableCall returns the part of call that the cluster version records, or nil while it has no call records.
 func (g *Gateway) getRecordableCall(call *object.Call) *object.Call {
-	switch clusterMap := g.GetMap(); {
-	case call == nil || clusterMap == nil || clusterMap.ClusterVersion < cluster.Version2:
+	clusterMap := g.GetMap()
+	if call == nil || clusterMap == nil || clusterMap.ClusterVersion < cluster.Version2 {
 		return nil
-	case clusterMap.ClusterVersion < cluster.Version3:
-		call = new(*call)
+	}
+	call = new(*call)
+	call.Version1RequestID = object.RequestID{}
+	if clusterMap.ClusterVersion < cluster.Version3 {
 		call.ProxyID = [16]byte{}
 	}
 	return call
@@ -33,44 +36,59 @@ func (g *Gateway) getRecordableCall(call *object.Call) *object.Call {
 // deriveRequestID replaces the call of command with the deduplication of cluster version 1.
 func deriveRequestID(command *object.Command) {
 	key := command.Call.Key
-	digest := chunk.ComputeHash(binary.BigEndian.AppendUint64(key.ID[:], key.Content))
-	command.Call, command.RequestID = nil, object.RequestID(digest[:])
+	command.RequestID = cmp.Or(command.Call.Version1RequestID, computeRequestID(binary.BigEndian.AppendUint64(key.ID[:], key.Content)))
+	command.Call = nil
 	// The remembered result of an earlier attempt would have another version ID than the client was told.
 	command.IsRequestIDDerived = command.Put == nil || command.Put.ReservedID == 0
 }
 
-// separateNewCall gives the command a random request ID if its attempt number has been seen, except in a proxy's replay.
-// At cluster version 1, that replaces the attempt numbers in a call's record.
+// separateNewCall changes the command's request ID if that belongs to a call with another key, or if its attempt number
+// has been seen, except in a proxy's replay. At cluster version 1, that replaces a call's record.
 func (m *mutation) separateNewCall(ctx context.Context) error {
 	call := m.unmarkedCall
-	if m.unmarkedCall = nil; call == nil || call.AttemptNumber == 0 {
+	if m.unmarkedCall = nil; call == nil || !m.command.IsRequestIDDerived {
 		return nil
 	}
-	if call.ProxyID != [16]byte{} {
-		if isReplay, err := m.commitMarker(ctx, call.ProxyID[:]); err != nil || isReplay {
+	if call.Version1RequestID != (object.RequestID{}) {
+		// Version1RequestID does not cover the headers.
+		if err := m.claimRequestID(ctx, nil, call.Key.ID); err != nil {
 			return err
 		}
 	}
-	isNewCall, err := m.commitMarker(ctx, binary.BigEndian.AppendUint32(nil, call.AttemptNumber))
-	if isNewCall {
-		m.command.IsRequestIDDerived = false
-		rand.Read(m.command.RequestID[:])
+	if call.AttemptNumber == 0 {
+		return nil
 	}
-	return err
+	owner := call.ProxyID
+	if owner == [16]byte{} {
+		rand.Read(owner[:])
+	}
+	return m.claimRequestID(ctx, binary.BigEndian.AppendUint32(nil, call.AttemptNumber), owner)
 }
 
-// commitMarker commits a command without an effect, whose request ID is derived from that of m and from label.
-// isRepeated means that another request has certainly committed it before.
-func (m *mutation) commitMarker(ctx context.Context, label []byte) (isRepeated bool, err error) {
-	digest := chunk.ComputeHash(slices.Concat(m.command.RequestID[:], label))
-	marker := &mutation{shard: m.shard, command: &object.Command{
-		RequestID: object.RequestID(digest[:]), IsRequestIDDerived: true, AbortAttempt: &object.AbortAttempt{},
+// claimRequestID commits a marker for the command's request ID and label. If another owner has committed that marker
+// first, it mixes label and owner into the request ID.
+//
+// The marker deletes a version that cannot exist, because sequences are below 2^63. Its remembered result repeats that
+// version ID, and so identifies the first owner even after a proposal with an unknown outcome.
+func (m *mutation) claimRequestID(ctx context.Context, label []byte, owner [16]byte) error {
+	token := object.VersionID(binary.BigEndian.Uint64(owner[:]) | 1<<63)
+	marker := &mutation{shard: m.shard, bucket: m.bucket, command: &object.Command{
+		RequestID: computeRequestID(m.command.RequestID[:], label), IsRequestIDDerived: true, Bucket: m.command.Bucket,
+		Delete: &object.Delete{Items: []object.DeleteItem{{Key: "marker", VersionID: token}}},
 	}}
 	result, err := marker.proposeUntilDecided(ctx)
 	if err := getResultError(result, err); err != nil {
-		return false, err
+		return err
 	}
-	return result.IsRepeated && !marker.hasUnknownOutcome, nil
+	if !slices.Equal(result.Deleted, []object.DeleteResult{{VersionID: token}}) {
+		m.command.RequestID = computeRequestID(marker.command.RequestID[:], owner[:])
+	}
+	return nil
+}
+
+func computeRequestID(fields ...[]byte) object.RequestID {
+	digest := chunk.ComputeHash(slices.Concat(fields...))
+	return object.RequestID(digest[:])
 }
 
 // commitCallCommand commits a RenewCall or FailCall.
@@ -115,6 +133,9 @@ func (u *upload) completeCall(contentMD5 []byte, isCopy bool) {
 	call.ExpiryGeneration = u.callExpiryGeneration.Load()
 	if !isCopy || u.gateway.getRecordableCall(&call) == nil {
 		call.Key.Content = binary.BigEndian.Uint64(contentMD5)
+	}
+	if call.Version1RequestID != (object.RequestID{}) {
+		call.Version1RequestID = computeRequestID(contentMD5, call.Version1RequestID[:])
 	}
 	u.command.Call = &call
 }

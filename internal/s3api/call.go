@@ -22,7 +22,12 @@ func (r *request) newCall() *object.Call {
 		return nil
 	}
 	seed := append(make([]byte, 0, 512), r.documentMD5[:]...)
-	seed = appendFields(seed, r.accessKey.ID, r.route.name, r.bucketName, r.key, invocationID,
+	var accessKeyID string
+	// A POST form has no access key until its fields have been read.
+	if r.accessKey != nil {
+		accessKeyID = r.accessKey.ID
+	}
+	seed = appendFields(seed, accessKeyID, r.route.name, r.bucketName, r.key, invocationID,
 		r.query.Get("versionId"), r.query.Get("uploadId"), r.query.Get("partNumber"))
 	names := make([]string, 0, 8)
 	for name := range r.http.Header {
@@ -41,10 +46,21 @@ func (r *request) newCall() *object.Call {
 		return call
 	}
 	call.Key.ID, call.AttemptNumber = computeCallID(seed), parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))
+	call.Version1RequestID = r.computeVersion1RequestID(accessKeyID, invocationID)
 	if proxyID != "" {
 		call.ProxyID = computeCallID(appendFields(seed, proxyID))
 	}
 	return call
+}
+
+// computeVersion1RequestID must match the release of cluster version 1, whose nodes may serve another attempt of the call.
+func (r *request) computeVersion1RequestID(accessKeyID, invocationID string) object.RequestID {
+	if r.bucket == nil {
+		return object.RequestID{}
+	}
+	seed := appendStrings(binary.AppendUvarint(make([]byte, 0, 256), uint64(r.bucket.ID)), accessKeyID, r.route.name, r.key, invocationID,
+		r.query.Get("versionId"), r.query.Get("uploadId"), r.query.Get("partNumber"))
+	return computeCallID(append(seed, r.documentMD5[:]...))
 }
 
 func computeCallID(seed []byte) [16]byte {
@@ -81,7 +97,10 @@ func (r *request) refuseAttempt(failure *object.Error) *object.Error {
 }
 
 func appendFields(seed []byte, fields ...string) []byte {
-	seed = binary.AppendUvarint(seed, uint64(len(fields)))
+	return appendStrings(binary.AppendUvarint(seed, uint64(len(fields))), fields...)
+}
+
+func appendStrings(seed []byte, fields ...string) []byte {
 	for _, field := range fields {
 		seed = append(binary.AppendUvarint(seed, uint64(len(field))), field...)
 	}

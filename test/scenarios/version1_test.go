@@ -59,3 +59,39 @@ func TestGatewayThatMissedTheDefaultRetentionCannotOmitItAtVersion1(t *testing.T
 		f.requireCurrentTimestamps(gateway, "key")
 	})
 }
+
+func TestVersion1TellsANewCallFromAReplayWhileTheLeaderIsPaused(t *testing.T) {
+	for name, isReplay := range map[string]bool{"replay": true, "new call": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioAtVersion1(t, func(t *testing.T, f *fixture) {
+				leader, _, _ := f.getShardMachines()
+				// The attempt number selects the gateway.
+				attemptNumber := 1
+				if f.GetMachine(attemptNumber) == leader {
+					attemptNumber++
+				}
+				call, expected := f.newCall(http.MethodPut, "/bucket/key", "repeated"), "repeated"
+				if isReplay {
+					call, expected = call.copyWithProxyID(), "newer"
+				}
+				call.requireAttempt(attemptNumber, http.StatusOK)
+				f.newCall(http.MethodPut, "/bucket/key", "newer").requireAttempt(1, http.StatusOK)
+				resume := leader.Pause()
+				response := call.sendAttempt(attemptNumber)
+				resume()
+				require.Equal(t, http.StatusOK, response.Status)
+				require.Equal(t, expected, f.fetchText("/bucket/key"))
+			})
+		})
+	}
+}
+
+func TestVersion1TellsRetriesApartByTheirHeaders(t *testing.T) {
+	runScenarioAtVersion1(t, func(t *testing.T, f *fixture) {
+		call := f.newCall(http.MethodPut, "/bucket/key", "content")
+		call.requireAttempt(1, http.StatusOK)
+		call.request.Header.Set("X-Amz-Tagging", "call=second")
+		call.requireAttempt(2, http.StatusOK)
+		require.Contains(t, f.fetchText("/bucket/key?tagging"), "second")
+	})
+}

@@ -1,0 +1,48 @@
+"""Trigger: at cluster version 1, a PUT goes to a node of an earlier release, and another client overwrites the key. A node of
+this build then gets a forked client's equal PUT (after f128536) or the retry of the first (after 1d27b62).
+Expected: the forked client's PUT takes effect, and the retry does not.
+Actual: the reverse.
+Control: the first PUT goes to the node of this build.
+"""
+
+import os
+import signal
+import subprocess
+
+from harness.cluster import Cluster
+from harness.s3 import make_attempt_headers
+from harness.scenario import log_message, run_scenario
+
+
+def build_release(cluster, commit):
+    source_directory = f"{cluster.directory}/{commit}"
+    command = 'mkdir "$0" && git archive "$1" | tar -x -C "$0" && go build -C "$0" -trimpath -o kavrel ./cmd/kavrel'
+    subprocess.run(["sh", "-c", command, source_directory, commit], check=True)
+    return source_directory + "/kavrel"
+
+
+def has_bug_shown(is_control):
+    cluster = Cluster(3)
+    first_binary, second_binary = build_release(cluster, "f128536"), build_release(cluster, "1d27b62")
+    for node in cluster.nodes:
+        node.binary = first_binary
+    first_node, second_node, current_node = cluster.initialize(4)
+    for node, binary in (second_node, second_binary), (current_node, os.environ["KAVREL_BINARY"]):
+        node.stop(signal.SIGTERM)
+        node.binary = binary
+        node.start()
+        node.client.send_until_answered("GET", "/photos")
+        first_node.require_command("wait-healed")
+    has_shown = False
+    for earlier_node, attempt_number, expected in (first_node, 1, b"repeated"), (second_node, 2, b"newer"):
+        path = f"/photos/key{attempt_number}"
+        (current_node if is_control else earlier_node).client.require_success("PUT", path, b"repeated", headers=make_attempt_headers("call", 1))
+        current_node.client.require_success("PUT", path, b"newer")
+        current_node.client.require_success("PUT", path, b"repeated", headers=make_attempt_headers("call", attempt_number))
+        body = current_node.client.require_success("GET", path).body
+        log_message(f"attempt {attempt_number}: the object is {body!r}, expected {expected!r}")
+        has_shown |= body != expected
+    return has_shown
+
+
+run_scenario(has_bug_shown)
