@@ -34,6 +34,7 @@ func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map
 		}
 		if !hasContent {
 			bucket.ID, bucket.Revision, bucket.HasPublicObjects = cluster.BucketID(rand.Uint64N(math.MaxUint64)+1), 1, false
+			bucket.IsRoutedByName = m.ClusterVersion >= cluster.Version3
 		}
 	}
 	return nil

@@ -109,7 +109,7 @@ func (r *request) authorize() (err error) {
 	default:
 		r.bucket, err = r.findBucket(r.bucketName)
 	}
-	if errors.Is(err, object.ErrNoSuchBucket) && r.isMutation() && r.accessKey != nil && r.isPossibleRetry() && r.hasClusterVersion(cluster.Version3) {
+	if errors.Is(err, object.ErrNoSuchBucket) && r.isMutation() && r.isPossibleRetry() && r.hasClusterVersion(cluster.Version3) {
 		// The handler runs, so that the backend can compare the refusal with the call's other attempts.
 		r.bucket, err = &cluster.Bucket{Name: r.bucketName, ObjectLock: cluster.ObjectLock{IsEnabled: true}, HasPublicObjects: true}, nil
 	}

@@ -1,8 +1,14 @@
 package scenarios
 
 import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
 	"fmt"
+	"hash/crc32"
+	"mime/multipart"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +16,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -121,5 +129,64 @@ func TestRetryGetsNoFinalRefusalByAChangedBucketSetting(t *testing.T) {
 		f.setBucketACL(f.GetMachine(0), "private")
 		require.Contains(t, string(call.requireAttempt(2, http.StatusServiceUnavailable).Body), "AccessDenied")
 		call.requireAttempt(1, http.StatusForbidden)
+	})
+}
+
+func TestLateAttemptChangesNothingInAnImportedBucket(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 16}, func(t *testing.T, f *fixture) {
+		f.createOtherBucket(0)
+		backup := requireAdminCall(t, f.GetMachine(0), adminapi.Export, adminapi.Empty{})
+		// An export from before cluster version 3 has no bucket that is routed by name.
+		var exported cluster.Map
+		require.NoError(t, codec.Unmarshal(backup.Map, &exported))
+		exported.Buckets["other"].IsRoutedByName = false
+		backup.Map = codec.Marshal(&exported)
+		backup.MapChecksum = crc32.ChecksumIEEE(backup.Map)
+		f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+		var calls []*sdkCall
+		for index := range 8 {
+			calls = append(calls, f.newCall(http.MethodPut, fmt.Sprint("/other/key", index), "late"))
+			calls[index].requireAttempt(2, http.StatusNotFound)
+		}
+		requireAdminCall(t, f.GetMachine(0), adminapi.Import, adminapi.ImportRequest{Backup: *backup})
+		for _, call := range calls {
+			call.requireAttempt(1, http.StatusNotFound)
+		}
+		require.NotContains(t, f.fetchText("/other"), "<Key>")
+	})
+}
+
+// newFormCall returns a POST form for the object "key" in the bucket "other", with a proxy's request ID.
+func (f *fixture) newFormCall() *sdkCall {
+	key := requireAdminCall(f.t, f.GetMachine(0), adminapi.CreateKey, adminapi.Key{})
+	policy := base64.StdEncoding.EncodeToString([]byte(`{"expiration":"2099-01-01T00:00:00Z","conditions":[{"bucket":"other"},{"key":"key"}]}`))
+	signer := hmac.New(sha1.New, []byte(key.SecretKey))
+	signer.Write([]byte(policy))
+	var body strings.Builder
+	form := multipart.NewWriter(&body)
+	for _, field := range [][2]string{
+		{"key", "key"}, {"AWSAccessKeyId", key.AccessKey}, {"policy", policy},
+		{"signature", base64.StdEncoding.EncodeToString(signer.Sum(nil))}, {"file", "form"},
+	} {
+		require.NoError(f.t, form.WriteField(field[0], field[1]))
+	}
+	require.NoError(f.t, form.Close())
+	call := f.newCall(http.MethodPost, "/other", body.String(), "Content-Type", form.FormDataContentType(), "Amz-Sdk-Invocation-Id", "")
+	call.request.IsAnonymous = true
+	return call.copyWithProxyID()
+}
+
+func TestReplayOfAFormKeepsItsResultAcrossBucketCreationAndDeletion(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		refused, committed := f.newFormCall(), f.newFormCall()
+		refused.requireAttempt(1, http.StatusNotFound)
+		f.createOtherBucket(0)
+		refused.requireAttempt(1, http.StatusNotFound)
+		require.NotContains(t, f.fetchText("/other"), "<Key>")
+
+		committed.requireAttempt(1, http.StatusNoContent)
+		f.newCall(http.MethodDelete, "/other/key", "").requireAttempt(1, http.StatusNoContent)
+		f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+		committed.requireAttempt(1, http.StatusNoContent)
 	})
 }
