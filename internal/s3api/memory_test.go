@@ -22,8 +22,8 @@ import (
 func TestHeadersOfManyFieldsShareOneBudget(t *testing.T) {
 	for _, options := range [][]func(*Config){nil, {enableTLS(t)}} {
 		f := newFixture(t, options...)
-		// Each header counts about 1 MiB.
-		const connectionCount = 20
+		// Each header reserves 54 KiB. Go 1.27 refuses one of over 500 fields.
+		const connectionCount = 340
 		statuses := make(chan int, connectionCount)
 		var connections []net.Conn
 		for range connectionCount {
@@ -44,7 +44,7 @@ func TestHeadersOfManyFieldsShareOneBudget(t *testing.T) {
 				statuses <- status
 			}()
 			// A refusal may interrupt the write.
-			_, _ = io.WriteString(connection, "GET / HTTP/1.1\r\n"+strings.Repeat("a:\r\n", 7500))
+			_, _ = io.WriteString(connection, "GET / HTTP/1.1\r\n"+strings.Repeat("a:\r\n", 480))
 		}
 		require.Equal(t, http.StatusServiceUnavailable, <-statuses)
 		require.Equal(t, http.StatusOK, f.send("PUT", "/photos/lines", strings.Repeat("a\n", 1<<20)).status, "a body is not counted")
