@@ -44,6 +44,13 @@ func (f *fixture) setBucketACL(m *machine, acl string) {
 }
 
 func TestGatewayWithAStaleMapAppliesTheNewDefaultRetention(t *testing.T) {
+	// In three runs of five, the new map arrives before the gateway sends its commands.
+	for range 10 {
+		checkDefaultRetentionWithAStaleMap(t)
+	}
+}
+
+func checkDefaultRetentionWithAStaleMap(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, gateway, _ := f.getShardMachines()
 		f.configureBucket(leader, "versioning", enabledVersioningDocument)
