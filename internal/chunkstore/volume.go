@@ -108,7 +108,8 @@ func (v *volume) configureScheduler() {
 	v.mutex.Lock()
 	deviceNumber := v.usage.DeviceNumber
 	v.mutex.Unlock()
-	v.device.admission.setDevice(v.device.fileSystem.GetRateLimits(deviceNumber), deviceNumber == v.config.MetadataDeviceNumber)
+	hasLog := v.device.fileSystem.MayShareDisk(deviceNumber, v.config.MetadataDeviceNumber)
+	v.device.admission.setDevice(v.device.fileSystem.GetRateLimits(deviceNumber), hasLog)
 }
 
 func (v *volume) enterService() {

@@ -1,15 +1,12 @@
 package disk
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sys/unix"
 )
 
 // RateLimit holds the limits of reads or of writes. Zero means none.
@@ -20,7 +17,7 @@ type RateLimits struct{ Read, Write RateLimit }
 
 // GetRateLimits implements FileSystem.
 func (OS) GetRateLimits(deviceNumber uint64) RateLimits {
-	return readCgroupLimits(os.DirFS("/"), fmt.Sprintf("%d:%d", unix.Major(deviceNumber), unix.Minor(deviceNumber)))
+	return readCgroupLimits(os.DirFS("/"), formatDeviceNumber(deviceNumber))
 }
 
 // readCgroupLimits returns the lowest limits of the process's control group and its ancestors. device is "major:minor".
@@ -30,7 +27,6 @@ func readCgroupLimits(root fs.FS, device string) (limits RateLimits) {
 		data, _ := fs.ReadFile(root, path.Join(elements...))
 		return strings.TrimSpace(string(data))
 	}
-	const deviceLinks = "sys/dev/block"
 	target, err := fs.ReadLink(root, path.Join(deviceLinks, device))
 	if err != nil {
 		return limits

@@ -21,6 +21,8 @@ type FileSystem interface {
 	GetUsage(directory string) (Usage, error)
 	// GetRateLimits describes the device of Usage.DeviceNumber. It does not access that device.
 	GetRateLimits(deviceNumber uint64) RateLimits
+	// MayShareDisk is false only if two values of Usage.DeviceNumber are known to be on different disks. It accesses neither.
+	MayShareDisk(deviceNumber, otherDeviceNumber uint64) bool
 	// Create opens a new file for reading and writing. It fails if path exists.
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.

@@ -92,7 +92,7 @@ func (h clientHistory) isRecent(now time.Time) bool { return now.Before(h.lastTi
 // Scheduler is the state of one disk. The zero value is ready. It is not safe for concurrent use.
 // The caller calls Dispatch after each Submit, Cancel and Finish.
 type Scheduler struct {
-	// HasLog means that the disk also holds the log, whose syncs bypass the scheduler.
+	// HasLog means that the disk may also hold the log, whose syncs bypass the scheduler.
 	HasLog bool
 
 	waiting [ClassCount][directionCount][]*Request

@@ -245,18 +245,17 @@ func TestCanceledRequestsFreeTheirSlots(t *testing.T) {
 
 // A write in the default layout ends with a sync of the log, which shares the disk and bypasses the scheduler.
 func TestWritesWithUnscheduledLogSyncsStayWithinTwiceTheirLatency(t *testing.T) {
-	assert.NoError(t, checkLoggedWriteLatency(t, true))
+	assert.NoError(t, checkLoggedWriteLatency(t))
 }
 
 // checkLoggedWriteLatency returns an error if repair more than doubles the latency of writes whose log shares the disk.
-// isLogDetected is the scheduler's HasLog.
-func checkLoggedWriteLatency(t *testing.T, isLogDetected bool) (violations error) {
+func checkLoggedWriteLatency(t *testing.T) (violations error) {
 	const duration, bodySize, writesPerSecond = 10 * time.Second, 64 << 10, 500
 	for _, readsPerSecond := range []float64{0, 500} {
 		var results [2]latencies
 		for index, hasRepair := range []bool{false, true} {
 			s := newSimulation(newSSD(), 1)
-			s.HasLog = isLogDetected
+			s.HasLog = true
 			s.startLoggedWriters(writesPerSecond, bodySize, &results[index])
 			if readsPerSecond > 0 {
 				s.startClients(Read, readsPerSecond, bodySize)

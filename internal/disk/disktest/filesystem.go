@@ -227,6 +227,11 @@ func (f *FileSystem) SetRateLimits(limits disk.RateLimits) {
 	f.withLock(func() { f.rateLimits = limits })
 }
 
+// MayShareDisk implements disk.FileSystem. Each device is a whole disk.
+func (*FileSystem) MayShareDisk(deviceNumber, otherDeviceNumber uint64) bool {
+	return deviceNumber == otherDeviceNumber
+}
+
 // GetRateLimits implements disk.FileSystem.
 func (f *FileSystem) GetRateLimits(uint64) (limits disk.RateLimits) {
 	f.withLock(func() { limits = f.rateLimits })
