@@ -30,7 +30,7 @@ const (
 	urgentQueueLength = 64
 	urgentWorkerCount = 4
 	maxScanCount      = 2
-	// minUploadBurst is the smallest burst that the transport accepts.
+	// minUploadBurst is the smallest burst, unless it exceeds a quarter of the limit.
 	minUploadBurst = 64 << 10
 )
 
@@ -184,9 +184,9 @@ func (s *Service) getUploadLimit() int64 {
 // applyUploadLimit leaves capacity for a full burst, so that no one-second window exceeds the limit.
 func (s *Service) applyUploadLimit() {
 	limit := s.getUploadLimit()
-	burst := max(limit/64, minUploadBurst)
+	burst := min(max(limit/64, minUploadBurst), (limit+3)/4)
 	s.config.UploadLimiter.SetBurst(int(burst))
-	s.config.UploadLimiter.SetLimit(rate.Limit(max(limit-2*burst, limit/2)))
+	s.config.UploadLimiter.SetLimit(max(rate.Limit(limit-2*burst), rate.Limit(limit)/2))
 }
 
 func (s *Service) followSettings() {

@@ -2,6 +2,9 @@ package transport_test
 
 import (
 	"context"
+	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,5 +97,63 @@ func TestPacerSpreadsTheResponsesToOneNode(t *testing.T) {
 		// A new rate applies to the rest of the response.
 		pacer.SetRate(0)
 		require.Less(t, measureDuration(func() { require.NoError(t, <-result) }), 50*time.Millisecond)
+	})
+}
+
+// stallingNetwork delays the writes of its accepted connections until endUnixNano.
+type stallingNetwork struct {
+	transport.Network
+	endUnixNano *atomic.Int64
+}
+
+type stallingListener struct {
+	net.Listener
+	endUnixNano *atomic.Int64
+}
+
+type stallingConnection struct {
+	net.Conn
+	endUnixNano *atomic.Int64
+}
+
+func (n stallingNetwork) Listen(address string) (net.Listener, error) {
+	listener, err := n.Network.Listen(address)
+	return stallingListener{listener, n.endUnixNano}, err
+}
+
+func (l stallingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return stallingConnection{connection, l.endUnixNano}, err
+}
+
+func (c stallingConnection) Write(data []byte) (int, error) {
+	time.Sleep(time.Until(time.Unix(0, c.endUnixNano.Load())))
+	return c.Conn.Write(data)
+}
+
+// Each connection holds the tokens of one write during the stall, while the bucket fills again.
+func TestRepairUploadStaysUnderItsLimitAfterStalledWrites(t *testing.T) {
+	const limit, nodeCount = 4 << 20, 9
+	var stallEndUnixNano atomic.Int64
+	runSimulation(t, nodeCount, func(t *testing.T, f *fixture) {
+		var downloads sync.WaitGroup
+		defer downloads.Wait()
+		for _, endpoint := range slices.Delete(slices.Clone(f.Endpoints), serverIndex, serverIndex+1) {
+			downloads.Go(func() {
+				for range 2 {
+					response, err := endpoint.Call(t.Context(), serverID, transport.ClassRepair, "download", transport.Message{})
+					assert.NoError(t, err)
+					buffer.ReleaseAll(response.Bodies)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		stallEndUnixNano.Store(time.Now().Add(300 * time.Millisecond).UnixNano())
+		time.Sleep(299 * time.Millisecond)
+		startBytes := f.getMetric(serverIndex, "kavrel_repair_upload_bytes_total")
+		time.Sleep(time.Second)
+		assert.InDelta(t, limit, f.getMetric(serverIndex, "kavrel_repair_upload_bytes_total")-startBytes, burstSize)
+	}, limitServer(rate.NewLimiter(limit, burstSize)), func(_ int, config *transport.Config) {
+		config.Network = stallingNetwork{config.Network, &stallEndUnixNano}
 	})
 }

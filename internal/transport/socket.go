@@ -176,8 +176,8 @@ func (s *socket) writePaced(ctx context.Context, data []byte) error {
 		if err != nil {
 			return err
 		}
-		count, err := s.Conn.Write(data[:sliceSize])
-		if s.countWritten(count); err == nil {
+		count, err := s.writeInUploadWindow(ctx, data[:sliceSize])
+		if err == nil {
 			err = s.pacer.waitAfter(ctx, count)
 		}
 		if err != nil {

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 )
@@ -58,6 +60,8 @@ type Transport struct {
 	handshakeCount atomic.Int32
 	// handshakeSemaphore has an element for each handshakePermit that is held.
 	handshakeSemaphore chan struct{}
+	// uploadWindow bounds the ClassRepair bytes of each second.
+	uploadWindow *semaphore.Weighted
 	// preconnectDemand holds a token while Preconnect has been called since the preconnector's last step.
 	preconnectDemand chan struct{}
 
@@ -86,6 +90,7 @@ func New(config Config) (*Transport, error) {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	t := &Transport{
+		uploadWindow:       semaphore.NewWeighted(uploadWindowCapacity),
 		config:             config,
 		tlsConfig:          tlsConfig,
 		listener:           listener,
