@@ -311,8 +311,11 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 		g.reads.deferPeerRequest(message)
 		return
 	}
+	// Raft repeats its probe of a lagging follower for each heartbeat response, and a resumed node sends many at once.
+	g.storage.isProbing = message.GetType() == raftpb.MsgHeartbeatResp
 	// Raft returns an error only for a response from a replica that is no longer a member.
 	_ = g.raft.Step(message)
+	g.storage.isProbing = false
 	if isLeaderMessage(message) && message.GetTerm() >= g.storage.state.Term {
 		g.recordLeaderContact()
 	} else if message.GetType() == raftpb.MsgHeartbeatResp {

@@ -33,6 +33,8 @@ type storage struct {
 	membership         cluster.Membership
 	cache              []*raftpb.Entry
 	weights            logWeights
+	// isProbing limits the result of Entries to one entry.
+	isProbing bool
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -65,6 +67,9 @@ func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	if high > s.state.Last.Index+1 || low >= high {
 		return nil, raft.ErrUnavailable
+	}
+	if s.isProbing {
+		high = low + 1
 	}
 	var entries []*raftpb.Entry
 	var byteCount uint64
