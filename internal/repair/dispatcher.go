@@ -62,6 +62,7 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	conditions := schedule.Conditions{
 		BacklogBytes: s.missingBytes.Load(), RepairBytesPerSecond: s.getUploadLimit(),
 		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: time.Duration(s.load.ambientRoundTrip.Load()),
+		CommitSlowdown: s.load.getCommitSlowdown(),
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

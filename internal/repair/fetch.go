@@ -57,6 +57,7 @@ func getMemoryBytes(row shard.ChunkRow) int64 { return int64(buffer.AlignUp(int(
 func (b *batch) addChunk(row shard.ChunkRow) {
 	b.chunks = append(b.chunks, row)
 	b.job.MemoryBytes += getMemoryBytes(row)
+	b.job.BodyCount, b.job.ByteCount = b.job.BodyCount+1, b.job.ByteCount+int64(row.Size)
 }
 
 // fetchResult is the answer of one source.

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,16 @@ type pingResponse struct {
 	HasRepairLoad bool `cbor:"1,keyasint,omitempty"`
 }
 
-// loadMonitor knows whether the node serves clients, and how long a round trip takes between nodes without repair.
+// loadMonitor knows whether the node serves clients, how long their commits take, and how long a round trip takes between nodes without repair.
 type loadMonitor struct {
 	startTime time.Time
 	// clientLoadEnd and repairLoadEnd are when each kind of load ends, in nanoseconds since startTime.
 	clientLoadEnd, repairLoadEnd atomic.Int64
 	clientLoadBegan              chan struct{}
 	ambientRoundTrip             atomic.Int64
+
+	commitMutex sync.Mutex
+	commits     schedule.CommitMeter
 }
 
 func (m *loadMonitor) getAge() int64 { return int64(time.Since(m.startTime)) }
@@ -47,6 +51,20 @@ func (s *Service) RecordClientRequest() {
 	if age := s.load.getAge(); s.load.clientLoadEnd.Swap(age+int64(clientLoadTimeout)) <= age {
 		async.Signal(s.load.clientLoadBegan)
 	}
+}
+
+// RecordClientCommit is RecordClientRequest for a proposal that was committed and applied after latency.
+func (s *Service) RecordClientCommit(latency time.Duration) {
+	s.RecordClientRequest()
+	s.load.commitMutex.Lock()
+	defer s.load.commitMutex.Unlock()
+	s.load.commits.AddCommit(time.Now(), latency, s.load.hasRepairLoad())
+}
+
+func (m *loadMonitor) getCommitSlowdown() float64 {
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	return m.commits.GetSlowdown(time.Now())
 }
 
 // HasClientLoad reports whether the node has served a client within clientLoadTimeout.

@@ -95,7 +95,8 @@ func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, pace *
 	return &schedule.ProbeResponse{
 		Share: share, SentBytes: pacer.TakeSentBytes(), HasWaited: pacer.TakeHasWaited() && bytesPerSecond == pace.BytesPerSecond,
 		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: time.Duration(s.load.ambientRoundTrip.Load()),
-		ClockUnixNano: s.dispatcher.mergeClock(pace.ClockUnixNano),
+		CommitSlowdown: s.load.getCommitSlowdown(),
+		ClockUnixNano:  s.dispatcher.mergeClock(pace.ClockUnixNano),
 	}, nil
 }
 

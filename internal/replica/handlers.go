@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -140,13 +141,14 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 	case s.lacksSpace(status.Membership, request):
 		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
 	}
+	startTime := time.Now()
 	result, err := s.proposeAtShardTime(ctx, group, *request.Command)
 	if errors.Is(err, multiraft.ErrNotLeader) {
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	s.config.Repair.RecordClientRequest()
+	s.config.Repair.RecordClientCommit(time.Since(startTime))
 	return &ProposeResponse{Route: buildRoute(group), Result: result}, nil
 }
 

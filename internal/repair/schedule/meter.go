@@ -20,7 +20,7 @@ type Progress struct {
 	BytesPerSecond, BodiesPerSecond float64
 	// MeasuredBytesPerSecond is the rate of the latest rebuild that lasted minAveragingTime, or zero.
 	MeasuredBytesPerSecond float64
-	// IsThrottled means that a link is being paced for the sake of clients.
+	// IsThrottled means that a link or the start of jobs is being paced for the sake of clients.
 	IsThrottled bool
 }
 
@@ -70,6 +70,7 @@ func (s *Scheduler) GetProgress(now time.Time) Progress {
 	if m.seconds > 0 {
 		progress.BytesPerSecond, progress.BodiesPerSecond = m.bytes/m.seconds, m.bodies/m.seconds
 	}
-	progress.IsThrottled = slices.ContainsFunc(s.activeLinks, func(l *link) bool { return now.Sub(l.lastThrottledTime) < rateLifetime })
+	progress.IsThrottled = m.jobCount > 0 && s.startRate.hasWaitingJob ||
+		slices.ContainsFunc(s.activeLinks, func(l *link) bool { return now.Sub(l.lastThrottledTime) < rateLifetime })
 	return progress
 }

@@ -85,9 +85,12 @@ type host struct {
 	hasClients                           bool
 	clientLatencies                      []time.Duration
 
-	uploads     UploadAllocator
-	ambient     AmbientMeter
-	connections map[*host]*connection
+	uploads UploadAllocator
+	ambient AmbientMeter
+	commits CommitMeter
+	// repairLoadEnd is 100 ms after the latest probe that the host sent or answered.
+	repairLoadEnd time.Duration
+	connections   map[*host]*connection
 
 	scheduler *Scheduler
 	wakeTime  time.Time
@@ -167,7 +170,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 		if batchCount--; batchCount < 0 {
 			return
 		}
-		job := &Job{Priority: priority, MemoryBytes: batchBytes}
+		job := &Job{Priority: priority, MemoryBytes: batchBytes, BodyCount: batchBytes / bodyBytes, ByteCount: batchBytes}
 		for _, source := range sources {
 			job.Sources = append(job.Sources, source.id)
 		}
@@ -182,7 +185,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 
 func (h *host) advance() {
 	m := h.model
-	actions := h.scheduler.Advance(h.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients, h.ambient.GetRoundTrip()})
+	actions := h.scheduler.Advance(h.getTime(), Conditions{h.backlogBytes, int64(h.repairBytesPerSecond), h.hasClients, h.ambient.GetRoundTrip(), h.commits.GetSlowdown(h.getTime())})
 	for _, fetch := range actions.Fetches {
 		if onStart := h.onStart[fetch.Job]; onStart != nil {
 			delete(h.onStart, fetch.Job)
@@ -207,6 +210,8 @@ func (h *host) sendProbe(probe Probe) {
 	h.send(source, 0, func() {
 		c, share := source.applyPace(h, probe.Pace)
 		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientRoundTrip: source.ambient.GetRoundTrip()}
+		response.CommitSlowdown = source.commits.GetSlowdown(source.getTime())
+		h.repairLoadEnd, source.repairLoadEnd = m.now+100*time.Millisecond, m.now+100*time.Millisecond
 		response.ClockUnixNano = source.scheduler.MergeClock(source.getTime(), probe.Pace.ClockUnixNano)
 		response.HasWaited, c.sentBytes, c.hasWaited = c.hasWaited && c.bytesPerSecond == probe.Pace.BytesPerSecond, 0, false
 		source.send(h, 0, func() {

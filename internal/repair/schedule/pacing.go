@@ -63,6 +63,8 @@ type ProbeResponse struct {
 	HasWaited bool `cbor:"5,keyasint,omitempty"`
 	// ClockUnixNano is the result of the source's MergeClock.
 	ClockUnixNano int64 `cbor:"6,keyasint,omitempty"`
+	// CommitSlowdown is the result of the source's CommitMeter.
+	CommitSlowdown float64 `cbor:"7,keyasint,omitempty"`
 }
 
 // pacing is the congestion control of one link.
@@ -109,6 +111,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		return
 	}
 	s.MergeClock(now, response.ClockUnixNano)
+	s.startRate.recordSlowdown(now, response.CommitSlowdown)
 	if roundTrip = max(roundTrip, time.Microsecond); p.response == nil {
 		p.ambientRoundTrip, p.minRoundTrip, p.meanRoundTrip = max(response.AmbientRoundTrip, s.ambientRoundTrip), roundTrip, roundTrip
 		p.windowScale = max(p.windowScale, initialBytesPerSecond*p.ambientRoundTrip.Seconds()/guaranteedBytes)
@@ -135,7 +138,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 // updatePaces divides the node's guaranteedBytes and its floor among the active links, by their weights.
 func (s *Scheduler) updatePaces(now time.Time, conditions Conditions) {
 	totalWeight := s.updateWeights(now)
-	floor := min(float64(s.peakBacklogBytes)/healDeadline.Seconds(), maxFloorShare*float64(conditions.RepairBytesPerSecond))
+	floor := s.getFloor(conditions)
 	for _, l := range s.activeLinks {
 		l.pace.Share, l.pace.ClockUnixNano = float64(l.pace.Weight)/totalWeight, s.readClock(now)
 		l.hasClientLoad = conditions.HasClientLoad || l.response == nil || l.response.HasClientLoad

@@ -40,6 +40,8 @@ type Job struct {
 	Priority Priority
 	// MemoryBytes is reserved from the job's first fetch until Finish.
 	MemoryBytes int64
+	// BodyCount and ByteCount describe the bodies.
+	BodyCount, ByteCount int64
 	// Sources are expected to have the bodies. Fallbacks are asked in order once every source has been.
 	Sources, Fallbacks []cluster.NodeID
 
@@ -83,6 +85,8 @@ type Conditions struct {
 	HasClientLoad        bool
 	// AmbientRoundTrip is the result of the node's AmbientMeter.
 	AmbientRoundTrip time.Duration
+	// CommitSlowdown is the result of the node's CommitMeter.
+	CommitSlowdown float64
 }
 
 // Scheduler holds the backfill decisions of one node.
@@ -98,6 +102,7 @@ type Scheduler struct {
 	// clockOffset is the lead of the calibration clock over the wall clock.
 	clockOffset time.Duration
 	meter       meter
+	startRate   startRate
 }
 
 // New returns a scheduler whose jobs hold at most memoryBytes, unless a single job is larger.
@@ -176,14 +181,19 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 	if len(s.jobs) == 0 {
 		return actions
 	}
-	actions.Fetches = append(s.startJobs(now), s.startHedges(now)...)
 	s.peakBacklogBytes = max(s.peakBacklogBytes, conditions.BacklogBytes)
+	s.startRate.updateRate(now)
+	s.startRate.recordSlowdown(now, conditions.CommitSlowdown)
+	actions.Fetches = append(s.startJobs(now, s.getFloor(conditions)), s.startHedges(now)...)
 	s.ambientRoundTrip = conditions.AmbientRoundTrip
 	s.updatePaces(now, conditions)
 	for index := range actions.Fetches {
 		actions.Fetches[index].Pace = s.links[actions.Fetches[index].Source].pace
 	}
 	actions.WakeTime = now.Add(minHedgeAge)
+	if s.startRate.hasWaitingJob && s.startRate.nextStartTime.Before(actions.WakeTime) {
+		actions.WakeTime = s.startRate.nextStartTime
+	}
 	for _, l := range s.activeLinks {
 		if l.fetchCount == 0 || l.isProbing {
 			continue
@@ -199,10 +209,15 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 	return actions
 }
 
+// getFloor returns the bytes per second that the node may receive whatever the latency of its clients.
+func (s *Scheduler) getFloor(conditions Conditions) float64 {
+	return min(float64(s.peakBacklogBytes)/healDeadline.Seconds(), maxFloorShare*float64(conditions.RepairBytesPerSecond))
+}
+
 // startJobs gives each waiting job, in order, the least loaded of its sources. A job whose sources are all busy
 // holds up no other, but one that waits for memory holds up those after it. Less urgent jobs run slowly, so they
 // leave half of the memory to the most urgent ones, and take no room in their window.
-func (s *Scheduler) startJobs(now time.Time) (fetches []Fetch) {
+func (s *Scheduler) startJobs(now time.Time, floorBytesPerSecond float64) (fetches []Fetch) {
 	isMemoryFull, limitBytes := false, s.memoryLimitBytes
 	for index, job := range s.jobs {
 		if previous := s.jobs[max(index-1, 0)].Priority; previous != job.Priority && previous != PriorityReader {
@@ -219,7 +234,12 @@ func (s *Scheduler) startJobs(now time.Time) (fetches []Fetch) {
 		case l.countFetches(job.Priority) >= l.window:
 		case !job.hasMemory && s.usedMemoryBytes > 0 && s.usedMemoryBytes+job.MemoryBytes > limitBytes:
 			isMemoryFull = true
+		case !job.hasMemory && s.startRate.isDelaying(now):
+			s.startRate.hasWaitingJob = true
 		default:
+			if !job.hasMemory {
+				s.startRate.recordStart(now, job, floorBytesPerSecond)
+			}
 			fetches = append(fetches, s.startFetch(now, job, l))
 		}
 	}

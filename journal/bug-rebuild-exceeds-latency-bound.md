@@ -1,0 +1,45 @@
+# A rebuild more than doubled commit latency
+
+Found by the [rebuild measurements](rebuild-matrix.md), and on a [shared disk](shared-disk.md). With default settings, a wiped node of six
+gave PUT ratios of 2.0 to 2.8 at p50 and 2.2 to 4.7 at p99, and healed in 2 to 10 s of the 600 allowed.
+
+## Cause
+
+No scheduler measured the promised quantity. Probes see links and cores, and a disk's scheduler sees only its own body operations. Neither sees the log's syncs
+or other processes on the disk, and each spent its own allowance. Every receiver also started at 64 MiB/s.
+
+## Fix
+
+Each leader compares its mean commit latency with that without repair, and reports the ratio in its probe responses. Earlier releases skip that field
+and send none, which means no commits. A receiver spaces the starts of its batches so that the highest ratio stays at 1.25.
+It begins at 8 MiB/s and doubles at most every 2.8 s. The floor of this limit finishes a backlog in four minutes.
+
+| Option | Why not |
+|---|---|
+| A lower default `repair-rate` | It fits one machine, and breaks the ten minutes for a larger backlog. |
+| A lower target for probes | They do not wait for the disk. |
+| Slower links instead of fewer batches | A reader's body would queue behind a slow batch, and batches of small bodies would still be frequent. |
+
+## Tests
+
+`internal/repair/schedule/startrate_test.go`. Without the limit, the model's p99 rises from 2.9 to 145 ms on a receiver and to 28 ms on a source. With it, to 4.6 ms.
+
+## Runs
+
+`kavrel-bench heal --settle 40s --scenario ...` with default settings, in rotation on one 32-core virtual machine without other work. No request failed.
+The control is the p99 of each baseline's second half over its first. No separate run without a fault was made.
+
+| Scenario | Healed, s | PUT p50 ratio | PUT p99 ratio | Control | First second's p99, ms | Median error of the estimate, % |
+|---|---|---|---|---|---|---|
+| `wiped-node --objects 15000 --put-rate 500 --no-refill` | 15, 26, 11, 12, 11 | 1.33, 1.55, 1.15, 1.02, 1.04 | **2.38, 2.31**, 1.95, 1.64, 1.82 | 1.33, 1.09, 1.10, 1.02, 1.07 | 29, 73, 44, 29, 27 | 68, 127, 147, 180, 168 |
+| `single-replica --objects 50000` | 34, 21, 36, 25, 26 | 1.10, 1.24, 1.09, 1.04, 1.13 | 1.37, 1.32, 1.35, 1.09, 1.28 | 1.39, 1.04, 2.55, 1.07, 1.14 | 37, 10, 59, 12, 8 | 36, 516, 396, 210, 183 |
+| `overflow --put-rate 2000 --outage 20s` | 87, 38, 38, 39, 40 | 1.75, 1.07, 1.06, 1.05, 1.04 | **3.37**, 1.45, 1.18, 1.21, 1.36 | 0.70, 0.91, 0.89, 0.88, 0.88 | 28, 25, 23, 20, 23 | 31, 96, 135, 204, 202 |
+
+No GET ratio exceeded 1.46. An earlier build without the burst, with `--settle 5s --no-refill`, had p99 ratios of 1.45, 1.10 and 1.27 in one run of each.
+
+## Still open
+
+- **Three of the 15 runs exceed the bound.** In that of 3.37 the host withheld 3.4 cores. That of 2.31 already had a p99 of 49 ms in its baseline, instead of 7.
+  In that of 2.38, p99 rose to 20 ms towards the end, when repair is fastest, so a target for the mean may be too weak. The failover's second weighs on every `wiped-node` run.
+- `bad-source`, 250,000 bodies and separate machines were not measured again. A paused leader still takes about 400 ms to replace.
+- **The estimate in `status` is worse:** it assumes the recent rate, which now grows for most of a short rebuild. No fix was attempted.
