@@ -64,11 +64,14 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 ### Replication
 
 - [A leader counted the acknowledgement of entries that it lacked](bug-acknowledgement-beyond-the-leaders-log.md)
+- [A follower appended its leader's entries to another history](bug-append-continues-another-history.md)
 - [A late ReadIndex answer was dropped](bug-late-read-index-answer-is-dropped.md)
 - [Large log entries exhausted memory and metadata space](bug-log-entries-are-counted-not-weighed.md)
 - [Thousands of shards per node caused endless elections](bug-many-shards-cause-endless-elections.md)
 - [A restored node passed its start-up check](bug-restored-marker-passes-as-current.md)
+- [A resumed node stalled its leaders](bug-resumed-node-stalls-leaders.md)
 - [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
+- [A slow leader stays if half of the reference nodes are slow](bug-slow-leader-stays-among-slow-nodes.md)
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
@@ -78,13 +81,18 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 - [An acknowledged PUT reverted, and an interrupted one blocked its key](bug-acknowledged-put-reverts.md)
 - [A call's answer contradicted its effect](bug-answer-contradicts-effect.md)
+- [A late copy of a POST form took effect after its replay got NoSuchBucket](bug-form-takes-effect-after-no-such-bucket.md)
+- [A refused call took effect in an imported bucket](bug-imported-bucket-is-routed-by-id.md)
 - [A late attempt took effect again in a recreated bucket](bug-late-attempt-after-bucket-recreation.md)
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
 - [A request that nginx repeated took effect twice](bug-proxy-replay-applies-twice.md)
 - [An attempt took effect after another was refused](bug-refused-call-takes-effect.md)
+- [A retry took effect twice during the upgrade from the first release](bug-releases-derive-different-request-ids.md)
 - [A slow control leader admitted a forgotten bucket attempt](bug-slow-control-leader-ignores-fence.md)
 - [Slow copies kept a gateway failing after an outage](bug-slow-copies-prolong-outage.md)
+- [At cluster version 1, a replay by the earlier nginx.conf takes effect twice](bug-upgrade-exposes-proxy-replays.md)
+- [At cluster version 1, a paused leader made a replay take effect and a new call have none](bug-version-1-marker-has-no-owner.md)
 
 ### Disks and metadata
 
@@ -108,11 +116,15 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An interrupted `cluster recover` split the cluster map](bug-interrupted-recovery-splits-the-map.md)
 - [A mistyped lifecycle filter expired the whole bucket after an upgrade](bug-mistyped-lifecycle-filter-survives-upgrade.md)
 - [`cluster recover` could choose a log that lacks applied entries](bug-recovery-chooses-a-log-without-applied-entries.md)
+- [Three messages about a recovery misled the operator](bug-recovery-messages-mislead.md)
+- [A recovery from a divergence mixed two histories](bug-recovery-mixes-two-histories.md)
 - [`cluster recover` rolled the cluster map back](bug-recovery-rolls-back-the-cluster-map.md)
 - [One start with a wrong data directory lost shards](bug-replaced-metadata-unusable.md)
 - [A restore counted objects that stayed private as restored](bug-restore-counts-unrestored-objects.md)
+- [A restore left a public version of a private object](bug-restore-leaves-public-version.md)
 - [A restore published or locked data that a client had just stored](bug-restore-publishes-concurrent-overwrite.md)
 - [A restore replaced years of COMPLIANCE with the bucket's default](bug-restore-weakens-retention.md)
+- [An upgraded node kept the byte-order mark of its secret](bug-secret-keeps-byte-order-mark.md)
 - [A cluster that was held at version 1 kept that release's faults](bug-version-1-keeps-faults.md)
 - [The procedure for a wrong data directory lost writes](bug-wrong-directory-procedure-loses-writes.md)
 
@@ -122,17 +134,20 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
 - [Copying a public object revealed its tags](bug-copy-reveals-tags.md)
 - [A revoked or expired key still wrote and deleted](bug-ended-key-still-writes.md)
-- [One fast peer set a gateway's clock](bug-one-fast-peer-sets-the-clock.md)
 - [A gateway without a map trusted its own clock](bug-gateway-without-a-map-trusts-its-clock.md)
 - [The metadata holds keys in plain text](bug-metadata-holds-plain-keys.md)
 - [A key that cannot delete could destroy data](bug-no-delete-key-destroys-data.md)
+- [One fast peer set a gateway's clock](bug-one-fast-peer-sets-the-clock.md)
+- [One zone's fast clocks made correct gateways refuse requests](bug-one-fast-zone-sets-the-clock.md)
 - [An anonymous listing named private objects](bug-public-listing-names-private-objects.md)
 - [Readers accepted a block forged with its chunk's key](bug-reader-accepts-forged-block.md)
+- [A PUT lost `public-read` in a recreated bucket](bug-recreated-bucket-drops-public-read.md)
 - [`s3cmd --acl-private` left an object public](bug-s3cmd-acl-private-leaves-object-public.md)
 - [s3cmd published a copy that it had made private](bug-s3cmd-publishes-private-copy.md)
 - [The holder of a SigV2 listing URL could list any prefix](bug-sigv2-listing-prefix-is-unsigned.md)
 - [A SigV2 URL reached other objects](bug-sigv2-url-reaches-other-objects.md)
 - [A gateway with a slow clock accepted expired signatures and keys](bug-slow-gateway-accepts-expired-signature.md)
+- [A slow gateway let an expired key finish a bucket call](bug-slow-gateway-lets-expired-key-change-bucket.md)
 
 ### S3 requests
 
@@ -140,6 +155,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [One blocked link failed bucket calls](bug-blocked-link-fails-bucket-calls.md)
 - [Without the control group, bucket checks failed at random](bug-bucket-check-needs-a-random-shard.md)
 - [The framing of an aws-chunked body was stored as data](bug-chunk-framing-is-stored.md)
+- [A clock past 2157 backdated versions after its correction](bug-clock-past-2157-backdates-versions.md)
 - [An empty value counted as an absent one](bug-empty-value-counts-as-absent.md)
 - [One fast clock postdated versions](bug-fast-clock-postdates-version.md)
 - [Versioning read Enabled while overwrites destroyed versions](bug-half-applied-setting-is-reported.md)
@@ -147,6 +163,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A cut-off node answered bucket calls from its stale map](bug-isolated-node-answers-bucket-calls.md)
 - [`NewerNoncurrentVersions` could expire a version that must be kept](bug-kept-noncurrent-version-expires.md)
 - [An interrupted expiry waited for the next hourly scan](bug-lost-expiry-waits-an-hour.md)
+- [A jump of both clocks of a leader postdated versions](bug-monotonic-jump-postdates-versions.md)
 - [Multipart checksums were not those that the client asked for](bug-multipart-checksums.md)
 - [The version marker `null` repeats versions](bug-null-version-marker-repeats.md)
 - [Five small faults of the S3 API](bug-small-s3-faults.md)
@@ -165,19 +182,28 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A slow replica was never complete under load](bug-completeness-never-holds-under-load.md)
 - [A drain of small objects filled the other nodes](bug-drain-ignores-padding.md)
 - [A draining node was no rebuild target](bug-draining-node-is-no-rebuild-target.md)
+- [A move off a full metadata volume was not recorded](bug-evacuation-is-not-recorded.md)
 - [The first node back from a zone's outage got every shard](bug-first-node-of-a-zone-gets-every-shard.md)
 - [A voter without space blocked moves and rebuilds](bug-full-voter-blocks-moves.md)
 - [A cluster map over 64 MiB kept a wiped node out](bug-large-map-blocks-wiped-node.md)
+- [Repair did not notice a log on another partition](bug-log-on-another-partition.md)
+- [`pause-rebalance` kept a voter on a critical metadata volume](bug-pause-keeps-a-critical-voter.md)
 - [Nothing took a planned move off a slow target](bug-planned-move-keeps-a-draining-target.md)
+- [A rebuild more than doubled commit latency](bug-rebuild-exceeds-latency-bound.md)
 - [A rebuild during a planned move put two voters in one zone](bug-rebuild-puts-two-voters-in-one-zone.md)
+- [A removed node rejoined after 30 days](bug-removed-node-rejoins.md)
+- [Repair upload exceeded its cap for a second](bug-repair-upload-exceeds-its-cap.md)
 - [`replace-after` started again with each control leader](bug-replace-after-restarts.md)
 - [Some returns of a node needed an operator](bug-returns-that-need-an-operator.md)
+- [A small metadata volume caused endless moves](bug-small-metadata-volume-causes-endless-moves.md)
 - [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
 
 ### Commands and the console
 
+- [`kavrel-bench` read `010` as 8](bug-bench-reads-octal.md)
 - [Commands had effects and results that they did not state](bug-commands-have-unstated-effects.md)
 - [The console and the status said untrue things](bug-console-says-untrue-things.md)
+- [`ok-to-stop` counted a voter whose body disk hung](bug-hung-body-disk-counts-for-a-stop.md)
 - [Safety checks counted voters that a group could not depend on](bug-safety-checks-count-unusable-voters.md)
 - [Settings were misread silently](bug-settings-are-misread.md)
 
@@ -186,8 +212,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A full log pipe stopped all rebuilds](bug-blocked-log-stops-work.md)
 - [Client connections ended nodes](bug-clients-use-up-descriptors.md)
 - [Requests without a key took a node to four times its memory](bug-headers-exceed-memory.md)
+- [Idle connections to the admin address blocked the probes](bug-idle-connections-block-probes.md)
 - [Ordinary input took a node to five times its memory](bug-input-exceeds-memory.md)
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)
 - [A rolling restart cut slow downloads behind nginx](bug-restart-cuts-slow-download.md)
 - [A download at 16 kB/s was closed as stalled](bug-slow-download-is-closed.md)
+- [Slow readers of a public listing blocked every listing](bug-slow-readers-hold-the-xml-budget.md)
