@@ -165,6 +165,7 @@ func (g *Gateway) fetchFromSources(
 				return readResult{}, fmt.Errorf("read chunk %s: %w", read.reference.ID, context.DeadlineExceeded)
 			}
 			g.metrics.hedges.Inc()
+			g.getRouter(shard).examineNode(lastSource)
 		case <-ctx.Done():
 			return readResult{}, ctx.Err()
 		}

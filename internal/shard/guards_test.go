@@ -217,6 +217,16 @@ func TestDeliveredRevisionRefusesOlderCommandsButKeepsTheirResults(t *testing.T)
 	require.NotZero(t, f.requireSuccess(stale).VersionID)
 }
 
+func TestDeliveredRevisionRefusesOlderQueries(t *testing.T) {
+	f := newFixture(t)
+	f.put("key", 1)
+	staleRevision := f.bucket.Revision
+	f.setVersioning(cluster.VersioningEnabled)
+	f.run("", object.Command{SyncBucket: &object.SyncBucket{}})
+	require.ErrorIs(t, f.query("key", object.Query{BucketRevision: staleRevision, Get: &object.GetQuery{}}).Error.AsError(), object.ErrStaleBucket)
+	require.Nil(t, f.query("key", object.Query{BucketRevision: f.bucket.Revision, Get: &object.GetQuery{}}).Error)
+}
+
 func TestModificationTimeNeverDecreases(t *testing.T) {
 	f := newFixture(t)
 	expected := f.put("key", 1).ModifiedUnixMilli

@@ -29,6 +29,6 @@ func listSettingGuards() []guard {
 			nameScenario("TestExpiryThatWasPlannedUnderADeletedRuleIsRefused")},
 		{"P2", "a shard refuses a query with stale bucket settings",
 			"internal/shard/query.go", "query.BucketRevision < bucket.DeliveredRevision", "bucket.DeliveredRevision < 0",
-			nameScenario("TestGatewayWithAStaleMapAppliesTheNewAccessSetting")},
+			namePackageTest("shard", "TestDeliveredRevisionRefusesOlderQueries")},
 	}
 }

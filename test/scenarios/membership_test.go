@@ -120,6 +120,8 @@ func TestNodeThatLostItsMetadataKeepsTheLastCopy(t *testing.T) {
 		f.startMachines(holder)
 		f.requireNotHealed(follower, 10*time.Minute)
 		f.startMachines(absent)
+		// A rotted copy counts until it is read, and the shard may heal before this node's scrub starts.
+		f.waitUntil("the rotted copy is repaired", healTimeout, func() bool { return f.countBadCopies(absent) == 0 })
 		f.requireHealed()
 	})
 }

@@ -365,6 +365,13 @@ func TestRecoveryAppliesTheRestOfAQuarantinedLog(t *testing.T) {
 }
 
 func TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica(t *testing.T) {
+	// Without the skipped terms, only half of the runs choose the old replica.
+	for range 16 {
+		checkRecoveryPrefersTheRecreatedGroup(t)
+	}
+}
+
+func checkRecoveryPrefersTheRecreatedGroup(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, survivor, other := f.getShardMachines()
 		f.putObjects(leader, 3)

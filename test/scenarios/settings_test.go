@@ -69,6 +69,13 @@ func checkDefaultRetentionWithAStaleMap(t *testing.T) {
 }
 
 func TestGatewayWithAStaleMapAppliesTheNewAccessSetting(t *testing.T) {
+	// In half of the runs, the new map arrives before the gateway sends its queries.
+	for range 8 {
+		checkAccessSettingWithAStaleMap(t)
+	}
+}
+
+func checkAccessSettingWithAStaleMap(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, gateway, _ := f.getShardMachines()
 		f.putObject(leader, "key", objectSize)

@@ -179,7 +179,7 @@ func TestOverloadedNodeLosesItsLeadershipsAndKeepsItsCopies(t *testing.T) {
 	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
 		baseline := f.runLoad(others, 3*time.Second)
 		f.Network.SetConditions(transporttest.Conditions{Delay: 15 * time.Millisecond, Jitter: 4 * time.Millisecond}, slowNode.Name)
-		require.Greater(t, f.runLoad(others, 10*time.Second), 5*baseline)
+		require.Greater(t, f.runLoad(others, 10*time.Second), max(2*15*time.Millisecond, 2*baseline), "the fault must delay a request twice")
 		require.Zero(t, countLeaderships(slowNode))
 		require.Less(t, f.runLoad(others, 25*time.Second), 2*baseline)
 		require.False(t, isReady(slowNode))

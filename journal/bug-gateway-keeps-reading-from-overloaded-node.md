@@ -1,0 +1,27 @@
+# A gateway kept reading from an overloaded node
+
+Found by repeating the scenarios: `TestOverloadedNodeLosesItsLeadershipsAndKeepsItsCopies` failed in 7 of 128 runs, and in none of 140 at 1d27b62.
+
+## Cause
+
+A gateway examined a node after a late call to a leader or witness, or a late copy, but not after a late read of a body. In four runs, one gateway
+had not found the node slow when it lost its leaderships. The probable cause of the change is that a proposal no longer waits for bodies, and is late less often.
+
+The other three failed the test's precondition that the fault raises the highest latency to five times that of the baseline: 40 to 43 ms against 8 to 9.
+
+## Fix
+
+A hedged read starts an examination of its source, by the gateway and the shard's members. With the gateway alone, 1 of 240 runs failed; now none of 420.
+The precondition is now two delays of the link and twice the baseline. The bound after the detection is unchanged.
+
+The same repetitions found other tests that depended on timing:
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestNodeThatLostItsMetadataKeepsTheLastCopy`, 1 of 240 | The shard healed before a restarted node had read its rotted copy, which is a known issue. | It waits for that copy's repair first. |
+| Two guards of stale bucket settings, in half of the runs | The gateway got the new map before it sent the request. | They name tests of the shard, and the scenarios repeat. |
+| The guard of a recreated group's terms, in half of the runs | Not found. With the guard, the test always passed. | The scenario repeats 16 times. |
+
+## Tests
+
+`TestOverloadedNodeLosesItsLeadershipsAndKeepsItsCopies`.
