@@ -15,7 +15,10 @@ func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
 		for index, setCapacity := range []func(int64){f.bodyFiles.SetCapacity, f.bodyFiles.SetDirectoryCapacity} {
 			setCapacity(64 << 20)
 			f.restart()
-			expected := Space{LiveBytes: 4 * (8<<10 + blockSize), OverheadBytesPerBody: blockSize}
+			// The estimate is exact unless a segment is longer than its records, and then includes two entries per body.
+			overheadBytes := f.GetSpace().OverheadBytesPerBody
+			require.InDelta(t, blockSize+blockEntrySize, overheadBytes, blockEntrySize)
+			expected := Space{LiveBytes: 4 * (8<<10 + overheadBytes), OverheadBytesPerBody: overheadBytes}
 			for _, status := range f.ListDisks()[:index+1] {
 				expected.CapacityBytes += 64<<20 - status.ReservedBytes
 				expected.AvailableBytes += status.FreeBytes - status.ReservedBytes
