@@ -15,9 +15,9 @@ func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
 		for index, setCapacity := range []func(int64){f.bodyFiles.SetCapacity, f.bodyFiles.SetDirectoryCapacity} {
 			setCapacity(64 << 20)
 			f.restart()
-			// The estimate is exact unless a segment is longer than its records, and then includes two entries per body.
-			overheadBytes := f.GetSpace().OverheadBytesPerBody
-			require.InDelta(t, blockSize+blockEntrySize, overheadBytes, blockEntrySize)
+			// A start seals the open segments in the background, which adds two entries per body to the estimate.
+			synctest.Wait()
+			const overheadBytes = blockSize + 2*blockEntrySize
 			expected := Space{LiveBytes: 4 * (8<<10 + overheadBytes), OverheadBytesPerBody: overheadBytes}
 			for _, status := range f.ListDisks()[:index+1] {
 				expected.CapacityBytes += 64<<20 - status.ReservedBytes
