@@ -10,8 +10,9 @@ import (
 
 func TestHeaderOfALargeMapIsDelivered(t *testing.T) {
 	const headerSize = 65 << 20
-	client, _ := startLoopbackPair(t)
-	response, err := client.Call(t.Context(), serverID, transport.ClassMetadata, "echo", transport.Message{Header: make([]byte, headerSize)})
-	require.NoError(t, err)
-	require.Len(t, response.Header, headerSize)
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		response, err := f.client.Call(t.Context(), serverID, transport.ClassMetadata, "echo", transport.Message{Header: make([]byte, headerSize)})
+		require.NoError(t, err)
+		require.Len(t, response.Header, headerSize)
+	})
 }
