@@ -75,6 +75,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
+- [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
 
 ### Commits and retries

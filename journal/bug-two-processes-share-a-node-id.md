@@ -13,7 +13,7 @@ passed it in turn, and the first stayed a voter after the second had started.
 | Rule | Reason |
 |---|---|
 | A peer admits one process of a node ID, its holder, and replaces it only with a higher epoch. It then closes the old connections. | The check of a copy needs answers from every majority, so the old process is in none afterwards. |
-| The record is durable before the peer answers a probe, and only such a record excludes a process. | The copies need not run at the same time as the peer. A peer that shares no group may have met the outdated copy first. |
+| The record is durable before the peer answers a probe, and only such a record outlasts its holder. | The copies need not run at the same time as the peer. A peer that shares no group may have met the outdated copy first. |
 | A process at another address is refused while the holder answers. It exits with status 3 and keeps its data. | The running node should win, and a service manager must not retry. |
 | A refused directory stays refused until its file `duplicate` is deleted. | It would otherwise take over by booting first. |
 | If the holder is unreachable, an older copy takes a higher epoch, and its replicas count as rolled back. | This is the restore of a backup on another machine. |

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -69,8 +70,19 @@ func (h *Host) getPlacement(group cluster.GroupID) *cluster.Placement {
 	return nil
 }
 
+// hasLeftGroup reports whether group has removed this node's replica and is no longer placed here. It is false after a read error.
+func (h *Host) hasLeftGroup(group cluster.GroupID) bool {
+	placement := h.getPlacement(group)
+	if h.GetGroup(group) != nil || placement == nil || slices.Contains(placement.ListHosts(), h.node) {
+		return false
+	}
+	isRemoved, err := metastore.GetRow(h.config.Metadata, makeRowKey(group, rowTombstone), nil)
+	return isRemoved && err == nil
+}
+
 func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *probeRequest) (*probeAnswer, error) {
-	if request.Lineage != 0 {
+	// The sender may be an outdated copy of a node that this one no longer hears from, and must not become its record.
+	if request.Lineage != 0 && !h.hasLeftGroup(request.Group) {
 		if err := h.saveHolder(ctx, from); err != nil {
 			return nil, err
 		}

@@ -53,6 +53,11 @@ type refusedProcess struct {
 	isHolderAnswering bool
 }
 
+// isStopRequired reports whether r gets a Refusal. A holder that is not pinned stops only a process that started after it.
+func (r *refusedProcess) isStopRequired(holder, pinned Holder) bool {
+	return holder == pinned || !r.canReplace(pinned, true) || r.isHolderAnswering && r.Epoch > holder.Epoch
+}
+
 // holderTable has the holder of each node. No other lock is taken while its mutex is held.
 type holderTable struct {
 	mutex   sync.Mutex
@@ -133,10 +138,9 @@ func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, is
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if previous = h.holders[node]; previous.Process != claim.Process {
-		// A holder that is not pinned may itself be an outdated copy, so it excludes no process.
-		pinned := h.pinned[node]
-		isUnreachable = isUnreachable || previous != pinned
-		if isEnforced && !claim.canReplace(pinned, isUnreachable) {
+		// A holder that is not pinned may itself be an outdated copy, so it excludes a process only while it answers.
+		hasHolderEnded := previous.Process == 0 || isUnreachable || claim.Address == previous.Address
+		if isEnforced && (!hasHolderEnded || !claim.canReplace(h.pinned[node], true)) {
 			if refused := h.refused[node]; refused == nil || refused.Process != claim.Process {
 				h.refused[node] = &refusedProcess{Holder: claim, refusalTime: time.Now()}
 			}
@@ -161,8 +165,9 @@ func (h *holderTable) recordAnswer(node cluster.NodeID) {
 func (t *Transport) makeRefusal(node cluster.NodeID) *Refusal {
 	t.holders.mutex.Lock()
 	var refusal *Refusal
-	if refused := t.holders.refused[node]; refused != nil {
-		refusal = &Refusal{Process: refused.Process, Holder: t.holders.holders[node], IsHolderAnswering: refused.isHolderAnswering}
+	holder, pinned := t.holders.holders[node], t.holders.pinned[node]
+	if refused := t.holders.refused[node]; refused != nil && refused.isStopRequired(holder, pinned) {
+		refusal = &Refusal{Process: refused.Process, Holder: holder, IsHolderAnswering: refused.isHolderAnswering}
 	}
 	t.holders.mutex.Unlock()
 	if refusal == nil || !refusal.IsHolderAnswering && !t.getRemoteNode(node).isSuspected.Load() {

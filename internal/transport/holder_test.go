@@ -13,6 +13,19 @@ import (
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
+// enforceHolders sets cluster.Version3, and returns a function that calls node 1 from the endpoint at index.
+func enforceHolders(t *testing.T, c *transporttest.Cluster) func(index int) error {
+	clusterMap := *c.Maps.GetMap()
+	clusterMap.ClusterVersion = cluster.Version3
+	c.Maps.SetMap(&clusterMap)
+	c.Endpoints[0].Handle("empty", func(context.Context, cluster.NodeID, transport.Message) transport.Message { return transport.Message{} })
+	return func(index int) error {
+		synctest.Wait()
+		_, err := c.Endpoints[index].Call(t.Context(), 1, transport.ClassMetadata, "empty", transport.Message{})
+		return err
+	}
+}
+
 func TestSuccessorEndsTheCallsOfThePreviousHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The endpoints at indexes 1 and 2 are successive processes of one node, which advertise one address.
@@ -21,15 +34,7 @@ func TestSuccessorEndsTheCallsOfThePreviousHolder(t *testing.T) {
 			config.AdvertiseAddress = transporttest.GetAddress(min(index, 1))
 			config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: uint64(index + 1), PreviousEpoch: uint64(index)}
 		})
-		clusterMap := *c.Maps.GetMap()
-		clusterMap.ClusterVersion = cluster.Version3
-		c.Maps.SetMap(&clusterMap)
-		c.Endpoints[0].Handle("empty", func(context.Context, cluster.NodeID, transport.Message) transport.Message { return transport.Message{} })
-		callFrom := func(index int) error {
-			synctest.Wait()
-			_, err := c.Endpoints[index].Call(t.Context(), 1, transport.ClassMetadata, "empty", transport.Message{})
-			return err
-		}
+		callFrom := enforceHolders(t, c)
 		require.NoError(t, callFrom(1))
 		require.NoError(t, callFrom(2))
 		// A node that has answered no probe of either process refuses neither.
@@ -46,4 +51,26 @@ func TestSuccessorEndsTheCallsOfThePreviousHolder(t *testing.T) {
 		require.Equal(t, uint64(102), refusal.Holder.Process)
 		require.NoError(t, callFrom(2))
 	})
+}
+
+// A gateway-only node pins no holder, and may meet an outdated copy before or after the running process.
+func TestUnpinnedHolderExcludesAnotherProcessButStopsOnlyALaterOne(t *testing.T) {
+	for holder, other := range map[int]int{1: 2, 2: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			// The endpoints at indexes 1 and 2 are processes of one node at different addresses, in the order of their starts.
+			c := transporttest.NewCluster(t, 3, func(index int, config *transport.Config) {
+				config.Node = cluster.NodeID(min(index, 1) + 1)
+				config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: uint64(index + 1), PreviousEpoch: 1}
+			})
+			callFrom := enforceHolders(t, c)
+			require.NoError(t, callFrom(holder))
+			for range 5 {
+				require.Error(t, callFrom(other))
+				time.Sleep(time.Second)
+			}
+			require.NoError(t, c.Endpoints[holder].Close())
+			require.Eventually(t, func() bool { return callFrom(other) == nil }, 5*time.Second, time.Second)
+			require.Equal(t, other > holder, len(c.Endpoints[other].WatchRefusal()) == 1)
+		})
+	}
 }

@@ -37,7 +37,7 @@ func listStartupGuards() []guard {
 			namePackageTest("multiraft", "TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks/6")},
 		{"I6", "a candidate's term is durable before it asks for votes", "internal/multiraft/ready.go", "message.GetType() == raftpb.MsgVote", "false",
 			namePackageTest("multiraft", "TestCandidateRequestsNoVoteBeforeItsTermIsDurable")},
-		{"I6", "a peer admits one process of a node", "internal/transport/holder.go", "isEnforced && !claim.canReplace(pinned, isUnreachable)", "false",
+		{"I6", "a peer admits one process of a node", "internal/transport/holder.go", "if isEnforced && (", "if false && (",
 			nameScenario("TestOldCopyOfAMovedNodeIsRefused")},
 		{"I6", "the record of a holder is durable", "internal/multiraft/holder.go", "h.config.Endpoint.RestoreHolder(node, holder)", "",
 			nameScenario("TestReplacedProcessElectsNoLeaderAfterItsPeerRestarts")},

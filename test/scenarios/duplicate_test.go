@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,13 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
 // runWithCopiedNode provides copyNode, which returns a new machine with the disks and the node name of original.
 func runWithCopiedNode(t *testing.T, scenario func(t *testing.T, f *fixture, copyNode func(original *machine) *machine)) {
-	const nodeCount = 3
+	runWithCopyAmongNodes(t, 3, scenario)
+}
+
+func runWithCopyAmongNodes(t *testing.T, nodeCount int, scenario func(t *testing.T, f *fixture, copyNode func(original *machine) *machine)) {
 	var copiedName atomic.Value
 	config := simcluster.Config{NodeCount: nodeCount, ConfigureNode: func(m *machine, config *node.Config) {
 		if m.Index >= nodeCount {
@@ -55,6 +60,52 @@ func TestSnapshotOfARunningNodeDoesNotReplaceIt(t *testing.T) {
 		f.putObjects(a, 10)
 		f.requireObjects(a, original)
 	})
+}
+
+func TestFormerPeerDoesNotEvictARunningNodeForItsOldCopy(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("moved=", isMoved), func(t *testing.T) {
+			runWithCopyAmongNodes(t, 4, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
+				control := f.listVoters(cluster.ControlGroup)
+				running, former, absent := control[0], control[1], control[2]
+				witness := excludeMachines(f.ListMachines(), control[:3]...)[0]
+				outdated := copyNode(running)
+				requireAdminCall(t, witness, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: former.Name, IsSet: true})
+				f.waitUntil("the drained node has no replica", healTimeout, func() bool { return len(former.GetNode().Host.ListGroups()) == 0 })
+				running.Stop()
+				if isMoved {
+					// The former peer is down during the move, and the old copy has the address in its record.
+					former.Stop()
+					moved := copyNode(running)
+					running.RestoreImage(outdated.CaptureImage())
+					running, outdated = moved, running
+					f.Network.Partition([]string{former.Name}, []string{running.Name})
+				}
+				f.startMachines(running)
+				require.NoError(t, f.WaitHealed(healTimeout))
+				if isMoved {
+					f.startMachines(former)
+				}
+				absent.Kill()
+				f.putObjects(witness, 5)
+				if !isMoved {
+					requireAdminCall(t, former, adminapi.GetStatus, adminapi.Empty{})
+				}
+				process := running.GetNode()
+
+				// The former peer answers the probes of the copy before the witness refuses it.
+				f.Network.Partition([]string{outdated.Name}, []string{witness.Name})
+				time.AfterFunc(3*time.Second, f.Network.Heal)
+				f.requireDuplicate(outdated, running)
+				for range 10 {
+					time.Sleep(time.Second)
+					require.True(t, process == running.GetNode(), "the running node has stopped")
+					requireAdminCall(t, former, adminapi.GetStatus, adminapi.Empty{})
+				}
+				f.requireObjects(running, witness, former)
+			})
+		})
+	}
 }
 
 func TestOutdatedCopiesOfTwoNodesElectNoLeader(t *testing.T) {
