@@ -16,7 +16,12 @@ These need no new entry, so a return to the first release stays possible:
 | One wrong clock expires objects and ends a retention. | The leader uses the voters' clocks. A voter of the first release counts as agreeing with it. | all voters on this release |
 | A paused gateway omits the default retention. | The leader adds it if its own record of the bucket is newer. | the leader on this release |
 
-A write by an SDK takes three commits at version 1.
+A write by an SDK takes four commits at version 1.
+
+The markers have a cost that an independent test of retries found: a replay by a proxy that adds no request ID now takes effect twice at version 1, where
+both earlier releases ignored it. It [cannot be told](bug-proxy-replay-applies-twice.md#a-proxy-that-adds-no-id) from a forked client's call. The markers stay,
+because the old bug was worse: it needed no fault and had no remedy. The replay needs a broken connection, one line of nginx's configuration prevents it,
+and every later cluster version applies it too. An owner derived from the signing time would ignore replays, but lose forked writes within one second.
 
 ## What remains
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -35,9 +34,7 @@ func (g *Gateway) getRecordableCall(call *object.Call) *object.Call {
 
 // deriveRequestID replaces the call of command with the deduplication of cluster version 1.
 func deriveRequestID(command *object.Command) {
-	key := command.Call.Key
-	command.RequestID = cmp.Or(command.Call.Version1RequestID, computeRequestID(binary.BigEndian.AppendUint64(key.ID[:], key.Content)))
-	command.Call = nil
+	command.Call, command.RequestID = nil, computeKeyRequestID(command.Call.Key)
 	// The remembered result of an earlier attempt would have another version ID than the client was told.
 	command.IsRequestIDDerived = command.Put == nil || command.Put.ReservedID == 0
 }
@@ -49,41 +46,77 @@ func (m *mutation) separateNewCall(ctx context.Context) error {
 	if m.unmarkedCall = nil; call == nil || !m.command.IsRequestIDDerived {
 		return nil
 	}
-	if call.Version1RequestID != (object.RequestID{}) {
-		// Version1RequestID does not cover the headers.
-		if err := m.claimRequestID(ctx, nil, call.Key.ID); err != nil {
-			return err
-		}
-	}
-	if call.AttemptNumber == 0 {
-		return nil
+	if err := m.selectRequestID(ctx, call); err != nil || call.AttemptNumber == 0 {
+		return err
 	}
 	owner := call.ProxyID
 	if owner == [16]byte{} {
 		rand.Read(owner[:])
 	}
-	return m.claimRequestID(ctx, binary.BigEndian.AppendUint32(nil, call.AttemptNumber), owner)
+	markerID := computeRequestID(m.command.RequestID[:], binary.BigEndian.AppendUint32(nil, call.AttemptNumber))
+	firstToken, err := m.commitMarker(ctx, markerID, makeMarkerToken(owner))
+	if err == nil && firstToken != makeMarkerToken(owner) {
+		m.command.RequestID = computeRequestID(markerID[:], owner[:])
+	}
+	return err
 }
 
-// claimRequestID commits a marker for the command's request ID and label. If another owner has committed that marker
-// first, it mixes label and owner into the request ID.
-//
-// The marker deletes a version that cannot exist, because sequences are below 2^63. Its remembered result repeats that
-// version ID, and so identifies the first owner even after a proposal with an unknown outcome.
-func (m *mutation) claimRequestID(ctx context.Context, label []byte, owner [16]byte) error {
-	token := object.VersionID(binary.BigEndian.Uint64(owner[:]) | 1<<63)
-	marker := &mutation{shard: m.shard, bucket: m.bucket, command: &object.Command{
-		RequestID: computeRequestID(m.command.RequestID[:], label), IsRequestIDDerived: true, Bucket: m.command.Bucket,
-		Delete: &object.Delete{Items: []object.DeleteItem{{Key: "marker", VersionID: token}}},
-	}}
-	result, err := marker.proposeUntilDecided(ctx)
-	if err := getResultError(result, err); err != nil {
+// selectRequestID gives the command the request ID of the earlier release that has served, or may serve, another attempt
+// of call. A marker makes all gateways of this release prefer the same ID, although their maps may differ.
+func (m *mutation) selectRequestID(ctx context.Context, call *object.Call) error {
+	if call.Version1RequestID == (object.RequestID{}) {
+		return nil
+	}
+	// The lowest bit of a token is the index of the preferred ID.
+	requestIDs, token := [2]object.RequestID{call.Version1RequestID, computeKeyRequestID(call.Key)}, makeMarkerToken(call.Key.ID)
+	for _, node := range m.shard.gateway.GetMap().Nodes {
+		if node.SupportedVersion == cluster.Version2 && node.State != cluster.NodeGone {
+			token |= 1
+		}
+	}
+	firstToken, err := m.commitMarker(ctx, computeRequestID(call.Version1RequestID[:]), token)
+	if err != nil || firstToken|1 != token|1 {
+		// Version1RequestID does not cover the headers, so it may belong to a call with another key.
 		return err
 	}
-	if !slices.Equal(result.Deleted, []object.DeleteResult{{VersionID: token}}) {
-		m.command.RequestID = computeRequestID(marker.command.RequestID[:], owner[:])
+	preferredID, otherID := requestIDs[firstToken&1], requestIDs[1-firstToken&1]
+	// Every release refuses a seal with Attempt zero, and does not remember that refusal.
+	result, err := m.proposeDerived(ctx, &object.Command{RequestID: otherID, SealBucket: &object.SealBucket{}})
+	switch {
+	case err == nil && result.IsRepeated:
+		m.command.RequestID = otherID
+	case err == nil && result.Error.Is(object.ErrStaleCommand):
+		m.command.RequestID = preferredID
+	default:
+		return getResultError(result, err)
 	}
 	return nil
+}
+
+// makeMarkerToken returns an even version ID that cannot exist, because sequences are below 2^63.
+func makeMarkerToken(owner [16]byte) object.VersionID {
+	return object.VersionID(binary.BigEndian.Uint64(owner[:])<<1 | 1<<63)
+}
+
+// commitMarker deletes the version token, and returns the token of the first marker with markerID. The remembered result
+// repeats that version ID, and so identifies the first marker even after a proposal with an unknown outcome.
+func (m *mutation) commitMarker(ctx context.Context, markerID object.RequestID, token object.VersionID) (object.VersionID, error) {
+	result, err := m.proposeDerived(ctx, &object.Command{RequestID: markerID, Delete: &object.Delete{Items: []object.DeleteItem{{Key: "marker", VersionID: token}}}})
+	if err := getResultError(result, err); err != nil || len(result.Deleted) == 0 {
+		return 0, err
+	}
+	return result.Deleted[0].VersionID, nil
+}
+
+// proposeDerived proposes command, which has a derived request ID, to the shard and for the bucket of m.
+func (m *mutation) proposeDerived(ctx context.Context, command *object.Command) (*object.Result, error) {
+	command.IsRequestIDDerived, command.Bucket = true, m.command.Bucket
+	return (&mutation{shard: m.shard, bucket: m.bucket, command: command}).proposeUntilDecided(ctx)
+}
+
+// computeKeyRequestID returns the request ID that the release of cluster.Version2 derives at cluster version 1.
+func computeKeyRequestID(key object.CallKey) object.RequestID {
+	return computeRequestID(binary.BigEndian.AppendUint64(key.ID[:], key.Content))
 }
 
 func computeRequestID(fields ...[]byte) object.RequestID {

@@ -1,8 +1,8 @@
-"""Trigger: at cluster version 1, a PUT goes to a node of an earlier release, and another client overwrites the key. A node of
-this build then gets a forked client's equal PUT (after f128536) or the retry of the first (after 1d27b62).
+"""Trigger: at cluster version 1, a PUT goes to a node of f128536, and another client overwrites the key. A node of
+this build then gets a forked client's equal PUT, or a node of 1d27b62 gets the retry of the first.
 Expected: the forked client's PUT takes effect, and the retry does not.
 Actual: the reverse.
-Control: the first PUT goes to the node of this build.
+Control: every PUT goes to the node of this build.
 """
 
 import os
@@ -34,11 +34,12 @@ def has_bug_shown(is_control):
         node.client.send_until_answered("GET", "/photos")
         first_node.require_command("wait-healed")
     has_shown = False
-    for earlier_node, attempt_number, expected in (first_node, 1, b"repeated"), (second_node, 2, b"newer"):
+    for last_node, attempt_number, expected in (current_node, 1, b"repeated"), (second_node, 2, b"newer"):
         path = f"/photos/key{attempt_number}"
-        (current_node if is_control else earlier_node).client.require_success("PUT", path, b"repeated", headers=make_attempt_headers("call", 1))
+        (current_node if is_control else first_node).client.require_success("PUT", path, b"repeated", headers=make_attempt_headers("call", 1))
         current_node.client.require_success("PUT", path, b"newer")
-        current_node.client.require_success("PUT", path, b"repeated", headers=make_attempt_headers("call", attempt_number))
+        headers = make_attempt_headers("call", attempt_number)
+        (current_node if is_control else last_node).client.require_success("PUT", path, b"repeated", headers=headers)
         body = current_node.client.require_success("GET", path).body
         log_message(f"attempt {attempt_number}: the object is {body!r}, expected {expected!r}")
         has_shown |= body != expected

@@ -13,12 +13,28 @@ import (
 )
 
 func TestRetryBetweenTheFirstReleaseAndThisBuildTakesEffectOnce(t *testing.T) {
+	checkRetriesAtVersion1(t, releasedCommits[cluster.Version1])
+}
+
+func TestRetryBetweenTheSecondReleaseAndThisBuildTakesEffectOnceAtVersion1(t *testing.T) {
+	checkRetriesAtVersion1(t, releasedCommits[cluster.Version2])
+}
+
+// checkRetriesAtVersion1 sends one attempt of each call to this build, and one to the release at commit.
+func checkRetriesAtVersion1(t *testing.T, commit string) {
+	earlierBinary := buildRelease(t, commit)
 	config := buildConfig(t, 3)
 	currentBinary := config.Binary
 	config.Binary = buildRelease(t, releasedCommits[cluster.Version1])
 	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
 		nodes, client := bed.ListNodes(), newArchive(ctx, bed)
 		require.NoError(t, restartWithBinary(ctx, bed, nodes[0], currentBinary))
+		require.NoError(t, restartWithBinary(ctx, bed, nodes[1], earlierBinary))
+		sendDelete := func(number int) {
+			client.node = nodes[1]
+			client.sendAs(client.root, http.StatusNoContent, http.MethodDelete, "retries/key", nil,
+				"Amz-Sdk-Invocation-Id: upgrade", fmt.Sprint("Amz-Sdk-Request: attempt=", number))
+		}
 		client.node = nodes[0]
 		client.put("retries", "")
 		client.put("retries/source", "source")
@@ -47,6 +63,11 @@ func TestRetryBetweenTheFirstReleaseAndThisBuildTakesEffectOnce(t *testing.T) {
 				require.True(t, string(stored.body) == "newer", "call %d, first sent to node %d, took effect twice", callIndex, firstNodeIndex)
 			}
 		}
-		return nil
+		sendDelete(1)
+		client.put("retries/key", "newer")
+		require.NoError(t, restartWithBinary(ctx, bed, nodes[1], currentBinary))
+		sendDelete(2)
+		client.getAs(client.root, http.StatusOK, "retries/key")
+		return client.err
 	}))
 }
