@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,14 +34,16 @@ type shardRouter struct {
 	updateTime, firstFailureTime, lastFailureTime atomic.Int64
 	// lastAnswerTime is the value of Gateway.getUptime when a leader last served a call.
 	lastAnswerTime atomic.Int64
-	// examinationTime is the value of Gateway.getUptime at the latest examineNode.
-	examinationTime atomic.Int64
+
+	examinationMutex sync.Mutex
+	// examinationTimes has the value of Gateway.getUptime at the recent examination of each node.
+	examinationTimes map[cluster.NodeID]time.Duration
 }
 
 func (g *Gateway) getRouter(shard cluster.GroupID) *shardRouter {
 	router, isPresent := g.routers.Load(shard)
 	if !isPresent {
-		created := &shardRouter{gateway: g, id: shard}
+		created := &shardRouter{gateway: g, id: shard, examinationTimes: map[cluster.NodeID]time.Duration{}}
 		created.route.Store(&replica.Route{})
 		router, _ = g.routers.LoadOrStore(shard, created)
 	}

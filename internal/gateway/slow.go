@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -63,10 +64,22 @@ func (g *Gateway) getLateThreshold() time.Duration {
 // examineNode makes this gateway and the shard's members find out whether node is slow, in which case they replace
 // it as their leader.
 func (s *shardRouter) examineNode(node cluster.NodeID) {
-	now, previous := s.gateway.getUptime(), s.examinationTime.Load()
-	if now-time.Duration(previous) >= max(watchInterval/2, s.gateway.getLateThreshold()) && s.examinationTime.CompareAndSwap(previous, int64(now)) {
+	if s.claimExamination(node) {
 		s.gateway.endpoint.ExamineNode(node, s.listHosts(nil)...)
 	}
+}
+
+// claimExamination limits the rate for each node separately, so that late reads from a follower do not hide a slow leader.
+func (s *shardRouter) claimExamination(node cluster.NodeID) bool {
+	s.examinationMutex.Lock()
+	defer s.examinationMutex.Unlock()
+	now, interval := s.gateway.getUptime(), max(watchInterval/2, s.gateway.getLateThreshold())
+	maps.DeleteFunc(s.examinationTimes, func(_ cluster.NodeID, previous time.Duration) bool { return now-previous >= interval })
+	_, isRecent := s.examinationTimes[node]
+	if !isRecent {
+		s.examinationTimes[node] = now
+	}
+	return !isRecent
 }
 
 // hasOtherLeader reports whether the members have replaced the leader on node, whose connection may stay open.

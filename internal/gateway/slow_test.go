@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+// runHedgedRead asks source, which must answer late, and then node 3 for a chunk that does not exist.
+func (c *fakeCluster) runHedgedRead(source cluster.NodeID) {
+	_, err := c.gateway.fetchFromSources(c.t.Context(), 0, &bodyRead{}, []cluster.NodeID{source, 3}, time.Hour)
+	require.ErrorIs(c.t, err, chunk.ErrMissing)
+	require.Equal(c.t, 1, getCounterValue(c.t, c.gateway.metrics.hedges))
+}
+
+// requireSlowVerdicts checks the gateway and node 3, which is a member of shard 0.
+func (c *fakeCluster) requireSlowVerdicts(node cluster.NodeID) {
+	time.Sleep(5 * time.Second)
+	require.True(c.t, c.gateway.endpoint.IsSlow(node), "the gateway's verdict")
+	require.True(c.t, c.Endpoints[2].IsSlow(node), "the verdict of node 3")
+}
+
+func TestHedgedReadExaminesItsSource(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(_ *testing.T, c *fakeCluster) {
+		time.Sleep(time.Second)
+		c.Network.SetConditions(transporttest.Conditions{Delay: 100 * time.Millisecond}, transporttest.GetHostName(1))
+		c.runHedgedRead(2)
+		c.requireSlowVerdicts(2)
+	})
+}
+
+func TestHedgedReadDoesNotSuppressTheExaminationOfTheLeader(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(_ *testing.T, c *fakeCluster) {
+		time.Sleep(time.Second)
+		c.Network.SetConditions(transporttest.Conditions{Delay: 100 * time.Millisecond}, transporttest.GetHostName(0))
+		c.setDelay(replica.ReadBody.Name, 20*time.Millisecond, 2)
+		c.runHedgedRead(2)
+		c.gateway.getRouter(0).examineNode(1)
+		c.requireSlowVerdicts(1)
+	})
+}
