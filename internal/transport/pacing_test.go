@@ -100,7 +100,7 @@ func TestPacerSpreadsTheResponsesToOneNode(t *testing.T) {
 	})
 }
 
-// stallingNetwork delays the writes of its accepted connections until endUnixNano.
+// stallingNetwork delays the writes of its accepted connections until endUnixNano. It exempts the first 16 KiB of each, and so the pings.
 type stallingNetwork struct {
 	transport.Network
 	endUnixNano *atomic.Int64
@@ -113,7 +113,7 @@ type stallingListener struct {
 
 type stallingConnection struct {
 	net.Conn
-	endUnixNano *atomic.Int64
+	endUnixNano, writtenBytes *atomic.Int64
 }
 
 func (n stallingNetwork) Listen(address string) (net.Listener, error) {
@@ -123,11 +123,13 @@ func (n stallingNetwork) Listen(address string) (net.Listener, error) {
 
 func (l stallingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	return stallingConnection{connection, l.endUnixNano}, err
+	return stallingConnection{connection, l.endUnixNano, &atomic.Int64{}}, err
 }
 
 func (c stallingConnection) Write(data []byte) (int, error) {
-	time.Sleep(time.Until(time.Unix(0, c.endUnixNano.Load())))
+	if c.writtenBytes.Add(int64(len(data))) > 16<<10 {
+		time.Sleep(time.Until(time.Unix(0, c.endUnixNano.Load())))
+	}
 	return c.Conn.Write(data)
 }
 
@@ -154,6 +156,33 @@ func TestRepairUploadStaysUnderItsLimitAfterStalledWrites(t *testing.T) {
 		time.Sleep(time.Second)
 		assert.InDelta(t, limit, f.getMetric(serverIndex, "kavrel_repair_upload_bytes_total")-startBytes, burstSize)
 	}, limitServer(rate.NewLimiter(limit, burstSize)), func(_ int, config *transport.Config) {
+		config.Network = stallingNetwork{config.Network, &stallEndUnixNano}
+	})
+}
+
+func TestBlockedWritesDoNotStopOtherRepairUploadsAtALowLimit(t *testing.T) {
+	const nodeCount, stallDuration = 6, 20 * time.Second
+	var stallEndUnixNano atomic.Int64
+	limiter := rate.NewLimiter(4<<20, burstSize)
+	runSimulation(t, nodeCount, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.callServer(transport.ClassRepair, "echo", 0))
+		for _, endpoint := range f.Endpoints[serverIndex+1:] {
+			go func() {
+				_, err := endpoint.Call(t.Context(), serverID, transport.ClassRepair, "download", transport.Message{})
+				assert.ErrorIs(t, t.Context().Err(), context.Canceled, "download ended: %v", err)
+			}()
+		}
+		time.Sleep(20 * time.Millisecond)
+		limiter.SetLimit(8 << 10)
+		limiter.SetBurst(4 << 10)
+		time.Sleep(30 * time.Second)
+		// The writes that start within the next five seconds stay blocked.
+		stallEndUnixNano.Store(time.Now().Add(stallDuration).UnixNano())
+		time.Sleep(5 * time.Second)
+		stallEndUnixNano.Store(0)
+		assert.Less(t, measureDuration(func() { assert.NoError(t, f.callServer(transport.ClassRepair, "echo", 1000)) }), time.Second)
+		time.Sleep(stallDuration)
+	}, limitServer(limiter), func(_ int, config *transport.Config) {
 		config.Network = stallingNetwork{config.Network, &stallEndUnixNano}
 	})
 }

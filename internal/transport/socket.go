@@ -17,9 +17,9 @@ const (
 	flushSize = 256 << 10
 	// socketBufferSize leaves capacity for TLS record overhead on flushSize bytes.
 	socketBufferSize = flushSize + 32<<10
-	// A paced write takes about 1/pacingSlicesPerSecond of the limit, so that connections alternate quickly.
+	// A paced write takes about 1/pacingSlicesPerSecond of the limit, so that connections alternate quickly,
+	// and a blocked write holds only that share of Transport.uploadWindow.
 	pacingSlicesPerSecond = 100
-	minPacingSliceSize    = 4 << 10
 	pacingRetryDelay      = 10 * time.Millisecond
 )
 
@@ -197,7 +197,7 @@ func (s *socket) waitForTokens(ctx context.Context, size int) (int, error) {
 	}
 	for {
 		limit := float64(limiter.Limit())
-		sliceSize := int(min(float64(size), max(limit/pacingSlicesPerSecond, minPacingSliceSize)))
+		sliceSize := int(min(float64(size), max(limit/pacingSlicesPerSecond, 1)))
 		if burst := limiter.Burst(); burst > 0 {
 			sliceSize = min(sliceSize, burst)
 		}
