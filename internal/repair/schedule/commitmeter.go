@@ -8,6 +8,8 @@ const (
 	minLatencySampleCount    = 16
 	// usualWindowCount is the number of windows that the usual commit latency averages.
 	usualWindowCount = 16
+	// After usualLatencyLifetime without a commit that was free of repair, the usual latency counts as one window only.
+	usualLatencyLifetime = usualWindowCount * minLatencyWindowDuration
 	// slowdownLifetime is how long a slowdown counts after the last commit, or after a source has reported it.
 	slowdownLifetime = 2 * time.Second
 )
@@ -37,7 +39,10 @@ type CommitMeter struct {
 	recentWindow, usualWindow   latencyWindow
 	recentLatency, usualLatency time.Duration
 	windowCount                 int
-	lastCommitTime              time.Time
+	// lastUsualTime and lastRepairTime are those of the latest commits without and with repair load.
+	lastCommitTime, lastUsualTime, lastRepairTime time.Time
+	// repairLatency is recentLatency at lastRepairTime.
+	repairLatency time.Duration
 }
 
 // AddCommit records one client commit. hasRepairLoad means that the node was sending or receiving bodies for repair.
@@ -47,9 +52,18 @@ func (m *CommitMeter) AddCommit(now time.Time, latency time.Duration, hasRepairL
 		m.recentLatency = mean
 	}
 	if hasRepairLoad {
+		m.lastRepairTime, m.repairLatency = now, m.recentLatency
 		return
 	}
+	if now.Sub(m.lastUsualTime) > usualLatencyLifetime {
+		m.windowCount = min(m.windowCount, 1)
+	}
+	m.lastUsualTime = now
 	if mean, hasEnded := m.usualWindow.addSample(now, latency); hasEnded {
+		if m.repairLatency > 0 && now.Sub(m.lastRepairTime) < pauseDuration {
+			// Repair does not lower latency, so any excess is a stall, which the few windows of a pause would overrate.
+			mean = min(mean, m.repairLatency)
+		}
 		m.windowCount = min(m.windowCount+1, usualWindowCount)
 		m.usualLatency = updateGeometricMean(m.usualLatency, mean, 1/float64(m.windowCount))
 	}

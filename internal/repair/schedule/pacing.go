@@ -166,7 +166,8 @@ func (p *pacing) updatePace(floorBytesPerSecond float64, isCalibrating bool) {
 // updateWeights gives each busy link the weight of its most urgent fetch, drops the idle links and returns the sum.
 func (s *Scheduler) updateWeights(now time.Time) (totalWeight float64) {
 	s.activeLinks = slices.DeleteFunc(s.activeLinks, func(l *link) bool {
-		wasIdle := now.Sub(l.lastBusyTime) > activityTimeout
+		// A link keeps its calibrated round trip through a pause of all starts.
+		wasIdle := min(now.Sub(l.lastBusyTime), now.Sub(s.startRate.pauseEndTime)) > activityTimeout
 		if wasIdle {
 			l.response, l.calibration = nil, calibration{}
 		}

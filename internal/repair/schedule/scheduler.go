@@ -183,6 +183,7 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 	}
 	s.peakBacklogBytes = max(s.peakBacklogBytes, conditions.BacklogBytes)
 	s.startRate.updateRate(now)
+	s.pauseStartsIfDue(now)
 	s.startRate.recordSlowdown(now, conditions.CommitSlowdown)
 	actions.Fetches = append(s.startJobs(now, s.getFloor(conditions)), s.startHedges(now)...)
 	s.ambientRoundTrip = conditions.AmbientRoundTrip

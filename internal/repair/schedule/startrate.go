@@ -20,13 +20,19 @@ const (
 	// minBodyCostBytes accounts for the metadata and the disk request of a small body.
 	minBodyCostBytes = 32 << 10
 	// startFloorFactor multiplies the links' floor, so that this limit adds at most four minutes to a replace-after of five.
-	startFloorFactor = 2
+	// Its second term makes up for the pauses.
+	startFloorFactor = 2 * float64(pausePeriod) / float64(pausePeriod-pauseDuration)
+	// Client load changes during a rebuild, and the usual commit latency with it. So each pausePeriod of the calibration
+	// clock begins with pauseDuration in which no node starts a job, and each CommitMeter gets samples without repair.
+	pausePeriod   = 16 * time.Second
+	pauseDuration = time.Second
 )
 
 // startRate spaces the first fetches of a node's jobs.
 type startRate struct {
 	bytesPerSecond            float64
 	updateTime, nextStartTime time.Time
+	pauseEndTime              time.Time
 	// slowdown is the highest recent result of a CommitMeter, which was reported at slowdownTime.
 	slowdown     float64
 	slowdownTime time.Time
@@ -47,14 +53,31 @@ func (r *startRate) hasCommits(now time.Time) bool {
 
 // updateRate lets only a rate that delays a job grow. Any other decays, so that the next rebuild starts slowly too.
 func (r *startRate) updateRate(now time.Time) {
+	if now.Before(r.pauseEndTime) {
+		// The latency during a pause says nothing about the rate.
+		r.updateTime = now
+		return
+	}
 	change := -maxRateGrowth
 	if r.hasCommits(now) {
 		if measured := -maxRateGrowth * math.Log(r.slowdown/targetSlowdown) / math.Log(targetSlowdown); r.hasWaitingJob || measured < change {
 			change = min(max(measured, -maxRateDecay), maxRateGrowth)
 		}
 	}
-	r.bytesPerSecond = max(r.bytesPerSecond*math.Exp(change*now.Sub(r.updateTime).Seconds()), minStartBytesPerSecond)
+	// One slowdown justifies the growth of one window, however long the process was stopped.
+	exponent := min(change*now.Sub(r.updateTime).Seconds(), maxRateGrowth*minLatencyWindowDuration.Seconds())
+	r.bytesPerSecond = max(r.bytesPerSecond*math.Exp(exponent), minStartBytesPerSecond)
 	r.updateTime, r.hasWaitingJob = now, false
+}
+
+// pauseStartsIfDue exempts a rebuild that is younger than usualLatencyLifetime, so that a few missing bodies do not wait.
+func (s *Scheduler) pauseStartsIfDue(now time.Time) {
+	r, remaining := &s.startRate, pauseDuration-s.getClockPhase(now, pausePeriod)
+	if remaining > 0 && r.hasCommits(now) && now.Sub(s.meter.startTime) > usualLatencyLifetime {
+		if r.pauseEndTime = now.Add(remaining); r.nextStartTime.Before(r.pauseEndTime) {
+			r.nextStartTime = r.pauseEndTime
+		}
+	}
 }
 
 func (r *startRate) isDelaying(now time.Time) bool {

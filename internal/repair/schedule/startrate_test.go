@@ -81,3 +81,108 @@ func TestEachRebuildBesideCommitsStartsSlowlyEvenWithSmallBodies(t *testing.T) {
 		require.Greater(t, countStarts(time.Second, 1), 100)
 	}
 }
+
+// The backlogs are 300,000 bodies of 64 and of 256 KiB. The floor alone would take four and six minutes.
+func TestLatencyThatRisesDuringARebuildDoesNotHoldItAtTheFloor(t *testing.T) {
+	for _, bodySize := range []int{64 << 10, 256 << 10} {
+		m := newModel()
+		receiver, sources, workDuration := m.addHost(hardware{}), m.addHosts(2, hardware{}), clientWorkDuration
+		for _, committer := range append(sources, receiver) {
+			committer.startCommits(&workDuration)
+		}
+		m.run(30 * time.Second)
+		m.runAfter(2*time.Second, func() { workDuration *= 3 })
+		receiver.loseShard(PriorityOneCopy, 300_000*bodySize/batchBytes, sources...)
+		duration := m.run(time.Hour)
+		t.Logf("bodySize=%d: healed in %s", bodySize, duration)
+		assert.Less(t, duration-getDuration(float64(300_000*bodySize), 2*sources[0].repairBytesPerSecond), 90*time.Second, "delay beyond the upload caps")
+	}
+}
+
+// runRebuild returns the time in which jobs of backlogBytes start. Each finishes at once. Clients commit 200 times per second.
+func runRebuild(backlogBytes int64, getLatency func(elapsed time.Duration, hasRepairLoad bool) time.Duration) (time.Duration, *CommitMeter) {
+	startTime, scheduler, commits := time.Unix(1e9, 0), New(batchBytes), &CommitMeter{}
+	var repairLoadEndTime time.Time
+	elapsed := -30 * time.Second
+	for ; backlogBytes > 0; elapsed += 5 * time.Millisecond {
+		now := startTime.Add(elapsed)
+		commits.AddCommit(now, getLatency(elapsed, now.Before(repairLoadEndTime)), now.Before(repairLoadEndTime))
+		conditions := Conditions{BacklogBytes: backlogBytes, RepairBytesPerSecond: 400 << 20, CommitSlowdown: commits.GetSlowdown(now)}
+		if elapsed >= 0 && offerJob(scheduler, now, conditions) {
+			backlogBytes, repairLoadEndTime = backlogBytes-batchBytes, now.Add(150*time.Millisecond)
+		}
+	}
+	return elapsed, commits
+}
+
+// offerJob reports whether a full batch starts at now.
+func offerJob(scheduler *Scheduler, now time.Time, conditions Conditions) bool {
+	job := &Job{Priority: PriorityTwoCopies, BodyCount: 1, ByteCount: batchBytes, Sources: []cluster.NodeID{1}}
+	scheduler.Submit(now, job)
+	defer scheduler.Finish(now, job, 0, 0)
+	return len(scheduler.Advance(now, conditions).Fetches) > 0
+}
+
+func TestRepairThatSlowsCommitsAtEveryRateStaysAtItsFloor(t *testing.T) {
+	for bodySize, expected := range map[int64]time.Duration{64 << 10: 4 * time.Minute, 160 << 10: 4 * time.Minute, 256 << 10: 366 * time.Second} {
+		duration, _ := runRebuild(300_000*bodySize, func(_ time.Duration, hasRepairLoad bool) time.Duration {
+			if hasRepairLoad {
+				return 3 * time.Millisecond
+			}
+			return time.Millisecond
+		})
+		assert.InEpsilon(t, expected, duration, 0.02, "bodySize=%d", bodySize)
+	}
+}
+
+func TestUsualLatencyFallsWhenABurstEndsDuringARebuild(t *testing.T) {
+	_, commits := runRebuild(64<<30, func(elapsed time.Duration, _ bool) time.Duration {
+		if elapsed < time.Second {
+			return 3 * time.Millisecond
+		}
+		return time.Millisecond
+	})
+	require.InEpsilon(t, time.Millisecond, commits.usualLatency, 0.1)
+}
+
+func TestStallDuringAPauseDoesNotRaiseTheUsualLatency(t *testing.T) {
+	_, commits := runRebuild(64<<30, func(elapsed time.Duration, hasRepairLoad bool) time.Duration {
+		if elapsed > time.Second && !hasRepairLoad {
+			return 20 * time.Millisecond
+		}
+		return time.Millisecond
+	})
+	require.InEpsilon(t, time.Millisecond, commits.usualLatency, 0.1)
+}
+
+func TestStartRateDoesNotGrowWhileTheProcessIsStopped(t *testing.T) {
+	for _, stopDuration := range []time.Duration{20 * time.Second, time.Hour + 5*time.Second} {
+		now, scheduler, conditions := time.Unix(1e9, 0), New(batchBytes), Conditions{CommitSlowdown: 1}
+		countStarts := func() (startCount int) {
+			for startCount < 1000 && offerJob(scheduler, now, conditions) {
+				startCount++
+			}
+			return startCount
+		}
+		countStarts()
+		now = now.Add(stopDuration)
+		scheduler.EndProbe(now, 1, stopDuration, &ProbeResponse{CommitSlowdown: 1})
+		countStarts()
+		now = now.Add(100 * time.Millisecond)
+		assert.LessOrEqual(t, countStarts(), 1, "stopDuration=%s", stopDuration)
+	}
+}
+
+func TestPauseKeepsTheCalibratedRoundTripOfALink(t *testing.T) {
+	m := newModel()
+	receiver, source := m.addReceiverWithoutFloor(), m.addHost(hardware{})
+	receiver.startCommits(new(time.Second))
+	receiver.loseShard(PriorityTwoCopies, 10000, source)
+	m.run(20 * time.Second)
+	source.jitter = 4 * time.Millisecond
+	m.run(time.Minute)
+	for range 2 * pausePeriod / time.Second {
+		m.run(500 * time.Millisecond)
+		require.Greater(t, receiver.scheduler.links[source.id].ambientRoundTrip, time.Millisecond)
+	}
+}
