@@ -2,27 +2,53 @@ package process
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
 func TestRetryBetweenTheFirstReleaseAndThisBuildTakesEffectOnce(t *testing.T) {
-	checkRetriesAtVersion1(t, releasedCommits[cluster.Version1])
+	checkRetriesAtVersion1(t, cluster.Version1)
 }
 
 func TestRetryBetweenTheSecondReleaseAndThisBuildTakesEffectOnceAtVersion1(t *testing.T) {
-	checkRetriesAtVersion1(t, releasedCommits[cluster.Version2])
+	checkRetriesAtVersion1(t, cluster.Version2)
 }
 
-// checkRetriesAtVersion1 sends one attempt of each call to this build, and one to the release at commit.
-func checkRetriesAtVersion1(t *testing.T, commit string) {
-	earlierBinary := buildRelease(t, commit)
+// waitForRelease returns once the map of node has a member whose release supports version.
+func waitForRelease(t *testing.T, node *localcluster.Node, version uint32) {
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		path := filepath.Join(t.TempDir(), "export.json")
+		_, err := node.RunAdminCommand(t.Context(), "cluster", "export", path)
+		require.NoError(collector, err)
+		data, err := os.ReadFile(path)
+		var backup adminapi.Backup
+		var exported cluster.Map
+		require.NoError(collector, errors.Join(err, json.Unmarshal(data, &backup)))
+		require.NoError(collector, codec.Unmarshal(backup.Map, &exported))
+		require.True(collector, slices.ContainsFunc(slices.Collect(maps.Values(exported.Nodes)), func(member *cluster.Node) bool { return member.SupportedVersion == version }))
+	}, healTimeout, 100*time.Millisecond)
+}
+
+// checkRetriesAtVersion1 sends one attempt of each call to this build, and one to the release of version.
+func checkRetriesAtVersion1(t *testing.T, version uint32) {
+	earlierBinary := buildRelease(t, releasedCommits[int(version)])
 	config := buildConfig(t, 3)
 	currentBinary := config.Binary
 	config.Binary = buildRelease(t, releasedCommits[cluster.Version1])
@@ -30,6 +56,7 @@ func checkRetriesAtVersion1(t *testing.T, commit string) {
 		nodes, client := bed.ListNodes(), newArchive(ctx, bed)
 		require.NoError(t, restartWithBinary(ctx, bed, nodes[0], currentBinary))
 		require.NoError(t, restartWithBinary(ctx, bed, nodes[1], earlierBinary))
+		waitForRelease(t, nodes[0], version)
 		sendDelete := func(number int) {
 			client.node = nodes[1]
 			client.sendAs(client.root, http.StatusNoContent, http.MethodDelete, "retries/key", nil,
