@@ -11,18 +11,24 @@ A hash of the bucket's ID selected a key's shard. The new bucket sent the attemp
 
 A bucket that is created from cluster version 3 on is routed by its name. Call records name no bucket ID, so the attempt finds its record. No request costs more.
 
+The routing still differs after a bucket from before version 3, or with another prefix depth. So the control group keeps a deleted bucket's routing among
+its call records, and gives it to a successor with another one. An attempt that is signed up to an hour after the deletion first asks the key's former shard
+for the call's result, which costs a second commit. A record does not name the keys of a DeleteObjects, so one with several keys gets 503 if it finds any.
+
 | Option | Why not |
 |---|---|
 | Refuse attempts that were signed before the bucket's creation | A signature has whole seconds, and a client may be 15 minutes behind. It could not use a new bucket for that long. |
-| Keep deleted buckets in the map, and ask their shards too | The map grows with each deleted name, and each write to its successor needs a second shard. |
+| Keep deleted buckets in the map | The map grows with each deleted name. |
 
 ## What remains
 
-- The record is still missed if the deleted bucket was created before version 3, or had another prefix depth. The second option would cover that, and was not built.
+- The record is still missed if the bucket was deleted before version 3, since nothing of it was kept.
 - An attempt that is signed over ten minutes after the last one that arrived, and arrives after the result is forgotten, counts as a new call. No fix exists in bounded
   space: without the record, it equals the retry of a new call whose earlier attempts were lost, and that must take effect.
+  No header says when a call began, so refusing it would refuse every retry after a lost request.
 - Cluster version 1 has no call records, so a call that spans its end can take effect twice.
 
-## Test
+## Tests
 
-`TestLateAttemptChangesNothingInARecreatedBucket`.
+`TestLateAttemptChangesNothingInARecreatedBucket` and `TestLateAttemptChangesNothingInABucketWithAnotherRouting`.
+`TestKnownIssueRetryOfAForgottenCallTakesEffectAgain` shows what remains.

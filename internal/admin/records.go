@@ -137,6 +137,7 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	for _, bucket := range exported.Buckets {
 		if bucket != nil {
 			bucket.IsPublicRead, bucket.Policy, bucket.PublicPrefixes = false, "", nil
+			bucket.Predecessors = nil
 		}
 	}
 	missingKeys := selectMissing(exported.AccessKeys, current.AccessKeys)

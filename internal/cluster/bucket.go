@@ -18,6 +18,8 @@ type Bucket struct {
 	// IsRoutedByName gives a key the shard that it had in an earlier bucket with this Name and PrefixDepth, which has
 	// the records of the calls on that key. It is immutable, and needs Version3.
 	IsRoutedByName bool `cbor:"40,keyasint,omitempty"`
+	// Predecessors are the recently deleted buckets with this Name and another routing. It is immutable, and needs Version3.
+	Predecessors []Predecessor `cbor:"41,keyasint,omitempty"`
 	// Revision increases with each change of the bucket's record.
 	Revision uint64 `cbor:"5,keyasint,omitempty"`
 	// Versioning is the mode that every shard has applied, and the one that clients are told.

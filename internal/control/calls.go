@@ -23,6 +23,8 @@ type CallResult struct {
 	Bucket cluster.BucketID `cbor:"2,keyasint,omitempty"`
 	// DeletionAttempt, unless zero, is the only one that the call may run under this record. It needs cluster.Version3.
 	DeletionAttempt uint64 `cbor:"3,keyasint,omitempty"`
+	// Predecessors is the only field in a record of trackPredecessors.
+	Predecessors []cluster.Predecessor `cbor:"4,keyasint,omitempty"`
 }
 
 type callRow = object.CallRecord[CallResult]
@@ -66,10 +68,8 @@ func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change 
 	earliestUnixMilli, latestUnixMilli := min(c.UnixMilli, c.Call.SignedUnixMilli), max(c.UnixMilli, c.Call.SignedUnixMilli)
 	_, err = metastore.GetRow(batch, makeCallWindowKey(), &state)
 	row, keys := object.FindCallRecord(c.Call, func(key object.CallKey, row *callRow) (isFound bool) {
-		for _, generation := range state.Window.ListGenerations() {
-			if err == nil && !isFound {
-				isFound, err = metastore.GetRow(batch, makeCallKey(generation, key), row)
-			}
+		if err == nil {
+			isFound, err = state.getCall(batch, key, row)
 		}
 		return isFound
 	})
@@ -91,6 +91,15 @@ func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change 
 	}
 	row.AddAttempt(c.Call, &state.Window, latestUnixMilli)
 	return change, refused, state.storeCall(batch, keys, row, earliestUnixMilli)
+}
+
+func (s *callWindowRow) getCall(batch *pebble.Batch, key object.CallKey, row *callRow) (isFound bool, err error) {
+	for _, generation := range s.Window.ListGenerations() {
+		if err == nil && !isFound {
+			isFound, err = metastore.GetRow(batch, makeCallKey(generation, key), row)
+		}
+	}
+	return isFound, err
 }
 
 func (s *callWindowRow) storeCall(batch *pebble.Batch, keys []object.CallKey, row *callRow, nowUnixMilli int64) (err error) {

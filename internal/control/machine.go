@@ -74,6 +74,9 @@ func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error)
 		return nil, err
 	}
 	if change != nil {
+		if err := trackPredecessors(batch, m, change, request.UnixMilli); err != nil {
+			return nil, err
+		}
 		if err := writeDelta(batch, makeReplicatedMapPrefix(), change); err != nil {
 			return nil, err
 		}

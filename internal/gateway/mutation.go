@@ -110,6 +110,7 @@ func (m *mutation) adoptRecreatedBucket() bool {
 	case current == nil || current.ID == deleted.ID:
 	case content != nil && content.Attempt != 0, m.command.Put != nil && m.command.Put.ReservedID != 0:
 	case !deleted.IsRoutedByName || !current.IsRoutedByName || deleted.PrefixDepth != current.PrefixDepth:
+	case !slices.Equal(deleted.Predecessors, current.Predecessors):
 	case deleted.ObjectLock.IsEnabled && !current.ObjectLock.IsEnabled, deleted.HasPublicObjects && !current.HasPublicObjects:
 	case deleted.IsKeyPublic(m.command.Key) && !current.IsKeyPublic(m.command.Key):
 		// The command omits the ACL public-read if its bucket made the key public.
@@ -156,6 +157,9 @@ func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *o
 	defer g.writes.FinishRequest()
 	if bucket.ID == 0 {
 		return g.refuseAbsentBucket(ctx, bucket.Name, command)
+	}
+	if result, err := g.findPredecessorResult(ctx, bucket, command); result != nil || err != nil {
+		return result, err
 	}
 	if command.RenewCall != nil || command.FailCall != nil {
 		return g.commitCallCommand(ctx, bucket, command)

@@ -44,6 +44,9 @@ func (u *upload) recordRefusal(ctx context.Context, source *chunker, refusal *ob
 	if u.bucket.ID == 0 {
 		return u.gateway.refuseAbsentBucket(ctx, u.bucket.Name, u.command)
 	}
+	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command); result != nil || err != nil {
+		return result, err
+	}
 	u.command.SetBucket(u.bucket)
 	return u.shard.recordRefusal(ctx, u.command, refusal)
 }
@@ -51,11 +54,7 @@ func (u *upload) recordRefusal(ctx context.Context, source *chunker, refusal *ob
 // refuseAbsentBucket records object.ErrNoSuchBucket as the result of the call of command, in each shard that a bucket with
 // name may have used or may use for its keys. It returns the result of another attempt if that has succeeded.
 func (g *Gateway) refuseAbsentBucket(ctx context.Context, name string, command *object.Command) (*object.Result, error) {
-	items := []object.DeleteItem{{Key: command.Key}}
-	if command.Delete != nil {
-		items = command.Delete.Items
-	}
-	shards := map[*shardRouter]bool{}
+	items, shards := listCommandItems(command), map[*shardRouter]bool{}
 	for _, item := range items {
 		for depth := range object.MaxPrefixDepth + 1 {
 			shards[g.locateKey(&cluster.Bucket{Name: name, IsRoutedByName: true, PrefixDepth: depth}, item.Key)] = true
@@ -85,4 +84,12 @@ func (g *Gateway) refuseAbsentBucket(ctx context.Context, name string, command *
 		return nil, object.ErrServiceUnavailable.WithMessage("Another attempt of the request took effect before bucket %q was deleted.", name)
 	}
 	return success.Load(), nil
+}
+
+// listCommandItems returns an item for each object key of command.
+func listCommandItems(command *object.Command) []object.DeleteItem {
+	if command.Delete != nil {
+		return command.Delete.Items
+	}
+	return []object.DeleteItem{{Key: command.Key}}
 }

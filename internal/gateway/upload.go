@@ -94,6 +94,9 @@ func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object
 			return nil, err
 		}
 	}
+	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command); result != nil || err != nil {
+		return result, err
+	}
 	return u.commitContent(ctx, u.gateway.newMutation(u.shard, u.bucket, u.command), store.body)
 }
 

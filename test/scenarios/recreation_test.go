@@ -18,6 +18,7 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -189,4 +190,46 @@ func TestReplayOfAFormKeepsItsResultAcrossBucketCreationAndDeletion(t *testing.T
 		f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
 		committed.requireAttempt(1, http.StatusNoContent)
 	})
+}
+
+func TestLateAttemptChangesNothingInABucketWithAnotherRouting(t *testing.T) {
+	for name, prefixDepths := range map[string][]int{"from version 2": {0, 0}, "other depth": {0, 2}, "two predecessors": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			isVersionLimited := name == "from version 2"
+			limitVersion := func(_ *machine, config *node.Config) {
+				if config.MaxClusterVersion = cluster.SupportedVersion; isVersionLimited {
+					config.MaxClusterVersion = cluster.Version2
+				}
+			}
+			runScenario(t, simcluster.Config{ShardCount: 16, ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+				f.createOtherBucket(prefixDepths[0])
+				batch := f.newCall(http.MethodPost, "/other?delete", "<Delete><Object><Key>a/b/key</Key></Object><Object><Key>a/b/c</Key></Object></Delete>")
+				calls := append(f.listWriteCalls(), batch)
+				for _, call := range calls {
+					require.Contains(t, []int{http.StatusOK, http.StatusNoContent}, call.sendAttempt(2).Status)
+				}
+				isVersionLimited = false
+				for _, m := range f.ListMachines() {
+					m.Stop()
+					f.startMachines(m)
+					f.requireHealed()
+				}
+				time.Sleep(5 * time.Second)
+				require.EqualValues(t, cluster.SupportedVersion, f.GetMap().ClusterVersion)
+				for _, prefixDepth := range prefixDepths[1:] {
+					f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+					f.createOtherBucket(prefixDepth)
+				}
+				f.requireNoEffectOnNewBucket(prefixDepths[len(prefixDepths)-1], calls)
+				calls[0].requireAttempt(3, http.StatusOK)
+				calls[1].requireAttempt(3, http.StatusOK)
+				calls[2].requireAttempt(3, http.StatusNoContent)
+				batch.requireAttempt(3, http.StatusServiceUnavailable)
+				f.newCall(http.MethodPut, "/other/a/b/key", "retried").requireAttempt(2, http.StatusOK)
+				require.Equal(t, "retried", f.fetchText("/other/a/b/key"))
+				f.newCall(http.MethodPost, "/other?delete", string(batch.request.Body)).copyWithProxyID().requireAttempt(2, http.StatusOK)
+				require.NotContains(t, f.fetchText("/other"), "<Key>")
+			})
+		})
+	}
 }

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/object"
+)
+
+// predecessorCheckPeriod is how long after a bucket's deletion an attempt of one of its calls may be signed.
+// It exceeds the time for which results are promised by the clock skew that a signature may have.
+const predecessorCheckPeriod = time.Hour
+
+// findPredecessorResult returns the result that another attempt of the call of command got from one of
+// bucket.Predecessors, or nil. Their seals exclude a later one.
+func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
+	if command.Call == nil || len(bucket.Predecessors) == 0 {
+		return nil, nil
+	}
+	items, shards := listCommandItems(command), map[*shardRouter]bool{}
+	for _, predecessor := range bucket.Predecessors {
+		if command.Call.SignedUnixMilli < predecessor.DeletedUnixMilli+predecessorCheckPeriod.Milliseconds() {
+			for _, item := range items {
+				shards[g.locateKey(predecessor.MakeBucket(bucket.Name), item.Key)] = true
+			}
+		}
+	}
+	call := *command.Call
+	// A generation is valid only in the shard that granted it.
+	call.ExpiryGeneration = 0
+	var found atomic.Pointer[object.Result]
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShardCount)
+	for shard := range shards {
+		if len(items) == 1 && shard == g.locateKey(bucket, items[0].Key) {
+			continue
+		}
+		group.Go(func() error {
+			lookup := &object.Command{Key: command.Key, Call: &call, Caller: command.Caller, RenewCall: &object.RenewCall{}}
+			result, err := g.newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
+			if err != nil || !result.IsFromOtherAttempt {
+				return getResultError(result, err)
+			}
+			found.Store(result)
+			return nil
+		})
+	}
+	switch err := group.Wait(); {
+	case err != nil:
+		return nil, err
+	case found.Load() != nil && len(items) > 1:
+		// A record does not name the keys of its shard.
+		return nil, object.ErrServiceUnavailable.WithMessage("Another attempt of the request may have taken effect before bucket %q was created again.", bucket.Name)
+	}
+	return found.Load(), nil
+}
