@@ -83,6 +83,7 @@ func createBucket(r *request) error {
 		required = permitConfigureBucket
 	}
 	commitBucket := withChangeLog(func(r *request) error { return r.server.backend.CreateBucket(r.ctx, r.newCall(), template) })
+	var conflict error = object.ErrBucketAlreadyOwnedByYou
 	existing, err := r.findFreshBucket(r.bucketName)
 	if errors.Is(err, object.ErrNoSuchBucket) {
 		if !required.isGrantedTo(r.accessKey, r.bucketName, "") {
@@ -90,13 +91,15 @@ func createBucket(r *request) error {
 		}
 		if existing, err = template, commitBucket(r); errors.Is(err, object.ErrBucketAlreadyOwnedByYou) {
 			// A concurrent request has created it, perhaps with the same settings.
-			if winner, findError := r.findFreshBucket(r.bucketName); findError == nil {
-				existing, err = winner, nil
+			if winner, findError := r.findFreshBucket(r.bucketName); !errors.Is(findError, object.ErrNoSuchBucket) {
+				existing, err = winner, findError
 			}
 		}
-	} else if err == nil && !r.hasFailedSync && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
+	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
-		if commitBucket(r) == nil {
+		if r.hasFailedSync {
+			conflict = object.ErrServiceUnavailable.WithMessage("The bucket exists with other settings, and only the control group knows whether this call created it.")
+		} else if conflict = commitBucket(r); conflict == nil {
 			existing = template
 		}
 	}
@@ -105,7 +108,7 @@ func createBucket(r *request) error {
 	}
 	if existing.PrefixDepth != template.PrefixDepth || existing.IsPublicRead != template.IsPublicRead ||
 		existing.ObjectLock.IsEnabled != template.ObjectLock.IsEnabled {
-		return object.ErrBucketAlreadyOwnedByYou
+		return conflict
 	}
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeStatus(http.StatusOK)

@@ -77,3 +77,13 @@ func TestBucketCheckNeedsNeitherTheControlGroupNorEveryShard(t *testing.T) {
 	f.requireSuccess("PUT", "/photos", "", proxyRequestIDHeader, "1")
 	require.Zero(t, backend.creationCount.Load())
 }
+
+func TestRetriedCreateBucketGetsNoConflictWithoutItsRecord(t *testing.T) {
+	for _, isControlDown := range []bool{false, true} {
+		f := newFixture(t, func(config *Config) { config.Backend = &degradedBackend{Backend: config.Backend} })
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+		f.backend.isControlDown.Store(isControlDown)
+		f.requireCode("BucketAlreadyOwnedByYou", "PUT", "/photos", "")
+		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", proxyRequestIDHeader, "1")
+	}
+}
