@@ -55,7 +55,8 @@ spec:
       # Service links would define KAVREL_* variables.
       enableServiceLinks: false
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 60
+      # A stop waits up to 10 minutes for uploads and downloads.
+      terminationGracePeriodSeconds: 660
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532

@@ -218,6 +218,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)
 - [A rolling restart cut slow downloads behind nginx](bug-restart-cuts-slow-download.md)
+- [A stop cut uploads and downloads after 20 s](bug-stop-cuts-slow-transfers.md)
 - [A gateway kept reading from an overloaded node](bug-gateway-keeps-reading-from-overloaded-node.md)
 - [A download at 16 kB/s was closed as stalled](bug-slow-download-is-closed.md)
 - [Slow readers of a public listing blocked every listing](bug-slow-readers-hold-the-xml-budget.md)

@@ -60,4 +60,6 @@ type Environment struct {
 	// ExitProcess is OnFatalError for a goroutine of Pebble. In a simulation it returns, once the process can no
 	// longer affect a disk or a peer.
 	ExitProcess func(error)
+	// stopProgress, unless nil, is signalled while a graceful stop waits for transfers.
+	stopProgress chan<- struct{}
 }

@@ -19,8 +19,11 @@ import (
 
 const (
 	leadershipTransferTimeout = 3 * time.Second
-	// requestDrainTimeout is how long a graceful stop lets running S3 requests finish.
+	// requestDrainTimeout is how long a graceful stop lets S3 requests run while none of them transfers a body.
 	requestDrainTimeout = 20 * time.Second
+	// maxDrainDuration bounds the wait for transfers. The stop timeouts in deploy/ exceed it by stopTimeout.
+	maxDrainDuration     = 10 * time.Minute
+	transferPollInterval = time.Second
 )
 
 // Run serves on the operating system's disks and network until ctx ends, and then stops gracefully.
@@ -45,7 +48,8 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 		return err
 	}
 	defer lock.Close()
-	defer enforceStopTimeout(ctx, config.StopDelay+stopTimeout, config.Logger, exit)()
+	stopProgress := make(chan struct{}, 1)
+	defer enforceStopTimeout(ctx, config.StopDelay, stopProgress, config.Logger, exit)()
 	mounts, err := checkMounts(config, fstabPath)
 	if err != nil {
 		return err
@@ -58,7 +62,7 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 		Network: &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
 		MetadataFileSystem: vfs.Default, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
 		BootID:       strings.TrimSpace(bootID),
-		OnFatalError: exitProcess, ExitProcess: exitProcess,
+		OnFatalError: exitProcess, ExitProcess: exitProcess, stopProgress: stopProgress,
 	})
 }
 
@@ -109,9 +113,7 @@ func (n *Node) Serve(ctx context.Context) error {
 
 // drainAndTransferLeaderships lets running requests finish and transfers the node's leaderships.
 func (n *Node) drainAndTransferLeaderships() {
-	ctx, cancel := context.WithTimeout(context.Background(), requestDrainTimeout)
-	defer cancel()
-	if err := n.s3.Shutdown(ctx); err != nil {
+	if err := n.drainRequests(); err != nil {
 		n.config.Logger.Warn("stopping before all requests have finished", "error", err)
 	}
 	if n.Replicas != nil {

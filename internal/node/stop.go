@@ -5,21 +5,28 @@ import (
 	"log/slog"
 	"net/http"
 	"time"
+
+	"github.com/kavrel/kavrel/internal/async"
 )
 
-// stopTimeout bounds a graceful stop after Config.StopDelay. It covers requestDrainTimeout and the steps after it.
+// stopTimeout bounds a graceful stop after Config.StopDelay and the last transfer. It covers requestDrainTimeout and the steps after it.
 const stopTimeout = 45 * time.Second
 
-// enforceStopTimeout calls exit unless cancel is called within timeout of the end of ctx. A stop waits for disk
-// operations, which may never return.
-func enforceStopTimeout(ctx context.Context, timeout time.Duration, logger *slog.Logger, exit func(status int)) (cancel func()) {
+// enforceStopTimeout calls exit unless cancel is called within delay plus stopTimeout of the end of ctx, or within
+// stopTimeout of the last signal on progress. A stop waits for disk operations, which may never return.
+func enforceStopTimeout(ctx context.Context, delay time.Duration, progress <-chan struct{}, logger *slog.Logger, exit func(status int)) (cancel func()) {
 	stopped := make(chan struct{})
 	unregister := context.AfterFunc(ctx, func() {
-		select {
-		case <-stopped:
-		case <-time.After(timeout):
-			logger.Error("exiting, because the graceful stop has not finished", "timeout", timeout)
-			exit(1)
+		for timeout := delay + stopTimeout; ; timeout = stopTimeout {
+			select {
+			case <-progress:
+				continue
+			case <-stopped:
+			case <-time.After(timeout):
+				logger.Error("exiting, because the graceful stop has not finished", "timeout", timeout)
+				exit(1)
+			}
+			return
 		}
 	})
 	return func() {
@@ -36,6 +43,24 @@ func (n *Node) leaveLoadBalancers() {
 	}
 	n.s3.DisableKeepAlives()
 	time.Sleep(n.config.StopDelay)
+}
+
+// drainRequests closes the S3 server. It cancels the remaining requests requestDrainTimeout after the last transfer,
+// or after maxDrainDuration.
+func (n *Node) drainRequests() error {
+	ctx, cancel := context.WithTimeout(context.Background(), maxDrainDuration)
+	defer cancel()
+	go func() {
+		timer := time.AfterFunc(requestDrainTimeout, cancel)
+		defer timer.Stop()
+		for hasTransferred := n.s3.WatchTransfers(); async.Sleep(ctx, transferPollInterval); {
+			if hasTransferred() {
+				timer.Reset(requestDrainTimeout)
+				async.Signal(n.environment.stopProgress)
+			}
+		}
+	}()
+	return n.s3.Shutdown(ctx)
 }
 
 func (n *Node) serveAdminRequest(w http.ResponseWriter, r *http.Request) {

@@ -15,7 +15,7 @@ func TestStopThatHangsEndsTheProcess(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, sendSignal := context.WithCancel(t.Context())
 			exits := make(chan int, 1)
-			cancel := enforceStopTimeout(ctx, stopTimeout, slog.New(slog.DiscardHandler), func(status int) { exits <- status })
+			cancel := enforceStopTimeout(ctx, 0, nil, slog.New(slog.DiscardHandler), func(status int) { exits <- status })
 			time.Sleep(time.Hour)
 			sendSignal()
 			time.Sleep(stopDuration)
@@ -24,4 +24,20 @@ func TestStopThatHangsEndsTheProcess(t *testing.T) {
 			require.Len(t, exits, expectedExitCount)
 		})
 	}
+}
+
+func TestStopTimeoutStartsAfterTheLastTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, sendSignal := context.WithCancel(t.Context())
+		exits, progress := make(chan int, 1), make(chan struct{}, 1)
+		defer enforceStopTimeout(ctx, 0, progress, slog.New(slog.DiscardHandler), func(status int) { exits <- status })()
+		sendSignal()
+		for range 5 {
+			progress <- struct{}{}
+			time.Sleep(stopTimeout - time.Second)
+			require.Empty(t, exits)
+		}
+		time.Sleep(2 * time.Second)
+		require.Len(t, exits, 1)
+	})
 }

@@ -28,8 +28,9 @@ const (
 
 // connectionReader reads the raw request body under stallTimeout and turns transport failures into S3 errors.
 type connectionReader struct {
-	writer  http.ResponseWriter
-	request *http.Request
+	writer    http.ResponseWriter
+	request   *http.Request
+	transfers *transferTracker
 	// awaitsContinue is true while the client holds its body back for "100 Continue", which the first read sends.
 	awaitsContinue bool
 	refreshTime    time.Time
@@ -39,8 +40,8 @@ type connectionReader struct {
 	err error
 }
 
-func (c *connectionReader) initialize(writer http.ResponseWriter, request *http.Request) {
-	c.writer, c.request = writer, request
+func (c *connectionReader) initialize(writer http.ResponseWriter, request *http.Request, transfers *transferTracker) {
+	c.writer, c.request, c.transfers = writer, request, transfers
 	c.awaitsContinue = strings.EqualFold(getFirstValue(request.Header, "Expect"), "100-continue")
 	if request.ContentLength != 0 {
 		// This also bounds net/http's own reading of a body that the handler ignores.
@@ -68,10 +69,10 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 		c.setDeadline(stallTimeout)
 	}
 	c.awaitsContinue = false
-	count, err := c.request.Body.Read(buffer)
+	count, err := c.transfers.trackIO(c.request.Body.Read, buffer)
 	c.byteCount += int64(count)
 	switch {
-	case err == nil || err == io.EOF:
+	case err == nil || errors.Is(err, io.EOF):
 		c.err = err
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.err = errRequestTimeout
@@ -114,6 +115,7 @@ func addConnectionToContext(ctx context.Context, connection net.Conn) context.Co
 // response writes the response under stallTimeout.
 type response struct {
 	writer          http.ResponseWriter
+	transfers       *transferTracker
 	responseHeader  http.Header
 	isHeaderWritten bool
 	// announcer is set only for the content of a GET. net/http discards the body of some other responses.
@@ -166,7 +168,7 @@ func (r *response) writeBody(data []byte) (int, error) {
 		if r.announcer != nil {
 			r.announcer.AnnounceBytes(len(piece))
 		}
-		count, err := r.writer.Write(piece)
+		count, err := r.transfers.trackIO(r.writer.Write, piece)
 		offset += count
 		r.sentByteCount += int64(count)
 		if err != nil {

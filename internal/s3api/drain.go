@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -17,6 +18,26 @@ const (
 	// drainPollInterval also covers the round trip of a TCP handshake.
 	drainPollInterval = 50 * time.Millisecond
 )
+
+// transferTracker counts the reads of request bodies and the writes of response bodies.
+type transferTracker struct{ startedCount, finishedCount atomic.Uint64 }
+
+func (t *transferTracker) trackIO(operation func([]byte) (int, error), buffer []byte) (int, error) {
+	t.startedCount.Add(1)
+	defer t.finishedCount.Add(1)
+	return operation(buffer)
+}
+
+// WatchTransfers returns a function that reports whether any request has read from its client, written to it or
+// waited for either since the previous call. stallTimeout bounds such a wait.
+func (s *Server) WatchTransfers() (hasTransferred func() bool) {
+	finishedCount := s.transfers.finishedCount.Load()
+	return func() bool {
+		previousCount := finishedCount
+		finishedCount = s.transfers.finishedCount.Load()
+		return s.transfers.startedCount.Load() > previousCount
+	}
+}
 
 // connectionTracker lets a server stop without closing a connection on which a proxy may be sending a request.
 type connectionTracker struct {

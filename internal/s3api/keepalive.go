@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"encoding/xml"
-	"io"
 	"net/http"
 	"time"
 )
@@ -33,7 +32,7 @@ func (r *request) startKeepAlive(prepareHeader func() bool) (stop func()) {
 			}
 			r.refreshWriteDeadline()
 			// A failed write cancels the request's context.
-			count, _ := io.WriteString(r.writer, text)
+			count, _ := r.transfers.trackIO(r.writer.Write, []byte(text))
 			r.sentByteCount += int64(count)
 			_ = http.NewResponseController(r.writer).Flush()
 		}

@@ -65,10 +65,10 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	defer s.activeRequests.Done()
 	receivedTime := time.Now()
 	r := &request{server: s, http: httpRequest, ctx: httpRequest.Context(), id: newRequestID(), startTime: s.clock.Now()}
-	r.writer, r.responseHeader = writer, writer.Header()
+	r.writer, r.responseHeader, r.transfers = writer, writer.Header(), &s.transfers
 	defer r.logPanic()
 	defer r.releaseDocumentMemory()
-	r.body.initialize(writer, httpRequest)
+	r.body.initialize(writer, httpRequest, &s.transfers)
 	r.setHeader("X-Amz-Request-Id", r.id)
 	if s.isKeepAliveDisabled.Load() {
 		r.setHeader("Connection", "close")

@@ -89,6 +89,7 @@ type Server struct {
 	cancelRequests  context.CancelFunc
 	connectionCount atomic.Int64
 	connections     connectionTracker
+	transfers       transferTracker
 
 	isKeepAliveDisabled atomic.Bool
 
