@@ -18,8 +18,14 @@ It reads them again, or [takes an absent voter's from a peer](bug-fast-clock-pos
 A node relays a sample only while it has a recent one of some peer, so it does not pass on a jump that it has yet to notice.
 
 An age limit for absent voters would instead refuse writes during every absence with one wrong wall clock.
-Jumps of under 30 s each go unnoticed, and add up in an absent voter's sample.
+
+The first fix compared only successive samples, so jumps of under 30 s added up in an absent voter's sample. The gains are now summed.
+A peer whose clock runs slow therefore causes a discard too, once per 30 s that it loses.
+
+Such a jump does not expire `replace-after` for a healthy node: an outage starts when the node is marked down, and a last probe precedes its replacement.
+Twelve jumps of an hour on four nodes marked none as lost. By the code, a node that is already down is replaced early.
 
 ## Tests
 
-`replica.TestJumpOfBothClocksPostdatesNothing` and `replica.TestNodeWithoutARecentSampleRelaysNone`.
+`replica.TestJumpOfBothClocksPostdatesNothing`, `replica.TestSmallJumpsOfBothClocksDoNotAddUpWhileAVoterIsDown`,
+`replica.TestStepsOfAPeerThatCancelOutKeepTheSampleOfAnAbsentVoter` and `replica.TestNodeWithoutARecentSampleRelaysNone`.

@@ -135,8 +135,9 @@ func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
 	if sample.reading.IsZero() || !isInRange || time.Since(sample.sendTime) > clockSampleLifetime {
 		sample = previous
 		sample.isAbsent = true
-	} else if sample.mayFollowMonotonicJump(&previous) {
-		// Extrapolation would add the jump to every earlier sample.
+	} else if sample.monotonicGain = sample.sumMonotonicGain(&previous); sample.monotonicGain > clockSampleLifetime {
+		sample.monotonicGain = 0
+		// Extrapolation would add the gain to every earlier sample.
 		for id, other := range c.samples {
 			if time.Since(other.sendTime) > clockSampleLifetime {
 				c.samples[id] = clockSample{isAbsent: other.isAbsent}

@@ -88,3 +88,35 @@ func TestNodeWithoutARecentSampleRelaysNone(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+func TestSmallJumpsOfBothClocksDoNotAddUpWhileAVoterIsDown(t *testing.T) {
+	for _, jump := range []time.Duration{2 * time.Second, 20 * time.Second, 29 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f, membership := newClockFixture(t), cluster.NewMembership([]cluster.NodeID{1, 2, 3})
+			for range 200 * time.Second / jump {
+				f.advanceLocalClocks(t, jump)
+				f.clocks.sampleClock(t.Context(), 2)
+				f.clocks.sampleClock(t.Context(), 3)
+				result, isKnown := computeShardTime(membership, membership.Voters[0], time.Now(), f.clocks.samples, time.Time{}, time.Now())
+				require.True(t, isKnown)
+				if !result.isAmbiguous {
+					require.LessOrEqual(t, time.Until(result.latest)+time.Duration(f.leadNanos.Load()), maxClockDisagreement)
+				}
+			}
+		})
+	}
+}
+
+func TestStepsOfAPeerThatCancelOutKeepTheSampleOfAnAbsentVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newClockFixture(t)
+		f.advanceLocalClocks(t, 0)
+		for index := range int64(100) {
+			time.Sleep(clockSampleInterval)
+			f.leadNanos.Store(index % 2 * int64(2*time.Second))
+			f.clocks.sampleClock(t.Context(), 2)
+			f.clocks.sampleClock(t.Context(), 3)
+		}
+		require.NotZero(t, f.clocks.samples[3].reading)
+	})
+}

@@ -23,6 +23,8 @@ type clockSample struct {
 	reading, sendTime, receiveTime time.Time
 	// localReading is this node's wall clock at sendTime.
 	localReading time.Time
+	// monotonicGain is how far the monotonic clock has gained on the peer's clock since that last discarded old samples.
+	monotonicGain time.Duration
 	// isAbsent means that the latest request failed, and isRelayed that reading is from another node's sample.
 	isAbsent, isRelayed bool
 	// isUnsupported means that the peer's release does not report its clock, which then counts as equal to this node's.
@@ -53,11 +55,14 @@ func (s *clockSample) isRecent(now time.Time) bool {
 	return !s.isRelayed && now.Sub(s.sendTime) <= clockSampleLifetime
 }
 
-// mayFollowMonotonicJump reports whether the monotonic clock has gained over clockSampleLifetime on the peer's clock
-// since previous. A reading that has decreased shows a step of the peer's clock instead.
-func (s *clockSample) mayFollowMonotonicJump(previous *clockSample) bool {
+// sumMonotonicGain returns the monotonicGain of s, whose predecessor is previous. A reading that has decreased shows a
+// step of the peer's clock instead. The round trips of successive samples cancel out.
+func (s *clockSample) sumMonotonicGain(previous *clockSample) time.Duration {
 	peerElapsed := s.reading.Sub(previous.reading)
-	return !previous.reading.IsZero() && peerElapsed >= 0 && s.sendTime.Sub(previous.receiveTime)-peerElapsed > clockSampleLifetime
+	if previous.reading.IsZero() || peerElapsed < 0 {
+		return previous.monotonicGain
+	}
+	return max(0, previous.monotonicGain+s.sendTime.Sub(previous.sendTime)-peerElapsed)
 }
 
 // shardTime is an interval that contains the true time while only a minority of a shard's voters has a wrong clock.
