@@ -21,6 +21,9 @@ availability until the clock is corrected.
 A shorter jump can escape the check, so the sampler also discards a sample from outside that range. Such a jump can still stall
 a timeout or a shard's writes on that node until it restarts. A monotonic type of our own would cover that, but not the libraries' uses of `time.Now`.
 
+On Linux, the server therefore also sets an absolute `timerfd` for the start of 2157, which expires when the clock is stepped past it, and then exits.
+Neither the stall nor such a step was reproduced: the step needs the machine's own clock, which a test must not set. The timer's test lowers the limit instead.
+
 ## Tests
 
-`node.TestClockOutsideTheSupportedRangeEndsTheProcess` and `replica.TestClockOutsideTheSupportedRangeTakesNoSample`.
+`node.TestClockOutsideTheSupportedRangeEndsTheProcess`, `node.TestKernelTimerEndsTheProcessOnlyAtTheClockLimit` and `replica.TestClockOutsideTheSupportedRangeTakesNoSample`.

@@ -8,6 +8,9 @@ import (
 // Between these years, the result of time.Now has a monotonic reading.
 const minClockYear, maxClockYear = 1885, 2156
 
+// GetClockRangeEnd returns the first time after the range that CheckClockRange accepts.
+func GetClockRangeEnd() time.Time { return time.Date(maxClockYear+1, 1, 1, 0, 0, 0, 0, time.UTC) }
+
 // CheckClockRange returns an error if now, a result of time.Now, may lack a monotonic reading.
 // A duration since such a time follows the steps of the wall clock.
 func CheckClockRange(now time.Time) error {

@@ -33,6 +33,7 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 		return err
 	}
 	defer enforceClockRange(config.Logger, exit)()
+	defer enforceClockLimit(cluster.GetClockRangeEnd(), config.Logger, exit)()
 	if relative, err := filepath.Rel(getAbsolutePath(config.DataDirectory), getAbsolutePath(config.RuntimeDirectory)); err == nil && filepath.IsLocal(relative) {
 		return fmt.Errorf("--runtime-dir %s is inside --data-dir %s, so a restored disk would go unnoticed; choose another directory",
 			config.RuntimeDirectory, config.DataDirectory)
