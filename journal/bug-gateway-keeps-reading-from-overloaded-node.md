@@ -18,12 +18,12 @@ The same repetitions found other tests that depended on timing:
 
 | Test | Cause | Change |
 |---|---|---|
-| `TestNodeThatLostItsMetadataKeepsTheLastCopy`, 1 of 240 | The shard healed before a restarted node had read its rotted copy, which is a known issue. | It waits for that copy's repair first. |
+| `TestNodeThatLostItsMetadataKeepsTheLastCopy`, 1 of 240 | The shard healed before a restarted node had read its rotted copy, which is a known issue. | It waits for that copy's repair first, within the same ten minutes. A second case deletes the copy and does not wait. |
 | `chunkstore.TestSpaceCountsEachFileSystemOnce`, 1 of 300 | It raced the background work of a start. | It waits for that work. |
 | `transport.TestHeaderOfALargeMapIsDelivered`, once | With the race detector on a busy machine, the peer was silent for too long. | It uses the simulated clock. |
 | Two guards of stale bucket settings, in half of the runs | The gateway got the new map before it sent the request. | They name tests of the shard, and the scenarios repeat. |
-| The guard of a recreated group's terms, in half of the runs | Not found. With the guard, the test always passed. | The scenario repeats 16 times. |
+| The guard of a recreated group's terms, in half of the runs | The recovery always chose the old log. But if that reached back to the survivor's applied index, it added only empty entries, and every object stayed. | The scenario checks the plan. Without the guard, 60 of 60 runs fail. |
 
 ## Tests
 
-`TestOverloadedNodeLosesItsLeadershipsAndKeepsItsCopies`.
+`gateway.TestHedgedReadStartsAnExaminationOfItsSource` and `TestOverloadedNodeLosesItsLeadershipsAndKeepsItsCopies`.

@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport"
 )
 
 func (c *fakeCluster) corruptBodies(nodes ...cluster.NodeID) {
@@ -66,6 +67,21 @@ func TestSlowReplicaIsHedged(t *testing.T) {
 		require.NoError(t, c.putObject("key", data))
 		c.setDelay(replica.ReadBody.Name, time.Minute, 1, 2)
 		require.Less(t, measureTime(func() { c.requireObject("key", data) }), time.Second)
+	})
+}
+
+// Node 2 is a follower, and the sources of each chunk are in random order.
+func TestHedgedReadStartsAnExaminationOfItsSource(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		data := generateData(60 * testChunkSize)
+		require.NoError(t, c.putObject("key", data))
+		time.Sleep(time.Minute)
+		c.Endpoints[1].SetLogHooks(transport.LogHooks{MeasureSync: func() time.Duration { return time.Second }, OnSlowNode: func(cluster.NodeID) {}})
+		c.setDelay(replica.ReadBody.Name, time.Minute, 2)
+		require.False(t, c.gateway.endpoint.IsSlow(2))
+		c.requireObject("key", data)
+		time.Sleep(3 * time.Second)
+		require.True(t, c.gateway.endpoint.IsSlow(2))
 	})
 }
 

@@ -112,18 +112,29 @@ func TestLostVoterRetiresUntilItsLastCopyIsFetched(t *testing.T) {
 
 // The node has bodies but no replica for as long as the group cannot add its new incarnation.
 func TestNodeThatLostItsMetadataKeepsTheLastCopy(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
-		holder, follower, absent := f.getShardMachines()
-		f.keepOnlyCopyOn(holder)
-		absent.Kill()
-		holder.WipeMetadata()
-		f.startMachines(holder)
-		f.requireNotHealed(follower, 10*time.Minute)
-		f.startMachines(absent)
-		// A rotted copy counts until it is read, and the shard may heal before this node's scrub starts.
-		f.waitUntil("the rotted copy is repaired", healTimeout, func() bool { return f.countBadCopies(absent) == 0 })
-		f.requireHealed()
-	})
+	for name, isCopyDeleted := range map[string]bool{"rotted copy": false, "deleted copy": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				holder, follower, absent := f.getShardMachines()
+				f.keepOnlyCopyOn(holder)
+				absent.Kill()
+				if isCopyDeleted {
+					deleteSegments(absent)
+				}
+				holder.WipeMetadata()
+				f.startMachines(holder)
+				f.requireNotHealed(follower, 10*time.Minute)
+				f.startMachines(absent)
+				returnTime := time.Now()
+				if !isCopyDeleted {
+					// A rotted copy counts until it is read, and the shard may heal before this node's scrub starts.
+					f.waitUntil("the rotted copy is repaired", healTimeout, func() bool { return f.countBadCopies(absent) == 0 })
+				}
+				f.requireHealed()
+				require.Less(t, time.Since(returnTime), healTimeout)
+			})
+		})
+	}
 }
 
 func TestLastCopyIsFetchedFromAReplacedNodeThatReturnsWithoutMetadata(t *testing.T) {

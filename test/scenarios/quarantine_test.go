@@ -365,13 +365,6 @@ func TestRecoveryAppliesTheRestOfAQuarantinedLog(t *testing.T) {
 }
 
 func TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica(t *testing.T) {
-	// Without the skipped terms, only half of the runs choose the old replica.
-	for range 16 {
-		checkRecoveryPrefersTheRecreatedGroup(t)
-	}
-}
-
-func checkRecoveryPrefersTheRecreatedGroup(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, survivor, other := f.getShardMachines()
 		f.putObjects(leader, 3)
@@ -391,7 +384,12 @@ func checkRecoveryPrefersTheRecreatedGroup(t *testing.T) {
 
 		leader.Kill()
 		other.Kill()
-		f.recoverLostMajority(survivor)
+		plan := f.recoverLostMajority(survivor)
+		// The objects alone do not show a wrong choice: an old log that reaches back to the applied index adds only empty entries.
+		require.Len(t, plan.Groups, 2)
+		for _, group := range plan.Groups {
+			require.Nil(t, group.Quarantined, "source of group %s", group.Group)
+		}
 		f.requireObjects(survivor)
 	})
 }

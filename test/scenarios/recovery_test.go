@@ -14,7 +14,7 @@ import (
 )
 
 // recoverLostMajority heals the network and runs `cluster recover` on survivor.
-func (f *fixture) recoverLostMajority(survivor *machine) {
+func (f *fixture) recoverLostMajority(survivor *machine) *adminapi.RecoveryPlan {
 	f.t.Helper()
 	// Packets that the lost nodes sent during the partition must not arrive.
 	f.Network.ResetConnections(survivor.Name)
@@ -23,7 +23,7 @@ func (f *fixture) recoverLostMajority(survivor *machine) {
 	// The dry run would take a node that has not reconnected for a lost one.
 	time.Sleep(5 * time.Second)
 	plan := requireAdminCall(f.t, survivor, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
-	requireAdminCall(f.t, survivor, adminapi.Recover, adminapi.RecoverRequest{LostNodes: plan.LostNodes, ShouldRecreate: true})
+	return requireAdminCall(f.t, survivor, adminapi.Recover, adminapi.RecoverRequest{LostNodes: plan.LostNodes, ShouldRecreate: true})
 }
 
 // The lost entries delete a key, close the epochs and store a body. The outsider has seen them as a gateway.
