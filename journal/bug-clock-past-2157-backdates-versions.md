@@ -22,7 +22,10 @@ A shorter jump can escape the check, so the sampler also discards a sample from 
 a timeout or a shard's writes on that node until it restarts. A monotonic type of our own would cover that, but not the libraries' uses of `time.Now`.
 
 On Linux, the server therefore also sets an absolute `timerfd` for the start of 2157, which expires when the clock is stepped past it, and then exits.
-Neither the stall nor such a step was reproduced: the step needs the machine's own clock, which a test must not set. The timer's test lowers the limit instead.
+Such a step was not reproduced: it needs the machine's own clock, which a test must not set. The timer's test lowers the limit instead.
+
+`short_clock_jump_stalls_writes.py` shifts only the process's clock, so that no timer expires, as on macOS. With a leader that pauses during the jump,
+two of nine attempts stalled its shards. Without a second fault, 35 jumps of 0.3 s under load stalled nothing.
 
 ## Tests
 

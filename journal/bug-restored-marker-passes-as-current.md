@@ -25,7 +25,10 @@ prints the trace. A block-level image of a mounted runtime volume within one boo
 When A returns, the group [stops](bug-acknowledgement-beyond-the-leaders-log.md) if A knew that the write was committed.
 
 The control group cannot wait for a successor's map, which only it can supply. So it can still continue in an obsolete membership
-if one of those voters is restored, one is wiped and the third has missed every change since.
+if one of those voters is restored, one is wiped and the third has missed every change since, while no node with a later map answers.
+The successor then receives the obsolete map, the shards follow, and an acknowledged object gets 404: `TestKnownIssueClusterContinuesInAnObsoleteMembership`.
+The three nodes have the same disks and messages after a power loss at the instant of the image that also cost one disk. That is the loss of a minority,
+which must heal without an operator. To wait for `node skip` in both cases would break that promise for the far likelier one.
 
 **Tests.** `multiraft.TestCopyOfAMarkerIsNotOriginal`, `TestRestoredVotersElectNoLeaderBehindAReachableVoter`,
 `TestRestoredVoterElectsNoLeaderInAnObsoleteMembership` and `TestLineagesAreStoredFromClusterVersion2`, which had required the

@@ -23,7 +23,7 @@ class Node:
         self.peer_address, self.s3_address, self.admin_address, self.proxy_address = (f"{self.ip_address}:{port}" for port in range(9000, 9004))
         self.data_directory = os.path.join(cluster.directory, self.name)
         self.runtime_directory, self.log_path = self.data_directory + ".runtime", self.data_directory + ".log"
-        self.extra_arguments, self.open_file_limit, self.process = [], None, None
+        self.extra_arguments, self.extra_environment, self.open_file_limit, self.process = [], {}, None, None
         self.binary, self.client = os.environ["KAVREL_BINARY"], Client(self.s3_address)
 
     def start(self):
@@ -35,7 +35,7 @@ class Node:
             *self.cluster.server_arguments, *self.extra_arguments,
         ]
         with open(self.log_path, "ab") as log_file:
-            self.process = subprocess.Popen(command, env=ENVIRONMENT, stdout=log_file, stderr=log_file, preexec_fn=self.apply_limits)
+            self.process = subprocess.Popen(command, env=ENVIRONMENT | self.extra_environment, stdout=log_file, stderr=log_file, preexec_fn=self.apply_limits)
         self.client = Client(self.s3_address)
 
     def apply_limits(self):
