@@ -64,7 +64,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Groups have been rebuilding for ten minutes.
-          action: "`kavrel status` shows the rate, the estimate and any stall."
+          action: "`kavrel status` shows the rate, the minimum time and any stall."
       - alert: KavrelRepairStalled
         expr: min_over_time(kavrel_repair_missing_bodies[5m]) > 0 and rate(kavrel_repair_fetched_bodies_total[5m]) == 0
         for: 5m
@@ -78,7 +78,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has had a backlog for ten minutes, and lacks {{ $value }} bodies."
-          action: "`kavrel status` shows the rate and the estimate."
+          action: "`kavrel status` shows the rate and the minimum time."
       - alert: KavrelDiskFailed
         expr: kavrel_chunkstore_disk_failed == 1
         labels: {severity: warning}

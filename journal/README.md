@@ -194,6 +194,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A rebuild during a planned move put two voters in one zone](bug-rebuild-puts-two-voters-in-one-zone.md)
 - [A removed node rejoined after 30 days](bug-removed-node-rejoins.md)
 - [Repair upload exceeded its cap for a second](bug-repair-upload-exceeds-its-cap.md)
+- [Two blocked writes stopped all repair upload at a low cap](bug-blocked-writes-stop-repair-upload.md)
+- [Repair pacing kept a stale baseline, and lost its limit after a stop](bug-repair-pacing-keeps-a-stale-baseline.md)
+- [Hedged reads suppressed the examination of a slow leader](bug-hedged-reads-hide-a-slow-leader.md)
+- [The remaining time in `status` was wrong](bug-remaining-time-is-wrong.md)
 - [`replace-after` started again with each control leader](bug-replace-after-restarts.md)
 - [Some returns of a node needed an operator](bug-returns-that-need-an-operator.md)
 - [A small metadata volume caused endless moves](bug-small-metadata-volume-causes-endless-moves.md)

@@ -107,12 +107,12 @@ func describeRepair(s *adminapi.Summary) string {
 	case repair.MissingBodies == 0:
 		return "no backlog is known on the answering nodes"
 	}
-	estimate := "no estimate yet"
-	if repair.EstimatedSeconds != nil {
-		estimate = "about " + formatSeconds(*repair.EstimatedSeconds) + " to go"
+	description := fmt.Sprintf("%s bodies (%s) left at %s bodies/s (%s/s)", formatCount(repair.MissingBodies), formatBytes(repair.MissingBytes),
+		formatCount(int64(repair.BodiesPerSecond)), formatBytes(int64(repair.BytesPerSecond)))
+	if repair.MinimumSeconds > 0 {
+		description += ", at least " + formatSeconds(repair.MinimumSeconds) + " to go"
 	}
-	return fmt.Sprintf("%s bodies (%s) left at %s bodies/s (%s/s), %s", formatCount(repair.MissingBodies), formatBytes(repair.MissingBytes),
-		formatCount(int64(repair.BodiesPerSecond)), formatBytes(int64(repair.BytesPerSecond)), estimate)
+	return description
 }
 
 // printGroups lists the first maxCount groups. A star marks the leader.

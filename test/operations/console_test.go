@@ -90,7 +90,7 @@ func makeLargeStatus(nodeCount, shardCount int) *adminapi.Status {
 	status := &adminapi.Status{Summary: adminapi.Summary{
 		Health: adminapi.HealthHealing, AskedNode: "node0", ClusterID: "0123456789abcdef", NodeCount: nodeCount, ShardCount: shardCount,
 		ShardCounts: map[adminapi.Health]int{}, ObjectCount: 1_500_000_000, LogicalBytes: 6e15, Usage: &adminapi.UsageSummary{},
-		Repair:   adminapi.RepairSummary{MissingBodies: 300_000, EstimatedSeconds: new(400.0)},
+		Repair:   adminapi.RepairSummary{MissingBodies: 300_000, MinimumSeconds: 420},
 		Problems: []adminapi.Problem{{Severity: adminapi.SeverityWarning, Message: strings.Repeat("x", 253) + " does not answer."}},
 	}}
 	for index := range nodeCount {

@@ -99,8 +99,8 @@ type RepairSummary struct {
 	UnreadableChunks int64   `json:"unreadable_chunks"`
 	BodiesPerSecond  float64 `json:"bodies_per_second"`
 	BytesPerSecond   float64 `json:"bytes_per_second"`
-	// EstimatedSeconds is the time that the slowest node needs at its recent rate. It is nil if unknown.
-	EstimatedSeconds *float64 `json:"estimated_seconds"`
+	// MinimumSeconds is a lower bound on the time that the known backlog takes, at its sources' upload caps.
+	MinimumSeconds float64 `json:"minimum_seconds"`
 }
 
 // ScrubSummary bounds the time until silent corruption is found.

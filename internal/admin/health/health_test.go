@@ -170,31 +170,40 @@ func TestHealth(t *testing.T) {
 	}
 }
 
-func TestEstimateFollowsTheSlowestNode(t *testing.T) {
+func TestSlowRepairWarningFollowsTheSlowestNode(t *testing.T) {
 	f := newFixture(7, 1)
 	f.modify(loseBodies, 2, 3)
-	f.Reports[2].Repair.BytesPerSecond = 10_000
-	require.Nil(t, f.BuildStatus("").Repair.EstimatedSeconds, "node3 receives nothing")
+	f.Reports[2].Repair.BytesPerSecond = 100
+	require.NotContains(t, listCodes(f.BuildStatus("")), "repair_slow", "node3 receives nothing")
 
-	f.Reports[3].Repair.BytesPerSecond = 1000
+	f.Reports[3].Repair.BytesPerSecond = 10_000
+	require.Contains(t, f.getMessage(t, "repair_slow"), "would need 17 minutes")
+
+	f.Reports[2].Repair.BytesPerSecond = 1000
 	status := f.BuildStatus("")
-	require.EqualValues(t, 100, *status.Repair.EstimatedSeconds)
 	require.EqualValues(t, 200, status.Repair.MissingBodies)
 	require.NotContains(t, listCodes(status), "repair_slow")
-
-	f.Reports[3].Repair.BytesPerSecond = 100
-	require.Contains(t, listCodes(f.BuildStatus("")), "repair_slow")
 }
 
-func TestEstimateExpectsAThrottledNodeToSpeedUp(t *testing.T) {
+func TestRepairTimeIsALowerBoundWhateverTheRecentRate(t *testing.T) {
 	f := newFixture(7, 1)
-	f.modify(loseBodies, 3)
-	f.Reports[3].Repair.BytesPerSecond, f.Reports[3].Repair.IsThrottled = 1000, true
-	require.EqualValues(t, 100, *f.BuildStatus("").Repair.EstimatedSeconds, "no other node receives")
+	f.Reports[3].Repair.BytesPerSecond = 8 << 20
+	getSeconds := func(backlogBytes int64) float64 {
+		f.modify(func(r *replica.Report) { loseBodies(r); r.Backlog.ByteCount = backlogBytes }, 3)
+		return f.BuildStatus("").Repair.MinimumSeconds
+	}
+	require.Zero(t, getSeconds(20_000<<20), "no cap is known")
 
-	f.modify(loseBodies, 2)
-	f.Reports[2].Repair.BytesPerSecond = 7000
-	require.EqualValues(t, 50, *f.BuildStatus("").Repair.EstimatedSeconds, "between 25 s and 100 s")
+	f.Reports[2].Repair.UploadLimitBytesPerSecond = 1
+	require.EqualValues(t, 10_000*24*3600, getSeconds(1<<50))
+
+	f.Reports[1].Repair.UploadLimitBytesPerSecond = 100 << 20
+	require.EqualValues(t, 99, getSeconds(20_000<<20), "two sources, which may have sent a part already")
+	require.EqualValues(t, 120, getSeconds(35_000<<20), "175 s must not read as 3 min")
+	require.Zero(t, getSeconds(1<<20))
+
+	f.silence(transport.ErrUnreachable, 2)
+	require.EqualValues(t, 99, getSeconds(20_000<<20), "node2 may return")
 }
 
 func TestProblemsStayShortInALargeCluster(t *testing.T) {

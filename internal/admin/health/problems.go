@@ -91,7 +91,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addLifecycleProblems(list)
 	o.addSlowNodes(list, status)
 	addSlowDisks(list, status.Nodes)
-	o.addRepairProblems(list, status, groups)
+	o.addRepairProblems(list, groups)
 	o.addPlacementProblems(list, groups[1:])
 	o.addRedundancy(list, &status.Redundancy, groups[1:])
 	o.addZoneProblems(list, groups[1:])
@@ -188,7 +188,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 	}
 }
 
-func (o *Observation) addRepairProblems(list *problemList, status *adminapi.Status, groups []*Group) {
+func (o *Observation) addRepairProblems(list *problemList, groups []*Group) {
 	stalledShards := map[string][]string{}
 	for _, group := range groups {
 		for _, report := range group.reports {
@@ -201,15 +201,15 @@ func (o *Observation) addRepairProblems(list *problemList, status *adminapi.Stat
 	for _, cause := range slices.Sorted(maps.Keys(stalledShards)) {
 		list.add(adminapi.SeverityWarning, "repair_stalled", fmt.Sprintf("Repair of %s is stalled on %s.", describeShards(stalledShards[cause]), cause), "")
 	}
-	if seconds := status.Repair.EstimatedSeconds; seconds != nil && *seconds > healTarget.Seconds() {
+	if seconds := o.extrapolateRepairSeconds(groups); seconds > healTarget.Seconds() {
 		action := "If the network has spare bandwidth, raise the cap with `kavrel config set repair-rate`."
 		for _, report := range o.Reports {
 			if report.Repair.IsThrottled {
-				action = "Repair is yielding to client requests. It speeds up when their load falls."
+				action = "Repair is yielding to client requests. It starts slowly, and speeds up as far as their latency allows."
 			}
 		}
 		list.add(adminapi.SeverityWarning, "repair_slow",
-			fmt.Sprintf("At its recent rate, repair needs %.0f minutes, which is more than %.0f.", *seconds/60, healTarget.Minutes()), action)
+			fmt.Sprintf("At its recent rate, repair would need %.0f minutes, which is more than %.0f.", seconds/60, healTarget.Minutes()), action)
 	}
 }
 

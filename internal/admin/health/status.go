@@ -2,7 +2,6 @@ package health
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -44,7 +43,7 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 	o.addNodes(status, groups)
 	o.addPublicBuckets(status)
 	status.Moves = o.summarizeMoves(groups, status.IsHealed)
-	status.Repair.EstimatedSeconds = o.estimateRepairSeconds(status, groups)
+	status.Repair.MinimumSeconds = o.computeMinimumRepairTime(groups).Seconds()
 	status.Problems = o.listProblems(status, groups)
 	return status
 }
@@ -172,40 +171,4 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 		}
 	}
 	return row
-}
-
-// estimateRepairSeconds returns nil if a repair is stalled, a node with incomplete voters receives nothing, or no backlog is known yet.
-func (o *Observation) estimateRepairSeconds(status *adminapi.Status, groups []*Group) *float64 {
-	missingBytes := map[cluster.NodeID]int64{}
-	for _, group := range groups {
-		for _, voter := range group.Membership.Voters {
-			if report := group.GetReport(voter); report != nil && !report.IsComplete && report.Backlog.ByteCount > 0 {
-				if report.Backlog.StallReason != "" {
-					return nil
-				}
-				missingBytes[voter.Node()] += report.Backlog.ByteCount
-			}
-		}
-	}
-	if len(missingBytes) == 0 && !status.IsHealed {
-		return nil
-	}
-	var seconds, totalBytes, totalBytesPerSecond float64
-	var isSlowestThrottled bool
-	for node, byteCount := range missingBytes {
-		activity := o.Reports[node].Repair
-		if activity.BytesPerSecond < 1 {
-			return nil
-		}
-		totalBytes, totalBytesPerSecond = totalBytes+float64(byteCount), totalBytesPerSecond+activity.BytesPerSecond
-		if nodeSeconds := float64(byteCount) / activity.BytesPerSecond; nodeSeconds > seconds {
-			seconds, isSlowestThrottled = nodeSeconds, activity.IsThrottled
-		}
-	}
-	if isSlowestThrottled {
-		// It gains between none and all of the rate of the nodes that finish first. The geometric mean of those two
-		// bounds has the smallest worst-case ratio to the true time.
-		seconds = math.Sqrt(seconds * totalBytes / totalBytesPerSecond)
-	}
-	return &seconds
 }

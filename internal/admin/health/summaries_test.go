@@ -170,7 +170,7 @@ func TestNoRebuildIsAnnouncedWithoutControlLeaderOrDuringAStall(t *testing.T) {
 
 	f = newFixture(7, 1)
 	f.modify(func(r *replica.Report) { loseBodies(r); r.Backlog.StallReason = "no space" }, 3)
-	f.Reports[3].Repair.BytesPerSecond = 1000
+	f.Reports[3].Repair.BytesPerSecond = 100
 	require.Contains(t, f.getMessage(t, "two_copies"), "is stalled")
-	require.Nil(t, f.BuildStatus("").Repair.EstimatedSeconds)
+	require.NotContains(t, listCodes(f.BuildStatus("")), "repair_slow")
 }

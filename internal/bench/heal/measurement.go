@@ -32,10 +32,10 @@ var errLoadEnded = errors.New("the load has ended")
 // StatusSample is an extract of `kavrel status`.
 type StatusSample struct {
 	// Seconds is when the status was requested.
-	Seconds          float64  `json:"seconds"`
-	IsHealed         bool     `json:"healed"`
-	MovingShardCount int      `json:"moving_shards"`
-	EstimatedSeconds *float64 `json:"estimated_seconds,omitempty"`
+	Seconds          float64 `json:"seconds"`
+	IsHealed         bool    `json:"healed"`
+	MovingShardCount int     `json:"moving_shards"`
+	MinimumSeconds   float64 `json:"minimum_seconds,omitempty"`
 	// UnhealedShardCount shards have a defect. Reason is that of the first.
 	UnhealedShardCount int    `json:"unhealed_shards,omitempty"`
 	Reason             string `json:"reason,omitempty"`
@@ -47,7 +47,7 @@ type StatusSample struct {
 }
 
 func extractStatus(status *adminapi.Status, nodeNames ...string) StatusSample {
-	sample := StatusSample{IsHealed: status.IsHealed, MovingShardCount: status.MovingShardCount, EstimatedSeconds: status.Repair.EstimatedSeconds}
+	sample := StatusSample{IsHealed: status.IsHealed, MovingShardCount: status.MovingShardCount, MinimumSeconds: status.Repair.MinimumSeconds}
 	for _, shard := range status.Shards {
 		if shard.Reason != "" {
 			sample.UnhealedShardCount, sample.Reason = sample.UnhealedShardCount+1, cmp.Or(sample.Reason, shard.Reason)

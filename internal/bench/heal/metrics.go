@@ -3,20 +3,13 @@ package heal
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/monitor"
 )
 
-const (
-	mebibyte = 1 << 20
-	// The status estimate is judged between these shares of the heal time. Towards the end, the remaining time
-	// approaches zero and any relative error diverges.
-	estimateWindowStart = 0.25
-	estimateWindowEnd   = 0.9
-)
+const mebibyte = 1 << 20
 
 // addMedianAndMaximum adds two metrics, whose names are nameFormat with "median" and "max".
 func (r *Result) addMedianAndMaximum(nameFormat string, values []float64) {
@@ -31,7 +24,7 @@ func (r *Result) ComputeMetrics() {
 	r.Metrics = nil
 	r.addClientMetrics()
 	r.addNodeMetrics()
-	r.addMedianAndMaximum("estimate_%s_error_percent", r.listEstimateErrors())
+	r.addMedianAndMaximum("minimum_time_%s_ratio", r.listMinimumTimeRatios())
 	if r.LostBodies > 0 {
 		r.Metrics.Add("lost_bodies", float64(r.LostBodies))
 		r.Metrics.Add("healed_bodies_per_second", float64(r.LostBodies)/r.HealSeconds)
@@ -70,19 +63,14 @@ func (r *Result) addClientMetrics() {
 	}
 }
 
-// listEstimateErrors returns the errors of the status estimate in percent of the true remaining time.
-// A status without an estimate counts as 100%.
-func (r *Result) listEstimateErrors() (percentages []float64) {
+// listMinimumTimeRatios returns each lower bound that a status gave, over the true remaining time.
+func (r *Result) listMinimumTimeRatios() (ratios []float64) {
 	for _, status := range r.Statuses {
-		if elapsed := status.Seconds - float64(r.FaultSecond); elapsed > estimateWindowStart*r.HealSeconds && elapsed <= estimateWindowEnd*r.HealSeconds {
-			estimate := 0.0
-			if status.EstimatedSeconds != nil {
-				estimate = *status.EstimatedSeconds
-			}
-			percentages = append(percentages, 100*math.Abs(estimate/(r.HealSeconds-elapsed)-1))
+		if remaining := float64(r.FaultSecond) + r.HealSeconds - status.Seconds; remaining > 0 && status.MinimumSeconds > 0 {
+			ratios = append(ratios, status.MinimumSeconds/remaining)
 		}
 	}
-	return percentages
+	return ratios
 }
 
 // nodeInterval is one node's activity between two of its samples.

@@ -17,7 +17,7 @@ import (
 
 // buildResult describes a rebuild from second 5 to 15.5 that triples the latency of one shard in 200, and a refill in
 // seconds 20 to 22 that quadruples it. The one source uploads 1 MiB per second and restarts in second 10, and the
-// status estimate is 10% too high.
+// minimum time in the status is 10% too high.
 func buildResult() *Result {
 	result := &Result{
 		Scenario: Scenario{Name: "a<b"}, BaselineEndSecond: 5, FaultSecond: 5, HealSeconds: 10.5, LostBodies: 2100, LostBytes: 10 * mebibyte,
@@ -25,8 +25,7 @@ func buildResult() *Result {
 	}
 	var affected, all stats.Recorder
 	for second := range 25 {
-		estimate := 1.1 * (15.5 - float64(second))
-		status := StatusSample{Seconds: float64(second), EstimatedSeconds: &estimate}
+		status := StatusSample{Seconds: float64(second), MinimumSeconds: 1.1 * (15.5 - float64(second))}
 		scheduled, latency := time.Duration(second)*time.Second, 2*time.Millisecond
 		for range 199 {
 			all.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
@@ -62,7 +61,7 @@ func TestMetricsCoverTheAffectedShardsThroughTheRefill(t *testing.T) {
 	output := formatResult(t, buildResult())
 	require.True(t, strings.HasSuffix(output, "\nheal_seconds 10.50\nwrites_per_second 200\nlatency_ratio 3\n"), output)
 	for _, field := range []string{
-		"healed_bodies_per_second 200", "estimate_max_error_percent 10", "uploaded_to_lost_bytes_ratio 1", "cap_2_mib_max_use 0.50",
+		"healed_bodies_per_second 200", "minimum_time_max_ratio 1.10", "uploaded_to_lost_bytes_ratio 1", "cap_2_mib_max_use 0.50",
 		"control_put_p99_ratio 1", "stolen_cores 0.25", "refill_seconds 3", "refill_put_p99_ratio 4", "slowest_put_p99_ratio 4",
 		"put p99 by second: 2 2 2 2 2 | 6 6",
 	} {

@@ -6,8 +6,8 @@ function listFigures(status) {
   const { repair, redundancy, space, moves } = status;
   const isPartial = status.unconfirmed_shard_count > 0;
   const missingCount = repair.missing_bodies + redundancy.absent_bodies;
-  const estimate = repair.estimated_seconds === null ? "no estimate yet" : `about ${formatSeconds(repair.estimated_seconds)} left`;
-  const missingNotes = [redundancy.absent_bodies > 0 && `${formatCount(redundancy.absent_bodies)} on absent nodes`, repair.missing_bodies > 0 && estimate];
+  const minimumTime = repair.minimum_seconds > 0 && `at least ${formatSeconds(repair.minimum_seconds)} left`;
+  const missingNotes = [redundancy.absent_bodies > 0 && `${formatCount(redundancy.absent_bodies)} on absent nodes`, repair.missing_bodies > 0 && minimumTime];
   return [
     {
       label: "Nodes answering", value: `${formatCount(status.answering_node_count)} / ${formatCount(status.node_count)}`,

@@ -1,0 +1,81 @@
+package health
+
+import (
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	// sentBacklogBytes is the part of a backlog that each source may have sent already: two bodies of the largest size.
+	sentBacklogBytes = 32 << 20
+	// maxRepairTime keeps the result for a tiny repair rate within a time.Duration.
+	maxRepairTime = 10_000 * 24 * time.Hour
+)
+
+// nodeBacklog sums the incomplete voters of one node.
+type nodeBacklog struct {
+	byteCount int64
+	isStalled bool
+	// sources are the other nodes of their shards.
+	sources map[cluster.NodeID]bool
+}
+
+func sumBacklogs(groups []*Group) map[cluster.NodeID]*nodeBacklog {
+	backlogs := map[cluster.NodeID]*nodeBacklog{}
+	for _, group := range groups {
+		for _, voter := range group.Membership.Voters {
+			report := group.GetReport(voter)
+			if report == nil || report.IsComplete || report.Backlog.ByteCount <= 0 {
+				continue
+			}
+			if backlogs[voter.Node()] == nil {
+				backlogs[voter.Node()] = &nodeBacklog{sources: map[cluster.NodeID]bool{}}
+			}
+			backlog := backlogs[voter.Node()]
+			backlog.byteCount += report.Backlog.ByteCount
+			backlog.isStalled = backlog.isStalled || report.Backlog.StallReason != ""
+			for _, node := range group.ListNodes() {
+				backlog.sources[node] = true
+			}
+			delete(backlog.sources, voter.Node())
+		}
+	}
+	return backlogs
+}
+
+// computeMinimumRepairTime returns the longest time that a node's sources need for its backlog at their upload caps.
+// The rate that repair will really get depends on future client load, so no upper bound is known.
+func (o *Observation) computeMinimumRepairTime(groups []*Group) time.Duration {
+	// The highest cap stands for that of each source, because one that does not answer may return.
+	var limitBytesPerSecond, seconds float64
+	for _, report := range o.Reports {
+		limitBytesPerSecond = max(limitBytesPerSecond, float64(report.Repair.UploadLimitBytesPerSecond))
+	}
+	for _, backlog := range sumBacklogs(groups) {
+		if limitBytesPerSecond > 0 && len(backlog.sources) > 0 {
+			seconds = max(seconds, float64(backlog.byteCount/int64(len(backlog.sources))-sentBacklogBytes)/limitBytesPerSecond)
+		}
+	}
+	duration := time.Duration(min(seconds, maxRepairTime.Seconds())) * time.Second
+	// Clients round to the nearest of these units, which must not raise the bound.
+	for _, unit := range []time.Duration{24 * time.Hour, time.Hour, time.Minute} {
+		if duration >= 2*unit {
+			return duration.Truncate(unit)
+		}
+	}
+	return duration
+}
+
+// extrapolateRepairSeconds returns the time that the slowest node would need at its recent rate.
+// It returns zero if a repair is stalled or a node with a backlog receives nothing.
+func (o *Observation) extrapolateRepairSeconds(groups []*Group) (seconds float64) {
+	for node, backlog := range sumBacklogs(groups) {
+		bytesPerSecond := o.Reports[node].Repair.BytesPerSecond
+		if backlog.isStalled || bytesPerSecond < 1 {
+			return 0
+		}
+		seconds = max(seconds, float64(backlog.byteCount)/bytesPerSecond)
+	}
+	return seconds
+}
