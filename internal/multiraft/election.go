@@ -180,6 +180,9 @@ func (g *Group) handleElectionTimer() {
 		if g.election.campaignCount++; g.election.campaignCount > 1 || !g.supportEarlierCampaign() {
 			g.startCampaign()
 		}
+		if g.election.campaignCount > 1 {
+			g.resolvePendingMembership()
+		}
 		g.scheduleCampaign(preVoteTimeout)
 	}
 }
