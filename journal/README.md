@@ -215,6 +215,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Resources and proxies
 
+- [A closed log pipe ended nodes](bug-closed-log-pipe-ends-nodes.md)
 - [A full log pipe stopped all rebuilds](bug-blocked-log-stops-work.md)
 - [Client connections ended nodes](bug-clients-use-up-descriptors.md)
 - [Requests without a key took a node to four times its memory](bug-headers-exceed-memory.md)

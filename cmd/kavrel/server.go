@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
@@ -86,6 +87,8 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 		}
 		return slog.New(slog.NewTextHandler(output, options))
 	}
+	// By default, a write to standard error ends the process once the reader of that pipe has exited.
+	signal.Ignore(syscall.SIGPIPE)
 	queue := &logQueue{output: t.stderr, directLogger: newLogger(t.stderr)}
 	defer queue.flushRecords()
 	config.Logger = newLogger(queue)

@@ -45,6 +45,15 @@ func TestClusterWorksWhileNobodyReadsItsLog(t *testing.T) {
 	})
 }
 
+func TestClusterWorksAfterTheReaderOfItsLogHasExited(t *testing.T) {
+	// Descriptor 3 is the only reader of the pipe.
+	preamble := fmt.Sprintf(`pipe='%s/log'$$; mkfifo "$pipe"; exec 3<>"$pipe" 2>"$pipe" 3<&-`, t.TempDir())
+	runWrappedCluster(t, preamble, func(ctx context.Context, bed *testbed.Testbed) error {
+		_, err := newGenerator(ctx, bed, bed.ListEndpoints(), 3)
+		return err
+	})
+}
+
 func TestClientsCannotUseUpTheDescriptors(t *testing.T) {
 	const descriptorLimit = 4096
 	runWrappedCluster(t, fmt.Sprint("ulimit -n ", descriptorLimit), func(ctx context.Context, bed *testbed.Testbed) error {
