@@ -215,6 +215,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Resources and proxies
 
+- [A pipelined header was not counted against the memory limit](bug-pipelined-header-is-not-counted.md)
 - [A closed log pipe ended nodes](bug-closed-log-pipe-ends-nodes.md)
 - [A full log pipe stopped all rebuilds](bug-blocked-log-stops-work.md)
 - [Client connections ended nodes](bug-clients-use-up-descriptors.md)

@@ -3,11 +3,13 @@
 package headerlimit
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +25,10 @@ const (
 	unreservedBytes = 8 << 10
 	budgetBytes     = 16 << 20
 	refusalTimeout  = time.Second
+	// readAheadBytes is the size of the buffer into which net/http may read the next header along with a request.
+	readAheadBytes = 4 << 10
+	// maxReadAheadLines bounds the fields that enter this buffer uncounted.
+	maxReadAheadLines = 32
 )
 
 var errBudgetExhausted = fmt.Errorf("the large request headers of all connections exceed %d MiB", budgetBytes>>20)
@@ -52,6 +58,8 @@ type Connection struct {
 	budget *semaphore.Weighted
 	mutex  sync.Mutex
 	header headerState
+	// withheldData was received, and is returned by the next calls of Read. Only Read uses it.
+	withheldData []byte
 }
 
 type headerState struct {
@@ -76,8 +84,9 @@ func RecordState(connection net.Conn, state http.ConnState) {
 	c.header = headerState{isComplete: state == http.StateClosed}
 }
 
-func (h *headerState) scanBytes(data []byte) {
-	for index := 0; index < len(data) && !h.isComplete; index++ {
+// scanBytes returns the length of the part of data that belongs to the header.
+func (h *headerState) scanBytes(data []byte) (index int) {
+	for ; index < len(data) && !h.isComplete; index++ {
 		switch h.memoryBytes++; data[index] {
 		case '\n':
 			h.memoryBytes += fieldBytes
@@ -88,32 +97,55 @@ func (h *headerState) scanBytes(data []byte) {
 			h.hasText, h.lineEndCount = true, 0
 		}
 	}
+	return index
 }
 
-func (c *Connection) Read(output []byte) (int, error) {
-	count, err := c.Conn.Read(output)
+func (c *Connection) Read(output []byte) (count int, err error) {
+	if count = copy(output, c.withheldData); count > 0 {
+		c.withheldData = c.withheldData[count:]
+	} else {
+		count, err = c.Conn.Read(output)
+	}
 	if plain, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain && plain.Conn != nil {
 		// net/http gives this answer only on a bare *tls.Conn.
 		return 0, refuseRequest(plain.Conn, http.StatusBadRequest, errors.New("the client sent an HTTP request to an HTTPS server"))
 	}
-	if !c.reserveMemory(output[:count]) {
+	headerLength, isReserved := c.reserveMemory(output[:count])
+	if !isReserved {
 		return 0, refuseRequest(c.Conn, http.StatusServiceUnavailable, errBudgetExhausted)
+	}
+	if len(output) > readAheadBytes {
+		return count, err
+	}
+	if end := headerLength + getReadAheadLength(output[headerLength:count]); end < count {
+		// The socket returns any error again after withheldData.
+		c.withheldData = slices.Concat(output[end:count], c.withheldData)
+		return end, nil
 	}
 	return count, err
 }
 
-// reserveMemory counts the part of data that belongs to a header, and reports whether it fits the budget.
-func (c *Connection) reserveMemory(data []byte) bool {
+// getReadAheadLength returns the length of the first maxReadAheadLines lines of data.
+func getReadAheadLength(data []byte) int {
+	rest := data
+	for range maxReadAheadLines {
+		_, rest, _ = bytes.Cut(rest, []byte{'\n'})
+	}
+	return len(data) - len(rest)
+}
+
+// reserveMemory counts the first headerLength bytes of data, which belong to a header, against the budget.
+func (c *Connection) reserveMemory(data []byte) (headerLength int, isReserved bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.header.scanBytes(data)
+	headerLength = c.header.scanBytes(data)
 	if missing := c.header.memoryBytes - unreservedBytes - c.header.reservedBytes; missing > 0 {
 		if !c.budget.TryAcquire(missing) {
-			return false
+			return headerLength, false
 		}
 		c.header.reservedBytes += missing
 	}
-	return true
+	return headerLength, true
 }
 
 // refuseRequest answers and closes connection. It returns an error to which net/http adds no response.
