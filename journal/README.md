@@ -63,6 +63,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Replication
 
+- [The simulation's client spent its attempts on reset connections](bug-simulation-retries-on-reset-connections.md)
 - [A membership change left a group without a leader for good](bug-membership-change-leaves-no-leader.md)
 - [A leader counted the acknowledgement of entries that it lacked](bug-acknowledgement-beyond-the-leaders-log.md)
 - [A follower appended its leader's entries to another history](bug-append-continues-another-history.md)

@@ -125,6 +125,8 @@ func (m *Machine) killLocked() {
 	if m.process != nil {
 		m.cluster.Logf("the process of %s ends", m)
 		m.host.Crash()
+		// An SDK discards a pooled connection that was reset. This transport would spend an attempt on it.
+		m.cluster.requests.CloseIdleConnections()
 		m.disks, m.runtime = m.disks.clone(), cloneFileSystem(m.runtime)
 		m.detachProcessLocked()
 	}
