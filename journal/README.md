@@ -112,6 +112,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Recovery, backup and upgrade
 
+- [A recovery after a move mixed two histories](bug-recovery-after-a-move-mixes-histories.md)
+- [A repeated recovery selected the other history](bug-repeated-recovery-changes-history.md)
 - [A file with a byte-order mark was refused without the cause](bug-byte-order-mark-is-refused.md)
 - [The manual's backup and copy-back commands lost data](bug-documented-backup-loses-data.md)
 - [A failed restore left the bucket public and could not be repeated](bug-failed-restore-leaves-bucket-public.md)

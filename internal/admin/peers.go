@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +24,7 @@ var (
 	reportMethod      = peer.Method[reportRequest, health.NodeReport]{Name: "admin.report", Class: transport.ClassMetadata}
 	trafficMethod     = peer.Method[peer.Empty, traffic]{Name: "admin.traffic", Class: transport.ClassMetadata}
 	skipMethod        = peer.Method[skipRequest, adminapi.SkipResult]{Name: "admin.skip", Class: transport.ClassMetadata}
+	markSourceMethod  = peer.Method[forceRequest, peer.Empty]{Name: "admin.mark-source", Class: transport.ClassMetadata}
 	forceMethod       = peer.Method[forceRequest, peer.Empty]{Name: "admin.force", Class: transport.ClassMetadata}
 	recreateMethod    = peer.Method[forceRequest, peer.Empty]{Name: "admin.recreate", Class: transport.ClassMetadata}
 	drainDiskMethod   = peer.Method[adminapi.DiskRequest, peer.Empty]{Name: "admin.drain-disk", Class: transport.ClassMetadata}
@@ -67,6 +67,7 @@ func (s *Server) registerPeerMethods() {
 	trafficMethod.Handle(endpoint, s.handleTraffic)
 	usageMethod.Handle(endpoint, s.handleUsage)
 	skipMethod.Handle(endpoint, s.handleSkip)
+	markSourceMethod.Handle(endpoint, s.handleMarkSource)
 	forceMethod.Handle(endpoint, s.handleForce)
 	recreateMethod.Handle(endpoint, s.handleRecreate)
 	recoverControlMethod.Handle(endpoint, s.handleRecoverControl)
@@ -135,9 +136,9 @@ func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *for
 	if err := s.checkShardRecovery(request); err != nil {
 		return nil, err
 	}
-	group := s.config.Host.GetGroup(request.Group)
-	if group == nil {
-		return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, request.Group)
+	group, err := s.getLocalGroup(request.Group)
+	if err != nil {
+		return nil, err
 	}
 	if request.Source != nil {
 		if err := group.AdoptQuarantinedLog(ctx, request.Source); err != nil {

@@ -65,6 +65,9 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	if err := recovery.CheckRequest(request); err != nil {
 		return nil, err
 	}
+	if err := s.markRecoverySources(ctx, o, recovery); err != nil {
+		return nil, err
+	}
 	if recovery.Groups[0].Group == cluster.ControlGroup.String() {
 		if err := s.recoverControlGroup(ctx, recovery); err != nil {
 			return nil, fmt.Errorf("recover the control group on %s: %w", health.GetNodeName(o.Map, recovery.NewVoters[cluster.ControlGroup].Node()), err)
@@ -84,6 +87,45 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 		shards.Go(func() error { return s.recoverGroup(ctx, recovery, shard) })
 	}
 	return &recovery.RecoveryPlan, shards.Wait()
+}
+
+// markRecoverySources records the selected history on the survivor of each diverged group. A repeated recovery cannot
+// derive it again, because the groups that are recovered by then no longer show their two histories.
+func (s *Server) markRecoverySources(ctx context.Context, o *health.Observation, recovery *health.Recovery) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentGroups)
+	for group, survivor := range recovery.Survivors {
+		if !o.GetGroup(group).GetReport(survivor).IsDiverged {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+			defer cancel()
+			if _, err := markSourceMethod.Call(ctx, s.config.Endpoint, survivor.Node(), &forceRequest{Group: group}); err != nil {
+				return fmt.Errorf("record the selected history of group %s: %w", group, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+func (s *Server) handleMarkSource(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
+	group, err := s.getLocalGroup(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	return &peer.Empty{}, group.MarkRecoverySource(ctx)
+}
+
+func (s *Server) getLocalGroup(id cluster.GroupID) (*multiraft.Group, error) {
+	if s.config.Host == nil {
+		return nil, errStoresNothing
+	}
+	if group := s.config.Host.GetGroup(id); group != nil {
+		return group, nil
+	}
+	return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, id)
 }
 
 func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recovery) error {

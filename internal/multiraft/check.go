@@ -20,10 +20,11 @@ import (
 // no candidate behind the best answer, and no other candidate at all if it is known to have been rolled back.
 type startupCheck struct {
 	// isUnconfirmed means that the replica awaits a confirmation and has not begun the full check.
-	isUnconfirmed bool
-	isRolledBack  bool
-	isDiverged    bool
-	isAnswered    bool
+	isUnconfirmed    bool
+	isRolledBack     bool
+	isDiverged       bool
+	isRecoverySource bool
+	isAnswered       bool
 	// answers and term are valid once isAnswered is true.
 	answers surveyResult
 	term    uint64
@@ -33,7 +34,7 @@ type startupCheck struct {
 }
 
 func newFullCheck(row checkRow) *startupCheck {
-	return &startupCheck{isRolledBack: row.IsRolledBack, isDiverged: row.IsDiverged}
+	return &startupCheck{isRolledBack: row.IsRolledBack, isDiverged: row.IsDiverged, isRecoverySource: row.IsRecoverySource}
 }
 
 // SkipVoter makes the start-up check proceed without node, as it does for a wiped node.
@@ -115,6 +116,7 @@ func (g *Group) setCheck(check *startupCheck) {
 	g.updateStatus(func(status *Status) {
 		status.AwaitedNodes, status.IsChecking, status.IsRolledBack = nil, check != nil, check != nil && check.isRolledBack
 		status.IsDiverged = check != nil && check.isDiverged
+		status.IsRecoverySource = check != nil && check.isRecoverySource
 	})
 }
 

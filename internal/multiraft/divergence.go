@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -94,4 +95,16 @@ func (g *Group) stopForDivergence(reporter cluster.ReplicaID) {
 	if g.waitForWrites() {
 		g.restartRaft()
 	}
+}
+
+// MarkRecoverySource durably sets Status.IsRecoverySource until the group is recovered. It does nothing unless this
+// replica has stopped for a divergence.
+func (g *Group) MarkRecoverySource(ctx context.Context) error {
+	_, err := callInGroup(ctx, g, func() (_ struct{}) {
+		if g.check != nil && g.check.isDiverged {
+			g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true, IsRecoverySource: true}, 0)
+		}
+		return
+	})
+	return err
 }

@@ -39,6 +39,8 @@ type Status struct {
 	IsChecking, IsRolledBack bool
 	// IsDiverged means that the group has two histories and waits for an operator's recovery. It implies IsRolledBack.
 	IsDiverged bool
+	// IsRecoverySource means that an unfinished recovery has selected the history of this diverged replica.
+	IsRecoverySource bool
 	// SentSnapshotCount counts the snapshots that this replica has delivered since its start.
 	SentSnapshotCount int
 	// Changed is closed when a field other than AppliedIndex changes.

@@ -54,6 +54,8 @@ type checkRow struct {
 	IsQuarantined bool `cbor:"2,keyasint,omitempty"`
 	// IsDiverged means that the group has two histories, so only an operator's recovery ends the check.
 	IsDiverged bool `cbor:"3,keyasint,omitempty"`
+	// IsRecoverySource means that such a recovery has selected this replica's history.
+	IsRecoverySource bool `cbor:"4,keyasint,omitempty"`
 }
 
 func makeRowKey(group cluster.GroupID, row byte) []byte {

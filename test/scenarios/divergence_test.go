@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -66,6 +68,13 @@ func (f *fixture) writeHistory(m *machine, bucket string, keyCount, objectCount 
 // recoverFromTwoHistories calls writeOriginal, undoes that on two of three machines, calls writeRestored without the
 // third, and recovers the diverged groups.
 func (f *fixture) recoverFromTwoHistories(writeOriginal, writeRestored func(*machine)) {
+	f.createTwoHistories(writeOriginal, writeRestored)
+	require.NotEmpty(f.t, requireAdminCall(f.t, f.GetMachine(1), adminapi.Recover, adminapi.RecoverRequest{}).Groups)
+	f.requireHealed()
+}
+
+// createTwoHistories leaves the original history on machine 0, and the restored one on the other two.
+func (f *fixture) createTwoHistories(writeOriginal, writeRestored func(*machine)) {
 	intact, first, second := f.GetMachine(0), f.GetMachine(1), f.GetMachine(2)
 	restoreFirst, restoreSecond := first.CaptureMemoryImage(), second.CaptureMemoryImage()
 	f.startMachines(first, second)
@@ -80,8 +89,39 @@ func (f *fixture) recoverFromTwoHistories(writeOriginal, writeRestored func(*mac
 	writeRestored(first)
 	f.startMachines(intact)
 	time.Sleep(10 * time.Second)
-	require.NotEmpty(f.t, requireAdminCall(f.t, first, adminapi.Recover, adminapi.RecoverRequest{}).Groups)
-	f.requireHealed()
+}
+
+// Only the control group, which is recovered first, makes the original history the longer one.
+func TestRepeatedRecoveryKeepsTheHistoryThatItSelected(t *testing.T) {
+	runScenario(t, simcluster.Config{RetainedEntryCount: 1024}, func(t *testing.T, f *fixture) {
+		const objectCount = 5
+		f.createTwoHistories(
+			func(m *machine) { f.writeHistory(m, "original", 60, objectCount) },
+			func(m *machine) { f.writeHistory(m, "restored", 0, 4*objectCount) })
+		intact := f.GetMachine(0)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			defer cancel()
+			simcluster.WaitUntil(ctx, 10*time.Microsecond, func() bool {
+				group := intact.GetNode().Host.GetGroup(cluster.ControlGroup)
+				return group != nil && group.GetStatus().IsLeader
+			})
+		}()
+		_, err := simcluster.CallAdmin(ctx, intact, adminapi.Recover, &adminapi.RecoverRequest{})
+		require.Error(t, err)
+		for _, m := range f.ListMachines() {
+			m.CutPower(0)
+		}
+		f.startMachines(f.ListMachines()...)
+		time.Sleep(10 * time.Second)
+
+		plan := requireAdminCall(t, intact, adminapi.Recover, adminapi.RecoverRequest{})
+		require.Len(t, plan.Groups, len(f.GetMap().Shards))
+		f.requireHealed()
+		for index := range objectCount {
+			require.Equal(t, "original", f.fetchText("/original/"+formatKey(index)))
+		}
+	})
 }
 
 func TestRecoveryKeepsOneHistoryInAllDivergedGroups(t *testing.T) {

@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/replica"
 )
 
-// A diverged group has two histories: that of a majority which lost writes and continued, and that of a minority which
-// kept them. Objects depend on the buckets of the control group, so a recovery selects the same side in every group.
+// A diverged group has two histories: that of the nodes which lost writes and continued, and that of those which kept
+// them. Objects depend on the buckets of the control group, so a recovery selects the same side in every group.
+// After a move, either side can be the majority of a group's newest membership.
 
 // splitHistories returns the answering members on each side, or nil twice if their logs do not identify both sides.
 func (g *Group) splitHistories() (majority, minority []cluster.ReplicaID) {
@@ -52,20 +54,27 @@ func (g *Group) subtractAppliedIndexes(a, b cluster.ReplicaID) int64 {
 	return int64(g.GetReport(a).AppliedIndex) - int64(g.GetReport(b).AppliedIndex)
 }
 
-// historySelection is the history that has the most applied entries in all diverged groups together.
-// Terms do not rank two histories.
+// historySelection is the history that an interrupted recovery has selected, or else the one that has the most applied
+// entries in all diverged groups together. Terms do not rank two histories. The sides are named 1 and -1.
 type historySelection struct {
-	// sign is 1 if the majorities are selected, and -1 if the minorities are.
+	// sign is the selected side.
 	sign int
-	// majorityCounts has the number of groups in which a node is in the majority, minus those with it in the minority.
-	majorityCounts map[cluster.NodeID]int
+	// majoritySides has the side of the majority of each group whose logs identify both.
+	majoritySides map[cluster.GroupID]int
+	// nodeSides has the sum of a node's sides in those groups.
+	nodeSides map[cluster.NodeID]int
 	// entryDeficits has the sum of the distances of a node's applied indexes from the highest ones of their groups.
 	entryDeficits map[cluster.NodeID]int64
 }
 
+func isRecoverySource(report *replica.Report) bool { return report.IsRecoverySource }
+
 func selectHistory(groups []*Group) *historySelection {
-	selection := &historySelection{sign: 1, majorityCounts: map[cluster.NodeID]int{}, entryDeficits: map[cluster.NodeID]int64{}}
-	var majorityLead int64
+	selection := &historySelection{
+		majoritySides: map[cluster.GroupID]int{}, nodeSides: map[cluster.NodeID]int{}, entryDeficits: map[cluster.NodeID]int64{},
+	}
+	var splitGroups []splitGroup
+	var sources []cluster.ReplicaID
 	for _, group := range groups {
 		survivors := group.listMembers(isInitialized)
 		if !group.isDiverged() || len(survivors) == 0 {
@@ -74,26 +83,55 @@ func selectHistory(groups []*Group) *historySelection {
 		for _, member := range survivors {
 			selection.entryDeficits[member.Node()] += group.subtractAppliedIndexes(group.findMostApplied(survivors), member)
 		}
-		majority, minority := group.splitHistories()
-		for _, member := range majority {
-			selection.majorityCounts[member.Node()]++
-		}
-		for _, member := range minority {
-			selection.majorityCounts[member.Node()]--
-		}
-		if majority != nil {
-			majorityLead += group.subtractAppliedIndexes(group.findMostApplied(majority), group.findMostApplied(minority))
+		sources = append(sources, group.listMembers(isRecoverySource)...)
+		if majority, minority := group.splitHistories(); majority != nil {
+			splitGroups = append(splitGroups, splitGroup{group, majority, minority})
 		}
 	}
-	if majorityLead < 0 {
-		selection.sign = -1
-	}
+	entryLead := selection.assignSides(splitGroups)
+	selection.sign = cmp.Or(cmp.Compare(selection.sumSides(sources), 0), cmp.Compare(entryLead, 0), 1)
 	return selection
+}
+
+// splitGroup is a group with its result of splitHistories.
+type splitGroup struct {
+	*Group
+	majority, minority []cluster.ReplicaID
+}
+
+// assignSides joins the sides of groups by their common nodes, and returns the applied entries of side 1 minus those
+// of side -1. The majority of a group without a common node is on side 1.
+func (s *historySelection) assignSides(groups []splitGroup) (entryLead int64) {
+	getKnownSide := func(group splitGroup) int { return cmp.Compare(s.sumSides(group.majority), s.sumSides(group.minority)) }
+	for len(groups) > 0 {
+		index := max(slices.IndexFunc(groups, func(group splitGroup) bool { return getKnownSide(group) != 0 }), 0)
+		group, side := groups[index], cmp.Or(getKnownSide(groups[index]), 1)
+		s.majoritySides[group.ID] = side
+		for _, member := range group.majority {
+			s.nodeSides[member.Node()] += side
+		}
+		for _, member := range group.minority {
+			s.nodeSides[member.Node()] -= side
+		}
+		entryLead += int64(side) * group.subtractAppliedIndexes(group.findMostApplied(group.majority), group.findMostApplied(group.minority))
+		groups = slices.Delete(groups, index, index+1)
+	}
+	return entryLead
+}
+
+func (s *historySelection) sumSides(members []cluster.ReplicaID) (sum int) {
+	for _, member := range members {
+		sum += s.nodeSides[member.Node()]
+	}
+	return sum
 }
 
 // chooseSurvivor returns the member from which the diverged group continues. survivors is not empty.
 func (s *historySelection) chooseSurvivor(group *Group, survivors []cluster.ReplicaID) cluster.ReplicaID {
-	if majority, minority := group.splitHistories(); majority != nil && s.sign > 0 {
+	if sources := group.listMembers(isRecoverySource); len(sources) == 1 {
+		return sources[0]
+	}
+	if majority, minority := group.splitHistories(); s.majoritySides[group.ID] == s.sign {
 		return group.findMostApplied(majority)
 	} else if minority != nil {
 		return group.findMostApplied(minority)
@@ -104,7 +142,7 @@ func (s *historySelection) chooseSurvivor(group *Group, survivors []cluster.Repl
 		return group.hasEntriesOf(mostApplied, member) && !group.hasEntriesOf(member, mostApplied)
 	})
 	return slices.MaxFunc(candidates, func(a, b cluster.ReplicaID) int {
-		return cmp.Or(s.sign*cmp.Compare(s.majorityCounts[a.Node()], s.majorityCounts[b.Node()]),
+		return cmp.Or(s.sign*cmp.Compare(s.nodeSides[a.Node()], s.nodeSides[b.Node()]),
 			cmp.Compare(s.entryDeficits[b.Node()], s.entryDeficits[a.Node()]), cmp.Compare(a.Node(), b.Node()))
 	})
 }

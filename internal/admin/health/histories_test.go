@@ -29,11 +29,13 @@ func TestRecoverySelectsTheSameSideOfEveryDivergedGroup(t *testing.T) {
 		absentNodes    []cluster.NodeID
 		expectedNodes  []cluster.NodeID
 	}{
-		"minorities without a common node": {indexesByShard{0: {50, 10, 10}, 3: {20, 20, 15}}, nil, []cluster.NodeID{1, 6}},
-		"majorities without a common node": {indexesByShard{0: {12, 10, 10}, 3: {20, 20, 15}}, nil, []cluster.NodeID{2, 3, 4, 5}},
-		"equal logs follow the minority":   {indexesByShard{0: {10, 50, 10}, 1: {20, 20, 20}}, nil, []cluster.NodeID{2}},
-		"equal logs follow the majority":   {indexesByShard{0: {50, 10, 50}, 1: {20, 20, 20}}, nil, []cluster.NodeID{1, 3}},
-		"lagging member is no minority":    {indexesByShard{0: {50, 10, 10}, 3: {20, 15, 0}}, []cluster.NodeID{6}, []cluster.NodeID{1, 4}},
+		"minorities without a common node":   {indexesByShard{0: {50, 10, 10}, 3: {20, 20, 15}}, nil, []cluster.NodeID{1, 6}},
+		"majorities without a common node":   {indexesByShard{0: {12, 10, 10}, 3: {20, 20, 15}}, nil, []cluster.NodeID{2, 3, 4, 5}},
+		"equal logs follow the minority":     {indexesByShard{0: {10, 50, 10}, 1: {20, 20, 20}}, nil, []cluster.NodeID{2}},
+		"equal logs follow the majority":     {indexesByShard{0: {50, 10, 50}, 1: {20, 20, 20}}, nil, []cluster.NodeID{1, 3}},
+		"a minority is a majority elsewhere": {indexesByShard{0: {10, 10, 50}, 2: {50, 50, 10}}, nil, []cluster.NodeID{3, 4}},
+		"sides join over several groups":     {indexesByShard{0: {10, 10, 50}, 1: {20, 20, 20}, 2: {50, 50, 10}, 3: {50, 10, 50}}, nil, []cluster.NodeID{3, 4, 6}},
+		"lagging member is no minority":      {indexesByShard{0: {50, 10, 10}, 3: {20, 15, 0}}, []cluster.NodeID{6}, []cluster.NodeID{1, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(7, 4)
