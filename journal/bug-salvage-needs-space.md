@@ -7,6 +7,9 @@ Found by code review, and shown by an independent test of the storage layer. Not
 One bad metadata block takes the node down for the salvage. If the volume cannot hold a copy of the metadata, every start
 exits until the operator frees space. No row is lost, and the next start with space keeps the node's ID and intact replicas.
 
+The manual asked for the size of the metadata as free space. With 190 MiB of metadata in two shards, the salvage failed again after that much
+was freed, because the quarantine file took 85 MiB more. Twice the size sufficed, and the manual and the log now say so.
+
 ## Options
 
 These were examined against Pebble's source and the failing case. None was built.

@@ -61,7 +61,7 @@ func (n *Node) replaceMetadata(cause error) error {
 		return n.quarantineMetadata(cause)
 	}
 	if !errors.Is(err, metastore.ErrCorrupt) {
-		return fmt.Errorf("salvage the corrupt metadata, which needs free space for a copy of it: %w", err)
+		return fmt.Errorf("salvage the corrupt metadata, which needs free space of up to twice its size: %w", err)
 	}
 	name := generateQuarantinedDirectoryName()
 	if err := n.quarantineMetadataAs(name, err); err != nil {
@@ -86,7 +86,7 @@ func (n *Node) salvageMetadata() error {
 }
 
 func (n *Node) copyIntactState(destination *metastore.Store) error {
-	n.config.Logger.Warn("the metadata is corrupt; copying its readable rows", "directory", destination.Directory)
+	n.config.Logger.Warn("the metadata is corrupt; copying its readable rows, which needs free space of up to twice its size", "directory", destination.Directory)
 	result, err := metastore.Salvage(n.makeMetadataConfig(metadataDirectoryName), destination)
 	if err != nil {
 		return err
