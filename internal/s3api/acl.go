@@ -15,8 +15,10 @@ const (
 	publicReadACL   = "public-read"
 	storedACLHeader = "X-Kavrel-Acl"
 	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
-	// policyGranteeID marks a grant to all users as that of the bucket policy.
-	policyGranteeID = "bucket-policy"
+	// These grantees mark the ACL of an object that has none of its own. They differ, so that a client which adds or
+	// removes the grant to all users can be told from one that writes the document back.
+	inheritedPublicID  = "inherited-public"
+	inheritedPrivateID = "inherited-private"
 )
 
 // aclReaders says who, besides the owner, an ACL lets read.
@@ -24,9 +26,13 @@ type aclReaders uint8
 
 const (
 	noReaders aclReaders = iota
-	// policyReaders is the ACL of an object that has none of its own and is public by the bucket policy. A client
+	// inheritedPublicReaders is the ACL of an object that has none of its own and is public by its bucket. A client
 	// that writes it back, or onto a copy, thus neither hides nor publishes anything.
-	policyReaders
+	inheritedPublicReaders
+	// inheritedPrivateReaders is the ACL of any other object that has none of its own. It changes only a public object.
+	inheritedPrivateReaders
+	// bucketReaders stands for the bucket-owner-* ACLs, which restrict nothing that the bucket allows.
+	bucketReaders
 	allReaders
 )
 
@@ -82,11 +88,11 @@ func checkCannedACL(value string) error {
 func (r *request) writeACL(readers aclReaders) error {
 	const schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 	var grants []grant
-	if readers != noReaders {
+	if readers == allReaders || readers == inheritedPublicReaders {
 		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, allUsersURI}, "READ"})
 	}
-	if readers == policyReaders {
-		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{policyGranteeID, policyGranteeID}, ""}, "READ"})
+	if id := map[aclReaders]string{inheritedPublicReaders: inheritedPublicID, inheritedPrivateReaders: inheritedPrivateID}[readers]; id != "" {
+		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{id, id}, ""}, "READ"})
 	}
 	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
 	return r.writeXML("AccessControlPolicy", struct {
@@ -105,14 +111,16 @@ func (r *request) readACL() (aclReaders, error) {
 		return parseGrants(data)
 	case len(data) > 0:
 		return noReaders, object.ErrInvalidRequest.WithMessage("The request has both x-amz-acl and a body.")
-	default:
+	case cannedACL == privateACL || cannedACL == publicReadACL:
 		return getACLReaders(cannedACL == publicReadACL), nil
+	default:
+		return bucketReaders, nil
 	}
 }
 
 // parseGrants accepts only the documents that writeACL produces, with their grants in any order.
 func parseGrants(data []byte) (aclReaders, error) {
-	var isPublicRead, hasPolicyGrant bool
+	var isPublicRead, wasPublic, wasPrivate bool
 	var document aclRequest
 	if err := decodeXML(data, &document); err != nil {
 		return noReaders, err
@@ -127,8 +135,10 @@ func parseGrants(data []byte) (aclReaders, error) {
 			hasOwnerGrant = true
 		case matches("Group", "", allUsersURI, "READ"):
 			isPublicRead = true
-		case matches("CanonicalUser", policyGranteeID, "", "READ"):
-			hasPolicyGrant = true
+		case matches("CanonicalUser", inheritedPublicID, "", "READ"):
+			wasPublic = true
+		case matches("CanonicalUser", inheritedPrivateID, "", "READ"):
+			wasPrivate = true
 		default:
 			isSupported = false
 		}
@@ -136,8 +146,11 @@ func parseGrants(data []byte) (aclReaders, error) {
 	if !isSupported || !hasOwnerGrant {
 		return noReaders, errNotImplemented.WithMessage("Only the owner %q and the grants of the canned ACLs private and public-read are implemented.", ownerID)
 	}
-	if isPublicRead && hasPolicyGrant {
-		return policyReaders, nil
+	switch {
+	case isPublicRead && wasPublic:
+		return inheritedPublicReaders, nil
+	case !isPublicRead && wasPrivate:
+		return inheritedPrivateReaders, nil
 	}
 	return getACLReaders(isPublicRead), nil
 }
@@ -152,8 +165,8 @@ func putBucketACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	if readers == policyReaders {
-		return errNotImplemented.WithMessage("Grantee %q applies only to objects.", policyGranteeID)
+	if readers == inheritedPublicReaders {
+		return errNotImplemented.WithMessage("Grantee %q applies only to objects.", inheritedPublicID)
 	}
 	return r.updateBucket(http.StatusOK, func(bucket *cluster.Bucket) error {
 		bucket.IsPublicRead = readers == allReaders
@@ -168,12 +181,13 @@ func getObjectACL(r *request) error {
 	}
 	switch {
 	case version.Attributes.IsPrivate:
-	case r.bucket.IsPublicRead || version.Attributes.IsPublic:
+		return r.writeACL(noReaders)
+	case version.Attributes.IsPublic:
 		return r.writeACL(allReaders)
 	case r.bucket.IsKeyPublic(r.key):
-		return r.writeACL(policyReaders)
+		return r.writeACL(inheritedPublicReaders)
 	}
-	return r.writeACL(noReaders)
+	return r.writeACL(inheritedPrivateReaders)
 }
 
 func putObjectACL(r *request) error {
@@ -181,17 +195,21 @@ func putObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	update := &object.UpdateVersion{IsPrivate: new(readers == noReaders)}
-	if readers == policyReaders {
+	update := &object.UpdateVersion{IsPrivate: new(readers != allReaders)}
+	if readers != noReaders && readers != allReaders {
 		version, err := r.getVersion()
 		if err != nil {
 			return err
 		}
-		if version.Attributes.IsPrivate || version.Attributes.IsPublic {
+		switch {
+		case readers == inheritedPublicReaders && (version.Attributes.IsPrivate || version.Attributes.IsPublic):
 			// s3cmd continues after this code, so its copy keeps the ACL that the user named.
-			return errNotImplemented.WithMessage("Grantee %q cannot replace the object's own ACL. Use private or public-read.", policyGranteeID)
+			return errNotImplemented.WithMessage("Grantee %q cannot replace the object's own ACL. Use private or public-read.", inheritedPublicID)
+		case version.Attributes.IsPublic, readers == inheritedPrivateReaders && r.bucket.IsKeyPublic(r.key):
+			// The request has no grant to all users, so the object becomes private.
+		default:
+			update.IsPrivate = nil
 		}
-		update.IsPrivate = nil
 	}
 	if readers == allReaders {
 		if update.IsPublic, err = r.preparePublicRead(); err != nil {
@@ -201,7 +219,7 @@ func putObjectACL(r *request) error {
 	return r.updateVersion(http.StatusOK, update)
 }
 
-// setStoredACLHeader names a version's own ACL on request. GetObjectAcl cannot tell it from one that follows the bucket.
+// setStoredACLHeader names a version's own ACL on request.
 func (r *request) setStoredACLHeader(attributes *object.Attributes) {
 	switch {
 	case !r.query.Has("x-kavrel-acl"):

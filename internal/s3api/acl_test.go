@@ -42,7 +42,13 @@ func TestOnlyGrantsOfCannedACLsAreAccepted(t *testing.T) {
 	for _, document := range []string{publicDocument, privateDocument} {
 		for _, target := range []string{"/photos/a?acl", "/photos?acl"} {
 			f.requireSuccess("PUT", target, document)
-			require.Equal(t, document, f.requireSuccess("GET", target, "").body)
+			expected := document
+			if document == publicDocument && target == "/photos/a?acl" {
+				// The bucket is public, so the object stores no ACL.
+				expected = strings.Replace(document, "</Grant>", `</Grant><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">`+
+					"<ID>inherited-public</ID><DisplayName>inherited-public</DisplayName></Grantee><Permission>READ</Permission></Grant>", 1)
+			}
+			require.Equal(t, expected, f.requireSuccess("GET", target, "").body)
 		}
 	}
 	for _, replacement := range [][2]string{{"READ", "WRITE"}, {"AllUsers", "AuthenticatedUsers"}, {ownerID, "other"}, {"<Owner><ID>", "<Owner><ID>other"}, {"Group", "CanonicalUser"}} {

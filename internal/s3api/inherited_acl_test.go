@@ -1,0 +1,45 @@
+package s3api
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestInheritedACLOfAPublicBucketEndsWithIt(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a", "data")
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+	document := f.requireSuccess("GET", "/photos/a?acl", "").body
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, privateACL)
+	f.requireSuccess("PUT", "/photos/a?acl", document)
+	f.requirePublic("a", false)
+}
+
+func TestInheritedACLOfAPrivateBucketEndsWithIt(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a", "data")
+	f.requireSuccess("PUT", "/photos/b", "data")
+	document := f.requireSuccess("GET", "/photos/a?acl", "").body
+	f.requireSuccess("PUT", "/photos/a?acl", document)
+
+	publicGrant := "<Grant><Grantee><URI>" + allUsersURI + "</URI></Grantee><Permission>READ</Permission></Grant>"
+	f.requireSuccess("PUT", "/photos/b?acl", strings.Replace(document, "<Grant>", publicGrant+"<Grant>", 1))
+	f.requirePublic("b", true)
+	f.requireSuccess("PUT", "/photos/b?acl", document)
+
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+	f.requirePublic("a", true)
+	f.requirePublic("b", false)
+}
+
+func TestBucketOwnerACLOnlyEndsAnObjectsOwnPublicAccess(t *testing.T) {
+	for _, acl := range []string{"bucket-owner-read", "bucket-owner-full-control"} {
+		f := newFixture(t)
+		f.requireSuccess("PUT", "/photos?policy", samplePolicy)
+		for key, initialACL := range map[string]string{"public/a": acl, "public/b": privateACL, "c": publicReadACL} {
+			f.requireSuccess("PUT", "/photos/"+key, "data", aclHeader, initialACL)
+			f.requireSuccess("PUT", "/photos/"+key+"?acl", "", aclHeader, acl)
+			f.requirePublic(key, initialACL == acl)
+		}
+	}
+}
