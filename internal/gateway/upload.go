@@ -61,6 +61,7 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 }
 
 func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, error) {
+	startTime := time.Now()
 	last, err := source.readChunk(ctx)
 	if err == nil && !source.isFinished {
 		last, err = u.streamChunks(ctx, source, last)
@@ -70,6 +71,11 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	}
 	defer last.release()
 	receivedTime := time.Now()
+	// Last-Modified has whole seconds, so a shorter transfer keeps the date of its commit.
+	if duration := receivedTime.Sub(startTime); duration >= time.Second && u.command.Put != nil && !source.body.IsCopy &&
+		u.gateway.GetMap().ClusterVersion >= cluster.Version3 {
+		u.command.Put.TransferMillis = duration.Milliseconds()
+	}
 	store := &bodyStore{}
 	if last.body != nil {
 		store = last.startStore(ctx)

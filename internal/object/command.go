@@ -137,6 +137,9 @@ type Put struct {
 	KeepsTags      bool     `cbor:"21,keyasint,omitempty"`
 	// KeepsPrivate, with SourceSequence, makes the new version private if that version is. It needs cluster.Version3.
 	KeepsPrivate bool `cbor:"30,keyasint,omitempty"`
+	// TransferMillis, unless zero, is how long the body took to arrive. The version is dated up to that much before
+	// its commit. It needs cluster.Version3.
+	TransferMillis int64 `cbor:"31,keyasint,omitempty"`
 }
 
 // ReserveVersion allocates the ID of a version before its commit, and stores nothing.

@@ -5,7 +5,8 @@ type Result struct {
 	// Error is nil on success. A command that failed changed no version and no upload.
 	Error *Error `cbor:"1,keyasint,omitempty"`
 	// VersionID is zero if the response must not carry a version ID.
-	VersionID         VersionID      `cbor:"2,keyasint,omitempty"`
+	VersionID VersionID `cbor:"2,keyasint,omitempty"`
+	// ModifiedUnixMilli is the time of the commit, even if the version is dated earlier.
 	ModifiedUnixMilli int64          `cbor:"3,keyasint,omitempty"`
 	ETag              string         `cbor:"4,keyasint,omitempty"`
 	Checksum          Checksum       `cbor:"5,keyasint,omitempty"`

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -30,12 +31,68 @@ func TestMultipartVersionIsDatedAtItsInitiationFromVersion3(t *testing.T) {
 	}
 }
 
-func TestMultipartVersionIsDatedAfterTheVersionThatItReplaces(t *testing.T) {
+func TestMultipartVersionKeepsItsDateOverALaterWrite(t *testing.T) {
 	f := newFixture(t)
-	id := f.createUpload("video")
-	f.now = f.now.Add(time.Hour)
-	replaced := f.put("video", 10)
-	require.Equal(t, replaced.ModifiedUnixMilli+1000, f.completeAfterDelay("video", id).ModifiedUnixMilli)
+	id, expected := f.createUpload("video"), f.now.UnixMilli()
+	f.now = f.now.Add(3 * time.Second)
+	f.put("video", 10)
+	require.Equal(t, expected, f.completeAfterDelay("video", id).ModifiedUnixMilli)
+}
+
+func TestSlowPutIsDatedAtItsStartButAfterEveryEarlierVersion(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		for transferSeconds, expectedOffset := range map[int64]int64{7: 3, 20: 1} {
+			f := newFixture(t)
+			expected := f.put("photo", 10).ModifiedUnixMilli/1000 + expectedOffset
+			if isDeleted {
+				f.delete("photo", 0)
+			}
+			f.now = f.now.Add(10 * time.Second)
+			command := f.newPut("photo", 10)
+			command.Put.TransferMillis = transferSeconds * 1000
+			require.Equal(t, f.now.UnixMilli(), f.requireSuccess(command).ModifiedUnixMilli)
+			version := f.get("photo", 0).Version
+			require.Equal(t, expected, version.ModifiedUnixMilli/1000)
+			require.Equal(t, f.now.UnixMilli(), version.GetCommitUnixMilli())
+		}
+	}
+}
+
+func TestMultipartVersionGetsTheFirstSecondThatNoOtherVersionHad(t *testing.T) {
+	for steps, expectedOffset := range map[string]int64{
+		"create put":                                1,
+		"create put delete":                         1,
+		"put delete create":                         1,
+		"put create sleep sleep put":                1,
+		"create put sleep put sleep delete":         2,
+		"create create sleep complete delete":       1,
+		"create create sleep put complete":          2,
+		"create sleep put create complete":          2,
+		"create sleep put delete sleep put":         0,
+		"create" + strings.Repeat(" put sleep", 70): 70 + int64(uploadDuration.Seconds()),
+	} {
+		for _, versioning := range []cluster.Versioning{cluster.VersioningOff, cluster.VersioningEnabled} {
+			f := newFixture(t)
+			f.setVersioning(versioning)
+			expected := f.now.Unix() + expectedOffset
+			var ids []object.UploadID
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "create":
+					ids = append(ids, f.createUpload("video"))
+				case "complete":
+					f.completeAfterDelay("video", ids[0])
+				case "put":
+					f.put("video", 10)
+				case "delete":
+					f.delete("video", 0)
+				case "sleep":
+					f.now = f.now.Add(time.Second)
+				}
+			}
+			require.Equal(t, expected, f.completeAfterDelay("video", ids[len(ids)-1]).ModifiedUnixMilli/1000, steps)
+		}
+	}
 }
 
 func TestRetentionAndExpiryCountFromTheCompletion(t *testing.T) {

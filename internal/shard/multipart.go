@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
 )
 
@@ -19,10 +20,12 @@ type uploadRow struct {
 	Attributes object.Attributes `cbor:"5,keyasint,omitempty"`
 	// LastEpoch is the epoch of the creation or of the latest part.
 	LastEpoch chunk.Epoch `cbor:"6,keyasint,omitempty"`
-	// The remaining fields are those of object.CreateUpload, and are zero before cluster.Version3.
+	// The next three fields are those of object.CreateUpload, and are zero before cluster.Version3.
 	Conditions      object.Conditions `cbor:"30,keyasint,omitempty"`
 	OwnerKeyID      string            `cbor:"31,keyasint,omitempty"`
 	InheritsPrivate bool              `cbor:"32,keyasint,omitempty"`
+	// UsedSecondMask is that of the upload's dateCandidates. It is zero before cluster.Version3.
+	UsedSecondMask uint64 `cbor:"33,keyasint,omitempty"`
 }
 
 var errForeignUpload = object.ErrAccessDenied.WithMessage("A key that cannot delete can change only the uploads that it has created.")
@@ -79,6 +82,9 @@ func (t *transaction) createUpload(operation *object.CreateUpload) *object.Resul
 	upload.Conditions, upload.OwnerKeyID, upload.InheritsPrivate = operation.Conditions, operation.OwnerKeyID, operation.InheritsPrivate
 	if failure := t.checkUploadConditions(upload); failure != nil {
 		return newFailure(failure)
+	}
+	if t.state.Version >= cluster.Version3 {
+		upload.UsedSecondMask = t.newDateCandidates(upload.InitiatedUnixMilli, t.findCurrent(t.name)).usedSecondMask
 	}
 	// The sequence makes the ID unique in the shard, and the request ID makes it differ between shards.
 	binary.BigEndian.PutUint64(upload.ID[:], t.allocateSequence())
@@ -192,7 +198,7 @@ func (t *transaction) completeUpload(operation *object.CompleteUpload) *object.R
 	}
 	t.removeUpload(t.name, upload)
 	row.Pin, row.Epoch = t.storeManifest(manifest), upload.LastEpoch
-	write.initiatedUnixMilli = upload.InitiatedUnixMilli
+	write.dates = upload.getDateCandidates()
 	result := t.addVersion(write, row)
 	result.ETag, result.Checksum, result.Size = row.ETag, row.Checksum, row.Size
 	t.set(completionKey, result)

@@ -47,6 +47,9 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 	if failure != nil {
 		return newFailure(failure)
 	}
+	if operation.TransferMillis > 0 {
+		write.dates = t.newDateCandidates(t.command.UnixMilli-operation.TransferMillis, write.current)
+	}
 	row := &versionRow{Epoch: t.state.Epoch}
 	if row.Sequence = object.Sequence(operation.ReservedID); row.Sequence != 0 && !t.isReservationValid(row.Sequence, write.current) {
 		return newFailure(object.ErrVersionChanged)

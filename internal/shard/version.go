@@ -153,6 +153,7 @@ func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epo
 // removeVersion discards row and, if it was current, makes the next older version current.
 func (t *transaction) removeVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
 	t.discardVersion(n, row, dueEpoch)
+	t.excludeDateFromUploads(n, row)
 	t.state.DeletedUnixMilli = max(t.state.DeletedUnixMilli, row.GetCommitUnixMilli())
 	if row.IsNoncurrent && row.HasVersionID {
 		return
@@ -176,8 +177,8 @@ type versionWrite struct {
 	current *versionRow
 	// replaced is the null version, if the new version is a null version too.
 	replaced *versionRow
-	// initiatedUnixMilli, unless zero, is the start of the multipart upload that makes the new version.
-	initiatedUnixMilli int64
+	// dates, unless nil, holds the candidates for the modification time of the new version.
+	dates *dateCandidates
 }
 
 // prepareWrite returns what a new version of n would affect, or the reason to refuse it.
@@ -198,6 +199,9 @@ func (t *transaction) prepareWrite(n name, current *versionRow) (versionWrite, *
 // addVersion completes row and makes it the current version.
 func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Result {
 	result := t.completeVersion(write, row)
+	if write.current != nil {
+		t.excludeDateFromUploads(write.name, write.current)
+	}
 	if write.replaced != nil {
 		t.discardVersion(write.name, write.replaced, t.getRetentionEnd(write.replaced))
 	}
@@ -220,17 +224,15 @@ func (t *transaction) completeVersion(write versionWrite, row *versionRow) *obje
 	if t.state.Version >= cluster.Version2 && !row.IsDeleteMarker {
 		row.Attributes.Lock = row.Attributes.Lock.WithDefaultRetention(t.command.ObjectLock, time.UnixMilli(t.command.UnixMilli))
 	}
-	earliestUnixMilli := write.initiatedUnixMilli
 	if write.current != nil {
 		row.ModifiedUnixMilli = max(row.ModifiedUnixMilli, write.current.GetCommitUnixMilli())
-		// Last-Modified has whole seconds, and must tell the new version from the previous one.
-		earliestUnixMilli = max(earliestUnixMilli, (write.current.ModifiedUnixMilli/1000+1)*1000)
 	}
-	// Sync tools upload a file again only if it is newer than its object, so an edit during the upload must be.
-	if write.initiatedUnixMilli != 0 && earliestUnixMilli < row.ModifiedUnixMilli && t.state.Version >= cluster.Version3 {
-		row.ModifiedUnixMilli, row.CompletedUnixMilli = earliestUnixMilli, row.ModifiedUnixMilli
+	if write.dates != nil && t.state.Version >= cluster.Version3 {
+		if unixMilli := write.dates.selectDate(write.current); unixMilli < row.ModifiedUnixMilli {
+			row.ModifiedUnixMilli, row.CompletedUnixMilli = unixMilli, row.ModifiedUnixMilli
+		}
 	}
-	result := &object.Result{ModifiedUnixMilli: row.ModifiedUnixMilli}
+	result := &object.Result{ModifiedUnixMilli: row.GetCommitUnixMilli()}
 	if row.HasVersionID {
 		result.VersionID = row.GetVersionID()
 	}

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// dateCandidateCount is the number of bits in dateCandidates.usedSecondMask.
+const dateCandidateCount = 64
+
+// dateCandidates holds the seconds, from the start of an upload, that can become the Last-Modified of its version.
+// Sync tools need the earliest, since they upload a file again only if it is newer than its object. Date conditions
+// need one that no other version of the key has had.
+type dateCandidates struct {
+	startUnixMilli int64
+	// usedSecondMask has bit i set if another version may have been dated i seconds after the start.
+	usedSecondMask uint64
+}
+
+func (u *uploadRow) getDateCandidates() *dateCandidates {
+	return &dateCandidates{u.InitiatedUnixMilli, u.UsedSecondMask}
+}
+
+// newDateCandidates excludes every second that current, which may be nil, or an earlier version of its key can have had.
+func (t *transaction) newDateCandidates(startUnixMilli int64, current *versionRow) *dateCandidates {
+	latestUnixMilli := t.state.DeletedUnixMilli
+	if current != nil {
+		latestUnixMilli = max(latestUnixMilli, current.GetCommitUnixMilli())
+	}
+	usedCount := max(latestUnixMilli/1000-startUnixMilli/1000+1, 0)
+	return &dateCandidates{startUnixMilli, 1<<usedCount - 1}
+}
+
+// getSecondMask returns the bit of the date of row, or zero if row is nil, has no data or is dated outside the candidates.
+func (c *dateCandidates) getSecondMask(row *versionRow) uint64 {
+	if row == nil || row.IsDeleteMarker || row.ModifiedUnixMilli/1000 < c.startUnixMilli/1000 {
+		return 0
+	}
+	return 1 << (row.ModifiedUnixMilli/1000 - c.startUnixMilli/1000)
+}
+
+// selectDate returns the first unused time for a version that replaces current, or math.MaxInt64 if there is none.
+func (c *dateCandidates) selectDate(current *versionRow) (unixMilli int64) {
+	offset := bits.TrailingZeros64(^(c.usedSecondMask | c.getSecondMask(current)))
+	if offset == dateCandidateCount {
+		return math.MaxInt64
+	}
+	return max(c.startUnixMilli, (c.startUnixMilli/1000+int64(offset))*1000)
+}
+
+// excludeDateFromUploads records the date of row, which is being replaced or removed, in the open uploads of n.
+func (t *transaction) excludeDateFromUploads(n name, row *versionRow) {
+	if t.state.Version < cluster.Version3 {
+		return
+	}
+	for _, value := range t.scan(tableUpload.makeNameKey(t.shard, n), nil) {
+		var upload uploadRow
+		if !t.decode(value, &upload) {
+			return
+		}
+		if mask := upload.getDateCandidates().getSecondMask(row); mask&^upload.UsedSecondMask != 0 {
+			upload.UsedSecondMask |= mask
+			// storeUpload would count this as activity of the upload.
+			t.set(tableUpload.makeNameKey(t.shard, n, upload.ID[:]...), &upload)
+		}
+	}
+}
