@@ -63,6 +63,10 @@ func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
 func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, error) {
 	retry := m.shard.newRetry()
 	for {
+		// An earlier command of the same upload may have refreshed m.bucket.
+		if m.command.HasImpliedACL() && !m.bucket.IsKeyPublic(m.command.Key) {
+			return nil, object.ErrServiceUnavailable.WithMessage("Bucket %q stopped making the key public during this public-read request.", m.bucket.Name)
+		}
 		if !m.hasUnknownOutcome {
 			epoch, err := m.shard.selectRequestEpoch(ctx)
 			if err != nil {

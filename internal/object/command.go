@@ -54,6 +54,8 @@ type Command struct {
 	Intent    *Intent    `cbor:"81,keyasint,omitzero"`
 	// Caller is checked by the leader, which leaves it out of the log entry.
 	Caller Caller `cbor:"53,keyasint,omitzero"`
+	// hasImpliedACL is not encoded, since only the gateway reads it.
+	hasImpliedACL bool
 	// Call is nil unless the client identified its call. It needs cluster.Version2, as do RenewCall and FailCall.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 
@@ -92,6 +94,12 @@ type Command struct {
 func (c *Command) SetBucket(bucket *cluster.Bucket) {
 	c.Bucket, c.ObjectLock = NewBucketState(bucket), bucket.ObjectLock
 }
+
+// MarkImpliedACL records that the command omits the requested ACL public-read, because its bucket makes Key public.
+func (c *Command) MarkImpliedACL() { c.hasImpliedACL = true }
+
+// HasImpliedACL reports whether MarkImpliedACL was called.
+func (c *Command) HasImpliedACL() bool { return c.hasImpliedACL }
 
 // GetContent returns the content that the command carries, or nil.
 func (c *Command) GetContent() *Content {

@@ -40,8 +40,8 @@ func (r *request) inheritsPrivate() bool { return r.getHeader(aclHeader) != publ
 // preparePublicRead authorizes the ACL public-read for r.key, and returns Attributes.IsPublic. An object that its
 // bucket already makes public only follows the bucket, so that it becomes private when the bucket does.
 func (r *request) preparePublicRead() (isPublic bool, err error) {
-	switch {
-	case r.bucket.IsKeyPublic(r.key):
+	switch r.hasImpliedACL = r.bucket.IsKeyPublic(r.key); {
+	case r.hasImpliedACL:
 		return false, nil
 	case !r.accessKey.CanPublish && !r.accessKey.CanConfigure:
 		return false, r.refuseAttempt(object.ErrAccessDenied.WithMessage("A public-read object in a private bucket needs the root key, or a key created with --publish."))

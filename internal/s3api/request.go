@@ -56,6 +56,8 @@ type request struct {
 	hasFailedSync bool
 	// pastRetentionUnixMilli is passed on as object.Command.PastRetentionUnixMilli.
 	pastRetentionUnixMilli *int64
+	// hasImpliedACL is passed on by object.Command.MarkImpliedACL.
+	hasImpliedACL bool
 }
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {

@@ -22,3 +22,21 @@ func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 		require.WithinDuration(t, startTime, date, 2*time.Second)
 	})
 }
+
+func TestPublicReadPutIsRefusedIfItsBucketBecomesPrivate(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.newCall(http.MethodPut, "/other", "", "X-Amz-Acl", "public-read").requireAttempt(1, http.StatusOK)
+		put := f.newCall(http.MethodPut, "/other/key", "content", "X-Amz-Acl", "public-read")
+		finishPut := startIncompletePut(t, f, put.request.Target, put.request.Header, put.request.Body)
+		finishPlainPut := startIncompletePut(t, f, "/other/plain", http.Header{}, []byte("content"))
+		time.Sleep(time.Second)
+		f.newCall(http.MethodPut, "/other?acl", "", "X-Amz-Acl", "private").requireAttempt(1, http.StatusOK)
+		require.Equal(t, http.StatusOK, finishPlainPut())
+		require.Equal(t, http.StatusServiceUnavailable, finishPut())
+
+		put.requireAttempt(2, http.StatusOK)
+		read := f.newCall(http.MethodGet, "/other/key", "")
+		read.request.IsAnonymous = true
+		read.requireAttempt(1, http.StatusOK)
+	})
+}
