@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ func runCommandLine(ctx context.Context, arguments []string, t *terminal) int {
 		arguments = []string{"--help"}
 	}
 	parsed, err := newParser(&commands, t).Parse(arguments)
-	if err != nil {
+	if err = cmp.Or(checkPunctuation(arguments), err); err != nil {
 		commandPath := "kavrel"
 		if parseError, isParseError := errors.AsType[*kong.ParseError](err); isParseError && parseError.Context.Selected() != nil {
 			commandPath = parseError.Context.Selected().FullPath()

@@ -33,7 +33,23 @@ var (
 	domainPattern = regexp.MustCompile(`^\.?([\w-]+\.)*[\w-]+\.?$`)
 	// mistypedPathPattern matches a control character, shell syntax that was not expanded, and a second path.
 	mistypedPathPattern = regexp.MustCompile(`^[~$"']|\pC|[\pZ,;:]\.{0,2}/`)
+	// substitutedPattern matches what word processors make of a leading hyphen, an outer quote and the space before a flag.
+	substitutedPattern = regexp.MustCompile(`^[\pZ\p{Cf}-]*[\x{ad}‐-―−﹘﹣－]|^(--[\w-]+=)?[‘-‟«»‹›＂＇]|[\x{a0}\x{2000}-\x{200b}\x{202f}\x{3000}\x{feff}](--|[‐-―−]+)[a-z]`)
 )
+
+// checkPunctuation refuses an argument that looks like a flag or a quoted value, but would be taken as literal text.
+func checkPunctuation(arguments []string) error {
+	for _, argument := range arguments {
+		if argument == "--" {
+			break
+		}
+		if mistake := substitutedPattern.FindString(argument); mistake != "" {
+			return fmt.Errorf("argument %q has the typographic characters %+q, expected ASCII hyphens, quotes and spaces; "+
+				"to keep them, put an argument after -- or a flag's value in its environment variable", argument, mistake)
+		}
+	}
+	return nil
+}
 
 func checkDomain(domain string) error {
 	if !domainPattern.MatchString(domain) {

@@ -1,0 +1,18 @@
+# `key create –read-only` created a key that could delete
+
+Found by an independent test of the clients. The flag had an en dash, as word processors write it.
+
+## Cause
+
+Whatever is no flag is a positional argument, here the name of the key.
+
+## Fix
+
+Every command refuses an argument that starts with a typographic dash or quote, or in which a special space precedes a flag. Text after `--`,
+and in environment variables, stays literal.
+
+`--bucket photos other` is a valid way to name a key `other`, so `key create` now prints the name, rights and scope that it used.
+
+## Tests
+
+`TestTypographicPunctuationIsRefused` in `cmd/kavrel`.
