@@ -34,6 +34,10 @@ func (r *request) authenticate() error {
 		if r.authorization = authorization; !authorization.IsPresigned {
 			r.signedTime = authorization.GetSignedTime()
 		}
+		// Package http adds this Cache-Control to a request that has only the Pragma.
+		if r.getHeader("Pragma") == "no-cache" && slices.Equal(r.http.Header["Cache-Control"], []string{"no-cache"}) && authorization.OmitsCacheControl() {
+			r.http.Header.Del("Cache-Control")
+		}
 	}
 	if err != nil && !errors.Is(err, sigv4.ErrUnsigned) {
 		return err

@@ -18,9 +18,8 @@ const (
 	permitEveryone permission = iota + 1
 	// permitAnyKey needs any valid key. The handler filters its result by the key's scope.
 	permitAnyKey
-	// permitReadInBucket, permitWriteInBucket and permitDeleteInBucket need the bucket in scope, with any prefix.
+	// permitReadInBucket and permitDeleteInBucket need the bucket in scope, with any prefix.
 	permitReadInBucket
-	permitWriteInBucket
 	permitDeleteInBucket
 	// permitReadBucket and permitWriteBucket need the whole bucket in scope.
 	permitReadBucket
@@ -53,8 +52,6 @@ func (p permission) isGrantedTo(accessKey *cluster.AccessKey, bucketName, key st
 		return true
 	case permitReadInBucket:
 		return canRead
-	case permitWriteInBucket:
-		return canWrite
 	case permitDeleteInBucket:
 		return canDelete
 	case permitReadBucket:

@@ -47,7 +47,7 @@ func TestEveryOperationRefusesCallersOutsideTheirScope(t *testing.T) {
 		"expired":                 {key: &cluster.AccessKey{ExpiresUnixMilli: time.Now().UnixMilli()}},
 		"other bucket":            {key: &cluster.AccessKey{Buckets: []string{"photo", "photos2"}}, allowed: []string{"ListBuckets"}},
 		"other prefix":            {key: &cluster.AccessKey{Prefixes: []string{"bob/", "alice/key/"}}, allowed: append([]string{"CreateBucket", "DeleteObjects"}, bucketFacts...)},
-		"read-only":               {key: &cluster.AccessKey{IsReadOnly: true}, allowed: reads},
+		"read-only":               {key: &cluster.AccessKey{IsReadOnly: true}, allowed: append([]string{"CreateBucket"}, reads...)},
 		"no-delete":               {key: &cluster.AccessKey{IsDeleteDenied: true}, allowed: writes},
 		"whole bucket":            {key: &cluster.AccessKey{Buckets: []string{bucketName}, CanPublish: true}, allowed: append([]string{"DeleteObject", "DeleteObjects"}, writes...)},
 		"configures other bucket": {key: &cluster.AccessKey{Buckets: []string{"other"}, CanConfigure: true}, allowed: []string{"ListBuckets"}},

@@ -3,8 +3,11 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -14,6 +17,10 @@ const (
 	maxCORSRuleCount    = 100
 	requestMethodHeader = "Access-Control-Request-Method"
 )
+
+// originPattern matches what can equal an Origin header, which is ASCII. A wildcard can stand for the scheme,
+// and one word, such as null, needs none.
+var originPattern = regexp.MustCompile(`^([a-z]+|[\w+.*-]+://[\w.*:\[\]-]+|[a-zA-Z]*\*[\w.:\[\]-]*)$`)
 
 type corsConfiguration struct {
 	Rules []corsRule `xml:"CORSRule"`
@@ -49,8 +56,14 @@ func (c *corsConfiguration) parse() (rules []cluster.CORSRule, err error) {
 			}
 		}
 		for _, origin := range rule.AllowedOrigins {
-			if _, host, _ := strings.Cut(trimPattern(origin), "://"); strings.Contains(host, "/") || strings.ContainsAny(trimPattern(origin), " \t,") {
+			if !originPattern.MatchString(trimPattern(origin)) || trimPattern(origin) == "localhost" {
 				return nil, object.ErrInvalidRequest.WithMessage("AllowedOrigin %q is not one SCHEME://HOST[:PORT] without a path.", origin)
+			}
+		}
+		// A list in ExposeHeader has its effect, because the response joins the names with commas.
+		for _, name := range slices.Concat(rule.AllowedHeaders, splitList(rule.ExposeHeaders...)) {
+			if name != "" && !httpguts.ValidHeaderFieldName(trimPattern(name)) {
+				return nil, object.ErrInvalidRequest.WithMessage("Value %q is not one header name.", name)
 			}
 		}
 		rules = append(rules, cluster.CORSRule{

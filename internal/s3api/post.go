@@ -22,6 +22,10 @@ import (
 // maxFormFieldBytes bounds what is read of a form before its signature is known.
 const maxFormFieldBytes = 64 << 10
 
+// backslashEscaper keeps package mime from dropping a backslash of a file name. Browsers send it unescaped, and other
+// clients escape only a backslash or a quote.
+var backslashEscaper = strings.NewReplacer(`\\`, `\\`, `\"`, `\"`, `\`, `\\`)
+
 // form is a POST upload whose fields have been read and whose file has not.
 type form struct {
 	// fields has canonical header names and one value for each.
@@ -43,6 +47,7 @@ func readForm(contentType string, body io.Reader) (*form, error) {
 		if err != nil {
 			return nil, convertFormError(err)
 		}
+		part.Header.Set("Content-Disposition", backslashEscaper.Replace(part.Header.Get("Content-Disposition")))
 		name := http.CanonicalHeaderKey(part.FormName())
 		if name == "File" {
 			limitedBody.N = math.MaxInt64

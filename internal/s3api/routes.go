@@ -76,7 +76,7 @@ func listRoutes() []route {
 		{"PutBucketLifecycleConfiguration", bucketResource, put, "lifecycle", nil, permitConfigureBucket, putBucketLifecycle, 0},
 		{"PutBucketPolicy", bucketResource, put, "policy", nil, permitConfigureBucket, putBucketPolicy, 0},
 		{"PutBucketTagging", bucketResource, put, "tagging", nil, permitConfigureBucket, putBucketTagging, 0},
-		{"CreateBucket", bucketResource, put, "", nil, permitWriteInBucket, createBucket, skipsBucketLookup},
+		{"CreateBucket", bucketResource, put, "", nil, permitReadInBucket, createBucket, skipsBucketLookup},
 		{"DeleteBucketCors", bucketResource, remove, "cors", nil, permitConfigureBucket, deleteBucketCORS, 0},
 		{"DeleteBucketLifecycle", bucketResource, remove, "lifecycle", nil, permitConfigureBucket, deleteBucketLifecycle, 0},
 		{"DeleteBucketPolicy", bucketResource, remove, "policy", nil, permitConfigureBucket, deleteBucketPolicy, 0},

@@ -1,0 +1,52 @@
+package s3api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
+	f := newFixture(t)
+	formatRule := func(origin, header string) string {
+		return "<CORSConfiguration><CORSRule><AllowedMethod>PUT</AllowedMethod><AllowedOrigin>" + origin +
+			"</AllowedOrigin><AllowedHeader>" + header + "</AllowedHeader></CORSRule></CORSConfiguration>"
+	}
+	for _, origin := range []string{"app.example", "localhost", "localhost:3000", "localhost:*", "app.*", "https://", "“*”", "https://bücher.example"} {
+		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule(origin, "*"))
+	}
+	for _, header := range []string{"Content-Type, Authorization", "Content-Type Range", "Content–Type"} {
+		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule("*", header))
+	}
+	for _, origin := range []string{"*", "null", "*.example", "http*://app.example", "http://localhost:*", "http://[::1]:80", "capacitor://localhost"} {
+		f.requireSuccess("PUT", "/photos?cors", formatRule(origin, "x-amz-*"))
+	}
+}
+
+func TestReadOnlyKeyCanRepeatCreateBucketButCreatesNone(t *testing.T) {
+	root := newFixture(t)
+	reader := root.withKey(&cluster.AccessKey{IsReadOnly: true})
+	reader.requireSuccess("PUT", "/photos", "")
+	reader.requireCode("AccessDenied", "PUT", "/other", "")
+	root.requireCode("NoSuchBucket", "GET", "/other", "")
+}
+
+func TestPragmaIsNotStoredAsCacheControl(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a", "data", "Pragma", "no-cache")
+	require.Empty(t, f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+	f.requireSuccess("PUT", "/photos/a", "data", "Pragma", "no-cache", "Cache-Control", "no-cache")
+	require.Equal(t, "no-cache", f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+}
+
+func TestFormKeepsTheBackslashOfAFileName(t *testing.T) {
+	for encoded, expected := range map[string]string{`a\(1).txt`: `a\(1).txt`, `a\\(1).txt`: `a\(1).txt`, `a\b`: `a\b`, `a\"b`: `a"b`} {
+		upload, err := readForm("multipart/form-data; boundary=b",
+			strings.NewReader("--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\""+encoded+"\"\r\n\r\ndata\r\n--b--\r\n"))
+		require.NoError(t, err)
+		require.Equal(t, expected, upload.file.FileName())
+	}
+}

@@ -1,0 +1,15 @@
+# `${filename}` dropped a backslash
+
+Found by an independent test of the clients. `a\(1).txt` became `a(1).txt`.
+
+## Cause
+
+Go's MIME parser takes a backslash before punctuation for an escape, but browsers do not escape backslashes.
+
+## Fix
+
+Only a backslash before a quote or another backslash is an escape, as clients that follow MIME send them.
+
+## Tests
+
+`s3api.TestFormKeepsTheBackslashOfAFileName`.
