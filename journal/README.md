@@ -149,6 +149,11 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A PUT lost `public-read` in a recreated bucket](bug-recreated-bucket-drops-public-read.md)
 - [`s3cmd --acl-private` left an object public](bug-s3cmd-acl-private-leaves-object-public.md)
 - [s3cmd published a copy that it had made private](bug-s3cmd-publishes-private-copy.md)
+- [s3cmd turned a bucket's ACL into the object's own](bug-s3cmd-stores-inherited-acl.md)
+- [PutObjectAcl with a `bucket-owner-*` ACL hid an object](bug-bucket-owner-acl-hides-object.md)
+- [A node that missed a change to private dropped the ACL `public-read`](bug-stale-node-drops-public-read.md)
+- [`key create –read-only` created a key that could delete](bug-typographic-dash-becomes-a-name.md)
+- [A read-only key got 403 for CreateBucket of an existing bucket](bug-read-only-key-cannot-repeat-create-bucket.md)
 - [The holder of a SigV2 listing URL could list any prefix](bug-sigv2-listing-prefix-is-unsigned.md)
 - [A SigV2 URL reached other objects](bug-sigv2-url-reaches-other-objects.md)
 - [A gateway with a slow clock accepted expired signatures and keys](bug-slow-gateway-accepts-expired-signature.md)
@@ -175,6 +180,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A gateway that missed a bucket's recreation answered 503](bug-stale-gateway-fails-recreated-bucket.md)
 - [A resumed leader could backdate versions](bug-suspend-backdates-version.md)
 - [`aws s3 sync` missed an edit that was made during a multipart upload](bug-sync-misses-edit-during-upload.md)
+- [Overlapping uploads got a date that was too late, or that of another version](bug-overlapping-uploads-get-wrong-dates.md)
+- [A CORS rule without a scheme, or with a list of headers, never matched](bug-cors-rule-without-scheme-never-matches.md)
+- [`Pragma: no-cache` was stored as `Cache-Control`](bug-pragma-is-stored-as-cache-control.md)
+- [`${filename}` dropped a backslash](bug-form-drops-backslash-of-file-name.md)
 - [A page of versions was out of order](bug-version-page-is-unordered.md)
 - [One page of versions mixed two states of a key](bug-version-page-mixes-states.md)
 - [A conditional multipart upload or form overwrote the object](bug-write-conditions-are-ignored.md)

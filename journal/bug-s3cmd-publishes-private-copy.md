@@ -12,6 +12,7 @@ Those grants change nothing. For an object with its own ACL they get 501, after 
 
 In a `public-read` bucket the source's ACL is the plain `public-read`, and writing it is a request to publish, as on AWS. Marking it like the
 policy's was tried and dropped: an ACL would no longer read back as it was written. The manual names both s3cmd options.
+A [later fix](bug-s3cmd-stores-inherited-acl.md) marks it after all.
 
 ## Tests
 

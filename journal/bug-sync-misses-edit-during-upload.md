@@ -8,7 +8,7 @@ Found by an independent test of the clients. The second sync exited with 0, and 
 
 ## Fix
 
-From cluster version 3, such a version is dated at its initiation, but in a later second than the version that it replaces. Its row also
+From cluster version 3, such a version is dated at its initiation, but in [a second of its own](bug-overlapping-uploads-get-wrong-dates.md). Its row also
 keeps the completion, from which expiry and the previous version's noncurrent days count. Retention already counted from the entry's time.
 A date condition compares with the completion too, unless it is the version's own `Last-Modified`; otherwise a client that looked during
 the upload would get 304 for good.
@@ -17,5 +17,5 @@ The shard's latest deleted date, which bounds other writes, cannot bound this on
 
 ## Tests
 
-`shard.TestMultipartVersionIsDatedAtItsInitiationFromVersion3`, `TestMultipartVersionIsDatedAfterTheVersionThatItReplaces`,
+`shard.TestMultipartVersionIsDatedAtItsInitiationFromVersion3`,
 `TestRetentionAndExpiryCountFromTheCompletion`, `s3api.TestDateConditionsSeeTheCompletionOfAMultipartUpload`.

@@ -34,8 +34,8 @@ func (r *request) authenticate() error {
 		if r.authorization = authorization; !authorization.IsPresigned {
 			r.signedTime = authorization.GetSignedTime()
 		}
-		// Package http adds this Cache-Control to a request that has only the Pragma.
-		if r.getHeader("Pragma") == "no-cache" && slices.Equal(r.http.Header["Cache-Control"], []string{"no-cache"}) && authorization.OmitsCacheControl() {
+		// Package http adds this Cache-Control to "Pragma: no-cache". A client that signs Pragma would have signed it too.
+		if slices.Equal(r.http.Header["Cache-Control"], []string{"no-cache"}) && authorization.HasSignedHeader("pragma") && !authorization.HasSignedHeader("cache-control") {
 			r.http.Header.Del("Cache-Control")
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -36,8 +38,13 @@ func TestReadOnlyKeyCanRepeatCreateBucketButCreatesNone(t *testing.T) {
 
 func TestPragmaIsNotStoredAsCacheControl(t *testing.T) {
 	f := newFixture(t)
-	f.requireSuccess("PUT", "/photos/a", "data", "Pragma", "no-cache")
-	require.Empty(t, f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+	for _, expected := range []*string{nil, new("no-cache")} {
+		_, err := f.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucketName), Key: new("a"), CacheControl: expected},
+			s3.WithAPIOptions(smithyhttp.SetHeaderValue("Pragma", "no-cache")))
+		require.NoError(t, err)
+		require.Equal(t, getOrZero(expected), f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+	}
+	// The fixture signs neither header.
 	f.requireSuccess("PUT", "/photos/a", "data", "Pragma", "no-cache", "Cache-Control", "no-cache")
 	require.Equal(t, "no-cache", f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
 }

@@ -180,11 +180,8 @@ func (a *Authorization) validate() (err error) {
 	return nil
 }
 
-// OmitsCacheControl reports whether the signature would have covered a Cache-Control header, and does not.
-// The holder of a presigned URL can add headers that its signer did not see.
-func (a *Authorization) OmitsCacheControl() bool {
-	return a.signedHeaders != "" && !a.isHeaderSigned("cache-control") && (!a.IsPresigned || a.isHeaderSigned("pragma"))
-}
+// HasSignedHeader reports whether the signature covers the named header.
+func (a *Authorization) HasSignedHeader(name string) bool { return a.isHeaderSigned(name) }
 
 func (a *Authorization) isHeaderSigned(name string) bool {
 	for signedName := range strings.SplitSeq(a.signedHeaders, ";") {

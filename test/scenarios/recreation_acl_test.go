@@ -26,7 +26,7 @@ func startIncompletePut(t *testing.T, f *fixture, target string, header http.Hea
 	require.NoError(t, signer.Sign(request, sigv4.HashPayload(body), time.Now()))
 	var encoded bytes.Buffer
 	require.NoError(t, request.Write(&encoded))
-	connection, err := f.Network.StartHost("uploader-" + path.Base(target)).Dial(t.Context(), address)
+	connection, err := f.Network.StartHost("uploader-"+path.Base(target)).Dial(t.Context(), address)
 	require.NoError(t, err)
 	_, err = io.CopyN(connection, &encoded, int64(encoded.Len()-1))
 	require.NoError(t, err)
