@@ -15,7 +15,8 @@ the ID, and the log entry is unchanged.
 **Cost.** After a recovery, an import of missing buckets needs a leader in every shard. An export of another cluster no longer finds the
 objects of an imported bucket that a later recovery lost; an export of the cluster itself does.
 
-**Remaining.** If a recovery loses a bucket with objects, and its versioning was first enabled after the export, the shards keep versions
-until the owner sets the mode again.
+**A bucket that keeps its ID** had the same wrong mode if versioning was first set after the export. From cluster version 3 on, every shard reports
+its mode, and a bucket that was exported without one takes that of the highest revision.
 
-**Tests.** `TestImportedBucketInheritsNothingFromItsDeletedPredecessor`, `TestImportedBucketThatARecoveryLostHasItsObjects`.
+**Tests.** `TestImportedBucketInheritsNothingFromItsDeletedPredecessor`, `TestImportedBucketThatARecoveryLostHasItsObjects`,
+`TestImportedBucketHasTheVersioningThatWasSetAfterTheExport`.

@@ -21,7 +21,11 @@ A diverged control group takes its map from its survivor's log, under a version 
 | Always take the restored majority | A few seconds after a restore would outweigh every write since the image. |
 | Keep the buckets of both maps | It brings back a deleted bucket with its former access settings, and cannot join two buckets of one name. |
 
-**Still open.** A shard that did not stop has only one history left. If it has objects of a bucket that only the discarded map had, they are unreachable and
-stay counted, as after any recovery that loses a bucket. `TestKnownIssueRecoveryLeavesObjectsWithoutABucket` shows it.
+**Objects without a bucket.** A shard that did not stop has only one history left, and may have objects of a bucket that only the discarded map had.
+`status` counted them like any others. It now reports them as orphaned, and the import of an export with that bucket restores them.
 
-**Tests.** `TestRecoveryKeepsOneHistoryInAllDivergedGroups`, `health.TestRecoverySelectsTheSameSideOfEveryDivergedGroup`.
+**Still open.** Without such an export they keep their space, as `TestKnownIssueRecoveryLeavesObjectsWithoutABucket` shows. Deleting them would lose
+what an import can restore. A shard cannot recreate the bucket, because it lacks the name and the prefix depth that route its keys. Importing the discarded
+map's buckets during the recovery was not built: it fails for a name that both histories used, and an interrupted recovery would have lost that map.
+
+**Tests.** `TestStatusCountsTheObjectsOfALostBucketSeparately`, `TestRecoveryKeepsOneHistoryInAllDivergedGroups`, `health.TestRecoverySelectsTheSameSideOfEveryDivergedGroup`.

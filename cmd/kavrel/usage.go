@@ -36,6 +36,10 @@ func printUsage(t *terminal, s *adminapi.Summary) {
 	if usage := s.Usage; usage != nil && usage.UnreleasedBytes > 0 {
 		t.printLine("Deleted  %s of the data is deleted but not yet freed, or in unfinished uploads", markPartial(formatBytes(usage.UnreleasedBytes), usage.IsPartial))
 	}
+	if usage := s.Usage; usage != nil && usage.OrphanedObjectCount > 0 {
+		t.printLine("Orphaned %s of the data is in %s further objects, whose buckets a recovery lost; `kavrel cluster import` restores exported ones",
+			markPartial(formatBytes(usage.OrphanedBytes), usage.IsPartial), formatCount(usage.OrphanedObjectCount))
+	}
 	if space := s.Space; space.CapacityBytes > 0 {
 		t.printLine("Space    %s", markPartial(fmt.Sprintf("%.0f%% of %s used, %s of uploads fit with every copy",
 			100*(1-float64(space.FreeBytes)/float64(space.CapacityBytes)), formatBytes(space.CapacityBytes), formatBytes(space.UploadBytes)), space.IsPartial))

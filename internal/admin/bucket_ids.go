@@ -17,6 +17,7 @@ import (
 
 // renewBucketIDs gives a new ID to each of buckets, which m lacks, unless the shards have its objects or uploads.
 // A shard keeps the seal, the revision and the versioning mode of a deleted bucket under its ID.
+// A bucket that keeps its ID and was exported without versioning gets the mode of the shards, which cannot end it.
 func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map[string]*cluster.Bucket) error {
 	var shards []*health.Group
 	// Only a recovery removes a bucket that is not empty.
@@ -28,33 +29,40 @@ func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map
 		shards = o.ListGroups()[1:]
 	}
 	for name, bucket := range buckets {
-		hasContent, err := s.hasBucketContent(ctx, m, shards, bucket)
+		hasContent, versioning, err := s.inspectLostBucket(ctx, m, shards, bucket)
 		if err != nil {
 			return fmt.Errorf("look for objects of bucket %q: %w", name, err)
 		}
 		if !hasContent {
 			bucket.ID, bucket.Revision, bucket.HasPublicObjects = cluster.BucketID(rand.Uint64N(math.MaxUint64)+1), 1, false
 			bucket.IsRoutedByName = m.ClusterVersion >= cluster.Version3
+		} else if bucket.GetTargetVersioning() == cluster.VersioningOff {
+			bucket.Versioning = versioning
 		}
 	}
 	return nil
 }
 
-// hasBucketContent reports whether any of shards has a version or an upload of bucket.
-func (s *Server) hasBucketContent(ctx context.Context, m *cluster.Map, shards []*health.Group, bucket *cluster.Bucket) (bool, error) {
+// inspectLostBucket reports whether any of shards has a version or an upload of bucket. From cluster.Version3 on, it also
+// returns their newest versioning mode if bucket has none.
+func (s *Server) inspectLostBucket(ctx context.Context, m *cluster.Map, shards []*health.Group, bucket *cluster.Bucket) (bool, cluster.Versioning, error) {
+	needsStates := m.ClusterVersion >= cluster.Version3 && bucket.GetTargetVersioning() == cluster.VersioningOff
+	states := make([]*object.BucketState, len(shards))
 	var isFound atomic.Bool
 	var queries errgroup.Group
 	queries.SetLimit(maxConcurrentGroups)
-	for _, shard := range shards {
+	for index, shard := range shards {
 		queries.Go(func() error {
 			for _, kind := range []object.ListKind{object.ListVersions, object.ListUploads} {
-				if isFound.Load() {
+				if isFound.Load() && !needsStates {
 					return nil
 				}
-				result, err := (&keyShard{shard, s, m, bucket}).runQuery(ctx, &object.Query{Bucket: bucket.ID, List: &object.ListQuery{Kind: kind, Limit: 1}})
+				query := &object.Query{Bucket: bucket.ID, IncludesBucketState: needsStates, List: &object.ListQuery{Kind: kind, Limit: 1}}
+				result, err := (&keyShard{shard, s, m, bucket}).runQuery(ctx, query)
 				if err != nil {
 					return err
 				}
+				states[index] = result.Bucket
 				// The deletion of a bucket may leave uploads.
 				if len(result.Entries) > 0 && !result.IsBucketSealed {
 					isFound.Store(true)
@@ -63,8 +71,14 @@ func (s *Server) hasBucketContent(ctx context.Context, m *cluster.Map, shards []
 			return nil
 		})
 	}
-	if err := queries.Wait(); !isFound.Load() {
-		return false, err
+	if err := queries.Wait(); err != nil && (needsStates || !isFound.Load()) {
+		return false, cluster.VersioningOff, err
 	}
-	return true, nil
+	var newest object.BucketState
+	for _, state := range states {
+		if state != nil && state.Versioning != cluster.VersioningOff && state.Revision > newest.Revision {
+			newest = *state
+		}
+	}
+	return isFound.Load(), newest.Versioning, nil
 }

@@ -31,6 +31,7 @@ func (s *Server) buildStatusWithUsage(ctx context.Context) (status *adminapi.Sta
 		return status, []adminapi.Bucket{}
 	}
 	buckets, status.Usage = s.describeUsage(ctx, o)
+	status.ObjectCount = max(status.ObjectCount-status.Usage.OrphanedObjectCount, 0)
 	return status, buckets
 }
 

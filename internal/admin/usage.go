@@ -9,6 +9,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/transport"
@@ -87,8 +88,28 @@ func (s *Server) describeUsage(ctx context.Context, o *health.Observation) ([]ad
 		return described
 	})
 	bySize := slices.SortedStableFunc(slices.Values(buckets), func(a, b adminapi.Bucket) int { return cmp.Compare(b.Usage.Bytes, a.Usage.Bytes) })
+	orphaned := s.sumOrphanedUsage(o, totals)
 	return buckets, &adminapi.UsageSummary{
 		BucketCount: len(buckets), LargestBuckets: append([]adminapi.Bucket{}, bySize[:min(len(bySize), largestBucketCount)]...),
 		UnreleasedBytes: totals.UnreleasedBytes, IsPartial: isPartial,
+		OrphanedObjectCount: orphaned.ObjectCount, OrphanedBytes: orphaned.ObjectBytes,
 	}
+}
+
+// sumOrphanedUsage sums the buckets of totals that the map had neither before nor after their collection.
+func (s *Server) sumOrphanedUsage(o *health.Observation, totals usageTotals) (sum shard.Usage) {
+	// Only a recovery removes a bucket that is not empty.
+	if !o.IsMapCurrent || !control.IsRecovered(o.Map) {
+		return sum
+	}
+	orphaned := maps.Clone(totals.Buckets)
+	for _, m := range []*cluster.Map{o.Map, s.config.Control.GetMap()} {
+		for _, bucket := range m.Buckets {
+			delete(orphaned, bucket.ID)
+		}
+	}
+	for _, usage := range orphaned {
+		sum = sum.Add(usage)
+	}
+	return sum
 }

@@ -15,6 +15,8 @@ type Query struct {
 	BucketRevision uint64 `cbor:"20,keyasint,omitempty"`
 	// Caller is checked by the leader.
 	Caller Caller `cbor:"21,keyasint,omitzero"`
+	// IncludesBucketState asks for QueryResult.Bucket along with a List. It needs cluster.Version3.
+	IncludesBucketState bool `cbor:"22,keyasint,omitempty"`
 	// Key is the object key of Get and Parts.
 	Key string `cbor:"2,keyasint,omitempty"`
 
@@ -178,4 +180,6 @@ type QueryResult struct {
 	// IsBucketSealed means that the result is valid only if a current map still has the bucket's ID.
 	// Otherwise its name may belong to a new bucket, whose objects the query did not see.
 	IsBucketSealed bool `cbor:"12,keyasint,omitempty"`
+	// Bucket is the newest state that the shard has applied.
+	Bucket *BucketState `cbor:"30,keyasint,omitempty"`
 }

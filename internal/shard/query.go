@@ -50,6 +50,9 @@ func answerQuery(reader pebble.Reader, shard cluster.GroupID, query *object.Quer
 		if result = v.runQuery(n, query); result.Version == nil && query.Extents == nil {
 			bucket, _ := v.getBucket(query.Bucket)
 			result.IsBucketSealed = bucket.isSealed()
+			if query.IncludesBucketState {
+				result.Bucket = &object.BucketState{ID: query.Bucket, Revision: bucket.Revision, Versioning: bucket.Versioning}
+			}
 		}
 	})
 	if err != nil {

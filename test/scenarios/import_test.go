@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,4 +79,23 @@ func TestImportedBucketThatARecoveryLostHasItsObjects(t *testing.T) {
 		gateway := f.importLostBucket(t, func(*machine) {})
 		require.Equal(t, http.StatusOK, f.sendWithHeader(gateway, http.MethodGet, "/newer/key", nil))
 	})
+}
+
+func TestImportedBucketHasTheVersioningThatWasSetAfterTheExport(t *testing.T) {
+	for _, status := range []string{"Enabled", "Suspended"} {
+		runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+			sendRequest := func(gateway *machine, method, target, body string) string {
+				response, err := gateway.SendS3Request(t.Context(), simcluster.Request{Method: method, Target: target, Body: []byte(body)})
+				require.NoError(t, err)
+				require.Equal(t, http.StatusOK, response.Status, "%s %s", method, target)
+				return string(response.Body)
+			}
+			gateway := f.importLostBucket(t, func(m *machine) {
+				sendRequest(m, http.MethodPut, "/newer?versioning", strings.Replace(enabledVersioningDocument, "Enabled", status, 1))
+			})
+			sendRequest(gateway, http.MethodPut, "/newer/key", "")
+			require.Contains(t, sendRequest(gateway, http.MethodGet, "/newer?versioning", ""), status)
+			require.Equal(t, status == "Enabled", strings.Count(sendRequest(gateway, http.MethodGet, "/newer?versions", ""), "<Version>") == 2)
+		})
+	}
 }

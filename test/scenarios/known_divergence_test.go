@@ -15,8 +15,8 @@ func TestKnownIssueRecoveryLeavesObjectsWithoutABucket(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		f.recoverFromTwoHistories(func(m *machine) { f.writeHistory(m, "original", 10, 0) }, func(m *machine) { f.writeHistory(m, "restored", 0, 80) })
 		var violation error
-		if count := requireAdminCall(t, f.GetMachine(0), adminapi.GetStatus, adminapi.Empty{}).ObjectCount; count > 0 && !strings.Contains(f.fetchText("/"), "restored") {
-			violation = fmt.Errorf("status counts %d objects of a bucket that the recovery discarded", count)
+		if count := requireAdminCall(t, f.GetMachine(0), adminapi.GetStatus, adminapi.Empty{}).ChunkCount; count > 0 && !strings.Contains(f.fetchText("/"), "restored") {
+			violation = fmt.Errorf("the shards keep %d chunks of a bucket that the recovery discarded", count)
 		}
 		knownissues.ExpectFailure(t, violation)
 	})

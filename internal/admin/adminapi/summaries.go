@@ -15,6 +15,10 @@ type UsageSummary struct {
 	LargestBuckets []Bucket `json:"largest_buckets"`
 	// UnreleasedBytes is the part of Summary.LogicalBytes that belongs to deleted versions and to unfinished uploads.
 	UnreleasedBytes int64 `json:"unreleased_bytes"`
+	// OrphanedObjectCount and OrphanedBytes cover the versions of buckets that a recovery of the control group has lost.
+	// Summary.ObjectCount omits them, and Summary.LogicalBytes includes them.
+	OrphanedObjectCount int64 `json:"orphaned_object_count,omitempty"`
+	OrphanedBytes       int64 `json:"orphaned_bytes,omitempty"`
 	// IsPartial is that of every BucketUsage.
 	IsPartial bool `json:"partial"`
 }
