@@ -10,8 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
+
+func runAtVersion3(t *testing.T, test func(t *testing.T, c *testCluster)) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.setClusterVersion(cluster.Version3)
+		test(t, c)
+	})
+}
 
 // restoreMemoryImages crashes all nodes after lostValues were written, and returns nodes 0 and 1 to their earlier
 // disks and markers. Files in memory have no identity, so a copy of the marker passes as the original.
@@ -44,7 +52,7 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 	// The restored leader's log is shorter than, as long as, or longer than that of the intact voter.
 	for _, laterCount := range []int{0, 3, 6} {
 		t.Run(fmt.Sprint(laterCount), func(t *testing.T) {
-			runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+			runAtVersion3(t, func(t *testing.T, c *testCluster) {
 				restoreMemoryImages(c, "a", "b", "c")
 				c.crashNode(2)
 				c.startNodes(0, 1)
@@ -66,7 +74,7 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 }
 
 func TestRestoredVotersElectNoLeaderBehindAReachableVoter(t *testing.T) {
-	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runAtVersion3(t, func(t *testing.T, c *testCluster) {
 		restoreMemoryImages(c, "new")
 		// A heartbeat of node 2 would expose the restore, so it must have stepped down.
 		time.Sleep(10 * time.Second)
@@ -81,7 +89,7 @@ func TestRestoredVotersElectNoLeaderBehindAReachableVoter(t *testing.T) {
 }
 
 func TestAcknowledgementOfAnEarlierTermHasNoDigest(t *testing.T) {
-	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runAtVersion3(t, func(t *testing.T, c *testCluster) {
 		group, state := c.getGroup(0), getHardState(c, 0)
 		responses, err := callInGroup(t.Context(), group, func() (responses []*raftpb.Message) {
 			for _, term := range []uint64{state.Term - 1, state.Term} {
@@ -98,7 +106,7 @@ func TestAcknowledgementOfAnEarlierTermHasNoDigest(t *testing.T) {
 
 // Both histories have the same term, so Raft's comparison of the entry before an append succeeds.
 func TestFollowerAppendsNothingToAnotherHistory(t *testing.T) {
-	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runAtVersion3(t, func(t *testing.T, c *testCluster) {
 		index := slices.IndexFunc([]int{0, 1, 2}, func(index int) bool { return !c.getGroup(index).GetStatus().IsLeader })
 		follower := c.getGroup(index)
 		c.readValues(index)

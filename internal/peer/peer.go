@@ -77,12 +77,12 @@ func (m Method[Request, Response]) CallWithBodies(ctx context.Context, endpoint 
 	if node == endpoint.Node() {
 		return m.callLocal(ctx, endpoint, request, bodies)
 	}
-	return m.decodeResponse(endpoint.callRemote(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request), Bodies: bodies}))
+	return m.decodeResponse(endpoint.callRemote(ctx, node, m.Class, m.Name, transport.Message{Header: endpoint.encodeMessage(request), Bodies: bodies}))
 }
 
 // StartCall begins a call to another node, without a relay. The caller passes it to WaitForCall or abandons it.
 func (m Method[Request, Response]) StartCall(ctx context.Context, endpoint *Endpoint, node cluster.NodeID, request *Request) transport.PendingCall {
-	return endpoint.StartCall(ctx, node, m.Class, m.Name, transport.Message{Header: codec.Marshal(request)})
+	return endpoint.StartCall(ctx, node, m.Class, m.Name, transport.Message{Header: endpoint.encodeMessage(request)})
 }
 
 // WaitForCall returns the result of Call.
@@ -92,7 +92,7 @@ func (m Method[Request, Response]) WaitForCall(ctx context.Context, call *transp
 
 // CallAddress calls the method on whichever node serves address.
 func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *Endpoint, address string, request *Request) (*Response, error) {
-	return dropBodies(m.decodeResponse(endpoint.CallAddress(ctx, address, m.Class, m.Name, transport.Message{Header: codec.Marshal(request)})))
+	return dropBodies(m.decodeResponse(endpoint.CallAddress(ctx, address, m.Class, m.Name, transport.Message{Header: endpoint.encodeMessage(request)})))
 }
 
 // Handle serves the method on endpoint.
@@ -132,7 +132,7 @@ func (m Method[Request, Response]) register(endpoint *Endpoint, handler BodyHand
 			buffer.ReleaseAll(bodies)
 			bodies = nil
 		}
-		return transport.Message{Header: codec.Marshal(&result), Bodies: bodies}
+		return transport.Message{Header: endpoint.encodeMessage(&result), Bodies: bodies}
 	})
 }
 

@@ -26,7 +26,7 @@ type Backlog struct {
 	UnreadableCount int64        `cbor:"8,keyasint,omitempty"`
 	ReadFailure     *ReadFailure `cbor:"9,keyasint,omitempty"`
 	// HasUnverifiedBodies means that the replica has adopted bodies which it has not hashed yet.
-	HasUnverifiedBodies bool `cbor:"20,keyasint,omitempty"`
+	HasUnverifiedBodies bool `cbor:"20,keyasint,omitempty" since:"3"`
 }
 
 // ReadFailure says why a node could not read a body.

@@ -280,6 +280,9 @@ func (t *Transport) getMap() *cluster.Map {
 	return &cluster.Map{}
 }
 
+// GetClusterVersion returns the cluster version of the node's map, or zero without a map.
+func (t *Transport) GetClusterVersion() uint32 { return t.getMap().ClusterVersion }
+
 // registry is a copy-on-write map from method names, so that a lookup takes no lock.
 type registry[T any] struct {
 	mutex   sync.Mutex

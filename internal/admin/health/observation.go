@@ -34,11 +34,11 @@ type NodeReport struct {
 	// QuarantineFileCount is the number of quarantined replicas whose rows the node keeps.
 	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
 	// IntactFileCount is the number of those that are undamaged replicas of an earlier incarnation.
-	IntactFileCount int `cbor:"45,keyasint,omitempty"`
+	IntactFileCount int `cbor:"45,keyasint,omitempty" since:"3"`
 	// SlowNodes are the peers that the node avoids as slow.
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 	// Duplicates are the peers of which the node has refused a second process.
-	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty"`
+	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty" since:"3"`
 }
 
 // Observation is one round of reports.
