@@ -135,6 +135,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Access
 
+- [A node that missed a change denied a public read](bug-stale-node-denies-public-read.md)
 - [The admin address has no TLS by default](bug-admin-address-has-no-tls.md)
 - [A copy or metadata update published a private object](bug-copy-publishes-private-object.md)
 - [Copying a public object revealed its tags](bug-copy-reveals-tags.md)

@@ -128,7 +128,7 @@ func (r *request) dispatch() error {
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		clusterMap := r.server.backend.GetMap()
-		if err = r.runRoute(); err == nil || attemptCount == maxRouteAttemptCount || !r.hasUsedStaleBucket(err, clusterMap) {
+		if isStale, err := r.checkStaleBucket(r.runRoute(), clusterMap); !isStale || attemptCount == maxRouteAttemptCount {
 			return err
 		}
 	}

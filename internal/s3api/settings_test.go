@@ -47,6 +47,12 @@ func TestIsolatedNodeAnswersNoBucketCall(t *testing.T) {
 	}
 }
 
+func TestShardConfirmsADeniedReadWithoutTheControlGroup(t *testing.T) {
+	f := newFixture(t)
+	f.backend.isControlDown.Store(true)
+	f.withKey(nil).requireCode("AccessDenied", "GET", "/photos/key", "")
+}
+
 func TestHalfAppliedSettingIsNotReported(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess("PUT", "/photos?versioning", enabledVersioning)

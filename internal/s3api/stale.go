@@ -10,15 +10,19 @@ import (
 // maxRouteAttemptCount bounds how often changes of its bucket restart one request.
 const maxRouteAttemptCount = 4
 
-// hasUsedStaleBucket reports whether the request, which failed with err under clusterMap, can be repeated under a
-// newer record of a bucket. A denied public read reaches no shard, so only the control group can tell.
-func (r *request) hasUsedStaleBucket(err error, clusterMap *cluster.Map) bool {
+// checkStaleBucket reports whether the request, which failed with err under clusterMap, can be repeated under a
+// newer record of a bucket, and returns its error otherwise. A denied public read has reached no shard, so the
+// control group or a shard must confirm the record.
+func (r *request) checkStaleBucket(err error, clusterMap *cluster.Map) (isStale bool, _ error) {
 	switch {
 	case r.isHeaderWritten || r.isKeptAlive || r.body.byteCount > 0:
-		return false
+		return false, err
 	case errors.Is(err, object.ErrAccessDenied) && r.route.flags&isPublic != 0 && clusterMap != nil:
-		current, err := r.syncMap(optionalSyncTimeout)
-		return err == nil && current.Buckets[r.bucketName] != clusterMap.Buckets[r.bucketName]
+		current, findErr := r.findFreshBucket(r.bucketName)
+		if findErr == nil || errors.Is(findErr, object.ErrNoSuchBucket) {
+			return current != clusterMap.Buckets[r.bucketName], err
+		}
+		err = findErr
 	}
-	return errors.Is(err, object.ErrStaleBucket)
+	return errors.Is(err, object.ErrStaleBucket), err
 }

@@ -97,6 +97,24 @@ func checkAccessSettingWithAStaleMap(t *testing.T) {
 	})
 }
 
+func TestGatewayThatMissedAChangeDeniesNoPublicRead(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, gateway, _ := f.getShardMachines()
+		f.putObject(leader, "key", objectSize)
+		requireAnonymousStatus := func(expected int, m *machine) {
+			response, err := m.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/bucket/key", IsAnonymous: true})
+			require.NoError(t, err)
+			require.Equal(t, expected, response.Status, "%s", response.Body)
+		}
+		requireAnonymousStatus(http.StatusForbidden, gateway)
+		f.Partition(gateway)
+		time.Sleep(time.Minute)
+		f.setBucketACL(leader, "public-read")
+		requireAnonymousStatus(http.StatusOK, leader)
+		requireAnonymousStatus(http.StatusServiceUnavailable, gateway)
+	})
+}
+
 func TestExpiryThatWasPlannedUnderADeletedRuleIsRefused(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader := f.waitForLeader(onlyShard)
