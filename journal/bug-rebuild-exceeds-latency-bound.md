@@ -37,9 +37,22 @@ The control is the p99 of each baseline's second half over its first. No separat
 
 No GET ratio exceeded 1.46. An earlier build without the burst, with `--settle 5s --no-refill`, had p99 ratios of 1.45, 1.10 and 1.27 in one run of each.
 
+## The first second
+
+In four later `wiped-node` runs on a quiet machine (p99 ratios of 2.24, 1.75, 1.66 and 1.76), the excess was in the first second: 22 to 43 ms against 7.
+That second held more repair than intended. Each receiver had a burst of 16 MiB, meant for a few missing bodies, and five of them share one disk here.
+The burst was counted in seconds, so a higher floor multiplied it. Now only a backlog of up to 16 MiB has one (`schedule.TestOnlyASmallBacklogStartsWithABurst`).
+
+| Repair upload of all nodes, MiB/s | First second | Second second |
+|---|---|---|
+| With the burst | 90, 84, 92 | 101, 92, 110 |
+| Without | 69, 62, 59 | 67, 54, 46 |
+
+These are alternating runs with 15,000 objects of 32 to 64 KiB, in memory on a busy machine, so they do not show the effect on latency.
+The election and 24 [snapshots](failover.md#changes) remain in that second, and their parts were not separated.
+
 ## Still open
 
 - **Three of the 15 runs exceed the bound.** In that of 3.37 the host withheld 3.4 cores. That of 2.31 already had a p99 of 49 ms in its baseline, instead of 7.
   In that of 2.38, p99 rose to 20 ms towards the end, when repair is fastest, so a target for the mean may be too weak. The failover's second weighs on every `wiped-node` run.
 - `bad-source`, 250,000 bodies and separate machines were not measured again. A paused leader still takes about 400 ms to replace.
-- **The estimate in `status` is worse:** it assumes the recent rate, which now grows for most of a short rebuild. No fix was attempted.

@@ -33,8 +33,8 @@ A pause renews nothing on a node that an earlier release fetches from, or whose 
 
 ## Ten minutes
 
-If repair itself triples commit latency at every rate, the floor starts 300,000 bodies of 64, 160 and 256 KiB in 240, 240 and 366 s at the default `repair-rate`.
-With `replace-after` added, the last is 666 s. On a link that clients saturate, the links' older floor of 100 MiB/s needs 732 s for it.
+If repair itself triples commit latency at every rate, the floor starts 300,000 bodies of 64, 160 and 256 KiB in 240, 240 and 375 s at the default `repair-rate`.
+With `replace-after` added, the last is 675 s. On a link that clients saturate, the links' older floor of 100 MiB/s needs 750 s for it.
 In both cases the latency bound and the ten minutes cannot both hold. These are figures of the model.
 
 ## Tests

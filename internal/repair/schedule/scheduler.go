@@ -239,7 +239,7 @@ func (s *Scheduler) startJobs(now time.Time, floorBytesPerSecond float64) (fetch
 			s.startRate.hasWaitingJob = true
 		default:
 			if !job.hasMemory {
-				s.startRate.recordStart(now, job, floorBytesPerSecond)
+				s.startRate.recordStart(now, job, floorBytesPerSecond, s.peakBacklogBytes)
 			}
 			fetches = append(fetches, s.startFetch(now, job, l))
 		}

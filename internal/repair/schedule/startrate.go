@@ -13,8 +13,10 @@ const (
 	targetSlowdown = 1.25
 	// minStartBytesPerSecond is the initial and the lowest rate: two full batches.
 	minStartBytesPerSecond = 8 << 20
-	// maxStartBurstBytes start without a delay after a pause, so that a few missing bodies do not wait.
+	// A backlog of up to maxStartBurstBytes starts without a delay after an idle period, so that a few missing bodies do not wait.
 	maxStartBurstBytes = 16 << 20
+	// maxStartLag is how much of a late start a larger backlog makes up for.
+	maxStartLag = 50 * time.Millisecond
 	// The logarithm of the rate changes by at most these amounts per second.
 	maxRateGrowth, maxRateDecay = 0.25, 1.0
 	// minBodyCostBytes accounts for the metadata and the disk request of a small body.
@@ -84,11 +86,14 @@ func (r *startRate) isDelaying(now time.Time) bool {
 	return r.hasCommits(now) && now.Before(r.nextStartTime)
 }
 
-func (r *startRate) recordStart(now time.Time, job *Job, floorBytesPerSecond float64) {
+func (r *startRate) recordStart(now time.Time, job *Job, floorBytesPerSecond float64, backlogBytes int64) {
 	seconds := float64(max(job.ByteCount, job.BodyCount*minBodyCostBytes)) / r.bytesPerSecond
 	if floorBytesPerSecond > 0 {
 		seconds = min(seconds, float64(job.ByteCount)/(startFloorFactor*floorBytesPerSecond))
 	}
 	creditSeconds := min(max(now.Sub(r.nextStartTime).Seconds(), 0), maxStartBurstBytes/r.bytesPerSecond)
+	if backlogBytes > maxStartBurstBytes {
+		creditSeconds = min(creditSeconds, maxStartLag.Seconds())
+	}
 	r.nextStartTime = now.Add(time.Duration((seconds - creditSeconds) * float64(time.Second)))
 }

@@ -124,7 +124,7 @@ func offerJob(scheduler *Scheduler, now time.Time, conditions Conditions) bool {
 }
 
 func TestRepairThatSlowsCommitsAtEveryRateStaysAtItsFloor(t *testing.T) {
-	for bodySize, expected := range map[int64]time.Duration{64 << 10: 4 * time.Minute, 160 << 10: 4 * time.Minute, 256 << 10: 366 * time.Second} {
+	for bodySize, expected := range map[int64]time.Duration{64 << 10: 4 * time.Minute, 160 << 10: 4 * time.Minute, 256 << 10: 375 * time.Second} {
 		duration, _ := runRebuild(300_000*bodySize, func(_ time.Duration, hasRepairLoad bool) time.Duration {
 			if hasRepairLoad {
 				return 3 * time.Millisecond
@@ -184,5 +184,15 @@ func TestPauseKeepsTheCalibratedRoundTripOfALink(t *testing.T) {
 	for range 2 * pausePeriod / time.Second {
 		m.run(500 * time.Millisecond)
 		require.Greater(t, receiver.scheduler.links[source.id].ambientRoundTrip, time.Millisecond)
+	}
+}
+
+func TestOnlyASmallBacklogStartsWithABurst(t *testing.T) {
+	for batchCount, expected := range map[int64]int64{4: 4, 5: 1, 1000: 1} {
+		now, scheduler, startCount := time.Unix(1e9, 0), New(batchBytes), int64(0)
+		for startCount < batchCount && offerJob(scheduler, now, Conditions{BacklogBytes: batchCount * batchBytes, RepairBytesPerSecond: 400 << 20, CommitSlowdown: 1}) {
+			startCount++
+		}
+		assert.Equal(t, expected, startCount, "batchCount=%d", batchCount)
 	}
 }
