@@ -145,8 +145,6 @@ func (s *bodyStore) startCopy(node cluster.NodeID) {
 		isDetached := c.state.Swap(copyFinished) == copyDetached
 		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.getUptime() <= dueTime) {
 			g.backlog.RecordTimelyCopy(node)
-		} else if dueTime != 0 && g.getUptime() > dueTime+g.getLateThreshold() {
-			g.endpoint.ExamineNode(node)
 		}
 		if isDetached {
 			g.backlog.RemoveCopy(node, body.Cap())
@@ -252,11 +250,18 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 // detachCopies moves the running copies to the backlog. While that is full it waits briefly for a peer that has
 // kept up so far, because a dropped copy costs more as repair. It drops the copies of a peer that keeps lagging.
 func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetCount int) {
-	g := s.shard.gateway
+	g, shard := s.shard.gateway, s.shard
 	g.metrics.droppedCopies.Add(float64(max(targetCount-len(s.stored.Receipts)-len(s.copies), 0)))
 	quorumTime := g.getUptime()
+	allowedLag := max(2*(quorumTime-s.retry.startTime), minCopyLag)
 	for _, c := range s.copies {
-		c.dueTime.Store(int64(quorumTime + max(2*(quorumTime-s.retry.startTime), minCopyLag)))
+		c.dueTime.Store(int64(quorumTime + allowedLag))
+		// The examination must start while the copy is late. When it finishes, a node with periodic pauses is running.
+		time.AfterFunc(allowedLag+g.getLateThreshold(), func() {
+			if c.state.Load() != copyFinished {
+				shard.examineNode(c.node)
+			}
+		})
 	}
 	for _, c := range s.copies {
 		if !s.detachCopy(ctx, c, timer, quorumTime+maxBackpressure) {

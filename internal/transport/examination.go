@@ -17,6 +17,9 @@ const (
 	recheckInterval = time.Second
 	// recheckJitter keeps the rechecks from all falling between the periodic pauses of a CPU quota.
 	recheckJitter = recheckInterval / 10
+	// roundPhaseShift delays the round after a timely probe of a late node. The period of a CPU quota is a multiple
+	// of roundInterval, so one probe would otherwise fall between the pauses in every period.
+	roundPhaseShift = roundInterval / 3
 	// verdictRoundCount late rounds make a node slow, and two timely rounds cancel a late one. It recovers after
 	// verdictRoundCount consecutive timely rechecks, so a node that flaps stays slow.
 	verdictRoundCount = 20
@@ -157,6 +160,8 @@ func (e *examination) recordRound(probe *probeState, usual Delays, tolerance, mi
 	case e.lateness.score == 0 && probe.pendingRoundCount == 0:
 		e.dueTime = e.queueing.nextSampleTime.Add(-roundInterval)
 		return e.queueing.score > 0
+	case !isLate && probe.pendingRoundCount == 0:
+		e.dueTime = time.Now().Add(roundPhaseShift)
 	}
 	return true
 }

@@ -81,6 +81,22 @@ func TestShortPauseIsNotSlowness(t *testing.T) {
 	})
 }
 
+func TestRoundsDoNotKeepThePhaseOfAPeriodicPause(t *testing.T) {
+	runSimulation(t, 5, func(t *testing.T, f *fixture) {
+		f.client.ExamineNode(serverID)
+		time.Sleep(time.Second)
+		// The connections are open. The fourth round starts at 195 ms, between the first two pauses.
+		time.AfterFunc(45*time.Millisecond, func() { f.client.ExamineNode(serverID) })
+		for range 6 {
+			f.Network.Isolate(serverHost)
+			time.Sleep(190 * time.Millisecond)
+			f.Network.Heal()
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.True(t, f.client.IsSlow(serverID))
+	})
+}
+
 func TestNodeLearnsThatItIsSlowFromAMajorityUntilItRestarts(t *testing.T) {
 	runSimulation(t, 5, func(t *testing.T, f *fixture) {
 		f.Network.Block(clientHost, serverHost)

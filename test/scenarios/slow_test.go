@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -172,6 +173,22 @@ func TestSlowNodeIsAvoidedAndNamed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneLateCopyStartsTheExaminationOfAFollowerWithPeriodicPauses(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 6}, func(t *testing.T, f *fixture) {
+		gateway := excludeMachines(f.ListMachines(), f.listVoters(onlyShard)...)[0]
+		time.Sleep(10 * time.Second)
+		f.putObject(gateway, "key", objectSize)
+		leader, follower, slowNode := f.getShardMachines()
+		defer repeatFault(slowNode.Pause, 190*time.Millisecond, 200*time.Millisecond)()
+		synctest.Wait()
+		f.putObject(gateway, "key", objectSize)
+		time.Sleep(detectionTime)
+		for _, m := range []*machine{gateway, leader, follower} {
+			require.True(t, m.GetNode().Endpoint.IsSlow(slowNode.GetNode().Endpoint.Node()), "verdict of %s", m)
+		}
+	})
 }
 
 // No probe of this node is late, because its round trips stay below transport.MinSlowDelay.
