@@ -11,7 +11,7 @@ Whatever is no flag is a positional argument, here the name of the key.
 Every command refuses an argument that starts with a typographic dash or quote, or in which a special space precedes a flag. Text after `--`,
 and in environment variables, stays literal.
 
-`--bucket photos other` is a valid way to name a key `other`, so `key create` now prints the name, rights and scope that it used.
+`--bucket photos other` is a valid way to name a key `other`, and gives it fewer rights than intended, not more. It stays valid.
 
 ## Tests
 

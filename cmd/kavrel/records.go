@@ -104,17 +104,11 @@ func (c *keyCreateCommand) Run(ctx context.Context, t *terminal) error {
 	if expected, actual := describeAccess(request), describeAccess(*key); actual != expected {
 		return fmt.Errorf("the node's release created key %s as %s, expected %s; revoke it and finish the upgrade", key.AccessKey, actual, expected)
 	}
-	if !t.isJSON {
-		// A second value after --bucket or --prefix is a valid name, so only the operator can tell that it is a mistake.
-		t.printNotice("Created a %s key named %q for buckets %s and prefixes %s.", describeAccess(*key), key.Name, formatScope(key.Buckets), formatScope(key.Prefixes))
-	}
 	for _, notice := range key.Notices {
 		t.printNotice("%s", notice)
 	}
 	return t.printMessage(key, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", key.AccessKey, key.SecretKey)
 }
-
-func formatScope(names []string) string { return cmp.Or(strings.Join(names, ","), "(all)") }
 
 func describeAccess(key adminapi.Key) string {
 	access := "read-write"
@@ -147,8 +141,8 @@ func (c *keyListCommand) Run(ctx context.Context, t *terminal) error {
 	return t.printResult(keys, func() {
 		printTable(t.stdout, "ACCESS KEY\tNAME\tACCESS\tBUCKETS\tPREFIXES\tEXPIRES", *keys, func(key adminapi.Key) []any {
 			return []any{
-				key.AccessKey, key.Name, describeAccess(key), formatScope(key.Buckets),
-				formatScope(key.Prefixes), formatUnixMilli(key.ExpiresUnixMilli),
+				key.AccessKey, key.Name, describeAccess(key), cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
+				cmp.Or(strings.Join(key.Prefixes, ","), "(all)"), formatUnixMilli(key.ExpiresUnixMilli),
 			}
 		})
 	})
