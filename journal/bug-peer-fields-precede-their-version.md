@@ -11,7 +11,7 @@ The documentation of `codec` called a new field a compatible change.
 
 Below version 3, `peer` omits each field with the tag `since:"3"`. A message of such a type is then encoded twice.
 
-A held cluster therefore lacks the fixes that need those fields, as 1d27b62 does. The worst is that restored voters can elect a leader behind a reachable one.
+A held cluster therefore lacks the fixes that need those fields, as 1d27b62 does.
 
 ## Exceptions
 
@@ -19,9 +19,12 @@ A held cluster therefore lacks the fixes that need those fields, as 1d27b62 does
 |---|---|---|
 | `inspection.UsedDirectory` | `init` precedes any version. | The directory is not checked. |
 | Log outlines, `NodeName`, `admin.recover-control` | The version cannot rise while the control group needs a recovery. | Indexes are compared. The method fails and names the release that it needs. |
-| `DivergedReplica`, `Report.IsDiverged` | A recovery must find a group that has stopped. | That member does not count as stopped. |
+| `DivergedReplica`, the fields of `Report` that describe a divergence | A recovery must find a group that has stopped. | That member does not count as stopped. |
+| `probeAnswer.Applied` | A control group with an undecided membership change needs it for a leader, and so for the version's rise. | The answer proves no commit. |
 | `hello.Holder`, `hello.Refusal` | A handshake can precede the first map. | The process is admitted. |
 | `Digest.Index`, `Digest.IsConfirmed` | Omitting them was tried: one wrong replica then stopped a held shard. | A rebuilt replica decides no mismatch. |
+
+The digests in Raft messages, and `RequiredIndex`, `IsStopping` and `IsLogStalled` of a replica's report, are not gated either. Without them, a node acts as 1d27b62 does.
 
 ## Test
 

@@ -74,7 +74,7 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 }
 
 func TestRestoredVotersElectNoLeaderBehindAReachableVoter(t *testing.T) {
-	runAtVersion3(t, func(t *testing.T, c *testCluster) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 		restoreMemoryImages(c, "new")
 		// A heartbeat of node 2 would expose the restore, so it must have stepped down.
 		time.Sleep(10 * time.Second)

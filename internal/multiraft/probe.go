@@ -48,7 +48,7 @@ type probeAnswer struct {
 	// Placement is the group's in the node's cluster map, or nil.
 	Placement *cluster.Placement `cbor:"10,keyasint,omitempty"`
 	// Applied is the latest entry that the replica has applied.
-	Applied EntryID `cbor:"11,keyasint,omitzero" since:"3"`
+	Applied EntryID `cbor:"11,keyasint"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
