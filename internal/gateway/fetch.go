@@ -133,9 +133,13 @@ func (g *Gateway) fetchFromSources(
 	failure := chunk.ErrMissing
 	var lastSource cluster.NodeID
 	for pendingCount := 0; len(sources) > 0 || pendingCount > 0; {
+		sourceTimeout := hedgeDelay
 		if len(sources) > 0 {
 			node := sources[0]
 			sources, lastSource, pendingCount = sources[1:], node, pendingCount+1
+			if !g.endpoint.IsConnected(node, replica.ReadBody.Class) {
+				sourceTimeout += hedgeHandshakeDelay
+			}
 			g.tasks.start(func() {
 				startTime := time.Now()
 				result, err := g.readBody(ctx, shard, node, read)
@@ -147,7 +151,7 @@ func (g *Gateway) fetchFromSources(
 			})
 		}
 		if len(sources) > 0 {
-			timer.Reset(hedgeDelay)
+			timer.Reset(sourceTimeout)
 		} else {
 			timer.Reset(max(deadline-g.getUptime(), hedgeDelay))
 		}

@@ -11,6 +11,8 @@ const (
 	hedgeFactor   = 3
 	// hedgeBytesPerSecond adds the transfer time of a large chunk to that delay.
 	hedgeBytesPerSecond = 200 << 20
+	// hedgeHandshakeDelay is added for a source that has no open connection.
+	hedgeHandshakeDelay = 5 * time.Millisecond
 	// readsPerWastedHedge bounds the share of reads whose first source answers before their hedge does.
 	readsPerWastedHedge = 50
 )

@@ -45,3 +45,16 @@ func TestHedgedReadDoesNotSuppressTheExaminationOfTheLeader(t *testing.T) {
 		c.requireSlowVerdicts(1)
 	})
 }
+
+func TestHandshakeWithAHealthySourceCausesNoHedge(t *testing.T) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
+		c.Network.SetConditions(transporttest.Conditions{Delay: 800 * time.Microsecond})
+		require.False(t, c.gateway.endpoint.IsConnected(2, replica.ReadBody.Class))
+		_, err := c.gateway.fetchFromSources(t.Context(), 0, &bodyRead{}, []cluster.NodeID{2, 3}, time.Hour)
+		require.ErrorIs(t, err, chunk.ErrMissing)
+		require.Zero(t, getCounterValue(t, c.gateway.metrics.hedges))
+
+		c.setDelay(replica.ReadBody.Name, minHedgeDelay, 2)
+		c.runHedgedRead(2)
+	})
+}

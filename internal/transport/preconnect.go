@@ -26,6 +26,17 @@ var preconnectedClasses = [...]Class{ClassMetadata, ClassBody}
 // It does not block.
 func (t *Transport) Preconnect() { async.Signal(t.preconnectDemand) }
 
+// IsConnected reports whether a call of class to node starts without waiting for a handshake.
+func (t *Transport) IsConnected(node cluster.NodeID, class Class) bool {
+	if node == t.Node() {
+		return true
+	}
+	remote := t.getRemoteNode(node)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	return slices.ContainsFunc(remote.listConnectionsLocked(class), func(c *connection) bool { return c.isEstablished.Load() })
+}
+
 // runPreconnector dials one node at a time, so its pace falls when this node, its peers or the network are overloaded.
 func (t *Transport) runPreconnector() {
 	for t.waitForPreconnectDemand() {
