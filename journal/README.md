@@ -82,6 +82,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Commits and retries
 
+- [Write-offs erased the results of calls](bug-write-offs-erase-call-results.md)
 - [An acknowledged PUT reverted, and an interrupted one blocked its key](bug-acknowledged-put-reverts.md)
 - [A call's answer contradicted its effect](bug-answer-contradicts-effect.md)
 - [A late copy of a POST form took effect after its replay got NoSuchBucket](bug-form-takes-effect-after-no-such-bucket.md)

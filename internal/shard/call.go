@@ -102,6 +102,10 @@ func (t *transaction) rotateCalls() {
 	if t.state.Version < cluster.Version2 || t.state.Epoch%callGenerationEpochs != 0 {
 		return
 	}
+	// The epochs that a write-off skips take no time.
+	if t.state.Version >= cluster.Version3 && t.command.WriteOff != nil {
+		return
+	}
 	if dropped, isRotated := t.state.Calls.Rotate(t.command.UnixMilli); isRotated {
 		t.deletePrefix(tableCall.makeKey(t.shard, dropped))
 		delete(t.callFilters, dropped)

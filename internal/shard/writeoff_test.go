@@ -38,3 +38,16 @@ func TestWriteOffKeepsOtherRemovedVersionsForTheirWholeRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteOffsKeepTheResultsOfCalls(t *testing.T) {
+	f := newFixture(t)
+	f.version = cluster.Version3
+	f.setVersioning(cluster.VersioningEnabled)
+	first := f.applyAttempt(1, 1, f.now)
+	for range 40 {
+		content := f.newContent(1)
+		f.putPart("lost", f.createUpload("lost"), 1, content)
+		f.run("", object.Command{WriteOff: f.query("", object.Query{ChunkOwner: &content.Chunks[0].Reference.ID}).ChunkOwner})
+	}
+	require.Equal(t, first.VersionID, f.applyAttempt(1, 2, f.now).VersionID)
+}
