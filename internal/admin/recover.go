@@ -54,9 +54,13 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if o.Map.ClusterVersion < cluster.Version2 && len(recovery.Sources) > 0 {
-		return nil, newBadRequest("the newest state of %d groups is quarantined, and cluster version 1 cannot use it; upgrade every node and run "+
-			"`kavrel config set hold-upgrade false`, or pass --ignore-quarantined to lose it", len(recovery.Sources))
+	if err := checkSourceSupport(o, recovery); err != nil {
+		return nil, err
+	}
+	// The cluster version can rise only after the control group is recovered.
+	versionErr := checkRestoreSupport(o.Map, recovery)
+	if _, recoversControl := recovery.NewVoters[cluster.ControlGroup]; versionErr != nil && !recoversControl {
+		return nil, versionErr
 	}
 	recovery.IgnoresQuarantined = request.ShouldIgnoreQuarantined
 	if request.IsDryRun || len(recovery.Groups) == 0 {
@@ -78,6 +82,9 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 			return nil, fmt.Errorf("remove %s: %w", health.GetNodeName(o.Map, node), err)
 		}
 	}
+	if versionErr != nil {
+		return nil, fmt.Errorf("only the control group is recovered: %w", versionErr)
+	}
 	if err := s.waitForSources(ctx, o.Map, recovery); err != nil {
 		return nil, err
 	}
@@ -87,6 +94,35 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 		shards.Go(func() error { return s.recoverGroup(ctx, recovery, shard) })
 	}
 	return &recovery.RecoveryPlan, shards.Wait()
+}
+
+// checkSourceSupport refuses a quarantined replica in a group whose survivors may run the first release, which ignores it.
+// The reports decide, because the map cannot record an upgrade without the control group.
+func checkSourceSupport(o *health.Observation, recovery *health.Recovery) error {
+	if o.Map.ClusterVersion >= cluster.Version2 {
+		return nil
+	}
+	for id := range recovery.Sources {
+		group := o.GetGroup(id)
+		for _, member := range group.Membership.ListMembers() {
+			if report := group.GetReport(member); report != nil && report.LastEntry.Index > 0 && len(report.LogOutline) == 0 {
+				return newBadRequest("the newest state of group %s is quarantined, and the release of %s cannot use it at cluster version 1; "+
+					"upgrade that node, or pass --ignore-quarantined to lose the state", id, health.GetNodeName(o.Map, member.Node()))
+			}
+		}
+	}
+	return nil
+}
+
+// checkRestoreSupport refuses to start a shard from quarantined rows unless orphan deletion can be suspended.
+func checkRestoreSupport(m *cluster.Map, recovery *health.Recovery) error {
+	for id := range recovery.Sources {
+		if _, isRecreated := recovery.NewVoters[id]; isRecreated && id != cluster.ControlGroup && m.ClusterVersion < cluster.Version2 {
+			return newBadRequest("the newest state of group %s is quarantined, and cluster version 1 cannot use it; upgrade every node and run "+
+				"`kavrel config set hold-upgrade false`, or pass --ignore-quarantined to lose it", id)
+		}
+	}
+	return nil
 }
 
 // markRecoverySources records the selected history on the survivor of each diverged group. A repeated recovery cannot
