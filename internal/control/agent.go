@@ -68,7 +68,7 @@ func NewAgent(config Config) (*Agent, error) {
 		Client:      client,
 		Bootstrap:   &Bootstrap{localNode: node, client: client, invitations: make(chan string, 1), candidates: map[string]*candidate{}},
 		distributor: &distributor{localNode: node, machineChanged: make(chan struct{}, 1)},
-		leader:      &leader{localNode: node, probedNodes: map[cluster.NodeID]bool{}},
+		leader:      &leader{localNode: node, probedNodes: map[cluster.NodeID]bool{}, mapsFetched: make(chan struct{})},
 	}, nil
 }
 
@@ -100,6 +100,7 @@ func (a *Agent) Start(services Services) {
 		if wasMember || !a.isRegistered(a.GetMap()) {
 			a.goroutines.Go(a.updateRegistration)
 		}
+		a.goroutines.Go(func() { a.fetchMapsAtStart(wasMember) })
 		a.goroutines.Go(a.runReadmissions)
 		a.goroutines.Go(a.distributor.followUpstream)
 		a.goroutines.Go(func() { a.leader.detector.Run(a.ctx) })

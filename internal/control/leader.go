@@ -22,13 +22,15 @@ type leader struct {
 	// isUsageRoundRequested asks the reconciler to measure the nodes.
 	isUsageRoundRequested atomic.Bool
 	outages               outageTracker
+	// mapsFetched is closed when fetchMapsAtStart has ended.
+	mapsFetched chan struct{}
 
 	mu sync.Mutex
 	// probedNodes are the nodes whose liveness is being confirmed.
 	probedNodes map[cluster.NodeID]bool
 }
 
-func (l *leader) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, request *leaderRequest) (*leaderResponse, error) {
+func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, request *leaderRequest) (*leaderResponse, error) {
 	group := l.getControlGroup()
 	if group == nil {
 		return &leaderResponse{}, nil
@@ -36,6 +38,9 @@ func (l *leader) handleLeaderRequest(ctx context.Context, _ cluster.NodeID, requ
 	history := getMachineHistory(group)
 	if status := group.GetStatus(); !status.IsLeader || history.getMap() == nil {
 		return &leaderResponse{Leader: status.Leader.Node()}, nil
+	}
+	if err := l.checkRequestHistory(ctx, group, from, request); err != nil {
+		return nil, err
 	}
 	response := &leaderResponse{IsServed: true}
 	var err error

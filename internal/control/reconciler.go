@@ -109,6 +109,9 @@ func (l *leader) runReconciler() {
 
 // reconcile proposes the next steps for m, which is nil before the first command.
 func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
+	if err := r.checkHistory(ctx, r.group, 0); err != nil {
+		return err
+	}
 	if m == nil {
 		// The node's map is newer than the first only if a command is committed, and then this one does nothing.
 		return propose(ctx, r.group, command{Initialize: r.GetMap()})

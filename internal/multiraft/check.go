@@ -24,6 +24,7 @@ type startupCheck struct {
 	isRolledBack     bool
 	isDiverged       bool
 	isRecoverySource bool
+	isOutdated       bool
 	isAnswered       bool
 	// answers and term are valid once isAnswered is true.
 	answers surveyResult
@@ -34,7 +35,7 @@ type startupCheck struct {
 }
 
 func newFullCheck(row checkRow) *startupCheck {
-	return &startupCheck{isRolledBack: row.IsRolledBack, isDiverged: row.IsDiverged, isRecoverySource: row.IsRecoverySource}
+	return &startupCheck{isRolledBack: row.IsRolledBack, isDiverged: row.IsDiverged, isRecoverySource: row.IsRecoverySource, isOutdated: row.IsOutdated}
 }
 
 // SkipVoter makes the start-up check proceed without node, as it does for a wiped node.
@@ -117,6 +118,7 @@ func (g *Group) setCheck(check *startupCheck) {
 		status.AwaitedNodes, status.IsChecking, status.IsRolledBack = nil, check != nil, check != nil && check.isRolledBack
 		status.IsDiverged = check != nil && check.isDiverged
 		status.IsRecoverySource = check != nil && check.isRecoverySource
+		status.IsOutdated = check != nil && check.isOutdated
 	})
 }
 

@@ -84,14 +84,15 @@ func (g *Group) isMember(replica cluster.ReplicaID) bool {
 	return replica != 0 && g.storage.membership.FindMember(replica.Node()) == replica
 }
 
-// stopForDivergence durably ends this replica's part in the group. reporter is the member that supplied the evidence.
+// stopForDivergence durably ends this replica's part in the group. reporter is the member that supplied the evidence,
+// or zero if that came from outside the group.
 func (g *Group) stopForDivergence(reporter cluster.ReplicaID) {
 	if g.check != nil && g.check.isDiverged {
 		return
 	}
 	g.logger.Error("the replicas have different histories, so the group stops; see `kavrel status`",
 		"reporter", reporter.String(), "applied_index", g.storage.applied.Index)
-	g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true}, 0)
+	g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true, IsOutdated: reporter == 0}, 0)
 	if g.waitForWrites() {
 		g.restartRaft()
 	}
@@ -102,8 +103,17 @@ func (g *Group) stopForDivergence(reporter cluster.ReplicaID) {
 func (g *Group) MarkRecoverySource(ctx context.Context) error {
 	_, err := callInGroup(ctx, g, func() (_ struct{}) {
 		if g.check != nil && g.check.isDiverged {
-			g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true, IsRecoverySource: true}, 0)
+			g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true, IsRecoverySource: true, IsOutdated: g.check.isOutdated}, 0)
 		}
+		return
+	})
+	return err
+}
+
+// StopAsOutdated stops the group as diverged, because a state that it once committed is missing from its leader's log.
+func (g *Group) StopAsOutdated(ctx context.Context) error {
+	_, err := callInGroup(ctx, g, func() (_ struct{}) {
+		g.stopForDivergence(0)
 		return
 	})
 	return err

@@ -41,6 +41,8 @@ type Status struct {
 	IsDiverged bool
 	// IsRecoverySource means that an unfinished recovery has selected the history of this diverged replica.
 	IsRecoverySource bool
+	// IsOutdated means that StopAsOutdated has stopped this replica. It implies IsDiverged.
+	IsOutdated bool
 	// SentSnapshotCount counts the snapshots that this replica has delivered since its start.
 	SentSnapshotCount int
 	// Changed is closed when a field other than AppliedIndex changes.

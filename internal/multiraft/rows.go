@@ -56,6 +56,8 @@ type checkRow struct {
 	IsDiverged bool `cbor:"3,keyasint,omitempty"`
 	// IsRecoverySource means that such a recovery has selected this replica's history.
 	IsRecoverySource bool `cbor:"4,keyasint,omitempty"`
+	// IsOutdated means that the other history was found outside the group.
+	IsOutdated bool `cbor:"5,keyasint,omitempty"`
 }
 
 func makeRowKey(group cluster.GroupID, row byte) []byte {

@@ -65,6 +65,8 @@ type Report struct {
 	IsDiverged bool `cbor:"22,keyasint,omitempty"`
 	// IsRecoverySource means that an unfinished recovery has selected the history of this diverged replica.
 	IsRecoverySource bool `cbor:"29,keyasint,omitempty"`
+	// IsOutdated means that this replica has stopped the control group, because a node's map was ahead of it.
+	IsOutdated bool `cbor:"28,keyasint,omitempty"`
 	// HasMismatch means that the replica's state differs from another voter's. The replica is then not complete.
 	HasMismatch bool `cbor:"21,keyasint,omitempty"`
 	// LogOutline is empty if LastEntry is zero, and on a release without cluster.Version3.
@@ -148,7 +150,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership
 	report.AppliedIndex, report.AwaitedNodes, report.IsRolledBack = status.AppliedIndex, status.AwaitedNodes, status.IsRolledBack
-	report.IsDiverged, report.IsRecoverySource = status.IsDiverged, status.IsRecoverySource
+	report.IsDiverged, report.IsRecoverySource, report.IsOutdated = status.IsDiverged, status.IsRecoverySource, status.IsOutdated
 	report.ObjectCount, report.ChunkCount, report.ByteCount = state.ObjectCount, state.ChunkCount, state.ChunkBytes
 	return report
 }

@@ -113,7 +113,7 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	o, row := group.observation, adminapi.GroupRecovery{Group: group.ID.String()}
 	var best *replica.Report
 	if len(survivors) > 0 {
-		best, row.IsDiverged = group.chooseSurvivor(survivors, r.history), group.isDiverged()
+		best, row.IsDiverged = group.chooseSurvivor(survivors, r.history), group.isDiverged() && !group.isOutdated()
 		row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
 		row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
 		r.AnsweringMembers[group.ID] = survivors

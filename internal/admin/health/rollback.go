@@ -42,7 +42,18 @@ func (g *Group) isDiverged() bool {
 	return len(g.listMembers(func(report *replica.Report) bool { return report.IsDiverged })) > 0
 }
 
+// isOutdated reports whether the control group has stopped for a history that only the nodes' maps have.
+func (g *Group) isOutdated() bool {
+	majority, _ := g.splitHistories()
+	return majority == nil && len(g.listMembers(func(report *replica.Report) bool { return report.IsOutdated })) > 0
+}
+
 func addDivergenceProblem(list *problemList, group *Group) {
+	if group.isOutdated() {
+		list.add(adminapi.SeverityCritical, "diverged", "The control group has stopped, because it has lost changes that a node's cluster map has, as after a restore.",
+			"Start any absent nodes, and run `kavrel cluster recover --dry-run`. The recovery continues from the newest map.")
+		return
+	}
 	var indexes []string
 	for _, member := range group.listMembers(isInitialized) {
 		indexes = append(indexes, fmt.Sprintf("%d on %s", group.GetReport(member).AppliedIndex, group.observation.getName(member.Node())))
