@@ -113,6 +113,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Recovery, backup and upgrade
 
+- [Three procedures omitted a condition](bug-procedures-omit-conditions.md)
 - [Nodes ignored the changes of a restored control group](bug-restored-control-group-is-ignored.md)
 - [A recovery at cluster version 1 could not use quarantined replicas](bug-held-recovery-cannot-use-quarantine.md)
 - [A recovery after a move mixed two histories](bug-recovery-after-a-move-mixes-histories.md)
