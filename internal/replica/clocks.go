@@ -21,6 +21,8 @@ const (
 	clockSampleTimeout  = 5 * time.Second
 	// clockRetryInterval paces the requests of a leader that lacks the samples of a quorum.
 	clockRetryInterval = 5 * time.Millisecond
+	// maxSamplerGap is the longest time between two rounds of samples that suggests no jump of the monotonic clock.
+	maxSamplerGap = clockSampleInterval + maxClockStep
 )
 
 // readClock returns the node's wall clock in Unix microseconds.
@@ -46,6 +48,8 @@ type peerClocks struct {
 	demand chan struct{}
 	// leaderChangeTime belongs to the latest demand of a leader. It is guarded by mutex.
 	leaderChangeTime time.Time
+	// From continuityStart to continuityEnd, the monotonic clock has not jumped by over maxSamplerGap. mutex guards both.
+	continuityStart, continuityEnd time.Time
 }
 
 func newPeerClocks(endpoint *peer.Endpoint, maps cluster.MapSource, clock cluster.Clock) *peerClocks {
@@ -97,6 +101,7 @@ func (c *peerClocks) runSampler(ctx context.Context, listNodes func() map[cluste
 	for isRunning := true; isRunning; {
 		isListed := listNodes()
 		c.mutex.Lock()
+		c.extendContinuity()
 		maps.DeleteFunc(c.samples, func(node cluster.NodeID, _ clockSample) bool { return !isListed[node] })
 		for node := range isListed {
 			sample := c.samples[node]
@@ -118,6 +123,15 @@ func (c *peerClocks) runSampler(ctx context.Context, listNodes func() map[cluste
 	}
 }
 
+// extendContinuity requires c.mutex.
+func (c *peerClocks) extendContinuity() {
+	now := time.Now()
+	if now.Sub(c.continuityEnd).Abs() > maxSamplerGap {
+		c.continuityStart = now
+	}
+	c.continuityEnd = now
+}
+
 // sampleClock reads the clock of node. If that fails and there is no earlier reading, it takes over another peer's sample.
 func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
 	defer c.pendingNodes.Delete(node)
@@ -130,12 +144,13 @@ func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.extendContinuity()
 	previous := c.samples[node]
 	isInRange := cluster.CheckClockRange(sample.sendTime) == nil && cluster.CheckClockRange(sample.receiveTime) == nil
 	if sample.reading.IsZero() || !isInRange || time.Since(sample.sendTime) > clockSampleLifetime {
 		sample = previous
 		sample.isAbsent = true
-	} else if sample.monotonicGain = sample.sumMonotonicGain(&previous); sample.monotonicGain > clockSampleLifetime {
+	} else if sample.monotonicGain = sample.sumMonotonicGain(&previous, c.continuityStart); sample.monotonicGain > clockSampleLifetime {
 		sample.monotonicGain = 0
 		// Extrapolation would add the gain to every earlier sample.
 		for id, other := range c.samples {

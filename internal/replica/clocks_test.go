@@ -120,3 +120,32 @@ func TestStepsOfAPeerThatCancelOutKeepTheSampleOfAnAbsentVoter(t *testing.T) {
 		require.NotZero(t, f.clocks.samples[3].reading)
 	})
 }
+
+func TestGainDuringAnAbsenceDiscardsSamplesOnlyIfTheLocalClockCanHaveCausedIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		absence, peerLag, localJump time.Duration
+		isSampleKept                bool
+	}{
+		"the peer's clock stood still":       {absence: 75 * time.Second, peerLag: 70 * time.Second, isSampleKept: true},
+		"the local clock jumped":             {absence: 20 * time.Second, localJump: 70 * time.Second},
+		"either clock may have a wrong rate": {absence: 700 * time.Second, peerLag: 70 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, membership := newClockFixture(t), cluster.NewMembership([]cluster.NodeID{1, 2, 3})
+			for _, jump := range []time.Duration{test.localJump, 0} {
+				for _, endpoint := range f.Endpoints[1:] {
+					require.NoError(t, endpoint.Close())
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), test.absence/2)
+				f.clocks.runSampler(ctx, func() map[cluster.NodeID]bool { return map[cluster.NodeID]bool{2: true, 3: true} })
+				cancel()
+				f.advanceLocalClocks(t, jump)
+			}
+			f.leadNanos.Add(int64(test.peerLag))
+			f.clocks.sampleClock(t.Context(), 2)
+			result, isKnown := computeShardTime(membership, membership.Voters[0], time.Now(), f.clocks.samples, time.Time{}, time.Now())
+			require.True(t, isKnown, name)
+			require.Equal(t, test.isSampleKept, !result.isAmbiguous, name)
+		})
+	}
+}

@@ -15,6 +15,8 @@ const (
 	maxClockDisagreement = time.Minute
 	// maxClockStep is how far the wall clock may gain on the monotonic one before a suspend is suspected.
 	maxClockStep = time.Second
+	// maxClockRate bounds the speed of a monotonic clock that does not jump. A time daemon can raise it to about 1.1.
+	maxClockRate = 1.5
 )
 
 // clockSample is a reading of a peer's wall clock, taken between two readings of this node's monotonic clock.
@@ -56,13 +58,15 @@ func (s *clockSample) isRecent(now time.Time) bool {
 }
 
 // sumMonotonicGain returns the monotonicGain of s, whose predecessor is previous. A reading that has decreased shows a
-// step of the peer's clock instead. The round trips of successive samples cancel out.
-func (s *clockSample) sumMonotonicGain(previous *clockSample) time.Duration {
-	peerElapsed := s.reading.Sub(previous.reading)
-	if previous.reading.IsZero() || peerElapsed < 0 {
+// step of the peer's clock instead. So does a large gain beyond maxClockRate if the monotonic clock, which has not jumped
+// since continuityStart, cannot have caused it. The round trips of successive samples cancel out.
+func (s *clockSample) sumMonotonicGain(previous *clockSample, continuityStart time.Time) time.Duration {
+	localElapsed, peerElapsed := s.sendTime.Sub(previous.sendTime), s.reading.Sub(previous.reading)
+	isStep := localElapsed-peerElapsed > clockSampleLifetime && localElapsed.Seconds() > maxClockRate*peerElapsed.Seconds()
+	if previous.reading.IsZero() || peerElapsed < 0 || isStep && !previous.sendTime.Before(continuityStart) {
 		return previous.monotonicGain
 	}
-	return max(0, previous.monotonicGain+s.sendTime.Sub(previous.sendTime)-peerElapsed)
+	return max(0, previous.monotonicGain+localElapsed-peerElapsed)
 }
 
 // shardTime is an interval that contains the true time while only a minority of a shard's voters has a wrong clock.
