@@ -220,6 +220,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`replace-after` started again with each control leader](bug-replace-after-restarts.md)
 - [Some returns of a node needed an operator](bug-returns-that-need-an-operator.md)
 - [A small metadata volume caused endless moves](bug-small-metadata-volume-causes-endless-moves.md)
+- [A replica limit blocked the evacuation of a critical volume](bug-replica-limit-blocks-an-evacuation.md)
 - [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
 
 ### Commands and the console

@@ -56,6 +56,11 @@ func (p *planner) replaceBlockingVoter(group cluster.GroupID, voter *nodeLoad) {
 	if target == nil && reason == cluster.MoveRebuild {
 		target = p.chooseTarget(group, peers, filter(p.draining, hasSpace), reason)
 	}
+	if target == nil && voter.usage.IsMetadataCritical {
+		target = p.chooseTarget(group, peers, filter(p.eligible, func(node *nodeLoad) bool {
+			return node.canComplete(p.shardBytes[group]) && p.options.ReplicaLimits[node.ID].hasBackoffEnded
+		}), reason)
+	}
 	if target != nil {
 		p.addMove(group, keepSlots(placement.Nodes, append(peers, target.ID)), reason)
 	}

@@ -138,3 +138,25 @@ func TestReplicaLimitDoesNotBlockARebuild(t *testing.T) {
 	applyPlan(m, options)
 	require.Contains(t, m.Shards[0].Nodes, limited)
 }
+
+func TestReplicaLimitDelaysAnEvacuationToTheOnlyTargetByABackoff(t *testing.T) {
+	m, now := newTestMap(3, 3, 1), time.Unix(1, 0)
+	m.Settings.IsRebalancePaused = true
+	source, target := cluster.NodeID(3), addNode(m, "zone3")
+	setCapacities(m, func(cluster.NodeID) int64 { return 100 })
+	options := Options{ReplicaLimits: ReplicaLimits{}}
+	isEvacuatedAfter := func(delay time.Duration) bool {
+		options.Usages = makeUsages(m, 10)
+		options.Usages[source].IsMetadataFull, options.Usages[source].IsMetadataCritical = true, true
+		options.ReplicaLimits.RecordUsages(m, options.Usages, now.Add(delay))
+		applyPlan(m, options)
+		settleAll(m)
+		return slices.Contains(m.Shards[0].Nodes, target)
+	}
+	// The replica fills each volume that it moves to.
+	for _, backoff := range []time.Duration{0, time.Minute, time.Minute, 4 * time.Minute, 4 * time.Minute, 16 * time.Minute} {
+		require.False(t, backoff > 0 && isEvacuatedAfter(backoff-time.Second), backoff)
+		require.True(t, isEvacuatedAfter(backoff), backoff)
+		source, target, now = target, source, now.Add(backoff)
+	}
+}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +11,13 @@ import (
 
 // replicaLimitLifetime is how long a limit outlasts the last report of a full volume, which other files may have filled.
 const replicaLimitLifetime = 24 * time.Hour
+
+// A limit blocks the evacuation of a critical volume only for minEvacuationBackoff after the last report of a full
+// volume, times evacuationBackoffFactor for each repetition.
+const (
+	minEvacuationBackoff    = time.Minute
+	evacuationBackoffFactor = 4
+)
 
 // ReplicaLimits bounds the shards that optional moves give to each node whose metadata volume has been full.
 // The size of a replica's metadata is unknown, so without a limit Plan would refill a volume as soon as it has freed it.
@@ -21,6 +29,9 @@ type replicaLimit struct {
 	capacityBytes int64
 	fullTime      time.Time
 	isFull        bool
+	// repetitionCount is how often the volume has become full again.
+	repetitionCount int
+	hasBackoffEnded bool
 }
 
 // RecordUsages halves the limit of a node each time that its volume becomes full, and removes it if the volume has grown.
@@ -34,6 +45,7 @@ func (l ReplicaLimits) RecordUsages(m *cluster.Map, usages map[cluster.NodeID]*U
 			assignedCount := len(filter(m.Shards, func(shard *cluster.Placement) bool { return slices.Contains(shard.Nodes, id) }))
 			if isLimited {
 				assignedCount = min(assignedCount, limit.replicaCount)
+				limit.repetitionCount++
 			}
 			limit.replicaCount = assignedCount / 2
 			isLimited = isLimited || assignedCount > 0 || slices.Contains(m.Control.Nodes, id)
@@ -42,6 +54,8 @@ func (l ReplicaLimits) RecordUsages(m *cluster.Map, usages map[cluster.NodeID]*U
 			limit.capacityBytes, limit.fullTime = usage.MetadataCapacityBytes, now
 		}
 		if isLimited {
+			backoffSeconds := minEvacuationBackoff.Seconds() * math.Pow(evacuationBackoffFactor, float64(limit.repetitionCount))
+			limit.hasBackoffEnded = now.Sub(limit.fullTime).Seconds() >= backoffSeconds
 			l[id] = limit
 		}
 	}
