@@ -88,6 +88,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A late copy of a POST form took effect after its replay got NoSuchBucket](bug-form-takes-effect-after-no-such-bucket.md)
 - [A refused call took effect in an imported bucket](bug-imported-bucket-is-routed-by-id.md)
 - [A late attempt took effect again in a recreated bucket](bug-late-attempt-after-bucket-recreation.md)
+- [A late attempt of an acknowledged CreateBucket recreated the bucket](bug-unrecorded-retry-recreates-a-bucket.md)
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
 - [A request that nginx repeated took effect twice](bug-proxy-replay-applies-twice.md)

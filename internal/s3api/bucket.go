@@ -98,9 +98,13 @@ func createBucket(r *request) error {
 	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
 		if r.hasFailedSync {
-			conflict = object.ErrServiceUnavailable.WithMessage("The bucket exists with other settings, and only the control group knows whether this call created it.")
+			conflict = object.ErrServiceUnavailable.WithMessage("The bucket exists, and only the control group knows whether this call created it.")
 		} else if conflict = commitBucket(r); conflict == nil {
 			existing = template
+		}
+		// Behind a proxy any request may be a replay, so only a numbered retry can be made to wait for the record.
+		if errors.Is(conflict, object.ErrServiceUnavailable) && r.newCall().AttemptNumber > 1 {
+			return conflict
 		}
 	}
 	if err != nil {

@@ -87,3 +87,12 @@ func TestRetriedCreateBucketGetsNoConflictWithoutItsRecord(t *testing.T) {
 		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", proxyRequestIDHeader, "1")
 	}
 }
+
+func TestRetriedCreateBucketSucceedsOnlyWithItsRecord(t *testing.T) {
+	for _, isControlDown := range []bool{false, true} {
+		f := newFixture(t, func(config *Config) { config.Backend = &degradedBackend{Backend: config.Backend} })
+		f.backend.isControlDown.Store(isControlDown)
+		f.requireSuccess("PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1", proxyRequestIDHeader, "1")
+		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=2")
+	}
+}
