@@ -36,3 +36,12 @@ at its own stop either, because no other voter runs to learn of that.
 So only one can work. The first stays, since a reboot beside a failed node takes one absent node, and the second takes two different
 ones in turn. `startupmodel.TestEveryRuleIsNecessary/a_marker_does_not_bypass_a_token` finds the loss if both do. Nodes that receive
 SIGTERM together leave no tokens, and any two of them serve.
+
+## After a restart of the token's holder
+
+B leaves a token with C, and C then starts under a new lineage. B needs A too, because C may have been restored and have forgotten an earlier use of the token.
+`startupmodel.TestEveryRuleIsNecessary/the_holder_has_kept_its_lineage` finds the loss without that rule.
+
+A weaker rule was tried in the model: a holder still counts after a start with its own token, and only a full check ends that. It loses a write too.
+B and C are copied after their clean stops. B starts, passes a full check while C is still unconfirmed, and commits a write with A. Both are restored.
+A confirms C's unused token, C confirms B's, and the two serve without the write.
