@@ -73,6 +73,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A restored node passed its start-up check](bug-restored-marker-passes-as-current.md)
 - [A resumed node stalled its leaders](bug-resumed-node-stalls-leaders.md)
 - [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
+- [A new voter could not confirm one that had crashed before the move](bug-new-voter-cannot-confirm-a-crashed-one.md)
 - [A slow leader stays if half of the reference nodes are slow](bug-slow-leader-stays-among-slow-nodes.md)
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -73,6 +74,11 @@ func (h *Host) storeLineagesAfterUpgrade() {
 			}
 		})
 	}
+}
+
+// ListRecordedNodes returns the nodes of whose replicas this one has recorded a lineage. It can confirm the start of no other.
+func (g *Group) ListRecordedNodes() []cluster.NodeID {
+	return slices.Sorted(maps.Keys(g.lineage.Load().Records))
 }
 
 // recordLineage is a compare-and-swap of the record of node, so a delayed message cannot restore an earlier lineage.

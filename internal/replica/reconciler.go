@@ -9,6 +9,8 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/transport"
 )
 
 const (
@@ -20,6 +22,20 @@ const (
 	// maxLeaderBacklog is the number of missing bodies above which a leader transfers leadership to a complete voter.
 	maxLeaderBacklog = 256
 )
+
+// listRecordedNodes returns multiraft.Group.ListRecordedNodes of the node's replica of a group. It needs cluster.Version3.
+var listRecordedNodes = peer.Method[cluster.GroupID, recordedNodes]{Name: "replica.recorded-nodes", Class: transport.ClassMetadata}
+
+type recordedNodes struct {
+	Nodes []cluster.NodeID `cbor:"1,keyasint,omitempty"`
+}
+
+func (s *Service) handleListRecordedNodes(_ context.Context, _ cluster.NodeID, id *cluster.GroupID) (*recordedNodes, error) {
+	if group := s.config.Host.GetGroup(*id); group != nil {
+		return &recordedNodes{Nodes: group.ListRecordedNodes()}, nil
+	}
+	return &recordedNodes{}, nil
+}
 
 // runReconciler moves the membership and the leadership of group to its placement while this replica leads it.
 func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
@@ -72,6 +88,12 @@ func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Grou
 	completeness.setGeneration(status.Membership.Generation)
 	step.areComplete = func(replicas ...cluster.ReplicaID) bool {
 		return completeness.checkReports(s.fetchReports(ctx, group.ID(), replicas, completeness.requiredIndexes), replicas)
+	}
+	if clusterMap.ClusterVersion >= cluster.Version3 {
+		step.canConfirm = func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool {
+			recorded, err := listRecordedNodes.Call(ctx, s.config.Endpoint, learner.Node(), new(group.ID()))
+			return err == nil && !slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool { return !slices.Contains(recorded.Nodes, voter.Node()) })
+		}
 	}
 	var err error
 	if step.isFinished() {

@@ -80,6 +80,7 @@ func Start(config Config) *Service {
 	QueryMany.Handle(config.Endpoint, s.handleQueryMany)
 	GetReport.Handle(config.Endpoint, s.handleGetReport)
 	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
+	listRecordedNodes.Handle(config.Endpoint, s.handleListRecordedNodes)
 	relayClock.Handle(config.Endpoint, s.clocks.handleRelayClock)
 	readClock.Handle(config.Endpoint, s.handleReadClock)
 	config.Endpoint.Receive(spaceMethod, s.spaceReports.receiveReport)

@@ -22,6 +22,8 @@ type transition struct {
 	quarantined []cluster.ReplicaID
 	// areComplete asks replicas whether each has every body, in the current membership.
 	areComplete func(replicas ...cluster.ReplicaID) bool
+	// canConfirm asks learner whether it can confirm the start of each of voters. It is nil before cluster.Version3.
+	canConfirm func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool
 }
 
 func (t transition) isTarget(replica cluster.ReplicaID) bool {
@@ -100,7 +102,17 @@ func (t transition) hasZoneConflict(learner, voter cluster.ReplicaID) bool {
 // canReplace reports whether learner is ready to vote instead of voter.
 func (t transition) canReplace(learner, voter cluster.ReplicaID) bool {
 	replacesHealthyVoter := !t.isLost(voter) && !t.isAbandonedTarget(voter)
-	return slices.Contains(t.caughtUp, learner) && (!replacesHealthyVoter || t.areComplete(learner))
+	return slices.Contains(t.caughtUp, learner) && (!replacesHealthyVoter || t.areComplete(learner) && !t.isAwaitingLineages(learner))
+}
+
+// isAwaitingLineages reports whether a drain or rebalance waits for learner to record the lineage of a remaining voter.
+// After a crash, that voter could not form a majority with learner. Other moves restore redundancy, and do not wait.
+func (t transition) isAwaitingLineages(learner cluster.ReplicaID) bool {
+	if t.canConfirm == nil || t.placement.Reason != cluster.MoveDrain && t.placement.Reason != cluster.MoveRebalance {
+		return false
+	}
+	remaining := subtract(t.current.Voters, slices.Concat(t.listOutgoingVoters(), t.quarantined))
+	return !t.canConfirm(learner, removeMatching(remaining, t.isLost))
 }
 
 // swapVoters enters a joint configuration that promotes the learners which are ready.

@@ -48,6 +48,26 @@ func TestPlannedMoveWaitsForCompleteLearner(t *testing.T) {
 	require.Equal(t, []cluster.NodeID{4}, listNodes(step.current.Learners))
 }
 
+func TestDrainWaitsForTheLineageOfEachRemainingVoterThatIsNotLost(t *testing.T) {
+	for _, test := range []struct {
+		reason     cluster.MoveReason
+		lostNode   cluster.NodeID
+		isPromoted bool
+	}{
+		{cluster.MoveDrain, 0, false}, {cluster.MoveRebalance, 0, false},
+		{cluster.MoveDrain, 2, true}, {cluster.MoveDrain, 3, true}, {cluster.MoveRedundancy, 0, true},
+	} {
+		step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, map[cluster.NodeID]cluster.NodeState{test.lostNode: cluster.NodeLost})
+		step.placement.Reason = test.reason
+		step.areComplete = func(...cluster.ReplicaID) bool { return true }
+		step.canConfirm = func(_ cluster.ReplicaID, voters []cluster.ReplicaID) bool {
+			return !slices.Contains(listNodes(voters), 2)
+		}
+		step.runSteps()
+		require.Equal(t, test.isPromoted, step.hasTargetVoters(), "%+v", test)
+	}
+}
+
 func TestLostVoterRetiresUntilEveryVoterIsComplete(t *testing.T) {
 	step := newTransition([]cluster.NodeID{1, 2, 3}, []cluster.NodeID{1, 2, 4}, map[cluster.NodeID]cluster.NodeState{3: cluster.NodeLost})
 	step.runSteps()

@@ -130,7 +130,7 @@ func listMembershipGuards() []guard {
 	const transitionPath = "internal/replica/transition.go"
 	return []guard{
 		{"I7", "a healthy voter is swapped only for a complete learner",
-			transitionPath, "(!replacesHealthyVoter || t.areComplete(learner))", "(!replacesHealthyVoter || true)",
+			transitionPath, "t.areComplete(learner)", "true",
 			nameScenario("TestDrainedNodeKeepsItsBodiesUntilEveryVoterIsComplete")},
 		{"I7", "a member retires until every voter is complete",
 			transitionPath, " && t.areComplete(t.current.Voters...)", "",
