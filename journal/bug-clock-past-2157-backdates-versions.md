@@ -25,7 +25,7 @@ On Linux, the server therefore also sets an absolute `timerfd` for the start of 
 Such a step was not reproduced: it needs the machine's own clock, which a test must not set. The timer's test lowers the limit instead.
 
 `short_clock_jump_stalls_writes.py` shifts only the process's clock, so that no timer expires, as on macOS. With a leader that pauses during the jump,
-two of nine attempts stalled its shards. Without a second fault, 35 jumps of 0.3 s under load stalled nothing.
+three of six jumps of 0.6 s stalled a shard. Without a second fault, 35 jumps of 0.3 s under load stalled nothing.
 
 ## Tests
 

@@ -97,7 +97,7 @@ The hardware and the method are those of `docs/scale.md`.
 | Commit latency within 2x during those | p50 up to 1.5x, p99 1.6-2.3x | p99 missed |
 | List 500 objects: p99 under 250 ms, or 20 ms with a prefix depth | 87 ms; 53 ms | second missed |
 | Reads of one object scale with gateways | 2,180/s on 1, 26,100/s on 9, 87,100/s on 90 | met |
-| One receiver takes 85% of what clients leave of its link | [85%, 87% and 76%](performance.md#rebuilds) | missed once |
+| One receiver takes 85% of what clients leave of its link | 85%, 87% and 76% | missed once |
 
 ### Rebuild of 300,000 bodies
 

@@ -1,6 +1,6 @@
-"""Trigger: the clock of one node shows a year after 2156 for 0.3 s, and another node pauses meanwhile.
+"""Trigger: the clock of one node shows a year after 2156 for 0.6 s, and another node pauses meanwhile.
 Expected: the two running nodes take writes 10 s later.
-Actual: the last message of the paused leader seems to lie 140 years ahead, so no timeout ends, and its shards get 503.
+Actual: in about half of the attempts, some shards get 503. Times that the node stored during the jump lie 140 years ahead.
 Control: the clock is ahead by 100 years.
 """
 
@@ -18,11 +18,12 @@ def has_bug_shown(is_control):
     skewed, paused, gateway = cluster.initialize(6)
     for _ in range(4):
         require(gateway.wait_healed(60), "the cluster did not heal within 60 s")
-        time.sleep(10)
+        # The node checks its clock at whole seconds.
+        time.sleep(10.1 - time.time() % 1)
         clock.set_offset((100 if is_control else 140) * YEAR_SECONDS)
-        time.sleep(0.25)
+        time.sleep(0.6)
         paused.process.send_signal(signal.SIGSTOP)
-        time.sleep(0.05)
+        time.sleep(0.02)
         clock.set_offset(0)
         time.sleep(10)
         if skewed.is_running():
