@@ -14,7 +14,8 @@ import (
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
-func runAtVersion3(t *testing.T, test func(t *testing.T, c *testCluster)) {
+func runBeforeAndAtVersion3(t *testing.T, test func(t *testing.T, c *testCluster)) {
+	runOnSettledCluster(t, 3, test)
 	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.setClusterVersion(cluster.Version3)
 		test(t, c)
@@ -52,7 +53,7 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 	// The restored leader's log is shorter than, as long as, or longer than that of the intact voter.
 	for _, laterCount := range []int{0, 3, 6} {
 		t.Run(fmt.Sprint(laterCount), func(t *testing.T) {
-			runAtVersion3(t, func(t *testing.T, c *testCluster) {
+			runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
 				restoreMemoryImages(c, "a", "b", "c")
 				c.crashNode(2)
 				c.startNodes(0, 1)
@@ -89,7 +90,7 @@ func TestRestoredVotersElectNoLeaderBehindAReachableVoter(t *testing.T) {
 }
 
 func TestAcknowledgementOfAnEarlierTermHasNoDigest(t *testing.T) {
-	runAtVersion3(t, func(t *testing.T, c *testCluster) {
+	runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
 		group, state := c.getGroup(0), getHardState(c, 0)
 		responses, err := callInGroup(t.Context(), group, func() (responses []*raftpb.Message) {
 			for _, term := range []uint64{state.Term - 1, state.Term} {
@@ -106,7 +107,7 @@ func TestAcknowledgementOfAnEarlierTermHasNoDigest(t *testing.T) {
 
 // Both histories have the same term, so Raft's comparison of the entry before an append succeeds.
 func TestFollowerAppendsNothingToAnotherHistory(t *testing.T) {
-	runAtVersion3(t, func(t *testing.T, c *testCluster) {
+	runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
 		index := slices.IndexFunc([]int{0, 1, 2}, func(index int) bool { return !c.getGroup(index).GetStatus().IsLeader })
 		follower := c.getGroup(index)
 		c.readValues(index)
