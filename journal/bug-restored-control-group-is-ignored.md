@@ -15,7 +15,7 @@ It compares the version in each request of another node, and its own node's map.
 **Cost.** With a silent node, a control leader that has just started waits up to 3 s for it.
 
 **Still open.** If every node with the newer map stays absent until the restored group has reached its version, nothing is noticed. Such a node then applies changes to its own map.
-A fix needs a digest of each map's history in every change and request.
+A fix needs a digest of each map's history in every change and request. `TestKnownIssueNodeKeepsTheMapOfALostHistory` shows it.
 
 ## Tests
 
