@@ -231,6 +231,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Commands had effects and results that they did not state](bug-commands-have-unstated-effects.md)
 - [The console and the status said untrue things](bug-console-says-untrue-things.md)
 - [`ok-to-stop` counted a voter whose body disk hung](bug-hung-body-disk-counts-for-a-stop.md)
+- [A node whose metadata disk hung was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
 - [Safety checks counted voters that a group could not depend on](bug-safety-checks-count-unusable-voters.md)
 - [Settings were misread silently](bug-settings-are-misread.md)
 

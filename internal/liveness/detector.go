@@ -26,8 +26,8 @@ const (
 	maxDownProbeCount = 14
 )
 
-// errNoUsableDisk means that a node answers but cannot store bodies, which counts as being down.
-var errNoUsableDisk = errors.New("node has no usable body disk")
+// errNoUsableDisk means that a node answers but cannot store bodies or log entries, which counts as being down.
+var errNoUsableDisk = errors.New("node has no usable body disk, or its metadata disk hangs")
 
 type probeResponse struct {
 	HasUsableDisk bool `cbor:"1,keyasint,omitempty"`

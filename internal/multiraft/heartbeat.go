@@ -22,6 +22,7 @@ func (h *Host) runTicker() {
 		if h.writer.getSyncAge() > transport.MinSlowDelay {
 			h.config.Endpoint.ExamineNode(h.node)
 		}
+		h.writer.syncIfIdle(diskHangTimeout)
 		if h.writer.hasNewWrite.Swap(false) {
 			lastWriteTime = time.Now()
 		}

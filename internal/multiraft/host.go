@@ -239,6 +239,9 @@ func (h *Host) RunForEachGroup(ctx context.Context, run func(context.Context, *G
 // IsDiskStalled reports whether a log sync has been running for diskStallTimeout.
 func (h *Host) IsDiskStalled() bool { return h.writer.isStalled() }
 
+// IsDiskHung reports whether a log sync has been running for diskHangTimeout.
+func (h *Host) IsDiskHung() bool { return h.writer.getSyncAge() > diskHangTimeout }
+
 // CountWonElections returns how often a replica has become a leader since Open.
 func (h *Host) CountWonElections() int64 { return h.wonElectionCount.Load() }
 

@@ -19,6 +19,8 @@ const (
 	// diskStallTimeout is how long one sync may take before the node transfers its leaderships without a comparison
 	// with its peers, which finds a single slow disk sooner.
 	diskStallTimeout = 5 * time.Second
+	// diskHangTimeout is how long one sync may take before the node counts as down. An idle log syncs this often.
+	diskHangTimeout = 30 * time.Second
 	// maxSyncSampleAge is the time without a sync after which measureSync starts one.
 	maxSyncSampleAge = 100 * time.Millisecond
 )
@@ -58,7 +60,7 @@ type logWriter struct {
 }
 
 func newLogWriter(host *Host, marker *marker) *logWriter {
-	return &logWriter{host: host, marker: marker, wakeup: make(chan struct{}, 1)}
+	return &logWriter{host: host, marker: marker, wakeup: make(chan struct{}, 1), lastSyncEnd: time.Now().Add(-maxSyncSampleAge)}
 }
 
 func (w *logWriter) submit(write logWrite) {
@@ -169,11 +171,18 @@ func (w *logWriter) getSyncAge() time.Duration {
 // so that the next call returns a new sample.
 func (w *logWriter) measureSync() time.Duration {
 	syncAge := w.getSyncAge()
+	defer w.syncIfIdle(maxSyncSampleAge)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.syncStart.IsZero() && time.Since(w.lastSyncEnd) > maxSyncSampleAge {
+	return max(syncAge, w.lastSyncDuration)
+}
+
+// syncIfIdle starts a sync if none has run for idleDuration.
+func (w *logWriter) syncIfIdle(idleDuration time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.syncStart.IsZero() && time.Since(w.lastSyncEnd) > idleDuration {
 		w.isSampleDue.Store(true)
 		async.Signal(w.wakeup)
 	}
-	return max(syncAge, w.lastSyncDuration)
 }

@@ -250,7 +250,8 @@ func (n *Node) startServices() error {
 	n.deferClose(n.Gateway.Close)
 	services := control.Services{Endpoint: n.Endpoint, Host: n.Host}
 	if n.Bodies != nil {
-		services.HasUsableDisk, services.HasSpace, services.GetUsage = n.Bodies.IsUsable, n.Space.HasSpace, n.getUsage
+		services.HasUsableDisk = func() bool { return n.Bodies.IsUsable() && !n.Host.IsDiskHung() }
+		services.HasSpace, services.GetUsage = n.Space.HasSpace, n.getUsage
 		services.FindUsedDirectory = n.Bodies.FindDirectoryAwaitingMap
 	}
 	n.Control.Start(services)
