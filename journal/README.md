@@ -243,6 +243,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Client connections ended nodes](bug-clients-use-up-descriptors.md)
 - [Requests without a key took a node to four times its memory](bug-headers-exceed-memory.md)
 - [Idle connections to the admin address blocked the probes](bug-idle-connections-block-probes.md)
+- [Admin clients that read no response blocked the probes](bug-unread-responses-block-probes.md)
 - [Ordinary input took a node to five times its memory](bug-input-exceeds-memory.md)
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)

@@ -10,7 +10,7 @@ import (
 )
 
 // connectionLimiter bounds the connections of an HTTP server. At the limit, a new connection replaces the one that has
-// waited longest for its client. If every other one has a complete request in its handler, the new one is closed.
+// waited longest for its client. If every other one waits for the response to a complete request, the new one is closed.
 type connectionLimiter struct {
 	maxCount int
 
@@ -54,7 +54,7 @@ func (l *connectionLimiter) removeIdleLocked(connection net.Conn) (wasIdle bool)
 	return index >= 0
 }
 
-// wrapHandler makes a connection active from the end of its request body until handler returns.
+// wrapHandler makes a connection active from the end of its request body until handler writes a response body or returns.
 func (l *connectionLimiter) wrapHandler(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		connection, isActive := r.Context().Value(connectionKey{}).(net.Conn), false
@@ -66,14 +66,16 @@ func (l *connectionLimiter) wrapHandler(handler http.HandlerFunc) http.HandlerFu
 				l.activeCount++
 			}
 		}
-		defer func() {
+		markIdle := func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			if isActive {
 				l.idle = append(l.idle, connection)
+				isActive = false
 				l.activeCount--
 			}
-		}()
+		}
+		defer markIdle()
 		// net/http inspects the Body of the original request.
 		request := *r
 		if r.Body == http.NoBody {
@@ -81,8 +83,18 @@ func (l *connectionLimiter) wrapHandler(handler http.HandlerFunc) http.HandlerFu
 		} else {
 			request.Body = notifyingBody{r.Body, markActive}
 		}
-		handler(w, &request)
+		handler(notifyingWriter{w, markIdle}, &request)
 	}
+}
+
+type notifyingWriter struct {
+	http.ResponseWriter
+	beforeWrite func()
+}
+
+func (w notifyingWriter) Write(data []byte) (int, error) {
+	w.beforeWrite()
+	return w.ResponseWriter.Write(data)
 }
 
 type notifyingBody struct {
