@@ -245,6 +245,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Idle connections to the admin address blocked the probes](bug-idle-connections-block-probes.md)
 - [Admin clients that read no response blocked the probes](bug-unread-responses-block-probes.md)
 - [Ordinary input took a node to five times its memory](bug-input-exceeds-memory.md)
+- [Concurrent DeleteObjects calls exceeded the memory limit](bug-parallel-deletions-exceed-memory.md)
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)
 - [A rolling restart cut slow downloads behind nginx](bug-restart-cuts-slow-download.md)

@@ -62,6 +62,7 @@ type Gateway struct {
 	transferMemory    *admission.TransferBudget
 	spool             *spool.Spool
 	forwardedBytes    *semaphore.Weighted
+	shardCalls        *semaphore.Weighted
 	slowChunks        admission.Smoother
 	storingChunkCount atomic.Int64
 	backlog           *admission.Backlog
@@ -92,6 +93,7 @@ func New(config Config) *Gateway {
 		transferMemory: admission.NewTransferBudget(3 * eighth / 2),
 		spool:          config.Spool,
 		forwardedBytes: semaphore.NewWeighted(eighth / 4),
+		shardCalls:     semaphore.NewWeighted(config.MemoryBytes / memoryPerShardCall),
 		backlog:        admission.NewBacklog(eighth),
 		windowMemory:   newWindowMemory(4*eighth - eighth/2),
 		streams:        newStreamQueue(),

@@ -4,10 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -185,33 +184,29 @@ func (g *Gateway) deleteItems(ctx context.Context, bucket *cluster.Bucket, comma
 	}
 	deleted := make([]object.DeleteResult, len(items))
 	var refusalCount atomic.Int32
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelShardCount)
-	for shard, indexes := range indexesByShard {
-		group.Go(func() error {
-			share := *command
-			share.Delete = &object.Delete{BypassesGovernance: command.Delete.BypassesGovernance}
-			for _, index := range indexes {
-				share.Delete.Items = append(share.Delete.Items, items[index])
+	err := g.runOnShards(ctx, maps.Keys(indexesByShard), func(ctx context.Context, shard *shardRouter) error {
+		share, indexes := *command, indexesByShard[shard]
+		share.Delete = &object.Delete{BypassesGovernance: command.Delete.BypassesGovernance}
+		for _, index := range indexes {
+			share.Delete.Items = append(share.Delete.Items, items[index])
+		}
+		result, err := g.newMutation(shard, bucket, &share).commit(ctx)
+		if err := getResultError(result, err); err != nil {
+			refusal, isCoded := errors.AsType[*object.Error](err)
+			if !isCoded || refusal.IsRetryable() || int(refusalCount.Add(1)) == len(indexesByShard) {
+				return err
 			}
-			result, err := g.newMutation(shard, bucket, &share).commit(ctx)
-			if err := getResultError(result, err); err != nil {
-				refusal, isCoded := errors.AsType[*object.Error](err)
-				if !isCoded || refusal.IsRetryable() || int(refusalCount.Add(1)) == len(indexesByShard) {
-					return err
-				}
-				result = &object.Result{Deleted: slices.Repeat([]object.DeleteResult{{Error: refusal}}, len(indexes))}
-			}
-			if len(result.Deleted) != len(indexes) {
-				return object.ErrInvalidRequest.WithMessage("The invocation ID belongs to a request with other keys.")
-			}
-			for position, index := range indexes {
-				deleted[index] = result.Deleted[position]
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+			result = &object.Result{Deleted: slices.Repeat([]object.DeleteResult{{Error: refusal}}, len(indexes))}
+		}
+		if len(result.Deleted) != len(indexes) {
+			return object.ErrInvalidRequest.WithMessage("The invocation ID belongs to a request with other keys.")
+		}
+		for position, index := range indexes {
+			deleted[index] = result.Deleted[position]
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return &object.Result{Deleted: deleted}, nil

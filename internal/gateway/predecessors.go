@@ -2,10 +2,9 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -29,27 +28,23 @@ func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Buc
 			}
 		}
 	}
+	if len(items) == 1 {
+		delete(shards, g.locateKey(bucket, items[0].Key))
+	}
 	call := *command.Call
 	// A generation is valid only in the shard that granted it.
 	call.ExpiryGeneration = 0
 	var found atomic.Pointer[object.Result]
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelShardCount)
-	for shard := range shards {
-		if len(items) == 1 && shard == g.locateKey(bucket, items[0].Key) {
-			continue
+	err := g.runOnShards(ctx, maps.Keys(shards), func(ctx context.Context, shard *shardRouter) error {
+		lookup := &object.Command{Key: command.Key, Call: &call, Caller: command.Caller, RenewCall: &object.RenewCall{}}
+		result, err := g.newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
+		if err != nil || !result.IsFromOtherAttempt {
+			return getResultError(result, err)
 		}
-		group.Go(func() error {
-			lookup := &object.Command{Key: command.Key, Call: &call, Caller: command.Caller, RenewCall: &object.RenewCall{}}
-			result, err := g.newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
-			if err != nil || !result.IsFromOtherAttempt {
-				return getResultError(result, err)
-			}
-			found.Store(result)
-			return nil
-		})
-	}
-	switch err := group.Wait(); {
+		found.Store(result)
+		return nil
+	})
+	switch {
 	case err != nil:
 		return nil, err
 	case found.Load() != nil && len(items) > 1:

@@ -4,9 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
@@ -61,21 +60,17 @@ func (g *Gateway) refuseAbsentBucket(ctx context.Context, name string, command *
 		}
 	}
 	var success atomic.Pointer[object.Result]
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelShardCount)
-	for shard := range shards {
-		group.Go(func() error {
-			result, err := shard.recordRefusal(ctx, command, object.ErrNoSuchBucket)
-			if err != nil || result.Error != nil && result.Error.IsRetryable() {
-				return getResultError(result, err)
-			}
-			if result.Error == nil {
-				success.Store(result)
-			}
-			return nil
-		})
-	}
-	switch err := group.Wait(); {
+	err := g.runOnShards(ctx, maps.Keys(shards), func(ctx context.Context, shard *shardRouter) error {
+		result, err := shard.recordRefusal(ctx, command, object.ErrNoSuchBucket)
+		if err != nil || result.Error != nil && result.Error.IsRetryable() {
+			return getResultError(result, err)
+		}
+		if result.Error == nil {
+			success.Store(result)
+		}
+		return nil
+	})
+	switch {
 	case err != nil:
 		return nil, err
 	case success.Load() == nil:

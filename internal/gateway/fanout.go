@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"context"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// memoryPerShardCall is the part of Config.MemoryBytes that allows one of Gateway.shardCalls. A call uses about a tenth of it.
+const memoryPerShardCall = 128 << 10
+
+// runOnShards calls run for each of shards and returns the first error, which cancels the other calls.
+// While other requests hold all of g.shardCalls, it makes one call at a time, so no request waits for another's shard.
+func (g *Gateway) runOnShards(ctx context.Context, shards iter.Seq[*shardRouter], run func(context.Context, *shardRouter) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShardCount)
+	for shard := range shards {
+		isParallel, done := g.shardCalls.TryAcquire(1), make(chan struct{})
+		group.Go(func() error {
+			defer close(done)
+			if isParallel {
+				defer g.shardCalls.Release(1)
+			}
+			return run(ctx, shard)
+		})
+		if !isParallel {
+			<-done
+		}
+	}
+	return group.Wait()
+}
