@@ -84,9 +84,8 @@ func RecordState(connection net.Conn, state http.ConnState) {
 	c.header = headerState{isComplete: state == http.StateClosed}
 }
 
-// scanBytes returns the length of the part of data that belongs to the header.
-func (h *headerState) scanBytes(data []byte) (index int) {
-	for ; index < len(data) && !h.isComplete; index++ {
+func (h *headerState) scanBytes(data []byte) {
+	for index := 0; index < len(data) && !h.isComplete; index++ {
 		switch h.memoryBytes++; data[index] {
 		case '\n':
 			h.memoryBytes += fieldBytes
@@ -97,29 +96,34 @@ func (h *headerState) scanBytes(data []byte) (index int) {
 			h.hasText, h.lineEndCount = true, 0
 		}
 	}
-	return index
 }
 
-func (c *Connection) Read(output []byte) (count int, err error) {
-	if count = copy(output, c.withheldData); count > 0 {
-		c.withheldData = c.withheldData[count:]
-	} else {
-		count, err = c.Conn.Read(output)
-	}
+func (c *Connection) Read(output []byte) (int, error) {
+	count, err := c.readLines(output)
 	if plain, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain && plain.Conn != nil {
 		// net/http gives this answer only on a bare *tls.Conn.
 		return 0, refuseRequest(plain.Conn, http.StatusBadRequest, errors.New("the client sent an HTTP request to an HTTPS server"))
 	}
-	headerLength, isReserved := c.reserveMemory(output[:count])
-	if !isReserved {
+	if !c.reserveMemory(output[:count]) {
 		return 0, refuseRequest(c.Conn, http.StatusServiceUnavailable, errBudgetExhausted)
 	}
+	return count, err
+}
+
+// readLines returns at most maxReadAheadLines lines, unless output is too large to be net/http's buffer.
+func (c *Connection) readLines(output []byte) (int, error) {
+	if available := c.withheldData[:min(len(c.withheldData), len(output))]; len(available) > 0 {
+		count := copy(output, available[:getReadAheadLength(available)])
+		c.withheldData = c.withheldData[count:]
+		return count, nil
+	}
+	count, err := c.Conn.Read(output)
 	if len(output) > readAheadBytes {
 		return count, err
 	}
-	if end := headerLength + getReadAheadLength(output[headerLength:count]); end < count {
+	if end := getReadAheadLength(output[:count]); end < count {
 		// The socket returns any error again after withheldData.
-		c.withheldData = slices.Concat(output[end:count], c.withheldData)
+		c.withheldData = slices.Clone(output[end:count])
 		return end, nil
 	}
 	return count, err
@@ -134,18 +138,18 @@ func getReadAheadLength(data []byte) int {
 	return len(data) - len(rest)
 }
 
-// reserveMemory counts the first headerLength bytes of data, which belong to a header, against the budget.
-func (c *Connection) reserveMemory(data []byte) (headerLength int, isReserved bool) {
+// reserveMemory counts the part of data that belongs to a header, and reports whether it fits the budget.
+func (c *Connection) reserveMemory(data []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	headerLength = c.header.scanBytes(data)
+	c.header.scanBytes(data)
 	if missing := c.header.memoryBytes - unreservedBytes - c.header.reservedBytes; missing > 0 {
 		if !c.budget.TryAcquire(missing) {
-			return headerLength, false
+			return false
 		}
 		c.header.reservedBytes += missing
 	}
-	return headerLength, true
+	return true
 }
 
 // refuseRequest answers and closes connection. It returns an error to which net/http adds no response.

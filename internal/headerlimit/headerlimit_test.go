@@ -25,7 +25,8 @@ func newTestConnection(t *testing.T, input []byte) *Connection {
 
 func TestPipelinedHeaderIsCounted(t *testing.T) {
 	const fieldCount = 1000
-	for _, first := range []string{"GET / HTTP/1.1\r\n\r\n", "PUT / HTTP/1.1\r\nContent-Length: 4\r\n\r\nbody"} {
+	// The last case ends a request whose other bytes were read ahead.
+	for _, first := range []string{"GET / HTTP/1.1\r\n\r\n", "PUT / HTTP/1.1\r\nContent-Length: 4\r\n\r\nbody", "\r\n"} {
 		connection := newTestConnection(t, []byte(first+"GET / HTTP/1.1\r\n"+strings.Repeat("a:\n", fieldCount)))
 		_, err := connection.Read(make([]byte, 4096))
 		require.NoError(t, err)
