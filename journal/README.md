@@ -157,6 +157,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`s3cmd --acl-private` left an object public](bug-s3cmd-acl-private-leaves-object-public.md)
 - [s3cmd published a copy that it had made private](bug-s3cmd-publishes-private-copy.md)
 - [s3cmd turned a bucket's ACL into the object's own](bug-s3cmd-stores-inherited-acl.md)
+- [`s3cmd mv` published objects during a rolling upgrade](bug-inherited-grantees-precede-their-version.md)
 - [PutObjectAcl with a `bucket-owner-*` ACL hid an object](bug-bucket-owner-acl-hides-object.md)
 - [A node that missed a change to private dropped the ACL `public-read`](bug-stale-node-drops-public-read.md)
 - [`key create –read-only` created a key that could delete](bug-typographic-dash-becomes-a-name.md)

@@ -184,6 +184,9 @@ func getObjectACL(r *request) error {
 		return r.writeACL(noReaders)
 	case version.Attributes.IsPublic:
 		return r.writeACL(allReaders)
+	case !r.hasClusterVersion(cluster.Version3):
+		// The client may write the document back to an earlier release, which refuses the inherited-* grantees.
+		return r.writeACL(getACLReaders(r.bucket.IsPublicRead))
 	case r.bucket.IsKeyPublic(r.key):
 		return r.writeACL(inheritedPublicReaders)
 	}
