@@ -141,6 +141,10 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 			report.Undecided = write
 		}
 		report.Backlog = s.config.Repair.GetBacklog(group)
+		if report.Backlog.HasUnverifiedBodies && s.config.Endpoint.GetClusterVersion() < cluster.Version3 {
+			// Peers do not get HasUnverifiedBodies, and must not take BodyCount for exact.
+			report.Backlog.IsScanRequired = true
+		}
 	}
 	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group, s.config.Control.GetMap())
 	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)
