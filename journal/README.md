@@ -129,6 +129,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`cluster recover` could choose a log that lacks applied entries](bug-recovery-chooses-a-log-without-applied-entries.md)
 - [Three messages about a recovery misled the operator](bug-recovery-messages-mislead.md)
 - [A recovery from a divergence mixed two histories](bug-recovery-mixes-two-histories.md)
+- [A recovered bucket kept the seal or the versioning of the discarded history](bug-recovered-bucket-keeps-discarded-state.md)
 - [`node remove` counted unverified bodies below cluster version 3](bug-held-cluster-counts-unverified-bodies.md)
 - [`cluster recover` rolled the cluster map back](bug-recovery-rolls-back-the-cluster-map.md)
 - [One start with a wrong data directory lost shards](bug-replaced-metadata-unusable.md)

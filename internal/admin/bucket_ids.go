@@ -74,11 +74,5 @@ func (s *Server) inspectLostBucket(ctx context.Context, m *cluster.Map, shards [
 	if err := queries.Wait(); err != nil && (needsStates || !isFound.Load()) {
 		return false, cluster.VersioningOff, err
 	}
-	var newest object.BucketState
-	for _, state := range states {
-		if state != nil && state.Versioning != cluster.VersioningOff && state.Revision > newest.Revision {
-			newest = *state
-		}
-	}
-	return isFound.Load(), newest.Versioning, nil
+	return isFound.Load(), object.FindNewestVersioning(states), nil
 }

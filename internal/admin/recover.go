@@ -93,7 +93,26 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	for shard := range cluster.GroupID(len(o.Map.Shards)) {
 		shards.Go(func() error { return s.recoverGroup(ctx, recovery, shard) })
 	}
-	return &recovery.RecoveryPlan, shards.Wait()
+	if err = shards.Wait(); err == nil {
+		s.reconcileBuckets(ctx)
+	}
+	return &recovery.RecoveryPlan, err
+}
+
+// reconcileBuckets undoes the canceled deletions with which a recovery of the control group marks the buckets.
+// The control leader finishes those that remain after an error or operationTimeout.
+func (s *Server) reconcileBuckets(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	for _, bucket := range s.config.Control.GetMap().Buckets {
+		if !bucket.IsDeletionCanceled {
+			continue
+		}
+		if err := s.config.ResumeBucketOperation(ctx, bucket); err != nil {
+			s.config.Logger.Warn("the recovered buckets are left to the reconciler", "bucket", bucket.Name, "error", err)
+			return
+		}
+	}
 }
 
 // checkSourceSupport refuses a quarantined replica in a group whose survivors may run the first release, which ignores it.

@@ -43,6 +43,8 @@ type Config struct {
 	Bodies   *chunkstore.Store
 	// WaitForFormerReplicas returns nil once Host lists the replicas in every quarantined metadata directory.
 	WaitForFormerReplicas func(context.Context) error
+	// ResumeBucketOperation finishes the operation that a bucket's record has in progress.
+	ResumeBucketOperation func(context.Context, *cluster.Bucket) error
 	// RootKeys may sign requests and log in to the console.
 	RootKeys []cluster.AccessKey
 	// Registry is served at /metrics.

@@ -93,6 +93,10 @@ func (u *update) supersedeDiscardedUpdates(knownMapVersion uint64) {
 		for name, current := range full.Buckets {
 			next := *current
 			next.Revision = max(current.Revision+recoveryVersionGap, full.Header.Version)
+			if full.Header.ClusterVersion >= cluster.Version3 {
+				// The end of this attempt also removes the seals of discarded deletions.
+				next.DeletionAttempt, next.IsDeletionCanceled = next.Revision, !isDeletionActive(current, current.DeletionAttempt)
+			}
 			full.Buckets[name] = &next
 		}
 	}

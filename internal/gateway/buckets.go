@@ -83,7 +83,44 @@ func (g *Gateway) undoDeletion(ctx context.Context, bucket *cluster.Bucket) erro
 	if err := g.broadcastCommand(ctx, bucket, object.Command{UnsealBucket: &object.UnsealBucket{Attempt: bucket.DeletionAttempt}}); err != nil {
 		return err
 	}
+	if err := g.adoptShardVersioning(ctx, bucket); err != nil {
+		return err
+	}
 	return g.control.FinishBucketUnseal(ctx, bucket)
+}
+
+// adoptShardVersioning gives a bucket without versioning the mode that a recovery of the control group has discarded,
+// if a shard has applied it. A shard cannot return to cluster.VersioningOff.
+func (g *Gateway) adoptShardVersioning(ctx context.Context, bucket *cluster.Bucket) error {
+	clusterMap := g.GetMap()
+	if clusterMap.ClusterVersion < cluster.Version3 || !control.IsRecovered(clusterMap) || bucket.GetTargetVersioning() != cluster.VersioningOff {
+		return nil
+	}
+	query := &object.Query{Bucket: bucket.ID, IncludesBucketState: true, List: &object.ListQuery{Kind: object.ListUploads, Limit: 1}}
+	queries := make([]shardQuery, len(clusterMap.Shards))
+	for index := range queries {
+		queries[index] = shardQuery{shard: cluster.GroupID(index), query: query}
+	}
+	if err := g.queryShards(ctx, queries); err != nil {
+		return err
+	}
+	var states []*object.BucketState
+	for _, answered := range queries {
+		if answered.result.Error != nil {
+			return answered.result.Error
+		}
+		states = append(states, answered.result.Bucket)
+	}
+	mode := object.FindNewestVersioning(states)
+	if mode == cluster.VersioningOff {
+		return nil
+	}
+	return g.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
+		if current.ID == bucket.ID && current.GetTargetVersioning() == cluster.VersioningOff {
+			current.PendingVersioning = mode
+		}
+		return nil
+	})
 }
 
 // deliverSettings returns once every shard has applied bucket.Revision.

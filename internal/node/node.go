@@ -262,6 +262,7 @@ func (n *Node) startServices() error {
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
 		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
+		ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

@@ -183,3 +183,14 @@ type QueryResult struct {
 	// Bucket is the newest state that the shard has applied.
 	Bucket *BucketState `cbor:"30,keyasint,omitempty"`
 }
+
+// FindNewestVersioning returns the mode of the highest revision among those of states that have one. A state may be nil.
+func FindNewestVersioning(states []*BucketState) cluster.Versioning {
+	var newest BucketState
+	for _, state := range states {
+		if state != nil && state.Versioning != cluster.VersioningOff && state.Revision > newest.Revision {
+			newest = *state
+		}
+	}
+	return newest.Versioning
+}

@@ -1,8 +1,10 @@
 package scenarios
 
 import (
+	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -26,5 +28,27 @@ func TestStatusCountsTheObjectsOfALostBucketSeparately(t *testing.T) {
 		status = requireAdminCall(t, f.GetMachine(0), adminapi.GetStatus, adminapi.Empty{})
 		require.EqualValues(t, 80, status.ObjectCount)
 		require.Zero(t, status.Usage.OrphanedObjectCount)
+	})
+}
+
+func TestRecoveredBucketAgreesWithShardsOfTheDiscardedHistory(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		requireSuccess := func(m *machine, method, target, body string) {
+			response, err := m.SendS3Request(t.Context(), simcluster.Request{Method: method, Target: target, Body: []byte(body)})
+			require.NoError(t, err)
+			require.Less(t, response.Status, http.StatusMultipleChoices, "%s %s", method, target)
+		}
+		intact := f.GetMachine(0)
+		f.writeHistory(intact, "deleted", 0, 0)
+		f.writeHistory(intact, "versioned", 0, 0)
+		f.recoverFromTwoHistories(func(m *machine) { f.writeHistory(m, "original", 14, 0) }, func(m *machine) {
+			requireSuccess(m, http.MethodPut, "/versioned?versioning", enabledVersioningDocument)
+			requireSuccess(m, http.MethodDelete, "/deleted", "")
+			f.writeHistory(m, "restored", 0, 80)
+		})
+		require.Contains(t, f.GetMap().Buckets, "original")
+		assert.Contains(t, f.fetchText("/versioned?versioning"), "Enabled")
+		assert.NotContains(t, f.fetchText("/deleted?versioning"), "Status")
+		requireSuccess(intact, http.MethodPut, "/deleted/key", "data")
 	})
 }
