@@ -33,8 +33,9 @@ var (
 	domainPattern = regexp.MustCompile(`^\.?([\w-]+\.)*[\w-]+\.?$`)
 	// mistypedPathPattern matches a control character, shell syntax that was not expanded, and a second path.
 	mistypedPathPattern = regexp.MustCompile(`^[~$"']|\pC|[\pZ,;:]\.{0,2}/`)
-	// substitutedPattern matches what word processors make of a leading hyphen, an outer quote and the space before a flag.
-	substitutedPattern = regexp.MustCompile(`^[\pZ\p{Cf}-]*[\x{ad}‐-―−﹘﹣－]|^(--[\w-]+=)?[‘-‟«»‹›＂＇]|[\x{a0}\x{2000}-\x{200b}\x{202f}\x{3000}\x{feff}](--|[‐-―−]+)[a-z]`)
+	// substitutedPattern matches what word processors make of a leading hyphen, an outer quote and the space before a flag,
+	// and a flag behind a space or an invisible character.
+	substitutedPattern = regexp.MustCompile(`^[\pZ\p{Cf}-]*[\x{ad}‐-―−﹘﹣－]|^(--[\w-]+=)?[‘-‟«»‹›＂＇]|[\x{a0}\x{2000}-\x{200b}\x{202f}\x{3000}\x{feff}](--|[‐-―−]+)[a-z]|[\s\pZ\p{Cf}]--[a-z]`)
 )
 
 // checkPunctuation refuses an argument that looks like a flag or a quoted value, but would be taken as literal text.
@@ -44,7 +45,7 @@ func checkPunctuation(arguments []string) error {
 			break
 		}
 		if mistake := substitutedPattern.FindString(argument); mistake != "" {
-			return fmt.Errorf("argument %q has the typographic characters %+q, expected ASCII hyphens, quotes and spaces; "+
+			return fmt.Errorf("argument %q has typographic characters or an embedded flag in %+q, expected ASCII hyphens and quotes and one argument for each flag; "+
 				"to keep them, put an argument after -- or a flag's value in its environment variable", argument, mistake)
 		}
 	}
