@@ -8,8 +8,10 @@ The check of an origin did not require a scheme, and header names had no check.
 
 ## Fix
 
-Both are refused, as is non-ASCII text. A wildcard that can stand for the scheme stays valid, and so does one word other than `localhost`, such as `null`.
+Both are refused, as is non-ASCII text. A wildcard that can stand for the scheme stays valid, and so do `null` and `file://`.
+Without `://`, only a well-known scheme may precede the wildcard: `chrome-extension*` is valid, and `localhost*` is not.
+`https://app.example:443` matches the origin without the port, which is what browsers send.
 
 ## Tests
 
-`s3api.TestCORSRuleThatMatchesNoRequestIsRefused`.
+`s3api.TestCORSRuleThatMatchesNoRequestIsRefused`, `TestCORSOriginMatchesAsBrowsersSendIt`.

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,8 +20,8 @@ const (
 )
 
 // originPattern matches what can equal an Origin header, which is ASCII. A wildcard can stand for the scheme,
-// and one word, such as null, needs none.
-var originPattern = regexp.MustCompile(`^([a-z]+|[\w+.*-]+://[\w.*:\[\]-]+|[a-zA-Z]*\*[\w.:\[\]-]*)$`)
+// or follow a well-known one.
+var originPattern = regexp.MustCompile(`^((?i:null|file://)|[\w+.*-]+://[\w.*:\[\]-]+|(?i:https?|file|capacitor|ionic|[a-z-]+-extension)?\*[\w.:\[\]-]*)$`)
 
 type corsConfiguration struct {
 	Rules []corsRule `xml:"CORSRule"`
@@ -56,7 +57,7 @@ func (c *corsConfiguration) parse() (rules []cluster.CORSRule, err error) {
 			}
 		}
 		for _, origin := range rule.AllowedOrigins {
-			if !originPattern.MatchString(trimPattern(origin)) || trimPattern(origin) == "localhost" {
+			if !originPattern.MatchString(trimPattern(origin)) {
 				return nil, object.ErrInvalidRequest.WithMessage("AllowedOrigin %q is not one SCHEME://HOST[:PORT] without a path.", origin)
 			}
 		}
@@ -109,7 +110,12 @@ func (r *request) setCORSRules(status int, rules []cluster.CORSRule) error {
 }
 
 // trimPattern removes the spaces, and the final slash of an origin, that no request has.
-func trimPattern(pattern string) string { return strings.TrimSuffix(strings.TrimSpace(pattern), "/") }
+func trimPattern(pattern string) string {
+	if pattern = strings.TrimSpace(pattern); strings.HasSuffix(pattern, "://") {
+		return pattern
+	}
+	return strings.TrimSuffix(pattern, "/")
+}
 
 // matchAnyPattern reports whether text matches one of patterns in any case. A pattern has at most one "*".
 func matchAnyPattern(patterns []string, text string) bool {
@@ -118,6 +124,21 @@ func matchAnyPattern(patterns []string, text string) bool {
 		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(trimPattern(pattern)), "*")
 		rest, hasPrefix := strings.CutPrefix(text, prefix)
 		return hasPrefix && (hasWildcard && strings.HasSuffix(rest, suffix) || rest == "" && !hasWildcard)
+	})
+}
+
+// matchOrigin is matchAnyPattern for an origin, in which a browser omits the default port that a pattern may have.
+func matchOrigin(patterns []string, origin string) bool {
+	if matchAnyPattern(patterns, origin) {
+		return true
+	}
+	parsed, err := url.Parse(origin)
+	if err != nil || parsed.Port() != "" {
+		return false
+	}
+	port, hasDefault := map[string]string{"http": ":80", "https": ":443"}[parsed.Scheme]
+	return hasDefault && slices.ContainsFunc(patterns, func(pattern string) bool {
+		return strings.HasSuffix(trimPattern(pattern), port) && matchAnyPattern([]string{pattern}, origin+port)
 	})
 }
 
@@ -132,7 +153,7 @@ func (r *request) applyCORSRules(rules []cluster.CORSRule) bool {
 	method := cmp.Or(r.getHeader(requestMethodHeader), r.http.Method)
 	headerNames := splitList(r.http.Header["Access-Control-Request-Headers"]...)
 	for _, rule := range rules {
-		if !slices.Contains(rule.AllowedMethods, method) || !matchAnyPattern(rule.AllowedOrigins, origin) ||
+		if !slices.Contains(rule.AllowedMethods, method) || !matchOrigin(rule.AllowedOrigins, origin) ||
 			slices.ContainsFunc(headerNames, func(name string) bool { return !matchAnyPattern(rule.AllowedHeaders, name) }) {
 			continue
 		}

@@ -17,14 +17,33 @@ func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
 		return "<CORSConfiguration><CORSRule><AllowedMethod>PUT</AllowedMethod><AllowedOrigin>" + origin +
 			"</AllowedOrigin><AllowedHeader>" + header + "</AllowedHeader></CORSRule></CORSConfiguration>"
 	}
-	for _, origin := range []string{"app.example", "localhost", "localhost:3000", "localhost:*", "app.*", "https://", "“*”", "https://bücher.example"} {
+	for _, origin := range []string{
+		"app.example", "localhost", "localhost:3000", "localhost:*", "app.*", "https://", "“*”", "https://bücher.example",
+		"intranet", "localhost*",
+	} {
 		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule(origin, "*"))
 	}
 	for _, header := range []string{"Content-Type, Authorization", "Content-Type Range", "Content–Type"} {
 		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule("*", header))
 	}
-	for _, origin := range []string{"*", "null", "*.example", "http*://app.example", "http://localhost:*", "http://[::1]:80", "capacitor://localhost"} {
+	for _, origin := range []string{
+		"*", "null", "*.example", "http*://app.example", "http://localhost:*", "http://[::1]:80", "capacitor://localhost",
+		"file://", "chrome-extension*",
+	} {
 		f.requireSuccess("PUT", "/photos?cors", formatRule(origin, "x-amz-*"))
+	}
+}
+
+func TestCORSOriginMatchesAsBrowsersSendIt(t *testing.T) {
+	f := newFixture(t)
+	for pattern, origin := range map[string]string{
+		"https://app.example:443": "https://app.example", "HTTP://*.example:80/": "http://app.example", "http://app.example:80": "http://app.example:80",
+		"https://app.example:80": "https://app.example:80", "https://*:443": "https://app.example", "file://": "file://", "chrome-extension*": "chrome-extension://abc",
+	} {
+		f.requireSuccess("PUT", "/photos?cors",
+			"<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>"+pattern+"</AllowedOrigin></CORSRule></CORSConfiguration>")
+		f.requireSuccess("OPTIONS", "/photos/a", "", "Origin", origin, requestMethodHeader, "GET")
+		require.Equal(t, 403, f.send("OPTIONS", "/photos/a", "", "Origin", "https://app.example:8443", requestMethodHeader, "GET").status, pattern)
 	}
 }
 
