@@ -9,6 +9,7 @@ Go's MIME parser takes a backslash before punctuation for an escape, but browser
 ## Fix
 
 Only a backslash before a quote or another backslash is an escape, as clients that follow MIME send them.
+Two backslashes from a browser therefore become one. No reading suits both: a client that follows MIME sends the same bytes for one backslash.
 
 ## Tests
 
