@@ -14,14 +14,15 @@ LIBRARY_SOURCE = r"""
 #include <sys/mman.h>
 #include <time.h>
 static int (*real_gettime)(clockid_t, struct timespec *);
-static volatile long *offset;
+static volatile long *offsets;
 static int get_shifted_time(clockid_t id, struct timespec *t) {
     int result = real_gettime(id, t);
-    if (id == CLOCK_REALTIME) t->tv_sec += *offset;
+    if (id == CLOCK_REALTIME) t->tv_sec += offsets[0];
+    if (id == CLOCK_MONOTONIC) t->tv_sec += offsets[1];
     return result;
 }
 __attribute__((constructor)) static void install_clock(int argc, char **argv, char **envp) {
-    offset = mmap(0, sizeof *offset, PROT_READ, MAP_SHARED, open(getenv("CLOCK_FILE"), O_RDONLY | O_CLOEXEC), 0);
+    offsets = mmap(0, 2 * sizeof *offsets, PROT_READ, MAP_SHARED, open(getenv("CLOCK_FILE"), O_RDONLY | O_CLOEXEC), 0);
     while (*envp) envp++;
     for (Elf64_auxv_t *entry = (void *)(envp + 1); entry->a_type; entry++) {
         if (entry->a_type != AT_SYSINFO_EHDR) continue;
@@ -48,16 +49,16 @@ __attribute__((constructor)) static void install_clock(int argc, char **argv, ch
 YEAR_SECONDS = 365 * 86400
 
 
-class WallClock:
-    """The wall clock of node from its next start on."""
+class Clocks:
+    """The wall and monotonic clocks of node from its next start on."""
 
     def __init__(self, node):
         library_path, offset_path = node.data_directory + ".so", node.data_directory + ".offset"
         subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-xc", "-", "-o", library_path], input=LIBRARY_SOURCE, text=True, check=True)
         with open(offset_path, "w+b") as offset_file:
-            offset_file.truncate(8)
-            self.offset = memoryview(mmap.mmap(offset_file.fileno(), 8)).cast("q")
+            offset_file.truncate(16)
+            self.offsets = memoryview(mmap.mmap(offset_file.fileno(), 16)).cast("q")
         node.extra_environment = {"LD_PRELOAD": library_path, "CLOCK_FILE": offset_path}
 
-    def set_offset(self, seconds):
-        self.offset[0] = seconds
+    def set_offsets(self, wall_seconds, monotonic_seconds=0):
+        self.offsets[0], self.offsets[1] = wall_seconds, monotonic_seconds
