@@ -98,10 +98,12 @@ func TestGatewayThatReachesBothLeadersReadsNothingStale(t *testing.T) {
 }
 
 func TestLeaderServesNoCachedRowAfterAWriteOrASnapshot(t *testing.T) {
+	// The cache is direct-mapped with a random seed, so another row can evict that of a single key before each read.
+	const keyCount = 12
 	runScenario(t, simcluster.Config{RetainedEntryCount: 4}, func(_ *testing.T, f *fixture) {
 		leader, follower, _ := f.getShardMachines()
 		for range 2 {
-			f.putObject(leader, "key", objectSize)
+			f.putObjects(leader, keyCount)
 			f.requireObjects(leader)
 			f.requireHealed()
 			f.requireObjects(leader)
@@ -110,12 +112,13 @@ func TestLeaderServesNoCachedRowAfterAWriteOrASnapshot(t *testing.T) {
 		f.Partition(leader)
 		// A connection that outlasted the partition would deliver the write as a log entry.
 		time.Sleep(10 * time.Second)
-		f.putObject(follower, "key", objectSize)
 		f.putObjects(follower, 30)
 		f.Network.Heal()
 		f.requireHealed()
 		f.moveLeadership(leader)
-		f.requireObject(leader, "key")
+		for index := range keyCount {
+			f.requireObject(leader, formatKey(index))
+		}
 	})
 }
 
