@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync/atomic"
@@ -34,22 +35,29 @@ func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Buc
 	call := *command.Call
 	// A generation is valid only in the shard that granted it.
 	call.ExpiryGeneration = 0
-	var found atomic.Pointer[object.Result]
+	var found, absence atomic.Pointer[object.Result]
 	err := g.runOnShards(ctx, maps.Keys(shards), func(ctx context.Context, shard *shardRouter) error {
 		lookup := &object.Command{Key: command.Key, Call: &call, Caller: command.Caller, RenewCall: &object.RenewCall{}}
 		result, err := g.newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
 		if err != nil || !result.IsFromOtherAttempt {
 			return getResultError(result, err)
 		}
-		found.Store(result)
+		if result.Error.Is(object.ErrNoSuchBucket) {
+			// refuseAbsentBucket records this even if another shard has an earlier result.
+			absence.Store(result)
+		} else {
+			found.Store(result)
+		}
 		return nil
 	})
 	switch {
 	case err != nil:
 		return nil, err
-	case found.Load() != nil && len(items) > 1:
+	case cmp.Or(found.Load(), absence.Load()) != nil && len(items) > 1:
 		// A record does not name the keys of its shard.
 		return nil, object.ErrServiceUnavailable.WithMessage("Another attempt of the request may have taken effect before bucket %q was created again.", bucket.Name)
+	case found.Load() == nil && absence.Load() != nil:
+		return g.locateKey(bucket, items[0].Key).recordRefusal(ctx, command, object.ErrNoSuchBucket)
 	}
 	return found.Load(), nil
 }

@@ -233,3 +233,33 @@ func TestLateAttemptChangesNothingInABucketWithAnotherRouting(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryGetsItsSuccessAfterAnAttemptMetTheAbsentBucket(t *testing.T) {
+	for _, prefixDepths := range [][]int{{1, 2}, {1, 0}} {
+		t.Run(fmt.Sprint(prefixDepths), func(t *testing.T) {
+			runScenario(t, simcluster.Config{ShardCount: 16}, func(t *testing.T, f *fixture) {
+				f.createOtherBucket(0)
+				var calls []*sdkCall
+				for index := range 16 {
+					calls = append(calls, f.newCall(http.MethodPut, fmt.Sprintf("/other/%d/a/key", index), "old"))
+					calls[index].requireAttempt(1, http.StatusOK)
+					f.newCall(http.MethodDelete, calls[index].request.Target, "").requireAttempt(1, http.StatusNoContent)
+				}
+				refused := f.newCall(http.MethodPut, "/other/a/b/refused", "old")
+				for index, prefixDepth := range prefixDepths {
+					f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+					for _, call := range calls {
+						call.requireAttempt(2+index, http.StatusOK)
+					}
+					refused.requireAttempt(2+index, http.StatusNotFound)
+					f.createOtherBucket(prefixDepth)
+				}
+				for _, call := range calls {
+					call.requireAttempt(4, http.StatusOK)
+				}
+				refused.requireAttempt(4, http.StatusNotFound)
+				require.NotContains(t, f.fetchText("/other"), "<Key>")
+			})
+		})
+	}
+}
