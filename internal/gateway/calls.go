@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -125,11 +126,26 @@ func computeRequestID(fields ...[]byte) object.RequestID {
 }
 
 // commitCallCommand commits a RenewCall or FailCall.
-func (g *Gateway) commitCallCommand(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
+func (g *Gateway) commitCallCommand(ctx context.Context, shard *shardRouter, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
 	if g.getRecordableCall(command.Call) == nil {
 		return &object.Result{Error: command.FailCall}, nil
 	}
-	return g.newMutation(g.locateKey(bucket, command.Key), bucket, command).commit(ctx)
+	return g.newMutation(shard, bucket, command).commit(ctx)
+}
+
+// callRenewals has the results of the latest renewals of one attempt.
+type callRenewals struct {
+	// expiryGenerations maps a *shardRouter to the uint64 that it granted, which is valid only there.
+	expiryGenerations sync.Map
+}
+
+// makeShardCall returns call with the ExpiryGeneration that shard has granted, or zero. r may be nil.
+func (r *callRenewals) makeShardCall(shard *shardRouter, call object.Call) *object.Call {
+	if call.ExpiryGeneration = 0; r != nil {
+		generation, _ := r.expiryGenerations.Load(shard)
+		call.ExpiryGeneration, _ = generation.(uint64)
+	}
+	return &call
 }
 
 // startCallRenewal keeps the call of a slow upload valid until stop is called. A paused gateway misses its renewals.
@@ -137,19 +153,22 @@ func (u *upload) startCallRenewal(ctx context.Context) (stop func()) {
 	if u.command.Call == nil {
 		return func() {}
 	}
-	call, bucket := *u.command.Call, u.bucket
+	call, bucket, key := *u.command.Call, u.bucket, u.command.Key
 	ctx, cancel := context.WithCancel(ctx)
-	renew := func() {
+	renew := func(shard *shardRouter) {
 		for isRunning := true; isRunning; isRunning = async.Sleep(ctx, callRenewalInterval) {
-			call.ExpiryGeneration = u.callExpiryGeneration.Load()
-			command := &object.Command{Key: u.command.Key, Call: new(call), RenewCall: &object.RenewCall{}}
+			command := &object.Command{Key: key, Call: u.renewals.makeShardCall(shard, call), RenewCall: &object.RenewCall{}}
 			// After a failure, the next renewal or the commit tells whether the call has expired.
-			if result, err := u.gateway.commitCallCommand(ctx, bucket, command); err == nil && result.CallExpiryGeneration != 0 {
-				u.callExpiryGeneration.Store(result.CallExpiryGeneration)
+			if result, err := u.gateway.commitCallCommand(ctx, shard, bucket, command); err == nil && result.CallExpiryGeneration != 0 {
+				u.renewals.expiryGenerations.Store(shard, result.CallExpiryGeneration)
 			}
 		}
 	}
-	timer := time.AfterFunc(callRenewalInterval, func() { u.gateway.tasks.start(renew) })
+	timer := time.AfterFunc(callRenewalInterval, func() {
+		for _, shard := range append(u.gateway.listPredecessorShards(bucket, &call, []object.DeleteItem{{Key: key}}), u.shard) {
+			u.gateway.tasks.start(func() { renew(shard) })
+		}
+	})
 	return func() {
 		timer.Stop()
 		cancel()
@@ -162,15 +181,14 @@ func (u *upload) completeCall(contentMD5 []byte, isCopy bool) {
 	if u.command.Call == nil {
 		return
 	}
-	call := *u.command.Call
-	call.ExpiryGeneration = u.callExpiryGeneration.Load()
-	if !isCopy || u.gateway.getRecordableCall(&call) == nil {
+	call := u.renewals.makeShardCall(u.shard, *u.command.Call)
+	if !isCopy || u.gateway.getRecordableCall(call) == nil {
 		call.Key.Content = binary.BigEndian.Uint64(contentMD5)
 	}
 	if call.Version1RequestID != (object.RequestID{}) {
 		call.Version1RequestID = computeRequestID(contentMD5, call.Version1RequestID[:])
 	}
-	u.command.Call = &call
+	u.command.Call = call
 }
 
 // finishBucketCall returns the outcome of call, given err from this attempt: that of an earlier attempt if there is

@@ -161,11 +161,11 @@ func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *o
 	if bucket.ID == 0 {
 		return g.refuseAbsentBucket(ctx, bucket.Name, command)
 	}
-	if result, err := g.findPredecessorResult(ctx, bucket, command); result != nil || err != nil {
+	if result, err := g.findPredecessorResult(ctx, bucket, command, nil); result != nil || err != nil {
 		return result, err
 	}
 	if command.RenewCall != nil || command.FailCall != nil {
-		return g.commitCallCommand(ctx, bucket, command)
+		return g.commitCallCommand(ctx, g.locateKey(bucket, command.Key), bucket, command)
 	}
 	if command.Delete != nil {
 		return g.deleteItems(ctx, bucket, command)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,15 +16,12 @@ import (
 // It exceeds the time for which results are promised by the clock skew that a signature may have.
 const predecessorCheckPeriod = time.Hour
 
-// findPredecessorResult returns the result that another attempt of the call of command got from one of
-// bucket.Predecessors, or nil. Their seals exclude a later one.
-func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
-	if command.Call == nil || len(bucket.Predecessors) == 0 {
-		return nil, nil
-	}
-	items, shards := listCommandItems(command), map[*shardRouter]bool{}
+// listPredecessorShards returns the shards in which one of bucket.Predecessors may have recorded call, which is on items.
+// For a single item, it omits the current shard.
+func (g *Gateway) listPredecessorShards(bucket *cluster.Bucket, call *object.Call, items []object.DeleteItem) []*shardRouter {
+	shards := map[*shardRouter]bool{}
 	for _, predecessor := range bucket.Predecessors {
-		if command.Call.SignedUnixMilli < predecessor.DeletedUnixMilli+predecessorCheckPeriod.Milliseconds() {
+		if call.SignedUnixMilli < predecessor.DeletedUnixMilli+predecessorCheckPeriod.Milliseconds() {
 			for _, item := range items {
 				shards[g.locateKey(predecessor.MakeBucket(bucket.Name), item.Key)] = true
 			}
@@ -32,12 +30,19 @@ func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Buc
 	if len(items) == 1 {
 		delete(shards, g.locateKey(bucket, items[0].Key))
 	}
-	call := *command.Call
-	// A generation is valid only in the shard that granted it.
-	call.ExpiryGeneration = 0
+	return slices.Collect(maps.Keys(shards))
+}
+
+// findPredecessorResult returns the result that another attempt of the call of command got from one of
+// bucket.Predecessors, or nil. Their seals exclude a later one. renewals may be nil.
+func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Bucket, command *object.Command, renewals *callRenewals) (*object.Result, error) {
+	if command.Call == nil || len(bucket.Predecessors) == 0 {
+		return nil, nil
+	}
+	items := listCommandItems(command)
 	var found, absence atomic.Pointer[object.Result]
-	err := g.runOnShards(ctx, maps.Keys(shards), func(ctx context.Context, shard *shardRouter) error {
-		lookup := &object.Command{Key: command.Key, Call: &call, Caller: command.Caller, RenewCall: &object.RenewCall{}}
+	err := g.runOnShards(ctx, slices.Values(g.listPredecessorShards(bucket, command.Call, items)), func(ctx context.Context, shard *shardRouter) error {
+		lookup := &object.Command{Key: command.Key, Call: renewals.makeShardCall(shard, *command.Call), Caller: command.Caller, RenewCall: &object.RenewCall{}}
 		result, err := g.newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
 		if err != nil || !result.IsFromOtherAttempt {
 			return getResultError(result, err)

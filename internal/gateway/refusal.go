@@ -43,7 +43,7 @@ func (u *upload) recordRefusal(ctx context.Context, source *chunker, refusal *ob
 	if u.bucket.ID == 0 {
 		return u.gateway.refuseAbsentBucket(ctx, u.bucket.Name, u.command)
 	}
-	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command); result != nil || err != nil {
+	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command, &u.renewals); result != nil || err != nil {
 		return result, err
 	}
 	u.command.SetBucket(u.bucket)

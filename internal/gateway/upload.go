@@ -6,7 +6,6 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/buffer"
@@ -31,9 +30,8 @@ type upload struct {
 	command *object.Command
 	shard   *shardRouter
 	// content holds the chunks that have a quorum but no committed reference.
-	content object.Content
-	// callExpiryGeneration is the result of the latest renewal of command.Call.
-	callExpiryGeneration atomic.Uint64
+	content  object.Content
+	renewals callRenewals
 }
 
 // Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
@@ -100,7 +98,7 @@ func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object
 			return nil, err
 		}
 	}
-	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command); result != nil || err != nil {
+	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command, &u.renewals); result != nil || err != nil {
 		return result, err
 	}
 	return u.commitContent(ctx, u.gateway.newMutation(u.shard, u.bucket, u.command), store.body)

@@ -17,6 +17,11 @@ import (
 
 // startIncompletePut sends all but the last byte of body. finishPut sends that and returns the status.
 func startIncompletePut(t *testing.T, f *fixture, target string, header http.Header, body []byte) (finishPut func() int) {
+	return startPacedPut(t, f, target, header, body, 0)
+}
+
+// startPacedPut is startIncompletePut that sleeps for byteInterval after each byte of body.
+func startPacedPut(t *testing.T, f *fixture, target string, header http.Header, body []byte, byteInterval time.Duration) (finishPut func() int) {
 	address := f.GetMachine(0).GetS3Address()
 	request, err := http.NewRequest(http.MethodPut, "http://"+address+target, bytes.NewReader(body))
 	require.NoError(t, err)
@@ -28,8 +33,11 @@ func startIncompletePut(t *testing.T, f *fixture, target string, header http.Hea
 	require.NoError(t, request.Write(&encoded))
 	connection, err := f.Network.StartHost("uploader-"+path.Base(target)).Dial(t.Context(), address)
 	require.NoError(t, err)
-	_, err = io.CopyN(connection, &encoded, int64(encoded.Len()-1))
-	require.NoError(t, err)
+	for remainingCount := len(body) - 1; remainingCount > 0; remainingCount-- {
+		_, err = io.CopyN(connection, &encoded, int64(encoded.Len()-remainingCount))
+		require.NoError(t, err)
+		time.Sleep(byteInterval)
+	}
 	return func() int {
 		defer connection.Close()
 		_, err = io.Copy(connection, &encoded)

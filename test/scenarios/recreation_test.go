@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"mime/multipart"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -262,4 +263,26 @@ func TestRetryGetsItsSuccessAfterAnAttemptMetTheAbsentBucket(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLongUploadKeepsItsCallInTheShardOfAPredecessor(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 2}, func(t *testing.T, f *fixture) {
+		f.createOtherBucket(0)
+		var calls []*sdkCall
+		for index := range 8 {
+			late := f.newCall(http.MethodPut, fmt.Sprintf("/other/%d/late%d", index, index), string(makeBody(140)))
+			late.requireAttempt(2, http.StatusOK)
+			f.newCall(http.MethodDelete, late.request.Target, "").requireAttempt(2, http.StatusNoContent)
+			calls = append(calls, late, f.newCall(http.MethodPut, fmt.Sprintf("/other/%d/new%d", index, index), string(late.request.Body)))
+		}
+		f.newCall(http.MethodDelete, "/other", "").requireAttempt(2, http.StatusNoContent)
+		f.createOtherBucket(1)
+		statuses := async.Map(calls, func(call *sdkCall) int {
+			return startPacedPut(t, f, call.request.Target, call.request.Header, call.request.Body, 30*time.Second)()
+		})
+		require.Equal(t, slices.Repeat([]int{http.StatusOK}, len(calls)), statuses)
+		listing := f.fetchText("/other")
+		require.NotContains(t, listing, "/late")
+		require.Equal(t, 8, strings.Count(listing, "/new"))
+	})
 }
