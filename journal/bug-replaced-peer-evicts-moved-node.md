@@ -1,0 +1,40 @@
+# A replaced peer that started with an old copy evicted the moved node
+
+Found by a tester, in the [fix for former peers](bug-old-copy-evicts-running-node.md). No release has it.
+
+## Symptom
+
+node2 was down and its replicas were rebuilt elsewhere. node1 moved with a copy of its directory. Then node2 and node1's old machine started
+together. The moved node1 exited with status 3 or restarted as rolled back. With node3 down, every GET got 503.
+
+## Cause
+
+node2 did not know of its replacement yet, so it pinned the copy when it answered its probe. It then refused the moved node, and one refusal stops a process.
+
+## Fix
+
+One process is an outdated copy of another if it started on an older state of the directory, or later on the same state. Their epochs show that.
+
+| Rule | Reason |
+|---|---|
+| The pin of an outdated copy does not count against the process at the address in the cluster map. | The peer must work with the running node again, also after either restarts. |
+| That process does not stop for a refusal that names its outdated copy, if the peer's map is older than its own. | The first rule applies once the peer has the map. |
+| A peer's record of a successor keeps the higher previous epoch. | A disk that is restored in place would otherwise let a replaced process return. |
+
+Neither condition suffices alone. A stale map has the old copy's address, and a slow clock gives the old copy the earlier start.
+The outdated copy cannot replace the other process in turn, so records still change in one direction, as the start-up model requires.
+
+| Option | Why not |
+|---|---|
+| Ignore a refusal from a peer that shares no group | An old copy decides that by its stale map. The peer would also refuse the running node for good. |
+| Ignore a refusal while a majority admits the process | Old copies of two nodes are a majority for each other. |
+| Pin nothing until the control group has confirmed the map | After a power loss, that group needs the pins to elect a leader. |
+
+## Cost and limit
+
+A refusal has one more field. A peer now admits an old copy in place of an unreachable moved node if the copy's clock shows a time before
+the move, the moved node has never restarted, and the peer stopped between its answer to that node's probe and the map with the new address.
+
+## Tests
+
+`TestReplacedPeerThatStartsWithAnOldCopyDoesNotEvictTheMovedNode` and `transport.TestPinYieldsOnlyToANewerDirectoryAtTheRegisteredAddress`.
