@@ -3,8 +3,10 @@
 package control
 
 import (
+	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -42,6 +44,8 @@ type Services struct {
 	HasSpace func() bool
 	// GetUsage describes the body disks and, with includesReplicas, the replicas. It is nil on a gateway-only node.
 	GetUsage func(includesReplicas bool) *placement.Usage
+	// WaitForTime returns a time that one slow clock does not lower. Nil means Config.Clock.
+	WaitForTime func(context.Context) (time.Time, error)
 }
 
 // Agent starts and stops the parts of a node that maintain the cluster map. Each part uses only those before it.

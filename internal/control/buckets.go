@@ -115,7 +115,14 @@ func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket
 // FinishBucketDeletion removes a bucket that every shard has sealed with bucket.DeletionAttempt. It succeeds if
 // the bucket is already removed, and returns ErrConflict if the attempt was canceled.
 func (c *Client) FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
-	return c.executeAndConfirm(ctx, &command{DeleteBucket: bucket, UnixMilli: c.config.Clock.Now().UnixMilli()})
+	now := c.config.Clock.Now()
+	if c.services.WaitForTime != nil {
+		var err error
+		if now, err = c.services.WaitForTime(ctx); err != nil {
+			return err
+		}
+	}
+	return c.executeAndConfirm(ctx, &command{DeleteBucket: bucket, UnixMilli: now.UnixMilli()})
 }
 
 // CancelBucketDeletion decides that bucket.DeletionAttempt will never finish. Only after it succeeds may the

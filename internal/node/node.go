@@ -45,6 +45,7 @@ type Node struct {
 	config        Config
 	environment   Environment
 	repairLimiter *rate.Limiter
+	nodeClock     *replica.NodeClock
 	s3            *s3api.Server
 	isStopping    atomic.Bool
 	// serveErrors receives the result of each HTTP server.
@@ -248,7 +249,9 @@ func (n *Node) startServices() error {
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
-	services := control.Services{Endpoint: n.Endpoint, Host: n.Host}
+	n.nodeClock = replica.StartNodeClock(n.Endpoint, n.Control, n.config.Clock)
+	n.deferClose(n.nodeClock.Close)
+	services := control.Services{Endpoint: n.Endpoint, Host: n.Host, WaitForTime: n.nodeClock.WaitForTime}
 	if n.Bodies != nil {
 		services.HasUsableDisk = func() bool { return n.Bodies.IsUsable() && !n.Host.IsDiskHung() }
 		services.HasSpace, services.GetUsage = n.Space.HasSpace, n.getUsage

@@ -11,7 +11,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/headerlimit"
-	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/s3api"
 )
 
@@ -32,10 +31,8 @@ func (n *Node) startServers() error {
 
 func (n *Node) startS3Server() (err error) {
 	config := n.config
-	nodeClock := replica.StartNodeClock(n.Endpoint, n.Control, config.Clock)
-	n.deferClose(nodeClock.Close)
 	n.s3, err = s3api.NewServer(s3api.Config{
-		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: nodeClock.WaitForTime,
+		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: n.nodeClock.WaitForTime,
 		TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
 		MaxConnections:      min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
 		DocumentMemoryBytes: n.getMemoryShare(documentMemoryPercent),

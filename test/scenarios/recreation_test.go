@@ -286,3 +286,22 @@ func TestLongUploadKeepsItsCallInTheShardOfAPredecessor(t *testing.T) {
 		require.Equal(t, 8, strings.Count(listing, "/new"))
 	})
 }
+
+func TestLateAttemptChangesNothingAfterADeletionWithASlowClock(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 16}, func(t *testing.T, f *fixture) {
+		// The control leader stamps commands without its offset, so the other clocks and the client's advance instead.
+		slow := f.GetMachine(0)
+		setClockOffsets(2*time.Hour, f.ListMachines()...)
+		slow.SetClockOffset(0)
+		time.Sleep(clockSampleDelay)
+		f.createOtherBucket(0)
+		calls := f.listWriteCalls()
+		for _, call := range calls {
+			require.Contains(t, []int{http.StatusOK, http.StatusNoContent}, call.sendAttempt(2).Status)
+		}
+		response, err := slow.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodDelete, Target: "/other"})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusNoContent, response.Status)
+		f.requireNoEffectOnNewBucket(2, calls)
+	})
+}
