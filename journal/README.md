@@ -79,6 +79,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
 - [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)
+- [A replaced peer that started with an old copy evicted the moved node](bug-replaced-peer-evicts-moved-node.md)
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
 
 ### Commits and retries
@@ -89,6 +90,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A late copy of a POST form took effect after its replay got NoSuchBucket](bug-form-takes-effect-after-no-such-bucket.md)
 - [A refused call took effect in an imported bucket](bug-imported-bucket-is-routed-by-id.md)
 - [A late attempt took effect again in a recreated bucket](bug-late-attempt-after-bucket-recreation.md)
+- [A slow clock let a late attempt take effect in a recreated bucket](bug-slow-clock-backdates-a-bucket-deletion.md)
+- [The retry of a committed write got NoSuchBucket from an existing bucket](bug-predecessor-refusal-hides-a-success.md)
 - [A late attempt of an acknowledged CreateBucket recreated the bucket](bug-unrecorded-retry-recreates-a-bucket.md)
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
@@ -190,6 +193,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The version marker `null` repeats versions](bug-null-version-marker-repeats.md)
 - [Five small faults of the S3 API](bug-small-s3-faults.md)
 - [A gateway that missed a bucket's recreation answered 503](bug-stale-gateway-fails-recreated-bucket.md)
+- [A long upload into a recreated bucket got 503 after its last byte](bug-long-upload-expires-in-a-former-shard.md)
 - [A resumed leader could backdate versions](bug-suspend-backdates-version.md)
 - [`aws s3 sync` missed an edit that was made during a multipart upload](bug-sync-misses-edit-during-upload.md)
 - [Overlapping uploads got a date that was too late, or that of another version](bug-overlapping-uploads-get-wrong-dates.md)
