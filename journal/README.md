@@ -118,6 +118,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Recovery, backup and upgrade
 
+- [A removed node stopped the control group](bug-removed-node-stops-control-group.md)
+- [A node with a map of a lost history confirmed changes](bug-newer-map-confirms-a-change.md)
+- [A recovered map mixed two histories](bug-recovered-map-mixes-histories.md)
 - [Three procedures omitted a condition](bug-procedures-omit-conditions.md)
 - [Nodes ignored the changes of a restored control group](bug-restored-control-group-is-ignored.md)
 - [A recovery at cluster version 1 could not use quarantined replicas](bug-held-recovery-cannot-use-quarantine.md)

@@ -301,6 +301,7 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 		fmt.Fprintln(output, "    That includes its keys, revocations and settings, and its buckets with their objects in every shard.")
 	} else if first.Group == "control" {
 		fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement after map version %d, the newest that an answering node has.\n", plan.MapVersion)
+		fmt.Fprintln(output, "    If the control group was restored, all its changes since then are lost too, with the objects of its new buckets.")
 		if len(plan.AbsentNodes) > 0 {
 			fmt.Fprintf(output, "    These nodes do not answer either and may have such changes, so start them first if you can: %s\n", strings.Join(plan.AbsentNodes, " "))
 		}

@@ -61,8 +61,13 @@ func (c *Client) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []c
 
 func (c *Client) handleConfirm(ctx context.Context, from cluster.NodeID, request *confirmRequest) (*confirmResponse, error) {
 	if version := getVersion(c.GetMap()); version < request.MapVersion {
-		if err := c.obtainMap(ctx, from, request.MapVersion); err != nil {
+		if err := c.obtainMap(ctx, from, version, request.MapVersion); err != nil {
 			return nil, fmt.Errorf("update map version %d to %d: %w", version, request.MapVersion, err)
+		}
+	} else if version > request.MapVersion {
+		// This map includes the requested one only if the control group has not lost it.
+		if _, err := c.SyncMap(ctx); err != nil {
+			return nil, fmt.Errorf("check map version %d: %w", version, err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
@@ -70,12 +75,12 @@ func (c *Client) handleConfirm(ctx context.Context, from cluster.NodeID, request
 	return &confirmResponse{Unconfirmed: c.confirmMap(ctx, c.GetMap(), request.Subtree)}, nil
 }
 
-// obtainMap fetches version from source, which has it. If that fails, for example because this node does not
-// know the source's address yet, it waits for the distribution tree.
-func (c *Client) obtainMap(ctx context.Context, source cluster.NodeID, version uint64) error {
+// obtainMap fetches the changes after baseVersion from source, which has version. If that fails, for example because
+// this node does not know the source's address yet, it waits for the distribution tree.
+func (c *Client) obtainMap(ctx context.Context, source cluster.NodeID, baseVersion, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeConfirmTimeout)
 	defer cancel()
-	if response, err := fetchMethod.Call(ctx, c.services.Endpoint, source, &fetchRequest{MapVersion: getVersion(c.GetMap())}); err == nil {
+	if response, err := fetchMethod.Call(ctx, c.services.Endpoint, source, &fetchRequest{MapVersion: baseVersion}); err == nil {
 		c.installOrLog(response.Delta)
 	}
 	return c.waitForVersion(ctx, version)

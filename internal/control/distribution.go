@@ -160,7 +160,7 @@ func (d *distributor) fetchFromAnyNode() {
 			if err != nil {
 				return
 			}
-			d.installOrLog(response.Delta)
+			d.installWholeMap(d.ctx, address, response.Delta)
 			for _, suggestion := range response.Addresses {
 				d.services.Endpoint.SuggestAddress(suggestion)
 			}

@@ -51,12 +51,15 @@ func (c *Client) FetchNewestMap(ctx context.Context) {
 		if len(addresses) == 0 {
 			return
 		}
-		async.Map(addresses, func(address string) struct{} {
+		offers := async.Map(addresses, func(address string) *delta {
 			if response, err := callAddress(ctx, c.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
-				c.installOrLog(response.Delta)
+				return response.Delta
 			}
-			return struct{}{}
+			return nil
 		})
+		for index, offered := range offers {
+			c.installWholeMap(ctx, addresses[index], offered)
+		}
 	}
 }
 
@@ -64,7 +67,7 @@ func (c *Client) FetchNewestMap(ctx context.Context) {
 // recovery.MapVersion, which mapSource has, and supersedes the maps of absent nodes.
 func (c *Client) RecoverControlGroup(ctx context.Context, mapSource cluster.NodeID, recovery *Recovery) error {
 	if getVersion(c.GetMap()) < recovery.MapVersion {
-		if err := c.obtainMap(ctx, mapSource, recovery.MapVersion); err != nil {
+		if err := c.obtainMap(ctx, mapSource, 0, recovery.MapVersion); err != nil {
 			return fmt.Errorf("fetch map version %d: %w", recovery.MapVersion, err)
 		}
 	}

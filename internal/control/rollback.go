@@ -22,8 +22,9 @@ func (a *Agent) fetchMapsAtStart(wasMember bool) {
 
 // checkRequestHistory is checkHistory for a request of sender.
 func (l *leader) checkRequestHistory(ctx context.Context, group *multiraft.Group, sender cluster.NodeID, request *leaderRequest) error {
-	if group.GetStatus().Membership.FindMember(sender) != 0 {
-		// The log of a member shows its history, and lets a recovery select either one.
+	// The log of a member shows its history, and lets a recovery select either one. That of a gone node is abandoned.
+	if record := getMachineHistory(group).getMap().Nodes[sender]; record != nil && record.State == cluster.NodeGone ||
+		group.GetStatus().Membership.FindMember(sender) != 0 {
 		return l.checkHistory(ctx, group, 0)
 	}
 	return l.checkHistory(ctx, group, request.MapVersion)
@@ -47,4 +48,31 @@ func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, peerV
 	}
 	return errors.Join(fmt.Errorf("the control group has map version %d, and a node has version %d", history.getMap().Version, knownVersion),
 		group.StopAsOutdated(ctx))
+}
+
+// installWholeMap installs the map of the node at address, if offered shows that it is newer. The offered changes
+// alone may continue another history than this node's.
+func (n *localNode) installWholeMap(ctx context.Context, address string, offered *delta) {
+	if offered == nil || offered.Header.Version <= n.GetMap().Version {
+		return
+	}
+	response, err := callAddress(ctx, n, fetchMethod, address, callTimeout, &fetchRequest{})
+	if err == nil && response.Delta != nil && !n.isFromAbandonedHistory(response) {
+		n.installOrLog(response.Delta)
+	}
+}
+
+// isFromAbandonedHistory reports whether the whole map of response undoes a change of the nodes without a recovery.
+// A map also lacks this node once its record is pruned, but only a node that follows the leader can confirm that.
+func (n *localNode) isFromAbandonedHistory(response *fetchResponse) bool {
+	current, next := n.GetMap(), response.Delta.applyTo(nil)
+	if countRecoveries(next) > countRecoveries(current) {
+		return false
+	}
+	for id, record := range current.Nodes {
+		if later := next.Nodes[id]; record.State == cluster.NodeGone && later != nil && later.State != cluster.NodeGone {
+			return true
+		}
+	}
+	return next.Nodes[n.self.ID] == nil && !response.IsConnected
 }

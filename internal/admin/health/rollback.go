@@ -51,7 +51,7 @@ func (g *Group) isOutdated() bool {
 func addDivergenceProblem(list *problemList, group *Group) {
 	if group.isOutdated() {
 		list.add(adminapi.SeverityCritical, "diverged", "The control group has stopped, because it has lost changes that a node's cluster map has, as after a restore.",
-			"Start any absent nodes, and run `kavrel cluster recover --dry-run`. The recovery continues from the newest map.")
+			"Start any absent nodes, and run `kavrel cluster recover --dry-run`. The recovery continues from the newest map, and discards all changes since the restore.")
 		return
 	}
 	var indexes []string
