@@ -190,7 +190,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`NewerNoncurrentVersions` could expire a version that must be kept](bug-kept-noncurrent-version-expires.md)
 - [An interrupted expiry waited for the next hourly scan](bug-lost-expiry-waits-an-hour.md)
 - [A jump of both clocks of a leader postdated versions](bug-monotonic-jump-postdates-versions.md)
-- [A paused follower backdates versions](bug-paused-follower-backdates-versions.md)
+- [A follower whose clocks stood still backdated versions](bug-paused-follower-backdates-versions.md)
 - [A voter that returned with a slow clock stopped all writes](bug-slow-peer-discards-clock-sample.md)
 - [Multipart checksums were not those that the client asked for](bug-multipart-checksums.md)
 - [The version marker `null` repeats versions](bug-null-version-marker-repeats.md)

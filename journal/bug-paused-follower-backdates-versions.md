@@ -1,13 +1,16 @@
-# A paused follower backdates versions
+# A follower whose clocks stood still backdated versions
 
-Open. **Found by** a tester. Pauses of under 30 s have this effect only since [small jumps add up](bug-monotonic-jump-postdates-versions.md).
+**Found by** a tester. It was a regression from the [fix for monotonic jumps](bug-monotonic-jump-postdates-versions.md), and no release has it.
 
-**Symptom.** One voter was down. A follower was paused three times for 20 s, while both its clocks stood still. The third node had correct clocks,
-and backdated new versions by 40 s. One pause of 80 s gave 80 s. By the code, default retention starts at the same time.
+**Symptom.** One voter was down. A follower was paused three times for 20 s, with both its clocks. A leader with correct clocks then backdated new versions by 40 s.
 
-**Cause.** The leader takes the follower's loss for a jump of its own monotonic clock, and discards its sample of the absent voter. It then takes over the
-follower's sample, which that slow monotonic clock has extrapolated. One machine thus supplies two of three clocks.
+**Cause.** The follower's lag made the leader discard its sample of the absent voter. It then took that follower's sample, which had the same lag, so one machine supplied two of three clocks.
 
-**Option, not built.** A node could refuse a relayed sample from the peer that made it discard its own. It would then answer 503 after a real jump of its own clocks.
+**Fix.** A peer whose lag has discarded a sample does not relay its replacement. New versions then follow the later of the two known clocks.
 
-**Test.** `paused_follower_backdates_versions.py` is expected to fail.
+**Cost.** Without another peer to relay the sample, writes get 503 while those clocks differ by over a minute. That includes the shards of a leader whose own clocks have jumped.
+
+**Limit.** The shards that the paused node leads are still backdated, which `paused_follower_backdates_versions.py` shows. By the code, so are those of a leader
+that starts during the absence and takes its first sample from that node.
+
+**Test.** `replica.TestFollowerWhoseClocksStoodStillBackdatesNothing`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -155,7 +156,10 @@ func (c *peerClocks) sampleClock(ctx context.Context, node cluster.NodeID) {
 		// Extrapolation would add the gain to every earlier sample.
 		for id, other := range c.samples {
 			if time.Since(other.sendTime) > clockSampleLifetime {
-				c.samples[id] = clockSample{isAbsent: other.isAbsent}
+				if !slices.Contains(other.excludedRelays, node) {
+					other.excludedRelays = append(slices.Clip(other.excludedRelays), node)
+				}
+				c.samples[id] = clockSample{isAbsent: other.isAbsent, excludedRelays: other.excludedRelays}
 			}
 		}
 	}
@@ -175,7 +179,10 @@ func (c *peerClocks) fetchRelayedSample(ctx context.Context, node cluster.NodeID
 	samples := maps.Clone(c.samples)
 	c.mutex.RUnlock()
 	if clusterMap := c.maps.GetMap(); samples[node].reading.IsZero() && clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version3 {
-		maps.DeleteFunc(samples, func(_ cluster.NodeID, sample clockSample) bool { return sample.isAbsent })
+		excludedRelays := samples[node].excludedRelays
+		maps.DeleteFunc(samples, func(relay cluster.NodeID, sample clockSample) bool {
+			return sample.isAbsent || slices.Contains(excludedRelays, relay)
+		})
 		for relay := range samples {
 			if sample, err := takeClockSample(ctx, c, relayClock, relay, &node); err == nil {
 				sample.isRelayed = true

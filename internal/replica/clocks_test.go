@@ -149,3 +149,21 @@ func TestGainDuringAnAbsenceDiscardsSamplesOnlyIfTheLocalClockCanHaveCausedIt(t 
 		})
 	}
 }
+
+func TestFollowerWhoseClocksStoodStillBackdatesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, membership := newClockFixture(t), cluster.NewMembership([]cluster.NodeID{1, 2, 3})
+		for range 6 {
+			// Here node 1 has the true time. Node 2's sample of node 3 lags as much as its own clock.
+			f.advanceLocalClocks(t, 20*time.Second)
+			relayClock.Handle(f.Endpoints[1], func(ctx context.Context, from cluster.NodeID, _ *cluster.NodeID) (*int64, error) {
+				return f.handleReadClock(ctx, from, nil)
+			})
+			f.clocks.sampleClock(t.Context(), 2)
+			f.clocks.sampleClock(t.Context(), 3)
+			result, isKnown := computeShardTime(membership, membership.Voters[0], time.Now(), f.clocks.samples, time.Time{}, time.Now())
+			require.True(t, isKnown)
+			require.Zero(t, time.Since(result.latest))
+		}
+	})
+}

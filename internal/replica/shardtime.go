@@ -27,6 +27,8 @@ type clockSample struct {
 	localReading time.Time
 	// monotonicGain is how far the monotonic clock has gained on the peer's clock since that last discarded old samples.
 	monotonicGain time.Duration
+	// excludedRelays are the peers whose lag discarded reading. Their own samples may have the same lag.
+	excludedRelays []cluster.NodeID
 	// isAbsent means that the latest request failed, and isRelayed that reading is from another node's sample.
 	isAbsent, isRelayed bool
 	// isUnsupported means that the peer's release does not report its clock, which then counts as equal to this node's.
