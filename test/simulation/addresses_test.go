@@ -1,12 +1,17 @@
 package simulation
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
 // stableSeedCount machines keep their addresses, so that every --join list names some node.
@@ -14,6 +19,9 @@ const stableSeedCount = 2
 
 // joinTimeout is when the operator restarts a node whose --join list may name no running node.
 const joinTimeout = time.Minute
+
+// admissionTimeout covers a peer's probe of the previous address, and one restart.
+const admissionTimeout = 10 * time.Second
 
 // changeAddresses restarts several machines together, each at a peer address that no map or --join list has.
 func (f *fault) changeAddresses() {
@@ -57,4 +65,43 @@ func (r *run) runRejoinProcedure(h *host) {
 			r.removeNode(h.Name)
 		}
 	}
+}
+
+// waitForMovedNodes lets each node with a changed address call every other. A former peer's refusal at that contact
+// restarts a rolled-back node, as in TestKnownIssueFormerPeerRestartsARestoredNode, and the cluster must heal again by healDeadline.
+func (r *run) waitForMovedNodes(healDeadline time.Time) error {
+	for _, h := range r.listHosts() {
+		if h.GetPeerAddress() == transporttest.GetAddress(h.Index) {
+			continue
+		}
+		var err error
+		process := h.GetNode()
+		ctx, cancel := context.WithTimeout(r.ctx, admissionTimeout)
+		simcluster.WaitUntil(ctx, restartInterval, func() bool {
+			err = r.callAllNodes(ctx, h)
+			return err == nil
+		})
+		cancel()
+		if err == nil && h.GetNode() != process {
+			err = r.cluster.WaitForStatus(time.Until(healDeadline), r.isConverged)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", h, err)
+		}
+	}
+	return nil
+}
+
+func (r *run) callAllNodes(ctx context.Context, caller *host) error {
+	source := caller.GetNode()
+	for _, h := range r.listHosts() {
+		target := h.GetNode()
+		if source == nil || target == nil {
+			return fmt.Errorf("%s or %s is not running", caller, h)
+		}
+		if _, err := replica.GetRoute.Call(ctx, source.Endpoint, target.Endpoint.Node(), &replica.RouteRequest{}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -119,6 +119,7 @@ func (r *run) execute() (operations history.History) {
 	r.requireSuccess("faults", nil)
 	r.requireSuccess("salvage", r.waitForSalvages())
 	r.requireSuccess("heal", r.cluster.WaitForStatus(healTimeout-time.Since(faultEndTime), r.isConverged))
+	r.requireSuccess("admit moved nodes", r.waitForMovedNodes(faultEndTime.Add(healTimeout)))
 	r.requireSuccess("reattach disks", r.waitForAllDisks())
 
 	// A healed cluster serves: every request of this last burst must succeed.
