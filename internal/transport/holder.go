@@ -192,9 +192,15 @@ func (t *Transport) makeRefusal(node cluster.NodeID) *Refusal {
 	clusterMap := t.getMap()
 	t.holders.mutex.Lock()
 	var refusal *Refusal
-	holder := t.holders.holders[node]
-	if refused := t.holders.refused[node]; refused != nil && refused.isStopRequired(holder, t.holders.getEffectivePin(node, refused.Holder, clusterMap)) {
-		refusal = &Refusal{Process: refused.Process, Holder: holder, IsHolderAnswering: refused.isHolderAnswering, MapVersion: clusterMap.Version}
+	if refused := t.holders.refused[node]; refused != nil {
+		holder, pinned := t.holders.holders[node], t.holders.getEffectivePin(node, refused.Holder, clusterMap)
+		if refused.isStopRequired(holder, pinned) {
+			refusal = &Refusal{Process: refused.Process, Holder: holder, IsHolderAnswering: refused.isHolderAnswering, MapVersion: clusterMap.Version}
+			// A process ignores a Refusal that names its predecessor at the same address.
+			if refused.Address == holder.Address && !refused.isHolderAnswering && pinned.Process != 0 {
+				refusal.Holder = pinned
+			}
+		}
 	}
 	t.holders.mutex.Unlock()
 	if refusal == nil || !refusal.IsHolderAnswering && !t.getRemoteNode(node).isSuspected.Load() {

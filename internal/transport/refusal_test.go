@@ -1,0 +1,39 @@
+package transport_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
+)
+
+func TestRefusalNamesThePinnedHolderInsteadOfItsEndedSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// These are the indexes of successive processes of one node. All but the first advertise one address.
+		const pinned, moved, restored, restarted = 1, 2, 3, 4
+		previousEpochs := map[int]uint64{moved: pinned, restarted: pinned}
+		c := transporttest.NewCluster(t, 5, func(index int, config *transport.Config) {
+			config.Node = cluster.NodeID(min(index, pinned) + 1)
+			config.AdvertiseAddress = transporttest.GetAddress(min(index, moved))
+			config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: uint64(max(index, 1)), PreviousEpoch: previousEpochs[index]}
+		})
+		callFrom := enforceHolders(t, c)
+		require.NoError(t, callFrom(pinned))
+		pin := c.Endpoints[0].PinHolder(2)
+		require.NoError(t, c.Endpoints[pinned].Close())
+		require.Eventually(t, func() bool { return callFrom(moved) == nil }, 5*time.Second, time.Second)
+		require.NoError(t, c.Endpoints[moved].Close())
+		for range 5 {
+			require.Error(t, callFrom(restored))
+			time.Sleep(time.Second)
+		}
+		require.Len(t, c.Endpoints[restored].WatchRefusal(), 1)
+		require.Equal(t, pin, (<-c.Endpoints[restored].WatchRefusal()).Holder)
+		require.NoError(t, callFrom(restarted))
+	})
+}
