@@ -26,9 +26,9 @@ A first attempt stopped no process for an unpinned holder. A copy that knew only
 
 After a move, every peer that met the previous process refuses the new one until a probe of the old address has failed.
 One refusal still stops a process. So a current member of a group can evict a node that it cannot reach when the copy starts, even if other members reach it.
-The rule that [the pin of an outdated copy yields](bug-replaced-peer-evicts-moved-node.md) does not apply, because this copy has or takes the node's epoch.
-To the member, it is the node's successor, and may have passed its check in some group. The member can admit the node again only with a
+To the member, the copy is the node's successor, and may have passed its check in some group. The member can admit the node again only with a
 higher epoch and a new check, which is a restart. If the node ignored the refusal, the two would stay disconnected.
+A [peer that has missed its replacement](bug-replaced-peer-evicts-moved-node.md) acts as such a member.
 
 ## Tests
 

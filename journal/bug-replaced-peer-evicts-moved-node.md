@@ -1,6 +1,6 @@
 # A replaced peer that started with an old copy evicted the moved node
 
-Found by a tester, in the [fix for former peers](bug-old-copy-evicts-running-node.md). No release has it.
+Open. Found by a tester, in the [fix for former peers](bug-old-copy-evicts-running-node.md). No release has it.
 
 ## Symptom
 
@@ -11,7 +11,7 @@ together. The moved node1 exited with status 3 or restarted as rolled back. With
 
 node2 did not know of its replacement yet, so it pinned the copy when it answered its probe. It then refused the moved node, and one refusal stops a process.
 
-## Fix
+## A fix that was undone
 
 One process is an outdated copy of another if it started on an older state of the directory, or later on the same state. Their epochs show that.
 
@@ -30,11 +30,10 @@ The outdated copy cannot replace the other process in turn, so records still cha
 | Ignore a refusal while a majority admits the process | Old copies of two nodes are a majority for each other. |
 | Pin nothing until the control group has confirmed the map | After a power loss, that group needs the pins to elect a leader. |
 
-## Cost and limit
-
-A refusal has one more field. A peer now admits an old copy in place of an unreachable moved node if the copy's clock shows a time before
+These rules ended the symptom in 4 of 4 runs. But a peer then admitted an old copy in place of an unreachable moved node if the copy's clock shows a time before
 the move, the moved node has never restarted, and the peer stopped between its answer to that node's probe and the map with the new address.
+Two processes could then act as one voter and lose writes, which is worse than the outage.
 
 ## Tests
 
-`TestReplacedPeerThatStartsWithAnOldCopyDoesNotEvictTheMovedNode` and `transport.TestPinYieldsOnlyToANewerDirectoryAtTheRegisteredAddress`.
+`TestKnownIssueReplacedPeerThatStartsWithAnOldCopyEvictsTheMovedNode` is expected to fail.

@@ -161,11 +161,9 @@ func (c *connection) recordHello(h *hello) error {
 		address = net.JoinHostPort(host, port)
 	}
 	if h.Refusal != nil && h.Refusal.Process == c.transport.config.Holder.Process {
-		own, clusterMap := c.transport.config.Holder, c.transport.getMap()
-		own.Address = c.transport.config.AdvertiseAddress
-		// A later handshake succeeds once the peer has this node's map, or if the holder has become unreachable.
-		isObsolete := h.Refusal.MapVersion < clusterMap.Version && own.canOverridePin(h.Refusal.Holder, c.transport.Node(), clusterMap)
-		if !isObsolete && !own.canReplace(h.Refusal.Holder, !h.Refusal.IsHolderAnswering) {
+		// The holder may have become unreachable since the refusal, so that the next handshake succeeds.
+		own := c.transport.config.Holder
+		if own.Address = c.transport.config.AdvertiseAddress; !own.canReplace(h.Refusal.Holder, !h.Refusal.IsHolderAnswering) {
 			async.TrySend(c.transport.refusals, *h.Refusal)
 		}
 		return fmt.Errorf("%w: node %q has recorded the one at %s", errSuperseded, h.Name, h.Refusal.Holder.Address)

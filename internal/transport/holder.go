@@ -33,26 +33,12 @@ func (h Holder) canReplace(recorded Holder, isUnreachable bool) bool {
 	return h.Epoch > recorded.Epoch && (recorded.Process == 0 || isUnreachable && h.PreviousEpoch >= recorded.Epoch || h.Address == recorded.Address)
 }
 
-// isOutdatedCopyOf reports whether h started at another address than other, on an older state of the data directory or
-// later on the same state.
-func (h Holder) isOutdatedCopyOf(other Holder) bool {
-	return h.Address != other.Address && (h.PreviousEpoch < other.PreviousEpoch || h.PreviousEpoch == other.PreviousEpoch && h.Epoch > other.Epoch)
-}
-
-// canOverridePin reports whether h runs at the address that clusterMap has for node, and pinned is its outdated copy.
-func (h Holder) canOverridePin(pinned Holder, node cluster.NodeID, clusterMap *cluster.Map) bool {
-	record := clusterMap.Nodes[node]
-	return record != nil && record.PeerAddress == h.Address && pinned.isOutdatedCopyOf(h)
-}
-
 // Refusal tells a process that a peer has recorded another holder of its node ID.
 type Refusal struct {
 	Process uint64 `cbor:"1,keyasint,omitempty"`
 	Holder  Holder `cbor:"2,keyasint"`
 	// IsHolderAnswering means that Holder has answered the peer since it first refused Process. Otherwise it is unreachable.
 	IsHolderAnswering bool `cbor:"3,keyasint,omitempty"`
-	// MapVersion is that of the peer's cluster map.
-	MapVersion uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Duplicate describes two processes that have claimed one node ID.
@@ -80,14 +66,6 @@ type holderTable struct {
 	pinned map[cluster.NodeID]Holder
 	// refused has the latest refused process of each node.
 	refused map[cluster.NodeID]*refusedProcess
-}
-
-// getEffectivePin returns the pinned holder of node, or zero if claim overrides it. The caller holds h.mutex.
-func (h *holderTable) getEffectivePin(node cluster.NodeID, claim Holder, clusterMap *cluster.Map) Holder {
-	if claim.canOverridePin(h.pinned[node], node, clusterMap) {
-		return Holder{}
-	}
-	return h.pinned[node]
 }
 
 // PinHolder returns the holder of node, which is zero if there is none. From then on, only its successors are admitted.
@@ -140,7 +118,8 @@ func (c *connection) admitHolder(node cluster.NodeID, claim Holder) error {
 		}
 		return nil
 	}
-	previous, isAdmitted := t.holders.admit(c, node, claim, t.getMap(), t.getRemoteNode(node).isSuspected.Load())
+	// An earlier release sends no claim, so a record is complete only from cluster.Version3 on.
+	previous, isAdmitted := t.holders.admit(c, node, claim, t.getMap().ClusterVersion >= cluster.Version3, t.getRemoteNode(node).isSuspected.Load())
 	if !isAdmitted {
 		t.getRemoteNode(node).probe()
 		return fmt.Errorf("%w: node %s is at %s, not at %s", errSuperseded, node, previous.Address, claim.Address)
@@ -155,23 +134,18 @@ func (c *connection) admitHolder(node cluster.NodeID, claim Holder) error {
 	return nil
 }
 
-func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, clusterMap *cluster.Map, isUnreachable bool) (previous Holder, isAdmitted bool) {
-	// An earlier release sends no claim, so a record is complete only from cluster.Version3 on.
-	isEnforced := clusterMap.ClusterVersion >= cluster.Version3
+func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, isEnforced, isUnreachable bool) (previous Holder, isAdmitted bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if previous = h.holders[node]; previous.Process != claim.Process {
 		// A holder that is not pinned may itself be an outdated copy, so it excludes a process only while it answers.
 		hasHolderEnded := previous.Process == 0 || isUnreachable || claim.Address == previous.Address
-		pinned := h.getEffectivePin(node, claim, clusterMap)
-		if isEnforced && (!hasHolderEnded || !claim.canReplace(pinned, true)) {
+		if isEnforced && (!hasHolderEnded || !claim.canReplace(h.pinned[node], true)) {
 			if refused := h.refused[node]; refused == nil || refused.Process != claim.Process {
 				h.refused[node] = &refusedProcess{Holder: claim, refusalTime: time.Now()}
 			}
 			return previous, false
 		}
-		// A disk that is restored at the address of pinned must not count as an outdated copy of an earlier holder.
-		claim.PreviousEpoch = max(claim.PreviousEpoch, pinned.PreviousEpoch)
 		h.holders[node] = claim
 		delete(h.refused, node)
 	}
@@ -189,13 +163,12 @@ func (h *holderTable) recordAnswer(node cluster.NodeID) {
 
 // makeRefusal returns nil unless a process of node was refused, and the probe of the holder has ended.
 func (t *Transport) makeRefusal(node cluster.NodeID) *Refusal {
-	clusterMap := t.getMap()
 	t.holders.mutex.Lock()
 	var refusal *Refusal
 	if refused := t.holders.refused[node]; refused != nil {
-		holder, pinned := t.holders.holders[node], t.holders.getEffectivePin(node, refused.Holder, clusterMap)
+		holder, pinned := t.holders.holders[node], t.holders.pinned[node]
 		if refused.isStopRequired(holder, pinned) {
-			refusal = &Refusal{Process: refused.Process, Holder: holder, IsHolderAnswering: refused.isHolderAnswering, MapVersion: clusterMap.Version}
+			refusal = &Refusal{Process: refused.Process, Holder: holder, IsHolderAnswering: refused.isHolderAnswering}
 			// A process ignores a Refusal that names its predecessor at the same address.
 			if refused.Address == holder.Address && !refused.isHolderAnswering && pinned.Process != 0 {
 				refusal.Holder = pinned
