@@ -63,6 +63,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Replication
 
+- [Saturation alone causes elections](bug-saturation-causes-elections.md)
+- [A peer refused a restored node forever](bug-peer-refuses-restored-node-forever.md)
+- [A former peer restarts a restored node](bug-former-peer-restarts-restored-node.md)
 - [The simulation's client spent its attempts on reset connections](bug-simulation-retries-on-reset-connections.md)
 - [A membership change left a group without a leader for good](bug-membership-change-leaves-no-leader.md)
 - [A leader counted the acknowledgement of entries that it lacked](bug-acknowledgement-beyond-the-leaders-log.md)
@@ -84,6 +87,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Commits and retries
 
+- [The retry of a successful CreateBucket got 409](bug-retried-bucket-creation-gets-409.md)
 - [Write-offs erased the results of calls](bug-write-offs-erase-call-results.md)
 - [An acknowledged PUT reverted, and an interrupted one blocked its key](bug-acknowledged-put-reverts.md)
 - [A call's answer contradicted its effect](bug-answer-contradicts-effect.md)
@@ -118,6 +122,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Recovery, backup and upgrade
 
+- [Peer messages had fields of cluster version 3 before it started](bug-peer-fields-precede-their-version.md)
 - [A removed node stopped the control group](bug-removed-node-stops-control-group.md)
 - [A node with a map of a lost history confirmed changes](bug-newer-map-confirms-a-change.md)
 - [A recovered map mixed two histories](bug-recovered-map-mixes-histories.md)
@@ -248,6 +253,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Resources and proxies
 
+- [A node with a CPU quota was detected late](bug-node-with-cpu-quota-is-detected-late.md)
+- [A handshake counted as a slow read](bug-handshake-counts-as-slow-read.md)
 - [A pipelined header was not counted against the memory limit](bug-pipelined-header-is-not-counted.md)
 - [A closed log pipe ended nodes](bug-closed-log-pipe-ends-nodes.md)
 - [A full log pipe stopped all rebuilds](bug-blocked-log-stops-work.md)

@@ -8,39 +8,57 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/test/knownissues"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-// The only node with the newer map is absent until the restored control group has passed its version.
+// restoreControlGroupWithoutOutsider undoes ten keys, and creates a bucket and restoredKeyCount keys before the only
+// node with the newer map returns.
+func (f *fixture) restoreControlGroupWithoutOutsider(restoredKeyCount int) (outsider *machine) {
+	voters := f.listVoters(cluster.ControlGroup)
+	outsider = excludeMachines(f.ListMachines(), voters...)[0]
+	var restoreFunctions []func()
+	for _, voter := range voters {
+		restoreFunctions = append(restoreFunctions, voter.CaptureMemoryImage())
+	}
+	f.startMachines(voters...)
+	f.requireHealed()
+	f.writeHistory(outsider, "original", 10, 0)
+	outsider.Kill()
+	for _, restoreImage := range restoreFunctions {
+		restoreImage()
+	}
+	f.startMachines(voters...)
+	time.Sleep(10 * time.Second)
+	f.writeHistory(voters[0], "restored", restoredKeyCount, 0)
+	f.startMachines(outsider)
+	time.Sleep(time.Minute)
+	return outsider
+}
+
+func expectLostBucket(t *testing.T, m *machine) {
+	response, err := m.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodHead, Target: "/restored"})
+	require.NoError(t, err)
+	var violation error
+	if response.Status == http.StatusNotFound {
+		violation = fmt.Errorf("%s answers 404 for an acknowledged bucket", m)
+	}
+	knownissues.ExpectFailure(t, violation)
+}
+
 func TestKnownIssueNodeKeepsTheMapOfALostHistory(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
-		voters := f.listVoters(cluster.ControlGroup)
-		outsider := excludeMachines(f.ListMachines(), voters...)[0]
-		var restoreFunctions []func()
-		for _, voter := range voters {
-			restoreFunctions = append(restoreFunctions, voter.CaptureMemoryImage())
-		}
-		f.startMachines(voters...)
-		f.requireHealed()
-		f.writeHistory(outsider, "original", 10, 0)
-		outsider.Kill()
-		for _, restoreImage := range restoreFunctions {
-			restoreImage()
-		}
-		f.startMachines(voters...)
-		time.Sleep(10 * time.Second)
-		f.writeHistory(voters[0], "restored", 20, 0)
-		f.startMachines(outsider)
-		time.Sleep(time.Minute)
+		expectLostBucket(t, f.restoreControlGroupWithoutOutsider(20))
+	})
+}
 
-		response, err := outsider.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodHead, Target: "/restored"})
-		require.NoError(t, err)
-		var violation error
-		if response.Status == http.StatusNotFound {
-			violation = fmt.Errorf("%s answers 404 for a bucket that the control group has", outsider)
-		}
-		knownissues.ExpectFailure(t, violation)
+func TestKnownIssueRecoveryFromALateMapDiscardsNewBuckets(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		outsider := f.restoreControlGroupWithoutOutsider(0)
+		requireAdminCall(t, outsider, adminapi.Recover, adminapi.RecoverRequest{})
+		f.requireHealed()
+		expectLostBucket(t, outsider)
 	})
 }
