@@ -31,7 +31,8 @@ type Config struct {
 	IsGatewayOnly                  bool
 	MemoryBytes                    int64
 	RepairBytesPerSecond           int64
-	// MaxS3Connections, unless zero, lowers the limit that MemoryBytes gives.
+	// MaxS3Connections, unless zero, lowers the limit that MemoryBytes gives. It also limits the inbound peer
+	// handshakes, which have an equal share of the descriptors.
 	MaxS3Connections int
 	// StopDelay is how long a stopping node still accepts S3 requests while /readyz fails.
 	StopDelay time.Duration

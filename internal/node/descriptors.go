@@ -12,7 +12,8 @@ const (
 	maxAdminConnections = 512
 	// reservedDescriptorCount covers Pebble's 1,000 files, the open segments and maxAdminConnections.
 	reservedDescriptorCount = 2048
-	// descriptorsPerS3Connection counts the connection, one above the limit that gets SlowDown, and two for peers.
+	// descriptorsPerS3Connection counts the connection, one above the limit that gets SlowDown, an inbound peer
+	// handshake and an authenticated peer connection.
 	descriptorsPerS3Connection = 4
 )
 

@@ -172,7 +172,7 @@ func (n *Node) openTransport() error {
 		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.PeerAddress),
 		Node:             id, Name: config.Name, Holder: holder, Secrets: config.ClusterSecrets, Maps: n.Control,
 		MemoryBytes: n.getMemoryShare(transportMemoryPercent), RepairLimiter: n.repairLimiter,
-		Logger: config.Logger, Registerer: n.Registry,
+		MaxHandshakeCount: config.MaxS3Connections, Logger: config.Logger, Registerer: n.Registry,
 	})
 	if err != nil {
 		return err

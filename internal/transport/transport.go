@@ -28,7 +28,7 @@ import (
 
 const (
 	defaultMemoryBytes = 256 << 20
-	// maxHandshakeCount bounds the accepted connections that have not authenticated yet. Further ones are closed.
+	// maxHandshakeCount is the default and the upper bound of Config.MaxHandshakeCount.
 	maxHandshakeCount = 2048
 	acceptRetryDelay  = 50 * time.Millisecond
 )
@@ -88,6 +88,7 @@ func New(config Config) (*Transport, error) {
 	}
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, listener.Addr().String())
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	config.MaxHandshakeCount = min(cmp.Or(config.MaxHandshakeCount, maxHandshakeCount), maxHandshakeCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	t := &Transport{
 		uploadWindow:       semaphore.NewWeighted(uploadWindowCapacity),
@@ -236,7 +237,7 @@ func (t *Transport) acceptConnections() {
 		c := t.newConnection(ClassMetadata, nil)
 		c.isInbound = true
 		c.attach(raw)
-		if t.handshakeCount.Load() >= maxHandshakeCount {
+		if int(t.handshakeCount.Load()) >= t.config.MaxHandshakeCount {
 			_ = c.close(ErrOverloaded)
 			continue
 		}

@@ -73,3 +73,24 @@ func TestClientsCannotUseUpTheDescriptors(t *testing.T) {
 		return err
 	})
 }
+
+func TestPeerHandshakesAreLimitedByTheDescriptors(t *testing.T) {
+	runWrappedCluster(t, "ulimit -n 4096", func(_ context.Context, bed *testbed.Testbed) error {
+		var last net.Conn
+		// The limit is a quarter of the descriptors above 2,048.
+		for range 600 {
+			connection, err := net.Dial("tcp", bed.GetNode(0).PeerAddress)
+			require.NoError(t, err)
+			defer connection.Close()
+			last = connection
+		}
+		// An admitted connection would get a TLS alert for this record, which holds an empty ClientHello.
+		require.NoError(t, last.SetDeadline(time.Now().Add(time.Minute)))
+		_, err := last.Write([]byte{22, 3, 1, 0, 4, 1, 0, 0, 0})
+		require.NoError(t, err)
+		response, err := io.ReadAll(last)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Empty(t, response)
+		return nil
+	})
+}
