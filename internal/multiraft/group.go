@@ -109,6 +109,8 @@ type Group struct {
 	isLineageStored bool
 	// checkpoints are the newest views, some of which may have ended.
 	checkpoints []checkpointView
+	// queuedSnapshots has the replicas whose snapshot waits for one of Host.snapshotSlots.
+	queuedSnapshots map[cluster.ReplicaID]bool
 	// sentSnapshots has the replicas that are receiving a snapshot or catching up after one.
 	sentSnapshots map[cluster.ReplicaID]sentSnapshot
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
@@ -126,6 +128,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 		wakeup:             make(chan struct{}, 1),
 		incomingSnapshot:   make(chan *incomingSnapshot, 1),
 		storage:            storage{host: host, group: id},
+		queuedSnapshots:    map[cluster.ReplicaID]bool{},
 		sentSnapshots:      map[cluster.ReplicaID]sentSnapshot{},
 		restartedVoters:    map[cluster.ReplicaID]bool{},
 		cancelRegistration: func() {},

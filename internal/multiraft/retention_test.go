@@ -78,3 +78,39 @@ func TestSnapshotUnderWritesIsSentOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestQueuedSnapshotRetainsNoLogAndIsSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3, 3)
+		leader := c.waitForLeader()
+		sender, follower := c.getGroup(leader), (leader+1)%3
+		c.write("first")
+		c.readValues(follower)
+		for range maxOutgoingSnapshotCount {
+			sender.host.snapshotSlots <- struct{}{}
+		}
+		c.Network.Isolate(transporttest.GetHostName(follower))
+		time.Sleep(10 * time.Second)
+		c.write(makeValues(600, 10)...)
+		c.Network.Reconnect(transporttest.GetHostName(follower))
+		time.Sleep(10 * time.Second)
+		c.write(makeValues(600, 10)...)
+		entryCount, err := callInGroup(t.Context(), sender, func() uint64 { return sender.storage.applied.Index - sender.storage.truncated.Index })
+		require.NoError(t, err)
+		require.Less(t, entryCount, 2*sender.host.config.RetainedEntryCount)
+
+		// The blocked marker delays the acknowledgement, so Raft probes at the truncated index that it first asked for.
+		synctest.Wait()
+		marker, released := c.nodes[follower].host.writer.marker, make(chan struct{})
+		marker.file = blockedFile{marker.file, released}
+		<-sender.host.snapshotSlots
+		c.waitUntil("the transfer has ended", func() bool { return sender.GetStatus().SentSnapshotCount > 0 })
+		c.write("last")
+		time.Sleep(time.Second)
+		close(released)
+		require.Len(t, c.readValues(follower), 1202)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, sender.GetStatus().SentSnapshotCount)
+		require.Len(t, sender.host.snapshotSlots, maxOutgoingSnapshotCount-1)
+	})
+}

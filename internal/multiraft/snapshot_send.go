@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/buffer"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
@@ -25,6 +27,9 @@ const (
 	snapshotPageSize         = 512 << 10
 	// snapshotPageTimeout bounds the lack of progress, not the whole transfer.
 	snapshotPageTimeout = 2 * time.Minute
+	// snapshotRepeatDelay lets the acknowledgement of a delivered snapshot arrive. Until then Raft probes at the index
+	// that it asked for, and asks for another snapshot if the log has been truncated beyond that index.
+	snapshotRepeatDelay = 2 * time.Second
 )
 
 var snapshotMethod = peer.Method[snapshotPage, peer.Empty]{Name: "raft.snapshot", Class: transport.ClassRepair}
@@ -50,19 +55,52 @@ func makeSnapshot(entry EntryID, membership cluster.Membership) *raftpb.Snapshot
 	}
 }
 
+// queueSnapshotTransfer holds one of snapshotSlots for a transfer to target. While it waits, it retains no entries or rows.
+func (g *Group) queueSnapshotTransfer(target cluster.ReplicaID) {
+	previous := g.sentSnapshots[target]
+	if g.queuedSnapshots[target] || previous.isRunning() {
+		return
+	}
+	g.queuedSnapshots[target] = true
+	g.tasks.Go(func() {
+		if previous.deliveryIndex != 0 {
+			async.Sleep(g.ctx, snapshotRepeatDelay)
+		}
+		select {
+		case <-g.ctx.Done():
+			return
+		case g.host.snapshotSlots <- struct{}{}:
+		}
+		defer func() { <-g.host.snapshotSlots }()
+		done := make(chan struct{})
+		g.post(func() {
+			delete(g.queuedSnapshots, target)
+			g.startSnapshotTransfer(target, done)
+		})
+		select {
+		case <-g.ctx.Done():
+		case <-done:
+		}
+	})
+}
+
 // startSnapshotTransfer sends the state at the current applied index, which may be later than Raft asked for.
-func (g *Group) startSnapshotTransfer(message *raftpb.Message) {
-	target := cluster.ReplicaID(message.GetTo())
-	if g.sentSnapshots[target].isRunning() {
+// It closes done when the transfer ends, or immediately if target no longer needs one.
+func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, done chan<- struct{}) {
+	// Only a leader's status has Progress.
+	raftStatus := g.raft.Status()
+	if raftStatus.Progress[uint64(target)].State != tracker.StateSnapshot {
+		close(done)
 		return
 	}
 	g.sentSnapshots[target] = sentSnapshot{index: g.storage.applied.Index}
 	page := snapshotPage{
-		Group: g.id, From: g.replica, To: target, Term: message.GetTerm(),
+		Group: g.id, From: g.replica, To: target, Term: raftStatus.GetTerm(),
 		Entry: g.storage.applied, Membership: g.storage.membership, TransferID: rand.Uint64(),
 	}
 	rows := g.host.config.Metadata.NewSnapshot()
 	g.tasks.Go(func() {
+		defer close(done)
 		status := raft.SnapshotFinish
 		if err := errors.Join(g.sendSnapshot(rows, page), rows.Close()); err != nil {
 			g.logger.Debug("snapshot transfer failed", "target", target.String(), "error", err)
@@ -81,12 +119,6 @@ func (g *Group) startSnapshotTransfer(message *raftpb.Message) {
 }
 
 func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage) (err error) {
-	select {
-	case <-g.ctx.Done():
-		return ErrStopped
-	case g.host.snapshotSlots <- struct{}{}:
-	}
-	defer func() { <-g.host.snapshotSlots }()
 	iterator, err := metastore.NewPrefixIterator(rows, metastore.SpaceState.MakeGroupKey(g.id))
 	if err != nil {
 		return err
