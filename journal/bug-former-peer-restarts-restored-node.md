@@ -24,5 +24,5 @@ These were rejected by reasoning; none was built.
 
 `TestKnownIssueFormerPeerRestartsARestoredNode` is expected to fail.
 
-After healing, the simulation now requires each node with a changed address to reach every other within 10 s. If that restarts it, the cluster must heal
+After healing, the simulation now requires each node with a changed address and damaged metadata to reach every other within 10 s. If that restarts it, the cluster must heal
 again within the original bound. Every write after that must still succeed.

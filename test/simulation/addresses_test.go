@@ -67,11 +67,11 @@ func (r *run) runRejoinProcedure(h *host) {
 	}
 }
 
-// waitForMovedNodes lets each node with a changed address call every other. A former peer's refusal at that contact
+// waitForMovedNodes lets each node with a changed address and damaged metadata call every other. A former peer's refusal at that contact
 // restarts a rolled-back node, as in TestKnownIssueFormerPeerRestartsARestoredNode, and the cluster must heal again by healDeadline.
 func (r *run) waitForMovedNodes(healDeadline time.Time) error {
 	for _, h := range r.listHosts() {
-		if h.GetPeerAddress() == transporttest.GetAddress(h.Index) {
+		if h.GetPeerAddress() == transporttest.GetAddress(h.Index) || !h.hadMetadataDamage.Load() {
 			continue
 		}
 		var err error
