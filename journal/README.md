@@ -122,6 +122,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Recovery, backup and upgrade
 
+- [The map of a lost history returns after nodes were added or removed](bug-late-map-after-a-restore.md)
 - [Peer messages had fields of cluster version 3 before it started](bug-peer-fields-precede-their-version.md)
 - [A removed node stopped the control group](bug-removed-node-stops-control-group.md)
 - [A node with a map of a lost history confirmed changes](bug-newer-map-confirms-a-change.md)
