@@ -109,6 +109,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Disks and metadata
 
+- [A node with a hung metadata disk became ready again](bug-hung-node-becomes-ready.md)
 - [Three disk procedures left a node unable to start, or its disks failed](bug-disk-procedures-block-start.md)
 - [A drain called a disk with an only copy safe to remove](bug-drain-ignores-quarantined-copy.md)
 - [A new cluster deleted the bodies on another cluster's disks](bug-foreign-cluster-disk-adopted.md)

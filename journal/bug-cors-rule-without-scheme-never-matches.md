@@ -9,7 +9,8 @@ The check of an origin did not require a scheme, and header names had no check.
 ## Fix
 
 Both are refused, as is non-ASCII text. A wildcard that can stand for the scheme stays valid, and so do `null` and `file://`.
-Without `://`, only a well-known scheme may precede the wildcard: `chrome-extension*` is valid, and `localhost*` is not.
+Without `://`, any possible scheme may precede the wildcard, and so may `localhost`. A list of well-known schemes was tried;
+an independent test showed that it refused working rules such as `tauri*`.
 `https://app.example:443` matches the origin without the port, which is what browsers send.
 
 ## Tests

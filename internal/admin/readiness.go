@@ -29,6 +29,8 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	}
 	waiting := fmt.Sprintf("the start-up check delays %d of the node's voters; see `kavrel status`", waitingCount)
 	switch {
+	case s.config.Host != nil && s.config.Host.IsDiskHung():
+		http.Error(w, "the node's metadata disk hangs; see `kavrel status`", http.StatusServiceUnavailable)
 	case s.config.Endpoint.IsSlow(s.config.Endpoint.Node()):
 		http.Error(w, "the node is much slower than its peers; see `kavrel status`", http.StatusServiceUnavailable)
 	case waitingCount == 0:

@@ -126,7 +126,9 @@ func (d *distributor) pollUpstreams() bool {
 			continue
 		}
 		if response, err := callNode(d.ctx, d.localNode, fetchMethod, node, request.Timeout+callTimeout, &request); err == nil {
-			d.installOrLog(response.Delta)
+			if !d.isFromAbandonedHistory(m.Nodes[node].PeerAddress, response) {
+				d.installOrLog(response.Delta)
+			}
 			if response.IsConnected {
 				d.setConnected(!isRoot)
 				return true

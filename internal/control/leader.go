@@ -40,6 +40,9 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 		return &leaderResponse{Leader: status.Leader.Node()}, nil
 	}
 	if err := l.checkRequestHistory(ctx, group, from, request); err != nil {
+		if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
+			return &leaderResponse{IsServed: true, Refusal: refused}, nil
+		}
 		return nil, err
 	}
 	response := &leaderResponse{IsServed: true}

@@ -22,9 +22,14 @@ func (a *Agent) fetchMapsAtStart(wasMember bool) {
 
 // checkRequestHistory is checkHistory for a request of sender.
 func (l *leader) checkRequestHistory(ctx context.Context, group *multiraft.Group, sender cluster.NodeID, request *leaderRequest) error {
+	m := getMachineHistory(group).getMap()
+	record := m.Nodes[sender]
+	if record != nil && record.IsRemoved && request.MapVersion >= m.Version {
+		// No delta would tell the sender of its removal.
+		return checkAdmission(m, record, true)
+	}
 	// The log of a member shows its history, and lets a recovery select either one. That of a gone node is abandoned.
-	if record := getMachineHistory(group).getMap().Nodes[sender]; record != nil && record.State == cluster.NodeGone ||
-		group.GetStatus().Membership.FindMember(sender) != 0 {
+	if record != nil && record.State == cluster.NodeGone || group.GetStatus().Membership.FindMember(sender) != 0 {
 		return l.checkHistory(ctx, group, 0)
 	}
 	return l.checkHistory(ctx, group, request.MapVersion)
@@ -57,22 +62,29 @@ func (n *localNode) installWholeMap(ctx context.Context, address string, offered
 		return
 	}
 	response, err := callAddress(ctx, n, fetchMethod, address, callTimeout, &fetchRequest{})
-	if err == nil && response.Delta != nil && !n.isFromAbandonedHistory(response) {
+	if err == nil && !n.isFromAbandonedHistory(address, response) {
 		n.installOrLog(response.Delta)
 	}
 }
 
-// isFromAbandonedHistory reports whether the whole map of response undoes a change of the nodes without a recovery.
+// isFromAbandonedHistory reports whether response has a whole map that undoes a change of the nodes without a recovery.
 // A map also lacks this node once its record is pruned, but only a node that follows the leader can confirm that.
-func (n *localNode) isFromAbandonedHistory(response *fetchResponse) bool {
+// The map of a present member may revive a node, because a recovery continues from it.
+func (n *localNode) isFromAbandonedHistory(address string, response *fetchResponse) bool {
+	if response.Delta == nil || !response.Delta.isFull() {
+		return false
+	}
 	current, next := n.GetMap(), response.Delta.applyTo(nil)
 	if countRecoveries(next) > countRecoveries(current) {
 		return false
 	}
+	var revivesNode, isFromMember bool
 	for id, record := range current.Nodes {
-		if later := next.Nodes[id]; record.State == cluster.NodeGone && later != nil && later.State != cluster.NodeGone {
-			return true
+		if record.State != cluster.NodeGone {
+			isFromMember = isFromMember || record.PeerAddress == address
+		} else if later := next.Nodes[id]; later != nil && later.State != cluster.NodeGone {
+			revivesNode = true
 		}
 	}
-	return next.Nodes[n.self.ID] == nil && !response.IsConnected
+	return revivesNode && !isFromMember || next.Nodes[n.self.ID] == nil && !response.IsConnected
 }

@@ -20,8 +20,8 @@ const (
 )
 
 // originPattern matches what can equal an Origin header, which is ASCII. A wildcard can stand for the scheme,
-// or follow a well-known one.
-var originPattern = regexp.MustCompile(`^((?i:null|file://)|[\w+.*-]+://[\w.*:\[\]-]+|(?i:https?|file|capacitor|ionic|[a-z-]+-extension)?\*[\w.:\[\]-]*)$`)
+// or follow it.
+var originPattern = regexp.MustCompile(`^((?i:null|file://)|[\w+.*-]+://[\w.*:\[\]-]+|[\w+-]*\*[\w.:\[\]-]*)$`)
 
 type corsConfiguration struct {
 	Rules []corsRule `xml:"CORSRule"`

@@ -19,7 +19,7 @@ func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
 	}
 	for _, origin := range []string{
 		"app.example", "localhost", "localhost:3000", "localhost:*", "app.*", "https://", "“*”", "https://bücher.example",
-		"intranet", "localhost*",
+		"intranet",
 	} {
 		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule(origin, "*"))
 	}
@@ -28,7 +28,7 @@ func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
 	}
 	for _, origin := range []string{
 		"*", "null", "*.example", "http*://app.example", "http://localhost:*", "http://[::1]:80", "capacitor://localhost",
-		"file://", "chrome-extension*",
+		"file://", "chrome-extension*", "tauri*", "start*end",
 	} {
 		f.requireSuccess("PUT", "/photos?cors", formatRule(origin, "x-amz-*"))
 	}

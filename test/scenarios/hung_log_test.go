@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ func TestVoterWhoseLogHangsIsReplaced(t *testing.T) {
 		log := f.stallLog(hung)
 		f.putObjects(follower, 3)
 		f.waitUntil("the shard has settled without the hung voter", 6*time.Minute, func() bool { return isSettledWithout(follower, hung) })
+		require.Equal(t, http.StatusServiceUnavailable, getReadiness(hung).Code)
 		log.release()
 		f.requireHealed()
 	})

@@ -62,3 +62,13 @@ func TestKnownIssueRecoveryFromALateMapDiscardsNewBuckets(t *testing.T) {
 		expectLostBucket(t, outsider)
 	})
 }
+
+func TestKnownIssueRecoveryTakesAnAddedVoterForLost(t *testing.T) {
+	var violation error
+	runScenario(t, simcluster.Config{NodeCount: 4, ShardCount: 1}, func(_ *testing.T, f *fixture) {
+		if lostNodes := f.planAfterLateMap().LostNodes; len(lostNodes) > 0 {
+			violation = fmt.Errorf("the plan names the lost nodes %v, although every node runs", lostNodes)
+		}
+	})
+	knownissues.ExpectFailure(t, violation)
+}

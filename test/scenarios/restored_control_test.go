@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -17,29 +18,14 @@ func TestRestoredControlGroupContinuesFromTheNewestMap(t *testing.T) {
 		t.Run(outsiderState, func(t *testing.T) {
 			runScenario(t, simcluster.Config{NodeCount: 4, ShardCount: 1}, func(t *testing.T, f *fixture) {
 				const keyCount = 30
-				isOutsider := func(m *machine) bool { return m.GetNode().Host.GetGroup(cluster.ControlGroup) == nil }
-				outsider := f.GetMachine(slices.IndexFunc(f.ListMachines(), isOutsider))
-				voters := slices.DeleteFunc(slices.Clone(f.ListMachines()), isOutsider)
-				var restoreFunctions []func()
-				for _, voter := range voters {
-					restoreFunctions = append(restoreFunctions, voter.CaptureMemoryImage())
-				}
-				f.startMachines(voters...)
-				f.requireHealed()
-				for range keyCount {
-					requireAdminCall(t, outsider, adminapi.CreateKey, adminapi.Key{Name: "earlier"})
-				}
+				outsider, voters, restoreVoters := f.createKeysAfterControlImages(keyCount)
 				switch outsiderState {
 				case "down":
 					outsider.Kill()
 				case "partitioned":
 					f.Partition(outsider)
 				}
-				for _, restoreImage := range restoreFunctions {
-					restoreImage()
-				}
-				f.startMachines(voters...)
-				time.Sleep(10 * time.Second)
+				restoreVoters()
 				switch outsiderState {
 				case "down":
 					f.startMachines(outsider)
@@ -91,15 +77,54 @@ func TestRemovedNodeWithANewerMapDoesNotStopTheControlGroup(t *testing.T) {
 
 		f.startMachines(removed)
 		time.Sleep(10 * time.Second)
-		// A starting member asks its seeds, which include the removed node.
-		for _, m := range restored {
-			m.Kill()
-			f.startMachines(m)
-			time.Sleep(10 * time.Second)
-		}
+		require.ErrorIs(t, removed.GetExitError(), control.ErrNodeRemoved)
 		requireAdminCall(t, restored[0], adminapi.CreateKey, adminapi.Key{Name: "later"})
 		for _, m := range f.ListMachines()[1:] {
 			require.Len(t, m.GetNode().Control.GetMap().AccessKeys, 1)
 		}
+	})
+}
+
+// createKeysAfterControlImages captures the control voters of four machines, and then creates keyCount keys.
+func (f *fixture) createKeysAfterControlImages(keyCount int) (outsider *machine, voters []*machine, restoreVoters func()) {
+	isOutsider := func(m *machine) bool { return m.GetNode().Host.GetGroup(cluster.ControlGroup) == nil }
+	outsider = f.GetMachine(slices.IndexFunc(f.ListMachines(), isOutsider))
+	voters = slices.DeleteFunc(slices.Clone(f.ListMachines()), isOutsider)
+	var restoreFunctions []func()
+	for _, voter := range voters {
+		restoreFunctions = append(restoreFunctions, voter.CaptureMemoryImage())
+	}
+	f.startMachines(voters...)
+	f.requireHealed()
+	for range keyCount {
+		requireAdminCall(f.t, outsider, adminapi.CreateKey, adminapi.Key{Name: "earlier"})
+	}
+	return outsider, voters, func() {
+		for _, restoreImage := range restoreFunctions {
+			restoreImage()
+		}
+		f.startMachines(voters...)
+		time.Sleep(10 * time.Second)
+	}
+}
+
+// planAfterLateMap wipes a restored control voter, and then starts a node whose newer map has its former incarnation.
+func (f *fixture) planAfterLateMap() *adminapi.RecoveryPlan {
+	outsider, voters, restoreVoters := f.createKeysAfterControlImages(30)
+	outsider.Kill()
+	restoreVoters()
+	voters[2].Wipe()
+	f.startMachines(voters[2])
+	time.Sleep(10 * time.Second)
+	successor := voters[2].GetNode()
+	f.startMachines(outsider)
+	time.Sleep(30 * time.Second)
+	require.Same(f.t, successor, voters[2].GetNode(), "the successor has set its metadata aside")
+	return requireAdminCall(f.t, voters[0], adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+}
+
+func TestLateMapEvictsNoNodeAndAllowsARecovery(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4, ShardCount: 1}, func(t *testing.T, f *fixture) {
+		require.Equal(t, cluster.ControlGroup.String(), f.planAfterLateMap().Groups[0].Group)
 	})
 }
