@@ -56,3 +56,12 @@ The election and 24 [snapshots](failover.md#changes) remain in that second, and 
 - **Three of the 15 runs exceed the bound.** In that of 3.37 the host withheld 3.4 cores. That of 2.31 already had a p99 of 49 ms in its baseline, instead of 7.
   In that of 2.38, p99 rose to 20 ms towards the end, when repair is fastest, so a target for the mean may be too weak. The failover's second weighs on every `wiped-node` run.
 - `bad-source`, 250,000 bodies and separate machines were not measured again. A paused leader still takes about 400 ms to replace.
+
+## The start burst, and a second host
+
+At 31e79c9, four runs of `wiped-node` had PUT p99 ratios of 2.24, 1.75, 1.66 and 1.76, and four controls 1.52, 0.98, 1.15 and 1.02. The whole excess was in the first second, at 22 to 43 ms.
+Without the start burst, that second has 15 to 29 ms, and seven of ten runs had ratios of 0.98 to 1.60.
+
+The other three, all on one host, had 8.4, 12 and 48. Their p99 was normal for 7 to 10 s, and then 24 to 445 ms until the end. On the other host, repair reached
+250 to 320 MiB/s at about that time, beside 240 MiB/s of client writes. Together that exceeds the 350 to 470 MiB/s to which a host can limit the disk.
+That host ran no control, and its repair rates were not kept. So a fault of the renewed baseline (83af8a4), which starts after 8 s, is not excluded.
