@@ -255,6 +255,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Resources and proxies
 
+- [A queued snapshot retained the log without a bound](bug-queued-snapshot-retains-the-log.md)
+- [Unauthenticated peer connections took the last descriptor](bug-peer-handshakes-use-up-descriptors.md)
 - [A node with a CPU quota was detected late](bug-node-with-cpu-quota-is-detected-late.md)
 - [A handshake counted as a slow read](bug-handshake-counts-as-slow-read.md)
 - [A pipelined header was not counted against the memory limit](bug-pipelined-header-is-not-counted.md)
