@@ -78,6 +78,12 @@ func TestRemovedNodeWithANewerMapDoesNotStopTheControlGroup(t *testing.T) {
 		f.startMachines(removed)
 		time.Sleep(10 * time.Second)
 		require.ErrorIs(t, removed.GetExitError(), control.ErrNodeRemoved)
+		// A member that had taken the removed node's map would stop the group once it leads.
+		for _, m := range restored {
+			m.Kill()
+			f.startMachines(m)
+			time.Sleep(10 * time.Second)
+		}
 		requireAdminCall(t, restored[0], adminapi.CreateKey, adminapi.Key{Name: "later"})
 		for _, m := range f.ListMachines()[1:] {
 			require.Len(t, m.GetNode().Control.GetMap().AccessKeys, 1)
