@@ -74,3 +74,46 @@ func TestUnpinnedHolderExcludesAnotherProcessButStopsOnlyALaterOne(t *testing.T)
 		})
 	}
 }
+
+func TestPinExcludesAnOutdatedCopyAfterItsHolderHasEnded(t *testing.T) {
+	// The cluster map has addressIndex 1. Each process but the last is pinned, and then ends.
+	type process struct {
+		addressIndex         int
+		previousEpoch, epoch uint64
+	}
+	for name, processes := range map[string][]process{
+		"old copy and stale map":     {{2, 10, 20}, {1, 10, 30}},
+		"old copy with a slow clock": {{1, 10, 20}, {2, 10, 11}},
+		"replaced process":           {{2, 20, 30}, {1, 10, 20}},
+		"restored successor":         {{2, 20, 30}, {2, 5, 40}, {1, 10, 20}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				lastIndex := len(processes)
+				c := transporttest.NewCluster(t, lastIndex+1, func(index int, config *transport.Config) {
+					if index > 0 {
+						p := processes[index-1]
+						config.Node, config.AdvertiseAddress = 2, transporttest.GetAddress(p.addressIndex)
+						config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: p.epoch, PreviousEpoch: p.previousEpoch}
+					}
+				})
+				clusterMap := *c.Maps.GetMap()
+				clusterMap.Nodes = map[cluster.NodeID]*cluster.Node{1: clusterMap.Nodes[1], 2: {ID: 2, PeerAddress: transporttest.GetAddress(1)}}
+				c.Maps.SetMap(&clusterMap)
+				callFrom := enforceHolders(t, c)
+				for index := 1; index < lastIndex; index++ {
+					require.NoError(t, callFrom(index))
+					c.Endpoints[0].PinHolder(2)
+					require.NoError(t, c.Endpoints[index].Close())
+				}
+				var err error
+				for range 10 {
+					err = callFrom(lastIndex)
+					time.Sleep(time.Second)
+				}
+				require.Error(t, err)
+				require.Len(t, c.Endpoints[lastIndex].WatchRefusal(), 1)
+			})
+		})
+	}
+}
