@@ -20,8 +20,15 @@ const (
 )
 
 // originPattern matches what can equal an Origin header, which is ASCII. A wildcard can stand for the scheme,
-// or follow it.
-var originPattern = regexp.MustCompile(`^((?i:null|file://)|[\w+.*-]+://[\w.*:\[\]-]+|[\w+-]*\*[\w.:\[\]-]*)$`)
+// or follow it. A scheme starts with a letter, and can be a reversed domain name.
+var originPattern = regexp.MustCompile(
+	`^((?i:null|file://)|[\w+.*-]+://[\w.*:\[\]-]+|([A-Za-z][\w+-]*((\.[\w+-]+)+\.?)?)?\*[\w.:\[\]-]*)$`)
+
+// isOriginPatternValid also refuses "localhost*", whose prefix has the form of a scheme but is a host.
+func isOriginPatternValid(pattern string) bool {
+	prefix, _, _ := strings.Cut(pattern, "*")
+	return originPattern.MatchString(pattern) && !strings.EqualFold(prefix, "localhost")
+}
 
 type corsConfiguration struct {
 	Rules []corsRule `xml:"CORSRule"`
@@ -57,7 +64,7 @@ func (c *corsConfiguration) parse() (rules []cluster.CORSRule, err error) {
 			}
 		}
 		for _, origin := range rule.AllowedOrigins {
-			if !originPattern.MatchString(trimPattern(origin)) {
+			if !isOriginPatternValid(trimPattern(origin)) {
 				return nil, object.ErrInvalidRequest.WithMessage("AllowedOrigin %q is not one SCHEME://HOST[:PORT] without a path.", origin)
 			}
 		}

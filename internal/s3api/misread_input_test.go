@@ -19,7 +19,7 @@ func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
 	}
 	for _, origin := range []string{
 		"app.example", "localhost", "localhost:3000", "localhost:*", "app.*", "https://", "“*”", "https://bücher.example",
-		"intranet",
+		"intranet", "localhost*", "LocalHost*:3000", "192.168.*", "10*",
 	} {
 		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule(origin, "*"))
 	}
@@ -28,7 +28,7 @@ func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
 	}
 	for _, origin := range []string{
 		"*", "null", "*.example", "http*://app.example", "http://localhost:*", "http://[::1]:80", "capacitor://localhost",
-		"file://", "chrome-extension*", "tauri*", "start*end",
+		"file://", "chrome-extension*", "tauri*", "start*end", "com.example.app*", "com.example.*",
 	} {
 		f.requireSuccess("PUT", "/photos?cors", formatRule(origin, "x-amz-*"))
 	}
@@ -39,6 +39,7 @@ func TestCORSOriginMatchesAsBrowsersSendIt(t *testing.T) {
 	for pattern, origin := range map[string]string{
 		"https://app.example:443": "https://app.example", "HTTP://*.example:80/": "http://app.example", "http://app.example:80": "http://app.example:80",
 		"https://app.example:80": "https://app.example:80", "https://*:443": "https://app.example", "file://": "file://", "chrome-extension*": "chrome-extension://abc",
+		"com.example.app*": "com.example.app://localhost",
 	} {
 		f.requireSuccess("PUT", "/photos?cors",
 			"<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>"+pattern+"</AllowedOrigin></CORSRule></CORSConfiguration>")
