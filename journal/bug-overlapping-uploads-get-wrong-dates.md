@@ -21,7 +21,7 @@ A version gets the first second, from the start of its upload, that no other ver
 | Date conditions | That date as the version's identity; any other date is compared with the commit |
 | Lifecycle, retention | The commit |
 
-An upload's row has a bit for each of its first 64 seconds. A version that is replaced or removed sets its bit in the open uploads of its key,
+An upload's row has a bit for each of its first 64 seconds. A version that is replaced or removed sets its bit in the [newest open uploads](bug-write-scans-every-open-upload.md) of its key,
 which costs each overwrite and delete one more seek. If no second before the commit is free, the date is the commit, and as with any two writes
 in one second only the ETag tells them apart.
 

@@ -1,14 +1,19 @@
 package shard
 
 import (
+	"iter"
 	"math"
 	"math/bits"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 )
 
-// dateCandidateCount is the number of bits in dateCandidates.usedSecondMask.
-const dateCandidateCount = 64
+const (
+	// dateCandidateCount is the number of bits in dateCandidates.usedSecondMask.
+	dateCandidateCount = 64
+	// maxTrackedUploadCount bounds the open uploads of a key that a write of that key reads and updates.
+	maxTrackedUploadCount = 16
+)
 
 // dateCandidates holds the seconds, from the start of an upload, that can become the Last-Modified of its version.
 // Sync tools need the earliest, since they upload a file again only if it is newer than its object. Date conditions
@@ -50,20 +55,51 @@ func (c *dateCandidates) selectDate(current *versionRow) (unixMilli int64) {
 	return max(c.startUnixMilli, (c.startUnixMilli/1000+int64(offset))*1000)
 }
 
-// excludeDateFromUploads records the date of row, which is being replaced or removed, in the open uploads of n.
+// getUploadDateCandidates returns the candidates for the version that upload makes in place of current, which may be nil.
+func (t *transaction) getUploadDateCandidates(upload *uploadRow, current *versionRow) *dateCandidates {
+	if !upload.IsTracked {
+		return t.newDateCandidates(upload.InitiatedUnixMilli, current)
+	}
+	return upload.getDateCandidates()
+}
+
+// scanNewestUploads yields at most maxTrackedUploadCount open uploads of n, newest first. They include every tracked one.
+func (t *transaction) scanNewestUploads(n name) iter.Seq2[int, *uploadRow] {
+	return func(yield func(index int, upload *uploadRow) bool) {
+		iterator := t.newIterator(tableUpload.makeNameKey(t.shard, n))
+		if iterator == nil {
+			return
+		}
+		for index, isValid := 0, iterator.Last(); isValid && index < maxTrackedUploadCount; index, isValid = index+1, iterator.Prev() {
+			if upload := new(uploadRow); !t.decode(iterator.Value(), upload) || !yield(index, upload) {
+				break
+			}
+		}
+		t.check(iterator.Close())
+	}
+}
+
+// startDateTracking prepares upload, which is not stored yet, and ends the tracking of the upload that it displaces.
+func (t *transaction) startDateTracking(upload *uploadRow) {
+	upload.IsTracked = true
+	upload.UsedSecondMask = t.newDateCandidates(upload.InitiatedUnixMilli, t.findCurrent(t.name)).usedSecondMask
+	for index, older := range t.scanNewestUploads(t.name) {
+		if index == maxTrackedUploadCount-1 && older.IsTracked {
+			older.IsTracked = false
+			t.updateUpload(t.name, older)
+		}
+	}
+}
+
+// excludeDateFromUploads records the date of row, which is being replaced or removed, in the tracked uploads of n.
 func (t *transaction) excludeDateFromUploads(n name, row *versionRow) {
 	if t.state.Version < cluster.Version3 {
 		return
 	}
-	for _, value := range t.scan(tableUpload.makeNameKey(t.shard, n), nil) {
-		var upload uploadRow
-		if !t.decode(value, &upload) {
-			return
-		}
-		if mask := upload.getDateCandidates().getSecondMask(row); mask&^upload.UsedSecondMask != 0 {
+	for _, upload := range t.scanNewestUploads(n) {
+		if mask := upload.getDateCandidates().getSecondMask(row); upload.IsTracked && mask&^upload.UsedSecondMask != 0 {
 			upload.UsedSecondMask |= mask
-			// storeUpload would count this as activity of the upload.
-			t.set(tableUpload.makeNameKey(t.shard, n, upload.ID[:]...), &upload)
+			t.updateUpload(n, upload)
 		}
 	}
 }

@@ -110,3 +110,56 @@ func TestRetentionAndExpiryCountFromTheCompletion(t *testing.T) {
 		f.now = f.now.AddDate(0, 0, 2)
 	}
 }
+
+func TestOverwriteUpdatesABoundedNumberOfUploads(t *testing.T) {
+	countChangedRows := func(uploadCount int) (changedCount int) {
+		f := newFixture(t)
+		for range uploadCount {
+			f.createUpload("video")
+		}
+		f.put("video", 10)
+		before := f.dumpRows(tableUpload.makeKey(testShard))
+		f.put("video", 10)
+		for key, value := range f.dumpRows(tableUpload.makeKey(testShard)) {
+			if before[key] != value {
+				changedCount++
+			}
+		}
+		return changedCount
+	}
+	require.Positive(t, countChangedRows(100))
+	require.Equal(t, countChangedRows(100), countChangedRows(300))
+}
+
+func TestEveryUploadOfAKeyAvoidsTheSecondOfADeletedVersion(t *testing.T) {
+	const uploadCount = 40
+	for _, creationVersion := range []uint32{cluster.Version2, cluster.Version3} {
+		for completedIndex := range uploadCount {
+			f := newFixture(t)
+			f.version = creationVersion
+			var ids []object.UploadID
+			for range uploadCount {
+				ids = append(ids, f.createUpload("video"))
+			}
+			expected := f.put("video", 10).ModifiedUnixMilli/1000 + 1
+			f.delete("video", 0)
+			f.version = cluster.Version3
+			for _, id := range ids[completedIndex+1:] {
+				f.run("video", object.Command{AbortUpload: &object.AbortUpload{UploadID: id}})
+			}
+			require.Equal(t, expected, f.completeAfterDelay("video", ids[completedIndex]).ModifiedUnixMilli/1000,
+				"upload %d of cluster version %d", completedIndex, creationVersion)
+		}
+	}
+}
+
+func TestAbandonedUploadsDoNotChangeTheDateOfANewUpload(t *testing.T) {
+	f := newFixture(t)
+	for range 100 {
+		f.createUpload("video")
+	}
+	id, expected := f.createUpload("video"), f.now.UnixMilli()
+	f.now = f.now.Add(3 * time.Second)
+	f.put("video", 10)
+	require.Equal(t, expected, f.completeAfterDelay("video", id).ModifiedUnixMilli)
+}

@@ -26,6 +26,8 @@ type uploadRow struct {
 	InheritsPrivate bool              `cbor:"32,keyasint,omitempty"`
 	// UsedSecondMask is that of the upload's dateCandidates. It is zero before cluster.Version3.
 	UsedSecondMask uint64 `cbor:"33,keyasint,omitempty"`
+	// IsTracked means that UsedSecondMask has recorded every write of the key since the creation of the upload.
+	IsTracked bool `cbor:"34,keyasint,omitempty"`
 }
 
 var errForeignUpload = object.ErrAccessDenied.WithMessage("A key that cannot delete can change only the uploads that it has created.")
@@ -66,7 +68,12 @@ func (v *view) scanUploadParts(id object.UploadID, afterNumber int) iter.Seq[par
 
 func (t *transaction) storeUpload(upload *uploadRow) {
 	upload.LastEpoch = t.state.Epoch
-	t.set(tableUpload.makeNameKey(t.shard, t.name, upload.ID[:]...), upload)
+	t.updateUpload(t.name, upload)
+}
+
+// updateUpload stores upload without counting that as its activity.
+func (t *transaction) updateUpload(n name, upload *uploadRow) {
+	t.set(tableUpload.makeNameKey(t.shard, n, upload.ID[:]...), upload)
 }
 
 func (t *transaction) createUpload(operation *object.CreateUpload) *object.Result {
@@ -84,7 +91,7 @@ func (t *transaction) createUpload(operation *object.CreateUpload) *object.Resul
 		return newFailure(failure)
 	}
 	if t.state.Version >= cluster.Version3 {
-		upload.UsedSecondMask = t.newDateCandidates(upload.InitiatedUnixMilli, t.findCurrent(t.name)).usedSecondMask
+		t.startDateTracking(upload)
 	}
 	// The sequence makes the ID unique in the shard, and the request ID makes it differ between shards.
 	binary.BigEndian.PutUint64(upload.ID[:], t.allocateSequence())
@@ -198,7 +205,7 @@ func (t *transaction) completeUpload(operation *object.CompleteUpload) *object.R
 	}
 	t.removeUpload(t.name, upload)
 	row.Pin, row.Epoch = t.storeManifest(manifest), upload.LastEpoch
-	write.dates = upload.getDateCandidates()
+	write.dates = t.getUploadDateCandidates(upload, write.current)
 	result := t.addVersion(write, row)
 	result.ETag, result.Checksum, result.Size = row.ETag, row.Checksum, row.Size
 	t.set(completionKey, result)
