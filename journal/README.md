@@ -207,6 +207,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A resumed leader could backdate versions](bug-suspend-backdates-version.md)
 - [`aws s3 sync` missed an edit that was made during a multipart upload](bug-sync-misses-edit-during-upload.md)
 - [Overlapping uploads got a date that was too late, or that of another version](bug-overlapping-uploads-get-wrong-dates.md)
+- [A write of a key read all its open uploads](bug-write-scans-every-open-upload.md)
 - [A CORS rule without a scheme, or with a list of headers, never matched](bug-cors-rule-without-scheme-never-matches.md)
 - [`Pragma: no-cache` was stored as `Cache-Control`](bug-pragma-is-stored-as-cache-control.md)
 - [`${filename}` dropped a backslash](bug-form-drops-backslash-of-file-name.md)
@@ -250,6 +251,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The console and the status said untrue things](bug-console-says-untrue-things.md)
 - [`ok-to-stop` counted a voter whose body disk hung](bug-hung-body-disk-counts-for-a-stop.md)
 - [A node whose metadata disk hung was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
+- [`status` did not say that a node with a hung metadata disk was down](bug-status-omits-a-hung-node.md)
 - [Safety checks counted voters that a group could not depend on](bug-safety-checks-count-unusable-voters.md)
 - [Settings were misread silently](bug-settings-are-misread.md)
 

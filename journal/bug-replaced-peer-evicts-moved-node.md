@@ -37,3 +37,4 @@ Two processes could then act as one voter and lose writes, which is worse than t
 ## Tests
 
 `TestKnownIssueReplacedPeerThatStartsWithAnOldCopyEvictsTheMovedNode` is expected to fail.
+`transport.TestPinExcludesAnOutdatedCopyAfterItsHolderHasEnded` has the four refusals that hold with and without the undone rule.

@@ -63,6 +63,9 @@ func describeNodeState(node adminapi.NodeStatus) string {
 	if !node.IsAnswering && node.State != "gone" {
 		state += ", not answering"
 	}
+	if node.IsMetadataDiskHung {
+		state += ", down"
+	}
 	if node.IsSlow {
 		state += ", slow"
 	}

@@ -97,7 +97,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *re
 	if s.config.Bodies == nil {
 		return report, nil
 	}
-	report.Usage = s.config.Control.GetUsage()
+	report.Usage, report.IsMetadataDiskHung = s.config.Control.GetUsage(), s.config.Host.IsDiskHung()
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
 	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx, request.RequiredIndexes), s.config.Repair.GetStatus()

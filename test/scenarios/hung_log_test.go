@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -19,8 +20,11 @@ func TestVoterWhoseLogHangsIsReplaced(t *testing.T) {
 		f.putObjects(follower, 3)
 		f.waitUntil("the shard has settled without the hung voter", 6*time.Minute, func() bool { return isSettledWithout(follower, hung) })
 		require.Equal(t, http.StatusServiceUnavailable, getReadiness(hung).Code)
+		status := requireAdminCall(t, follower, adminapi.GetStatus, adminapi.Empty{})
+		require.True(t, hasProblem("node_down")(status), "problems: %v", status.Problems)
 		log.release()
 		f.requireHealed()
+		require.False(t, hasProblem("node_down")(requireAdminCall(t, follower, adminapi.GetStatus, adminapi.Empty{})))
 	})
 }
 
@@ -33,6 +37,8 @@ func TestIdleNodeWhoseLogHangsIsNoRebuildTarget(t *testing.T) {
 		idle := excludeMachines(f.ListMachines(), append(f.listVoters(onlyShard), f.listVoters(cluster.ControlGroup)...)...)
 		f.stallLog(idle[0])
 		f.waitUntil("the hung node is down", 70*time.Second, func() bool { return leader.GetNode().Control.GetMap().FindNode(idle[0].Name).IsDown })
+		status := requireAdminCall(t, leader, adminapi.GetStatus, adminapi.Empty{})
+		require.True(t, hasProblem("node_down")(status), "problems: %v", status.Problems)
 		lost.CutPower(0)
 		f.waitUntil("the shard has settled on sound nodes", 6*time.Minute, func() bool {
 			return isSettledWithout(leader, lost) && isSettledWithout(leader, idle[0])

@@ -152,6 +152,8 @@ type NodeStatus struct {
 	RepairBytesPerSecond float64 `json:"repair_bytes_per_second"`
 	// IncomingBodies is the backlog of planned moves to the node, which MissingBodies excludes.
 	IncomingBodies int64 `json:"incoming_bodies"`
+	// IsMetadataDiskHung means that the node counts as down although it answers.
+	IsMetadataDiskHung bool `json:"metadata_disk_hung,omitempty"`
 	// IsSlow means that at least two peers avoid the node as slow.
 	IsSlow bool `json:"slow,omitempty"`
 	// IsFull means that the node has no space for an upload.

@@ -39,6 +39,8 @@ type NodeReport struct {
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 	// Duplicates are the peers of which the node has refused a second process.
 	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty" since:"3"`
+	// IsMetadataDiskHung means that the node fails its liveness probes because a log sync does not end.
+	IsMetadataDiskHung bool `cbor:"60,keyasint,omitempty" since:"3"`
 }
 
 // Observation is one round of reports.

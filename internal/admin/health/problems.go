@@ -175,6 +175,10 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 		}
 		list.add(adminapi.SeverityWarning, "node_down", fmt.Sprintf("%s does not answer: %s.", node.Name, strings.ReplaceAll(node.Error, "\n", ": ")), action)
 	}
+	if node.IsMetadataDiskHung {
+		list.add(adminapi.SeverityWarning, "node_down", node.Name+" counts as down, because its metadata disk hangs.",
+			"Repair the disk. Until then, its replicas are treated as those of an absent node.")
+	}
 	addMetadataSpaceProblem(list, node)
 	for _, disk := range node.Disks {
 		if !disk.IsInService {

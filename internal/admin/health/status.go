@@ -151,7 +151,7 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 		return row
 	}
 	row.IsAnswering, row.Version, row.Disks = true, report.Release, report.Disks
-	row.MetadataVolume, row.IsFull = report.MetadataVolume, o.isFull(report)
+	row.MetadataVolume, row.IsFull, row.IsMetadataDiskHung = report.MetadataVolume, o.isFull(report), report.IsMetadataDiskHung
 	row.RepairBytesPerSecond, row.LastScrubUnixMilli = report.Repair.BytesPerSecond, report.Repair.LastScrubUnixMilli
 	for _, shard := range report.Replicas {
 		if shard.Group == cluster.ControlGroup {

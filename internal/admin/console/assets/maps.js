@@ -9,7 +9,7 @@ export const cellStates = ["lost", "unavailable", "at_risk", "healing", "moving"
 let selected, hovered;
 
 export function getNodeState(node) {
-  if (!node.answering) return "unavailable";
+  if (!node.answering || node.metadata_disk_hung) return "unavailable";
   if (node.full || node.disks?.some((disk) => !disk.in_service)) return "at_risk";
   if (node.missing_bodies > 0) return "healing";
   return node.incoming_bodies > 0 || (node.state === "draining" && node.replica_count > 0) ? "moving" : "healed";
@@ -18,7 +18,8 @@ export function getNodeState(node) {
 const getShardState = (shard) => (shard.health === "healed" && shard.moving ? "moving" : shard.health);
 
 export const describeNodeState = (node) =>
-  [node.state, !node.answering && "not answering", node.slow && "slow", node.full && "full", node.in_maintenance && "maintenance", node.gateway_only && "gateway only"]
+  [node.state, !node.answering && "not answering", node.metadata_disk_hung && "down", node.slow && "slow", node.full && "full",
+    node.in_maintenance && "maintenance", node.gateway_only && "gateway only"]
     .filter(Boolean).join(", ");
 
 const describeNode = (node) =>
