@@ -116,6 +116,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A follower with a critically full metadata volume never caught up](bug-full-metadata-volume-keeps-replicas.md)
 - [A lost manifest marker made a node serve a partial state](bug-lost-manifest-marker.md)
 - [An unreadable metadata sector was not salvaged](bug-metadata-bad-sector.md)
+- [A new replica adopted the snapshot of a lost one](bug-new-replica-adopts-orphaned-snapshot.md)
 - [A quarantined orphan was never freed](bug-quarantined-orphan-is-never-freed.md)
 - [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
 - [A salvage stops the node, and needs space for a second database](bug-salvage-needs-space.md)

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -84,14 +87,62 @@ func TestSalvageCopiesOnlyNewestRowsAndReportsAllOthers(t *testing.T) {
 		if seed%25 == 0 {
 			require.NoError(t, fileSystem.Remove(name))
 		}
-		actual, result, err := salvageRows(t, fileSystem)
-		require.NoError(t, err, "seed %d", seed)
-		for key, value := range actual {
-			require.Equal(t, expected[key], value, "seed %d, key %x", seed, key)
+		requireExactSalvage(t, fileSystem, expected, seed)
+	}
+}
+
+// ingestRandomState replaces the state of group with up to three rows, as a snapshot does.
+func ingestRandomState(t *testing.T, store *Store, random *rand.Rand, group cluster.GroupID) {
+	const path = "snapshot"
+	file, err := store.Options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), store.Options.MakeWriterOptions(0, store.TableFormat()))
+	require.NoError(t, writer.DeleteRange(SpaceState.MakeGroupKey(group), GetPrefixEnd(SpaceState.MakeGroupKey(group))))
+	for index := range random.IntN(4) {
+		require.NoError(t, writer.Set(SpaceState.MakeGroupKey(group, byte(50*index+random.IntN(50))), fmt.Append(nil, random.Uint64())))
+	}
+	require.NoError(t, writer.Close())
+	require.NoError(t, store.Ingest(t.Context(), []string{path}))
+}
+
+func TestSalvageResurrectsNoRowAfterTheLossOfARangeDeletion(t *testing.T) {
+	for seed := range uint64(40) {
+		random, fileSystem := rand.New(rand.NewPCG(seed, 1)), vfs.NewMem()
+		writeRandomRows(t, fileSystem, random, 1)
+		store, err := openStore(fileSystem)
+		require.NoError(t, err)
+		for range 1 + random.IntN(3) {
+			if group := cluster.GroupID(random.IntN(salvagedGroupCount)); random.IntN(2) == 0 {
+				ingestRandomState(t, store, random, group)
+			} else {
+				require.NoError(t, errors.Join(DeletePrefix(store, SpaceState.MakeGroupKey(group)), store.Flush()))
+			}
 		}
-		for key := range expected {
-			require.True(t, actual[key] != "" || len(result.Unreadable.Intersect([]byte(key))) > 0, "seed %d, key %x", seed, key)
+		expected := readStateRows(t, store)
+		require.NoError(t, errors.Join(store.Flush(), store.Close()))
+		for _, name := range listTableNames(t, fileSystem) {
+			content, err := fileSystem.UnsafeGetFileDataBuffer(name)
+			require.NoError(t, err)
+			switch random.IntN(5) {
+			case 0:
+				require.NoError(t, fileSystem.Remove(name))
+			case 1:
+				content[random.IntN(len(content))] ^= 0xff
+			}
 		}
+		requireExactSalvage(t, fileSystem, expected, seed)
+	}
+}
+
+// requireExactSalvage requires that a salvage copies only rows of expected, and reports all others as unreadable.
+func requireExactSalvage(t *testing.T, fileSystem vfs.FS, expected map[string]string, seed uint64) {
+	actual, result, err := salvageRows(t, fileSystem)
+	require.NoError(t, err, "seed %d", seed)
+	for key, value := range actual {
+		require.Equal(t, expected[key], value, "seed %d, key %x", seed, key)
+	}
+	for key := range expected {
+		require.True(t, actual[key] != "" || len(result.Unreadable.Intersect([]byte(key))) > 0, "seed %d, key %x", seed, key)
 	}
 }
 

@@ -88,6 +88,9 @@ func (h *Host) createReplica(id cluster.GroupID, replica cluster.ReplicaID, writ
 		if err != nil || replica.Generation() <= destroyedGeneration {
 			return err
 		}
+		if err := deleteOrphanedRows(h.config.Metadata, id); err != nil {
+			return fmt.Errorf("delete the orphaned rows of group %s: %w", id, err)
+		}
 		// Only a replica that an operator's recovery creates is known not to be one whose rows were lost.
 		isRolledBack := h.hasLostReplicas && (writeState == nil || replica.Generation() == 1)
 		// The first ID that a leader addresses is taken for the lost one, and the next for its replacement.

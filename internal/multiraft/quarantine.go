@@ -64,9 +64,14 @@ func QuarantineDamagedReplicas(store *metastore.Store, node cluster.NodeID, resu
 	for _, group := range result.Groups {
 		unreadable := result.Unreadable.Intersect(metastore.ListReplicaPrefixes(group)...)
 		hasReplica, err := metastore.GetRow(store, makeRowKey(group, rowReplica), nil)
-		if err == nil && len(unreadable) > 0 && (hasReplica || unreadable.OverlapsSpace(metastore.SpaceGroup)) {
+		switch {
+		case err != nil || len(unreadable) == 0:
+		case hasReplica || unreadable.OverlapsSpace(metastore.SpaceGroup):
 			groups = append(groups, group)
 			err = quarantineRows(store, QuarantinedReplica{Node: node, Group: group, Cause: "unreadable metadata", Unreadable: unreadable})
+		default:
+			// After the salvage, nothing would show that these rows are incomplete.
+			err = deleteOrphanedRows(store, group)
 		}
 		if err != nil {
 			return nil, err
