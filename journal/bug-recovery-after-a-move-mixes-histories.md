@@ -10,7 +10,7 @@ The sides were named majority and minority by each group's newest membership. Wh
 ## Fix
 
 The plan joins the sides of groups by their common nodes before it sums their entries.
-Sets of diverged groups without any common node are still matched by their majorities, since no report relates them. The dry run names each group's survivor.
+Sets of diverged groups without any common node [need the operator's choice](bug-recovery-mixes-unrelated-groups.md).
 
 ## Tests
 

@@ -230,6 +230,8 @@ type recoverCommand struct {
 	Recreate  bool     `help:"Create the groups without a survivor again: a shard empty, and the control group from the newest copy of the map."`
 
 	IgnoreQuarantined bool `help:"Use no quarantined replica, even if it has newer writes than every survivor."`
+
+	KeepHistoryOf []string `placeholder:"NODE" help:"Continue the diverged groups from the history of these nodes. Required if the logs do not relate those groups."`
 }
 
 func (*recoverCommand) Help() string {
@@ -241,7 +243,8 @@ func (*recoverCommand) Help() string {
 }
 
 func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
-	plan, err := callWithTimeout(ctx, &c.adminFlags, recoverTimeout, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true, ShouldIgnoreQuarantined: c.IgnoreQuarantined})
+	request := adminapi.RecoverRequest{IsDryRun: true, ShouldIgnoreQuarantined: c.IgnoreQuarantined, HistoryNodes: c.KeepHistoryOf}
+	plan, err := callWithTimeout(ctx, &c.adminFlags, recoverTimeout, adminapi.Recover, request)
 	if err != nil {
 		return err
 	}
@@ -255,7 +258,7 @@ func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
 		})
 	}
 	printRecoveryPlan(t.stderr, plan)
-	request := adminapi.RecoverRequest{LostNodes: c.LostNodes, ShouldRecreate: c.Recreate, ShouldIgnoreQuarantined: c.IgnoreQuarantined}
+	request.IsDryRun, request.LostNodes, request.ShouldRecreate = false, c.LostNodes, c.Recreate
 	if err := plan.CheckRequest(&request); err != nil {
 		return err
 	}

@@ -50,7 +50,11 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 			return nil, err
 		}
 	}
-	recovery, err := o.PlanRecovery(quarantined...)
+	historyNodes, err := findHistoryNodes(o, request.HistoryNodes)
+	if err != nil {
+		return nil, err
+	}
+	recovery, err := o.PlanRecoveryOfHistory(historyNodes, quarantined)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +66,7 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	if _, recoversControl := recovery.NewVoters[cluster.ControlGroup]; versionErr != nil && !recoversControl {
 		return nil, versionErr
 	}
-	recovery.IgnoresQuarantined = request.ShouldIgnoreQuarantined
+	recovery.IgnoresQuarantined, recovery.HistoryNodes = request.ShouldIgnoreQuarantined, request.HistoryNodes
 	if request.IsDryRun || len(recovery.Groups) == 0 {
 		return &recovery.RecoveryPlan, nil
 	}
@@ -97,6 +101,18 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 		s.reconcileBuckets(ctx)
 	}
 	return &recovery.RecoveryPlan, err
+}
+
+// findHistoryNodes returns the IDs of the nodes with names. Each must answer, or its history would be discarded.
+func findHistoryNodes(o *health.Observation, names []string) (nodes []cluster.NodeID, err error) {
+	for _, name := range names {
+		node := o.Map.FindNode(name)
+		if node == nil || o.Reports[node.ID] == nil {
+			return nil, newBadRequest("--keep-history-of names %q, expected a member of the cluster that answers", name)
+		}
+		nodes = append(nodes, node.ID)
+	}
+	return nodes, nil
 }
 
 // reconcileBuckets undoes the canceled deletions with which a recovery of the control group marks the buckets.

@@ -126,7 +126,8 @@ func (f *fixture) planAfterLateMap() *adminapi.RecoveryPlan {
 	f.startMachines(outsider)
 	time.Sleep(30 * time.Second)
 	require.Same(f.t, successor, voters[2].GetNode(), "the successor has set its metadata aside")
-	return requireAdminCall(f.t, voters[0], adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+	// The shard may have diverged too, and then only the operator can relate it to the control group.
+	return requireAdminCall(f.t, voters[0], adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true, HistoryNodes: []string{voters[0].Name, voters[1].Name}})
 }
 
 func TestLateMapEvictsNoNodeAndAllowsARecovery(t *testing.T) {

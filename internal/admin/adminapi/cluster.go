@@ -112,6 +112,8 @@ type RecoverRequest struct {
 	ShouldRecreate bool `json:"recreate"`
 	// ShouldIgnoreQuarantined makes the plan use running replicas only.
 	ShouldIgnoreQuarantined bool `json:"ignore_quarantined,omitempty"`
+	// HistoryNodes have the history that the diverged groups continue. They are required if the logs do not relate those groups.
+	HistoryNodes []string `json:"keep_history_of,omitempty"`
 }
 
 // ShardsRequest names shards by their numbers.
@@ -133,6 +135,8 @@ type RecoveryPlan struct {
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	// IgnoresQuarantined repeats RecoverRequest.ShouldIgnoreQuarantined.
 	IgnoresQuarantined bool `json:"ignore_quarantined,omitempty"`
+	// HistoryNodes repeats RecoverRequest.HistoryNodes.
+	HistoryNodes []string `json:"keep_history_of,omitempty"`
 }
 
 // FormatCommand returns the command that executes the plan.
@@ -143,6 +147,9 @@ func (p *RecoveryPlan) FormatCommand() string {
 	}
 	if p.IgnoresQuarantined {
 		words = append(words, "--ignore-quarantined")
+	}
+	if len(p.HistoryNodes) > 0 {
+		words = append(words, "--keep-history-of", strings.Join(p.HistoryNodes, ","))
 	}
 	return strings.Join(words, " ")
 }

@@ -45,6 +45,11 @@ type Recovery struct {
 
 // PlanRecovery omits a group whose answering voters form a majority, even if it has no leader right now.
 func (o *Observation) PlanRecovery(quarantined ...multiraft.QuarantinedReplica) (*Recovery, error) {
+	return o.PlanRecoveryOfHistory(nil, quarantined)
+}
+
+// PlanRecoveryOfHistory is PlanRecovery in which the diverged groups continue the history of historyNodes, if any.
+func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quarantined []multiraft.QuarantinedReplica) (*Recovery, error) {
 	recovery := &Recovery{
 		RecoveryPlan:     adminapi.RecoveryPlan{LostNodes: []string{}, Groups: []adminapi.GroupRecovery{}},
 		Survivors:        map[cluster.GroupID]cluster.ReplicaID{},
@@ -53,7 +58,7 @@ func (o *Observation) PlanRecovery(quarantined ...multiraft.QuarantinedReplica) 
 		Sources:          map[cluster.GroupID]*multiraft.QuarantinedReplica{},
 	}
 	newHosts, groups := o.listNewHosts(), o.ListGroups()
-	recovery.history = selectHistory(groups)
+	recovery.history = selectHistory(groups, historyNodes)
 	for _, group := range groups {
 		if group.GetNewestReport().IsCurrent || group.hasAnsweringMajority() {
 			continue
@@ -82,6 +87,9 @@ func (o *Observation) PlanRecovery(quarantined ...multiraft.QuarantinedReplica) 
 				recovery.LostNodes = append(recovery.LostNodes, o.getName(node))
 			}
 		}
+	}
+	if err := recovery.history.checkSurvivors(groups, recovery.Survivors); err != nil {
+		return nil, err
 	}
 	slices.Sort(recovery.LostNodes)
 	return recovery, recovery.describeMap(o)
@@ -119,7 +127,7 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 		r.AnsweringMembers[group.ID] = survivors
 		// In a diverged group, any log may belong to the other history.
 		quarantined = slices.DeleteFunc(slices.Clone(quarantined), func(source multiraft.QuarantinedReplica) bool {
-			return best.IsDiverged || group.hasReplacedEntries(&source, survivors, best)
+			return group.isDiverged() || group.hasReplacedEntries(&source, survivors, best)
 		})
 	}
 	if source := group.chooseQuarantinedReplica(quarantined, best); source != nil {
