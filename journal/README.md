@@ -235,6 +235,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A rebuild more than doubled commit latency](bug-rebuild-exceeds-latency-bound.md)
 - [A rebuild during a planned move put two voters in one zone](bug-rebuild-puts-two-voters-in-one-zone.md)
 - [A removed node rejoined after 30 days](bug-removed-node-rejoins.md)
+- [Random pauses of a disk can be taken for a limit](bug-random-pauses-are-taken-for-a-limit.md)
 - [Repair upload exceeded its cap for a second](bug-repair-upload-exceeds-its-cap.md)
 - [Two blocked writes stopped all repair upload at a low cap](bug-blocked-writes-stop-repair-upload.md)
 - [Repair pacing kept a stale baseline, and lost its limit after a stop](bug-repair-pacing-keeps-a-stale-baseline.md)

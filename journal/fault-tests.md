@@ -103,3 +103,20 @@ on saturated cores, and a few times under the race detector. Neither cause was f
 
 The suspect for the first was `findSuccessors`, which takes any stored body for a kept one. But an empty node stores no body before it has a
 replica, and one update plans all its replicas.
+
+## A second review of changed tests
+
+The reviewer had written none of these changes.
+
+| Test | Change | Result |
+|---|---|---|
+| `TestMissingBodyDoesNotAbortAnAcknowledgedIntent` | expects a write-off to fail | It only added a check, but accepted any error. It now requires the reason. |
+| `TestLeaderServesNoCachedRowAfterAWriteOrASnapshot` | waits until the cluster is healed | As strict: the read directly after each write remains, and a second one follows the wait. |
+| `TestExpiryThatWasPlannedUnderADeletedRuleIsRefused` | the same | As strict: the wait precedes the set-up, and the assertions are unchanged. |
+| `TestForwardedBodyIsDurableWhenAcknowledged` | one resent body fewer | As strict for durability. The count is still exact, and omits only the attempt on the dead node, which depended on timing. |
+| `TestWritesWithUnscheduledLogSyncsStayWithinTwiceTheirLatency` | sets `HasLog` | Same bounds. The case that it dropped was a [bug](bug-log-on-another-partition.md), whose fix has its own test. |
+| `TestChangedLimitIsLearned` | 3 pauses in each of three minutes instead of 1 | It allows 3 in all again. They cannot be spread, because one measurement takes three. |
+| `TestRandomPausesAreNotTakenForALimit` | a minimum of 636 and then 840 MiB/s instead of 852 | One seed misses the original bound by 0.02%, for an [open bug](bug-random-pauses-are-taken-for-a-limit.md). Each seed without a false limit must now reach 1,096. |
+| `TestRecoveryAtVersion1RecreatesNoShardThatANodeStillHolds` | three helpers were extracted | As strict: the same commands in the same order, and every error still fails it. |
+
+The first three tests fail without each of their five guards.

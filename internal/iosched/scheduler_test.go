@@ -192,21 +192,30 @@ func (d *pausingDisk) Serve(now time.Time, access disktest.Access) time.Time {
 	return d.Model.Serve(now, access)
 }
 
+// simulateRandomPauses runs clients on a pausingDisk, and then repair beside them for five seconds.
+func simulateRandomPauses(meanInterval time.Duration, seed uint64) *simulation {
+	s := newSimulation(&pausingDisk{Model: newSSD(), random: rand.New(rand.NewPCG(seed, 1)), meanInterval: meanInterval}, seed)
+	s.startClients(DurableWrite, 100, smallSize)
+	s.runFor(30 * time.Second)
+	s.startRepairWriter(0)
+	s.runFor(5 * time.Second)
+	return s
+}
+
 func TestRandomPausesAreNotTakenForALimit(t *testing.T) {
 	for _, meanInterval := range []time.Duration{300 * time.Millisecond, time.Second, 5 * time.Second} {
 		// Without pauses, the rate is 1,400 MiB/s.
 		expectedRate, meanRate := 1400*meanInterval.Seconds()/(meanInterval.Seconds()+0.1), 0.0
 		const seedCount = 20
 		for seed := range uint64(seedCount) {
-			s := newSimulation(&pausingDisk{Model: newSSD(), random: rand.New(rand.NewPCG(seed, 1)), meanInterval: meanInterval}, seed)
-			s.startClients(DurableWrite, 100, smallSize)
-			s.runFor(30 * time.Second)
-			s.startRepairWriter(0)
-			s.runFor(5 * time.Second)
+			s := simulateRandomPauses(meanInterval, seed)
 			rate := s.getMiBPerSecond(Repair, 5*time.Second)
 			runningShare := meanInterval.Seconds() / (meanInterval.Seconds() + 0.15)
 			assert.Greater(t, rate, 0.69*1400*runningShare, "every %s, seed %d", meanInterval, seed)
 			meanRate += rate / seedCount
+			if s.GetEstimates(s.now).BytesPerSecondLimit == 0 {
+				assert.Greater(t, rate, 0.9*1400*runningShare, "every %s, seed %d, without a limit", meanInterval, seed)
+			}
 		}
 		assert.Greater(t, meanRate, 0.9*expectedRate, "every %s", meanInterval)
 	}
@@ -217,13 +226,16 @@ func TestChangedLimitIsLearned(t *testing.T) {
 	s := newSimulation(disk, 1)
 	s.startClients(Read, 50, smallSize)
 	s.startReaders(Repair, 12, smallSize)
+	var measuredPauseCount int64
 	for _, disk.IOPS = range []int64{400, 200, 1000} {
 		s.runFor(backgroundHold + 20*time.Second)
 		pauseCount := s.GetEstimates(s.now).PauseCount
 		s.runFor(time.Minute)
 		assert.InEpsilon(t, targetUtilization*float64(disk.IOPS)-50, s.finishedBytes[Repair]/smallSize/60, 0.05)
-		assert.LessOrEqual(t, s.GetEstimates(s.now).PauseCount, pauseCount+3)
+		measuredPauseCount += s.GetEstimates(s.now).PauseCount - pauseCount
 	}
+	// That is one pause per minute. One measurement of the rate takes all three.
+	assert.LessOrEqual(t, measuredPauseCount, int64(3))
 }
 
 func TestCanceledRequestsFreeTheirSlots(t *testing.T) {

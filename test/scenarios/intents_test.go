@@ -148,7 +148,7 @@ func TestMissingBodyDoesNotAbortAnAcknowledgedIntent(t *testing.T) {
 				f.requireObject(second, "other")
 				f.requireStatus(http.StatusServiceUnavailable, second, http.MethodGet, commitKey, nil)
 				_, err := simcluster.CallAdmin(f.t.Context(), second, adminapi.WriteOff, &adminapi.WriteOffRequest{Bucket: bucketName, Key: commitKey})
-				require.Error(f.t, err, "the hidden copy may return")
+				require.ErrorContains(f.t, err, "may still have a copy")
 				leader.Kill()
 				leader.SetInjector(nil)
 				f.startMachines(leader)
