@@ -30,3 +30,6 @@ A digest of the new entry would stop a healthy group, so an acknowledgement of a
 
 **Tests.** `multiraft.TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks`, `TestDivergedGroupStopsUntilItIsRecovered`. The
 original trigger, a file copy of the marker, is [noticed now](bug-restored-marker-passes-as-current.md), so both restore memory images.
+
+The script that showed the bug waits for a leader among the two restored nodes, so its set-up now fails. A copy that starts the third node
+without that wait passes: the 200 writes before the restore and the 10 after it survive.

@@ -27,3 +27,4 @@ the others, so that needs a copy tool and a format of Kavrel's own. `save-attrib
 ## Tests
 
 `clients.TestDocumentedBackupRestoresEveryObjectWithItsMetadata` and `TestDocumentedCopyBackReplacesNoObject` run the manual's own text.
+The two scripts that showed the bugs contain the earlier commands, and still fail. Copies with the manual's commands pass.

@@ -14,7 +14,8 @@ A read of any setting waits up to 5 s for a change in progress, and then gets 50
 order for each setting, and lifecycle rules have none.
 
 A change still gets 503 while a shard is down: without that shard's promise, it could accept a request under the old setting when it returns.
-So the script that expects 200 for it still reports a finding. That of the suspension could not parse a 503; a copy that can, passes.
+So the script that expects 200 for it still reports a finding, and the README names that limit. A copy that checks the rest passes: the ACL reads as 503
+during the outage, and is in force as it reads afterwards. The script of the suspension could not parse a 503; a copy that can, passes.
 
 ## Tests
 

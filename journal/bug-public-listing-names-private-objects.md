@@ -13,6 +13,7 @@ would leak their names through prefixes and continuation tokens. For the same re
 would skip over 10,000 in a shard without finding an entry is refused.
 
 A key's `--prefix user1` still matches `user10/`, as a prefix does in S3, so that half of the original script still reports a finding.
+A copy with `--prefix user1/`, as the manual advises, passes on the `public-read` bucket.
 
 ## Tests
 
