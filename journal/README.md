@@ -134,6 +134,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A recovery at cluster version 1 could not use quarantined replicas](bug-held-recovery-cannot-use-quarantine.md)
 - [A recovery after a move mixed two histories](bug-recovery-after-a-move-mixes-histories.md)
 - [A recovery mixed the histories of unrelated groups](bug-recovery-mixes-unrelated-groups.md)
+- [Earlier releases undid parts of the stop for a divergence](bug-earlier-release-undoes-a-divergence-stop.md)
 - [A repeated recovery selected the other history](bug-repeated-recovery-changes-history.md)
 - [A file with a byte-order mark was refused without the cause](bug-byte-order-mark-is-refused.md)
 - [The manual's backup and copy-back commands lost data](bug-documented-backup-loses-data.md)

@@ -26,6 +26,17 @@ A held cluster therefore lacks the fixes that need those fields, as 1d27b62 does
 
 The digests in Raft messages, and `RequiredIndex`, `IsStopping` and `IsLogStalled` of a replica's report, are not gated either. Without them, a node acts as 1d27b62 does.
 
+## Stored rows
+
+A second audit read every change since 1d27b62 to the state machines and the stored rows. Each new field of a shard's or the control group's
+command is gated by its sender or when it is applied. These local rows are not gated:
+
+| Row | Effect on an earlier release |
+|---|---|
+| The flags of a divergence, and `admin.mark-source` | [Three faults](bug-earlier-release-undoes-a-divergence-stop.md), now fixed. |
+| Process identities, the status of a snapshot's comparison, unverified bodies | None: it reads no such key. |
+| The cluster ID in a disk's label, the second line of the sync marker | None: it skips them. |
+
 ## Test
 
 `peer.TestFieldsOfVersion3AreNotSentEarlier`.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -139,6 +140,11 @@ func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *for
 	group, err := s.getLocalGroup(request.Group)
 	if err != nil {
 		return nil, err
+	}
+	// An earlier release chooses the survivor of each group by its term, and so mixes two histories.
+	if status := group.GetStatus(); status.IsDiverged && !status.IsRecoverySource {
+		return nil, fmt.Errorf("group %s has diverged, and the recovery has not selected its history; repeat `cluster recover --dry-run` on %s",
+			request.Group, s.config.Name)
 	}
 	if request.Source != nil {
 		if err := group.AdoptQuarantinedLog(ctx, request.Source); err != nil {

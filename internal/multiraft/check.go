@@ -251,6 +251,9 @@ func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
 func (g *Group) startFullCheck(row checkRow, minimumTerm uint64) {
 	// An earlier write may delete the row of the previous check.
 	g.waitForWrites()
+	if row.IsDiverged {
+		g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowDivergence, divergenceRow{Replica: g.replica, Last: g.storage.state.Last, Check: row}))
+	}
 	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, row))
 	g.host.requireNoError(g.host.syncMetadata())
 	g.withdrawTerm()

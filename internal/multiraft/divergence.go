@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -15,6 +16,30 @@ import (
 // A group has diverged if a member acknowledges an entry that its leader lacks. Raft excludes that, so a majority has
 // forgotten writes. Both histories may hold acknowledged writes, so every member stops with its state intact until an
 // operator's recovery selects one. A diverged replica stays in a check that never ends, whose probes stop the others.
+
+// divergenceRow is a copy of the checkRow of a diverged replica. Releases before cluster.Version3 rewrite the checkRow
+// without its later fields when they start, and leave this row alone.
+type divergenceRow struct {
+	Replica cluster.ReplicaID `cbor:"1,keyasint,omitempty"`
+	// Last is the end of the log. Every release appends an entry before it ends the check of a rolled-back replica.
+	Last  EntryID  `cbor:"2,keyasint"`
+	Check checkRow `cbor:"3,keyasint"`
+}
+
+// restoreDivergence sets the fields of check that an earlier release has dropped, unless the replica has continued since.
+func restoreDivergence(reader pebble.Reader, group cluster.GroupID, check *checkRow) error {
+	if !check.IsRolledBack || check.IsDiverged {
+		return nil
+	}
+	var row divergenceRow
+	var replica cluster.ReplicaID
+	var state hardState
+	areFound, err := readRows(reader, group, namedRow{rowDivergence, &row}, namedRow{rowReplica, &replica}, namedRow{rowHardState, &state})
+	if areFound && err == nil && row.Replica == replica && row.Last == state.Last {
+		check.IsDiverged, check.IsRecoverySource, check.IsOutdated = true, row.Check.IsRecoverySource, row.Check.IsOutdated
+	}
+	return err
+}
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 

@@ -74,6 +74,39 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 	}
 }
 
+func TestDivergenceSurvivesAReturnToAnEarlierRelease(t *testing.T) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
+		// An earlier release stores only IsRolledBack when it starts.
+		restartAfterEarlierRelease := func(indexes ...int) {
+			for _, index := range indexes {
+				host := c.nodes[index].host
+				require.NoError(t, setRow(host.config.Metadata, c.getGroup(index).id, rowCheck, checkRow{IsRolledBack: true}))
+				require.NoError(t, host.syncMetadata())
+			}
+			c.crashNodes(indexes...)
+			c.startNodes(indexes...)
+		}
+		restoreMemoryImages(c, "a", "b", "c")
+		c.crashNode(2)
+		c.startNodes(0, 1)
+		c.waitForLeader()
+		c.startNode(2)
+		c.requireDivergence()
+		require.NoError(t, c.getGroup(2).MarkRecoverySource(t.Context()))
+		restartAfterEarlierRelease(0, 1, 2)
+		for index := range c.nodes {
+			status := c.getGroup(index).GetStatus()
+			require.True(t, status.IsDiverged)
+			require.Equal(t, index == 2, status.IsRecoverySource)
+		}
+
+		require.NoError(t, c.getGroup(2).ForceMembership(t.Context(), c.getGroup(2).GetStatus().Membership.Voters))
+		c.readValues(2)
+		restartAfterEarlierRelease(2)
+		require.False(t, c.getGroup(2).GetStatus().IsDiverged, "the recovered replica has stopped again")
+	})
+}
+
 func TestRestoredVotersElectNoLeaderBehindAReachableVoter(t *testing.T) {
 	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 		restoreMemoryImages(c, "new")

@@ -116,6 +116,9 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 	}
 	check = cmp.Or(check, &checkRow{})
 	check.IsRolledBack = isRolledBack || check.IsRolledBack
+	if err := restoreDivergence(config.Metadata, group, check); err != nil {
+		return err
+	}
 	return setRow(batch, group, rowCheck, check)
 }
 

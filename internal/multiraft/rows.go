@@ -16,6 +16,7 @@ import (
 const (
 	rowApplied    = 'a' // EntryID
 	rowCheck      = 'c' // checkRow; present until the start-up check has ended
+	rowDivergence = 'd' // divergenceRow; obsolete once the log has changed
 	rowHardState  = 'h' // hardState
 	rowInstall    = 'i' // installRow; present between the two steps of a snapshot's installation
 	rowLineage    = 'l' // lineageRow; absent before cluster.Version2

@@ -7,10 +7,16 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/replica"
 )
 
 func newConflictError(format string, values ...any) error {
 	return &adminapi.Error{StatusCode: http.StatusConflict, Message: fmt.Sprintf(format, values...)}
+}
+
+// lacksLogOutline identifies a release without cluster.Version3.
+func lacksLogOutline(report *replica.Report) bool {
+	return isInitialized(report) && len(report.LogOutline) == 0
 }
 
 // checkSurvivors returns an *adminapi.Error unless the survivors of all diverged groups are known to have one history.
@@ -21,6 +27,10 @@ func (s *historySelection) checkSurvivors(groups []*Group, survivors map[cluster
 		survivor, isPlanned := survivors[group.ID]
 		if !isPlanned || !group.isDiverged() || group.isOutdated() {
 			continue
+		}
+		if earlier := group.listMembers(lacksLogOutline); len(earlier) > 0 {
+			return newConflictError("group %s has diverged, and the release of %s can neither report its history nor record the selection; "+
+				"upgrade that node, and repeat the command", group.ID, group.observation.getName(earlier[0].Node()))
 		}
 		if err := s.checkNamedNodes(group, survivor); err != nil {
 			return err

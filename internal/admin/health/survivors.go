@@ -50,6 +50,10 @@ func (g *Group) hasReplacedEntries(source *multiraft.QuarantinedReplica, survivo
 // listKeptMembers returns the survivors that can follow the log of best. With replacesUnapplied, a quarantined log
 // takes the place of the entries that best has not applied.
 func (g *Group) listKeptMembers(survivors []cluster.ReplicaID, best *replica.Report, replacesUnapplied bool) []cluster.ReplicaID {
+	if g.isDiverged() {
+		// Equal terms and indexes do not prove equal entries, and best may not know yet that the group has stopped.
+		return []cluster.ReplicaID{best.ID}
+	}
 	return slices.DeleteFunc(slices.Clone(survivors), func(member cluster.ReplicaID) bool {
 		report := g.GetReport(member)
 		return member != best.ID && (!hasAppliedEntries(best, report) || replacesUnapplied && report.AppliedIndex > best.AppliedIndex)
