@@ -163,10 +163,16 @@ func (c *connection) recordHello(h *hello) error {
 	if h.Refusal != nil && h.Refusal.Process == c.transport.config.Holder.Process {
 		// The holder may have become unreachable since the refusal, so that the next handshake succeeds.
 		own := c.transport.config.Holder
-		if own.Address = c.transport.config.AdvertiseAddress; !own.canReplace(h.Refusal.Holder, !h.Refusal.IsHolderAnswering) {
+		own.Address = c.transport.config.AdvertiseAddress
+		isObsolete := own.canReplace(h.Refusal.Holder, !h.Refusal.IsHolderAnswering)
+		if !isObsolete {
 			async.TrySend(c.transport.refusals, *h.Refusal)
 		}
-		return fmt.Errorf("%w: node %q has recorded the one at %s", errSuperseded, h.Name, h.Refusal.Holder.Address)
+		// A dialer repeats an obsolete Refusal until it admits this process. If it had to be admitted without one,
+		// two nodes that have refused each other would never connect.
+		if !isObsolete || !c.isInbound {
+			return fmt.Errorf("%w: node %q has recorded the one at %s", errSuperseded, h.Name, h.Refusal.Holder.Address)
+		}
 	}
 	h.Holder.Address = address
 	if err := c.admitHolder(h.Node, h.Holder); err != nil {

@@ -37,3 +37,24 @@ func TestRefusalNamesThePinnedHolderInsteadOfItsEndedSuccessor(t *testing.T) {
 		require.NoError(t, callFrom(restarted))
 	})
 }
+
+func TestTwoMovedNodesAdmitEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := transporttest.NewCluster(t, 2, func(index int, config *transport.Config) {
+			config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: 2, PreviousEpoch: 1}
+		})
+		c.Network.SetConditions(transporttest.Conditions{Delay: time.Millisecond})
+		callFrom := enforceHolders(t, c)
+		// Each node has pinned the predecessor of the other, at an address without a listener.
+		for index, endpoint := range c.Endpoints {
+			otherIndex := 1 - index
+			endpoint.RestoreHolder(c.Endpoints[otherIndex].Node(), transport.Holder{Process: 1, Epoch: 1, Address: transporttest.GetHostName(otherIndex) + ":1"})
+		}
+		// Both dial at the same time, so each refuses the other before it suspects the predecessor.
+		c.Endpoints[0].PrepareConnection(2, transport.ClassMetadata)
+		c.Endpoints[1].PrepareConnection(1, transport.ClassMetadata)
+		require.Eventually(t, func() bool { return callFrom(1) == nil }, 5*time.Second, 100*time.Millisecond)
+		require.Empty(t, c.Endpoints[0].WatchRefusal())
+		require.Empty(t, c.Endpoints[1].WatchRefusal())
+	})
+}
