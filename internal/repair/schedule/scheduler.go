@@ -74,7 +74,7 @@ type Probe struct {
 type Actions struct {
 	Fetches []Fetch
 	Probes  []Probe
-	// WakeTime is when Advance is due even without an event. It is zero if there is no job.
+	// WakeTime is when Advance is due even without an event. It is zero if there is no job, and otherwise after now.
 	WakeTime time.Time
 }
 

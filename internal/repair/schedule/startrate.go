@@ -57,7 +57,7 @@ func (r *startRate) hasCommits(now time.Time) bool {
 func (r *startRate) updateRate(now time.Time) {
 	if now.Before(r.pauseEndTime) {
 		// The latency during a pause says nothing about the rate.
-		r.updateTime = now
+		r.updateTime, r.hasWaitingJob = now, false
 		return
 	}
 	change := -maxRateGrowth

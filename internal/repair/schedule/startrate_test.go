@@ -196,3 +196,27 @@ func TestOnlyASmallBacklogStartsWithABurst(t *testing.T) {
 		assert.Equal(t, expected, startCount, "batchCount=%d", batchCount)
 	}
 }
+
+// The dispatcher would call Advance in a busy loop.
+func TestWakeTimeIsInTheFutureWhenCommitsEndDuringAPause(t *testing.T) {
+	// The last commit is reported at each offset from the start of a pause.
+	for offset := -slowdownLifetime; offset < pauseDuration; offset += 100 * time.Millisecond {
+		now, scheduler := time.Unix(1e9, 0), New(8*batchBytes)
+		submitJob := func() {
+			scheduler.Submit(now, &Job{Priority: PriorityTwoCopies, BodyCount: 1, ByteCount: 1, Sources: []cluster.NodeID{1}})
+		}
+		submitJob()
+		now = now.Add(usualLatencyLifetime + pausePeriod)
+		pauseTime := now.Add(pausePeriod - scheduler.getClockPhase(now, pausePeriod))
+		for now = pauseTime.Add(offset); now.Before(pauseTime.Add(2 * pauseDuration)); now = now.Add(10 * time.Millisecond) {
+			var conditions Conditions
+			if now.Equal(pauseTime.Add(offset)) {
+				conditions.CommitSlowdown = 1
+			}
+			if now.Equal(pauseTime) {
+				submitJob()
+			}
+			require.Positive(t, scheduler.Advance(now, conditions).WakeTime.Sub(now), "offset %s, %s into the pause", offset, now.Sub(pauseTime))
+		}
+	}
+}
