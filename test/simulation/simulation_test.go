@@ -20,7 +20,7 @@ import (
 
 const (
 	schedulesPerCore = 12
-	// processTimeout is real time. It ends a schedule whose simulated clock has stopped, with a goroutine dump.
+	// processTimeout is real time. It ends a schedule whose simulated clock has stopped, with the watchdog's report.
 	processTimeout = 4 * time.Minute
 	// maxReportedLineCount bounds the output of one failed schedule.
 	maxReportedLineCount = 1500
@@ -40,7 +40,12 @@ func TestSchedules(t *testing.T) {
 		var operations history.History
 		overrides := &nodeOverrides{}
 		s.cluster.ConfigureNode = overrides.configureNode
-		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) { operations = newRun(t, c, s, overrides).execute() })
+		w := startWatchdog(t)
+		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) {
+			r := newRun(t, c, s, overrides)
+			r.services.Go(func() { w.recordSimulatedTime(r.ctx) })
+			operations = r.execute()
+		})
 		t.Log(operations.CountOutcomes())
 		require.NoError(t, checkHistory(operations))
 		return
@@ -59,7 +64,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func runInProcess(ctx context.Context, seed uint64) (string, error) {
-	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSchedules$", "-test.timeout="+processTimeout.String(),
+	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSchedules$", "-test.timeout="+(processTimeout+watchdogMargin).String(),
 		"-simulation.log", "-simulation.count=1", fmt.Sprint("-simulation.first-seed=", seed))
 	// One thread is cheapest. Every eighth schedule has two, so that goroutines also run in parallel.
 	threadCount := 1
