@@ -65,7 +65,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 - [Saturation alone causes elections](bug-saturation-causes-elections.md)
 - [A peer refused a restored node forever](bug-peer-refuses-restored-node-forever.md)
-- [A former peer restarts a restored node](bug-former-peer-restarts-restored-node.md)
+- [A former peer restarted a restored node](bug-former-peer-restarts-restored-node.md)
+- [Two moved nodes refused each other for good](bug-moved-nodes-refuse-each-other.md)
 - [The simulation's client spent its attempts on reset connections](bug-simulation-retries-on-reset-connections.md)
 - [A membership change left a group without a leader for good](bug-membership-change-leaves-no-leader.md)
 - [A leader counted the acknowledgement of entries that it lacked](bug-acknowledgement-beyond-the-leaders-log.md)
@@ -220,6 +221,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Healing and placement
 
+- [The repair dispatcher ran in a busy loop during a pause](bug-repair-spins-during-a-pause.md)
 - [An adopted body counted as a copy without being hashed](bug-adopted-body-counts-unhashed.md)
 - [Clock jumps overflowed the calibration clock](bug-calibration-clock-overflows.md)
 - [Capacity used the transfer size as the block size](bug-capacity-uses-the-transfer-size.md)

@@ -6,12 +6,15 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -46,9 +49,13 @@ func (n *Node) createHolder() (holder transport.Holder, err error) {
 	return holder, n.saveEpoch(holder.Epoch)
 }
 
-// handleRefusal returns the error with which the node stops.
+// handleRefusal returns the error with which the node stops, or nil if it continues.
 func (n *Node) handleRefusal(refusal transport.Refusal) error {
 	if !refusal.IsHolderAnswering {
+		if !n.isRollbackRequired(refusal.Sender) && n.Endpoint.SucceedHolder(refusal.Holder) {
+			n.config.Logger.Info("replacing a peer's record of an unreachable earlier process of this node", "address", refusal.Holder.Address)
+			return nil
+		}
 		n.config.Logger.Warn("restarting to replace an unreachable process that had this node's ID and a newer data directory", "address", refusal.Holder.Address)
 		if err := n.Host.RecordRollback(); err != nil {
 			return err
@@ -60,6 +67,15 @@ func (n *Node) handleRefusal(refusal transport.Refusal) error {
 	}
 	// The next process on this directory must not pass as the holder's successor.
 	return errors.Join(n.makeDuplicateError(refusal.Holder.Address), n.saveEpoch(0), n.writeDuplicateFile(refusal.Holder.Address))
+}
+
+// isRollbackRequired reports whether a refusal by peer must make the replicas count as rolled back. Otherwise every
+// replica has passed its start-up check in a group of which peer is no member.
+func (n *Node) isRollbackRequired(peer cluster.NodeID) bool {
+	return slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool {
+		status := group.GetStatus()
+		return status.IsChecking || slices.Contains(n.Host.ListPeers(group.ID(), status.Membership), peer)
+	})
 }
 
 func (n *Node) makeDuplicateError(holderAddress string) error {

@@ -91,18 +91,7 @@ func runIncarnations(ctx context.Context, config Config, environment Environment
 // Serve waits until ctx ends or the node fails, and closes the node. If IsRestartRequired holds for the result,
 // the caller starts the node again.
 func (n *Node) Serve(ctx context.Context) error {
-	var err error
-	select {
-	case <-ctx.Done():
-		n.leaveLoadBalancers()
-		n.drainAndTransferLeaderships()
-	case err = <-n.Control.Failure():
-	case refusal := <-n.Endpoint.WatchRefusal():
-		err = n.handleRefusal(refusal)
-	case err = <-n.serveErrors:
-	case err = <-n.Metadata.WatchCorruption():
-		n.config.Logger.Warn("restarting to salvage the metadata", "cause", err)
-	}
+	err := n.waitForStop(ctx)
 	closeErr := n.Close()
 	if errors.Is(err, control.ErrNodeReplaced) {
 		if err := n.quarantineMetadata(err); err != nil {
@@ -110,6 +99,29 @@ func (n *Node) Serve(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, closeErr)
+}
+
+// waitForStop returns the node's failure, or nil after ctx has ended and the node has drained.
+func (n *Node) waitForStop(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			n.leaveLoadBalancers()
+			n.drainAndTransferLeaderships()
+			return nil
+		case err := <-n.Control.Failure():
+			return err
+		case refusal := <-n.Endpoint.WatchRefusal():
+			if err := n.handleRefusal(refusal); err != nil {
+				return err
+			}
+		case err := <-n.serveErrors:
+			return err
+		case err := <-n.Metadata.WatchCorruption():
+			n.config.Logger.Warn("restarting to salvage the metadata", "cause", err)
+			return err
+		}
+	}
 }
 
 // drainAndTransferLeaderships lets running requests finish and transfers the node's leaderships.

@@ -78,7 +78,7 @@ func (c *connection) writeHello(class Class, receiver cluster.NodeID) error {
 	config := &c.transport.config
 	h := hello{
 		ClusterID: c.transport.getMap().ClusterID, Node: config.Node, Name: config.Name, Address: config.AdvertiseAddress,
-		Class: class, SupportedVersion: cluster.SupportedVersion, Holder: config.Holder, Refusal: c.transport.makeRefusal(receiver),
+		Class: class, SupportedVersion: cluster.SupportedVersion, Holder: c.transport.getOwnHolder(), Refusal: c.transport.makeRefusal(receiver),
 	}
 	_, err := c.stream.Write(h.encode())
 	return err
@@ -162,10 +162,11 @@ func (c *connection) recordHello(h *hello) error {
 	}
 	if h.Refusal != nil && h.Refusal.Process == c.transport.config.Holder.Process {
 		// The holder may have become unreachable since the refusal, so that the next handshake succeeds.
-		own := c.transport.config.Holder
+		own := c.transport.getOwnHolder()
 		own.Address = c.transport.config.AdvertiseAddress
 		isObsolete := own.canReplace(h.Refusal.Holder, !h.Refusal.IsHolderAnswering)
 		if !isObsolete {
+			h.Refusal.Sender = h.Node
 			async.TrySend(c.transport.refusals, *h.Refusal)
 		}
 		// A dialer repeats an obsolete Refusal until it admits this process. If it had to be admitted without one,

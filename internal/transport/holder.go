@@ -21,7 +21,7 @@ var errSuperseded = errors.New("another process holds the node ID")
 type Holder struct {
 	// Process is random.
 	Process uint64 `cbor:"1,keyasint,omitempty"`
-	// Epoch exceeds PreviousEpoch, which is that of the previous process on the same data directory.
+	// Epoch exceeds PreviousEpoch, which is that of the previous process on the same data directory, or one passed to SucceedHolder.
 	Epoch         uint64 `cbor:"2,keyasint,omitempty"`
 	PreviousEpoch uint64 `cbor:"3,keyasint,omitempty"`
 	// Address is set by the node that records the holder.
@@ -39,6 +39,8 @@ type Refusal struct {
 	Holder  Holder `cbor:"2,keyasint"`
 	// IsHolderAnswering means that Holder has answered the peer since it first refused Process. Otherwise it is unreachable.
 	IsHolderAnswering bool `cbor:"3,keyasint,omitempty"`
+	// Sender is set by the receiver.
+	Sender cluster.NodeID `cbor:"-"`
 }
 
 // Duplicate describes two processes that have claimed one node ID.
@@ -88,8 +90,24 @@ func (t *Transport) RestoreHolder(node cluster.NodeID, holder Holder) {
 	t.PinHolder(node)
 }
 
-// WatchRefusal returns a channel that receives the first refusal of this process.
+// WatchRefusal returns a channel that receives the refusals of this process. It drops those that arrive while it holds one.
 func (t *Transport) WatchRefusal() <-chan Refusal { return t.refusals }
+
+// SucceedHolder makes this process claim to be the successor of ended, an unreachable process of its node ID.
+// It returns false if that takes a higher epoch, and thus a restart. Calls must not overlap.
+func (t *Transport) SucceedHolder(ended Holder) bool {
+	if ended.Epoch >= t.config.Holder.Epoch {
+		return false
+	}
+	t.succeededEpoch.Store(max(t.succeededEpoch.Load(), ended.Epoch))
+	return true
+}
+
+func (t *Transport) getOwnHolder() Holder {
+	own := t.config.Holder
+	own.PreviousEpoch = max(own.PreviousEpoch, t.succeededEpoch.Load())
+	return own
+}
 
 // ListDuplicates returns the nodes of which a second process was refused recently while the holder answered.
 func (t *Transport) ListDuplicates() map[cluster.NodeID]Duplicate {

@@ -58,3 +58,21 @@ func TestTwoMovedNodesAdmitEachOther(t *testing.T) {
 		require.Empty(t, c.Endpoints[1].WatchRefusal())
 	})
 }
+
+func TestProcessSucceedsOnlyAHolderWithALowerEpoch(t *testing.T) {
+	const ownEpoch = 5
+	for _, pinnedEpoch := range []uint64{ownEpoch - 1, ownEpoch} {
+		synctest.Test(t, func(t *testing.T) {
+			c := transporttest.NewCluster(t, 2, func(index int, config *transport.Config) {
+				config.Holder = transport.Holder{Process: uint64(100 + index), Epoch: ownEpoch, PreviousEpoch: 1}
+			})
+			callFrom := enforceHolders(t, c)
+			c.Endpoints[0].RestoreHolder(2, transport.Holder{Process: 1, Epoch: pinnedEpoch, Address: transporttest.GetHostName(1) + ":1"})
+			require.Eventually(t, func() bool { return callFrom(1) != nil && len(c.Endpoints[1].WatchRefusal()) == 1 }, 5*time.Second, time.Second)
+			isSuccessor := c.Endpoints[1].SucceedHolder((<-c.Endpoints[1].WatchRefusal()).Holder)
+			require.Equal(t, pinnedEpoch < ownEpoch, isSuccessor)
+			time.Sleep(time.Second)
+			require.Equal(t, isSuccessor, callFrom(1) == nil)
+		})
+	}
+}

@@ -46,6 +46,8 @@ type Transport struct {
 	examiner  *examiner
 	holders   holderTable
 	refusals  chan Refusal
+	// succeededEpoch is the highest epoch that SucceedHolder has accepted.
+	succeededEpoch atomic.Uint64
 	// tickCount and the fields that hold one of its values belong to the monitor goroutine.
 	tickCount        int
 	hasSuspectedNode atomic.Bool

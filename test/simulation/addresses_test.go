@@ -20,7 +20,7 @@ const stableSeedCount = 2
 // joinTimeout is when the operator restarts a node whose --join list may name no running node.
 const joinTimeout = time.Minute
 
-// admissionTimeout covers a peer's probe of the previous address, and one restart.
+// admissionTimeout covers a peer's probe of the previous address.
 const admissionTimeout = 10 * time.Second
 
 // changeAddresses restarts several machines together, each at a peer address that no map or --join list has.
@@ -67,11 +67,10 @@ func (r *run) runRejoinProcedure(h *host) {
 	}
 }
 
-// waitForMovedNodes lets each node with a changed address and damaged metadata call every other. A former peer's refusal at that contact
-// restarts a rolled-back node, as in TestKnownIssueFormerPeerRestartsARestoredNode, and the cluster must heal again by healDeadline.
-func (r *run) waitForMovedNodes(healDeadline time.Time) error {
+// checkMovedNodes requires that each node with a changed address reaches every other, and does not restart to do so.
+func (r *run) checkMovedNodes() error {
 	for _, h := range r.listHosts() {
-		if h.GetPeerAddress() == transporttest.GetAddress(h.Index) || !h.hadMetadataDamage.Load() {
+		if h.GetPeerAddress() == transporttest.GetAddress(h.Index) {
 			continue
 		}
 		var err error
@@ -82,11 +81,11 @@ func (r *run) waitForMovedNodes(healDeadline time.Time) error {
 			return err == nil
 		})
 		cancel()
-		if err == nil && h.GetNode() != process {
-			err = r.cluster.WaitForStatus(time.Until(healDeadline), r.isConverged)
-		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", h, err)
+		}
+		if h.GetNode() != process {
+			return fmt.Errorf("%s has restarted at its first contact with a peer", h)
 		}
 	}
 	return nil

@@ -119,11 +119,12 @@ func (r *run) execute() (operations history.History) {
 	r.requireSuccess("faults", nil)
 	r.requireSuccess("salvage", r.waitForSalvages())
 	r.requireSuccess("heal", r.cluster.WaitForStatus(healTimeout-time.Since(faultEndTime), r.isConverged))
-	r.requireSuccess("admit moved nodes", r.waitForMovedNodes(faultEndTime.Add(healTimeout)))
 	r.requireSuccess("reattach disks", r.waitForAllDisks())
 
 	// A healed cluster serves: every request of this last burst must succeed.
 	r.requireSuccess("write after healing", versions.writeOnEveryNode())
+	// The writes come first, so that this check prepares no connection for them.
+	r.requireSuccess("connect moved nodes", r.checkMovedNodes())
 	if s.isLong {
 		r.requireSuccess("abort uploads", versions.abortUploads())
 		async.Sleep(r.ctx, time.Until(faultEndTime.Add(scrubTime)))
