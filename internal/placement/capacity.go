@@ -85,6 +85,26 @@ func (p *planner) assignWeights() {
 
 func (n *nodeLoad) getLoad() float64 { return float64(n.replicaCount) / n.weight }
 
+func (p *planner) computeMeanLoad() float64 {
+	var replicaCount int
+	var totalWeight int64
+	for _, node := range p.nodes {
+		if replicaCount += node.replicaCount; node.State != cluster.NodeGone {
+			totalWeight += int64(node.weight)
+		}
+	}
+	return float64(replicaCount) / float64(max(totalWeight, 1))
+}
+
+// computeExcessLoad returns by how much one more replica would raise the load of node above meanLoad/highFillRatio,
+// if its zone has a node that is down. Each node that returns to a wiped zone spreads its shards over the earlier ones.
+func (p *planner) computeExcessLoad(node *nodeLoad) float64 {
+	if p.downCounts[node.Zone] == 0 {
+		return 0
+	}
+	return max(float64(node.replicaCount+1)/node.roundedWeight-p.meanLoad/highFillRatio, 0)
+}
+
 // isLessLoaded reports whether target, with one more replica, would be less loaded than source is.
 // Each such move lowers the higher of the two loads, so no sequence of them is a cycle.
 func isLessLoaded(target, source *nodeLoad) bool {

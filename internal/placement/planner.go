@@ -54,6 +54,10 @@ type planner struct {
 	zoneCount int
 	// lostSurpluses has, for each zone, the number of its lost nodes minus that of its other nodes that are not gone.
 	lostSurpluses map[string]int
+	// downCounts has, for each zone, the number of its nodes that are down and not gone.
+	downCounts map[string]int
+	// meanLoad is the number of replicas per byte of capacity, over the nodes that are not gone.
+	meanLoad float64
 	// isAwaitingUsages postpones each choice that needs Options.Usages to the next run.
 	isAwaitingUsages bool
 	// stayingCount counts the nodes that are neither gone nor being drained.
@@ -75,6 +79,7 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		nodes:         make(map[cluster.NodeID]*nodeLoad, len(m.Nodes)),
 		movedGroups:   map[cluster.GroupID]bool{},
 		lostSurpluses: map[string]int{},
+		downCounts:    map[string]int{},
 		shardBytes:    collectShardBytes(options.Usages),
 	}
 	zoneIndexes := map[string]int{}
@@ -99,6 +104,9 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		} else {
 			p.lostSurpluses[node.Zone]--
 		}
+		if node.IsDown {
+			p.downCounts[node.Zone]++
+		}
 		if !node.IsDrainRequested {
 			p.stayingCount++
 		}
@@ -114,6 +122,7 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		p.addPlacement(group, placement)
 	}
 	p.assignWeights()
+	p.meanLoad = p.computeMeanLoad()
 	p.markSuccessors()
 	p.assignRates()
 	return p
@@ -238,8 +247,8 @@ func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster
 }
 
 // chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
-// in the same zone, enough space, an earlier end of its transfers, fewer transfers, no shortage of space, the wiped
-// node itself, a higher rate, a lower load, and fewer shards shared with the peers.
+// in the same zone, enough space, a lower excess load, an earlier end of its transfers, fewer transfers, no shortage
+// of space, the wiped node itself, a higher rate, a lower load, and fewer shards shared with the peers.
 func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad, reason cluster.MoveReason) *nodeLoad {
 	p.buildSharedCounts()
 	peerLoads := make([]*nodeLoad, len(peers))
@@ -248,7 +257,7 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 	}
 	isStrict, size := p.isZoneRuleStrict(group), p.shardBytes[group]
 	var best *nodeLoad
-	var bestCost [10]float64
+	var bestCost [11]float64
 	for _, candidate := range candidates {
 		zonePeerCount, sharedCount := 0, 0
 		for _, peer := range peerLoads {
@@ -260,8 +269,9 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) || candidate.hasFullMetadata() {
 			continue
 		}
-		var rebuildDuration, transferCount, receiveRate, refillCount float64
+		var excessLoad, rebuildDuration, transferCount, receiveRate, refillCount float64
 		if reason == cluster.MoveRebuild && group != cluster.ControlGroup {
+			excessLoad = p.computeExcessLoad(candidate)
 			transferCount, receiveRate = float64(candidate.rebuildCount)+candidate.sourceShare, candidate.receiveRate
 			// Rates are noisy, so no node gets a second shard in order to beat an idle node of the median rate.
 			rebuildDuration = max(float64(candidate.rebuildCount+1)/receiveRate, 1/p.medianReceiveRate)
@@ -271,7 +281,7 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 		}
 		level := candidate.getSpaceLevel(size)
 		cost := [...]float64{
-			float64(zonePeerCount), float64(max(level, spaceLow)), rebuildDuration, transferCount, float64(level), refillCount, -receiveRate,
+			float64(zonePeerCount), float64(max(level, spaceLow)), excessLoad, rebuildDuration, transferCount, float64(level), refillCount, -receiveRate,
 			float64(candidate.replicaCount+1) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

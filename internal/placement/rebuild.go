@@ -82,8 +82,13 @@ func (p *planner) repairGroup(group cluster.GroupID, placement *cluster.Placemen
 func (p *planner) chooseRebuildTarget(group cluster.GroupID, peers []cluster.NodeID) *nodeLoad {
 	// The first nodes to return from the outage of a zone may be the only targets for all of its shards.
 	isAccepted := func(node *nodeLoad) bool {
-		return group == cluster.ControlGroup || p.lostSurpluses[node.Zone] <= 0 ||
-			!p.isAwaitingUsages && !p.lacksReport(node) && node.getSpaceLevel(p.shardBytes[group]) == spaceSufficient
+		maxLevel := spaceLow
+		if p.lostSurpluses[node.Zone] > 0 {
+			maxLevel = spaceSufficient
+		} else if p.downCounts[node.Zone] < 2 || p.computeExcessLoad(node) == 0 {
+			return true
+		}
+		return group == cluster.ControlGroup || !p.isAwaitingUsages && !p.lacksReport(node) && node.getSpaceLevel(p.shardBytes[group]) <= maxLevel
 	}
 	if target := p.chooseTarget(group, peers, filter(p.eligible, isAccepted), cluster.MoveRebuild); target != nil || p.isAwaitingUsages {
 		return target
