@@ -26,6 +26,9 @@ const (
 	// silentRoundCount rounds without an answer make a late node slow immediately. Rounds are counted instead of
 	// time, so that a pause of this process is not attributed to the node.
 	silentRoundCount = 7
+	// saturatedSilentRoundCount replaces silentRoundCount at maxTolerance. A saturated node answers nothing while its
+	// garbage collector marks, which can take a second. The verdict still precedes the leader timeout of 1.5 s.
+	saturatedSilentRoundCount = 25
 	// maxTolerance leaves silent nodes detectable under any load.
 	maxTolerance = (silentRoundCount - 1) * roundInterval
 	// saturatedTolerance is the tolerance from which the references count as saturated too.
@@ -142,7 +145,7 @@ func (e *examination) recordRound(probe *probeState, usual Delays, tolerance, mi
 	queueingDelay, requiredRoundCount := measured.RoundTrip-minRoundTrip, silentRoundCount
 	if tolerance > saturatedTolerance {
 		// The queue of a saturated cluster stays on its weakest node, and single probes stall there.
-		requiredRoundCount = int(silentRoundCount * tolerance / saturatedTolerance)
+		requiredRoundCount += int((saturatedSilentRoundCount - silentRoundCount) * (tolerance - saturatedTolerance) / (maxTolerance - saturatedTolerance))
 		if !e.queueing.isSlow {
 			queueingDelay = 0
 		}

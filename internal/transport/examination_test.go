@@ -25,7 +25,7 @@ func TestRechecksDoNotKeepThePhaseOfAPeriodicPause(t *testing.T) {
 }
 
 func TestSaturationPreventsAQueueingVerdictAndDelaysThatOfSilence(t *testing.T) {
-	for tolerance, expectedRoundCount := range map[time.Duration]int{saturatedTolerance: silentRoundCount, maxTolerance: 2 * silentRoundCount} {
+	for tolerance, expectedRoundCount := range map[time.Duration]int{saturatedTolerance: silentRoundCount, maxTolerance: saturatedSilentRoundCount} {
 		synctest.Test(t, func(t *testing.T) {
 			var queued, silent examination
 			for range 2 * verdictRoundCount {
