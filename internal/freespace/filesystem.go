@@ -20,7 +20,7 @@ const (
 	categoryCompaction  vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// failureDelay precedes the error of a deferrable write, because Pebble repeats a failed compaction immediately.
+// failureDelay separates the attempts of a deferrable write, because Pebble repeats a failed compaction immediately.
 const failureDelay = 2 * time.Second
 
 // ErrExhausted means that a write which the node cannot omit found neither free space nor ballast.
@@ -38,6 +38,10 @@ func (g *Guard) runWithBallast(category vfs.DiskWriteCategory, operation func() 
 		async.Signal(g.wakeup)
 		switch {
 		case g.ballast.releaseFile(isDeferrable):
+		case category == categoryCompaction:
+			// A delay before the error would keep the partial output, and so all free space, from every other writer.
+			g.nextCompactionTime.Store(new(time.Now().Add(failureDelay)))
+			return err
 		case isDeferrable:
 			time.Sleep(failureDelay)
 			return err
@@ -65,8 +69,8 @@ func (g *Guard) Unwrap() vfs.FS { return g.FS }
 
 // Create implements vfs.FS.
 func (g *Guard) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == CategorySnapshot && g.GetStatus().Level == LevelCritical {
-		return nil, fmt.Errorf("create %s: %w", path, disk.ErrNoSpace)
+	if nextTime := g.nextCompactionTime.Load(); category == categoryCompaction && nextTime != nil {
+		time.Sleep(time.Until(*nextTime))
 	}
 	return g.openFile(category, func() (vfs.File, error) { return g.FS.Create(path, category) })
 }
@@ -113,6 +117,10 @@ func (f *guardedFile) Preallocate(offset, length int64) error {
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {
+	// A file system without preallocation has no ballast that would stop this writer.
+	if f.category == CategorySnapshot && f.guard.isNearlyExhausted.Load() {
+		return 0, fmt.Errorf("write %d bytes of a snapshot: %w", len(data), disk.ErrNoSpace)
+	}
 	start, isRepeated := f.offset, false
 	err := f.guard.runWithBallast(f.category, func() error {
 		if isRepeated && f.isPreallocated {

@@ -33,6 +33,7 @@ const (
 	// LevelLow means that less than half of the reserve is free. Bodies alone never cause it.
 	LevelLow
 	// LevelCritical means that the metadata has also used half of the ballast. The rest is for deletes and restarts.
+	// It ends at three quarters, because a follower then receives a burst of the entries that it refused.
 	LevelCritical
 )
 
@@ -62,6 +63,10 @@ type Guard struct {
 	ballast         *ballast
 	status          atomic.Pointer[Status]
 	wakeup, changed chan struct{}
+	// isNearlyExhausted means that free space and ballast are under a quarter of a full ballast.
+	isNearlyExhausted atomic.Bool
+	// nextCompactionTime is failureDelay after the latest compaction that lacked space.
+	nextCompactionTime atomic.Pointer[time.Time]
 }
 
 // NewGuard adopts the ballast of an earlier run. It needs no free space.
@@ -76,6 +81,16 @@ func NewGuard(config Config) *Guard {
 
 // GetStatus returns the latest measurement.
 func (g *Guard) GetStatus() Status { return *g.status.Load() }
+
+// GetMaxMemtableBytes returns the size of which ballastMemtableCount fit in the ballast of the volume's default reserve,
+// or zero if the volume cannot be measured. The flush of a larger memtable could exhaust the ballast.
+func (g *Guard) GetMaxMemtableBytes() int64 {
+	usage, err := g.GetDiskUsage(g.config.DataDirectory)
+	if err != nil {
+		return 0
+	}
+	return maxBallastReserveCount * disk.Reserve{}.GetBytes(int64(usage.TotalBytes)) / ballastMemtableCount
+}
 
 // HasSpace reports whether the level is LevelNormal.
 func (g *Guard) HasSpace() bool { return g.GetStatus().Level == LevelNormal }
@@ -121,8 +136,9 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	requiredBytes := int64(ballastMemtableCount*store.Options.MemTableSize + store.Metrics().Table.Local.LiveSize)
 	reserveBytes := g.config.Reserve.GetBytes(status.CapacityBytes)
 	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
+	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
 	switch {
-	case usableBytes < targetBytes/2:
+	case usableBytes < targetBytes/2, usableBytes < targetBytes*3/4 && g.GetStatus().Level == LevelCritical:
 		status.Level = LevelCritical
 	case status.FreeBytes < reserveBytes/2:
 		status.Level = LevelLow

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
 
@@ -26,9 +27,54 @@ func TestDeferrableWritesLeaveBallastForTheLogAndDoNotSpin(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			guard, startTime := newGuardWithBallast(t, vfs.NewMem(), 8), time.Now()
 			require.ErrorIs(t, guard.runWithBallast(category, func() error { return syscall.ENOSPC }), syscall.ENOSPC)
+			_, err := guard.Create("next-attempt", category)
+			require.NoError(t, err)
 			require.Equal(t, failureDelay, time.Since(startTime))
 			require.EqualValues(t, 2*BallastFileBytes, NewGuard(guard.config).ballast.getBytes())
 		})
+	}
+}
+
+func TestFailedCompactionReleasesItsOutputWithoutDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, startTime := newGuardWithBallast(t, vfs.NewMem(), 8), time.Now()
+		require.ErrorIs(t, guard.runWithBallast(categoryCompaction, func() error { return syscall.ENOSPC }), syscall.ENOSPC)
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
+// smallVolume has 64 MiB, and no preallocation.
+type smallVolume struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (v *smallVolume) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: v.freeBytes}, nil
+}
+
+func TestLevelsOfASmallVolumeLeaveSpaceForFlushes(t *testing.T) {
+	const ballastBytes = 8 << 20
+	volume := &smallVolume{FS: vfs.NewMem()}
+	guard := newGuardWithBallast(t, volume, 0)
+	store, err := metastore.Open(metastore.Config{
+		FileSystem: vfs.NewMem(), MemoryBytes: 64 << 20, MaxMemtableBytes: guard.GetMaxMemtableBytes(), Logger: guard.config.Logger,
+	})
+	require.NoError(t, err)
+	defer store.Close()
+	require.EqualValues(t, ballastBytes, ballastMemtableCount*store.Options.MemTableSize)
+	snapshot, err := guard.Create("snapshot", CategorySnapshot)
+	require.NoError(t, err)
+	for _, step := range []struct {
+		freeMiB          uint64
+		expectedLevel    Level
+		expectedWriteErr error
+	}{{4, LevelNormal, nil}, {3, LevelCritical, nil}, {1, LevelCritical, disk.ErrNoSpace}, {4, LevelCritical, nil}, {6, LevelNormal, nil}} {
+		volume.freeBytes = step.freeMiB << 20
+		require.NoError(t, guard.checkVolume(store))
+		require.Equal(t, step.expectedLevel, guard.GetStatus().Level, "%d MiB", step.freeMiB)
+		_, err := snapshot.Write([]byte("row"))
+		require.ErrorIs(t, err, step.expectedWriteErr, "%d MiB", step.freeMiB)
 	}
 }
 

@@ -2,9 +2,11 @@
 package metastore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -27,7 +29,9 @@ type Config struct {
 	Directory  string
 	// MemoryBytes is shared by the block cache and the memtables.
 	MemoryBytes int64
-	Logger      *slog.Logger
+	// MaxMemtableBytes, unless zero, lowers the size of one memtable, and with it that of a log file and of a flush.
+	MaxMemtableBytes int64
+	Logger           *slog.Logger
 	// OnFatalError is called when Pebble cannot continue, for example after a failed sync.
 	// It must not return. Nil panics.
 	OnFatalError func(error)
@@ -65,13 +69,14 @@ func Open(config Config) (*Store, error) {
 // openDatabase with isSalvage opens for reading only, and accepts absent and truncated tables.
 func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	logger := pebbleLogger{config.Logger, config.OnFatalError}
+	memtableBytes := min(config.MemoryBytes/8, cmp.Or(config.MaxMemtableBytes, math.MaxInt64))
 	options := &pebble.Options{
 		Logger:                      logger,
 		ReadOnly:                    isSalvage,
 		DisableConsistencyCheck:     isSalvage,
 		FormatMajorVersion:          pebbleFormat,
 		CacheSize:                   config.MemoryBytes,
-		MemTableSize:                uint64(min(max(config.MemoryBytes/8, 256<<10), 8<<20)),
+		MemTableSize:                uint64(min(max(memtableBytes, 256<<10), 8<<20)),
 		MemTableStopWritesThreshold: 6,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       200,

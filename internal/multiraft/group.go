@@ -86,6 +86,8 @@ type Group struct {
 	wakeup         chan struct{}
 	// incomingSnapshot holds the transfer in progress, or nil. Taking the value locks it.
 	incomingSnapshot chan *incomingSnapshot
+	// nextShrinkTime is the earliest start of a snapshot while the node lacks space. incomingSnapshot guards it.
+	nextShrinkTime time.Time
 
 	mutex        sync.Mutex
 	inbox        inbox
@@ -113,6 +115,8 @@ type Group struct {
 	queuedSnapshots map[cluster.ReplicaID]bool
 	// sentSnapshots has the replicas that are receiving a snapshot or catching up after one.
 	sentSnapshots map[cluster.ReplicaID]sentSnapshot
+	// memberPositions has the latest samples of OfferSnapshot.
+	memberPositions map[cluster.ReplicaID]memberPosition
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
 	receivedSnapshotPath string
 	scratch              []byte
@@ -130,6 +134,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 		storage:            storage{host: host, group: id},
 		queuedSnapshots:    map[cluster.ReplicaID]bool{},
 		sentSnapshots:      map[cluster.ReplicaID]sentSnapshot{},
+		memberPositions:    map[cluster.ReplicaID]memberPosition{},
 		restartedVoters:    map[cluster.ReplicaID]bool{},
 		cancelRegistration: func() {},
 	}

@@ -66,6 +66,8 @@ type Config struct {
 	NewStateMachine func(cluster.GroupID) StateMachine
 	// AcceptsEntry, unless nil, reports whether a follower may append a proposal now. It must not block.
 	AcceptsEntry func(group cluster.GroupID, data []byte) bool
+	// LacksSpace, unless nil, reports whether a replica may take only a snapshot that frees space. It must not block.
+	LacksSpace func() bool
 	// RuntimeFileSystem and RuntimeDirectory hold the sync marker, which is valid only for BootID.
 	RuntimeFileSystem vfs.FS
 	RuntimeDirectory  string

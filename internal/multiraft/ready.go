@@ -44,7 +44,7 @@ func (g *Group) processReady() {
 
 func (g *Group) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
-		g.queueSnapshotTransfer(cluster.ReplicaID(message.GetTo()))
+		g.queueSnapshotTransfer(cluster.ReplicaID(message.GetTo()), isAwaitingSnapshot)
 	} else if !g.deferNotice(message) {
 		g.addPreviousEntryDigest(message)
 		g.transmit(message)

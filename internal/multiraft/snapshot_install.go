@@ -45,7 +45,6 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 	return true
 }
 
-// ingestSnapshot leaves the obsolete log rows to the next truncation.
 func (g *Group) ingestSnapshot(row installRow) error {
 	path, writer, err := g.host.createTable(vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -74,7 +73,8 @@ func finishInstall(store *metastore.Store, group cluster.GroupID) error {
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(setInitialRows(batch, group, row.Entry, row.State, row.Membership), batch.Delete(key, nil)); err != nil {
+	if err := errors.Join(setInitialRows(batch, group, row.Entry, row.State, row.Membership), batch.Delete(key, nil),
+		metastore.DeletePrefix(batch, metastore.SpaceLog.MakeGroupKey(group))); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -23,6 +24,9 @@ type incomingSnapshot struct {
 	path                     string
 	// writer is nil once the file is complete.
 	writer *sstable.Writer
+	// limitBytes is the result of computeSnapshotLimit at startTime.
+	limitBytes uint64
+	startTime  time.Time
 }
 
 func (h *Host) getSnapshotDirectory() string {
@@ -82,6 +86,7 @@ func (h *Host) handleSnapshotPage(ctx context.Context, from cluster.NodeID, page
 		err = group.finishSnapshot(incoming, page)
 	}
 	if err != nil || page.IsLast {
+		group.delayNextShrink(incoming)
 		group.discardSnapshot(incoming)
 		incoming = nil
 	}
@@ -89,13 +94,17 @@ func (h *Host) handleSnapshotPage(ctx context.Context, from cluster.NodeID, page
 }
 
 func (g *Group) beginSnapshot(transferID uint64) (*incomingSnapshot, error) {
+	limitBytes, err := g.computeSnapshotLimit()
+	if err != nil {
+		return nil, err
+	}
 	path, writer, err := g.host.createTable(freespace.CategorySnapshot)
 	if err != nil {
 		return nil, err
 	}
 	// The range deletion removes the previous state, but not the rows of its own table.
 	prefix := metastore.SpaceState.MakeGroupKey(g.id)
-	return &incomingSnapshot{transferID: transferID, path: path, writer: writer},
+	return &incomingSnapshot{transferID: transferID, path: path, writer: writer, limitBytes: limitBytes, startTime: time.Now()},
 		writer.DeleteRange(prefix, metastore.GetPrefixEnd(prefix))
 }
 
@@ -115,7 +124,7 @@ func (s *incomingSnapshot) addPage(group cluster.GroupID, encoded []byte) (err e
 			return fmt.Errorf("write snapshot row: %w", err)
 		}
 	}
-	return nil
+	return s.checkSize()
 }
 
 // finishSnapshot offers the complete file to Raft, which ignores it if the replica has caught up otherwise.

@@ -55,8 +55,13 @@ func makeSnapshot(entry EntryID, membership cluster.Membership) *raftpb.Snapshot
 	}
 }
 
+func isAwaitingSnapshot(progress tracker.Progress) bool {
+	return progress.State == tracker.StateSnapshot
+}
+
 // queueSnapshotTransfer holds one of snapshotSlots for a transfer to target. While it waits, it retains no entries or rows.
-func (g *Group) queueSnapshotTransfer(target cluster.ReplicaID) {
+// isNeeded decides, once it has the slot, whether target still needs the snapshot.
+func (g *Group) queueSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tracker.Progress) bool) {
 	previous := g.sentSnapshots[target]
 	if g.queuedSnapshots[target] || previous.isRunning() {
 		return
@@ -75,7 +80,7 @@ func (g *Group) queueSnapshotTransfer(target cluster.ReplicaID) {
 		done := make(chan struct{})
 		g.post(func() {
 			delete(g.queuedSnapshots, target)
-			g.startSnapshotTransfer(target, done)
+			g.startSnapshotTransfer(target, isNeeded, done)
 		})
 		select {
 		case <-g.ctx.Done():
@@ -86,10 +91,10 @@ func (g *Group) queueSnapshotTransfer(target cluster.ReplicaID) {
 
 // startSnapshotTransfer sends the state at the current applied index, which may be later than Raft asked for.
 // It closes done when the transfer ends, or immediately if target no longer needs one.
-func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, done chan<- struct{}) {
+func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tracker.Progress) bool, done chan<- struct{}) {
 	// Only a leader's status has Progress.
 	raftStatus := g.raft.Status()
-	if raftStatus.Progress[uint64(target)].State != tracker.StateSnapshot {
+	if progress, isMember := raftStatus.Progress[uint64(target)]; !isMember || !isNeeded(progress) {
 		close(done)
 		return
 	}

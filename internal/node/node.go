@@ -136,7 +136,7 @@ func (n *Node) makeMetadataConfig(directoryName string) metastore.Config {
 	return metastore.Config{
 		FileSystem: metastore.GuardLogSyncs(n.environment.MetadataFileSystem, n.environment.ExitProcess),
 		Directory:  n.getDataPath(directoryName), MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
-		Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
+		MaxMemtableBytes: n.Space.GetMaxMemtableBytes(), Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
 	}
 }
 
@@ -211,6 +211,7 @@ func (n *Node) openStorage() (err error) {
 	n.Host, err = multiraft.Open(multiraft.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control, NewStateMachine: n.newStateMachine,
 		AcceptsEntry:      replica.NewEntryFilter(n.Space),
+		LacksSpace:        func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
 		RuntimeFileSystem: n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
 		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount,
 		Logger: config.Logger, OnFatalError: n.environment.OnFatalError,

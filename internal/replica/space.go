@@ -52,6 +52,17 @@ func (r *spaceReports) removeExpired() {
 	maps.DeleteFunc(r.byNode, func(_ cluster.NodeID, report spaceReport) bool { return time.Now().After(report.expiryTime) })
 }
 
+func (r *spaceReports) listCriticalNodes() (nodes []cluster.NodeID) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for node, report := range r.byNode {
+		if report.level == freespace.LevelCritical {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 func (s *Service) getSpaceLevel(node cluster.NodeID) freespace.Level {
 	if node == s.config.Endpoint.Node() {
 		return s.config.Space.GetStatus().Level
@@ -74,11 +85,23 @@ func (s *Service) runSpaceReports(ctx context.Context) {
 			}
 		}
 		previous = level
+		s.offerSnapshots()
 		s.spaceReports.removeExpired()
 		select {
 		case <-ctx.Done():
 		case <-s.config.Space.LevelChanged():
 		case <-time.After(async.GetTickDelay(spaceReportInterval)):
+		}
+	}
+}
+
+// offerSnapshots lets the followers that refuse entries for lack of space skip to the present state of their groups.
+func (s *Service) offerSnapshots() {
+	for _, node := range s.spaceReports.listCriticalNodes() {
+		for _, group := range s.config.Host.ListGroups() {
+			if status := group.GetStatus(); status.IsLeader && status.Membership.FindMember(node) != 0 {
+				group.OfferSnapshot(status.Membership.FindMember(node))
+			}
 		}
 	}
 }

@@ -186,3 +186,27 @@ func TestReplicasLeaveANodeWhoseMetadataVolumeIsCritical(t *testing.T) {
 		require.NotContains(t, f.listVoters(onlyShard), full)
 	})
 }
+
+func TestFollowerWithACriticalMetadataVolumeCatchesUpAfterDeletions(t *testing.T) {
+	const objectCount = 4000
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, full, _ := f.getShardMachines()
+		f.putObjects(leader, 3)
+		full.FillMetadataVolume(2 << 20)
+		for index := range objectCount {
+			require.Equal(t, http.StatusOK, f.putEmptyObject(leader, index))
+			time.Sleep(5 * time.Millisecond)
+		}
+		status := full.GetNode().Host.GetGroup(onlyShard).GetStatus()
+		time.Sleep(time.Minute)
+		require.Equal(t, freespace.LevelCritical, getSpaceLevel(full))
+		require.Equal(t, status.AppliedIndex, full.GetNode().Host.GetGroup(onlyShard).GetStatus().AppliedIndex, "the index while the state does not fit")
+
+		for index := range objectCount {
+			f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, fmt.Sprint("empty", index), nil)
+		}
+		f.requireHealed()
+		require.Equal(t, status.ID, full.GetNode().Host.GetGroup(onlyShard).GetStatus().ID)
+		f.waitUntil("the volume is no longer critical", time.Minute, func() bool { return getSpaceLevel(full) != freespace.LevelCritical })
+	})
+}
