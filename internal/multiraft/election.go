@@ -45,6 +45,9 @@ type election struct {
 	// The messages of the slow leader of rejectedTerm are dropped for voteTimeout after rejectionTime.
 	rejectedTerm  uint64
 	rejectionTime time.Time
+	// slowerLeader was slower than a majority in the comparison that ended at comparisonTime.
+	slowerLeader   cluster.ReplicaID
+	comparisonTime time.Time
 }
 
 // TransferLeadership asks target to become the leader. It does nothing unless this replica leads.

@@ -99,6 +99,9 @@ type Host struct {
 	lifecycle chan struct{}
 	// snapshotSlots bounds the outgoing snapshots.
 	snapshotSlots chan struct{}
+	// comparisons holds the nodes that await compareLeader. pendingComparisons has them until it has ended.
+	comparisons        chan cluster.NodeID
+	pendingComparisons sync.Map
 	// savedHolders maps a cluster.NodeID to its durable transport.Holder. holderWrite is a semaphore of one.
 	savedHolders sync.Map
 	holderWrite  chan struct{}
@@ -118,6 +121,7 @@ func Open(config Config) (*Host, error) {
 		config:        config,
 		node:          config.Endpoint.Node(),
 		creations:     make(chan envelope, 256),
+		comparisons:   make(chan cluster.NodeID, 64),
 		lifecycle:     make(chan struct{}, 1),
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
 		holderWrite:   make(chan struct{}, 1),
@@ -131,13 +135,14 @@ func Open(config Config) (*Host, error) {
 	}
 	config.Endpoint.Receive(raftMethod, h.receiveMessage)
 	config.Endpoint.OnDisconnect(h.handleDisconnect)
-	config.Endpoint.SetLogHooks(transport.LogHooks{MeasureSync: h.writer.measureSync, OnSlowNode: h.handleSlowNode})
+	config.Endpoint.SetLogHooks(transport.LogHooks{MeasureSync: h.writer.measureSync, OnSlowNode: h.handleSlowNode, OnLateRequest: h.queueComparison})
 	probeMethod.Handle(config.Endpoint, h.handleProbe)
 	quarantinedLogMethod.Handle(config.Endpoint, h.handleQuarantinedLog)
 	snapshotMethod.HandleWithBodies(config.Endpoint, h.handleSnapshotPage)
 	h.tasks.Go(func() { h.writer.run(h.ctx) })
 	h.tasks.Go(h.runTicker)
 	h.tasks.Go(h.runCreations)
+	h.tasks.Go(h.runComparisons)
 	h.tasks.Go(h.runRemovalChecks)
 	for _, group := range h.ListGroups() {
 		group.start()

@@ -28,7 +28,8 @@ func (h *Host) handleSlowNode(node cluster.NodeID) {
 // hasSlowLeader requires present evidence, so that unrelated stalls of two followers' connections do not add up.
 func (g *Group) hasSlowLeader() bool {
 	leader := cluster.ReplicaID(g.raft.BasicStatus().Lead)
-	return leader != 0 && leader != g.replica && g.host.config.Endpoint.IsStillLate(leader.Node())
+	isSlower := leader == g.election.slowerLeader && time.Since(g.election.comparisonTime) < comparisonLifetime
+	return leader != 0 && leader != g.replica && (isSlower || g.host.config.Endpoint.IsStillLate(leader.Node()))
 }
 
 // isAdmittedByElection reports whether Raft should receive message, for which a refusal is a lost message.

@@ -137,7 +137,7 @@ func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group,
 		return candidate == status.ID || !slices.Contains(status.Membership.Voters, candidate)
 	})
 	for _, report := range s.fetchReports(ctx, group.ID(), candidates, nil) {
-		if report.IsComplete && report.CanLead {
+		if report.IsComplete && report.CanLead && !group.IsSlowerThanMajority(ctx, report.ID) {
 			group.TransferLeadership(report.ID)
 			return
 		}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,14 +17,18 @@ const (
 	delayReportMethod = "transport.late"
 	// verdictLifetime covers a few rechecks, each of which repeats the verdict.
 	verdictLifetime = 4 * recheckInterval
+	// maxMeasuredRoundTrip is the timeout of MeasureRoundTrip.
+	maxMeasuredRoundTrip = time.Second
 )
 
-// LogHooks connects the detection of slow nodes to the node's Raft log. Neither function may block.
+// LogHooks connects the detection of slow nodes to the node's Raft log. No function may block.
 type LogHooks struct {
 	// MeasureSync returns how long a log sync takes at present.
 	MeasureSync func() time.Duration
 	// OnSlowNode is called when a node becomes slow, and again after each late recheck.
 	OnSlowNode func(cluster.NodeID)
+	// OnLateRequest, unless nil, is called with each other node that is to be examined.
+	OnLateRequest func(cluster.NodeID)
 }
 
 // SetLogHooks replaces the hooks of a node without a log.
@@ -51,12 +56,29 @@ func (t *Transport) ExamineNode(node cluster.NodeID, observers ...cluster.NodeID
 		e.selfExaminationTime = time.Now()
 		observers = slices.Concat(observers, e.listReferencesLocked())
 	}
+	onLateRequest := e.hooks.OnLateRequest
 	e.mutex.Unlock()
+	if onLateRequest != nil && node != t.Node() {
+		onLateRequest(node)
+	}
 	for _, observer := range observers {
 		if observer != node && observer != t.Node() {
 			t.sendDelayReport(observer, node)
 		}
 	}
+}
+
+// MeasureRoundTrip probes node. It returns maxMeasuredRoundTrip if node is unreachable or takes longer.
+func (t *Transport) MeasureRoundTrip(ctx context.Context, node cluster.NodeID) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, maxMeasuredRoundTrip)
+	defer cancel()
+	sendTime := time.Now()
+	t.metrics.delayProbes.Inc()
+	// A refusal, such as that of an overloaded node, measures the round trip too.
+	if _, err := t.Call(ctx, node, ClassMetadata, delayProbeMethod, Message{}); errors.Is(err, ErrUnreachable) || errors.Is(err, ErrConnectionLost) {
+		return maxMeasuredRoundTrip
+	}
+	return min(time.Since(sendTime), maxMeasuredRoundTrip)
 }
 
 // IsSlow reports whether node answers or syncs its log much later than its peers do, or did so recently.
