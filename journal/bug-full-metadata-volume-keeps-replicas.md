@@ -11,9 +11,4 @@ outgoing replica keeps its state until the new voters are complete.
 
 **Cost.** A volume that another program fills for a short time can cost a few moves.
 
-**Still open.** Without another target, as with three nodes, the follower stays behind. A build whose follower accepted every entry
-did not heal either, in one run of `full_metadata_volume_never_catches_up.py`. The log before the
-deletes does not fit, and a snapshot needs space beside the state that it replaces, where the node has only the ballast that keeps it running. It
-would have to discard its replica first, without knowing that the new one fits. That state is what a recovery uses if the other two voters are lost, so this was not built.
-
-**Test.** `TestReplicasLeaveANodeWhoseMetadataVolumeIsCritical`.
+**Test.** `TestReplicasLeaveANodeWhoseMetadataVolumeIsCritical`. [A follower without another target](bug-full-follower-never-reaches-deletions.md) takes a snapshot.

@@ -1,17 +1,21 @@
-# A slow leader stays if half of the reference nodes are slow
+# A slow leader stayed if half of the reference nodes were slow
 
-**Found by** a review of [slow nodes](slow-nodes.md). It is open.
+**Found by** a review of [slow nodes](slow-nodes.md).
 
-**Symptom.** With four of six links slowed, a shard keeps its slow leader although both followers are fast.
+**Symptom.** With four of six links slowed, a shard kept its slow leader although both followers were fast.
 
-**Cause.** A follower compares the leader with the upper median of four reference nodes, which is then slow too.
+**Cause.** A follower compared the leader only with the upper median of four reference nodes, which was then slow too.
 
-**Attempt.** A build took the fastest reference's round trip instead. The leader was replaced within 10 s in 13 of 20 simulated runs.
-`TestNothingMovesWhenAllNodesAreSlow` and `TestSlowGatewayMarksNoPeerAsSlow` passed 20 times each.
-The other seven runs were not traced. A follower's four references need not include the only other fast node.
+**Fix.** After a late request, a follower also probes the leader and the group's other voters, in 12 rounds of at least 200 ms. The leader is slow for that group
+if its shortest round trip plus log sync exceeds 40 ms plus five times that of a majority. The election still needs both followers. The minimum ignores a queue that empties,
+and the verdict changes neither readiness nor copies. A leader makes the same comparison before it transfers leadership to the preferred node.
 
-It was not kept. The tolerance for saturation follows the same value, so one idle reference would end the protection that
-[a saturated cluster needed](slow-nodes.md#wrong-guesses). That effect was not measured. A complete fix would compare the leader with the group's other
-follower, which needs a verdict for each group in place of one for each node.
+**Cost.** One probe per late request, at most five a second for each leader's node, and one before each such transfer. A node that is over 40 ms from two
+neighbouring voters does not lead their shard.
 
-**Test.** `TestKnownIssueSlowLeaderStaysWhileMostNodesAreSlow` is expected to fail.
+**Limit.** With one follower down, a slow leader stays. Every commit then needs that node anyway.
+
+**Rejected.** A build took the fastest reference's round trip instead, and replaced the leader within 10 s in 13 of 20 simulated runs.
+The tolerance for saturation follows the same value, so one idle reference would end the protection that [a saturated cluster needed](slow-nodes.md#wrong-guesses).
+
+**Test.** `TestSlowLeaderIsReplacedWhileMostNodesAreSlow`.

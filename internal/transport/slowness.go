@@ -17,8 +17,8 @@ const (
 	delayReportMethod = "transport.late"
 	// verdictLifetime covers a few rechecks, each of which repeats the verdict.
 	verdictLifetime = 4 * recheckInterval
-	// maxMeasuredRoundTrip is the timeout of MeasureRoundTrip.
-	maxMeasuredRoundTrip = time.Second
+	// maxMeasuredDelay is the timeout of MeasureDelay.
+	maxMeasuredDelay = time.Second
 )
 
 // LogHooks connects the detection of slow nodes to the node's Raft log. No function may block.
@@ -68,17 +68,23 @@ func (t *Transport) ExamineNode(node cluster.NodeID, observers ...cluster.NodeID
 	}
 }
 
-// MeasureRoundTrip probes node. It returns maxMeasuredRoundTrip if node is unreachable or takes longer.
-func (t *Transport) MeasureRoundTrip(ctx context.Context, node cluster.NodeID) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, maxMeasuredRoundTrip)
+// MeasureDelay returns the round trip to node plus its log sync, or maxMeasuredDelay if that is less or node is unreachable.
+func (t *Transport) MeasureDelay(ctx context.Context, node cluster.NodeID) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, maxMeasuredDelay)
 	defer cancel()
 	sendTime := time.Now()
 	t.metrics.delayProbes.Inc()
-	// A refusal, such as that of an overloaded node, measures the round trip too.
-	if _, err := t.Call(ctx, node, ClassMetadata, delayProbeMethod, Message{}); errors.Is(err, ErrUnreachable) || errors.Is(err, ErrConnectionLost) {
-		return maxMeasuredRoundTrip
+	message, err := t.Call(ctx, node, ClassMetadata, delayProbeMethod, Message{})
+	if errors.Is(err, ErrUnreachable) || errors.Is(err, ErrConnectionLost) {
+		return maxMeasuredDelay
 	}
-	return min(time.Since(sendTime), maxMeasuredRoundTrip)
+	// A refusal, such as that of an overloaded node, measures the round trip too.
+	delay := time.Since(sendTime)
+	var response delayProbeResponse
+	if err == nil && codec.Unmarshal(message.Header, &response) == nil {
+		delay += response.LogSync
+	}
+	return min(delay, maxMeasuredDelay)
 }
 
 // IsSlow reports whether node answers or syncs its log much later than its peers do, or did so recently.

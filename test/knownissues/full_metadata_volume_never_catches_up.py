@@ -1,6 +1,6 @@
-"""Trigger: the metadata of one follower fills its volume of 64 MiB. Clients then delete every object.
+"""Trigger: the metadata of one follower fills its volume of 64 MiB. Clients then delete 70% of the objects.
 Expected: the follower applies the deletions, and the cluster heals.
-Actual: it uses up its ballast and exits, or refuses the entries that precede the deletions.
+Actual: it refuses the entries that precede the deletions, and has no space for a snapshot beside its old state.
 Control: a volume of 512 MiB.
 """
 
@@ -18,7 +18,7 @@ def has_bug_shown(is_control):
     gateway = cluster.initialize(2)[0]
     paths = [f"/photos/key{index}" for index in range(7000)]
     map_concurrently(lambda path: gateway.client.send_request("PUT", path, headers={"x-amz-meta-value": os.urandom(3500).hex()}), paths)
-    map_concurrently(lambda path: gateway.client.send_request("DELETE", path), paths)
+    map_concurrently(lambda path: gateway.client.send_request("DELETE", path), paths[:4900])
     return not gateway.wait_healed(120)
 
 

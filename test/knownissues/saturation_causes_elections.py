@@ -1,6 +1,6 @@
 """Trigger: 512 writers and 512 readers of 4 KiB saturate six nodes for a minute. No node fails.
 Expected: no election.
-Actual: a node stalls for over 450 ms now and then, and loses its leaderships.
+Actual: a node stalls for over a second now and then, and loses its leaderships.
 Control: 4 writers and 4 readers.
 """
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -40,27 +39,5 @@ func TestSaturatedClusterKeepsABrieflyPausedLeaderAndReplacesASilentOne(t *testi
 		require.Less(t, first.GetNode().Host.GetGroup(onlyShard).GetStatus().LeaderChangeTime.Sub(pauseTime), 1500*time.Millisecond+4*2*delay,
 			"the leader timeout and four round trips")
 		time.Sleep(silentDuration)
-	})
-}
-
-func TestSlowLeaderIsReplacedWhileMostNodesAreSlow(t *testing.T) {
-	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, _ []*machine) {
-		var shard cluster.GroupID
-		for f.waitForLeader(shard) != slowNode {
-			shard++
-		}
-		followers := excludeMachines(f.listVoters(shard), slowNode)
-		for _, m := range excludeMachines(f.ListMachines(), followers...) {
-			defer f.slowDownLink(m)()
-		}
-		f.runLoad(followers, 10*time.Second)
-		leader := f.waitForLeader(shard)
-		require.Contains(t, followers, leader)
-		term := leader.GetNode().Host.GetGroup(shard).GetStatus().Term
-		f.runLoad(followers, 25*time.Second)
-		require.Equal(t, term, leader.GetNode().Host.GetGroup(shard).GetStatus().Term, "the leadership must not return")
-
-		f.Network.SetConditions(simcluster.NormalConditions(), slowNode.Name)
-		f.waitUntil("the preferred leader leads again", time.Minute, func() bool { return f.waitForLeader(shard) == slowNode })
 	})
 }

@@ -14,7 +14,7 @@ import (
 // with the group's other voters. That verdict applies to one group, and has no effect but on its leadership.
 
 const (
-	// A comparison takes the shortest round trip of comparisonRoundCount rounds, so a queue that empties does not count.
+	// A comparison takes the shortest delay of comparisonRoundCount rounds, so a queue that empties does not count.
 	comparisonRoundCount = 12
 	comparisonInterval   = 200 * time.Millisecond
 	// transferRoundCount is that number before a transfer of leadership, which a wrong result only postpones.
@@ -23,17 +23,17 @@ const (
 	comparisonLifetime = 10 * time.Second
 )
 
-// roundTrips has the shortest round trip to each of some nodes.
-type roundTrips map[cluster.NodeID]time.Duration
+// nodeDelays has the lowest result of MeasureDelay for each of some nodes.
+type nodeDelays map[cluster.NodeID]time.Duration
 
-// measureRoundTrips probes subject and others concurrently. It returns nil as soon as subject answers within
+// measureDelays probes subject and others concurrently. It returns nil as soon as subject answers within
 // transport.MinSlowDelay.
-func (h *Host) measureRoundTrips(ctx context.Context, subject cluster.NodeID, others []cluster.NodeID, roundCount int) roundTrips {
-	probe := func(node cluster.NodeID) time.Duration { return h.config.Endpoint.MeasureRoundTrip(ctx, node) }
+func (h *Host) measureDelays(ctx context.Context, subject cluster.NodeID, others []cluster.NodeID, roundCount int) nodeDelays {
+	probe := func(node cluster.NodeID) time.Duration { return h.config.Endpoint.MeasureDelay(ctx, node) }
 	if len(others) == 0 || probe(subject) <= transport.MinSlowDelay {
 		return nil
 	}
-	nodes, shortest := append([]cluster.NodeID{subject}, others...), roundTrips{}
+	nodes, shortest := append([]cluster.NodeID{subject}, others...), nodeDelays{}
 	for round := range roundCount {
 		for index, duration := range async.Map(nodes, probe) {
 			if round == 0 || duration < shortest[nodes[index]] {
@@ -58,7 +58,7 @@ func (s *Status) listThirdVoters(subject cluster.ReplicaID) (nodes []cluster.Nod
 }
 
 // isSlowerThanMajority reports whether the replica of status forms a majority with voters that answer much sooner than subject.
-func (r roundTrips) isSlowerThanMajority(status *Status, subject cluster.ReplicaID) bool {
+func (r nodeDelays) isSlowerThanMajority(status *Status, subject cluster.ReplicaID) bool {
 	faster := slices.DeleteFunc(slices.Clone(status.Membership.Voters), func(voter cluster.ReplicaID) bool {
 		duration, isMeasured := r[voter.Node()]
 		return voter != status.ID && (!isMeasured || r[subject.Node()] <= transport.ComputeDelayLimit(duration))
@@ -69,7 +69,7 @@ func (r roundTrips) isSlowerThanMajority(status *Status, subject cluster.Replica
 // IsSlowerThanMajority reports whether the followers would replace voter if it became the leader. It sends probes.
 func (g *Group) IsSlowerThanMajority(ctx context.Context, voter cluster.ReplicaID) bool {
 	status := g.GetStatus()
-	return g.host.measureRoundTrips(ctx, voter.Node(), status.listThirdVoters(voter), transferRoundCount).isSlowerThanMajority(status, voter)
+	return g.host.measureDelays(ctx, voter.Node(), status.listThirdVoters(voter), transferRoundCount).isSlowerThanMajority(status, voter)
 }
 
 // queueComparison runs when a request to node is late. On overflow it is dropped, and the next late request repeats it.
@@ -107,7 +107,7 @@ func (h *Host) compareLeader(node cluster.NodeID) {
 			others = append(others, status.listThirdVoters(status.Leader)...)
 		}
 	}
-	measured := h.measureRoundTrips(h.ctx, node, slices.Compact(slices.Sorted(slices.Values(others))), comparisonRoundCount)
+	measured := h.measureDelays(h.ctx, node, slices.Compact(slices.Sorted(slices.Values(others))), comparisonRoundCount)
 	if measured == nil {
 		return
 	}
