@@ -78,7 +78,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A resumed node stalled its leaders](bug-resumed-node-stalls-leaders.md)
 - [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
 - [A new voter could not confirm one that had crashed before the move](bug-new-voter-cannot-confirm-a-crashed-one.md)
-- [A slow leader stays if half of the reference nodes are slow](bug-slow-leader-stays-among-slow-nodes.md)
+- [A slow leader stayed if half of the reference nodes were slow](bug-slow-leader-stays-among-slow-nodes.md)
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
@@ -115,6 +115,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A drain called a disk with an only copy safe to remove](bug-drain-ignores-quarantined-copy.md)
 - [A new cluster deleted the bodies on another cluster's disks](bug-foreign-cluster-disk-adopted.md)
 - [A follower with a critically full metadata volume never caught up](bug-full-metadata-volume-keeps-replicas.md)
+- [A follower with a full metadata volume never reached later deletions](bug-full-follower-never-reaches-deletions.md)
 - [A lost manifest marker made a node serve a partial state](bug-lost-manifest-marker.md)
 - [An unreadable metadata sector was not salvaged](bug-metadata-bad-sector.md)
 - [A new replica adopted the snapshot of a lost one](bug-new-replica-adopts-orphaned-snapshot.md)
@@ -230,6 +231,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A draining node was no rebuild target](bug-draining-node-is-no-rebuild-target.md)
 - [A move off a full metadata volume was not recorded](bug-evacuation-is-not-recorded.md)
 - [The first node back from a zone's outage got every shard](bug-first-node-of-a-zone-gets-every-shard.md)
+- [The first nodes back in a wiped zone got far too many replicas](bug-wiped-zone-overloads-first-nodes.md)
 - [A voter without space blocked moves and rebuilds](bug-full-voter-blocks-moves.md)
 - [A cluster map over 64 MiB kept a wiped node out](bug-large-map-blocks-wiped-node.md)
 - [Repair did not notice a log on another partition](bug-log-on-another-partition.md)
