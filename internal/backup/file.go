@@ -57,7 +57,7 @@ type record struct {
 // isOmittedByRclone reports whether rclone takes the object for a directory, or its key for a relative path.
 func (r *record) isOmittedByRclone() bool {
 	segments := strings.Split(r.Key, "/")
-	return r.Size == 0 && strings.HasSuffix(r.Key, "/") || r.Key == "/" || slices.Contains(segments, ".") || slices.Contains(segments, "..")
+	return r.Size == 0 && strings.HasSuffix(r.Key, "/") || strings.Trim(r.Key, "/") == "" || slices.Contains(segments, ".") || slices.Contains(segments, "..")
 }
 
 // fileReader joins the records of a file with keys that arrive in ascending order.

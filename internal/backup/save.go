@@ -4,25 +4,27 @@ import (
 	"context"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
 // SaveResult counts what Save has written, and what a backup omits.
 type SaveResult struct {
 	ObjectCount int `json:"object_count"`
-	// OmittedCount objects have data that rclone does not copy.
+	// OmittedCount objects have data that rclone does not copy, or make it omit others.
 	OmittedCount           int `json:"omitted_count"`
 	NoncurrentVersionCount int `json:"noncurrent_version_count"`
 }
 
 // Save writes the bucket's public access and the attributes of its current versions to output.
 func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error) {
-	result := &SaveResult{}
+	result, collisions := &SaveResult{}, &collisionFinder{bucket: b}
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	access, err := b.getAccess(ctx)
@@ -42,11 +44,12 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error
 		})
 		for _, saved := range records {
 			if err == nil && saved != nil {
-				err = encoder.Encode(saved)
-				if saved.Size > 0 && saved.isOmittedByRclone() {
+				var problem string
+				if problem, err = describeOmission(ctx, saved, collisions); problem != "" {
 					result.OmittedCount++
-					b.ReportProblem(saved.Key, `has the path segment "." or "..", or is only a slash, so rclone omits it`)
+					b.ReportProblem(saved.Key, problem)
 				}
+				err = errors.Join(err, encoder.Encode(saved))
 			}
 		}
 		return err
@@ -65,6 +68,21 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error
 		return nil, fmt.Errorf("the ACL or policy of bucket %q changed meanwhile; repeat the command", b.Name)
 	}
 	return result, encoder.Encode(record{IsEnd: true})
+}
+
+// describeOmission returns why rclone omits data because of the key of saved, or "".
+func describeOmission(ctx context.Context, saved *record, collisions *collisionFinder) (string, error) {
+	switch other, err := collisions.findCollision(ctx, saved); {
+	case err != nil:
+		return "", err
+	case other != "":
+		return fmt.Sprintf("has an empty path segment that rclone confuses with the path of %q, so it omits one of them", other), nil
+	case saved.Size > 0 && saved.isOmittedByRclone():
+		return `has the path segment "." or "..", or only slashes, so rclone omits it`, nil
+	case strings.ContainsRune(saved.Key, '\u201b'):
+		return "has the character U+201B, which rclone takes for its escape character", nil
+	}
+	return "", nil
 }
 
 func (b *Bucket) countNoncurrentVersions(ctx context.Context) (count int, err error) {

@@ -254,3 +254,28 @@ func TestDocumentedCopyBackReplacesNoObject(t *testing.T) {
 	}
 	require.Equal(t, keys[:1], s.selectPublicKeys(keys))
 }
+
+func TestSaveFailsIfRcloneOmitsAKey(t *testing.T) {
+	requireProgram(t, "rclone", "version")
+	t.Parallel()
+	backupLines, _, _ := readBackupCommands(t)
+	copyCommand := strings.NewReplacer("kavrel:photos", "kavrel:photos --retries 1", "offsite:photos", "kavrel:copy").Replace(backupLines[len(backupLines)-1])
+	for _, keys := range [][]string{
+		{"trip//1", "trip/trip/2"}, {"a/trip//", "a/trip/trip/2"}, {"a/!//1", "a/!/!/2"}, {"a//0", "a//a/2", "a///1"}, {"album/", "album/album"},
+		{"a//", "a//a"}, {"it\u201b\u201bs", "it\u201bs"}, {"//"},
+		{"/a", "a//a", "a//b/c", "a/a", "b/", "b/b/b", "b/bb", "c//1", "c/cc/1", strings.Repeat("d", 900) + "//1"},
+	} {
+		t.Run(keys[0], func(t *testing.T) {
+			t.Parallel()
+			source := startSite(t, t.TempDir())
+			source.runCommands("kavrel bucket create photos", "kavrel bucket create copy")
+			for _, key := range keys {
+				source.requireStatus(200, "PUT", "/"+url.PathEscape(key), key)
+			}
+			_, saveErr := source.tryCommand(saveCommand)
+			source.runCommands(copyCommand)
+			isWhole := strings.Contains(source.runCommands("kavrel bucket save-attributes copy copied --json || true"), fmt.Sprintf(`"object_count": %d,`, len(keys)))
+			require.Equal(t, isWhole, saveErr == nil, "keys %q, error %v", keys, saveErr)
+		})
+	}
+}
