@@ -118,9 +118,13 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 		}
 	}
 	// A page with more absent bodies than can be in flight belongs to a backlog.
-	if len(absent) <= urgentQueueLength {
+	// Nor is a body in flight after its grace period, so a list of lost chunks does not wait on each shard.
+	if len(absent) <= urgentQueueLength && (request.IsRehash || len(s.listNewReferences(request.Shard, absent)) > 0) {
 		if request.IsRehash {
-			s.prioritizeNewReferences(request.Shard, absent)
+			// A write that skipped this replica a moment ago is not damage.
+			for _, id := range s.listNewReferences(request.Shard, absent) {
+				s.Prioritize(request.Shard, id)
+			}
 		}
 		if absent, err = s.waitForBodies(ctx, request.Shard, absent, nil); err != nil {
 			return nil, err
@@ -142,24 +146,25 @@ func (s *Service) Inspect(ctx context.Context, request *InspectRequest) (*Inspec
 	return result, err
 }
 
-// prioritizeNewReferences fetches those of chunks that are in their grace period, which outlasts waitForBodies.
-// A write that skipped this replica a moment ago is not damage.
-func (s *Service) prioritizeNewReferences(shardID cluster.GroupID, chunks []shard.ChunkRow) {
+// listNewReferences returns those of chunks that are in their grace period, which outlasts waitForBodies.
+func (s *Service) listNewReferences(shardID cluster.GroupID, chunks []shard.ChunkRow) (ids []chunk.ID) {
 	w := s.getWorker(shardID)
 	if w == nil {
-		return
+		return nil
 	}
 	for _, row := range chunks {
 		value, closer, err := s.config.Metadata.Get(metastore.SpaceMissing.MakeChunkKey(shardID, row.ID))
 		if err != nil {
-			// waitForBodies reports the chunk, or the error of the database.
+			// waitForBodies drops a chunk that has arrived, and reports an error of the database.
+			ids = append(ids, row.ID)
 			continue
 		}
 		logIndex, _ := binary.Uvarint(value)
 		if closer.Close() == nil && logIndex > w.settledIndex.Load() {
-			s.Prioritize(shardID, row.ID)
+			ids = append(ids, row.ID)
 		}
 	}
+	return ids
 }
 
 // readReferencePage returns the next references, whether or not they have a body.

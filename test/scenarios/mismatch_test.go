@@ -187,6 +187,46 @@ func TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter(t *testing.T) {
 	})
 }
 
+// The steps are those of "Replicas that differ" in docs/operations.md.
+func TestOperatorCanKeepAnyOfThreeStates(t *testing.T) {
+	for keptIndex := range 3 {
+		t.Run(fmt.Sprint(keptIndex), func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				machines := f.ListMachines()
+				kept := machines[keptIndex]
+				f.putObjects(kept, 3)
+				for _, m := range machines {
+					f.writeForeignRow(m, onlyShard, m.Name, 1)
+				}
+				f.requireBadMetadata(machines...)
+				rejected := slices.Delete(slices.Clone(machines), keptIndex, keptIndex+1)
+				for attempt := 0; ; attempt++ {
+					require.Less(t, attempt, 40, "the kept node never leads")
+					if f.FindLeader(onlyShard) == rejected[1] {
+						slices.Reverse(rejected)
+					}
+					rejected[0].Stop()
+					time.Sleep(5 * time.Minute)
+					if f.FindLeader(onlyShard) == kept {
+						break
+					}
+					f.startMachines(rejected[0])
+					time.Sleep(10 * time.Second)
+				}
+				for _, m := range rejected {
+					m.WipeMetadata()
+					f.startMachines(m)
+					time.Sleep(time.Minute)
+				}
+				f.requireHealed()
+				for _, m := range machines {
+					require.True(t, f.hasForeignRow(m, onlyShard, kept.Name), m.Name)
+				}
+			})
+		})
+	}
+}
+
 func TestSnapshotBesideAnAbsentVoterDoesNotOutvoteIt(t *testing.T) {
 	runScenario(t, simcluster.Config{RetainedEntryCount: 16}, func(t *testing.T, f *fixture) {
 		wrong, intact, lagging := f.getShardMachines()

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -312,5 +313,29 @@ func TestVerifyFollowsAMovedReplicaButNotAnAbsentOne(t *testing.T) {
 		}
 		require.ElementsMatch(t, []adminapi.VerifyKind{adminapi.VerifyBodies, adminapi.VerifyFiles, adminapi.VerifyState}, shardKinds)
 		f.startMachines(stopped)
+	})
+}
+
+func TestListOfLostChunksDoesNotWaitForTheirBodies(t *testing.T) {
+	const objectCount = 3
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		gateway := f.GetMachine(0)
+		f.putObjects(gateway, objectCount)
+		require.NoError(t, f.WaitHealed(time.Minute))
+		for _, m := range f.ListMachines() {
+			for _, body := range f.objects {
+				f.rotBody(m, body)
+			}
+		}
+		for key := range f.objects {
+			f.requireStatus(http.StatusServiceUnavailable, gateway, http.MethodGet, key, nil)
+		}
+		f.requireNotHealed(gateway, time.Minute)
+		// The reports of all shards wait for 0.7 s of simulated time together. A wait on each replica would add 2 s for each shard.
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+		defer cancel()
+		damage := requireAdminCall(t, gateway, adminapi.ListDamage, adminapi.DamageRequest{Limit: objectCount})
+		require.NoError(t, ctx.Err())
+		require.Len(t, damage.Chunks, objectCount)
 	})
 }

@@ -1,0 +1,11 @@
+# The procedure for replicas that differ could wait for ever
+
+**Found by** an independent test of the operator's tools, with a row deleted from a leader's database. Step 1 said to stop any rejected node and wait until the
+kept one leads. If the other rejected node led, that never happened.
+
+**Cause.** Only the operator knows which state to keep. A leader with a mismatch hands over only to a voter without one, or if it is itself a copy.
+
+**Fix.** The step now stops the rejected leader, and is repeated if the other rejected node wins the election. Rotating the leadership by itself was rejected:
+the leader could change between the operator's check and the rebuild, which would then copy a rejected state.
+
+**Test.** `TestOperatorCanKeepAnyOfThreeStates` follows the steps for each of three different states.
