@@ -64,4 +64,20 @@ Without the start burst, that second has 15 to 29 ms, and seven of ten runs had 
 
 The other three, all on one host, had 8.4, 12 and 48. Their p99 was normal for 7 to 10 s, and then 24 to 445 ms until the end. On the other host, repair reached
 250 to 320 MiB/s at about that time, beside 240 MiB/s of client writes. Together that exceeds the 350 to 470 MiB/s to which a host can limit the disk.
-That host ran no control, and its repair rates were not kept. So a fault of the renewed baseline (83af8a4), which starts after 8 s, is not excluded.
+That host ran no control, and its repair rates were not kept.
+
+## Controls on a host that limits its disk
+
+Six `wiped-node` runs of 36bcd0e alternated with six controls (`--control 25s`), with `--series`.
+
+| | PUT p50 ratio | PUT p99 ratio | Healed, s |
+|---|---|---|---|
+| Rebuild | 1.05, 1.18, 1.12, 0.98, 1.73, 2.70 | 8.33, 1.42, 1.39, 1.01, 22.3, 2.50 | 13, 14, 14, 11, 34, 28 |
+| No fault | 1.12, 1.10, 0.98, 1.21, 0.92, 0.92 | 3.99, 1.40, 1.05, 24.4, 0.29, 0.90 | |
+
+The controls have the same episodes: p50 goes from 4 to 15 ms or more, and p99 from 7 to 45 ms or more, for 4 to 33 s. In the run of 0.29 the episode began in the baseline.
+In the rebuild of 2.50 it began 7 s before the wipe. During the episodes of 22.3 and 2.50, repair stayed at 66 MiB/s or less, near the floor of its five receivers, and in the
+second it grew again once the episode ended. So the renewed baseline (83af8a4) does not cause them. In the run of 8.33, one second had a p99 of 84 ms after repair had reached 250 MiB/s,
+and repair fell to 32 MiB/s in the next. A limit that shows no delay until it is reached cannot be foreseen.
+
+Six `overflow` runs of that commit healed in 41, 38, 34, 39, 36 and 38 s, with p50 ratios of 0.61, 0.96, 0.96, 0.96, 0.86 and 0.96, and p99 ratios of 1.05, 1.30, 1.12, 1.13, 0.97 and 1.23.
