@@ -45,12 +45,21 @@ func (r *request) newCall() *object.Call {
 		call.Key.ID = computeCallID(appendFields(seed, proxyID))
 		return call
 	}
-	call.Key.ID, call.AttemptNumber = computeCallID(seed), parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))
+	call.Key.ID, call.AttemptNumber = computeCallID(seed), r.getAttemptNumber()
 	call.Version1RequestID = r.computeVersion1RequestID(accessKeyID, invocationID)
 	if proxyID != "" {
 		call.ProxyID = computeCallID(appendFields(seed, proxyID))
 	}
 	return call
+}
+
+// getAttemptNumber returns zero if the client does not number its attempts. The CRT client aws-c-s3 repeats the headers
+// that an SDK gave it, including "attempt=1". The C++ SDK is excepted, because its forked processes repeat invocation IDs.
+func (r *request) getAttemptNumber() uint32 {
+	if userAgent := r.getHeader("User-Agent"); strings.Contains(userAgent, "CRTS3NativeClient/") && !strings.Contains(userAgent, "aws-sdk-cpp") {
+		return 0
+	}
+	return parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))
 }
 
 // computeVersion1RequestID must match the release of cluster version 1, whose nodes may serve another attempt of the call.

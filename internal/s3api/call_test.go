@@ -35,3 +35,24 @@ func FuzzParseAttemptNumber(f *testing.F) {
 		}
 	})
 }
+
+func TestRepeatedAttemptNumberIsARetryOnlyFromTheCRTClient(t *testing.T) {
+	const crtProduct = " CRTS3NativeClient/0.1.x platform/unknown"
+	for userAgent, expected := range map[string]string{
+		"aws-cli/2.36.47 md/awscrt#0.36.2" + crtProduct: "newer",
+		"aws-cli/2.36.47 md/awscrt#0.36.2":              "older",
+		"aws-sdk-cpp/1.11.600 md/aws-crt#0.32.8":        "older",
+		"aws-sdk-cpp/1.11.600" + crtProduct:             "older",
+	} {
+		t.Run(userAgent, func(t *testing.T) {
+			f := newFixture(t)
+			header := []string{"User-Agent", userAgent, "amz-sdk-invocation-id", "1", "amz-sdk-request", "attempt=1"}
+			f.requireSuccess("PUT", "/photos/a", "older", header...)
+			for _, proxyID := range []string{"", "", "1", "2"} {
+				f.requireSuccess("PUT", "/photos/a", "newer")
+				f.requireSuccess("PUT", "/photos/a", "older", append(header, proxyRequestIDHeader, proxyID)...)
+				f.requireContents("a", expected)
+			}
+		})
+	}
+}
