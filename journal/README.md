@@ -181,6 +181,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`s3cmd --acl-private` left an object public](bug-s3cmd-acl-private-leaves-object-public.md)
 - [s3cmd published a copy that it had made private](bug-s3cmd-publishes-private-copy.md)
 - [s3cmd turned a bucket's ACL into the object's own](bug-s3cmd-stores-inherited-acl.md)
+- [The `inherited-*` grant displaced the owner's](bug-inherited-grant-displaces-the-owner.md)
 - [`s3cmd mv` published objects during a rolling upgrade](bug-inherited-grantees-precede-their-version.md)
 - [PutObjectAcl with a `bucket-owner-*` ACL hid an object](bug-bucket-owner-acl-hides-object.md)
 - [A node that missed a change to private dropped the ACL `public-read`](bug-stale-node-drops-public-read.md)
@@ -188,6 +189,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A read-only key got 403 for CreateBucket of an existing bucket](bug-read-only-key-cannot-repeat-create-bucket.md)
 - [The holder of a SigV2 listing URL could list any prefix](bug-sigv2-listing-prefix-is-unsigned.md)
 - [A SigV2 URL reached other objects](bug-sigv2-url-reaches-other-objects.md)
+- [A SigV2 URL for a bucket's ACL could set a public policy](bug-sigv2-acl-url-sets-a-policy.md)
 - [A gateway with a slow clock accepted expired signatures and keys](bug-slow-gateway-accepts-expired-signature.md)
 - [A slow gateway let an expired key finish a bucket call](bug-slow-gateway-lets-expired-key-change-bucket.md)
 

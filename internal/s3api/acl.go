@@ -15,6 +15,8 @@ const (
 	publicReadACL   = "public-read"
 	storedACLHeader = "X-Kavrel-Acl"
 	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
+	// policyWithACLParameter makes PutBucketAcl set the policy in its body too.
+	policyWithACLParameter = "x-kavrel-policy"
 	// These grantees mark the ACL of an object that has none of its own. They differ, so that a client which adds or
 	// removes the grant to all users can be told from one that writes the document back.
 	inheritedPublicID  = "inherited-public"
@@ -91,10 +93,11 @@ func (r *request) writeACL(readers aclReaders) error {
 	if readers == allReaders || readers == inheritedPublicReaders {
 		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, allUsersURI}, "READ"})
 	}
+	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
+	// This grant is last, so that the others have the indexes that clients expect.
 	if id := map[aclReaders]string{inheritedPublicReaders: inheritedPublicID, inheritedPrivateReaders: inheritedPrivateID}[readers]; id != "" {
 		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{id, id}, ""}, "READ"})
 	}
-	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
 	return r.writeXML("AccessControlPolicy", struct {
 		Owner  *owner
 		Grants []grant `xml:"AccessControlList>Grant"`
@@ -158,7 +161,7 @@ func parseGrants(data []byte) (aclReaders, error) {
 func getBucketACL(r *request) error { return r.writeACL(getACLReaders(r.bucket.IsPublicRead)) }
 
 func putBucketACL(r *request) error {
-	if r.query.Has("x-kavrel-policy") {
+	if r.query.Has(policyWithACLParameter) {
 		return putBucketPolicy(r)
 	}
 	readers, err := r.readACL()

@@ -45,8 +45,8 @@ func TestOnlyGrantsOfCannedACLsAreAccepted(t *testing.T) {
 			expected := document
 			if document == publicDocument && target == "/photos/a?acl" {
 				// The bucket is public, so the object stores no ACL.
-				expected = strings.Replace(document, "</Grant>", `</Grant><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">`+
-					"<ID>inherited-public</ID><DisplayName>inherited-public</DisplayName></Grantee><Permission>READ</Permission></Grant>", 1)
+				expected = strings.Replace(document, "</AccessControlList>", `<Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">`+
+					"<ID>inherited-public</ID><DisplayName>inherited-public</DisplayName></Grantee><Permission>READ</Permission></Grant></AccessControlList>", 1)
 			}
 			require.Equal(t, expected, f.requireSuccess("GET", target, "").body)
 		}

@@ -3,6 +3,10 @@ package s3api
 import (
 	"strings"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
 )
 
 func TestInheritedACLOfAPublicBucketEndsWithIt(t *testing.T) {
@@ -41,5 +45,21 @@ func TestBucketOwnerACLOnlyEndsAnObjectsOwnPublicAccess(t *testing.T) {
 			f.requireSuccess("PUT", "/photos/"+key+"?acl", "", aclHeader, acl)
 			f.requirePublic(key, initialACL == acl)
 		}
+	}
+}
+
+// Clients index the grants, so the owner's has the same index as without an inherited-* grant.
+func TestInheritedGrantIsLast(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a", "data")
+	for bucketACL, expected := range map[string][]string{privateACL: {ownerID, inheritedPrivateID}, publicReadACL: {allUsersURI, ownerID, inheritedPublicID}} {
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, bucketACL)
+		output, err := f.client.GetObjectAcl(t.Context(), &s3.GetObjectAclInput{Bucket: new(bucketName), Key: new("a")})
+		require.NoError(t, err)
+		var grantees []string
+		for _, entry := range output.Grants {
+			grantees = append(grantees, aws.ToString(entry.Grantee.ID)+aws.ToString(entry.Grantee.URI))
+		}
+		require.Equal(t, expected, grantees)
 	}
 }

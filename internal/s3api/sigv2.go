@@ -37,7 +37,7 @@ func isSubresource(name string) bool {
 	case "accelerate", "acl", "analytics", "attributes", "cors", "delete", "inventory", "legal-hold", "lifecycle",
 		"location", "logging", "metrics", "notification", "object-lock", "partNumber", "policy", "replication",
 		"requestPayment", "restore", "retention", "select", "select-type", "tagging", "torrent", "uploadId",
-		"uploads", "versionId", "versioning", "versions", "website":
+		"uploads", "versionId", "versioning", "versions", "website", policyWithACLParameter:
 		return true
 	}
 	return strings.HasPrefix(name, "response-")

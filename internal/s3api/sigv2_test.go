@@ -175,3 +175,13 @@ func TestChangedFormIsRefusedOrHasTheSignedEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestSigV2URLForABucketACLSetsNoPolicy(t *testing.T) {
+	root := newFixture(t)
+	anonymous := root.withKey(nil)
+	root.requireSuccess("PUT", "/photos/public/a", "data")
+	target := buildSigV2Target("/photos", url.Values{"acl": {""}, "x-amz-acl": {privateACL}}, "PUT\n\n\n"+lateExpiry+"\nx-amz-acl:private\n/photos?acl")
+	anonymous.requireSuccess("PUT", target, "")
+	anonymous.requireCode("SignatureDoesNotMatch", "PUT", target+"&x-kavrel-policy", samplePolicy)
+	root.requirePublic("public/a", false)
+}
