@@ -204,6 +204,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [One fast clock postdated versions](bug-fast-clock-postdates-version.md)
 - [Versioning read Enabled while overwrites destroyed versions](bug-half-applied-setting-is-reported.md)
 - [Three clients had harmless headers refused](bug-harmless-headers-are-refused.md)
+- [The CRT client could not download, or upload parts with a full-object checksum](bug-crt-client-is-refused.md)
 - [A cut-off node answered bucket calls from its stale map](bug-isolated-node-answers-bucket-calls.md)
 - [`NewerNoncurrentVersions` could expire a version that must be kept](bug-kept-noncurrent-version-expires.md)
 - [An interrupted expiry waited for the next hourly scan](bug-lost-expiry-waits-an-hour.md)
@@ -222,6 +223,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A CORS rule without a scheme, or with a list of headers, never matched](bug-cors-rule-without-scheme-never-matches.md)
 - [`Pragma: no-cache` was stored as `Cache-Control`](bug-pragma-is-stored-as-cache-control.md)
 - [`${filename}` dropped a backslash](bug-form-drops-backslash-of-file-name.md)
+- [A tab, a control character or a final backslash got a wrong answer](bug-unusual-characters-in-requests.md)
 - [A page of versions was out of order](bug-version-page-is-unordered.md)
 - [One page of versions mixed two states of a key](bug-version-page-mixes-states.md)
 - [A conditional multipart upload or form overwrote the object](bug-write-conditions-are-ignored.md)

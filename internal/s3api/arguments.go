@@ -88,7 +88,7 @@ func buildHeaderRules() map[string]headerRule {
 		// parseChecksumHeader refuses an empty or repeated checksum with the code that clients expect.
 		add(headerRule{acceptsRoute: hasChecksum, isList: true, allowsEmpty: true}, getChecksumHeader(algorithm))
 	}
-	add(headerRule{checkValue: requireImplementedValue("ENABLED")}, checksumModeHeader)
+	add(headerRule{checkValue: requireImplementedValue("ENABLED", "DISABLED")}, checksumModeHeader)
 	add(headerRule{checkValue: requireImplementedValue(fullObjectChecksum, compositeChecksum)}, checksumTypeHeader)
 	add(headerRule{acceptsRoute: matchOperations("CompleteMultipartUpload")}, "X-Amz-Mp-Object-Size")
 	add(headerRule{acceptsRoute: matchOperations("GetObjectAttributes"), isList: true}, "X-Amz-Object-Attributes")
@@ -128,9 +128,10 @@ func isOptionalOnRead(name string, operation *route) bool {
 		(name == "If-None-Match" || name == "If-Modified-Since" || name == "If-Range" || name == "Range")
 }
 
+// requireImplementedValue accepts each of values in any case.
 func requireImplementedValue(values ...string) func(name, value string) error {
 	return func(name, value string) error {
-		if !slices.Contains(values, value) {
+		if !slices.ContainsFunc(values, func(implemented string) bool { return strings.EqualFold(value, implemented) }) {
 			return errNotImplemented.WithMessage("Header %s is implemented only with the value %s.", name, strings.Join(values, " or "))
 		}
 		return nil

@@ -249,3 +249,20 @@ func TestCORSOriginMatchesAsTypedOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The CRT client sends these values in lower case.
+func TestChecksumModeAndTypeMatchInAnyCase(t *testing.T) {
+	f := newFixture(t)
+	crc := f.requireSuccess("PUT", "/photos/b", "video", algorithmHeader, "crc32").header.Get("x-amz-checksum-crc32")
+	for checksumType, otherType := range map[string]string{"full_object": "composite", "Composite": "Full_Object"} {
+		target := f.createUpload("a", algorithmHeader, "crc32", checksumTypeHeader, checksumType)
+		document := f.uploadOnlyPart(target, "video")
+		f.requireCode("BadDigest", "POST", target, document, checksumTypeHeader, otherType)
+		f.requireSuccess("POST", target, document, checksumTypeHeader, checksumType)
+		require.Equal(t, strings.ToUpper(checksumType), f.requireSuccess("HEAD", "/photos/a", "", checksumModeHeader, "ENABLED").header.Get(checksumTypeHeader))
+	}
+	for mode, expected := range map[string]string{"enabled": crc, "Enabled": crc, "DISABLED": "", "disabled": ""} {
+		require.Equal(t, expected, f.requireSuccess("GET", "/photos/b", "", checksumModeHeader, mode).header.Get("x-amz-checksum-crc32"), mode)
+	}
+	f.requireCode("NotImplemented", "GET", "/photos/b", "", checksumModeHeader, "enable")
+}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/xml"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -94,5 +96,50 @@ func TestRetriedCreateBucketSucceedsOnlyWithItsRecord(t *testing.T) {
 		f.backend.isControlDown.Store(isControlDown)
 		f.requireSuccess("PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1", proxyRequestIDHeader, "1")
 		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=2")
+	}
+}
+
+// The CRT client recognizes an empty object by ActualObjectSize.
+func TestInvalidRangeErrorHasTheObjectSize(t *testing.T) {
+	f := newFixture(t)
+	for body, size := range map[string]string{"": "0", "data": "4"} {
+		f.requireSuccess("PUT", "/photos/a", body)
+		require.Contains(t, f.requireCode("InvalidRange", "GET", "/photos/a", "", "Range", "bytes=4-9").body,
+			"<RangeRequested>bytes=4-9</RangeRequested><ActualObjectSize>"+size+"</ActualObjectSize>")
+	}
+	require.NotContains(t, f.withKey(nil).requireCode("AccessDenied", "GET", "/photos/a", "", "Range", "bytes=4-9").body, "ActualObjectSize")
+}
+
+// The Go SDK signs a tab as it is, and the fixture's signer as a space.
+func TestHeaderWithATabIsSignedInEitherForm(t *testing.T) {
+	f := newFixture(t)
+	for _, value := range []string{"a\tb", "a  \t\t  b  c"} {
+		_, err := f.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucketName), Key: new("a"), Metadata: map[string]string{"name": value}})
+		require.NoError(t, err)
+		require.Contains(t, f.requireSuccess("HEAD", "/photos/a", "").header.Get("X-Amz-Meta-Name"), "\t")
+		f.requireSuccess("PUT", "/photos/a", "", "X-Amz-Meta-Name", value)
+	}
+	request := f.newRequest("PUT", "/photos/a", "", "X-Amz-Meta-Name", "ab")
+	request.Header.Set("X-Amz-Meta-Name", "a\tb")
+	require.Equal(t, "SignatureDoesNotMatch", f.roundTrip(request).code)
+}
+
+func TestResponseNamesNoOtherKeyThanItsRequest(t *testing.T) {
+	f := newFixture(t)
+	for key, expected := range map[string]string{"a\x01": "", "a\uFFFF": "", "a\t\r\n<&": "a\t\r\n<&", "a\uFFFD": "a\uFFFD"} {
+		escapedKey := url.PathEscape(key)
+		target := f.createUpload(escapedKey)
+		parts := f.uploadOnlyPart(target, "data")
+		for _, response := range []testResponse{
+			f.requireSuccess("POST", "/photos/"+escapedKey+"?uploads", ""),
+			f.requireSuccess("GET", target, ""),
+			f.requireCode("NoSuchKey", "GET", "/photos/"+escapedKey, ""),
+			f.requireSuccess("POST", target, parts),
+			f.postField(key, "success_action_status", "201"),
+		} {
+			var document struct{ Key string }
+			require.NoError(t, xml.Unmarshal([]byte(response.body), &document))
+			require.Equal(t, expected, document.Key, response.body)
+		}
 	}
 }

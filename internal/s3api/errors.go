@@ -3,6 +3,7 @@ package s3api
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/object"
@@ -52,6 +53,8 @@ type errorDocument struct {
 	Message          string
 	BucketName       string `xml:",omitempty"`
 	Key              string `xml:",omitempty"`
+	RangeRequested   string `xml:",omitempty"`
+	ActualObjectSize string `xml:",omitempty"`
 	ServerTime       string `xml:",omitempty"`
 	StringToSign     string `xml:",omitempty"`
 	CanonicalRequest string `xml:",omitempty"`
@@ -95,13 +98,17 @@ func (r *request) classifyError(err error) (converted *object.Error, isExpected 
 // writeError sends converted, with the details that its cause provides.
 func (r *request) writeError(converted *object.Error, cause error) {
 	document := errorDocument{
-		Code: converted.Code, Message: converted.Message, BucketName: r.bucketName, Key: r.key, RequestID: r.id,
+		Code: converted.Code, Message: converted.Message, BucketName: r.bucketName, Key: r.getXMLKey(), RequestID: r.id,
 	}
 	if mismatch, isMismatch := errors.AsType[*sigv4.MismatchError](cause); isMismatch {
 		document.StringToSign, document.CanonicalRequest = mismatch.StringToSign, mismatch.CanonicalRequest
 	}
 	if errors.Is(cause, sigv4.ErrTimeSkewed) || errors.Is(cause, sigv4.ErrExpired) {
 		document.ServerTime = r.startTime.UTC().Format(time.RFC3339)
+	}
+	// The CRT client starts a download with a range, and recognizes an empty object by this size.
+	if size, isUnsatisfied := strings.CutPrefix(getFirstValue(r.responseHeader, "Content-Range"), unsatisfiedRangePrefix); isUnsatisfied {
+		document.RangeRequested, document.ActualObjectSize = r.getHeader("Range"), size
 	}
 	if converted.IsRetryable() {
 		r.setHeader("Retry-After", "1")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/kavrel/kavrel/internal/object"
 )
@@ -15,6 +16,9 @@ import (
 const maxProxyBufferBytes = 128 << 20
 
 const defaultContentType = "binary/octet-stream"
+
+// unsatisfiedRangePrefix precedes the object's size in the Content-Range of a 416 response.
+const unsatisfiedRangePrefix = "bytes */"
 
 // download is the response to GetObject or HeadObject. It holds its header back until the first verified bytes
 // arrive, so that an earlier failure is still an S3 error.
@@ -109,7 +113,7 @@ func (d *download) start(result *object.QueryResult) (io.Writer, error) {
 		return nil, nil
 	case result.Error != nil:
 		if errors.Is(result.Error, object.ErrInvalidRange) {
-			r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(version.Size, 10))
+			r.setHeader("Content-Range", unsatisfiedRangePrefix+strconv.FormatInt(version.Size, 10))
 		}
 		return nil, result.Error
 	case (d.get.Range != nil || d.get.PartNumber > 0) && result.Length > 0:
@@ -153,7 +157,7 @@ func (d *download) writeHeader() error {
 // setContentHeaders sets the headers that a 304 response omits. It sets none if it fails.
 func (d *download) setContentHeaders() error {
 	r, result, version := d.request, d.result, d.result.Version
-	if r.getHeader(checksumModeHeader) == "ENABLED" {
+	if strings.EqualFold(r.getHeader(checksumModeHeader), "ENABLED") {
 		checksum, err := d.getChecksum()
 		if err != nil {
 			return err

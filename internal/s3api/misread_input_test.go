@@ -70,7 +70,9 @@ func TestPragmaIsNotStoredAsCacheControl(t *testing.T) {
 }
 
 func TestFormKeepsTheBackslashOfAFileName(t *testing.T) {
-	for encoded, expected := range map[string]string{`a\(1).txt`: `a\(1).txt`, `a\\(1).txt`: `a\(1).txt`, `a\b`: `a\b`, `a\"b`: `a"b`} {
+	for encoded, expected := range map[string]string{
+		`a\(1).txt`: `a\(1).txt`, `a\\(1).txt`: `a\(1).txt`, `a\b`: `a\b`, `a\"b`: `a"b`, `a\`: `a\`, `a\\`: `a\`, `a\"`: `a"`,
+	} {
 		upload, err := readForm("multipart/form-data; boundary=b",
 			strings.NewReader("--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\""+encoded+"\"\r\n\r\ndata\r\n--b--\r\n"))
 		require.NoError(t, err)

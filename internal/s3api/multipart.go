@@ -95,7 +95,7 @@ func createMultipartUpload(r *request) (err error) {
 	if create.ChecksumAlgorithm, err = parseOptionalAlgorithm(r.getHeader(algorithmHeader)); err != nil {
 		return err
 	}
-	algorithm, checksumType := create.ChecksumAlgorithm, r.getHeader(checksumTypeHeader)
+	algorithm, checksumType := create.ChecksumAlgorithm, strings.ToUpper(r.getHeader(checksumTypeHeader))
 	create.IsFullObjectChecksum = algorithm == object.ChecksumCRC64NVME || checksumType == fullObjectChecksum && algorithm.IsCRC()
 	effectiveType := formatChecksumType(algorithm, create.IsFullObjectChecksum)
 	if checksumType != "" && checksumType != effectiveType {
@@ -111,7 +111,7 @@ func createMultipartUpload(r *request) (err error) {
 		Bucket   string
 		Key      string
 		UploadID string `xml:"UploadId"`
-	}{r.bucketName, r.key, result.Upload.ID.String()})
+	}{r.bucketName, r.getXMLKey(), result.Upload.ID.String()})
 }
 
 func (r *request) parsePutPart() (*object.PutPart, error) {
@@ -187,7 +187,7 @@ func completeMultipartUpload(r *request) error {
 	return r.writeXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket, Key, ETag string
 		objectChecksum
-	}{r.getObjectURL(), r.bucketName, r.key, quoteETag(result.ETag), newObjectChecksum(result.Checksum)})
+	}{r.getObjectURL(), r.bucketName, r.getXMLKey(), quoteETag(result.ETag), newObjectChecksum(result.Checksum)})
 }
 
 // checkRepeatedAttributes refuses a completion that names other attributes than its upload has.
@@ -223,7 +223,7 @@ func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 
 // checkChecksumType refuses a completion that names another checksum type than the object would get.
 func (r *request) checkChecksumType(complete *object.CompleteUpload) error {
-	requestedType := r.getHeader(checksumTypeHeader)
+	requestedType := strings.ToUpper(r.getHeader(checksumTypeHeader))
 	if requestedType == "" {
 		return nil
 	}
@@ -332,7 +332,7 @@ func listParts(r *request) error {
 		Bucket, Key string
 		uploadDescription
 		partPage
-	}{r.bucketName, r.key, describeUpload(result.Upload), page})
+	}{r.bucketName, r.getXMLKey(), describeUpload(result.Upload), page})
 }
 
 // queryParts completes query with the client's marker and page size, and runs it.

@@ -26,6 +26,18 @@ const maxFormFieldBytes = 64 << 10
 // clients escape only a backslash or a quote.
 var backslashEscaper = strings.NewReplacer(`\\`, `\\`, `\"`, `\"`, `\`, `\\`)
 
+// escapeBackslashes returns the Content-Disposition of a form field as package mime expects it.
+func escapeBackslashes(disposition string) string {
+	escaped := backslashEscaper.Replace(disposition)
+	if prefix, hasSuffix := strings.CutSuffix(escaped, `\"`); hasSuffix {
+		if _, _, err := mime.ParseMediaType(escaped); err != nil {
+			// The quote ends a browser's file name, whose last character is the backslash.
+			return prefix + `\\"`
+		}
+	}
+	return escaped
+}
+
 // form is a POST upload whose fields have been read and whose file has not.
 type form struct {
 	// fields has canonical header names and one value for each.
@@ -47,7 +59,7 @@ func readForm(contentType string, body io.Reader) (*form, error) {
 		if err != nil {
 			return nil, convertFormError(err)
 		}
-		part.Header.Set("Content-Disposition", backslashEscaper.Replace(part.Header.Get("Content-Disposition")))
+		part.Header.Set("Content-Disposition", escapeBackslashes(part.Header.Get("Content-Disposition")))
 		name := http.CanonicalHeaderKey(part.FormName())
 		if name == "File" {
 			limitedBody.N = math.MaxInt64
@@ -226,7 +238,7 @@ func (r *request) writeFormResponse(fields http.Header, etag string) error {
 		return r.writeStatus(http.StatusOK)
 	case "201":
 		return r.writeDocument(http.StatusCreated, newRootElement("", "PostResponse"),
-			struct{ Location, Bucket, Key, ETag string }{r.getObjectURL(), r.bucketName, r.key, etag})
+			struct{ Location, Bucket, Key, ETag string }{r.getObjectURL(), r.bucketName, r.getXMLKey(), etag})
 	}
 	return r.writeStatus(http.StatusNoContent)
 }

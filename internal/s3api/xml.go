@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/kavrel/kavrel/internal/object"
 )
@@ -117,6 +118,18 @@ func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) erro
 	return encoder.EncodeElement(struct {
 		Text string `xml:",innerxml"`
 	}{t.escape()}, start)
+}
+
+// getXMLKey returns the request's key, or "" if XML 1.0 cannot represent it. encoding/xml would name another key,
+// and most clients cannot parse the character references of exactText.
+func (r *request) getXMLKey() string {
+	isForbidden := func(character rune) bool {
+		return requiresEscaping(character) && !strings.ContainsRune("\t\n\r<>&", character)
+	}
+	if !utf8.ValidString(r.key) || strings.ContainsFunc(r.key, isForbidden) {
+		return ""
+	}
+	return r.key
 }
 
 // omitZero returns nil for the zero value, which omits an optional element.

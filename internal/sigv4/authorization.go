@@ -75,6 +75,8 @@ type Authorization struct {
 	validity      time.Duration
 	signedHeaders string
 	signature     string
+	// preservesTabs selects the canonical form of the Go SDK, which collapses only the spaces of a header value.
+	preservesTabs bool
 	// key is set by a successful Verify.
 	key signingKey
 }

@@ -20,7 +20,7 @@ func (a *Authorization) appendCanonicalRequest(output []byte, request *http.Requ
 	output = append(query.appendCanonical(output), '\n')
 	for name := range strings.SplitSeq(a.signedHeaders, ";") {
 		output = append(append(output, name...), ':')
-		output = append(appendHeaderValue(output, request, name), '\n')
+		output = append(appendHeaderValue(output, request, name, a.preservesTabs), '\n')
 	}
 	return append(appendLines(output, "", a.signedHeaders), a.PayloadHash...)
 }
@@ -43,7 +43,7 @@ func appendLines(output []byte, lines ...string) []byte {
 }
 
 // appendHeaderValue appends the canonical value of the header with the given lower-case name.
-func appendHeaderValue(output []byte, request *http.Request, name string) []byte {
+func appendHeaderValue(output []byte, request *http.Request, name string, preservesTabs bool) []byte {
 	mapKey := append(make([]byte, 0, 64), name...)
 	for index, character := range mapKey {
 		if 'a' <= character && character <= 'z' && (index == 0 || mapKey[index-1] == '-') {
@@ -68,16 +68,20 @@ func appendHeaderValue(output []byte, request *http.Request, name string) []byte
 		if index > 0 {
 			output = append(output, ',')
 		}
-		output = appendCollapsed(output, value)
+		output = appendCollapsed(output, value, preservesTabs)
 	}
 	return output
 }
 
 // appendCollapsed appends value without outer white space and with each inner run of it as one space.
-func appendCollapsed(output []byte, value string) []byte {
-	const whiteSpace = " \t"
+// With preservesTabs, an inner tab is not white space.
+func appendCollapsed(output []byte, value string, preservesTabs bool) []byte {
+	whiteSpace := " \t"
 	value = strings.Trim(value, whiteSpace)
-	for strings.IndexByte(value, ' ') >= 0 || strings.IndexByte(value, '\t') >= 0 {
+	if preservesTabs {
+		whiteSpace = " "
+	}
+	for strings.IndexByte(value, ' ') >= 0 || !preservesTabs && strings.IndexByte(value, '\t') >= 0 {
 		index := strings.IndexAny(value, whiteSpace)
 		output = append(append(output, value[:index]...), ' ')
 		value = strings.TrimLeft(value[index:], whiteSpace)

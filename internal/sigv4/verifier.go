@@ -34,8 +34,13 @@ func (v *Verifier) Verify(request *http.Request, query Query, authorization *Aut
 	}
 	key, isCached := v.cache.getKey(secret, authorization.scope)
 	isSignedPath := func(escapedPath string) bool {
-		signature := authorization.computeSignature(&key, request, escapedPath, query)
-		return signature.isEqual([]byte(authorization.signature))
+		variant := *authorization
+		for _, variant.preservesTabs = range [...]bool{false, true} {
+			if signature := variant.computeSignature(&key, request, escapedPath, query); signature.isEqual([]byte(authorization.signature)) {
+				return true
+			}
+		}
+		return false
 	}
 	// Some clients sign the path as they send it, in another encoding of the same bytes.
 	if path := EscapePath(request.URL.Path); !isSignedPath(path) && !isSignedPath(request.URL.EscapedPath()) {
