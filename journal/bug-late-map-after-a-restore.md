@@ -14,3 +14,5 @@ of the control group, while a node with the newer map is off. The causes are rea
 If that voter stopped the group, the plan keeps the restored map instead; that happened in 3 of 25 runs.
 
 **Tests.** `TestLateMapEvictsNoNodeAndAllowsARecovery`, `TestRemovedNodeWithANewerMapDoesNotStopTheControlGroup`.
+
+The [epochs of the map](bug-forked-cluster-map.md) have since replaced these fixes, and closed the open cases.

@@ -13,3 +13,5 @@ A node takes a whole map from a node outside its distribution tree, and in a rec
 ## Tests
 
 The case `partitioned` of `TestRestoredControlGroupContinuesFromTheNewestMap`.
+
+The [epochs of the map](bug-forked-cluster-map.md) have since replaced this fix.

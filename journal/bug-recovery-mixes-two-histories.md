@@ -29,3 +29,5 @@ what an import can restore. A shard cannot recreate the bucket, because it lacks
 map's buckets during the recovery was not built: it fails for a name that both histories used, and an interrupted recovery would have lost that map.
 
 **Tests.** `TestStatusCountsTheObjectsOfALostBucketSeparately`, `TestRecoveryKeepsOneHistoryInAllDivergedGroups`, `health.TestRecoverySelectsTheSameSideOfEveryDivergedGroup`.
+
+The [epochs of the map](bug-forked-cluster-map.md) have since replaced the choice of one map: a recovery merges those of the answering nodes.

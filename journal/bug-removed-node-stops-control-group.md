@@ -17,3 +17,5 @@ The leader ignores the version of a gone node. Outside the distribution tree, a 
 ## Tests
 
 `TestRemovedNodeWithANewerMapDoesNotStopTheControlGroup`.
+
+The [epochs of the map](bug-forked-cluster-map.md) have since replaced this fix, and closed the open case.

@@ -20,3 +20,5 @@ A fix needs a digest of each map's history in every change and request. `TestKno
 ## Tests
 
 `TestRestoredControlGroupContinuesFromTheNewestMap`.
+
+The [epochs of the map](bug-forked-cluster-map.md) have since replaced the comparison of versions, and closed the open case.

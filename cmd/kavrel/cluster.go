@@ -300,14 +300,21 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	if slices.ContainsFunc(plan.Groups, func(group adminapi.GroupRecovery) bool { return group.IsDiverged }) {
 		fmt.Fprintln(output, "  - In each diverged group, all writes of the history that its survivor lacks.")
 	}
-	if first := plan.Groups[0]; first.Group == "control" && first.IsDiverged {
-		fmt.Fprintln(output, "    That includes its keys, revocations and settings, and its buckets with their objects in every shard.")
-	} else if first.Group == "control" {
-		fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement after map version %d, the newest that an answering node has.\n", plan.MapVersion)
-		fmt.Fprintln(output, "    If the control group was restored, all its changes since then are lost too, with the objects of its new buckets.")
+	if first := plan.Groups[0]; first.Group == "control" {
+		switch {
+		case plan.IsMerge:
+			fmt.Fprintln(output, "  - Changes of the cluster map that no answering node has. The buckets, keys, revocations, settings and nodes of its histories are merged.")
+		case first.IsDiverged:
+			fmt.Fprintln(output, "    That includes its keys, revocations and settings, and its buckets with their objects in every shard.")
+		default:
+			fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement after map version %d, the newest that an answering node has.\n", plan.MapVersion)
+		}
 		if len(plan.AbsentNodes) > 0 {
 			fmt.Fprintf(output, "    These nodes do not answer either and may have such changes, so start them first if you can: %s\n", strings.Join(plan.AbsentNodes, " "))
 		}
+	}
+	for _, conflict := range plan.Conflicts {
+		fmt.Fprintf(output, "  - %s\n", escapeText(conflict))
 	}
 	if count := countShardsWithoutSurvivor(plan); count > 0 {
 		fmt.Fprintf(output, "  - ALL objects of the %d shards without a survivor. Their keys will be reported as absent, and cannot be listed.\n", count)

@@ -15,6 +15,10 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "not a member of a cluster yet", http.StatusServiceUnavailable)
 		return
 	}
+	if err := s.config.Control.CheckMap(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	waitingCount, isStarting, hasCheckedShard := 0, false, false
 	for _, group := range s.listLocalGroups() {
 		switch status := group.GetStatus(); {

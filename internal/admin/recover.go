@@ -37,27 +37,11 @@ const (
 // The control group comes first, because it records the removals. A group stays in the plan until its last step, which
 // is atomic, so Recover can be interrupted and repeated.
 func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
-	if _, isCurrent, _ := s.getNewestMap(ctx); !isCurrent {
-		s.config.Control.FetchNewestMap(ctx)
-	}
-	o, err := s.observe(ctx, recoveryReportTimeout)
+	proposal, err := s.proposeRecovery(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	var quarantined []multiraft.QuarantinedReplica
-	if !request.ShouldIgnoreQuarantined {
-		if quarantined, err = s.fetchQuarantinedReplicas(ctx, o); err != nil {
-			return nil, err
-		}
-	}
-	historyNodes, err := findHistoryNodes(o, request.HistoryNodes)
-	if err != nil {
-		return nil, err
-	}
-	recovery, err := o.PlanRecoveryOfHistory(historyNodes, quarantined)
-	if err != nil {
-		return nil, err
-	}
+	o, recovery := proposal.observation, proposal.recovery
 	if err := checkSourceSupport(o, recovery); err != nil {
 		return nil, err
 	}
@@ -77,7 +61,7 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 		return nil, err
 	}
 	if recovery.Groups[0].Group == cluster.ControlGroup.String() {
-		if err := s.recoverControlGroup(ctx, recovery); err != nil {
+		if err := s.recoverControlGroup(ctx, recovery, proposal.branches); err != nil {
 			return nil, fmt.Errorf("recover the control group on %s: %w", health.GetNodeName(o.Map, recovery.NewVoters[cluster.ControlGroup].Node()), err)
 		}
 	}
@@ -101,6 +85,20 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 		s.reconcileBuckets(ctx)
 	}
 	return &recovery.RecoveryPlan, err
+}
+
+func (s *Server) planRecovery(ctx context.Context, o *health.Observation, request *adminapi.RecoverRequest) (_ *health.Recovery, err error) {
+	var quarantined []multiraft.QuarantinedReplica
+	if !request.ShouldIgnoreQuarantined {
+		if quarantined, err = s.fetchQuarantinedReplicas(ctx, o); err != nil {
+			return nil, err
+		}
+	}
+	historyNodes, err := findHistoryNodes(o, request.HistoryNodes)
+	if err != nil {
+		return nil, err
+	}
+	return o.PlanRecoveryOfHistory(historyNodes, quarantined)
 }
 
 // findHistoryNodes returns the IDs of the nodes with names. Each must answer, or its history would be discarded.
@@ -199,13 +197,12 @@ func (s *Server) getLocalGroup(id cluster.GroupID) (*multiraft.Group, error) {
 	return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, id)
 }
 
-func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recovery) error {
+func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recovery, branches control.Recovery) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	request := &controlRecoveryRequest{Recovery: control.Recovery{
-		Voter: recovery.NewVoters[cluster.ControlGroup], MapVersion: recovery.MapVersion, LostNodes: recovery.LostNodeIDs,
-		IsDiverged: recovery.Groups[0].IsDiverged,
-	}}
+	request := &controlRecoveryRequest{Recovery: branches}
+	request.Recovery.Voter, request.Recovery.MapVersion = recovery.NewVoters[cluster.ControlGroup], recovery.MapVersion
+	request.Recovery.LostNodes, request.Recovery.IsDiverged = recovery.LostNodeIDs, recovery.Groups[0].IsDiverged
 	if _, hasSurvivor := recovery.Survivors[cluster.ControlGroup]; hasSurvivor {
 		request.LogSource = recovery.Sources[cluster.ControlGroup]
 	} else {

@@ -25,6 +25,11 @@ type Map struct {
 	// FormerVoterCount is the most voters that a shard had settled on before a move, up to the normal count. It tells
 	// a cluster that has lost nodes from one that was always small.
 	FormerVoterCount int `cbor:"11,keyasint,omitempty"`
+	// Epoch is the last of Epochs, which are keyed by their first versions. Like Changes, they need Version3.
+	Epoch  Epoch             `cbor:"20,keyasint,omitzero"`
+	Epochs map[uint64]*Epoch `cbor:"21,keyasint,omitempty"`
+	// Changes has the most recently changed subjects, with which a recovery merges two branches of the map.
+	Changes map[string]*RecordChange `cbor:"22,keyasint,omitempty"`
 }
 
 // MapSource provides a node's copy of the map.

@@ -135,7 +135,7 @@ func (c *Client) callLeader(ctx context.Context, request leaderRequest) error {
 // tryControlNodes asks each node that may lead once, and follows their hints.
 func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*leaderResponse, error) {
 	m := c.GetMap()
-	request.MapVersion = m.Version
+	request.MapVersion, request.MapEpoch = m.Version, m.Epoch
 	queue := append([]cluster.NodeID{c.getLeaderHint()}, m.Control.ListHosts()...)
 	tried := []cluster.NodeID{0}
 	lastError := errNoLeader
@@ -153,6 +153,9 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 		switch {
 		case err != nil:
 			lastError = err
+		case response.SenderRefusal != nil:
+			c.fail(response.SenderRefusal)
+			return nil, response.SenderRefusal
 		case response.IsServed:
 			c.mu.Lock()
 			c.leaderHint = node

@@ -6,7 +6,7 @@ import (
 	"github.com/kavrel/kavrel/internal/placement"
 )
 
-// command is an entry of the control log. Exactly one of the pointer and slice fields after Call is set.
+// command is an entry of the control log. Exactly one of the pointer and slice fields after Epoch is set.
 type command struct {
 	// RequestID is the same in every retry, which then gets the result of the first attempt.
 	RequestID uint64 `cbor:"1,keyasint,omitempty"`
@@ -17,6 +17,8 @@ type command struct {
 	UnixMilli int64 `cbor:"3,keyasint,omitempty"`
 	// Call, unless nil, is the S3 client's call that a CreateBucket, UpdateBucket or RecordCall finishes.
 	Call *object.Call `cbor:"60,keyasint,omitzero"`
+	// Epoch begins with the command, unless that continues the map's. It is zero below cluster.Version3.
+	Epoch cluster.Epoch `cbor:"70,keyasint,omitzero"`
 
 	Initialize      *cluster.Map       `cbor:"4,keyasint,omitempty"`
 	Register        *registration      `cbor:"5,keyasint,omitempty"`
@@ -167,6 +169,7 @@ func (c *command) computeDelta(m *cluster.Map) (*delta, *refusal) {
 		base = getHeader(m)
 	}
 	u := &update{delta: newDelta(base.Version, base), m: m, unixMilli: c.UnixMilli}
+	u.BaseEpochID = base.Epoch.ID
 	if refused := c.getAction()(u); refused != nil || u.Header == base && u.countRecords() == 0 {
 		return nil, refused
 	}

@@ -44,14 +44,14 @@ func (c *Client) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []c
 	if c.services.Endpoint.IsSuspected(delegate) {
 		timeout = suspectConfirmTimeout
 	}
-	if _, err := callNode(ctx, c.localNode, confirmMethod, delegate, timeout, &confirmRequest{MapVersion: m.Version}); err != nil {
+	if _, err := callNode(ctx, c.localNode, confirmMethod, delegate, timeout, &confirmRequest{MapVersion: m.Version, MapEpoch: m.Epoch}); err != nil {
 		return append(c.confirmMap(ctx, m, others), delegate)
 	}
 	if len(others) == 0 {
 		return nil
 	}
 	deadline, _ := ctx.Deadline()
-	request := &confirmRequest{MapVersion: m.Version, Subtree: others, Timeout: time.Until(deadline) - replyAllowance}
+	request := &confirmRequest{MapVersion: m.Version, MapEpoch: m.Epoch, Subtree: others, Timeout: time.Until(deadline) - replyAllowance}
 	response, err := callNode(ctx, c.localNode, confirmMethod, delegate, confirmTimeout, request)
 	if err != nil {
 		return c.confirmMap(ctx, m, others)
@@ -60,6 +60,11 @@ func (c *Client) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []c
 }
 
 func (c *Client) handleConfirm(ctx context.Context, from cluster.NodeID, request *confirmRequest) (*confirmResponse, error) {
+	position := cluster.MapPosition{Version: request.MapVersion, Epoch: request.MapEpoch}
+	if m := c.GetMap(); m != nil && isForkedFrom(m, position) {
+		c.recordFork(m, "")
+		return nil, ErrForkedMap
+	}
 	if version := getVersion(c.GetMap()); version < request.MapVersion {
 		if err := c.obtainMap(ctx, from, version, request.MapVersion); err != nil {
 			return nil, fmt.Errorf("update map version %d to %d: %w", version, request.MapVersion, err)
@@ -81,7 +86,10 @@ func (c *Client) obtainMap(ctx context.Context, source cluster.NodeID, baseVersi
 	ctx, cancel := context.WithTimeout(ctx, nodeConfirmTimeout)
 	defer cancel()
 	if response, err := fetchMethod.Call(ctx, c.services.Endpoint, source, &fetchRequest{MapVersion: baseVersion}); err == nil {
-		c.installOrLog(response.Delta)
+		if m := c.GetMap(); c.installOrLog(response.Delta) {
+			c.recordFork(m, "")
+			return ErrForkedMap
+		}
 	}
 	return c.waitForVersion(ctx, version)
 }

@@ -16,10 +16,11 @@ type header struct {
 	ClusterVersion   uint32           `cbor:"5,keyasint,omitempty"`
 	ShardCount       int              `cbor:"6,keyasint,omitempty"`
 	FormerVoterCount int              `cbor:"7,keyasint,omitempty"`
+	Epoch            cluster.Epoch    `cbor:"8,keyasint,omitzero"`
 }
 
 func getHeader(m *cluster.Map) header {
-	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards), m.FormerVoterCount}
+	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards), m.FormerVoterCount, m.Epoch}
 }
 
 // delta holds the final value of each record that changed between two map versions. A nil record is a deletion.
@@ -33,6 +34,10 @@ type delta struct {
 	Placements  map[cluster.GroupID]*cluster.Placement `cbor:"4,keyasint,omitempty"`
 	Buckets     map[string]*cluster.Bucket             `cbor:"5,keyasint,omitempty"`
 	AccessKeys  map[string]*cluster.AccessKey          `cbor:"6,keyasint,omitempty"`
+	// BaseEpochID is that of the map with BaseVersion.
+	BaseEpochID uint64                           `cbor:"7,keyasint,omitempty"`
+	Epochs      map[uint64]*cluster.Epoch        `cbor:"8,keyasint,omitempty"`
+	Changes     map[string]*cluster.RecordChange `cbor:"9,keyasint,omitempty"`
 }
 
 func newDelta(baseVersion uint64, target header) *delta {
@@ -43,6 +48,8 @@ func newDelta(baseVersion uint64, target header) *delta {
 		Placements:  map[cluster.GroupID]*cluster.Placement{},
 		Buckets:     map[string]*cluster.Bucket{},
 		AccessKeys:  map[string]*cluster.AccessKey{},
+		Epochs:      map[uint64]*cluster.Epoch{},
+		Changes:     map[string]*cluster.RecordChange{},
 	}
 }
 
@@ -53,6 +60,8 @@ func newFullDelta(m *cluster.Map) *delta {
 		Placements: maps.Collect(m.IteratePlacements),
 		Buckets:    m.Buckets,
 		AccessKeys: m.AccessKeys,
+		Epochs:     m.Epochs,
+		Changes:    m.Changes,
 	}
 }
 
@@ -68,11 +77,14 @@ func mergeDeltas(deltas []*delta) *delta {
 		return deltas[0]
 	}
 	merged := newDelta(deltas[0].BaseVersion, deltas[len(deltas)-1].Header)
+	merged.BaseEpochID = deltas[0].BaseEpochID
 	for _, d := range deltas {
 		maps.Copy(merged.Nodes, d.Nodes)
 		maps.Copy(merged.Placements, d.Placements)
 		maps.Copy(merged.Buckets, d.Buckets)
 		maps.Copy(merged.AccessKeys, d.AccessKeys)
+		maps.Copy(merged.Epochs, d.Epochs)
+		maps.Copy(merged.Changes, d.Changes)
 	}
 	return merged
 }
@@ -89,6 +101,7 @@ func (d *delta) applyTo(base *cluster.Map) *cluster.Map {
 	next.Nodes = applyRecords(next.Nodes, d.Nodes)
 	next.Buckets = applyRecords(next.Buckets, d.Buckets)
 	next.AccessKeys = applyRecords(next.AccessKeys, d.AccessKeys)
+	next.Epoch, next.Epochs, next.Changes = d.Header.Epoch, applyRecords(next.Epochs, d.Epochs), applyRecords(next.Changes, d.Changes)
 	if len(d.Placements) == 0 {
 		return &next
 	}

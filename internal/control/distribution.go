@@ -71,7 +71,10 @@ func listUpstreams(m *cluster.Map, self cluster.NodeID) []cluster.NodeID {
 func (d *distributor) installCommittedMaps() {
 	for {
 		if group := d.getControlGroup(); group != nil {
-			d.installOrLog(getMachineHistory(group).getDeltaSince(d.GetMap().Version))
+			history, m := getMachineHistory(group), d.GetMap()
+			if committed := history.getMap(); d.installOrLog(history.getDeltaSince(m.Version)) || committed != nil && isForkedFrom(m, committed.GetPosition()) {
+				d.recordFork(m, "")
+			}
 		}
 		select {
 		case <-d.ctx.Done():
@@ -126,10 +129,7 @@ func (d *distributor) pollUpstreams() bool {
 			continue
 		}
 		if response, err := callNode(d.ctx, d.localNode, fetchMethod, node, request.Timeout+callTimeout, &request); err == nil {
-			if !d.isFromAbandonedHistory(m.Nodes[node].PeerAddress, response) {
-				d.installOrLog(response.Delta)
-			}
-			if response.IsConnected {
+			if d.installFetched(m.Nodes[node].PeerAddress, response) && response.IsConnected {
 				d.setConnected(!isRoot)
 				return true
 			}
@@ -162,7 +162,7 @@ func (d *distributor) fetchFromAnyNode() {
 			if err != nil {
 				return
 			}
-			d.installWholeMap(d.ctx, address, response.Delta)
+			d.installFetched(address, response)
 			for _, suggestion := range response.Addresses {
 				d.services.Endpoint.SuggestAddress(suggestion)
 			}
@@ -197,7 +197,15 @@ func (d *distributor) handleFetch(ctx context.Context, _ cluster.NodeID, request
 		m, changed := d.WatchMap()
 		isConnected, disconnected := d.watchConnected()
 		if ctx.Err() != nil || !isConnected || getVersion(m) > request.MapVersion {
-			response := &fetchResponse{Delta: d.history.getDeltaSince(request.MapVersion), IsConnected: isConnected}
+			response := &fetchResponse{Delta: d.history.getDeltaSince(request.MapVersion), IsConnected: isConnected, Node: d.self.ID}
+			if m != nil {
+				response.Position = m.GetPosition()
+			}
+			if group := d.getControlGroup(); group != nil {
+				if committed := getMachineHistory(group).getMap(); committed != nil {
+					response.ReplicaPosition, response.IsReplicaStopped = committed.GetPosition(), group.GetStatus().IsDiverged
+				}
+			}
 			if request.NeedsAddresses {
 				response.Addresses = d.services.Endpoint.ListUnrecordedAddresses()
 			}

@@ -39,10 +39,11 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 	if status := group.GetStatus(); !status.IsLeader || history.getMap() == nil {
 		return &leaderResponse{Leader: status.Leader.Node()}, nil
 	}
-	if err := l.checkRequestHistory(ctx, group, from, request); err != nil {
-		if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
-			return &leaderResponse{IsServed: true, Refusal: refused}, nil
-		}
+	position := cluster.MapPosition{Version: request.MapVersion, Epoch: request.MapEpoch}
+	if refused := checkGoneSender(history.getMap(), from, position); refused != nil {
+		return &leaderResponse{SenderRefusal: refused}, nil
+	}
+	if err := l.checkHistory(ctx, group, position); err != nil {
 		return nil, err
 	}
 	response := &leaderResponse{IsServed: true}
@@ -81,8 +82,12 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 // propose commits change on the leader and returns its refusal. A command that some replica could not apply
 // never enters the log.
 func propose(ctx context.Context, group *multiraft.Group, change command) error {
-	if refused := change.checkSupported(getMachineHistory(group).getMap()); refused != nil {
+	m := getMachineHistory(group).getMap()
+	if refused := change.checkSupported(m); refused != nil {
 		return refused
+	}
+	if m != nil && m.ClusterVersion >= cluster.Version3 {
+		change.Epoch = cluster.Epoch{ID: generateEpochID(), Term: group.GetStatus().Term, StartUnixMilli: time.Now().UnixMilli()}
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()

@@ -32,6 +32,9 @@ type localNode struct {
 	storeLock chan struct{}
 	// readmissions has the address of a control node whose recovered map lacks this node.
 	readmissions chan string
+	// forkedMap and forkSources have the arguments of recordFork.
+	forkedMap   atomic.Pointer[cluster.Map]
+	forkSources chan string
 }
 
 func newLocalNode(config Config) (*localNode, error) {
@@ -46,6 +49,7 @@ func newLocalNode(config Config) (*localNode, error) {
 		storeLock: make(chan struct{}, 1),
 
 		readmissions: make(chan string, 1),
+		forkSources:  make(chan string, 1),
 	}
 	m, err := readMap(config.Metadata, makeLocalMapPrefix())
 	if err != nil {
@@ -95,6 +99,7 @@ func (n *localNode) runWithStore(ctx context.Context, action func() error) error
 }
 
 // install persists and publishes change, unless it is nil or the node's map is already as new.
+// It returns ErrForkedMap if change is of another branch.
 func (n *localNode) install(ctx context.Context, change *delta) error {
 	if change == nil {
 		return nil
@@ -104,11 +109,17 @@ func (n *localNode) install(ctx context.Context, change *delta) error {
 		if current != nil && current.ClusterID != change.Header.ClusterID {
 			return newRefusal(ErrAlreadyInitialized, "node %q belongs to cluster %x", n.self.Name, uint64(current.ClusterID))
 		}
+		if current != nil && isForkedFrom(current, cluster.MapPosition{Version: change.Header.Version, Epoch: change.Header.Epoch}) {
+			return ErrForkedMap
+		}
 		if change.Header.Version <= getVersion(current) {
 			return nil
 		}
 		if change.BaseVersion > getVersion(current) {
 			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current))
+		}
+		if current != nil && !change.continuesMap(current) {
+			return ErrForkedMap
 		}
 		next := change.applyTo(current)
 		if current == nil && next.Nodes[n.self.ID] == nil {
@@ -132,10 +143,12 @@ func (n *localNode) install(ctx context.Context, change *delta) error {
 	})
 }
 
-func (n *localNode) installOrLog(change *delta) {
-	if err := n.install(n.ctx, change); err != nil && n.ctx.Err() == nil {
+func (n *localNode) installOrLog(change *delta) (isForked bool) {
+	err := n.install(n.ctx, change)
+	if isForked = errors.Is(err, ErrForkedMap); err != nil && !isForked && n.ctx.Err() == nil {
 		n.config.Logger.Warn("install the cluster map", "error", err)
 	}
+	return isForked
 }
 
 func (n *localNode) persist(change *delta) error {

@@ -74,6 +74,9 @@ func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error)
 		return nil, err
 	}
 	if change != nil {
+		if request.Epoch.ID != 0 && !change.isFull() {
+			change.trackHistory(m, request.Epoch)
+		}
 		if err := trackPredecessors(batch, m, change, request.UnixMilli); err != nil {
 			return nil, err
 		}

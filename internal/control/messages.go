@@ -47,6 +47,8 @@ type leaderRequest struct {
 	ReportedNodes []cluster.NodeID `cbor:"3,keyasint,omitempty"`
 	// NeedsUsageRound means that the caller is short of space, or that its disks differ from its record.
 	NeedsUsageRound bool `cbor:"10,keyasint,omitempty"`
+	// MapEpoch is that of the caller's map.
+	MapEpoch cluster.Epoch `cbor:"11,keyasint,omitzero"`
 }
 
 type leaderResponse struct {
@@ -55,6 +57,8 @@ type leaderResponse struct {
 	Leader   cluster.NodeID `cbor:"2,keyasint,omitempty"`
 	Refusal  *refusal       `cbor:"3,keyasint,omitempty"`
 	Delta    *delta         `cbor:"4,keyasint,omitempty"`
+	// SenderRefusal, without IsServed, means that the caller is gone and must stop. It needs cluster.Version3.
+	SenderRefusal *refusal `cbor:"5,keyasint,omitempty"`
 }
 
 type fetchRequest struct {
@@ -70,6 +74,12 @@ type fetchResponse struct {
 	IsConnected bool `cbor:"2,keyasint,omitempty"`
 	// Addresses answers NeedsAddresses.
 	Addresses []transport.NodeAddress `cbor:"3,keyasint,omitempty"`
+	// Node is the answering node, Position that of its map, and ReplicaPosition that of its control replica, if any.
+	Node            cluster.NodeID      `cbor:"4,keyasint,omitempty" since:"3"`
+	Position        cluster.MapPosition `cbor:"5,keyasint,omitzero" since:"3"`
+	ReplicaPosition cluster.MapPosition `cbor:"6,keyasint,omitzero" since:"3"`
+	// IsReplicaStopped means that the control replica has stopped for a divergence.
+	IsReplicaStopped bool `cbor:"7,keyasint,omitempty" since:"3"`
 }
 
 // confirmRequest asks a node to persist MapVersion and to have Subtree do the same.
@@ -77,6 +87,7 @@ type confirmRequest struct {
 	MapVersion uint64           `cbor:"1,keyasint,omitempty"`
 	Subtree    []cluster.NodeID `cbor:"2,keyasint,omitempty"`
 	Timeout    time.Duration    `cbor:"3,keyasint,omitempty"`
+	MapEpoch   cluster.Epoch    `cbor:"4,keyasint,omitzero"`
 }
 
 type confirmResponse struct {

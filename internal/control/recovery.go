@@ -2,12 +2,12 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/codec"
 	"github.com/kavrel/kavrel/internal/metastore"
@@ -26,52 +26,27 @@ type Recovery struct {
 	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
 	// IsDiverged means that the replica's log supplies the map, because the newest map may be of another history.
 	IsDiverged bool `cbor:"5,keyasint,omitempty"`
-}
-
-// FetchNewestMap installs the newest map of the members, the seeds and the unknown nodes that have connected to this
-// one. It does not need the control group.
-func (c *Client) FetchNewestMap(ctx context.Context) {
-	isAsked := map[string]bool{c.self.PeerAddress: true}
-	for m := c.GetMap(); m != nil && ctx.Err() == nil; m = c.GetMap() {
-		var addresses []string
-		addAddress := func(address string) {
-			if !isAsked[address] {
-				isAsked[address], addresses = true, append(addresses, address)
-			}
-		}
-		for _, node := range listNodes(m, func(*cluster.Node) bool { return true }) {
-			addAddress(m.Nodes[node].PeerAddress)
-		}
-		for _, unknown := range c.services.Endpoint.ListUnknownNodes() {
-			addAddress(unknown.Address)
-		}
-		for _, seed := range c.config.JoinAddresses {
-			addAddress(seed)
-		}
-		if len(addresses) == 0 {
-			return
-		}
-		offers := async.Map(addresses, func(address string) *delta {
-			if response, err := callAddress(ctx, c.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
-				return response.Delta
-			}
-			return nil
-		})
-		for index, offered := range offers {
-			c.installWholeMap(ctx, addresses[index], offered)
-		}
-	}
+	// Base, unless nil, is the newest map in place of the node's. Heads and UsedBuckets are then the other arguments of MergeBranches.
+	Base        *cluster.Map       `cbor:"6,keyasint,omitempty"`
+	Heads       []*cluster.Map     `cbor:"7,keyasint,omitempty"`
+	UsedBuckets []cluster.BucketID `cbor:"8,keyasint,omitempty"`
+	// AnsweringNodes are up in the first map, so that they confirm it. The stopped group could not record their return.
+	AnsweringNodes []cluster.NodeID `cbor:"9,keyasint,omitempty"`
 }
 
 // RecoverControlGroup makes this node the only voter of the control group in one atomic step. The first map continues
 // recovery.MapVersion, which mapSource has, and supersedes the maps of absent nodes.
 func (c *Client) RecoverControlGroup(ctx context.Context, mapSource cluster.NodeID, recovery *Recovery) error {
-	if getVersion(c.GetMap()) < recovery.MapVersion {
-		if err := c.obtainMap(ctx, mapSource, 0, recovery.MapVersion); err != nil {
+	if recovery.Base == nil && getVersion(c.GetMap()) < recovery.MapVersion {
+		response, err := fetchMethod.Call(ctx, c.services.Endpoint, mapSource, &fetchRequest{})
+		if err == nil {
+			err = c.install(ctx, response.Delta)
+		}
+		if err != nil {
 			return fmt.Errorf("fetch map version %d: %w", recovery.MapVersion, err)
 		}
 	}
-	state := newRecoveryMachine(c.GetMap(), recovery, c.config.Clock.Now().UnixMilli())
+	state := newRecoveryMachine(cmp.Or(recovery.Base, c.GetMap()), recovery, c.config.Clock.Now().UnixMilli())
 	membership := cluster.Membership{Generation: recovery.Voter.Generation(), Voters: []cluster.ReplicaID{recovery.Voter}}
 	if err := c.services.Host.ReplaceReplica(ctx, cluster.ControlGroup, membership, recovery.Source, state); err != nil {
 		return err
@@ -103,7 +78,8 @@ func newRecoveryMachine(newest *cluster.Map, recovery *Recovery, unixMilli int64
 // Load implements multiraft.StateMachine. The stored state has only committed changes.
 func (s *recoveryMachine) Load(reader pebble.Reader) error {
 	err := s.machine.Load(reader)
-	s.includesNewest = getVersion(s.history.getMap()) > s.newest.Version || s.hasNewestMap()
+	m := s.history.getMap()
+	s.includesNewest = getVersion(m) > s.newest.Version && coversPosition(m, s.newest.GetPosition()) || s.hasNewestMap()
 	return err
 }
 
@@ -129,10 +105,16 @@ func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
 		}
 		m = s.newest
 	}
+	m = MergeBranches(m, s.recovery.Heads, s.recovery.UsedBuckets).Map
 	var changes []command
 	for _, node := range s.recovery.LostNodes {
 		if m.Nodes[node] != nil && !m.IsGone(node) {
 			changes = append(changes, command{UnixMilli: s.unixMilli, RemoveNode: &nodeRemoval{Name: m.Nodes[node].Name, IsForced: true}})
+		}
+	}
+	for _, node := range s.recovery.AnsweringNodes {
+		if m.Nodes[node] != nil && m.Nodes[node].IsDown && !m.IsGone(node) {
+			changes = append(changes, command{SetLiveness: []livenessChange{{Node: node}}})
 		}
 	}
 	reset := &placementReset{Group: cluster.ControlGroup, Voters: []cluster.NodeID{s.recovery.Voter.Node()}, KnownMapVersion: s.newest.Version}
@@ -143,8 +125,22 @@ func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
 		}
 		m = result.applyTo(m)
 	}
+	if m.ClusterVersion >= cluster.Version3 {
+		m = s.startEpoch(m)
+	}
 	s.first = m
 	return writeDelta(batch, makeReplicatedMapPrefix(), newFullDelta(m))
+}
+
+// startEpoch returns m, the first map, in an epoch that no clock dates before those of the maps that it replaces.
+func (s *recoveryMachine) startEpoch(m *cluster.Map) *cluster.Map {
+	first := *m
+	first.Epoch = cluster.Epoch{ID: generateEpochID(), StartUnixMilli: max(s.unixMilli, m.Epoch.StartUnixMilli, s.newest.Epoch.StartUnixMilli)}
+	for _, head := range s.recovery.Heads {
+		first.Epoch.StartUnixMilli = max(first.Epoch.StartUnixMilli, head.Epoch.StartUnixMilli)
+	}
+	first.Epochs = applyRecords(m.Epochs, map[uint64]*cluster.Epoch{m.Version: new(first.Epoch)})
+	return &first
 }
 
 // IsRecovered reports whether a recovery of the control group, which may have lost changes, led to m.

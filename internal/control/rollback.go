@@ -5,86 +5,127 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 )
 
-// Nodes receive only committed maps, so a map ahead of the leader's proves that the control group has lost changes.
-// Nodes identify a map by its version, and would ignore that group's next changes or apply them to another map.
+// Nodes receive only committed maps, so a map that the leader's does not cover proves that the control group has lost
+// changes. From cluster.Version3 on, the leader then stops the group until a recovery has merged the branches.
+// Meanwhile each node keeps its own branch, and serves no S3 request if the control group is on another.
+
+// ErrForkedMap means that the node's map and the control group's each have changes that the other lacks.
+var ErrForkedMap = errors.New("the cluster map of this node is of another history than that of the control group; see `kavrel status`")
 
 // fetchMapsAtStart gives a restarted control member, which may have been restored, the newest map of the other nodes.
 func (a *Agent) fetchMapsAtStart(wasMember bool) {
 	defer close(a.leader.mapsFetched)
-	if wasMember && a.getControlGroup() != nil {
+	if wasMember && a.getControlGroup() != nil && a.GetMap().ClusterVersion >= cluster.Version3 {
 		a.FetchNewestMap(a.ctx)
 	}
 }
 
-// checkRequestHistory is checkHistory for a request of sender.
-func (l *leader) checkRequestHistory(ctx context.Context, group *multiraft.Group, sender cluster.NodeID, request *leaderRequest) error {
-	m := getMachineHistory(group).getMap()
-	record := m.Nodes[sender]
-	if record != nil && record.IsRemoved && request.MapVersion >= m.Version {
-		// No delta would tell the sender of its removal.
-		return checkAdmission(m, record, true)
+// checkGoneSender refuses a gone node that no delta would tell so. Its map, at position, is abandoned.
+func checkGoneSender(m *cluster.Map, sender cluster.NodeID, position cluster.MapPosition) *refusal {
+	if m.ClusterVersion < cluster.Version3 || !m.IsGone(sender) || position.Version < m.Version && coversPosition(m, position) {
+		return nil
 	}
-	// The log of a member shows its history, and lets a recovery select either one. That of a gone node is abandoned.
-	if record != nil && record.State == cluster.NodeGone || group.GetStatus().Membership.FindMember(sender) != 0 {
-		return l.checkHistory(ctx, group, 0)
-	}
-	return l.checkHistory(ctx, group, request.MapVersion)
+	return checkAdmission(m, m.Nodes[sender], true)
 }
 
-// checkHistory stops group and returns an error if it has not committed peerVersion or the map of this node.
-func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, peerVersion uint64) error {
+// checkHistory stops group and returns an error unless its map covers peerPosition and the map of this node.
+func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, peerPosition cluster.MapPosition) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-l.mapsFetched:
 	}
-	history, knownVersion := getMachineHistory(group), max(peerVersion, getVersion(l.GetMap()))
-	if m := history.getMap(); m == nil || m.Version >= knownVersion {
+	history, localMap := getMachineHistory(group), l.GetMap()
+	isComplete := func() bool {
+		m := history.getMap()
+		return m == nil || m.ClusterVersion < cluster.Version3 ||
+			coversPosition(m, peerPosition) && (localMap == nil || coversPosition(m, localMap.GetPosition()))
+	}
+	if isComplete() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if _, err := group.ReadIndex(ctx); err != nil || history.getMap().Version >= knownVersion {
+	if _, err := group.ReadIndex(ctx); err != nil || isComplete() {
 		return err
 	}
-	return errors.Join(fmt.Errorf("the control group has map version %d, and a node has version %d", history.getMap().Version, knownVersion),
+	return errors.Join(fmt.Errorf("the control group, at map version %d, lacks changes that a node's map has", history.getMap().Version),
 		group.StopAsOutdated(ctx))
 }
 
-// installWholeMap installs the map of the node at address, if offered shows that it is newer. The offered changes
-// alone may continue another history than this node's.
-func (n *localNode) installWholeMap(ctx context.Context, address string, offered *delta) {
-	if offered == nil || offered.Header.Version <= n.GetMap().Version {
-		return
+// CheckMap returns ErrForkedMap if the keys and buckets of GetMap must not be used.
+func (n *localNode) CheckMap() error {
+	if forked := n.forkedMap.Load(); forked != nil && countRecoveries(forked) == countRecoveries(n.GetMap()) {
+		return ErrForkedMap
 	}
-	response, err := callAddress(ctx, n, fetchMethod, address, callTimeout, &fetchRequest{})
-	if err == nil && !n.isFromAbandonedHistory(address, response) {
-		n.installOrLog(response.Delta)
+	return nil
+}
+
+// recordFork notes that the control group is on another branch than m, this node's map. The node at address follows
+// that group's leader, unless address is empty.
+func (n *localNode) recordFork(m *cluster.Map, address string) {
+	if n.CheckMap() == nil {
+		n.config.Logger.Error("refusing S3 requests", "error", ErrForkedMap, "map_version", m.Version)
+	}
+	n.forkedMap.Store(m)
+	async.TrySend(n.forkSources, address)
+}
+
+// installFetched installs the delta of response, which came from address, and reports whether that node's map is
+// on this node's branch.
+func (n *localNode) installFetched(address string, response *fetchResponse) bool {
+	m := n.GetMap()
+	if !n.installOrLog(response.Delta) && !isForkedFrom(m, response.Position) {
+		return true
+	}
+	if response.IsConnected {
+		n.recordFork(m, address)
+	} else if response.IsReplicaStopped {
+		n.recordFork(m, "")
+	}
+	return false
+}
+
+// runForkReports shows the position of a forked map to the control leader, which stops its group or refuses this node.
+// A leader that serves the request has disproved the fork.
+func (c *Client) runForkReports() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case address := <-c.forkSources:
+			if address != "" {
+				c.callLeaderOfBranch(address)
+			}
+			forked := c.forkedMap.Load()
+			if _, err := c.SyncMap(c.ctx); err == nil {
+				c.forkedMap.CompareAndSwap(forked, nil)
+			} else if c.CheckMap() != nil && async.Sleep(c.ctx, maxRetryDelay) {
+				async.TrySend(c.forkSources, "")
+			}
+		}
 	}
 }
 
-// isFromAbandonedHistory reports whether response has a whole map that undoes a change of the nodes without a recovery.
-// A map also lacks this node once its record is pruned, but only a node that follows the leader can confirm that.
-// The map of a present member may revive a node, because a recovery continues from it.
-func (n *localNode) isFromAbandonedHistory(address string, response *fetchResponse) bool {
-	if response.Delta == nil || !response.Delta.isFull() {
-		return false
+// callLeaderOfBranch sends a read to the control nodes in the map of the node at address, which this node's map may lack.
+func (c *Client) callLeaderOfBranch(address string) {
+	other := c.fetchWholeMap(c.ctx, address)
+	if other == nil {
+		return
 	}
-	current, next := n.GetMap(), response.Delta.applyTo(nil)
-	if countRecoveries(next) > countRecoveries(current) {
-		return false
-	}
-	var revivesNode, isFromMember bool
-	for id, record := range current.Nodes {
-		if record.State != cluster.NodeGone {
-			isFromMember = isFromMember || record.PeerAddress == address
-		} else if later := next.Nodes[id]; later != nil && later.State != cluster.NodeGone {
-			revivesNode = true
+	m := c.GetMap()
+	for _, host := range other.Control.ListHosts() {
+		if other.IsGone(host) || other.Nodes[host] == nil {
+			continue
+		}
+		response, err := callAddress(c.ctx, c.localNode, leaderMethod, other.Nodes[host].PeerAddress, attemptTimeout, &leaderRequest{MapVersion: m.Version, MapEpoch: m.Epoch})
+		if err == nil && response.SenderRefusal != nil {
+			c.fail(response.SenderRefusal)
 		}
 	}
-	return revivesNode && !isFromMember || next.Nodes[n.self.ID] == nil && !response.IsConnected
 }

@@ -20,6 +20,8 @@ const (
 	tagPlacement = 'p'
 	tagBucket    = 'b'
 	tagAccessKey = 'k'
+	tagEpoch     = 'e'
+	tagChange    = 'c'
 )
 
 func makeLocalMapPrefix() []byte { return metastore.SpaceControl.MakeNamedKey("m") }
@@ -43,6 +45,8 @@ func writeDelta(batch *pebble.Batch, prefix []byte, change *delta) error {
 		writeRecords(batch, appendTag(prefix, tagPlacement), change.Placements),
 		writeRecords(batch, appendTag(prefix, tagBucket), change.Buckets),
 		writeRecords(batch, appendTag(prefix, tagAccessKey), change.AccessKeys),
+		writeRecords(batch, appendTag(prefix, tagEpoch), change.Epochs),
+		writeRecords(batch, appendTag(prefix, tagChange), change.Changes),
 	)
 }
 
@@ -74,6 +78,8 @@ func readMap(reader pebble.Reader, prefix []byte) (*cluster.Map, error) {
 		readRecords(reader, appendTag(prefix, tagPlacement), full.Placements),
 		readRecords(reader, appendTag(prefix, tagBucket), full.Buckets),
 		readRecords(reader, appendTag(prefix, tagAccessKey), full.AccessKeys),
+		readRecords(reader, appendTag(prefix, tagEpoch), full.Epochs),
+		readRecords(reader, appendTag(prefix, tagChange), full.Changes),
 	)
 	if err != nil {
 		return nil, fmt.Errorf("read map version %d: %w", full.Header.Version, err)

@@ -17,11 +17,18 @@ type Caller struct {
 	// MapVersion is that of a map which has the key.
 	MapVersion       uint64 `cbor:"2,keyasint,omitempty"`
 	ExpiresUnixMilli int64  `cbor:"3,keyasint,omitempty"`
+	// EpochID is that of the map with MapVersion.
+	EpochID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // IsRevoked reports whether clusterMap, which may be nil, proves that the key has been revoked.
 func (c Caller) IsRevoked(clusterMap *cluster.Map) bool {
-	return c.AccessKeyID != "" && clusterMap != nil && clusterMap.Version >= c.MapVersion && clusterMap.AccessKeys[c.AccessKeyID] == nil
+	if c.AccessKeyID == "" || clusterMap == nil || clusterMap.Version < c.MapVersion || clusterMap.AccessKeys[c.AccessKeyID] != nil {
+		return false
+	}
+	// A map of another branch may never have had the key.
+	return clusterMap.Changes[cluster.MakeKeySubject(c.AccessKeyID)] != nil ||
+		clusterMap.Includes(cluster.MapPosition{Version: c.MapVersion, Epoch: cluster.Epoch{ID: c.EpochID}})
 }
 
 // HasEnded reports whether the key is revoked, or has expired at nowUnixMilli.

@@ -74,9 +74,9 @@ func (r *request) verifyAccessKey(id string, verifySignature func(secret string)
 	if err != nil {
 		return err
 	}
-	var mapVersion uint64
+	var position cluster.MapPosition
 	key, err := findInMap(r, object.ErrInvalidAccessKeyID, func(m *cluster.Map) *cluster.AccessKey {
-		mapVersion = m.Version
+		position = m.GetPosition()
 		return m.AccessKeys[id]
 	})
 	if err != nil {
@@ -85,7 +85,7 @@ func (r *request) verifyAccessKey(id string, verifySignature func(secret string)
 	if err := verifySignature(key.Secret); err != nil {
 		return err
 	}
-	r.caller = object.Caller{AccessKeyID: id, MapVersion: mapVersion, ExpiresUnixMilli: key.ExpiresUnixMilli}
+	r.caller = object.Caller{AccessKeyID: id, MapVersion: position.Version, EpochID: position.Epoch.ID, ExpiresUnixMilli: key.ExpiresUnixMilli}
 	return r.acceptAccessKey(key)
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -116,6 +117,11 @@ func (r *request) dispatch() error {
 	if r.server.connectionCount.Load() > r.server.maxConnections {
 		r.setHeader("Connection", "close")
 		return object.ErrSlowDown.WithMessage("The node has more than %d connections.", r.server.maxConnections)
+	}
+	if r.server.checkMap != nil {
+		if err := r.server.checkMap(); err != nil {
+			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node's cluster map conflicts with that of the control group."), err)
+		}
 	}
 	if r.http.Method != http.MethodOptions {
 		if err := r.authenticate(); err != nil {

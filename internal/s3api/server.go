@@ -47,6 +47,8 @@ type Config struct {
 	Clock   cluster.Clock
 	// WaitForTime, unless nil, replaces Clock as the time of a request's arrival and of later checks of its key.
 	WaitForTime func(context.Context) (time.Time, error)
+	// CheckMap, unless nil, returns an error while the map of Backend must not authorize any request.
+	CheckMap func() error
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
 	RootKeys []cluster.AccessKey
 	// Domains enable virtual-host addressing: a request to the host BUCKET.DOMAIN names that bucket.
@@ -70,6 +72,7 @@ type Server struct {
 	backend     Backend
 	clock       cluster.Clock
 	waitForTime func(context.Context) (time.Time, error)
+	checkMap    func() error
 	rootKeys    []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
 	domains           []string
@@ -110,6 +113,7 @@ func NewServer(config Config) (*Server, error) {
 		backend:           config.Backend,
 		clock:             config.Clock,
 		waitForTime:       config.WaitForTime,
+		checkMap:          config.CheckMap,
 		rootKeys:          slices.Clone(config.RootKeys),
 		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		keepAliveInterval: defaultKeepAliveInterval,

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,14 +12,26 @@ import (
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-// The restored machines truncate the log of the shard and send a snapshot, so only the control group diverges.
+// recoverWithoutBucket wipes the only nodes whose map has a bucket with 80 objects, and returns an export of that map.
+// Those nodes have truncated the log of the shard and sent a snapshot, so only the control group has diverged.
+func (f *fixture) recoverWithoutBucket() (export *adminapi.Backup) {
+	f.createTwoHistories(func(m *machine) { f.writeHistory(m, "original", 10, 0) }, func(m *machine) {
+		f.writeHistory(m, "restored", 0, 80)
+		export = requireAdminCall(f.t, m, adminapi.Export, adminapi.Empty{})
+	})
+	for _, m := range f.ListMachines()[1:] {
+		m.Wipe()
+	}
+	f.startMachines(f.ListMachines()[1:]...)
+	time.Sleep(10 * time.Second)
+	requireAdminCall(f.t, f.GetMachine(0), adminapi.Recover, adminapi.RecoverRequest{})
+	f.requireHealed()
+	return export
+}
+
 func TestStatusCountsTheObjectsOfALostBucketSeparately(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		var export *adminapi.Backup
-		f.recoverFromTwoHistories(func(m *machine) { f.writeHistory(m, "original", 10, 0) }, func(m *machine) {
-			f.writeHistory(m, "restored", 0, 80)
-			export = requireAdminCall(t, m, adminapi.Export, adminapi.Empty{})
-		})
+		export := f.recoverWithoutBucket()
 		status := requireAdminCall(t, f.GetMachine(0), adminapi.GetStatus, adminapi.Empty{})
 		require.Zero(t, status.ObjectCount)
 		require.EqualValues(t, 80, status.Usage.OrphanedObjectCount)

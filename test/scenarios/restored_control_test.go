@@ -26,18 +26,20 @@ func TestRestoredControlGroupContinuesFromTheNewestMap(t *testing.T) {
 					f.Partition(outsider)
 				}
 				restoreVoters()
+				restoredKeyCount := 0
 				switch outsiderState {
 				case "down":
 					f.startMachines(outsider)
 				case "partitioned":
 					// These changes take the versions of earlier keys, of which the outsider still has the deltas.
-					for range keyCount / 2 {
-						requireAdminCall(t, voters[0], adminapi.CreateKey, adminapi.Key{Name: "discarded"})
+					restoredKeyCount = keyCount / 2
+					for range restoredKeyCount {
+						requireAdminCall(t, voters[0], adminapi.CreateKey, adminapi.Key{Name: "restored"})
 					}
 					f.Network.Heal()
 					time.Sleep(10 * time.Second)
 					// The outsider may send the leader nothing until it is asked to confirm a change.
-					_, _ = simcluster.CallAdmin(t.Context(), voters[0], adminapi.CreateKey, &adminapi.Key{Name: "discarded"})
+					_, _ = simcluster.CallAdmin(t.Context(), voters[0], adminapi.CreateKey, &adminapi.Key{Name: "unconfirmed"})
 				}
 				time.Sleep(10 * time.Second)
 
@@ -47,10 +49,12 @@ func TestRestoredControlGroupContinuesFromTheNewestMap(t *testing.T) {
 				f.requireHealed()
 				requireAdminCall(t, voters[0], adminapi.CreateKey, adminapi.Key{Name: "later"})
 				for _, m := range f.ListMachines() {
-					require.Len(t, m.GetNode().Control.GetMap().AccessKeys, keyCount+1)
+					keyCounts := map[string]int{"restored": 0}
 					for _, key := range m.GetNode().Control.GetMap().AccessKeys {
-						require.NotEqual(t, "discarded", key.Name)
+						keyCounts[key.Name]++
 					}
+					delete(keyCounts, "unconfirmed")
+					require.Equal(t, map[string]int{"earlier": keyCount, "restored": restoredKeyCount, "later": 1}, keyCounts)
 				}
 			})
 		})
@@ -132,6 +136,8 @@ func (f *fixture) planAfterLateMap() *adminapi.RecoveryPlan {
 
 func TestLateMapEvictsNoNodeAndAllowsARecovery(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 4, ShardCount: 1}, func(t *testing.T, f *fixture) {
-		require.Equal(t, cluster.ControlGroup.String(), f.planAfterLateMap().Groups[0].Group)
+		plan := f.planAfterLateMap()
+		require.Equal(t, cluster.ControlGroup.String(), plan.Groups[0].Group)
+		require.Empty(t, plan.LostNodes)
 	})
 }

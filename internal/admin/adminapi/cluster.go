@@ -131,6 +131,10 @@ type RecoveryPlan struct {
 	MapVersion uint64 `json:"map_version"`
 	// AbsentNodes are the other nodes that do not answer, if Groups has the control group. They may have a newer map.
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
+	// IsMerge means that the answering nodes have several branches of the map, and that the recovered one has the changes
+	// of all, except as Conflicts says.
+	IsMerge   bool     `json:"merge,omitempty"`
+	Conflicts []string `json:"conflicts,omitempty"`
 	// RemovedNodes were removed earlier, possibly by an interrupted recovery, so a request may name them again.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	// IgnoresQuarantined repeats RecoverRequest.ShouldIgnoreQuarantined.

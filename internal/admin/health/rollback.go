@@ -48,10 +48,22 @@ func (g *Group) isOutdated() bool {
 	return majority == nil && len(g.listMembers(func(report *replica.Report) bool { return report.IsOutdated })) > 0
 }
 
+// ListSplitShards returns the shards that have a leader with other voters than their newest membership.
+func (o *Observation) ListSplitShards() (names []string) {
+	for _, group := range o.ListGroups()[1:] {
+		if slices.ContainsFunc(group.reports, func(report *replica.Report) bool {
+			return report.IsCurrent && !slices.Equal(report.Membership.Voters, group.Membership.Voters)
+		}) {
+			names = append(names, group.ID.String())
+		}
+	}
+	return names
+}
+
 func addDivergenceProblem(list *problemList, group *Group) {
 	if group.isOutdated() {
 		list.add(adminapi.SeverityCritical, "diverged", "The control group has stopped, because it has lost changes that a node's cluster map has, as after a restore.",
-			"Start any absent nodes, and run `kavrel cluster recover --dry-run`. The recovery continues from the newest map, and discards all changes since the restore.")
+			"Start any absent nodes, and run `kavrel cluster recover --dry-run`. The recovery merges the maps of the nodes that answer.")
 		return
 	}
 	var indexes []string

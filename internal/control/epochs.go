@@ -1,0 +1,109 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+const (
+	// maxEpochDuration ends an epoch within a term, because a leader that returns to a memory snapshot keeps its term.
+	maxEpochDuration = time.Hour
+	// maxChangeCount bounds cluster.Map.Changes. The oldest are dropped.
+	maxChangeCount = 4096
+)
+
+func generateEpochID() uint64 { return rand.Uint64N(math.MaxUint64) + 1 }
+
+// trackHistory adds the subjects of d to its Changes. It starts the epoch proposed unless d continues that of base.
+func (d *delta) trackHistory(base *cluster.Map, proposed cluster.Epoch) {
+	if base.Epoch.Term != proposed.Term || base.Epoch.ID == 0 || proposed.StartUnixMilli-base.Epoch.StartUnixMilli >= maxEpochDuration.Milliseconds() {
+		d.Header.Epoch, d.Epochs[d.Header.Version] = proposed, &proposed
+		versions := slices.Sorted(maps.Keys(base.Epochs))
+		for _, version := range versions[:max(len(versions)+1-cluster.MaxEpochCount, 0)] {
+			d.Epochs[version] = nil
+		}
+	}
+	change := &cluster.RecordChange{MapVersion: d.Header.Version}
+	for name, bucket := range d.Buckets {
+		d.Changes[cluster.MakeBucketSubject(cmp.Or(bucket, base.Buckets[name]).ID)] = change
+	}
+	for id := range d.AccessKeys {
+		d.Changes[cluster.MakeKeySubject(id)] = change
+	}
+	if d.Header.Settings != base.Settings {
+		d.Changes[cluster.SettingsSubject] = change
+	}
+	if len(d.Changes) == 0 || len(base.Changes) <= maxChangeCount {
+		return
+	}
+	subjects := slices.SortedFunc(maps.Keys(base.Changes), func(a, b string) int {
+		return cmp.Or(cmp.Compare(base.Changes[a].MapVersion, base.Changes[b].MapVersion), cmp.Compare(a, b))
+	})
+	// Dropping a batch keeps this sort out of most commands.
+	for _, subject := range subjects[:len(subjects)-maxChangeCount*7/8] {
+		if d.Changes[subject] == nil {
+			d.Changes[subject] = nil
+		}
+	}
+}
+
+// continuesMap reports whether the result of d may replace current, whose version is from d.BaseVersion to d.Header.Version.
+func (d *delta) continuesMap(current *cluster.Map) bool {
+	if d.isFull() {
+		return coversPosition(d.applyTo(nil), current.GetPosition())
+	}
+	if epoch := cluster.FindEpoch(d.Epochs, current.Version); epoch != nil {
+		return epoch.ID == current.Epoch.ID
+	}
+	return d.BaseEpochID == current.Epoch.ID
+}
+
+// coversPosition reports whether m descends from the map at position, or from a recovery that replaced that map.
+// A recovery has not replaced an epoch that began after it: the control group was restored to before that recovery.
+func coversPosition(m *cluster.Map, position cluster.MapPosition) bool {
+	if position.Version/recoveryVersionGap >= countRecoveries(m) {
+		return m.Includes(position)
+	}
+	recoveryVersion := uint64(math.MaxUint64)
+	for version := range m.Epochs {
+		if version/recoveryVersionGap == countRecoveries(m) {
+			recoveryVersion = min(recoveryVersion, version)
+		}
+	}
+	recovery := m.Epochs[recoveryVersion]
+	return recovery == nil || recovery.StartUnixMilli >= position.Epoch.StartUnixMilli || m.Includes(position)
+}
+
+// isForkedFrom reports whether m proves that neither it nor the map at position covers the other.
+// Only the map with the higher version can prove that.
+func isForkedFrom(m *cluster.Map, position cluster.MapPosition) bool {
+	return position.Version != 0 && position.Version <= m.Version && !coversPosition(m, position)
+}
+
+// findForkVersion returns the last version that a and b have in common, or zero if they share no epoch.
+func findForkVersion(a, b *cluster.Map) uint64 {
+	var commonStart uint64
+	for version, epoch := range a.Epochs {
+		if other := b.Epochs[version]; other != nil && other.ID == epoch.ID {
+			commonStart = max(commonStart, version)
+		}
+	}
+	if commonStart == 0 {
+		return 0
+	}
+	forkVersion := min(a.Version, b.Version)
+	for _, m := range []*cluster.Map{a, b} {
+		for version := range m.Epochs {
+			if version > commonStart {
+				forkVersion = min(forkVersion, version-1)
+			}
+		}
+	}
+	return forkVersion
+}
