@@ -274,6 +274,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Resources and proxies
 
+- [A hung receiver delayed the snapshots to other nodes](bug-hung-receiver-delays-snapshots.md)
 - [A queued snapshot retained the log without a bound](bug-queued-snapshot-retains-the-log.md)
 - [Unauthenticated peer connections took the last descriptor](bug-peer-handshakes-use-up-descriptors.md)
 - [A node with a CPU quota was detected late](bug-node-with-cpu-quota-is-detected-late.md)

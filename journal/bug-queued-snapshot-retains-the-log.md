@@ -11,6 +11,5 @@ can now be truncated, so Raft may ask again before the acknowledgement arrives. 
 Failing at once without a slot would be simpler, but would lose the order of arrival and start only eight transfers per heartbeat.
 
 **What remains.** A running transfer retains the entries that are written during it, [so that it does not repeat](bug-snapshot-repeats-under-writes.md).
-A receiver that answers pings but no page holds a slot for two minutes per attempt, which can delay other groups' snapshots.
 
 **Test.** `multiraft.TestQueuedSnapshotRetainsNoLogAndIsSentOnce`.

@@ -97,8 +97,10 @@ type Host struct {
 	creations chan envelope
 	// lifecycle, a semaphore of one, serializes the creation and destruction of replicas.
 	lifecycle chan struct{}
-	// snapshotSlots bounds the outgoing snapshots.
+	// snapshotSlots bounds the outgoing snapshots, besides the one that each node has in reservedSnapshotSlots.
 	snapshotSlots chan struct{}
+	// reservedSnapshotSlots maps a cluster.NodeID to a semaphore of one.
+	reservedSnapshotSlots sync.Map
 	// comparisons holds the nodes that await compareLeader. pendingComparisons has them until it has ended.
 	comparisons        chan cluster.NodeID
 	pendingComparisons sync.Map

@@ -86,6 +86,7 @@ func TestQueuedSnapshotRetainsNoLogAndIsSentOnce(t *testing.T) {
 		sender, follower := c.getGroup(leader), (leader+1)%3
 		c.write("first")
 		c.readValues(follower)
+		sender.host.getReservedSnapshotSlot(c.getGroup(follower).replica.Node()) <- struct{}{}
 		for range maxOutgoingSnapshotCount {
 			sender.host.snapshotSlots <- struct{}{}
 		}

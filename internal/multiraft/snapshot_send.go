@@ -59,7 +59,13 @@ func isAwaitingSnapshot(progress tracker.Progress) bool {
 	return progress.State == tracker.StateSnapshot
 }
 
-// queueSnapshotTransfer holds one of snapshotSlots for a transfer to target. While it waits, it retains no entries or rows.
+// getReservedSnapshotSlot returns the slot that only transfers to node use, so that hung receivers cannot delay them all.
+func (h *Host) getReservedSnapshotSlot(node cluster.NodeID) chan struct{} {
+	slot, _ := h.reservedSnapshotSlots.LoadOrStore(node, make(chan struct{}, 1))
+	return slot.(chan struct{})
+}
+
+// queueSnapshotTransfer holds a shared or a reserved slot for a transfer to target. While it waits, it retains no entries or rows.
 // isNeeded decides, once it has the slot, whether target still needs the snapshot.
 func (g *Group) queueSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tracker.Progress) bool) {
 	previous := g.sentSnapshots[target]
@@ -71,12 +77,15 @@ func (g *Group) queueSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tr
 		if previous.deliveryIndex != 0 {
 			async.Sleep(g.ctx, snapshotRepeatDelay)
 		}
+		slots := g.host.getReservedSnapshotSlot(target.Node())
 		select {
 		case <-g.ctx.Done():
 			return
+		case slots <- struct{}{}:
 		case g.host.snapshotSlots <- struct{}{}:
+			slots = g.host.snapshotSlots
 		}
-		defer func() { <-g.host.snapshotSlots }()
+		defer func() { <-slots }()
 		done := make(chan struct{})
 		g.post(func() {
 			delete(g.queuedSnapshots, target)

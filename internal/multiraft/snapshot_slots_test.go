@@ -1,16 +1,16 @@
 package multiraft
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/kavrel/kavrel/internal/transport/transporttest"
-	"github.com/kavrel/kavrel/test/knownissues"
 )
 
-func TestKnownIssueHungReceiverDelaysOtherSnapshots(t *testing.T) {
+func TestHungReceiverDelaysNoSnapshotToAnotherNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 5, 5)
 		leader := c.waitForLeader()
@@ -21,7 +21,7 @@ func TestKnownIssueHungReceiverDelaysOtherSnapshots(t *testing.T) {
 			c.Network.Isolate(transporttest.GetHostName(follower))
 		}
 		// These slots stand for the transfers of other groups to the hung receiver.
-		for range maxOutgoingSnapshotCount - 1 {
+		for range maxOutgoingSnapshotCount {
 			sender.host.snapshotSlots <- struct{}{}
 		}
 		time.Sleep(10 * time.Second)
@@ -31,12 +31,13 @@ func TestKnownIssueHungReceiverDelaysOtherSnapshots(t *testing.T) {
 			c.Network.Reconnect(transporttest.GetHostName(follower))
 			time.Sleep(30 * time.Second)
 		}
-		var violation error
-		if sender.GetStatus().SentSnapshotCount == 0 {
-			violation = errors.New("a healthy follower has received no snapshot for 30 s")
-		}
+		sentCount := sender.GetStatus().SentSnapshotCount
 		c.getGroup(hung).incomingSnapshot <- incoming
-		c.readValues(healthy)
-		knownissues.ExpectFailure(t, violation)
+		require.Equal(t, 1, sentCount)
+		for _, follower := range []int{hung, healthy} {
+			require.Len(t, c.readValues(follower), 601)
+			time.Sleep(time.Second)
+			require.Empty(t, sender.host.getReservedSnapshotSlot(c.getGroup(follower).replica.Node()))
+		}
 	})
 }
