@@ -1,6 +1,6 @@
 """Trigger: six nodes are added to three, and objects are written. The six are off while the three are restored to before the addition and take more objects.
 Expected: once all nodes run, the printed recoveries keep the objects of both histories.
-Actual: each moved shard has two histories, and keeps one. The dry run names those shards.
+Actual: each moved shard has two histories, and keeps one. The dry run names those shards. Sometimes one does not heal.
 Control: no object is written after the copies.
 """
 
@@ -60,11 +60,11 @@ def has_bug_shown(is_control):
         if command := re.search("To proceed, run: kavrel (.*)", result.stdout):
             asked.require_command(*command[1].split(), "--yes")
             time.sleep(5)
-    require(asked.wait_healed(60), "the cluster did not heal after the recoveries")
+    is_healed = asked.wait_healed(40)
     keys = old_keys + lost_keys + restored_keys
     statuses = collections.Counter(map_concurrently(lambda key: asked.client.send_request("GET", f"/photos/{key}").status, keys, 16))
-    log_message("statuses:", statuses)
-    return statuses[200] != len(keys)
+    log_message("healed:", is_healed, "statuses:", statuses)
+    return not is_healed or statuses[200] != len(keys)
 
 
 run_scenario(has_bug_shown)
