@@ -78,6 +78,7 @@ type Group struct {
 	lineage           atomic.Pointer[lineageState]
 	plannedToken      atomic.Pointer[token]
 	isQuarantined     atomic.Bool
+	refusedEntry      atomic.Pointer[refusedEntry]
 	// unansweredHeartbeatCount is the number of other members minus the heartbeat responses since the leader's last tick.
 	unansweredHeartbeatCount atomic.Int32
 	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.

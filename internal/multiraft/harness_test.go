@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,7 +43,8 @@ type testNode struct {
 	store         *metastore.Store
 	host          *Host
 	// onLoad is passed to the state machines of the node's next start.
-	onLoad func(pebble.Reader)
+	onLoad         func(pebble.Reader)
+	refusesEntries atomic.Bool
 }
 
 type testCluster struct {
@@ -99,6 +101,7 @@ func (c *testCluster) openNode(index int) {
 	node.host, err = Open(Config{
 		Endpoint: c.Endpoints[index], Metadata: node.store, Maps: c.Maps, Logger: slog.New(slog.DiscardHandler),
 		NewStateMachine:   func(group cluster.GroupID) StateMachine { return listMachine{group, node.onLoad} },
+		AcceptsEntry:      func(cluster.GroupID, []byte) bool { return !node.refusesEntries.Load() },
 		RuntimeFileSystem: node.runtime, RuntimeDirectory: "run", BootID: "boot", RetainedEntryCount: 16,
 	})
 	require.NoError(c.t, err)

@@ -175,6 +175,7 @@ func NewEntryFilter(space *freespace.Guard) func(cluster.GroupID, []byte) bool {
 			return true
 		}
 		command, err := object.DecodeEntry(data)
-		return err == nil && !command.AddsData()
+		// An entry that cannot be decoded is left to Apply, which reports it.
+		return err != nil || !command.AddsData()
 	}
 }

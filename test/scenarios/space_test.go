@@ -210,3 +210,24 @@ func TestFollowerWithACriticalMetadataVolumeCatchesUpAfterDeletions(t *testing.T
 		f.waitUntil("the volume is no longer critical", time.Minute, func() bool { return getSpaceLevel(full) != freespace.LevelCritical })
 	})
 }
+
+func TestDeletesContinueAfterAComparisonOfReplicasOnCriticalVolumes(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, _, _ := f.getShardMachines()
+		f.putObjects(leader, 3)
+		f.requireHealed()
+		for _, m := range f.ListMachines() {
+			f.waitUntil("the ballast is measured", time.Minute, func() bool { return m.GetNode().Space.GetStatus().BallastBytes > 0 })
+			m.FillMetadataVolume(-m.GetNode().Space.GetStatus().BallastBytes * 5 / 8)
+		}
+		for index := range 2 {
+			f.deleteObject(leader, formatKey(index))
+			require.NoError(t, f.Verify(t.Context()))
+			time.Sleep(2 * time.Second)
+			for _, m := range f.ListMachines() {
+				require.Equal(t, freespace.LevelCritical, getSpaceLevel(m))
+			}
+		}
+		f.deleteObject(leader, formatKey(2))
+	})
+}
