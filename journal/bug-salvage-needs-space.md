@@ -1,24 +1,35 @@
-# A salvage stops the node, and needs space for a second database
+# A salvage needed space for a second database
 
-Found by code review, and shown by an independent test of the storage layer. Not fixed.
+Found by code review, and shown by an independent test of the storage layer. It is partly fixed.
 
 ## Symptom
 
-One bad metadata block takes the node down for the salvage. If the volume cannot hold a copy of the metadata, every start
-exits until the operator frees space. No row is lost, and the next start with space keeps the node's ID and intact replicas.
+One bad metadata block takes the node down for the salvage. If the volume could not hold a copy of the metadata and the quarantine file, every start
+exited until the operator freed up to twice the metadata's size. No row was lost.
 
-The manual asked for the size of the metadata as free space. With 190 MiB of metadata in two shards, the salvage failed again after that much
-was freed, because the quarantine file took 85 MiB more. Twice the size sufficed, and the manual and the log now say so.
+## Fix
 
-## Options
+With less free space than that, the salvage hard-links the database's files into the new directory. It checks each table's checksums, excises the whole key range of
+the damaged ones, and copies the readable rows of only those ranges. Pebble drops a table within an excised range without opening it, so a bad footer is no obstacle,
+and no bad block stays. The source does not change until the new directory is complete. It then loses the shared files, because it would keep compactions from freeing them.
+After any error, such as an absent table or a file system without hard links, the full copy runs as before.
 
-These were examined against Pebble's source and the failing case. None was built.
+With 16 shards, 83 MiB of metadata, 8 MiB free and 16 MiB of ballast, the node was down for under two seconds and the cluster healed, in one run.
+
+**Cost.** The tables are read twice. `metadata.suspect-*` keeps only the damaged tables.
+
+## Still open
+
+The node is down during the salvage. It exits if free space and ballast cannot hold the damaged replicas and the rows in the damaged table's range.
+That range is nearly the whole database for a table of level 0.
 
 | Option | Why not |
 |---|---|
-| Hard-link the intact tables, excise the damaged table's key range and copy only that | A level-0 table spans nearly all keys. The damaged replica still needs a quarantine file and a rebuild, while the old directory pins its tables. A bad block that the salvage never reads would stay in the new database. |
 | Without space, quarantine the whole directory and rejoin as a new incarnation | The rebuild needs the same space, so the node would have to delete a directory that may have the newest rows. The choice precedes any contact with the peers, and costs all replicas instead of one. A single node would lose its map. |
 | Drop the damaged replica without a quarantine file | It may be the only copy of acknowledged writes. |
+| Delete each source table once it is copied | A crash would leave neither database complete. |
 
-Each saves availability at the risk of data. A safe fix must let the node ask its peers before it opens its metadata, or
-keep a damaged replica in place in a running database.
+## Tests
+
+`TestBadBlockStopsNoNodeWithoutSpaceForACopyOfItsMetadata`. The seeded tests of `metastore.Salvage` require that `SalvageWithLinks` gives the same rows and
+changes no file of the source. `salvage_without_space_stops_node.py`, whose replica is half of the metadata, is expected to fail.

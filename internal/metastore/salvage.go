@@ -18,6 +18,8 @@ type SalvageResult struct {
 	Unreadable KeyRanges
 	// Groups have a copied row in one of ListReplicaPrefixes.
 	Groups []cluster.GroupID
+	// DamagedTableNames is set only by SalvageWithLinks.
+	DamagedTableNames []string
 }
 
 // ListReplicaPrefixes returns the sorted prefixes of the rows that make up the node's replica of group.
@@ -39,7 +41,15 @@ func copyReadableRows(config Config, destination *Store) (_ *SalvageResult, err 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
-	c := &rowCopier{source: source, writer: destination.NewPagedWriter(), groups: map[cluster.GroupID]bool{}, boundaries: map[string]bool{}}
+	return copyRows(source, destination, func([]byte) bool { return true })
+}
+
+// copyRows reads every row of source, and writes those for which isCopied holds.
+func copyRows(source, destination *Store, isCopied func(key []byte) bool) (_ *SalvageResult, err error) {
+	c := &rowCopier{
+		source: source, writer: destination.NewPagedWriter(), isCopied: isCopied,
+		groups: map[cluster.GroupID]bool{}, boundaries: map[string]bool{},
+	}
 	for space := 'a'; space <= 'z'; space++ {
 		c.boundaries[string(space)] = true
 	}
@@ -54,9 +64,10 @@ func copyReadableRows(config Config, destination *Store) (_ *SalvageResult, err 
 }
 
 type rowCopier struct {
-	source *Store
-	writer *PagedWriter
-	groups map[cluster.GroupID]bool
+	source   *Store
+	writer   *PagedWriter
+	isCopied func(key []byte) bool
+	groups   map[cluster.GroupID]bool
 	// boundaries are those of spaces, groups and damaged tables. Seeks to them reach the rows between two bad blocks.
 	boundaries map[string]bool
 }
@@ -108,7 +119,9 @@ func (c *rowCopier) copyUntilDamage(r KeyRange, isReverse bool) (KeyRange, error
 			rest.Start = append(append(rest.Start[:0], key...), 0)
 		}
 		c.recordGroup(key)
-		err = c.writer.Set(key, value)
+		if c.isCopied(key) {
+			err = c.writer.Set(key, value)
+		}
 	}
 	// An error such as EMFILE says nothing about the table, and must not cost its rows.
 	readErr := iterator.Close()

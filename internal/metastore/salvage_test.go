@@ -144,6 +144,7 @@ func requireExactSalvage(t *testing.T, fileSystem vfs.FS, expected map[string]st
 	for key := range expected {
 		require.True(t, actual[key] != "" || len(result.Unreadable.Intersect([]byte(key))) > 0, "seed %d, key %x", seed, key)
 	}
+	requireEqualLinkedSalvage(t, fileSystem, actual, result, seed)
 }
 
 func TestSalvageKeepsTheGroupsBetweenTwoBadBlocks(t *testing.T) {

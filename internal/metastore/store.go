@@ -35,6 +35,9 @@ type Config struct {
 	// OnFatalError is called when Pebble cannot continue, for example after a failed sync.
 	// It must not return. Nil panics.
 	OnFatalError func(error)
+
+	// isLinkedCopy opens a database that still has damaged tables, and starts no background job that would read them.
+	isLinkedCopy bool
 }
 
 // Store is the node's metadata database. All writes share one write-ahead log,
@@ -73,7 +76,9 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	options := &pebble.Options{
 		Logger:                      logger,
 		ReadOnly:                    isSalvage,
-		DisableConsistencyCheck:     isSalvage,
+		DisableConsistencyCheck:     isSalvage || config.isLinkedCopy,
+		DisableAutomaticCompactions: config.isLinkedCopy,
+		DisableTableStats:           config.isLinkedCopy,
 		FormatMajorVersion:          pebbleFormat,
 		CacheSize:                   config.MemoryBytes,
 		MemTableSize:                uint64(min(max(memtableBytes, 256<<10), 8<<20)),

@@ -56,6 +56,13 @@ func (n *Node) replaceMetadata(cause error) error {
 	if !errors.Is(cause, metastore.ErrCorrupt) {
 		return n.quarantineMetadata(cause)
 	}
+	if n.checkSpaceForTwoCopies(n.getDataPath(metadataDirectoryName)) != nil {
+		damagedNames, err := n.salvageMetadataWithLinks()
+		if err == nil {
+			return n.quarantineDamagedTables(damagedNames, cause)
+		}
+		n.config.Logger.Warn("could not salvage the metadata by hard links", "error", err)
+	}
 	err := n.salvageMetadata()
 	if err == nil {
 		return n.quarantineMetadata(cause)
@@ -79,10 +86,49 @@ func (n *Node) salvageMetadata() error {
 	if err == nil {
 		err = errors.Join(n.copyIntactState(destination), destination.Close())
 	}
+	return n.finishSalvage(err)
+}
+
+// finishSalvage marks the new database as complete or, after err, deletes it.
+func (n *Node) finishSalvage(err error) error {
 	if err != nil {
 		return errors.Join(err, n.environment.MetadataFileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)))
 	}
 	return n.renameDirectory(unfinishedSalvageDirectoryName, finishedSalvageDirectoryName)
+}
+
+// salvageMetadataWithLinks is salvageMetadata for a volume without space for a copy. It returns the names of the
+// tables that the new database lacks.
+func (n *Node) salvageMetadataWithLinks() (damagedNames []string, err error) {
+	directory := n.getDataPath(unfinishedSalvageDirectoryName)
+	n.config.Logger.Warn("the metadata is corrupt, and a copy may not fit; linking its intact tables", "directory", directory)
+	destination, result, err := metastore.SalvageWithLinks(n.makeMetadataConfig(metadataDirectoryName), directory)
+	if err == nil {
+		damagedNames, err = result.DamagedTableNames, errors.Join(n.discardDamagedState(destination, result), destination.Close())
+	}
+	return damagedNames, n.finishSalvage(err)
+}
+
+// quarantineDamagedTables quarantines the source of salvageMetadataWithLinks without the files that it shares with
+// the new database, whose compactions could otherwise free no space.
+func (n *Node) quarantineDamagedTables(damagedNames []string, cause error) error {
+	fileSystem, directoryName := n.environment.MetadataFileSystem, generateQuarantinedDirectoryName()
+	if err := n.quarantineMetadataAs(directoryName, cause); err != nil {
+		return err
+	}
+	directory := n.getDataPath(directoryName)
+	names, err := fileSystem.List(directory)
+	// The new database and the quarantine files have every readable row, so a recovery must not look for replicas here.
+	err = errors.Join(err, multiraft.WriteFormerRecord(fileSystem, directory))
+	for _, name := range names {
+		if _, scanErr := fmt.Sscanf(name, identityFileFormat, new(uint64)); scanErr != nil && !slices.Contains(damagedNames, name) {
+			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(directory, name)))
+		}
+	}
+	if err != nil {
+		n.config.Logger.Warn("could not delete the salvaged files of quarantined metadata", "directory", directory, "error", err)
+	}
+	return nil
 }
 
 func (n *Node) copyIntactState(destination *metastore.Store) error {
@@ -91,6 +137,11 @@ func (n *Node) copyIntactState(destination *metastore.Store) error {
 	if err != nil {
 		return err
 	}
+	return n.discardDamagedState(destination, result)
+}
+
+// discardDamagedState quarantines the replicas, and empties the derived key spaces, that have lost rows in a salvage.
+func (n *Node) discardDamagedState(destination *metastore.Store, result *metastore.SalvageResult) error {
 	id, err := n.salvageIdentity(destination)
 	if err != nil {
 		return err

@@ -1,6 +1,6 @@
-"""Trigger: one byte of a metadata table rots on a node whose volume has less free space than its metadata takes.
+"""Trigger: one byte of a metadata table rots on a node whose volume has less free space than the damaged replica takes.
 Expected: the node continues, and the cluster heals.
-Actual: the salvage runs out of space, and the process exits at this and every later start.
+Actual: the quarantine file does not fit, and the process exits at this and every later start.
 Control: the volume has space.
 """
 

@@ -22,17 +22,28 @@ func (m *Machine) FillMetadataVolume(freeBytes int64) {
 func (m *Machine) ClearMetadataVolume() { m.foreignBytes.Store(0) }
 
 // measureDirectory skips the files that are removed meanwhile.
-func measureDirectory(fileSystem vfs.FS, directory string) (usedBytes int64) {
+func measureDirectory(fileSystem vfs.FS, directory string) int64 {
+	return measureFiles(fileSystem, directory, map[fileIdentity]bool{})
+}
+
+// fileIdentity stands for an inode, which vfs.MemFS does not report. Hard links keep the name of their file.
+type fileIdentity struct {
+	name string
+	size int64
+}
+
+func measureFiles(fileSystem vfs.FS, directory string, isCounted map[fileIdentity]bool) (usedBytes int64) {
 	names, _ := fileSystem.List(directory)
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
 		switch info, err := fileSystem.Stat(path); {
 		case err != nil:
 		case info.IsDir():
-			usedBytes += measureDirectory(fileSystem, path)
+			usedBytes += measureFiles(fileSystem, path, isCounted)
 		case fileSystem.PathBase(directory) == freespace.BallastDirectoryName:
 			usedBytes += info.Size() * freespace.BallastFileBytes
-		default:
+		case !isCounted[fileIdentity{name, info.Size()}]:
+			isCounted[fileIdentity{name, info.Size()}] = true
 			usedBytes += info.Size()
 		}
 	}
