@@ -117,12 +117,13 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A new cluster deleted the bodies on another cluster's disks](bug-foreign-cluster-disk-adopted.md)
 - [A follower with a critically full metadata volume never caught up](bug-full-metadata-volume-keeps-replicas.md)
 - [A follower with a full metadata volume never reached later deletions](bug-full-follower-never-reaches-deletions.md)
+- [Followers with critical metadata volumes blocked the log](bug-critical-followers-block-the-log.md)
 - [A lost manifest marker made a node serve a partial state](bug-lost-manifest-marker.md)
 - [An unreadable metadata sector was not salvaged](bug-metadata-bad-sector.md)
 - [A new replica adopted the snapshot of a lost one](bug-new-replica-adopts-orphaned-snapshot.md)
 - [A quarantined orphan was never freed](bug-quarantined-orphan-is-never-freed.md)
 - [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
-- [A salvage stops the node, and needs space for a second database](bug-salvage-needs-space.md)
+- [A salvage needed space for a second database](bug-salvage-needs-space.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
 
 ### Recovery, backup and upgrade
