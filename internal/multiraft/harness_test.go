@@ -44,7 +44,7 @@ type testNode struct {
 	host          *Host
 	// onLoad is passed to the state machines of the node's next start.
 	onLoad         func(pebble.Reader)
-	refusesEntries atomic.Bool
+	refusesEntries *atomic.Bool
 }
 
 type testCluster struct {
@@ -70,7 +70,7 @@ func newClusterOfVersion(t *testing.T, nodeCount, voterCount int, version uint32
 	c.Network.SetConditions(transporttest.Conditions{Delay: time.Millisecond})
 	var voters []cluster.NodeID
 	for index := range nodeCount {
-		c.nodes = append(c.nodes, &testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()})
+		c.nodes = append(c.nodes, &testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem(), refusesEntries: &atomic.Bool{}})
 		c.openNode(index)
 		if index < voterCount {
 			voters = append(voters, c.Endpoints[index].Node())
