@@ -295,4 +295,5 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A stop cut uploads and downloads after 20 s](bug-stop-cuts-slow-transfers.md)
 - [A gateway kept reading from an overloaded node](bug-gateway-keeps-reading-from-overloaded-node.md)
 - [A download at 16 kB/s was closed as stalled](bug-slow-download-is-closed.md)
+- [nginx closed a download at 16 kB/s](bug-nginx-closes-slow-download.md)
 - [Slow readers of a public listing blocked every listing](bug-slow-readers-hold-the-xml-budget.md)

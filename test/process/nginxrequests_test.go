@@ -110,3 +110,30 @@ func TestSlowDownloadThroughNginxOutlastsARollingRestart(t *testing.T) {
 		return download.Body.Close()
 	})
 }
+
+// downloadSlowlyThroughNginx reads an object of size bytes at bytesPerSecond for longer than nginx's default
+// send_timeout and a node's stall timeout, and then at full speed. It returns the error of that read.
+func downloadSlowlyThroughNginx(t *testing.T, size int, bytesPerSecond int64) (readErr error) {
+	const slowSeconds = 80
+	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
+		client, bucket := createBucketBehindNginx(t, bed, endpoint)
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: new("key"), Body: strings.NewReader(strings.Repeat("x", size))})
+		require.NoError(t, err)
+		download, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: new("key")})
+		require.NoError(t, err)
+		defer download.Body.Close()
+		for second := 0; second < slowSeconds && readErr == nil; second++ {
+			time.Sleep(time.Second)
+			_, readErr = io.CopyN(io.Discard, download.Body, bytesPerSecond)
+		}
+		if readErr == nil {
+			_, readErr = io.CopyN(io.Discard, download.Body, int64(size)-slowSeconds*bytesPerSecond)
+		}
+		return nil
+	})
+	return readErr
+}
+
+func TestNginxDoesNotCloseASlowDownload(t *testing.T) {
+	require.NoError(t, downloadSlowlyThroughNginx(t, 16<<20, 5000))
+}
