@@ -70,7 +70,7 @@ func newClusterOfVersion(t *testing.T, nodeCount, voterCount int, version uint32
 	c.Network.SetConditions(transporttest.Conditions{Delay: time.Millisecond})
 	var voters []cluster.NodeID
 	for index := range nodeCount {
-		c.nodes = append(c.nodes, &testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem(), refusesEntries: &atomic.Bool{}})
+		c.nodes = append(c.nodes, &testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()})
 		c.openNode(index)
 		if index < voterCount {
 			voters = append(voters, c.Endpoints[index].Node())
@@ -96,12 +96,13 @@ func openTestStore(t *testing.T, disk vfs.FS) *metastore.Store {
 
 func (c *testCluster) openNode(index int) {
 	node := c.nodes[index]
-	node.store = openTestStore(c.t, node.disk)
+	refusesEntries := &atomic.Bool{}
+	node.store, node.refusesEntries = openTestStore(c.t, node.disk), refusesEntries
 	var err error
 	node.host, err = Open(Config{
 		Endpoint: c.Endpoints[index], Metadata: node.store, Maps: c.Maps, Logger: slog.New(slog.DiscardHandler),
 		NewStateMachine:   func(group cluster.GroupID) StateMachine { return listMachine{group, node.onLoad} },
-		AcceptsEntry:      func(cluster.GroupID, []byte) bool { return !node.refusesEntries.Load() },
+		AcceptsEntry:      func(cluster.GroupID, []byte) bool { return !refusesEntries.Load() },
 		RuntimeFileSystem: node.runtime, RuntimeDirectory: "run", BootID: "boot", RetainedEntryCount: 16,
 	})
 	require.NoError(c.t, err)
