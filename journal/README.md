@@ -291,6 +291,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Concurrent DeleteObjects calls exceeded the memory limit](bug-parallel-deletions-exceed-memory.md)
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)
+- [Behind nginx with TLS, an upload's `Location` was an http:// URL](bug-location-has-the-wrong-scheme.md)
 - [A rolling restart cut slow downloads behind nginx](bug-restart-cuts-slow-download.md)
 - [A stop cut uploads and downloads after 20 s](bug-stop-cuts-slow-transfers.md)
 - [A gateway kept reading from an overloaded node](bug-gateway-keeps-reading-from-overloaded-node.md)

@@ -143,3 +143,16 @@ func TestResponseNamesNoOtherKeyThanItsRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestLocationHasTheSchemeOfTheProxysClient(t *testing.T) {
+	plain, encrypted := newFixture(t), newFixture(t, enableTLS(t))
+	for _, testCase := range []struct {
+		fixture                  *fixture
+		forwardedProto, expected string
+	}{{plain, "", "http"}, {plain, "https", "https"}, {plain, "HTTPS, http", "https"}, {plain, "ftp", "http"}, {encrypted, "", "https"}, {encrypted, "http", "http"}} {
+		f := testCase.fixture
+		target := f.createUpload("a")
+		response := f.requireSuccess("POST", target, f.uploadOnlyPart(target, "data"), "X-Forwarded-Proto", testCase.forwardedProto)
+		require.Contains(t, response.body, "<Location>"+testCase.expected+"://"+f.address+"/photos/a</Location>")
+	}
+}

@@ -199,7 +199,9 @@ func (s *Server) getHostBucketName(host string) string {
 // getObjectURL returns the URL of the request's object in the addressing style of the request.
 func (r *request) getObjectURL() string {
 	scheme, path := "http://", "/"+r.key
-	if r.server.usesTLS {
+	// The first element is the scheme of the client. A forged one changes only the response to its sender.
+	forwarded, _, _ := strings.Cut(r.getHeader("X-Forwarded-Proto"), ",")
+	if strings.EqualFold(forwarded, "https") || r.server.usesTLS && !strings.EqualFold(forwarded, "http") {
 		scheme = "https://"
 	}
 	if !r.isVirtualHost {
