@@ -86,6 +86,14 @@ On two cores that other programs also saturated (load average 70 to 145 on 32), 
 heal timeout of two minutes. In the upgrade test, repair ran at its floor, which allows a backlog eight minutes. The timeout is
 unchanged. The package now runs one cluster per two cores instead of one per core. On two cores, the upgrade test then took 92 s.
 
+Both were repeated after repair had changed, on two cores of a machine with a load average of 30 to 150. No heal timeout was exceeded.
+
+| Test | Also on those cores | Result |
+|---|---|---|
+| `TestThreeNodesAreWipedInTurnUnderLoad` | other tests or two busy loops | 18 of 18 runs passed, in 11 to 53 s per cluster. |
+| `TestReleasedClusterUpgradesAndReturnsUnderLoad` | only the machine's load | It passed from both releases, in 170 and 159 s. |
+| The same | two busy loops | The limit of 20 minutes for the run ended it in its tenth step, after both wipes. Its load continues during each step, so slow steps add data to verify. |
+
 ## A guard that was detected only by chance
 
 `TestStartDefersTheCheckOfSealedSegments` sometimes passed without the rule that unchecked segments count as unresolved damage, which failed a run of the guards.
@@ -102,7 +110,16 @@ on saturated cores, and a few times under the race detector. Neither cause was f
 | `TestRebuildTimelineHasNoIdleWait` | over 350 | In 2,476 rebuilds, no stage took over 35% of its limit. |
 
 The suspect for the first was `findSuccessors`, which takes any stored body for a kept one. But an empty node stores no body before it has a
-replica, and one update plans all its replicas.
+replica, and one update plans all its replicas. Nor does the node's adoption of kept bodies race with that plan: it took all 12 shards back with 1 and 20 ms of disk latency.
+
+A later series ran three to seven test processes at once on two cores of a loaded machine. It added two tests that had also failed once, and found no cause either.
+
+| Test | Runs, all passed | Finding |
+|---|---|---|
+| `TestWipedNodeRebuildsAloneOnlyIfItKeptItsBodies` | 485 | |
+| `TestRebuildTimelineHasNoIdleWait` | 74 | In 592 rebuilds, no stage took over a third of its limit. |
+| `TestLocalClusterCommands/media`, after a connection reset | 11, and 135 of its command | Its S3 clients use only a node that is never wiped, and their idle connections are closed at each restart. |
+| The tests of Pebble's manifest | 24 in `metastore`, 9 of the scenario | The test that failed was a draft, so it could not be repeated itself. |
 
 ## A second review of changed tests
 
