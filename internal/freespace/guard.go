@@ -4,6 +4,7 @@ package freespace
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,7 @@ type Guard struct {
 	ballast         *ballast
 	status          atomic.Pointer[Status]
 	wakeup, changed chan struct{}
+	pending         pendingEntries
 	// isNearlyExhausted means that free space and ballast are under a quarter of a full ballast.
 	isNearlyExhausted atomic.Bool
 	// nextCompactionTime is failureDelay after the latest compaction that lacked space.
@@ -76,6 +78,7 @@ func NewGuard(config Config) *Guard {
 		ballast: loadBallast(config.FileSystem, config.FileSystem.PathJoin(config.DataDirectory, BallastDirectoryName)),
 	}
 	g.status.Store(&Status{})
+	g.pending.headroomBytes.Store(math.MaxInt64)
 	return g
 }
 
@@ -136,6 +139,7 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	requiredBytes := int64(ballastMemtableCount*store.Options.MemTableSize + store.Metrics().Table.Local.LiveSize)
 	reserveBytes := g.config.Reserve.GetBytes(status.CapacityBytes)
 	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
+	g.pending.recordMeasurement(usableBytes - targetBytes/2)
 	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
 	switch {
 	case usableBytes < targetBytes/2, usableBytes < targetBytes*3/4 && g.GetStatus().Level == LevelCritical:

@@ -78,6 +78,25 @@ func TestLevelsOfASmallVolumeLeaveSpaceForFlushes(t *testing.T) {
 	}
 }
 
+func TestBurstOfEntriesIsRefusedBeforeAMeasurementShowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := newGuardWithBallast(t, &smallVolume{FS: vfs.NewMem(), freeBytes: 4<<20 + entryAmplification*1000}, 0)
+		store, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), MemoryBytes: 8 << 20, Logger: guard.config.Logger})
+		require.NoError(t, err)
+		defer store.Close()
+		require.NoError(t, guard.checkVolume(store))
+		guard.RecordEntries(1000)
+		require.True(t, guard.HasSpaceForEntries())
+		guard.RecordEntries(1)
+		for range 2 {
+			require.False(t, guard.HasSpaceForEntries())
+			time.Sleep(pendingInterval)
+			require.NoError(t, guard.checkVolume(store))
+		}
+		require.True(t, guard.HasSpaceForEntries())
+	})
+}
+
 // categoryRecorder records the category of each file that is created.
 type categoryRecorder struct {
 	vfs.FS

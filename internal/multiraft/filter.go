@@ -28,11 +28,18 @@ func (h *Host) hasRefusedEntry(received envelope) bool {
 		data := entry.GetData()
 		return entry.GetType() == raftpb.EntryNormal && len(data) > proposalIDSize && !h.config.AcceptsEntry(received.group, data[proposalIDSize:])
 	})
-	if index < 0 {
-		return false
+	if index >= 0 {
+		group, id := h.GetGroup(received.group), getEntryID(entries[index])
+		if group == nil || id.Index <= received.message.GetCommit() || group.recordRefusal(id) < blockedCommitTimeout {
+			return true
+		}
 	}
-	group, id := h.GetGroup(received.group), getEntryID(entries[index])
-	return group == nil || id.Index <= received.message.GetCommit() || group.recordRefusal(id) < blockedCommitTimeout
+	if h.config.OnEntriesAccepted != nil {
+		for _, entry := range entries {
+			h.config.OnEntriesAccepted(len(entry.GetData()))
+		}
+	}
+	return false
 }
 
 // recordRefusal returns for how long the replica has refused the entry id, and no other uncommitted one.

@@ -211,6 +211,7 @@ func (n *Node) openStorage() (err error) {
 	n.Host, err = multiraft.Open(multiraft.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control, NewStateMachine: n.newStateMachine,
 		AcceptsEntry:      replica.NewEntryFilter(n.Space),
+		OnEntriesAccepted: n.Space.RecordEntries,
 		LacksSpace:        func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
 		RuntimeFileSystem: n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
 		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount,

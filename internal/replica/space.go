@@ -171,7 +171,7 @@ func buildSpaceRefusal(command *object.Command) *object.Error {
 // NewEntryFilter returns a multiraft.Config.AcceptsEntry that keeps the last space of a node for deletes and restarts.
 func NewEntryFilter(space *freespace.Guard) func(cluster.GroupID, []byte) bool {
 	return func(group cluster.GroupID, data []byte) bool {
-		if space.GetStatus().Level != freespace.LevelCritical || group == cluster.ControlGroup {
+		if space.HasSpaceForEntries() || group == cluster.ControlGroup {
 			return true
 		}
 		command, err := object.DecodeEntry(data)
