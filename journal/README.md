@@ -81,6 +81,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A slow leader stayed if half of the reference nodes were slow](bug-slow-leader-stays-among-slow-nodes.md)
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
+- [An outage of the intact voter decided a mismatch for the wrong state](bug-outage-decides-a-mismatch.md)
 - [A node led one term twice](bug-term-is-led-twice.md)
 - [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)
 - [A replaced peer that started with an old copy evicted the moved node](bug-replaced-peer-evicts-moved-node.md)

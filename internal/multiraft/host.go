@@ -76,7 +76,9 @@ type Config struct {
 	BootID            string
 	// RetainedEntryCount is the number of applied entries that truncation keeps, if they are small. Zero selects the default.
 	RetainedEntryCount uint64
-	Logger             *slog.Logger
+	// IsTruncationSuspended, unless nil, reports whether group must keep its whole log.
+	IsTruncationSuspended func(group *Group) bool
+	Logger                *slog.Logger
 	// OnFatalError is called when metadata cannot be read or written. It must not return. Nil panics.
 	OnFatalError func(error)
 }

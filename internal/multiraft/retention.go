@@ -95,6 +95,9 @@ func (g *Group) truncateLog(batch *pebble.Batch) error {
 	if index <= truncated || getWeightAfter(truncated)-getWeightAfter(index) < stepWeight {
 		return nil
 	}
+	if isSuspended := g.host.config.IsTruncationSuspended; isSuspended != nil && isSuspended(g) {
+		return nil
+	}
 	// The last element through index stays, because later positions include its sum.
 	g.storage.weights = g.storage.weights[max(g.storage.weights.countThrough(index), 1)-1:]
 	return g.storage.truncate(batch, index)

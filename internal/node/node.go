@@ -214,7 +214,7 @@ func (n *Node) openStorage() (err error) {
 		OnEntriesAccepted: n.Space.RecordEntries,
 		LacksSpace:        func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
 		RuntimeFileSystem: n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
-		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount,
+		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount, IsTruncationSuspended: n.isTruncationSuspended,
 		Logger: config.Logger, OnFatalError: n.environment.OnFatalError,
 	})
 	if err != nil {
@@ -231,6 +231,12 @@ func (n *Node) openStorage() (err error) {
 	n.deferClose(n.Replicas.Close)
 	n.deferClose(scrub.Start(scrub.Config{Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Maps: n.Control, Logger: config.Logger}).Close)
 	return nil
+}
+
+// isTruncationSuspended keeps the log during a mismatch, because a snapshot would replace the state of a voter that was absent.
+func (n *Node) isTruncationSuspended(group *multiraft.Group) bool {
+	hasMismatch, err := scrub.HasMismatch(n.Metadata, group)
+	return hasMismatch || err != nil
 }
 
 func (n *Node) newStateMachine(group cluster.GroupID) multiraft.StateMachine {

@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/transport"
 )
 
@@ -95,7 +96,8 @@ func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Grou
 			return err == nil && !slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool { return !slices.Contains(recorded.Nodes, voter.Node()) })
 		}
 	}
-	var err error
+	hasMismatch, err := scrub.HasMismatch(s.config.Metadata, group)
+	step.hasMismatch = hasMismatch || err != nil
 	if step.isFinished() {
 		if step.areComplete(status.Membership.Voters...) {
 			err = s.config.Control.ReportSettled(ctx, group.ID(), step.placement.Version)

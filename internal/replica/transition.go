@@ -20,6 +20,8 @@ type transition struct {
 	leader   cluster.ReplicaID
 	// quarantined are replicas that will never take part again.
 	quarantined []cluster.ReplicaID
+	// hasMismatch means that the leader's state differs from another voter's, and that no majority has decided which is right.
+	hasMismatch bool
 	// areComplete asks replicas whether each has every body, in the current membership.
 	areComplete func(replicas ...cluster.ReplicaID) bool
 	// canConfirm asks learner whether it can confirm the start of each of voters. It is nil before cluster.Version3.
@@ -73,6 +75,10 @@ func (t transition) planStep() (next cluster.Membership, hasStep bool) {
 
 // adjustLearners makes the learners those target nodes that have no voter. It reports whether that is a change.
 func (t transition) adjustLearners(next *cluster.Membership) bool {
+	if t.hasMismatch && len(t.current.Voters) >= len(t.placement.Nodes) && !slices.ContainsFunc(t.current.Voters, t.isGone) {
+		// A learner would copy a doubtful state, and could replace no voter.
+		return false
+	}
 	var learners []cluster.ReplicaID
 	for _, node := range t.placement.Nodes {
 		member := t.current.FindMember(node)
@@ -101,6 +107,10 @@ func (t transition) hasZoneConflict(learner, voter cluster.ReplicaID) bool {
 
 // canReplace reports whether learner is ready to vote instead of voter.
 func (t transition) canReplace(learner, voter cluster.ReplicaID) bool {
+	if t.hasMismatch && !t.isGone(voter) {
+		// The voter may have the only right state, and the remaining ones would confirm the leader's.
+		return false
+	}
 	replacesHealthyVoter := !t.isLost(voter) && !t.isAbandonedTarget(voter)
 	return slices.Contains(t.caughtUp, learner) && (!replacesHealthyVoter || t.areComplete(learner) && !t.isAwaitingLineages(learner))
 }

@@ -187,6 +187,41 @@ func TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter(t *testing.T) {
 	})
 }
 
+func TestOutageOfTheIntactVoterDoesNotDecideAMismatch(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
+			wrong, intact, rebuilt := f.getShardMachines()
+			f.putObjects(wrong, 3)
+			f.deleteObjectRows(wrong)
+			rebuilt.WipeMetadata()
+			f.startMachines(rebuilt)
+			f.requireNotHealed(intact, scrubInterval)
+			intact.Kill()
+			time.Sleep(f.GetMap().Settings.ReplaceAfter + 5*time.Minute)
+			f.requireUnavailable(formatKey(0), wrong)
+			if isRemoved {
+				// The operator gives up the absent state.
+				requireAdminCall(t, wrong, adminapi.RemoveNode, adminapi.RemoveRequest{Node: intact.Name, IsForced: true})
+				require.NoError(t, f.WaitHealed(healTimeout))
+				return
+			}
+			f.startMachines(intact)
+			time.Sleep(5 * time.Minute)
+			f.requireUnavailable(formatKey(0), wrong)
+
+			// The operator keeps the intact state.
+			wrong.Stop()
+			f.waitUntil("the intact voter leads", scrubInterval, func() bool { return f.FindLeader(onlyShard) == intact })
+			for _, m := range []*machine{wrong, rebuilt} {
+				m.WipeMetadata()
+				f.startMachines(m)
+				time.Sleep(time.Minute)
+			}
+			f.requireHealed()
+		})
+	}
+}
+
 // The steps are those of "Replicas that differ" in docs/operations.md.
 func TestOperatorCanKeepAnyOfThreeStates(t *testing.T) {
 	for keptIndex := range 3 {
