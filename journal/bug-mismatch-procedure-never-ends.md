@@ -5,7 +5,9 @@ kept one leads. If the other rejected node led, that never happened.
 
 **Cause.** Only the operator knows which state to keep. A leader with a mismatch hands over only to a voter without one, or if it is itself a copy.
 
-**Fix.** The step now stops the rejected leader, and is repeated if the other rejected node wins the election. Rotating the leadership by itself was rejected:
+**Fix.** The step now stops the rejected leader. If the other rejected node wins the election, that one is stopped and the first started, whose log is then too short to win.
+Repeating the step was tried first, but each stop can hand the leadership to the other rejected node. Its test had passed only because a short log made
+snapshots replace their states, which [no longer happens](bug-outage-decides-a-mismatch.md). Rotating the leadership by itself was rejected:
 the leader could change between the operator's check and the rebuild, which would then copy a rejected state.
 
 **Test.** `TestOperatorCanKeepAnyOfThreeStates` follows the steps for each of three different states.

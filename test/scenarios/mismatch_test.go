@@ -235,19 +235,18 @@ func TestOperatorCanKeepAnyOfThreeStates(t *testing.T) {
 				}
 				f.requireBadMetadata(machines...)
 				rejected := slices.Delete(slices.Clone(machines), keptIndex, keptIndex+1)
-				for attempt := 0; ; attempt++ {
-					require.Less(t, attempt, 40, "the kept node never leads")
-					if f.FindLeader(onlyShard) == rejected[1] {
-						slices.Reverse(rejected)
-					}
-					rejected[0].Stop()
-					time.Sleep(5 * time.Minute)
-					if f.FindLeader(onlyShard) == kept {
-						break
-					}
-					f.startMachines(rejected[0])
-					time.Sleep(10 * time.Second)
+				if f.FindLeader(onlyShard) == rejected[1] {
+					slices.Reverse(rejected)
 				}
+				rejected[0].Stop()
+				time.Sleep(5 * time.Minute)
+				if f.FindLeader(onlyShard) != kept {
+					rejected[1].Stop()
+					f.startMachines(rejected[0])
+					slices.Reverse(rejected)
+					time.Sleep(5 * time.Minute)
+				}
+				require.Same(t, kept, f.FindLeader(onlyShard))
 				for _, m := range rejected {
 					m.WipeMetadata()
 					f.startMachines(m)
