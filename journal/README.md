@@ -102,6 +102,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
 - [A request that nginx repeated took effect twice](bug-proxy-replay-applies-twice.md)
+- [A request that a browser resent took effect twice](bug-browser-resend-applies-twice.md)
 - [A retry by the CRT client took effect twice](bug-crt-retry-applies-twice.md)
 - [An attempt took effect after another was refused](bug-refused-call-takes-effect.md)
 - [A retry took effect twice during the upgrade from the first release](bug-releases-derive-different-request-ids.md)

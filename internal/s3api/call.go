@@ -55,8 +55,10 @@ func (r *request) newCall() *object.Call {
 
 // getAttemptNumber returns zero if the client does not number its attempts. The CRT client aws-c-s3 repeats the headers
 // that an SDK gave it, including "attempt=1". The C++ SDK is excepted, because its forked processes repeat invocation IDs.
+// A browser repeats those headers too, when it resends a request that failed on a reused connection.
 func (r *request) getAttemptNumber() uint32 {
-	if userAgent := r.getHeader("User-Agent"); strings.Contains(userAgent, "CRTS3NativeClient/") && !strings.Contains(userAgent, "aws-sdk-cpp") {
+	userAgent := r.getHeader("User-Agent")
+	if strings.HasPrefix(userAgent, "Mozilla/") || strings.Contains(userAgent, "CRTS3NativeClient/") && !strings.Contains(userAgent, "aws-sdk-cpp") {
 		return 0
 	}
 	return parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))

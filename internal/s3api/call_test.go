@@ -56,3 +56,14 @@ func TestRepeatedAttemptNumberIsARetryOnlyFromTheCRTClient(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestThatABrowserResendsIsARetry(t *testing.T) {
+	f := newFixture(t)
+	for _, method := range []string{"PUT", "DELETE"} {
+		header := []string{"User-Agent", "Mozilla/5.0 (X11; Linux x86_64) Chrome/156.0.0.0", "amz-sdk-invocation-id", method, "amz-sdk-request", "attempt=1"}
+		f.requireSuccess(method, "/photos/a", "", header...)
+		f.requireSuccess("PUT", "/photos/a", "newer")
+		f.requireSuccess(method, "/photos/a", "", header...)
+		f.requireContents("a", "newer")
+	}
+}
