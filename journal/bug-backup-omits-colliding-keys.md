@@ -6,7 +6,8 @@
 **Cause.** rclone 1.73 compares a directory's entries by base name and keeps one of each. An entry with an empty name has the base name of its
 directory. U+201B is its escape character, so `it‛‛s` and `it‛s` are one name. The [earlier check](bug-documented-backup-loses-data.md) looked at one key at a time.
 
-**Fix.** For each empty segment, `save-attributes` lists the one prefix that can collide with it, and fails if a key is there. It names every key with U+201B.
+**Fix.** For each empty segment, `save-attributes` lists the one prefix that can collide with it, and fails if a key is there. It names every key with U+201B,
+and every key with U+0000, which a second test found to collide with U+2400.
 
 | Option | Why not |
 |---|---|

@@ -79,8 +79,8 @@ func describeOmission(ctx context.Context, saved *record, collisions *collisionF
 		return fmt.Sprintf("has an empty path segment that rclone confuses with the path of %q, so it omits one of them", other), nil
 	case saved.Size > 0 && saved.isOmittedByRclone():
 		return `has the path segment "." or "..", or only slashes, so rclone omits it`, nil
-	case strings.ContainsRune(saved.Key, '\u201b'):
-		return "has the character U+201B, which rclone takes for its escape character", nil
+	case strings.ContainsAny(saved.Key, "\x00\u201b"):
+		return "has the character U+0000 or U+201B, which rclone cannot represent in a name", nil
 	}
 	return "", nil
 }

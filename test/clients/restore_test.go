@@ -262,7 +262,7 @@ func TestSaveFailsIfRcloneOmitsAKey(t *testing.T) {
 	copyCommand := strings.NewReplacer("kavrel:photos", "kavrel:photos --retries 1", "offsite:photos", "kavrel:copy").Replace(backupLines[len(backupLines)-1])
 	for _, keys := range [][]string{
 		{"trip//1", "trip/trip/2"}, {"a/trip//", "a/trip/trip/2"}, {"a/!//1", "a/!/!/2"}, {"a//0", "a//a/2", "a///1"}, {"album/", "album/album"},
-		{"a//", "a//a"}, {"it\u201b\u201bs", "it\u201bs"}, {"//"},
+		{"a//", "a//a"}, {"it\u201b\u201bs", "it\u201bs"}, {"//"}, {"a\u2400b", "a\x00b"},
 		{"/a", "a//a", "a//b/c", "a/a", "b/", "b/b/b", "b/bb", "c//1", "c/cc/1", strings.Repeat("d", 900) + "//1"},
 	} {
 		t.Run(keys[0], func(t *testing.T) {
