@@ -110,6 +110,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Slow copies kept a gateway failing after an outage](bug-slow-copies-prolong-outage.md)
 - [At cluster version 1, a replay by the earlier nginx.conf takes effect twice](bug-upgrade-exposes-proxy-replays.md)
 - [At cluster version 1, a paused leader made a replay take effect and a new call have none](bug-version-1-marker-has-no-owner.md)
+- [A DELETE that libcurl resent took effect twice](bug-libcurl-resend-applies-twice.md)
 
 ### Disks and metadata
 

@@ -64,6 +64,13 @@ func (r *request) getAttemptNumber() uint32 {
 	return parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))
 }
 
+// requiresNewConnections reports whether the client is the C++ SDK with libcurl, which resends a request that fails on a reused
+// connection. That copy equals a new call of a forked process. After a failure on a new connection, the SDK numbers its retry.
+func (r *request) requiresNewConnections() bool {
+	userAgent := r.getHeader("User-Agent")
+	return strings.Contains(userAgent, "aws-sdk-cpp") && !strings.Contains(userAgent, "CRTS3NativeClient/")
+}
+
 // computeVersion1RequestID must match the release of cluster version 1, whose nodes may serve another attempt of the call.
 func (r *request) computeVersion1RequestID(accessKeyID, invocationID string) object.RequestID {
 	if r.bucket == nil {

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,5 +66,20 @@ func TestRequestThatABrowserResendsIsARetry(t *testing.T) {
 		f.requireSuccess("PUT", "/photos/a", "newer")
 		f.requireSuccess(method, "/photos/a", "", header...)
 		f.requireContents("a", "newer")
+	}
+}
+
+func TestConnectionOfTheSDKForCppIsNotReused(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a", "")
+	for userAgent, isClosed := range map[string]bool{
+		"aws-sdk-cpp/1.11.833 ua/2.1 api/S3": true, "aws-sdk-cpp/1.11.833 CRTS3NativeClient/0.1.x": false, "Boto3/1.40.0": false,
+	} {
+		for _, target := range []string{"/photos/a", "/absent/a"} {
+			response, err := http.DefaultClient.Do(f.newRequest("HEAD", target, "", "User-Agent", userAgent))
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, isClosed, response.Close, "%s of %s", target, userAgent)
+		}
 	}
 }

@@ -73,7 +73,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	defer r.releaseDocumentMemory()
 	r.body.initialize(writer, httpRequest, &s.transfers)
 	r.setHeader("X-Amz-Request-Id", r.id)
-	if s.isKeepAliveDisabled.Load() {
+	if s.isKeepAliveDisabled.Load() || r.requiresNewConnections() {
 		r.setHeader("Connection", "close")
 	}
 

@@ -137,3 +137,18 @@ func downloadSlowlyThroughNginx(t *testing.T, size int, bytesPerSecond int64) (r
 func TestNginxDoesNotCloseASlowDownload(t *testing.T) {
 	require.NoError(t, downloadSlowlyThroughNginx(t, 16<<20, 5000))
 }
+
+func TestSDKForCppReusesNoConnectionToNginx(t *testing.T) {
+	runClusterBehindNginx(t, func(ctx context.Context, _ *testbed.Testbed, endpoint string) error {
+		for userAgent, isClosed := range map[string]bool{"aws-sdk-cpp/1.11.833": true, "Boto3/1.40.0": false} {
+			request, err := http.NewRequestWithContext(ctx, http.MethodHead, endpoint+"/bucket/key", nil)
+			require.NoError(t, err)
+			request.Header.Set("User-Agent", userAgent)
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, isClosed, response.Close, userAgent)
+		}
+		return nil
+	})
+}
