@@ -81,3 +81,21 @@ second it grew again once the episode ended. So the renewed baseline (83af8a4) d
 and repair fell to 32 MiB/s in the next. A limit that shows no delay until it is reached cannot be foreseen.
 
 Six `overflow` runs of that commit healed in 41, 38, 34, 39, 36 and 38 s, with p50 ratios of 0.61, 0.96, 0.96, 0.96, 0.86 and 0.96, and p99 ratios of 1.05, 1.30, 1.12, 1.13, 0.97 and 1.23.
+
+## Earlier figures of the manual
+
+| Scenario | Healed, s | PUT p50 ratio | PUT p99 ratio |
+|---|---|---|---|
+| `wiped-node --objects 15000 --put-rate 500 --no-refill`, commit 3c55d5d | 12, 14, 11, 16 | 1.03, 1.20, 1.00, 1.14 | 1.49, 1.53, 1.20, 1.31 |
+| The same without a fault (`--control 20s`), alternating | | 1.00, 1.01, 0.98, 0.98 | 0.74, 1.03, 1.01, 0.96 |
+| The first row on another machine, commit 534f28a | 13, 18, 23, 11, 29, 15 | 1.00, 1.09, 1.30, 0.94, **8.0**, 1.08 | 1.22, **12, 8.4**, 0.98, **48**, 1.60 |
+| `single-replica --objects 50000` | 34, 21, 36, 25, 26 | 1.10, 1.24, 1.09, 1.04, 1.13 | 1.37, 1.32, 1.35, 1.09, 1.28 |
+| `overflow --put-rate 2000 --outage 20s` | 87, 38, 38, 39, 40 | 1.75, 1.07, 1.06, 1.05, 1.04 | **3.37**, 1.45, 1.18, 1.21, 1.36 |
+
+The cost of cluster version 3, in alternating runs of `kavrel-bench throughput`:
+
+| | Commit 1d27b62 | Commit 36759d4 |
+|---|---|---|
+| PUT p50 at 500 PUT/s, ms | 2.8, 2.5, 2.5 | 3.6, 3.3, 3.5 |
+| PUT/s | 3,785, 4,342, 4,300 | 4,308, 4,304, 4,248 |
+| GET/s, uniform | 19,376, 18,243, 19,467 | 22,366, 20,043, 21,846 |
