@@ -132,6 +132,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 ### Recovery, backup and upgrade
 
 - [Two branches of the cluster map were compared by version](bug-forked-cluster-map.md)
+- [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)
 - [The map of a lost history returns after nodes were added or removed](bug-late-map-after-a-restore.md)
 - [Peer messages had fields of cluster version 3 before it started](bug-peer-fields-precede-their-version.md)
 - [A removed node stopped the control group](bug-removed-node-stops-control-group.md)

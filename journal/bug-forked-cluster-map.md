@@ -37,10 +37,7 @@ sees both answers 503 until the recovery. Builds of main without epochs cannot r
 - Until the late node returns, nothing knows its revocations. If it returns after a recovery, that branch is lost; the plan names absent nodes.
 - A node that missed everything can take the map of a removed node and stop the group with it. The recovery then keeps both branches and the removal.
 - A leader that returns to a memory snapshot, keeps its term and makes a change in the first hour of its epoch starts no new one. Versions alone then decide.
-- A shard whose voters were restored to before a move has two memberships, and each can have a leader. One history is lost, possibly before the recovery, because the later
-  membership destroys the replicas of the earlier. The plan names the shards that still have both. Joining two logs of a shard was not tried.
-  `restore_before_move_splits_shards.py` shows it. In 2 of about 20 runs the cluster did not heal afterwards; in the one that was examined, a restored voter of two such shards
-  kept a membership that differed from that of the other two. The cause is not known.
+- A shard whose voters were restored to before a move has two memberships. [It stops](bug-restore-before-a-move-splits-a-shard.md), and the recovery keeps one.
 
 ## Tests
 

@@ -62,10 +62,10 @@ func (s *Server) proposeMerge(ctx context.Context, request *adminapi.RecoverRequ
 	proposal.branches = control.Recovery{Base: base, Heads: branches.Heads, UsedBuckets: s.listUsedBuckets(ctx, proposal.observation, branches.Heads)}
 	proposal.branches.AnsweringNodes = slices.Collect(maps.Keys(proposal.observation.Reports))
 	merge := control.MergeBranches(base, branches.Heads, proposal.branches.UsedBuckets)
-	proposal.recovery.IsMerge, proposal.recovery.Conflicts = true, merge.Conflicts
+	proposal.recovery.IsMerge, proposal.recovery.Conflicts = true, append(merge.Conflicts, proposal.recovery.Conflicts...)
 	if shards := proposal.observation.ListSplitShards(); len(shards) > 0 {
-		proposal.recovery.Conflicts = append(proposal.recovery.Conflicts, "The voters of these shards were restored to before a move, so each has two histories and loses the writes of one: "+
-			strings.Join(shards, " ")+". Back up the objects that were written since the restore first, and repeat the dry run afterwards.")
+		proposal.recovery.Conflicts = append(proposal.recovery.Conflicts, "The voters of these shards were restored to before a move, so each has two histories: "+
+			strings.Join(shards, " ")+". They will stop, and their recovery keeps the writes of one. Back up the objects that were written since the restore first, and repeat the dry run afterwards.")
 	}
 	recreatesShard := slices.ContainsFunc(proposal.recovery.Groups, func(row adminapi.GroupRecovery) bool { return row.Survivor == "" })
 	for _, node := range merge.OmittedNodes {

@@ -47,6 +47,8 @@ type forceRequest struct {
 	Survivors []cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
 	// Source, if not nil, supplies the log of a forced voter, or the log and the state of a recreated one.
 	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
+	// Floor is for a forced voter. Earlier releases skip it.
+	Floor multiraft.RecoveryFloor `cbor:"5,keyasint,omitzero"`
 }
 
 type controlRecoveryRequest struct {
@@ -151,7 +153,7 @@ func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *for
 			return nil, err
 		}
 	}
-	if err := group.ForceMembership(ctx, request.Survivors); err != nil {
+	if err := group.ForceMembership(ctx, request.Survivors, request.Floor); err != nil {
 		return nil, err
 	}
 	return &peer.Empty{}, nil

@@ -262,7 +262,7 @@ func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, gr
 			return fmt.Errorf("recreate group %s: %w", group, err)
 		}
 	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
-		request.Voter = survivor
+		request.Voter, request.Floor = survivor, recovery.Floors[group]
 		if err := s.resetPlacement(ctx, group, survivor.Node()); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -43,15 +44,33 @@ func restoreDivergence(reader pebble.Reader, group cluster.GroupID, check *check
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+const (
+	// A digest has the term and the CRC of each of at most maxDigestEntryCount entries.
+	digestTermSize      = 8
+	maxDigestEntryCount = 8
+)
+
 // computeEntryDigest returns nil unless the log holds the entry at index. The digest includes the data, because
-// a restored leader can assign a term and an index twice.
-func (s *storage) computeEntryDigest(index uint64) []byte {
-	entries, err := s.Entries(index, index+1, 0)
-	if err != nil {
-		return nil
+// a restored leader can assign a term and an index twice. Two histories can also have the same empty entry of a new
+// leader, so the digest of such an entry continues with its predecessors, as far as the log holds them.
+func (s *storage) computeEntryDigest(index uint64) (digest []byte) {
+	for offset := range min(index, maxDigestEntryCount) {
+		entries, err := s.Entries(index-offset, index-offset+1, 0)
+		if err != nil {
+			break
+		}
+		digest = binary.BigEndian.AppendUint64(slices.Grow(digest, digestTermSize+crc32.Size), entries[0].GetTerm())
+		digest = binary.BigEndian.AppendUint32(digest, crc32.Checksum(entries[0].GetData(), castagnoliTable))
+		if len(entries[0].GetData()) > 0 {
+			break
+		}
 	}
-	digest := binary.BigEndian.AppendUint64(make([]byte, 0, 12), entries[0].GetTerm())
-	return binary.BigEndian.AppendUint32(digest, crc32.Checksum(entries[0].GetData(), castagnoliTable))
+	return digest
+}
+
+// areDigestsDifferent compares the entries that both digests cover.
+func areDigestsDifferent(first, second []byte) bool {
+	return !bytes.HasPrefix(first, second) && !bytes.HasPrefix(second, first)
 }
 
 func isAcknowledgement(message *raftpb.Message) bool {
@@ -83,8 +102,7 @@ func (g *Group) isForeignAcknowledgement(message *raftpb.Message) bool {
 	if len(message.GetContext()) == 0 {
 		return false
 	}
-	digest := g.storage.computeEntryDigest(message.GetIndex())
-	return digest != nil && !bytes.Equal(digest, message.GetContext())
+	return areDigestsDifferent(g.storage.computeEntryDigest(message.GetIndex()), message.GetContext())
 }
 
 // addPreviousEntryDigest stores, in the context of an append that probes a follower's log, the digest of the entry that
@@ -96,13 +114,14 @@ func (g *Group) addPreviousEntryDigest(message *raftpb.Message) {
 }
 
 // isForeignAppend reports whether message continues an entry whose term and index this log has with other data.
+// The sender may have joined the group in the other history.
 func (g *Group) isForeignAppend(message *raftpb.Message) bool {
 	received := message.GetContext()
-	if len(received) == 0 || message.GetTerm() < g.storage.state.Term || !g.isMember(cluster.ReplicaID(message.GetFrom())) {
+	if len(received) == 0 || message.GetTerm() < g.storage.state.Term {
 		return false
 	}
 	digest := g.storage.computeEntryDigest(message.GetIndex())
-	return len(digest) > crc32.Size && bytes.HasPrefix(received, digest[:len(digest)-crc32.Size]) && !bytes.Equal(received, digest)
+	return digest != nil && bytes.HasPrefix(received, digest[:digestTermSize]) && areDigestsDifferent(received, digest)
 }
 
 func (g *Group) isMember(replica cluster.ReplicaID) bool {

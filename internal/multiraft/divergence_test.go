@@ -66,7 +66,7 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 				c.requireDivergence()
 
 				intact := c.getGroup(2)
-				require.NoError(t, intact.ForceMembership(t.Context(), intact.GetStatus().Membership.Voters))
+				require.NoError(t, intact.ForceMembership(t.Context(), intact.GetStatus().Membership.Voters, RecoveryFloor{}))
 				c.waitUntil("the other replicas are destroyed", func() bool { return c.getGroup(0) == nil && c.getGroup(1) == nil })
 				require.Equal(t, []string{"old", "a", "b", "c"}, c.readValues(2))
 			})
@@ -100,7 +100,7 @@ func TestDivergenceSurvivesAReturnToAnEarlierRelease(t *testing.T) {
 			require.Equal(t, index == 2, status.IsRecoverySource)
 		}
 
-		require.NoError(t, c.getGroup(2).ForceMembership(t.Context(), c.getGroup(2).GetStatus().Membership.Voters))
+		require.NoError(t, c.getGroup(2).ForceMembership(t.Context(), c.getGroup(2).GetStatus().Membership.Voters, RecoveryFloor{}))
 		c.readValues(2)
 		restartAfterEarlierRelease(2)
 		require.False(t, c.getGroup(2).GetStatus().IsDiverged, "the recovered replica has stopped again")

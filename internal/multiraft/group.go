@@ -79,6 +79,8 @@ type Group struct {
 	plannedToken      atomic.Pointer[token]
 	isQuarantined     atomic.Bool
 	refusedEntry      atomic.Pointer[refusedEntry]
+	// isComparingHistory means that the goroutine of startHistoryComparison runs.
+	isComparingHistory atomic.Bool
 	// unansweredHeartbeatCount is the number of other members minus the heartbeat responses since the leader's last tick.
 	unansweredHeartbeatCount atomic.Int32
 	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.
@@ -106,6 +108,8 @@ type Group struct {
 	committedEntry EntryID
 	// restartedVoters have begun a new lineage while this replica led in its term, and have not answered it since.
 	restartedVoters map[cluster.ReplicaID]bool
+	// comparedSenders are outside the membership, and have shown no other history since it changed.
+	comparedSenders []cluster.ReplicaID
 	// cancelRegistration ends the goroutines of registerWithMembers.
 	cancelRegistration context.CancelFunc
 	// isLineageStored means that the replica has a rowLineage, or has queued its first write.
@@ -310,7 +314,7 @@ func resetSlice[T any](items []T) []T {
 }
 
 func (g *Group) stepPeerMessage(message *raftpb.Message) {
-	if !g.isAdmittedByCheck(message) {
+	if !g.isAdmittedByCheck(message) || !g.isAdmittedByHistory(message) {
 		return
 	}
 	if !g.isAdmittedByElection(message) {

@@ -162,7 +162,7 @@ func TestForcedMembershipRecoversLostMajority(t *testing.T) {
 			c.crashNode(index)
 		}
 		c.requireNoLeader(5 * time.Second)
-		require.NoError(t, c.getGroup(3).ForceMembership(context.Background(), []cluster.ReplicaID{c.getGroup(3).replica, c.getGroup(4).replica}))
+		require.NoError(t, c.getGroup(3).ForceMembership(context.Background(), []cluster.ReplicaID{c.getGroup(3).replica, c.getGroup(4).replica}, RecoveryFloor{}))
 		c.write("after")
 		require.Equal(t, []string{"before", "after"}, c.readValues(4))
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/metastore"
 )
@@ -60,6 +61,14 @@ func (h *Host) runCreations() {
 			return
 		case received := <-h.creations:
 			replica := cluster.ReplicaID(received.message.GetTo())
+			if existing := h.GetGroup(received.group); existing != nil && existing.replica < replica && existing.requiresHistoryComparison() {
+				existing.startHistoryComparison(cluster.ReplicaID(received.message.GetFrom()).Node(), func(result historyVerdict) {
+					if result == historyRemoved {
+						async.TrySend(h.creations, received)
+					}
+				})
+				continue
+			}
 			if err := h.createReplica(received.group, replica, nil); !errors.Is(err, ErrStopped) {
 				h.requireNoError(err)
 			}
@@ -158,19 +167,23 @@ func (h *Host) runRemovalChecks() {
 			isPeriodic = true
 		}
 		for _, group := range h.ListGroups() {
-			if !isPeriodic && !h.isSettledElsewhere(group.id) || !h.isRemoved(group) {
-				continue
-			}
-			err := h.runLifecycleStep(func() error {
-				if h.GetGroup(group.id) != group {
-					return nil
-				}
-				return h.destroyReplica(group)
-			})
-			if !errors.Is(err, ErrStopped) {
-				h.requireNoError(err)
+			if (isPeriodic || h.isSettledElsewhere(group.id)) && h.isRemoved(group) {
+				h.destroyRemovedReplica(group)
 			}
 		}
+	}
+}
+
+// destroyRemovedReplica does nothing if another replica has replaced group.
+func (h *Host) destroyRemovedReplica(group *Group) {
+	err := h.runLifecycleStep(func() error {
+		if h.GetGroup(group.id) != group {
+			return nil
+		}
+		return h.destroyReplica(group)
+	})
+	if !errors.Is(err, ErrStopped) {
+		h.requireNoError(err)
 	}
 }
 
@@ -180,17 +193,21 @@ func (h *Host) isSettledElsewhere(group cluster.GroupID) bool {
 	return placement != nil && placement.IsSettled() && !slices.Contains(placement.Nodes, h.node)
 }
 
+func (g *Group) isExcludedBy(membership cluster.Membership) bool {
+	return membership.Generation >= g.replica.Generation() && membership.FindMember(g.host.node) != g.replica
+}
+
 func (h *Host) isRemoved(group *Group) bool {
-	isExcludedBy := func(membership cluster.Membership) bool {
-		return membership.Generation >= group.replica.Generation() && membership.FindMember(h.node) != group.replica
-	}
 	status := group.GetStatus()
-	if isExcludedBy(status.Membership) {
+	if group.isExcludedBy(status.Membership) {
 		return true
 	}
 	return (status.Leader == 0 || h.isSettledElsewhere(group.id)) && slices.ContainsFunc(h.ListPeers(group.id, status.Membership), func(node cluster.NodeID) bool {
+		if group.requiresHistoryComparison() {
+			return group.compareHistory(node) == historyRemoved
+		}
 		answer, err := h.probe(h.ctx, node, probeRequest{Group: group.id})
-		return err == nil && isExcludedBy(answer.Membership)
+		return err == nil && group.isExcludedBy(answer.Membership)
 	})
 }
 

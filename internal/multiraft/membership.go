@@ -40,20 +40,27 @@ func (g *Group) ChangeMembership(ctx context.Context, next cluster.Membership) e
 	return err
 }
 
+// RecoveryFloor has the highest membership generation and entry term that any replica of a group has reported.
+type RecoveryFloor struct {
+	Generation uint32 `cbor:"1,keyasint,omitempty"`
+	Term       uint64 `cbor:"2,keyasint,omitempty"`
+}
+
 // ForceMembership recovers from the loss of a majority: this replica commits its whole log and becomes the group's
 // only voter. Entries that only the lost replicas held are lost.
 //
 // The members among survivors, whose logs must not be ahead of this one, stay as retiring. The others are removed,
 // because they may have applied lost entries. If one returns, its node keeps the bodies and destroys the replica.
-func (g *Group) ForceMembership(ctx context.Context, survivors []cluster.ReplicaID) error {
-	forceErr, err := callInGroup(ctx, g, func() error { return g.forceMembership(survivors) })
+// The new membership and term rank above floor, which may be that of another history.
+func (g *Group) ForceMembership(ctx context.Context, survivors []cluster.ReplicaID, floor RecoveryFloor) error {
+	forceErr, err := callInGroup(ctx, g, func() error { return g.forceMembership(survivors, floor) })
 	if err != nil {
 		return err
 	}
 	return forceErr
 }
 
-func (g *Group) forceMembership(survivors []cluster.ReplicaID) error {
+func (g *Group) forceMembership(survivors []cluster.ReplicaID, floor RecoveryFloor) error {
 	current := g.storage.membership
 	members, voters := current.ListMembers(), []cluster.ReplicaID{g.replica}
 	if !slices.Contains(survivors, g.replica) || !slices.Contains(members, g.replica) {
@@ -66,7 +73,7 @@ func (g *Group) forceMembership(survivors []cluster.ReplicaID) error {
 	// The generation skips those of changes that the lost replicas may have applied.
 	const skippedGenerationCount = 16
 	change := membershipChange{IsForced: true, Next: cluster.Membership{
-		Generation: current.Generation + skippedGenerationCount, Voters: voters,
+		Generation: max(current.Generation, floor.Generation) + skippedGenerationCount, Voters: voters,
 		Retiring: slices.DeleteFunc(members, func(member cluster.ReplicaID) bool { return member == g.replica || !slices.Contains(survivors, member) }),
 	}}
 	entry, err := change.makeEntry(false)
@@ -77,7 +84,7 @@ func (g *Group) forceMembership(survivors []cluster.ReplicaID) error {
 		return ErrStopped
 	}
 	state := &g.storage.state
-	entry.Term, entry.Index = new(state.Term+skippedTermCount), new(state.Last.Index+1)
+	entry.Term, entry.Index = new(max(state.Term, floor.Term)+skippedTermCount), new(state.Last.Index+1)
 	g.storage.append([]*raftpb.Entry{entry})
 	state.Term, state.Vote, state.Commit = entry.GetTerm(), uint64(g.replica), entry.GetIndex()
 	g.cancelCheck()

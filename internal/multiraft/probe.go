@@ -26,6 +26,8 @@ type probeRequest struct {
 	QuarantinedReplica cluster.ReplicaID `cbor:"5,keyasint,omitempty"`
 	// DivergedReplica is the sender if it has stopped because the group has two histories, and otherwise zero.
 	DivergedReplica cluster.ReplicaID `cbor:"6,keyasint,omitempty"`
+	// History, unless nil, is the sender's. It stops a replica whose own contradicts it.
+	History *appliedHistory `cbor:"7,keyasint,omitempty" since:"3"`
 }
 
 // probeAnswer is a node's state in one group. Without a replica, its term, log and membership are zero.
@@ -49,6 +51,8 @@ type probeAnswer struct {
 	Placement *cluster.Placement `cbor:"10,keyasint,omitempty"`
 	// Applied is the latest entry that the replica has applied.
 	Applied EntryID `cbor:"11,keyasint"`
+	// History is the replica's if the request has one.
+	History *appliedHistory `cbor:"12,keyasint,omitempty" since:"3"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
@@ -99,6 +103,10 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 		if group.isMember(request.DivergedReplica) {
 			group.stopForDivergence(request.DivergedReplica)
 		}
+		var history *appliedHistory
+		if request.History != nil {
+			history = group.answerHistory(from, *request.History)
+		}
 		if request.Lineage != 0 {
 			group.recordLineage(from, request.ExpectedRecord, request.Lineage)
 			group.recordQuarantine(from, request.QuarantinedReplica)
@@ -109,6 +117,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
 			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
 			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group), Applied: group.storage.applied,
+			History: history,
 		}
 	})
 	if err != nil || lineage == nil {

@@ -114,6 +114,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 	g.appliedIndex.Store(g.storage.applied.Index)
 	if g.storage.membership.Generation != previousGeneration {
 		g.updateStatus(func(status *Status) { status.Membership = g.storage.membership })
+		g.comparedSenders = nil
 		g.sendNotices()
 		g.registerWithMembers()
 	}

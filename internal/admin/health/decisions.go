@@ -39,6 +39,8 @@ type Recovery struct {
 	NewVoters map[cluster.GroupID]cluster.ReplicaID
 	// Sources has the quarantined replicas that supply the log of one of Survivors, or all rows of one of NewVoters.
 	Sources map[cluster.GroupID]*multiraft.QuarantinedReplica
+	// Floors has the floor of each group in Survivors.
+	Floors map[cluster.GroupID]multiraft.RecoveryFloor
 
 	history *historySelection
 }
@@ -56,6 +58,7 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 		AnsweringMembers: map[cluster.GroupID][]cluster.ReplicaID{},
 		NewVoters:        map[cluster.GroupID]cluster.ReplicaID{},
 		Sources:          map[cluster.GroupID]*multiraft.QuarantinedReplica{},
+		Floors:           map[cluster.GroupID]multiraft.RecoveryFloor{},
 	}
 	newHosts, groups := o.listNewHosts(), o.ListGroups()
 	recovery.history = selectHistory(groups, historyNodes)
@@ -125,6 +128,9 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 		row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
 		row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
 		r.AnsweringMembers[group.ID] = survivors
+		if conflict := group.describeDiscardedMembership(best); conflict != "" {
+			r.Conflicts = append(r.Conflicts, conflict)
+		}
 		// In a diverged group, any log may belong to the other history.
 		quarantined = slices.DeleteFunc(slices.Clone(quarantined), func(source multiraft.QuarantinedReplica) bool {
 			return group.isDiverged() || group.hasReplacedEntries(&source, survivors, best)
@@ -140,6 +146,7 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	}
 	if best != nil {
 		r.Survivors[group.ID], newHosts = best.ID, []cluster.NodeID{best.ID.Node()}
+		r.Floors[group.ID] = group.computeRecoveryFloor()
 		r.AnsweringMembers[group.ID] = group.listKeptMembers(survivors, best, r.Sources[group.ID] != nil)
 	}
 	if best == nil || group.ID == cluster.ControlGroup {
@@ -155,6 +162,14 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	}
 	r.Groups = append(r.Groups, row)
 	return nil
+}
+
+func (g *Group) computeRecoveryFloor() multiraft.RecoveryFloor {
+	floor := multiraft.RecoveryFloor{Generation: g.Membership.Generation}
+	for _, report := range g.reports {
+		floor.Term = max(floor.Term, report.LastEntry.Term)
+	}
+	return floor
 }
 
 // compareSurvivors ranks by the log as an election does, and then by the number of bodies present.

@@ -18,6 +18,7 @@ type Group struct {
 	ID        cluster.GroupID
 	Placement *cluster.Placement
 	// Membership is the newest that any replica reports, or a guess from Placement if none does.
+	// Its retiring members include the diverged replicas of another membership.
 	Membership cluster.Membership
 
 	observation *Observation
@@ -34,6 +35,7 @@ func (o *Observation) newGroup(id cluster.GroupID, reports []*replica.Report) *G
 	if g.Membership.Generation == 0 {
 		g.Membership = cluster.NewMembership(g.Placement.GetSettledNodes())
 	}
+	g.addDivergedReplicas()
 	return g
 }
 

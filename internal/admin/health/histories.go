@@ -41,7 +41,14 @@ func (g *Group) splitHistories() (majority, minority []cluster.ReplicaID) {
 }
 
 func (g *Group) hasEntriesOf(holder, other cluster.ReplicaID) bool {
-	return hasAppliedEntries(g.GetReport(holder), g.GetReport(other))
+	holderReport, otherReport := g.GetReport(holder), g.GetReport(other)
+	// Two histories with equal terms can still differ in their membership changes.
+	if indexOrder := cmp.Compare(holderReport.AppliedIndex, otherReport.AppliedIndex); g.ID != cluster.ControlGroup &&
+		(indexOrder >= 0 && holderReport.Membership.Generation < otherReport.Membership.Generation ||
+			indexOrder <= 0 && holderReport.Membership.Generation > otherReport.Membership.Generation) {
+		return false
+	}
+	return hasAppliedEntries(holderReport, otherReport)
 }
 
 func (g *Group) findMostApplied(members []cluster.ReplicaID) cluster.ReplicaID {

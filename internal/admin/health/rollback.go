@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -36,6 +37,39 @@ func (o *Observation) addRollbackProblem(list *problemList, groups []*Group) {
 		fmt.Sprintf("The metadata of %s has lost writes, which leaves too few voters to elect a leader in %s (%s).",
 			summarizeNames(slices.Compact(nodeNames)), english.Plural(len(groupNames), "group", ""), summarizeNames(groupNames)),
 		"Start any absent nodes. To continue with the data that is left instead, run `kavrel cluster recover --dry-run`.")
+}
+
+// addDivergedReplicas makes the replicas of a shard's other history members, so that status names them and a recovery
+// can select them. It omits a replica that a recovery has discarded, since no member has stopped then.
+func (g *Group) addDivergedReplicas() {
+	if g.ID == cluster.ControlGroup || !g.isDiverged() {
+		return
+	}
+	for _, report := range g.reports {
+		if report.IsDiverged && isInitialized(report) && !slices.Contains(g.Membership.ListMembers(), report.ID) {
+			g.Membership.Retiring = append(slices.Clip(g.Membership.Retiring), report.ID)
+			// That replica prevents the creation of a learner on its node.
+			g.Membership.Learners = slices.DeleteFunc(slices.Clone(g.Membership.Learners), func(learner cluster.ReplicaID) bool { return learner.Node() == report.ID.Node() })
+		}
+	}
+}
+
+// describeDiscardedMembership names the replicas of a diverged shard that have another membership than survivor, or returns "".
+func (g *Group) describeDiscardedMembership(survivor *replica.Report) string {
+	discarded := g.listMembers(func(report *replica.Report) bool {
+		return isInitialized(report) && !slices.Equal(report.Membership.Voters, survivor.Membership.Voters)
+	})
+	if g.ID == cluster.ControlGroup || !g.isDiverged() || len(discarded) == 0 {
+		return ""
+	}
+	var names []string
+	for _, member := range discarded {
+		names = append(names, g.observation.getName(member.Node()))
+	}
+	slices.SortFunc(names, CompareNodeNames)
+	report := g.GetReport(g.findMostApplied(discarded))
+	return fmt.Sprintf("Shard %s has other voters and %s at applied index %d on %s. The writes that only that history has are lost; --keep-history-of selects it instead.",
+		g.ID, english.Plural(int(report.ObjectCount), "object", ""), report.AppliedIndex, summarizeNames(names))
 }
 
 func (g *Group) isDiverged() bool {

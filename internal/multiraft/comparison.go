@@ -1,0 +1,254 @@
+package multiraft
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/transport"
+)
+
+// Voters that were restored to before a move continue a shard in their earlier membership, while the later one runs on
+// other nodes. Raft assumes that the two have one history. A replica therefore compares its history with that of a
+// peer before it accepts its removal, or a leader or candidate from outside its membership. Two histories stop both.
+
+// quorumCheckTimeout bounds hasObsoleteQuorum.
+const quorumCheckTimeout = time.Second
+
+// appliedHistory identifies the entries that a replica has applied.
+type appliedHistory struct {
+	Applied EntryID `cbor:"1,keyasint"`
+	// Generation and Digest are those of the membership and the entry at Applied.
+	Generation uint32 `cbor:"2,keyasint,omitempty"`
+	Digest     []byte `cbor:"3,keyasint,omitempty"`
+	// IsDiverged means that the replica has stopped for a divergence.
+	IsDiverged bool `cbor:"4,keyasint,omitempty"`
+	// HasPendingMembership means that a membership change follows Applied in the log.
+	HasPendingMembership bool `cbor:"5,keyasint,omitempty"`
+	// IsContinuation, in an answer, means that the log has the last entry that the asking replica has applied.
+	IsContinuation bool `cbor:"6,keyasint,omitempty"`
+}
+
+type historyVerdict uint8
+
+const (
+	// historyUnresolved means that a node did not answer, or that one of the two replicas has stopped.
+	historyUnresolved historyVerdict = iota
+	// historyAccepted means that nothing shows a second history, or that a recovery has discarded one of the two.
+	historyAccepted
+	// historyRemoved is historyAccepted with a later membership that lacks this replica.
+	historyRemoved
+)
+
+// isRecoveredSince reports whether an operator's recovery, which discards other histories, lies between the two entries.
+func isRecoveredSince(later, earlier EntryID) bool {
+	return later.Term >= earlier.Term+skippedTermCount/2
+}
+
+func (h appliedHistory) isComparable(other appliedHistory) bool {
+	return h.Generation > 0 && other.Generation > 0 && !isRecoveredSince(h.Applied, other.Applied) && !isRecoveredSince(other.Applied, h.Applied)
+}
+
+// requiresHistoryComparison exempts the control group, because its recovery merges the maps of all nodes.
+func (g *Group) requiresHistoryComparison() bool {
+	clusterMap := g.host.config.Maps.GetMap()
+	return g.id != cluster.ControlGroup && g.status.Load().Membership.Generation > 0 && clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version3
+}
+
+func (g *Group) getAppliedHistory() appliedHistory {
+	return appliedHistory{
+		Applied: g.storage.applied, Generation: g.storage.membership.Generation,
+		Digest: g.storage.computeEntryDigest(g.storage.applied.Index), IsDiverged: g.check != nil && g.check.isDiverged,
+		HasPendingMembership: g.hasPendingMembership(),
+	}
+}
+
+// contradictsHistory reports whether other and this replica cannot have applied the entries of one log.
+// Only the one that is ahead can compare the entries, so both evaluate it.
+func (g *Group) contradictsHistory(other appliedHistory) bool {
+	own := g.getAppliedHistory()
+	if !own.isComparable(other) {
+		return false
+	}
+	if other.Applied.Index > own.Applied.Index {
+		return other.Applied.Term < own.Applied.Term || other.Generation < own.Generation
+	}
+	term, err := g.storage.Term(other.Applied.Index)
+	return err == nil && term != other.Applied.Term || other.Applied.Term > own.Applied.Term || other.Generation > own.Generation ||
+		areDigestsDifferent(g.storage.computeEntryDigest(other.Applied.Index), other.Digest)
+}
+
+// stopIfContradicted stops this replica if other, which is on node, has another history or has stopped for that reason.
+func (g *Group) stopIfContradicted(node cluster.NodeID, other appliedHistory) {
+	if g.contradictsHistory(other) || other.IsDiverged && g.getAppliedHistory().isComparable(other) {
+		g.stopForDivergence(cluster.NewReplicaID(node, other.Generation))
+	}
+}
+
+// answerHistory returns this replica's history for a probe from node.
+func (g *Group) answerHistory(node cluster.NodeID, other appliedHistory) *appliedHistory {
+	g.stopIfContradicted(node, other)
+	own := g.getAppliedHistory()
+	own.IsContinuation = len(other.Digest) > 0 && bytes.Equal(other.Digest, g.storage.computeEntryDigest(other.Applied.Index))
+	if other.Generation > own.Generation && !own.IsDiverged && own.isComparable(other) && g.status.Load().IsLeader {
+		// Only the earlier membership can evaluate hasObsoleteQuorum.
+		g.startHistoryComparison(node, func(historyVerdict) {})
+	}
+	return &own
+}
+
+// isAdmittedByHistory drops a request from outside the membership until compareHistory has accepted its sender, and
+// then delivers it again. It stops this replica for a snapshot of another history.
+func (g *Group) isAdmittedByHistory(message *raftpb.Message) bool {
+	sender, kind := cluster.ReplicaID(message.GetFrom()), message.GetType()
+	if !isLeaderMessage(message) && kind != raftpb.MsgVote && kind != raftpb.MsgPreVote {
+		return true
+	}
+	if kind == raftpb.MsgSnap && g.requiresHistoryComparison() && g.isForeignSnapshot(message.GetSnapshot()) {
+		g.stopForDivergence(sender)
+		return false
+	}
+	if g.isMember(sender) || slices.Contains(g.comparedSenders, sender) || !g.requiresHistoryComparison() {
+		return true
+	}
+	g.startHistoryComparison(sender.Node(), func(result historyVerdict) {
+		if result != historyAccepted {
+			return
+		}
+		g.post(func() {
+			g.comparedSenders = append(g.comparedSenders, sender)
+			// The rows of a snapshot are deleted by now.
+			if kind != raftpb.MsgSnap {
+				g.stepPeerMessage(message)
+			}
+		})
+	})
+	return false
+}
+
+func (g *Group) isForeignSnapshot(snapshot *raftpb.Snapshot) bool {
+	var membership cluster.Membership
+	entry := EntryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+	return codec.Unmarshal(snapshot.GetData(), &membership) == nil && g.contradictsHistory(appliedHistory{Applied: entry, Generation: membership.Generation})
+}
+
+// startHistoryComparison runs compareHistory in the background, destroys the replica if it is removed, and then calls
+// onResult. It does nothing while an earlier call has not ended.
+func (g *Group) startHistoryComparison(node cluster.NodeID, onResult func(historyVerdict)) {
+	if !g.isComparingHistory.CompareAndSwap(false, true) {
+		return
+	}
+	g.host.tasks.Go(func() {
+		defer g.isComparingHistory.Store(false)
+		result := g.compareHistory(node)
+		if result == historyRemoved {
+			g.host.destroyRemovedReplica(g)
+		}
+		onResult(result)
+	})
+}
+
+// compareHistory exchanges histories with node. It must not run on the group's goroutine.
+func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
+	sent, err := callInGroup(g.ctx, g, g.getAppliedHistory)
+	if err != nil {
+		return historyUnresolved
+	}
+	answer, err := g.host.probe(g.ctx, node, probeRequest{Group: g.id, History: &sent})
+	if err != nil {
+		return historyUnresolved
+	}
+	other := appliedHistory{Applied: answer.Applied, Generation: answer.Membership.Generation}
+	if answer.History != nil {
+		other = *answer.History
+	}
+	var isRestored, isAwaitingVoter bool
+	if !sent.IsDiverged && !other.IsDiverged && sent.isComparable(other) && other.Generation > sent.Generation {
+		if isRestored = g.hasObsoleteQuorum(other.Generation); !isRestored && !other.IsContinuation {
+			isRestored, isAwaitingVoter = g.checkVotersForRestore(sent)
+		}
+	}
+	verdict, _ := callInGroup(g.ctx, g, func() historyVerdict {
+		own, isExcluded := g.getAppliedHistory(), g.isExcludedBy(answer.Membership)
+		// In one history, every membership from this replica's first to its current one has it.
+		other.IsDiverged = other.IsDiverged || isRestored || isExcluded && other.Generation <= own.Generation && g.isMember(g.replica) && own.isComparable(other)
+		g.stopIfContradicted(node, other)
+		switch {
+		case other.IsDiverged || isAwaitingVoter:
+			return historyUnresolved
+		case isExcluded && isRecoveredSince(other.Applied, own.Applied):
+			return historyRemoved
+		case g.status.Load().IsDiverged && own.isComparable(other):
+			return historyUnresolved
+		case !isExcluded || other.Generation <= own.Generation:
+			return historyAccepted
+		case own.Applied != sent.Applied:
+			// The peer has not compared the latest entries.
+			return historyUnresolved
+		}
+		return historyRemoved
+	})
+	return verdict
+}
+
+// hasObsoleteQuorum reports whether a quorum confirms a read at this replica that lacks the membership of generation,
+// which a peer has applied before the call. That shows two histories even if the logs are too short to compare.
+func (g *Group) hasObsoleteQuorum(generation uint32) bool {
+	ctx, cancel := context.WithTimeout(g.ctx, quorumCheckTimeout)
+	defer cancel()
+	// The peer's start-up check may have caused an election.
+	for status := g.status.Load(); status.Leader != 0 || time.Since(status.LeaderChangeTime) < quorumCheckTimeout; status = g.status.Load() {
+		if _, err := g.ReadIndex(ctx); err == nil {
+			return g.status.Load().Membership.Generation < generation
+		}
+		if !async.Sleep(ctx, minProbeRetryInterval) {
+			break
+		}
+	}
+	return false
+}
+
+// checkVotersForRestore reports whether no voter has the membership change that follows own, which a majority of them
+// has committed. They may then have continued without it. If only silent voters can have it, isAwaitingVoter is true
+// until they answer or are lost. One restored voter never suffices for isRestored.
+func (g *Group) checkVotersForRestore(own appliedHistory) (isRestored, isAwaitingVoter bool) {
+	membership, clusterMap := g.status.Load().Membership, g.host.config.Maps.GetMap()
+	voters := slices.DeleteFunc(membership.ListMembers(), func(member cluster.ReplicaID) bool { return !membership.IsVoter(member) })
+	if len(voters) < 2 || own.HasPendingMembership || membership.Generation != own.Generation || slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool {
+		record := clusterMap.Nodes[voter.Node()]
+		return clusterMap.IsGone(voter.Node()) || record != nil && record.State == cluster.NodeLost
+	}) {
+		return false, false
+	}
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	voters = slices.DeleteFunc(voters, func(voter cluster.ReplicaID) bool { return voter == g.replica })
+	type reply struct{ isSilent, lacksChange bool }
+	replies := make(chan reply, len(voters))
+	for _, voter := range voters {
+		probes.Go(func() {
+			answer, err := g.host.probe(ctx, voter.Node(), probeRequest{Group: g.id, History: &own})
+			_, isReplaced := errors.AsType[*transport.ReplacedError](err)
+			replies <- reply{isSilent: err != nil && !isReplaced, lacksChange: err == nil && answer.History != nil && answer.History.Generation > 0 &&
+				answer.History.Generation <= own.Generation && !answer.History.HasPendingMembership}
+		})
+	}
+	for range voters {
+		if received := <-replies; received.isSilent {
+			isAwaitingVoter = true
+		} else if !received.lacksChange {
+			return false, false
+		}
+	}
+	return !isAwaitingVoter, isAwaitingVoter
+}
