@@ -88,7 +88,8 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 		return slog.New(slog.NewTextHandler(output, options))
 	}
 	// By default, a write to standard error ends the process once the reader of that pipe has exited.
-	signal.Ignore(syscall.SIGPIPE)
+	// SIGHUP would end it too, and systemd does not restart a service after that signal.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	queue := &logQueue{output: t.stderr, directLogger: newLogger(t.stderr)}
 	defer queue.flushRecords()
 	config.Logger = newLogger(queue)
