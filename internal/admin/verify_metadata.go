@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/scrub"
 )
@@ -54,12 +56,9 @@ func (step *verifyStep) verifyFile(ctx context.Context, cursor *adminapi.VerifyC
 
 func (step *verifyStep) compareState(ctx context.Context, cursor *adminapi.VerifyCursor) (isDone bool, err error) {
 	group := cluster.GroupID(cursor.Shard)
-	placement := step.clusterMap.GetPlacement(group)
-	if placement == nil {
-		return false, fmt.Errorf("the cluster has no group %s", group)
-	}
+	electionDeadline := time.Now().Add(electionTimeout)
 	page, err := retryPage(ctx, func(ctx context.Context) (scrub.Comparison, error) {
-		page, err := scrub.ComparePage(ctx, step.server.config.Endpoint, placement.ListHosts(), group, cursor.Start)
+		page, err := step.server.compareOnLeader(ctx, group, cursor.Start, electionDeadline)
 		if err != nil {
 			return nil, err
 		}
@@ -70,6 +69,25 @@ func (step *verifyStep) compareState(ctx context.Context, cursor *adminapi.Verif
 	}
 	cursor.Start = page.GetNext()
 	return len(cursor.Start) == 0, nil
+}
+
+// compareOnLeader retries until deadline, each time with the newest placement of group: a move can hand the
+// leadership to a node that the map of the step does not name.
+func (s *Server) compareOnLeader(ctx context.Context, group cluster.GroupID, start []byte, deadline time.Time) (scrub.Comparison, error) {
+	for {
+		placement := s.config.Control.GetMap().GetPlacement(group)
+		if placement == nil {
+			return nil, fmt.Errorf("the cluster has no group %s", group)
+		}
+		page, err := scrub.ComparePage(ctx, s.config.Endpoint, placement.ListHosts(), group, start)
+		if err == nil || !time.Now().Before(deadline) || !async.Sleep(ctx, pageRetryDelay) {
+			return page, err
+		}
+		// This updates the map that GetMap returns.
+		if _, _, err := s.getNewestMap(ctx); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // recordComparison lists the voters that differ. It returns the error of a selected voter that gave no digest.

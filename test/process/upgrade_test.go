@@ -142,7 +142,12 @@ func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 		{name: "half-returned", run: restartNodes(released, nodes[:2])},
 		{name: "mixed-rebuilt", run: func() error { return errors.Join(wipeAndHeal(ctx, bed, nodes[1]), wipeAndHeal(ctx, bed, nodes[2])) }},
 		{name: "mixed-salvaged", run: func() error {
-			return errors.Join(restartWithRottenTables(ctx, nodes[3]), bed.WaitHealed(ctx, healTimeout))
+			if err := errors.Join(restartWithRottenTables(ctx, nodes[3]), bed.WaitHealed(ctx, healTimeout)); err != nil || version == cluster.Version1 {
+				return err
+			}
+			// A released node has now run longest and gets the commands. Its verify fails if the rebalance moves a leader meanwhile.
+			_, err := bed.RunAdminCommand(ctx, "wait-healed", "--moves", "--timeout", healTimeout.String())
+			return err
 		}},
 		{name: "returned", run: restartNodes(released, nodes[2:])},
 		{name: "held-after-crash", binaryAfterCrash: binaryPath, run: func() error { return nil }},
