@@ -70,12 +70,16 @@ func sumSpace(nodes []adminapi.NodeStatus) (space adminapi.SpaceSummary) {
 	return space
 }
 
+func lacksMetadataSpace(report *NodeReport) bool {
+	return report.MetadataVolume != nil && report.MetadataVolume.Level != freespace.LevelNormal.String()
+}
+
 // isFull reports whether the node of report would refuse an upload of one whole chunk.
 func (o *Observation) isFull(report *NodeReport) bool {
 	if len(report.Disks) == 0 {
 		return false
 	}
-	return report.MetadataVolume != nil && report.MetadataVolume.Level != freespace.LevelNormal.String() ||
+	return lacksMetadataSpace(report) ||
 		!slices.ContainsFunc(report.Disks, func(disk adminapi.DiskStatus) bool { return getAvailableBytes(disk) > int64(o.Map.ChunkSize) })
 }
 
@@ -98,6 +102,11 @@ func (o *Observation) addSpace(list *problemList, status *adminapi.Status, shard
 		if shard.hasAnsweringMajority() && !shard.Membership.HasQuorum(shard.listMembers(hasSpace)) {
 			fullShards, status.Shards[index].IsFull = append(fullShards, shard.ID.String()), true
 		}
+	}
+	hasMetadataSpace := func(report *replica.Report) bool { return !lacksMetadataSpace(o.Reports[report.ID.Node()]) }
+	acceptsMetadata := func(shard *Group) bool { return shard.Membership.HasQuorum(shard.listMembers(hasMetadataSpace)) }
+	if len(fullShards) > 0 && !slices.ContainsFunc(shards, acceptsMetadata) {
+		space.UploadBytes = 0
 	}
 	if space.FullShardCount = len(fullShards); len(fullShards) > 0 {
 		list.add(adminapi.SeverityCritical, "uploads_refused",

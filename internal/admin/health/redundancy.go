@@ -11,6 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/placement"
 	"github.com/kavrel/kavrel/internal/replica"
 )
@@ -66,7 +67,13 @@ func (g *Group) describeMissingCopy(isReplaceable, hasControlLeader bool) missin
 	isStalled := func(report *replica.Report) bool {
 		return !report.IsComplete && report.Backlog.StallReason != "" && slices.Contains(g.Placement.Nodes, report.ID.Node())
 	}
+	fullTargets := g.listMembers(func(report *replica.Report) bool {
+		volume := o.Reports[report.ID.Node()].MetadataVolume
+		return !report.IsComplete && volume != nil && volume.Level == freespace.LevelCritical.String() && slices.Contains(g.Placement.Nodes, report.ID.Node())
+	})
 	switch hasTarget := !slices.Contains(g.Placement.Nodes, absent.ID); {
+	case hasTarget && len(fullTargets) > 0:
+		missing.nextStep = "The third waits for space on the metadata volume of " + o.getName(fullTargets[0].Node()) + "."
 	case hasTarget && len(g.listMembers(isStalled)) > 0:
 		missing.nextStep = "The repair of the third is stalled."
 	case hasTarget:

@@ -68,14 +68,13 @@ func (o *Observation) computeMinimumRepairTime(groups []*Group) time.Duration {
 }
 
 // extrapolateRepairSeconds returns the time that the slowest node would need at its recent rate.
-// It returns zero if a repair is stalled or a node with a backlog receives nothing.
-func (o *Observation) extrapolateRepairSeconds(groups []*Group) (seconds float64) {
+// A node that is stalled or receives nothing has no rate, and contributes only to the lower bound.
+func (o *Observation) extrapolateRepairSeconds(groups []*Group) float64 {
+	seconds := o.computeMinimumRepairTime(groups).Seconds()
 	for node, backlog := range sumBacklogs(groups) {
-		bytesPerSecond := o.Reports[node].Repair.BytesPerSecond
-		if backlog.isStalled || bytesPerSecond < 1 {
-			return 0
+		if bytesPerSecond := o.Reports[node].Repair.BytesPerSecond; !backlog.isStalled && bytesPerSecond >= 1 {
+			seconds = max(seconds, float64(backlog.byteCount)/bytesPerSecond)
 		}
-		seconds = max(seconds, float64(backlog.byteCount)/bytesPerSecond)
 	}
 	return seconds
 }

@@ -174,3 +174,28 @@ func TestNoRebuildIsAnnouncedWithoutControlLeaderOrDuringAStall(t *testing.T) {
 	require.Contains(t, f.getMessage(t, "two_copies"), "is stalled")
 	require.NotContains(t, listCodes(f.BuildStatus("")), "repair_slow")
 }
+
+func TestSlowRepairIsReportedBetweenTwoTransfers(t *testing.T) {
+	f := newFixture(7, 1)
+	f.modify(func(r *replica.Report) { loseBodies(r); r.Backlog.ByteCount = 1 << 30 }, 3)
+	f.Reports[1].Repair.UploadLimitBytesPerSecond = 100 << 10
+	require.Contains(t, f.getMessage(t, "repair_slow"), "would need 81 minutes")
+}
+
+func TestNoUploadFitsWhileMetadataVolumesRefuseAll(t *testing.T) {
+	f := newFixture(7, 1)
+	for node := range cluster.NodeID(3) {
+		f.Reports[node+1].Disks = []adminapi.DiskStatus{{IsInService: true, CapacityBytes: 1 << 40, FreeBytes: 1 << 30}}
+	}
+	f.Reports[1].MetadataVolume = &adminapi.MetadataVolume{Level: "low"}
+	require.EqualValues(t, 1<<30, f.BuildStatus("").Space.UploadBytes)
+	f.Reports[2].MetadataVolume = &adminapi.MetadataVolume{Level: "low"}
+	require.Zero(t, f.BuildStatus("").Space.UploadBytes)
+}
+
+func TestNoRebuildIsAnnouncedOnACriticalMetadataVolume(t *testing.T) {
+	f := newFixture(3, 1)
+	f.modify(loseBodies, 3)
+	f.Reports[3].MetadataVolume = &adminapi.MetadataVolume{Level: "critical"}
+	require.Contains(t, f.getMessage(t, "two_copies"), "The third waits for space on the metadata volume of node3.")
+}
