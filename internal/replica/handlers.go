@@ -139,6 +139,10 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 	case !s.canServe(group, status):
 		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 	case s.lacksSpace(status.Membership, request):
+		if s.hasQuorumBelowLevel(status.Membership, freespace.LevelLow) {
+			// Only this node lacks space, and runSpaceReports is transferring its leadership.
+			return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+		}
 		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
 	}
 	startTime := time.Now()

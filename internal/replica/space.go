@@ -149,10 +149,14 @@ func (s *Service) lacksSpace(membership cluster.Membership, request *ProposeRequ
 	if !slices.ContainsFunc(membership.Voters, isFull) && !slices.ContainsFunc(membership.OutgoingVoters, isFull) {
 		return false
 	}
-	available := removeMatching(membership.ListMembers(), func(member cluster.ReplicaID) bool {
-		return isFull(member) || s.config.Endpoint.IsSuspected(member.Node())
-	})
-	return !membership.HasQuorum(available) || s.config.Space.GetStatus().Level == freespace.LevelCritical
+	return !s.hasQuorumBelowLevel(membership, limit) || s.config.Space.GetStatus().Level == freespace.LevelCritical
+}
+
+// hasQuorumBelowLevel reports whether a quorum of membership answers and has more space than at limit.
+func (s *Service) hasQuorumBelowLevel(membership cluster.Membership, limit freespace.Level) bool {
+	return membership.HasQuorum(removeMatching(membership.ListMembers(), func(member cluster.ReplicaID) bool {
+		return s.getSpaceLevel(member.Node()) >= limit || s.config.Endpoint.IsSuspected(member.Node())
+	}))
 }
 
 // isSpaceRefusal reports whether command records that a call was refused for lack of space. Such records need space too.
