@@ -41,6 +41,9 @@ const markerFormat = "kavrel-marker-1 %016x %016x %q\n%016x %016x\n"
 // maxChangeTimeError bounds the difference between the time in a marker and the change time of its file.
 const maxChangeTimeError = 100 * time.Millisecond
 
+// maxMarkerWriteCount bounds the delay of a sync if every write to the runtime directory is slow.
+const maxMarkerWriteCount = 3
+
 func makeSyncPositionKey() []byte { return metastore.SpaceNode.MakeNamedKey("sync-position") }
 
 // openMarker compares the disk with the marker. It durably records how each of groups starts, before it makes
@@ -150,9 +153,16 @@ func (m *marker) commit(batch *pebble.Batch) error {
 	return m.write()
 }
 
+// write repeats a write that stalled, because read would take its result for a copy.
 func (m *marker) write() error {
-	if _, err := m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.position.Series, m.position.Count, m.bootID, m.inode, time.Now().UnixNano()), 0); err != nil {
-		return fmt.Errorf("write sync marker: %w", err)
+	for range maxMarkerWriteCount {
+		writeTime := time.Now()
+		if _, err := m.file.WriteAt(fmt.Appendf(nil, markerFormat, m.position.Series, m.position.Count, m.bootID, m.inode, writeTime.UnixNano()), 0); err != nil {
+			return fmt.Errorf("write sync marker: %w", err)
+		}
+		if time.Since(writeTime) <= maxChangeTimeError/2 {
+			break
+		}
 	}
 	return nil
 }

@@ -56,3 +56,28 @@ func TestCopyOfAMarkerIsNotOriginal(t *testing.T) {
 		})
 	}
 }
+
+// stallingFile delays its first write, as a busy scheduler does.
+type stallingFile struct {
+	vfs.File
+	hasStalled bool
+}
+
+func (f *stallingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if !f.hasStalled {
+		f.hasStalled = true
+		time.Sleep(2 * maxChangeTimeError)
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestMarkerIsOriginalAfterAStalledWrite(t *testing.T) {
+	file, err := vfs.Default.OpenReadWrite(filepath.Join(t.TempDir(), "marker"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	m := &marker{file: &stallingFile{File: file}, bootID: "boot"}
+	defer m.close()
+	m.read()
+	require.NoError(t, m.write())
+	_, _, isOriginal := m.read()
+	require.True(t, isOriginal)
+}
