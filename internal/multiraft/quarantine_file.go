@@ -73,6 +73,11 @@ func (r *QuarantinedReplica) readPositions(store *metastore.Store) error {
 	if err != nil {
 		return err
 	}
+	isOutdated, err := hasLostInstallRow(store, r.Group, r.Last.Index, r.Unreadable)
+	if err != nil {
+		return err
+	}
+	isKnown = isKnown && !isOutdated
 	r.AppliedIndex, r.FirstIndex = r.Last.Index, r.Last.Index+1
 	r.Outline = LogOutline{r.Last}
 	var runStart uint64

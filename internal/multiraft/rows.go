@@ -15,6 +15,7 @@ import (
 // Suffixes of a group's rows in metastore.SpaceGroup, in key order.
 const (
 	rowApplied    = 'a' // EntryID
+	rowBegunIndex = 'b' // index of the latest snapshot whose installation has begun; absent before cluster.Version3
 	rowCheck      = 'c' // checkRow; present until the start-up check has ended
 	rowDivergence = 'd' // divergenceRow; obsolete once the log has changed
 	rowHardState  = 'h' // hardState

@@ -53,6 +53,11 @@ func (g *Group) ingestSnapshot(row installRow) error {
 	if err := errors.Join(writer.Set(makeRowKey(g.id, rowInstall), codec.Marshal(&row)), writer.Close()); err != nil {
 		return fmt.Errorf("write snapshot table: %w", err)
 	}
+	if clusterMap := g.host.config.Maps.GetMap(); clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version3 {
+		if err := g.host.config.Metadata.Set(makeRowKey(g.id, rowBegunIndex), codec.Marshal(row.Entry.Index), pebble.NoSync); err != nil {
+			return err
+		}
+	}
 	// An ingested table is durable immediately, so the unsynced writes before it must be too.
 	if err := g.host.syncMetadata(); err != nil {
 		return err
@@ -78,4 +83,11 @@ func finishInstall(store *metastore.Store, group cluster.GroupID) error {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
+}
+
+// hasLostInstallRow reports whether the state may be that of a snapshot beyond appliedIndex, whose installRow is unreadable.
+func hasLostInstallRow(store *metastore.Store, group cluster.GroupID, appliedIndex uint64, unreadable metastore.KeyRanges) (bool, error) {
+	var begunIndex uint64
+	_, err := metastore.GetRow(store, makeRowKey(group, rowBegunIndex), &begunIndex)
+	return begunIndex > appliedIndex && len(unreadable.Intersect(makeRowKey(group, rowInstall))) > 0, err
 }
