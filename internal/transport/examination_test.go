@@ -40,6 +40,7 @@ func TestSaturationPreventsAQueueingVerdictAndDelaysThatOfSilence(t *testing.T) 
 				require.True(t, silent.recordRound(&probe, Delays{}, tolerance, 0))
 			}
 			require.Equal(t, expectedRoundCount, probe.pendingRoundCount)
+			require.Less(t, time.Since(probe.sendTime), 1500*time.Millisecond, "the verdict must precede the leader timeout")
 		})
 	}
 }

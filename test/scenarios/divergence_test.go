@@ -140,6 +140,8 @@ func TestRecoveryKeepsOneHistoryInAllDivergedGroups(t *testing.T) {
 				for index := range objectCounts[expected] {
 					require.Equal(t, expected, f.fetchText("/"+expected+"/"+formatKey(index)))
 				}
+				discarded := map[string]string{"original": "restored", "restored": "original"}[expected]
+				f.newCall(http.MethodGet, "/"+discarded+"/"+formatKey(0), "").requireAttempt(1, http.StatusNotFound)
 				f.requireRecoveredCluster(f.GetMachine(0))
 			})
 		})

@@ -26,7 +26,7 @@ func TestRestoredControlGroupContinuesFromTheNewestMap(t *testing.T) {
 					f.Partition(outsider)
 				}
 				restoreVoters()
-				restoredKeyCount := 0
+				restoredKeyCount, isConfirmed := 0, false
 				switch outsiderState {
 				case "down":
 					f.startMachines(outsider)
@@ -39,7 +39,8 @@ func TestRestoredControlGroupContinuesFromTheNewestMap(t *testing.T) {
 					f.Network.Heal()
 					time.Sleep(10 * time.Second)
 					// The outsider may send the leader nothing until it is asked to confirm a change.
-					_, _ = simcluster.CallAdmin(t.Context(), voters[0], adminapi.CreateKey, &adminapi.Key{Name: "unconfirmed"})
+					_, err := simcluster.CallAdmin(t.Context(), voters[0], adminapi.CreateKey, &adminapi.Key{Name: "unconfirmed"})
+					isConfirmed = err == nil
 				}
 				time.Sleep(10 * time.Second)
 
@@ -53,6 +54,9 @@ func TestRestoredControlGroupContinuesFromTheNewestMap(t *testing.T) {
 					for _, key := range m.GetNode().Control.GetMap().AccessKeys {
 						keyCounts[key.Name]++
 					}
+					require.LessOrEqual(t, keyCounts["unconfirmed"], 1)
+					require.True(t, !isConfirmed || keyCounts["unconfirmed"] == 1, "an acknowledged key is lost")
+					require.Equal(t, voters[0].GetNode().Control.GetMap().AccessKeys, m.GetNode().Control.GetMap().AccessKeys)
 					delete(keyCounts, "unconfirmed")
 					require.Equal(t, map[string]int{"earlier": keyCount, "restored": restoredKeyCount, "later": 1}, keyCounts)
 				}
@@ -130,6 +134,11 @@ func (f *fixture) planAfterLateMap() *adminapi.RecoveryPlan {
 	f.startMachines(outsider)
 	time.Sleep(30 * time.Second)
 	require.Same(f.t, successor, voters[2].GetNode(), "the successor has set its metadata aside")
+	plan, err := simcluster.CallAdmin(f.t.Context(), voters[0], adminapi.Recover, &adminapi.RecoverRequest{IsDryRun: true})
+	if err == nil {
+		return plan
+	}
+	require.ErrorContains(f.t, err, "--keep-history-of")
 	// The shard may have diverged too, and then only the operator can relate it to the control group.
 	return requireAdminCall(f.t, voters[0], adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true, HistoryNodes: []string{voters[0].Name, voters[1].Name}})
 }
