@@ -86,6 +86,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An old copy of a data directory evicted the running node](bug-old-copy-evicts-running-node.md)
 - [A replaced peer that started with an old copy evicted the moved node](bug-replaced-peer-evicts-moved-node.md)
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
+- [A stalled marker write counted as a copy](bug-stalled-marker-write-counts-as-a-copy.md)
 
 ### Commits and retries
 
@@ -128,6 +129,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
 - [A salvage needed space for a second database](bug-salvage-needs-space.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
+- [A full leader refused writes although both followers had space](bug-full-leader-refuses-writes.md)
+- [A quarantine file had a stale applied index](bug-lost-install-row-leaves-stale-index.md)
 
 ### Recovery, backup and upgrade
 
@@ -276,6 +279,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`status` did not say that a node with a hung metadata disk was down](bug-status-omits-a-hung-node.md)
 - [Safety checks counted voters that a group could not depend on](bug-safety-checks-count-unusable-voters.md)
 - [Settings were misread silently](bug-settings-are-misread.md)
+- [`verify` failed while a leader moved](bug-verify-fails-during-a-move.md)
+- [`status` misstated space and repair](bug-status-misstates-space-and-repair.md)
+- [SIGHUP ended a node for good](bug-sighup-ends-a-node.md)
+- [A timed fuzz run failed without an input](bug-timed-fuzz-run-fails.md)
 
 ### Resources and proxies
 
