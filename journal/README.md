@@ -135,6 +135,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 ### Recovery, backup and upgrade
 
 - [Two branches of the cluster map were compared by version](bug-forked-cluster-map.md)
+- [Wall clocks decided whether a recovery superseded a map](bug-clocks-order-map-branches.md)
+- [The merge of two maps dropped a bucket or its change without naming it](bug-merge-drops-changes.md)
 - [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)
 - [The map of a lost history returns after nodes were added or removed](bug-late-map-after-a-restore.md)
 - [Peer messages had fields of cluster version 3 before it started](bug-peer-fields-precede-their-version.md)

@@ -15,6 +15,7 @@ From cluster version 3 on:
 
 - The map lists its epochs. The first change of each term, or after an hour, starts one with a random ID. Version and epoch identify a map and its ancestors.
 - A node installs only a descendant of its map, or the result of a recovery. A recovery does not replace an epoch that began after it.
+  [That comparison of clocks is gone](bug-clocks-order-map-branches.md).
 - The leader stops the group for a map that it does not cover, and tells a gone node with such a map to exit. A node on another branch than the control group
   answers S3 requests with 503.
 - The recovery plans with the nodes of all branches, and merges them into that of the surviving control replica. The map records the version at which each bucket
@@ -22,7 +23,7 @@ From cluster version 3 on:
 
 The heuristics of both patches are removed. Below version 3 the group no longer stops, as in the releases, because the stop alone did more harm than the bug.
 
-**Cost.** A map holds up to 4,096 epochs and about as many changes, some 200 KB at most. If control voters of both histories have stopped, every node that
+**Cost.** A map holds up to 4,096 epochs and about as many changes, some 200 KB, and [now one change for each record](bug-merge-drops-changes.md). If control voters of both histories have stopped, every node that
 sees both answers 503 until the recovery. Builds of main without epochs cannot run beside this one at version 3; their data opens.
 
 | Option | Verdict |

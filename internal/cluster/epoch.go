@@ -11,8 +11,11 @@ type Epoch struct {
 	// ID is random.
 	ID uint64 `cbor:"1,keyasint,omitempty"`
 	// Term is the Raft term of the changes, or zero for a recovery.
-	Term           uint64 `cbor:"2,keyasint,omitempty"`
-	StartUnixMilli int64  `cbor:"3,keyasint,omitempty"`
+	Term uint64 `cbor:"2,keyasint,omitempty"`
+	// StartUnixMilli only bounds the duration of an epoch. It does not order epochs, which are of different clocks.
+	StartUnixMilli int64 `cbor:"3,keyasint,omitempty"`
+	// RecoveryVoter is the node on which a recovery started the control group, or zero for a leader's epoch.
+	RecoveryVoter NodeID `cbor:"4,keyasint,omitempty"`
 }
 
 // MapPosition identifies a map and all that precede it.

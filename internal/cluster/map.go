@@ -28,7 +28,7 @@ type Map struct {
 	// Epoch is the last of Epochs, which are keyed by their first versions. Like Changes, they need Version3.
 	Epoch  Epoch             `cbor:"20,keyasint,omitzero"`
 	Epochs map[uint64]*Epoch `cbor:"21,keyasint,omitempty"`
-	// Changes has the most recently changed subjects, with which a recovery merges two branches of the map.
+	// Changes has the existing and the most recently deleted subjects, with which a recovery merges two branches of the map.
 	Changes map[string]*RecordChange `cbor:"22,keyasint,omitempty"`
 }
 

@@ -10,20 +10,20 @@ import (
 
 // Branches describes the maps of the answering nodes.
 type Branches struct {
-	// Heads are the maps that no other covers. There are several if the control group has lost changes and made others.
+	// Heads are the maps from which no other descends. There are several if the control group has lost changes and made others.
 	Heads []*cluster.Map
 	// responses has no answer of a node below cluster.Version3.
 	responses map[cluster.NodeID]*fetchResponse
 }
 
 func (b *Branches) coversPosition(position cluster.MapPosition) bool {
-	return slices.ContainsFunc(b.Heads, func(head *cluster.Map) bool { return coversPosition(head, position) })
+	return slices.ContainsFunc(b.Heads, func(head *cluster.Map) bool { return head.Includes(position) })
 }
 
 // addMap accepts nil.
 func (b *Branches) addMap(m *cluster.Map) {
 	if m != nil && !b.coversPosition(m.GetPosition()) {
-		b.Heads = append(slices.DeleteFunc(b.Heads, func(head *cluster.Map) bool { return coversPosition(m, head.GetPosition()) }), m)
+		b.Heads = append(slices.DeleteFunc(b.Heads, func(head *cluster.Map) bool { return m.Includes(head.GetPosition()) }), m)
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *Client) FetchNewestMap(ctx context.Context) *Branches {
 			return response
 		})
 		for index, response := range responses {
-			c.installOrLog(response.Delta)
+			c.installOrLog(response.Delta, false)
 			if branches.addMap(c.GetMap()); response.Node == 0 {
 				continue
 			}

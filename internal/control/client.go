@@ -118,7 +118,7 @@ func (c *Client) callLeader(ctx context.Context, request leaderRequest) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		response, err := c.tryControlNodes(ctx, request)
 		if err == nil {
-			err = c.install(ctx, response.Delta)
+			err = c.installFromControlGroup(ctx, response.Delta)
 		}
 		if err == nil && response.Refusal != nil {
 			return response.Refusal

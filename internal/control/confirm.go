@@ -86,7 +86,7 @@ func (c *Client) obtainMap(ctx context.Context, source cluster.NodeID, baseVersi
 	ctx, cancel := context.WithTimeout(ctx, nodeConfirmTimeout)
 	defer cancel()
 	if response, err := fetchMethod.Call(ctx, c.services.Endpoint, source, &fetchRequest{MapVersion: baseVersion}); err == nil {
-		if m := c.GetMap(); c.installOrLog(response.Delta) {
+		if m := c.GetMap(); c.installFromPeer(ctx, response.Delta) {
 			c.recordFork(m, "")
 			return ErrForkedMap
 		}

@@ -72,7 +72,9 @@ func (d *distributor) installCommittedMaps() {
 	for {
 		if group := d.getControlGroup(); group != nil {
 			history, m := getMachineHistory(group), d.GetMap()
-			if committed := history.getMap(); d.installOrLog(history.getDeltaSince(m.Version)) || committed != nil && isForkedFrom(m, committed.GetPosition()) {
+			// A recovery leaves the replicas that it has superseded for a moment.
+			if committed := history.getMap(); d.installOrLog(history.getDeltaSince(m.Version), true) ||
+				committed != nil && committed.Version <= m.Version && !coversPosition(m, committed.GetPosition()) {
 				d.recordFork(m, "")
 			}
 		}

@@ -14,7 +14,7 @@ import (
 const (
 	// maxEpochDuration ends an epoch within a term, because a leader that returns to a memory snapshot keeps its term.
 	maxEpochDuration = time.Hour
-	// maxChangeCount bounds cluster.Map.Changes. The oldest are dropped.
+	// maxChangeCount bounds by how much cluster.Map.Changes exceeds the number of buckets and keys.
 	maxChangeCount = 4096
 )
 
@@ -39,11 +39,23 @@ func (d *delta) trackHistory(base *cluster.Map, proposed cluster.Epoch) {
 	if d.Header.Settings != base.Settings {
 		d.Changes[cluster.SettingsSubject] = change
 	}
-	if len(d.Changes) == 0 || len(base.Changes) <= maxChangeCount {
-		return
+	if len(d.Changes) > 0 && len(base.Changes) > len(base.Buckets)+len(base.AccessKeys)+maxChangeCount {
+		d.dropOldestDeletions(base)
 	}
-	subjects := slices.SortedFunc(maps.Keys(base.Changes), func(a, b string) int {
-		return cmp.Or(cmp.Compare(base.Changes[a].MapVersion, base.Changes[b].MapVersion), cmp.Compare(a, b))
+}
+
+// dropOldestDeletions keeps the change of each existing subject, because a merge takes a subject without one as unchanged.
+func (d *delta) dropOldestDeletions(base *cluster.Map) {
+	deletions := maps.Clone(base.Changes)
+	delete(deletions, cluster.SettingsSubject)
+	for _, bucket := range base.Buckets {
+		delete(deletions, cluster.MakeBucketSubject(bucket.ID))
+	}
+	for id := range base.AccessKeys {
+		delete(deletions, cluster.MakeKeySubject(id))
+	}
+	subjects := slices.SortedFunc(maps.Keys(deletions), func(a, b string) int {
+		return cmp.Or(cmp.Compare(deletions[a].MapVersion, deletions[b].MapVersion), cmp.Compare(a, b))
 	})
 	// Dropping a batch keeps this sort out of most commands.
 	for _, subject := range subjects[:len(subjects)-maxChangeCount*7/8] {
@@ -53,10 +65,10 @@ func (d *delta) trackHistory(base *cluster.Map, proposed cluster.Epoch) {
 	}
 }
 
-// continuesMap reports whether the result of d may replace current, whose version is from d.BaseVersion to d.Header.Version.
+// continuesMap reports whether the result of d descends from current, whose version is from d.BaseVersion to d.Header.Version.
 func (d *delta) continuesMap(current *cluster.Map) bool {
 	if d.isFull() {
-		return coversPosition(d.applyTo(nil), current.GetPosition())
+		return d.applyTo(nil).Includes(current.GetPosition())
 	}
 	if epoch := cluster.FindEpoch(d.Epochs, current.Version); epoch != nil {
 		return epoch.ID == current.Epoch.ID
@@ -64,26 +76,31 @@ func (d *delta) continuesMap(current *cluster.Map) bool {
 	return d.BaseEpochID == current.Epoch.ID
 }
 
-// coversPosition reports whether m descends from the map at position, or from a recovery that replaced that map.
-// A recovery has not replaced an epoch that began after it: the control group was restored to before that recovery.
+// coversPosition reports whether m, the map of a control replica, descends from the map at position or has superseded it
+// by a later recovery. A copy of m proves no such thing: the control group may have been restored to before that recovery.
 func coversPosition(m *cluster.Map, position cluster.MapPosition) bool {
-	if position.Version/recoveryVersionGap >= countRecoveries(m) {
-		return m.Includes(position)
-	}
-	recoveryVersion := uint64(math.MaxUint64)
-	for version := range m.Epochs {
-		if version/recoveryVersionGap == countRecoveries(m) {
-			recoveryVersion = min(recoveryVersion, version)
-		}
-	}
-	recovery := m.Epochs[recoveryVersion]
-	return recovery == nil || recovery.StartUnixMilli >= position.Epoch.StartUnixMilli || m.Includes(position)
+	return hasMoreRecoveries(m.Version, position.Version) || m.Includes(position)
 }
 
-// isForkedFrom reports whether m proves that neither it nor the map at position covers the other.
+// hasMoreRecoveries reports whether more recoveries led to version than to otherVersion.
+func hasMoreRecoveries(version, otherVersion uint64) bool {
+	return version/recoveryVersionGap > otherVersion/recoveryVersionGap
+}
+
+// findRecoveryVoter returns the voter of the last recovery that led to m, or zero.
+func findRecoveryVoter(m *cluster.Map) cluster.NodeID {
+	for version, epoch := range m.Epochs {
+		if epoch.RecoveryVoter != 0 && !hasMoreRecoveries(m.Version, version) {
+			return epoch.RecoveryVoter
+		}
+	}
+	return 0
+}
+
+// isForkedFrom reports whether m proves that neither it nor the map at position descends from the other.
 // Only the map with the higher version can prove that.
 func isForkedFrom(m *cluster.Map, position cluster.MapPosition) bool {
-	return position.Version != 0 && position.Version <= m.Version && !coversPosition(m, position)
+	return position.Version != 0 && position.Version <= m.Version && !m.Includes(position)
 }
 
 // findForkVersion returns the last version that a and b have in common, or zero if they share no epoch.

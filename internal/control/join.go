@@ -106,7 +106,7 @@ func (b *Bootstrap) offer(ctx context.Context, address string) error {
 		b.failIfFinal(response.Refusal)
 		return response.Refusal
 	}
-	return b.install(ctx, response.Map)
+	return b.installFromControlGroup(ctx, response.Map)
 }
 
 // failIfFinal stops the node for a refused registration that no retry can change, and reports whether it did.

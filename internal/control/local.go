@@ -101,6 +101,16 @@ func (n *localNode) runWithStore(ctx context.Context, action func() error) error
 // install persists and publishes change, unless it is nil or the node's map is already as new.
 // It returns ErrForkedMap if change is of another branch.
 func (n *localNode) install(ctx context.Context, change *delta) error {
+	return n.installDelta(ctx, change, false)
+}
+
+// installFromControlGroup is install for a change from the control leader, a registration or this node's control replica.
+// Only that may supersede another branch by a recovery.
+func (n *localNode) installFromControlGroup(ctx context.Context, change *delta) error {
+	return n.installDelta(ctx, change, true)
+}
+
+func (n *localNode) installDelta(ctx context.Context, change *delta, maySupersede bool) error {
 	if change == nil {
 		return nil
 	}
@@ -118,7 +128,7 @@ func (n *localNode) install(ctx context.Context, change *delta) error {
 		if change.BaseVersion > getVersion(current) {
 			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current))
 		}
-		if current != nil && !change.continuesMap(current) {
+		if current != nil && !change.continuesMap(current) && (!maySupersede || !hasMoreRecoveries(change.Header.Version, current.Version)) {
 			return ErrForkedMap
 		}
 		next := change.applyTo(current)
@@ -143,8 +153,8 @@ func (n *localNode) install(ctx context.Context, change *delta) error {
 	})
 }
 
-func (n *localNode) installOrLog(change *delta) (isForked bool) {
-	err := n.install(n.ctx, change)
+func (n *localNode) installOrLog(change *delta, maySupersede bool) (isForked bool) {
+	err := n.installDelta(n.ctx, change, maySupersede)
 	if isForked = errors.Is(err, ErrForkedMap); err != nil && !isForked && n.ctx.Err() == nil {
 		n.config.Logger.Warn("install the cluster map", "error", err)
 	}

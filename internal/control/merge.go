@@ -102,36 +102,37 @@ func encodeKeyRights(key cluster.AccessKey) []byte {
 
 func (s *mergeStep) mergeBuckets() {
 	for name, own := range s.Map.Buckets {
-		if other := s.other.Buckets[name]; other != nil && other.ID == own.ID || !s.hasChanged(s.other, cluster.MakeBucketSubject(own.ID)) {
-			continue
+		if other := s.other.Buckets[name]; other == nil || other.ID != own.ID {
+			s.Map.Buckets[name] = s.keepBucket(own, s.Map, s.other)
 		}
-		// The shards of this branch may have accepted objects since the deletion in the other.
-		s.Map.Buckets[name] = makeBucketPrivate(*own)
-		s.addConflict("The deletion of bucket %q in the other history is undone, and the bucket becomes private.", name)
 	}
 	for name, other := range s.other.Buckets {
-		own, subject := s.Map.Buckets[name], cluster.MakeBucketSubject(other.ID)
-		switch {
-		case own != nil && own.ID == other.ID:
-			s.Map.Buckets[name] = s.mergeBucketSettings(own, other)
-		case s.hasChanged(s.Map, subject):
-			// This branch has deleted it, so it was empty in the shards.
-		case own == nil && s.hasChanged(s.other, subject):
-			s.Map.Buckets[name] = other
+		switch own := s.Map.Buckets[name]; {
 		case own == nil:
-			s.Map.Buckets[name] = makeBucketPrivate(*other)
-			s.addConflict("Bucket %q, which one history may have deleted, is kept and becomes private.", name)
+			s.Map.Buckets[name] = s.keepBucket(other, s.other, s.Map)
+		case own.ID == other.ID:
+			s.Map.Buckets[name] = s.mergeBucketSettings(own, other)
 		default:
 			s.resolveNameConflict(own, other)
 		}
 	}
 }
 
+// keepBucket returns the merged record of a bucket that is in holder but not in lacking. A deletion never takes effect:
+// each shard may continue either branch, and so may have accepted objects since.
+func (s *mergeStep) keepBucket(bucket *cluster.Bucket, holder, lacking *cluster.Map) *cluster.Bucket {
+	if subject := cluster.MakeBucketSubject(bucket.ID); s.hasChanged(holder, subject) && !s.hasChanged(lacking, subject) {
+		return bucket
+	}
+	s.addConflict("The deletion of bucket %q in one history is undone, and the bucket becomes private.", bucket.Name)
+	return makeBucketPrivate(*bucket)
+}
+
 // resolveNameConflict keeps own, unless only other may have objects.
 func (s *mergeStep) resolveNameConflict(own, other *cluster.Bucket) {
 	discarded, content := other, "It has no objects."
 	if slices.Contains(s.usedBuckets, other.ID) && !slices.Contains(s.usedBuckets, own.ID) {
-		s.Map.Buckets[own.Name], discarded = other, own
+		s.Map.Buckets[own.Name], discarded = s.keepBucket(other, s.other, s.Map), own
 	} else if slices.Contains(s.usedBuckets, other.ID) {
 		content = "ALL its objects become unreachable."
 	}

@@ -82,7 +82,7 @@ func TestEpochsAndChangesAreBounded(t *testing.T) {
 		require.NotNil(t, m.Changes[cluster.MakeKeySubject(id)])
 	}
 	require.Len(t, m.Epochs, cluster.MaxEpochCount)
-	require.LessOrEqual(t, len(m.Changes), maxChangeCount+1)
+	require.LessOrEqual(t, len(m.Changes), len(m.AccessKeys)+maxChangeCount+1)
 	require.True(t, m.Includes(first.GetPosition()))
 }
 
@@ -98,6 +98,10 @@ func TestMergeKeepsOrNamesEachChange(t *testing.T) {
 		{DeleteBucket: &cluster.Bucket{Name: "old", ID: 1, DeletionAttempt: 2}},
 	}
 	revokeKey := func(id string) command { return command{RevokeAccessKey: &id} }
+	var manyChanges []command
+	for index := range maxChangeCount + 10 {
+		manyChanges = append(manyChanges, makeKeyCreation(strconv.Itoa(index), "0"), revokeKey(strconv.Itoa(index)))
+	}
 	for name, test := range map[string]struct {
 		own, other       []command
 		usedBuckets      []cluster.BucketID
@@ -115,7 +119,16 @@ func TestMergeKeepsOrNamesEachChange(t *testing.T) {
 			own: []command{makeKeyCreation("a", "1"), revokeKey("a")}, other: []command{makeKeyCreation("a", "1")},
 			expected: "k=0 old=1,public", expectedConflict: "Access key a",
 		},
-		"own deletion":   {own: deleteOld, other: []command{updateOld(true, "t")}, expected: "k=0"},
+		"own deletion": {own: deleteOld, other: []command{updateOld(true, "t")}, expected: "k=0 old=1,t", expectedConflict: "is undone"},
+		"own deletion and creation, other used": {
+			own: append(slices.Clone(deleteOld), createBucket("old", 2)), usedBuckets: []cluster.BucketID{1}, expected: "k=0 old=1", expectedConflict: "is undone",
+		},
+		"other deletion before many changes":   {other: slices.Concat(deleteOld, manyChanges), expected: "k=0 old=1", expectedConflict: "is undone"},
+		"other revocation before many changes": {other: slices.Concat([]command{revokeKey("k")}, manyChanges), expected: "old=1,public", expectedConflict: "Access key k"},
+		"both update before many changes": {
+			own: []command{updateOld(true, "t")}, other: slices.Concat([]command{updateOld(false, "u")}, manyChanges),
+			expected: "k=0 old=1,t", expectedConflict: "becomes private",
+		},
 		"other deletion": {other: deleteOld, expected: "k=0 old=1", expectedConflict: "is undone"},
 		"own update":     {own: []command{updateOld(true, "t")}, expected: "k=0 old=1,public,t"},
 		"other update":   {other: []command{updateOld(false, "t")}, expected: "k=0 old=1,t"},

@@ -51,7 +51,11 @@ func (c *Client) RecoverControlGroup(ctx context.Context, mapSource cluster.Node
 	if err := c.services.Host.ReplaceReplica(ctx, cluster.ControlGroup, membership, recovery.Source, state); err != nil {
 		return err
 	}
-	if err := c.install(ctx, newFullDelta(state.first)); err != nil {
+	if err := c.installFromControlGroup(ctx, newFullDelta(state.first)); err != nil {
+		return err
+	}
+	// A node of another branch confirms the map only once the group has a leader.
+	if _, err := c.SyncMap(ctx); err != nil {
 		return err
 	}
 	c.confirmOnLiveNodes(ctx)
@@ -132,13 +136,10 @@ func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
 	return writeDelta(batch, makeReplicatedMapPrefix(), newFullDelta(m))
 }
 
-// startEpoch returns m, the first map, in an epoch that no clock dates before those of the maps that it replaces.
+// startEpoch returns m, the first map, in a new epoch.
 func (s *recoveryMachine) startEpoch(m *cluster.Map) *cluster.Map {
 	first := *m
-	first.Epoch = cluster.Epoch{ID: generateEpochID(), StartUnixMilli: max(s.unixMilli, m.Epoch.StartUnixMilli, s.newest.Epoch.StartUnixMilli)}
-	for _, head := range s.recovery.Heads {
-		first.Epoch.StartUnixMilli = max(first.Epoch.StartUnixMilli, head.Epoch.StartUnixMilli)
-	}
+	first.Epoch = cluster.Epoch{ID: generateEpochID(), StartUnixMilli: s.unixMilli, RecoveryVoter: s.recovery.Voter.Node()}
 	first.Epochs = applyRecords(m.Epochs, map[uint64]*cluster.Epoch{m.Version: new(first.Epoch)})
 	return &first
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -21,7 +22,9 @@ var ErrForkedMap = errors.New("the cluster map of this node is of another histor
 func (a *Agent) fetchMapsAtStart(wasMember bool) {
 	defer close(a.leader.mapsFetched)
 	if wasMember && a.getControlGroup() != nil && a.GetMap().ClusterVersion >= cluster.Version3 {
-		a.FetchNewestMap(a.ctx)
+		for _, head := range a.FetchNewestMap(a.ctx).Heads {
+			a.installFromPeer(a.ctx, newFullDelta(head))
+		}
 	}
 }
 
@@ -33,8 +36,8 @@ func checkGoneSender(m *cluster.Map, sender cluster.NodeID, position cluster.Map
 	return checkAdmission(m, m.Nodes[sender], true)
 }
 
-// checkHistory stops group and returns an error unless its map covers peerPosition and the map of this node.
-func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, peerPosition cluster.MapPosition) error {
+// checkHistory stops group and returns an error unless its map covers peerPosition, which sender has, and the map of this node.
+func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, sender cluster.NodeID, peerPosition cluster.MapPosition) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
@@ -43,8 +46,14 @@ func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, peerP
 	history, localMap := getMachineHistory(group), l.GetMap()
 	isComplete := func() bool {
 		m := history.getMap()
-		return m == nil || m.ClusterVersion < cluster.Version3 ||
-			coversPosition(m, peerPosition) && (localMap == nil || coversPosition(m, localMap.GetPosition()))
+		if m == nil || m.ClusterVersion < cluster.Version3 {
+			return true
+		}
+		// The voter of a recovery has had its map. It has another branch only if it was restored and the cluster went on.
+		if !m.Includes(peerPosition) && sender != l.self.ID && sender == findRecoveryVoter(m) {
+			return false
+		}
+		return coversPosition(m, peerPosition) && (localMap == nil || coversPosition(m, localMap.GetPosition()))
 	}
 	if isComplete() {
 		return nil
@@ -76,11 +85,23 @@ func (n *localNode) recordFork(m *cluster.Map, address string) {
 	async.TrySend(n.forkSources, address)
 }
 
+// installFromPeer installs change, which another node has sent, and reports whether it is of another branch.
+// If a recovery of that branch may have superseded this node's, the leader of that branch decides.
+func (n *localNode) installFromPeer(ctx context.Context, change *delta) (isForked bool) {
+	if !n.installOrLog(change, false) {
+		return false
+	}
+	if change.isFull() && hasMoreRecoveries(change.Header.Version, n.GetMap().Version) {
+		n.callLeaderOfBranch(ctx, change.applyTo(nil))
+	}
+	return !n.GetMap().Includes(cluster.MapPosition{Version: change.Header.Version, Epoch: change.Header.Epoch})
+}
+
 // installFetched installs the delta of response, which came from address, and reports whether that node's map is
 // on this node's branch.
 func (n *localNode) installFetched(address string, response *fetchResponse) bool {
 	m := n.GetMap()
-	if !n.installOrLog(response.Delta) && !isForkedFrom(m, response.Position) {
+	if !n.installFromPeer(n.ctx, response.Delta) && !isForkedFrom(m, response.Position) {
 		return true
 	}
 	if response.IsConnected {
@@ -100,7 +121,7 @@ func (c *Client) runForkReports() {
 			return
 		case address := <-c.forkSources:
 			if address != "" {
-				c.callLeaderOfBranch(address)
+				c.callLeaderOfBranch(c.ctx, c.fetchWholeMap(c.ctx, address))
 			}
 			forked := c.forkedMap.Load()
 			if _, err := c.SyncMap(c.ctx); err == nil {
@@ -112,20 +133,29 @@ func (c *Client) runForkReports() {
 	}
 }
 
-// callLeaderOfBranch sends a read to the control nodes in the map of the node at address, which this node's map may lack.
-func (c *Client) callLeaderOfBranch(address string) {
-	other := c.fetchWholeMap(c.ctx, address)
+// callLeaderOfBranch sends a read to the control nodes of other, which this node's map may lack, and installs the answer
+// of their leader. It accepts nil.
+func (n *localNode) callLeaderOfBranch(ctx context.Context, other *cluster.Map) {
 	if other == nil {
 		return
 	}
-	m := c.GetMap()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	m := n.GetMap()
 	for _, host := range other.Control.ListHosts() {
 		if other.IsGone(host) || other.Nodes[host] == nil {
 			continue
 		}
-		response, err := callAddress(c.ctx, c.localNode, leaderMethod, other.Nodes[host].PeerAddress, attemptTimeout, &leaderRequest{MapVersion: m.Version, MapEpoch: m.Epoch})
-		if err == nil && response.SenderRefusal != nil {
-			c.fail(response.SenderRefusal)
-		}
+		calls.Go(func() {
+			response, err := callAddress(ctx, n, leaderMethod, other.Nodes[host].PeerAddress, attemptTimeout, &leaderRequest{MapVersion: m.Version, MapEpoch: m.Epoch})
+			if err == nil && response.SenderRefusal != nil {
+				n.fail(response.SenderRefusal)
+			} else if err == nil && response.IsServed {
+				n.installOrLog(response.Delta, true)
+				cancel()
+			}
+		})
 	}
 }

@@ -42,7 +42,8 @@ func (f *fixture) addOutsider() *machine {
 }
 
 func (f *fixture) getStatusWithKey(m *machine, key *adminapi.Key, target string) int {
-	response, err := m.SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodHead, Target: target, Key: key})
+	// Without SignedTime, the root key signs each request to a machine whose clock has been set.
+	response, err := m.SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodHead, Target: target, Key: key, SignedTime: time.Now()})
 	require.NoError(f.t, err)
 	return response.Status
 }
@@ -111,27 +112,111 @@ func TestRecoveryMergesTheBranchesOfAForkedMap(t *testing.T) {
 }
 
 func TestRecoveryOfAnotherBranchDoesNotReplaceLaterChanges(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, 2 * time.Hour} {
+		t.Run(clockOffset.String(), func(t *testing.T) {
+			runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+				voters := f.ListMachines()
+				asked, outsider := voters[0], f.addOutsider()
+				revoked := requireAdminCall(t, asked, adminapi.CreateKey, adminapi.Key{Name: "revoked"})
+				restoreVoters := f.captureImages(voters...)
+				require.NoError(t, asked.GetNode().Host.GetGroup(cluster.ControlGroup).StopAsOutdated(t.Context()))
+				time.Sleep(10 * time.Second)
+				f.setClockOffsets(clockOffset)
+				requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
+				f.setClockOffsets(0)
+				f.requireHealed()
+				outsider.Kill()
+				restoreVoters()
+				f.writeHistory(asked, "restored", 0, 1)
+				f.revokeKey(asked, revoked)
+				f.startMachines(outsider)
+				time.Sleep(30 * time.Second)
+
+				require.Equal(t, http.StatusServiceUnavailable, f.getStatusWithKey(outsider, revoked, "/bucket"))
+				require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).IsMerge)
+				f.requireHealed()
+				for _, m := range f.ListMachines() {
+					require.Equal(t, http.StatusForbidden, f.getStatusWithKey(m, revoked, "/bucket"))
+					require.Equal(t, http.StatusOK, f.getStatusWithKey(m, nil, "/restored/"+formatKey(0)))
+				}
+			})
+		})
+	}
+}
+
+func (f *fixture) setClockOffsets(offset time.Duration) {
+	for _, m := range f.ListMachines() {
+		m.SetClockOffset(offset)
+	}
+}
+
+func TestRecoverySupersedesAnAbsentNodeDespiteASlowClock(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.GetMachine(0), f.ListMachines()[1:]
+		outsider := f.addOutsider()
+		survivor.Kill()
+		// The election starts an epoch that the survivor lacks.
+		for _, m := range lost {
+			m.Stop()
+		}
+		f.startMachines(lost...)
+		time.Sleep(10 * time.Second)
+		f.writeHistory(outsider, "late", 0, 0)
+		for _, m := range append(slices.Clone(lost), outsider) {
+			m.Kill()
+		}
+		survivor.SetClockOffset(-5 * time.Minute)
+		f.startMachines(survivor)
+		time.Sleep(10 * time.Second)
+		requireAdminCall(t, survivor, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{lost[0].Name, lost[1].Name}})
+		survivor.SetClockOffset(0)
+		f.startMachines(outsider)
+		time.Sleep(30 * time.Second)
+
+		require.NoError(t, outsider.GetNode().Control.CheckMap())
+		f.writeHistory(outsider, "fresh", 1, 1)
+		require.NotContains(t, outsider.GetNode().Control.GetMap().Buckets, "late")
+	})
+}
+
+func TestRestoredVoterOfARecoveryStopsTheRecoveredGroup(t *testing.T) {
 	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
 		voters := f.ListMachines()
-		asked, outsider := voters[0], f.addOutsider()
+		asked := voters[0]
 		revoked := requireAdminCall(t, asked, adminapi.CreateKey, adminapi.Key{Name: "revoked"})
 		restoreVoters := f.captureImages(voters...)
 		require.NoError(t, asked.GetNode().Host.GetGroup(cluster.ControlGroup).StopAsOutdated(t.Context()))
 		time.Sleep(10 * time.Second)
+		f.setClockOffsets(2 * time.Hour)
 		requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
-		f.requireHealed()
-		outsider.Kill()
+		f.setClockOffsets(0)
+		successors := []*machine{f.AddMachine(), f.AddMachine(), f.AddMachine()}
+		f.startMachines(successors...)
+		time.Sleep(10 * time.Second)
+		for _, m := range voters {
+			require.NoError(t, asked.GetNode().Control.DrainNode(t.Context(), m.Name))
+		}
+		f.waitUntil("the control group has moved", 5*time.Minute, func() bool {
+			return !slices.ContainsFunc(f.listVoters(cluster.ControlGroup), func(m *machine) bool { return slices.Contains(voters, m) })
+		})
+		time.Sleep(time.Minute)
+		for _, m := range successors {
+			m.Kill()
+		}
 		restoreVoters()
-		f.writeHistory(asked, "restored", 0, 1)
 		f.revokeKey(asked, revoked)
-		f.startMachines(outsider)
+		for _, m := range voters {
+			m.Kill()
+		}
+		f.startMachines(successors...)
+		time.Sleep(10 * time.Second)
+		f.startMachines(voters...)
 		time.Sleep(30 * time.Second)
 
 		require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).IsMerge)
-		f.requireHealed()
+		time.Sleep(30 * time.Second)
 		for _, m := range f.ListMachines() {
 			require.Equal(t, http.StatusForbidden, f.getStatusWithKey(m, revoked, "/bucket"))
-			require.Equal(t, http.StatusOK, f.getStatusWithKey(m, nil, "/restored/"+formatKey(0)))
 		}
 	})
 }
