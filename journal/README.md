@@ -79,6 +79,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A running majority waits for the absent voter](bug-running-majority-waits-for-absent-voter.md)
 - [A new voter could not confirm one that had crashed before the move](bug-new-voter-cannot-confirm-a-crashed-one.md)
 - [A slow leader stayed if half of the reference nodes were slow](bug-slow-leader-stays-among-slow-nodes.md)
+- [Two distant voters passed a leadership between them without an end](bug-distant-voters-exchange-leadership.md)
 - [A snapshot repeated under write load](bug-snapshot-repeats-under-writes.md)
 - [A snapshot gave a wrong state a majority](bug-snapshot-spreads-a-wrong-state.md)
 - [An outage of the intact voter decided a mismatch for the wrong state](bug-outage-decides-a-mismatch.md)

@@ -87,7 +87,7 @@ func (g *Group) tickLeader() {
 	}
 	g.unansweredHeartbeatCount.Store(int32(len(g.storage.membership.ListMembers()) - 1))
 	g.raft.Tick()
-	if g.isSlow(g.replica) || g.host.writer.isStalled() {
+	if g.host.writer.isStalled() {
 		candidates := g.listCaughtUpMembers()
 		if index := slices.IndexFunc(candidates, g.storage.membership.IsVoter); index >= 0 && !g.isSlow(candidates[index]) {
 			g.raft.TransferLeader(uint64(candidates[index]))

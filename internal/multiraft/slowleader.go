@@ -28,7 +28,8 @@ func (h *Host) handleSlowNode(node cluster.NodeID) {
 // hasSlowLeader requires present evidence, so that unrelated stalls of two followers' connections do not add up.
 func (g *Group) hasSlowLeader() bool {
 	leader := cluster.ReplicaID(g.raft.BasicStatus().Lead)
-	isSlower := leader == g.election.slowerLeader && time.Since(g.election.comparisonTime) < comparisonLifetime
+	// A slow replica ignores the comparison, because two of them in one distant site would replace every other leader.
+	isSlower := leader == g.election.slowerLeader && time.Since(g.election.comparisonTime) < comparisonLifetime && !g.isSlow(g.replica)
 	return leader != 0 && leader != g.replica && (isSlower || g.host.config.Endpoint.IsStillLate(leader.Node()))
 }
 

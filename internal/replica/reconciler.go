@@ -128,18 +128,23 @@ func (s *Service) takeStep(ctx context.Context, group *multiraft.Group, self clu
 	return group.ChangeMembership(ctx, next)
 }
 
-// balanceLeadership transfers leadership to the placement's preferred leader or, while this replica backfills, to any voter.
+// balanceLeadership transfers leadership to the placement's preferred leader or, while this replica backfills or is slow, to any voter.
+// Only the candidate's report tells whether it is slow too: a node with a slow link has no verdicts on its peers.
 func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group, placement *cluster.Placement) {
 	status := group.GetStatus()
 	candidates := []cluster.ReplicaID{status.Membership.FindMember(placement.Nodes[0])}
-	if group.ID() != cluster.ControlGroup && s.config.Repair.GetBacklog(group).BodyCount > maxLeaderBacklog {
+	isSlow := s.config.Endpoint.IsSlow(s.config.Endpoint.Node())
+	if isSlow {
+		// An error means that the replica has stopped.
+		candidates, _ = group.ListCaughtUpMembers(ctx)
+	} else if group.ID() != cluster.ControlGroup && s.config.Repair.GetBacklog(group).BodyCount > maxLeaderBacklog {
 		candidates = append(candidates, status.Membership.Voters...)
 	}
 	candidates = removeMatching(candidates, func(candidate cluster.ReplicaID) bool {
 		return candidate == status.ID || !slices.Contains(status.Membership.Voters, candidate)
 	})
 	for _, report := range s.fetchReports(ctx, group.ID(), candidates, nil) {
-		if report.IsComplete && report.CanLead && !group.IsSlowerThanMajority(ctx, report.ID) {
+		if (report.IsComplete || isSlow) && report.CanLead && !group.IsSlowerThanMajority(ctx, report.ID) {
 			group.TransferLeadership(report.ID)
 			return
 		}

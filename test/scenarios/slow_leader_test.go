@@ -42,3 +42,40 @@ func TestSlowLeaderIsReplacedWhileMostNodesAreSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestShardWithTwoDistantVotersKeepsOneLeader(t *testing.T) {
+	// It exceeds the highest tolerance, so the verdicts do not depend on which nodes are references.
+	const roundTrip = 500 * time.Millisecond
+	for name, isLeaderDistant := range map[string]bool{"distant leader": true, "distant followers": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{NodeCount: 7, ShardCount: 16}, func(t *testing.T, f *fixture) {
+				f.putObjects(f.GetMachine(0), loadKeyCount)
+				time.Sleep(10 * time.Second)
+				leader, firstFollower, secondFollower := f.getShardMachines()
+				distant := []*machine{firstFollower, secondFollower}
+				if isLeaderDistant {
+					distant[1] = leader
+				}
+				f.Network.SetDelayBetween(listMachineNames(distant), listMachineNames(excludeMachines(f.ListMachines(), distant...)), roundTrip/2)
+				f.runLoad(f.ListMachines(), 20*time.Second)
+				require.False(t, isReady(distant[0]) || isReady(distant[1]), "both distant nodes must be slow")
+				terms := f.sumTerms()
+				f.runLoad(f.ListMachines(), 15*time.Second)
+				require.Equal(t, terms, f.sumTerms(), "sum of the terms")
+				require.Equal(t, leader.Name, f.waitForLeader(onlyShard).Name)
+			})
+		})
+	}
+}
+
+// A single follower cannot replace its leader.
+func TestSlowLeaderTransfersLeadershipWhileAFollowerIsDown(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 6}, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		slowNode, follower, stoppedFollower := f.getShardMachines()
+		stoppedFollower.Kill()
+		defer f.slowDownLink(slowNode)()
+		f.runLoad([]*machine{follower}, 10*time.Second)
+		require.Equal(t, follower.Name, f.waitForLeader(onlyShard).Name)
+	})
+}

@@ -36,6 +36,7 @@ type Network struct {
 	defaultConditions Conditions
 	conditions        map[string]Conditions
 	blockedLinks      map[link]int
+	linkDelays        map[link]time.Duration
 	isolatedHosts     map[string]bool
 }
 
@@ -43,7 +44,7 @@ type Network struct {
 func NewNetwork(seed uint64) *Network {
 	n := &Network{
 		random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*Host{}, conditions: map[string]Conditions{},
-		blockedLinks: map[link]int{}, isolatedHosts: map[string]bool{},
+		blockedLinks: map[link]int{}, linkDelays: map[link]time.Duration{}, isolatedHosts: map[string]bool{},
 	}
 	n.changed.L = &n.mutex
 	return n
@@ -77,6 +78,17 @@ func (n *Network) SetConditions(conditions Conditions, hostNames ...string) {
 		}
 		for _, name := range hostNames {
 			n.conditions[name] = conditions
+		}
+	})
+}
+
+// SetDelayBetween adds delay to both directions between each host of side and each host of otherSide.
+func (n *Network) SetDelayBetween(side, otherSide []string, delay time.Duration) {
+	n.update(func() {
+		for _, name := range side {
+			for _, otherName := range otherSide {
+				n.linkDelays[link{name, otherName}], n.linkDelays[link{otherName, name}] = delay, delay
+			}
 		}
 	})
 }
@@ -135,9 +147,9 @@ func (n *Network) getConditionsLocked(hostName string) Conditions {
 	return n.defaultConditions
 }
 
-func (n *Network) drawDelayLocked(hostName string) time.Duration {
-	conditions := n.getConditionsLocked(hostName)
-	return conditions.Delay + time.Duration(n.random.Int64N(int64(conditions.Jitter)+1))
+func (n *Network) drawDelayLocked(from, to string) time.Duration {
+	conditions := n.getConditionsLocked(from)
+	return conditions.Delay + n.linkDelays[link{from, to}] + time.Duration(n.random.Int64N(int64(conditions.Jitter)+1))
 }
 
 // Host is one run of a machine, from StartHost to its crash. It implements transport.Network.
@@ -210,7 +222,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	defer context.AfterFunc(ctx, func() { broadcast(&n.changed) })()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if delay := n.drawDelayLocked(h.name) + n.drawDelayLocked(name); delay > 0 {
+	if delay := n.drawDelayLocked(h.name, name) + n.drawDelayLocked(name, h.name); delay > 0 {
 		n.mutex.Unlock()
 		async.Sleep(ctx, delay)
 		n.mutex.Lock()

@@ -122,7 +122,7 @@ func (s *socket) isPartitionedLocked() bool {
 }
 
 func (s *socket) transmitLocked(data []byte, sendTime time.Time) {
-	arrivalTime := sendTime.Add(s.host.network.drawDelayLocked(s.host.name))
+	arrivalTime := sendTime.Add(s.host.network.drawDelayLocked(s.host.name, s.peer.host.name))
 	s.peer.incoming = append(s.peer.incoming, segment{data, arrivalTime})
 	s.peer.incomingBytes += len(data)
 	s.peer.changed.Broadcast()
