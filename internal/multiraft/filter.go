@@ -11,10 +11,16 @@ import (
 // was proposed before the leader knew of the refusals, and blocks all later ones.
 const blockedCommitTimeout = 2 * time.Second
 
+// backlogInterval is how long a follower accepts further uncommitted entries after one that blocked the log.
+// That one arrives alone, in a probe, and the leader sends the others once it is acknowledged.
+const backlogInterval = 500 * time.Millisecond
+
 // refusedEntry is an uncommitted entry that a follower has refused since firstTime.
 type refusedEntry struct {
 	id        EntryID
 	firstTime time.Time
+	// backlogDeadline is backlogInterval after the latest acceptance of id, or zero.
+	backlogDeadline time.Time
 }
 
 // hasRefusedEntry reports whether Config.AcceptsEntry refuses a proposal in received. To Raft that message is lost,
@@ -30,7 +36,7 @@ func (h *Host) hasRefusedEntry(received envelope) bool {
 	})
 	if index >= 0 {
 		group, id := h.GetGroup(received.group), getEntryID(entries[index])
-		if group == nil || id.Index <= received.message.GetCommit() || group.recordRefusal(id) < blockedCommitTimeout {
+		if group == nil || id.Index <= received.message.GetCommit() || !group.admitUncommittedEntry(id) {
 			return true
 		}
 	}
@@ -42,11 +48,19 @@ func (h *Host) hasRefusedEntry(received envelope) bool {
 	return false
 }
 
-// recordRefusal returns for how long the replica has refused the entry id, and no other uncommitted one.
-func (g *Group) recordRefusal(id EntryID) time.Duration {
-	if previous := g.refusedEntry.Load(); previous != nil && previous.id == id {
-		return time.Since(previous.firstTime)
+// admitUncommittedEntry reports whether the replica has refused the entry id, and no other uncommitted one, for
+// blockedCommitTimeout, or id follows such an entry within backlogInterval. Otherwise it records the refusal.
+func (g *Group) admitUncommittedEntry(id EntryID) bool {
+	previous, now := g.refusedEntry.Load(), time.Now()
+	switch {
+	case previous != nil && previous.id == id:
+		if now.Sub(previous.firstTime) < blockedCommitTimeout {
+			return false
+		}
+		g.refusedEntry.Store(&refusedEntry{id, previous.firstTime, now.Add(backlogInterval)})
+	case previous == nil || !now.Before(previous.backlogDeadline):
+		g.refusedEntry.Store(&refusedEntry{id: id, firstTime: now})
+		return false
 	}
-	g.refusedEntry.Store(&refusedEntry{id, time.Now()})
-	return 0
+	return true
 }
