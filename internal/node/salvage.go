@@ -13,14 +13,17 @@ import (
 	"github.com/kavrel/kavrel/internal/scrub"
 )
 
-// Subdirectories of the data directory. A salvage builds its database under the second name, and gives it the third
-// once it is complete.
+// Subdirectories of the data directory. A salvage builds its database and its quarantine files in the second, and gives
+// that database the third name once it is complete.
 const (
 	metadataDirectoryName          = "metadata"
 	unfinishedSalvageDirectoryName = "metadata.salvaging"
 	finishedSalvageDirectoryName   = "metadata.salvaged"
 	quarantinedDirectoryPrefix     = "metadata.suspect-"
 )
+
+// unfinishedDatabaseName is nested, because quarantine files are written beside their database.
+const unfinishedDatabaseName = unfinishedSalvageDirectoryName + "/" + metadataDirectoryName
 
 func (n *Node) getDataPath(name string) string {
 	return n.environment.MetadataFileSystem.PathJoin(n.config.DataDirectory, name)
@@ -82,7 +85,7 @@ func (n *Node) replaceMetadata(cause error) error {
 // salvageMetadata prepares a database with the readable rows of the corrupt one, which installSalvagedMetadata
 // puts in its place. It returns metastore.ErrCorrupt if no row can be trusted.
 func (n *Node) salvageMetadata() error {
-	destination, err := metastore.Open(n.makeMetadataConfig(unfinishedSalvageDirectoryName))
+	destination, err := metastore.Open(n.makeMetadataConfig(unfinishedDatabaseName))
 	if err == nil {
 		err = errors.Join(n.copyIntactState(destination), destination.Close())
 	}
@@ -94,13 +97,13 @@ func (n *Node) finishSalvage(err error) error {
 	if err != nil {
 		return errors.Join(err, n.environment.MetadataFileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)))
 	}
-	return n.renameDirectory(unfinishedSalvageDirectoryName, finishedSalvageDirectoryName)
+	return n.renameDirectory(unfinishedDatabaseName, finishedSalvageDirectoryName)
 }
 
 // salvageMetadataWithLinks is salvageMetadata for a volume without space for a copy. It returns the names of the
 // tables that the new database lacks.
 func (n *Node) salvageMetadataWithLinks() (damagedNames []string, err error) {
-	directory := n.getDataPath(unfinishedSalvageDirectoryName)
+	directory := n.getDataPath(unfinishedDatabaseName)
 	n.config.Logger.Warn("the metadata is corrupt, and a copy may not fit; linking its intact tables", "directory", directory)
 	destination, result, err := metastore.SalvageWithLinks(n.makeMetadataConfig(metadataDirectoryName), directory)
 	if err == nil {
@@ -187,6 +190,9 @@ func (n *Node) installSalvagedMetadata() error {
 	fileSystem := n.environment.MetadataFileSystem
 	_, err := fileSystem.Stat(n.getDataPath(metadataDirectoryName))
 	if errors.Is(err, fs.ErrNotExist) {
+		if err := multiraft.MoveQuarantineFiles(fileSystem, n.getDataPath(unfinishedSalvageDirectoryName), n.config.DataDirectory); err != nil {
+			return fmt.Errorf("move the quarantine files of a salvage: %w", err)
+		}
 		err = n.renameDirectory(finishedSalvageDirectoryName, metadataDirectoryName)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -2,12 +2,16 @@ package scenarios
 
 import (
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -34,4 +38,40 @@ func TestBadBlockStopsNoNodeWithoutSpaceForACopyOfItsMetadata(t *testing.T) {
 		require.Equal(t, id, target.GetNode().Endpoint.Node())
 		require.Equal(t, []cluster.GroupID{damagedShard}, f.listQuarantinedGroups(target))
 	})
+}
+
+func TestSalvageWritesOneQuarantineFileAfterAPowerLossAtAnySync(t *testing.T) {
+	for name, freeBytes := range map[string]int64{"copied": 64 << 20, "linked": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				leader, target, _ := f.getShardMachines()
+				f.putObjects(leader, blockFillingCount)
+				f.corruptBlock(target, makeObjectTablePrefix(onlyShard))
+				f.flagCorruption(target)
+				require.NoError(t, metastore.SyncDirectory(target.GetDisks().Metadata, metadataDirectory))
+				image := target.CaptureImage()
+				for step, hasCrashed := int64(1), true; hasCrashed; step++ {
+					target.RestoreImage(image)
+					target.FillMetadataVolume(freeBytes)
+					var syncCount atomic.Int64
+					target.SetInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
+						if volume == simcluster.VolumeMetadata && operation == disktest.OpSync && syncCount.Add(1) == step {
+							target.CutPower(0)
+						}
+						return nil
+					})
+					err := target.Start()
+					target.SetInjector(nil)
+					hasCrashed = syncCount.Load() >= step
+					require.True(t, err == nil || hasCrashed, "step %d: %v", step, err)
+					target.Kill()
+					target.ClearMetadataVolume()
+					f.startMachines(target)
+					groups := slices.DeleteFunc(f.listQuarantinedGroups(target), func(group cluster.GroupID) bool { return group != onlyShard })
+					require.Len(t, groups, 1, "step %d", step)
+					target.Kill()
+				}
+			})
+		})
+	}
 }
