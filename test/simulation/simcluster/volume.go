@@ -1,6 +1,8 @@
 package simcluster
 
 import (
+	"errors"
+	"reflect"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,27 +25,33 @@ func (m *Machine) ClearMetadataVolume() { m.foreignBytes.Store(0) }
 
 // measureDirectory skips the files that are removed meanwhile.
 func measureDirectory(fileSystem vfs.FS, directory string) int64 {
-	return measureFiles(fileSystem, directory, map[fileIdentity]bool{})
+	return measureFiles(fileSystem, directory, map[any]bool{})
 }
 
-// fileIdentity stands for an inode, which vfs.MemFS does not report. Hard links keep the name of their file.
-type fileIdentity struct {
-	name string
-	size int64
+// statInode returns the description of a file of a vfs.MemFS, and a value that only its hard links share.
+// vfs.MemFS reports no inode number, so that value is the address of the file's node.
+func statInode(fileSystem vfs.FS, path string) (info vfs.FileInfo, inode any, err error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	inode = reflect.ValueOf(file).Elem().FieldByName("n").UnsafePointer()
+	info, err = file.Stat()
+	return info, inode, errors.Join(err, file.Close())
 }
 
-func measureFiles(fileSystem vfs.FS, directory string, isCounted map[fileIdentity]bool) (usedBytes int64) {
+func measureFiles(fileSystem vfs.FS, directory string, isCounted map[any]bool) (usedBytes int64) {
 	names, _ := fileSystem.List(directory)
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
-		switch info, err := fileSystem.Stat(path); {
+		switch info, inode, err := statInode(fileSystem, path); {
 		case err != nil:
 		case info.IsDir():
 			usedBytes += measureFiles(fileSystem, path, isCounted)
 		case fileSystem.PathBase(directory) == freespace.BallastDirectoryName:
 			usedBytes += info.Size() * freespace.BallastFileBytes
-		case !isCounted[fileIdentity{name, info.Size()}]:
-			isCounted[fileIdentity{name, info.Size()}] = true
+		case !isCounted[inode]:
+			isCounted[inode] = true
 			usedBytes += info.Size()
 		}
 	}
