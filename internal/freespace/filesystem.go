@@ -23,6 +23,9 @@ const (
 // failureDelay separates the attempts of a deferrable write, because Pebble repeats a failed compaction immediately.
 const failureDelay = 2 * time.Second
 
+// exhaustionRetryInterval separates the attempts of a write that waits for the deletion of deferrable files.
+const exhaustionRetryInterval = 10 * time.Millisecond
+
 // ErrExhausted means that a write which the node cannot omit found neither free space nor ballast.
 var ErrExhausted = fmt.Errorf("%w, and no ballast; free some space and start the node again", disk.ErrNoSpace)
 
@@ -31,25 +34,40 @@ var ErrExhausted = fmt.Errorf("%w, and no ballast; free some space and start the
 func (g *Guard) runWithBallast(category vfs.DiskWriteCategory, operation func() error) error {
 	isDeferrable := category == CategorySnapshot || category == CategoryMountRecord || category == categoryCompaction
 	for {
-		err := operation()
+		// The space that a failed compaction or snapshot releases goes to the writer that waits for it.
+		err := error(syscall.ENOSPC)
+		if !isDeferrable {
+			err = operation()
+		} else if !isRecent(g.exhaustionTime.Load()) {
+			g.deferrableWriteTime.Store(new(time.Now()))
+			err = operation()
+		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
 		async.Signal(g.wakeup)
 		switch {
 		case g.ballast.releaseFile(isDeferrable):
-		case category == categoryCompaction:
+		case g.nextAttemptTimes[category] != nil:
 			// A delay before the error would keep the partial output, and so all free space, from every other writer.
-			g.nextCompactionTime.Store(new(time.Now().Add(failureDelay)))
+			g.nextAttemptTimes[category].Store(new(time.Now().Add(failureDelay)))
 			return err
 		case isDeferrable:
 			time.Sleep(failureDelay)
 			return err
+		case isRecent(g.deferrableWriteTime.Load()):
+			g.exhaustionTime.Store(new(time.Now()))
+			time.Sleep(exhaustionRetryInterval)
 		default:
 			// Pebble would repeat a failed flush forever, and block every commit and Close meanwhile.
 			g.config.ExitProcess(fmt.Errorf("--data-dir %s: %w: %w", g.config.DataDirectory, ErrExhausted, err))
 		}
 	}
+}
+
+// isRecent reports whether eventTime is set and less than failureDelay ago.
+func isRecent(eventTime *time.Time) bool {
+	return eventTime != nil && time.Since(*eventTime) < failureDelay
 }
 
 func (g *Guard) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
@@ -69,8 +87,8 @@ func (g *Guard) Unwrap() vfs.FS { return g.FS }
 
 // Create implements vfs.FS.
 func (g *Guard) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if nextTime := g.nextCompactionTime.Load(); category == categoryCompaction && nextTime != nil {
-		time.Sleep(time.Until(*nextTime))
+	if nextTime := g.nextAttemptTimes[category]; nextTime != nil && nextTime.Load() != nil {
+		time.Sleep(time.Until(*nextTime.Load()))
 	}
 	return g.openFile(category, func() (vfs.File, error) { return g.FS.Create(path, category) })
 }

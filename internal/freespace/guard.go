@@ -34,7 +34,7 @@ const (
 	// LevelLow means that less than half of the reserve is free. Bodies alone never cause it.
 	LevelLow
 	// LevelCritical means that the metadata has also used half of the ballast. The rest is for deletes and restarts.
-	// It ends at three quarters, because a follower then receives a burst of the entries that it refused.
+	// It ends at a full ballast, because a follower then receives the entries that it refused, or a snapshot of any size.
 	LevelCritical
 )
 
@@ -67,15 +67,18 @@ type Guard struct {
 	pending         pendingEntries
 	// isNearlyExhausted means that free space and ballast are under a quarter of a full ballast.
 	isNearlyExhausted atomic.Bool
-	// nextCompactionTime is failureDelay after the latest compaction that lacked space.
-	nextCompactionTime atomic.Pointer[time.Time]
+	// nextAttemptTimes are failureDelay after the latest compaction and the latest snapshot that lacked space.
+	nextAttemptTimes map[vfs.DiskWriteCategory]*atomic.Pointer[time.Time]
+	// deferrableWriteTime is that of the latest deferrable write. exhaustionTime is when another one last waited for its space.
+	deferrableWriteTime, exhaustionTime atomic.Pointer[time.Time]
 }
 
 // NewGuard adopts the ballast of an earlier run. It needs no free space.
 func NewGuard(config Config) *Guard {
 	g := &Guard{
 		FS: config.FileSystem, config: config, wakeup: make(chan struct{}, 1), changed: make(chan struct{}, 1),
-		ballast: loadBallast(config.FileSystem, config.FileSystem.PathJoin(config.DataDirectory, BallastDirectoryName)),
+		ballast:          loadBallast(config.FileSystem, config.FileSystem.PathJoin(config.DataDirectory, BallastDirectoryName)),
+		nextAttemptTimes: map[vfs.DiskWriteCategory]*atomic.Pointer[time.Time]{categoryCompaction: {}, CategorySnapshot: {}},
 	}
 	g.status.Store(&Status{})
 	g.pending.headroomBytes.Store(math.MaxInt64)
@@ -142,7 +145,7 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	g.pending.recordMeasurement(usableBytes - targetBytes/2)
 	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
 	switch {
-	case usableBytes < targetBytes/2, usableBytes < targetBytes*3/4 && g.GetStatus().Level == LevelCritical:
+	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.GetStatus().Level == LevelCritical:
 		status.Level = LevelCritical
 	case status.FreeBytes < reserveBytes/2:
 		status.Level = LevelLow

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -36,10 +37,53 @@ func TestDeferrableWritesLeaveBallastForTheLogAndDoNotSpin(t *testing.T) {
 }
 
 func TestFailedCompactionReleasesItsOutputWithoutDelay(t *testing.T) {
+	requireFailureWithoutDelay(t, categoryCompaction)
+}
+
+func TestFailedSnapshotReleasesItsFileWithoutDelay(t *testing.T) {
+	requireFailureWithoutDelay(t, CategorySnapshot)
+}
+
+func requireFailureWithoutDelay(t *testing.T, category vfs.DiskWriteCategory) {
 	synctest.Test(t, func(t *testing.T) {
 		guard, startTime := newGuardWithBallast(t, vfs.NewMem(), 8), time.Now()
-		require.ErrorIs(t, guard.runWithBallast(categoryCompaction, func() error { return syscall.ENOSPC }), syscall.ENOSPC)
+		require.ErrorIs(t, guard.runWithBallast(category, func() error { return syscall.ENOSPC }), syscall.ENOSPC)
 		require.Zero(t, time.Since(startTime))
+	})
+}
+
+func TestWriteWithoutBallastWaitsForTheSpaceOfACompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := newGuardWithBallast(t, vfs.NewMem(), 0)
+		var isDeleted, hasExited atomic.Bool
+		guard.config.ExitProcess = func(error) {
+			hasExited.Store(true)
+			isDeleted.Store(true)
+		}
+		writeLog := func() error {
+			if !isDeleted.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		writeCompaction := func() error { return guard.runWithBallast(categoryCompaction, func() error { return nil }) }
+		require.NoError(t, writeCompaction())
+		go func() {
+			for !hasExited.Load() && writeCompaction() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			isDeleted.Store(true)
+		}()
+		require.NoError(t, guard.runWithBallast(vfs.WriteCategoryUnspecified, writeLog))
+		time.Sleep(failureDelay)
+		require.False(t, hasExited.Load())
+
+		require.NoError(t, writeCompaction())
+		isDeleted.Store(false)
+		startTime := time.Now()
+		require.NoError(t, guard.runWithBallast(vfs.WriteCategoryUnspecified, writeLog))
+		require.True(t, hasExited.Load(), "no space was released")
+		require.LessOrEqual(t, time.Since(startTime), failureDelay)
 	})
 }
 
@@ -69,7 +113,7 @@ func TestLevelsOfASmallVolumeLeaveSpaceForFlushes(t *testing.T) {
 		freeMiB          uint64
 		expectedLevel    Level
 		expectedWriteErr error
-	}{{4, LevelNormal, nil}, {3, LevelCritical, nil}, {1, LevelCritical, disk.ErrNoSpace}, {4, LevelCritical, nil}, {6, LevelNormal, nil}} {
+	}{{4, LevelNormal, nil}, {3, LevelCritical, nil}, {1, LevelCritical, disk.ErrNoSpace}, {7, LevelCritical, nil}, {8, LevelNormal, nil}} {
 		volume.freeBytes = step.freeMiB << 20
 		require.NoError(t, guard.checkVolume(store))
 		require.Equal(t, step.expectedLevel, guard.GetStatus().Level, "%d MiB", step.freeMiB)

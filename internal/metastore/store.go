@@ -87,6 +87,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		L0StopWritesThreshold:       200,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 	}
+	limitCompactionSize(options, config.MaxMemtableBytes)
 	// The default scheduler also polls ten times a second, in case the concurrency limit has risen during a compaction.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -130,6 +131,19 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, markDamage(err))
 	}
 	return store, nil
+}
+
+// limitCompactionSize shrinks the base level and the tables for a maxMemtableBytes below defaultBaseLevelBytes.
+// With Pebble's defaults, one compaction rewrites a whole small database, for which a full volume has no space.
+func limitCompactionSize(options *pebble.Options, maxMemtableBytes int64) {
+	const defaultBaseLevelBytes, minTableBytes = 64 << 20, 64 << 10
+	if maxMemtableBytes == 0 || maxMemtableBytes >= defaultBaseLevelBytes {
+		return
+	}
+	options.LBaseMaxBytes = maxMemtableBytes
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = max(maxMemtableBytes/16, minTableBytes)
+	}
 }
 
 // GetRow decodes the value of key into row and reports whether the key exists. A nil row skips decoding.

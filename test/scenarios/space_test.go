@@ -197,8 +197,10 @@ func TestFollowerWithACriticalMetadataVolumeCatchesUpAfterDeletions(t *testing.T
 			require.Equal(t, http.StatusOK, f.putEmptyObject(leader, index))
 			time.Sleep(5 * time.Millisecond)
 		}
+		require.NoError(t, full.GetExitError())
 		status := full.GetNode().Host.GetGroup(onlyShard).GetStatus()
 		time.Sleep(time.Minute)
+		require.NoError(t, full.GetExitError())
 		require.Equal(t, freespace.LevelCritical, getSpaceLevel(full))
 		require.Equal(t, status.AppliedIndex, full.GetNode().Host.GetGroup(onlyShard).GetStatus().AppliedIndex, "the index while the state does not fit")
 
