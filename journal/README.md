@@ -123,12 +123,15 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A follower with a critically full metadata volume never caught up](bug-full-metadata-volume-keeps-replicas.md)
 - [A follower with a full metadata volume never reached later deletions](bug-full-follower-never-reaches-deletions.md)
 - [Followers with critical metadata volumes blocked the log](bug-critical-followers-block-the-log.md)
+- [A critical follower accepted the entries that blocked the log one at a time](bug-blocking-entries-are-accepted-singly.md)
+- [A small full metadata volume stayed critical after deletions, or its node exited](bug-compactions-do-not-fit-a-small-volume.md)
 - [A lost manifest marker made a node serve a partial state](bug-lost-manifest-marker.md)
 - [An unreadable metadata sector was not salvaged](bug-metadata-bad-sector.md)
 - [A new replica adopted the snapshot of a lost one](bug-new-replica-adopts-orphaned-snapshot.md)
 - [A quarantined orphan was never freed](bug-quarantined-orphan-is-never-freed.md)
 - [A returned body disk was refused as foreign](bug-returned-body-disk-refused.md)
 - [A salvage needed space for a second database](bug-salvage-needs-space.md)
+- [An interrupted salvage kept its quarantine files](bug-interrupted-salvage-keeps-quarantine-files.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
 - [A full leader refused writes although both followers had space](bug-full-leader-refuses-writes.md)
 - [A quarantine file had a stale applied index](bug-lost-install-row-leaves-stale-index.md)
