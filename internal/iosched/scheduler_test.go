@@ -221,6 +221,21 @@ func TestRandomPausesAreNotTakenForALimit(t *testing.T) {
 	}
 }
 
+func TestFurtherRandomPausesEndAFalseLimit(t *testing.T) {
+	var longestHold time.Duration
+	for seed := range uint64(4) {
+		s := simulateRandomPauses(300*time.Millisecond, seed)
+		for unlimitedTime, endTime := s.now, s.now.Add(backgroundHold); s.now.Before(endTime); {
+			if s.runFor(100 * time.Millisecond); s.GetEstimates(s.now).BytesPerSecondLimit == 0 {
+				unlimitedTime = s.now
+			}
+			longestHold = max(longestHold, s.now.Sub(unlimitedTime))
+		}
+	}
+	assert.Positive(t, longestHold, "no seed produced a false limit")
+	assert.Less(t, longestHold, 10*time.Second)
+}
+
 func TestChangedLimitIsLearned(t *testing.T) {
 	disk := disktest.NewCappedDisk()
 	s := newSimulation(disk, 1)
