@@ -14,6 +14,10 @@ that the followers would replace is skipped. A slow replica ignores the comparis
 **Cost.** A slow leader that its followers cannot replace hands over within 5 s instead of 0.5 s. A distant node can remain the leader of a shard
 whose majority is in its site. Every request to that shard from the main site crosses the link under any leader.
 
+**The same mistake elsewhere.** With two full metadata volumes, the leader chose the third voter even if that was slow, and the followers replaced it again:
+seven elections a second in simulation. A full leader now skips a slow voter unless a majority has space. If it is critical, it then refuses delete markers although the other two might have space for them.
+`TestFullLeaderKeepsLeadershipIfOnlyASlowVoterHasSpace` shows it. A voter that is slow only in the comparison is not skipped, because probes would delay the reports of space.
+
 **Rejected.** Always transferring to the voter in the main site. At 500 ms it cannot win: the two others vote, wait 200 ms, and elect one of themselves.
 
 **Tests.** `TestShardWithTwoDistantVotersKeepsOneLeader`. `TestSlowLeaderTransfersLeadershipWhileAFollowerIsDown` covers the transfer that remains.

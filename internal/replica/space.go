@@ -126,8 +126,11 @@ func (s *Service) transferToVoterWithSpace(ctx context.Context, group *multiraft
 	}
 	// An error means that the replica has stopped.
 	members, _ := group.ListCaughtUpMembers(ctx)
+	// Without such a quorum, the followers would replace a slow successor by a full one, which would transfer again.
+	hasQuorumWithSpace := s.hasQuorumBelowLevel(status.Membership, freespace.LevelLow)
 	for _, member := range members {
-		if status.Membership.IsVoter(member) && s.getSpaceLevel(member.Node()) == freespace.LevelNormal {
+		if status.Membership.IsVoter(member) && s.getSpaceLevel(member.Node()) == freespace.LevelNormal &&
+			(hasQuorumWithSpace || !s.config.Endpoint.IsSlow(member.Node())) {
 			group.TransferLeadership(member)
 			return
 		}

@@ -79,3 +79,36 @@ func TestSlowLeaderTransfersLeadershipWhileAFollowerIsDown(t *testing.T) {
 		require.Equal(t, follower.Name, f.waitForLeader(onlyShard).Name)
 	})
 }
+
+func TestFullLeaderKeepsLeadershipIfOnlyASlowVoterHasSpace(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		f.putObjects(f.GetMachine(0), 3)
+		leader, follower, slowNode := f.getShardMachines()
+		defer f.slowDownLink(slowNode)()
+		leader.FillMetadataVolume(0)
+		follower.FillMetadataVolume(0)
+		readObjects := func() {
+			for range 100 {
+				f.requireObjects(leader, follower)
+				time.Sleep(200 * time.Millisecond)
+			}
+		}
+		readObjects()
+		terms := f.sumTerms()
+		readObjects()
+		require.Equal(t, terms, f.sumTerms(), "sum of the terms")
+	})
+}
+
+func TestFullLeaderTransfersLeadershipIfTwoSlowVotersHaveSpace(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 7}, func(_ *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		leader, firstFollower, secondFollower := f.getShardMachines()
+		distant := []*machine{firstFollower, secondFollower}
+		f.Network.SetDelayBetween(listMachineNames(distant), listMachineNames(excludeMachines(f.ListMachines(), distant...)), 200*time.Millisecond)
+		f.runLoad([]*machine{leader}, 5*time.Second)
+		leader.FillMetadataVolume(0)
+		f.waitUntil("a voter with space leads", 5*time.Second, func() bool { return f.waitForLeader(onlyShard) != leader })
+		f.runLoad([]*machine{leader}, 5*time.Second)
+	})
+}
