@@ -27,6 +27,8 @@ type MapPosition struct {
 // RecordChange is the latest creation, update or deletion of a bucket, an access key or the settings.
 type RecordChange struct {
 	MapVersion uint64 `cbor:"1,keyasint,omitempty"`
+	// CreationMapVersion is the version that added a bucket, or zero if that is not recorded.
+	CreationMapVersion uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // SettingsSubject is the key of Map.Settings in Map.Changes.

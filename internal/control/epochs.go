@@ -31,7 +31,13 @@ func (d *delta) trackHistory(base *cluster.Map, proposed cluster.Epoch) {
 	}
 	change := &cluster.RecordChange{MapVersion: d.Header.Version}
 	for name, bucket := range d.Buckets {
-		d.Changes[cluster.MakeBucketSubject(cmp.Or(bucket, base.Buckets[name]).ID)] = change
+		subject, bucketChange := cluster.MakeBucketSubject(cmp.Or(bucket, base.Buckets[name]).ID), *change
+		if base.Buckets[name] == nil {
+			bucketChange.CreationMapVersion = d.Header.Version
+		} else if previous := base.Changes[subject]; previous != nil {
+			bucketChange.CreationMapVersion = previous.CreationMapVersion
+		}
+		d.Changes[subject] = &bucketChange
 	}
 	for id := range d.AccessKeys {
 		d.Changes[cluster.MakeKeySubject(id)] = change

@@ -38,10 +38,13 @@ func MergeBranches(base *cluster.Map, heads []*cluster.Map, usedBuckets []cluste
 		step.mergeSettings()
 		step.mergeNodes()
 		step.mergePlacements()
-		for subject := range other.Changes {
+		for subject, change := range other.Changes {
 			if step.hasChanged(other, subject) {
 				// This version is after the fork from any further head.
-				merged.Changes[subject] = &cluster.RecordChange{MapVersion: base.Version + 1}
+				merged.Changes[subject] = &cluster.RecordChange{MapVersion: base.Version + 1, CreationMapVersion: change.CreationMapVersion}
+				if step.wasCreated(other, subject) {
+					merged.Changes[subject].CreationMapVersion = base.Version + 1
+				}
 			}
 		}
 		merged.Version, merged.ClusterVersion = max(merged.Version, other.Version), max(merged.ClusterVersion, other.ClusterVersion)
@@ -68,6 +71,11 @@ type mergeStep struct {
 func (s *mergeStep) hasChanged(m *cluster.Map, subject string) bool {
 	change := m.Changes[subject]
 	return change != nil && change.MapVersion > s.forkVersion
+}
+
+func (s *mergeStep) wasCreated(m *cluster.Map, subject string) bool {
+	change := m.Changes[subject]
+	return change != nil && change.CreationMapVersion > s.forkVersion
 }
 
 func (s *mergeStep) addConflict(format string, values ...any) {
@@ -121,7 +129,7 @@ func (s *mergeStep) mergeBuckets() {
 // keepBucket returns the merged record of a bucket that is in holder but not in lacking. A deletion never takes effect:
 // each shard may continue either branch, and so may have accepted objects since.
 func (s *mergeStep) keepBucket(bucket *cluster.Bucket, holder, lacking *cluster.Map) *cluster.Bucket {
-	if subject := cluster.MakeBucketSubject(bucket.ID); s.hasChanged(holder, subject) && !s.hasChanged(lacking, subject) {
+	if subject := cluster.MakeBucketSubject(bucket.ID); s.wasCreated(holder, subject) && !s.hasChanged(lacking, subject) {
 		return bucket
 	}
 	s.addConflict("The deletion of bucket %q in one history is undone, and the bucket becomes private.", bucket.Name)

@@ -125,6 +125,12 @@ func TestMergeKeepsOrNamesEachChange(t *testing.T) {
 		},
 		"other deletion before many changes":   {other: slices.Concat(deleteOld, manyChanges), expected: "k=0 old=1", expectedConflict: "is undone"},
 		"other revocation before many changes": {other: slices.Concat([]command{revokeKey("k")}, manyChanges), expected: "old=1,public", expectedConflict: "Access key k"},
+		"own update, other deletion before many changes": {
+			own: []command{updateOld(true, "t")}, other: slices.Concat(deleteOld, manyChanges), expected: "k=0 old=1,t", expectedConflict: "is undone",
+		},
+		"creation and update": {other: []command{createBucket("x", 2), {UpdateBucket: &cluster.Bucket{Name: "x", ID: 2, Revision: 2, IsPublicRead: true}}},
+			expected: "k=0 old=1,public x=2,public",
+		},
 		"both update before many changes": {
 			own: []command{updateOld(true, "t")}, other: slices.Concat([]command{updateOld(false, "u")}, manyChanges),
 			expected: "k=0 old=1,t", expectedConflict: "becomes private",

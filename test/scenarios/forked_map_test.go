@@ -179,40 +179,53 @@ func TestRecoverySupersedesAnAbsentNodeDespiteASlowClock(t *testing.T) {
 	})
 }
 
+// forkBeforeRecovery recovers and moves the control group, restores its first voters to before that, revokes a key there,
+// and starts both groups. With isVoterAbsent, the voter of the recovery stops before the revocation.
+func (f *fixture) forkBeforeRecovery(isVoterAbsent bool) (asked *machine, revoked *adminapi.Key) {
+	voters := f.ListMachines()
+	asked = voters[0]
+	revoked = requireAdminCall(f.t, asked, adminapi.CreateKey, adminapi.Key{Name: "revoked"})
+	restoreVoters := f.captureImages(voters...)
+	require.NoError(f.t, asked.GetNode().Host.GetGroup(cluster.ControlGroup).StopAsOutdated(f.t.Context()))
+	time.Sleep(10 * time.Second)
+	f.setClockOffsets(2 * time.Hour)
+	survivor := requireAdminCall(f.t, asked, adminapi.Recover, adminapi.RecoverRequest{}).Groups[0].Survivor
+	f.setClockOffsets(0)
+	successors := []*machine{f.AddMachine(), f.AddMachine(), f.AddMachine()}
+	f.startMachines(successors...)
+	time.Sleep(10 * time.Second)
+	for _, m := range voters {
+		require.NoError(f.t, asked.GetNode().Control.DrainNode(f.t.Context(), m.Name))
+	}
+	f.waitUntil("the control group has moved", 5*time.Minute, func() bool {
+		return !slices.ContainsFunc(f.listVoters(cluster.ControlGroup), func(m *machine) bool { return slices.Contains(voters, m) })
+	})
+	time.Sleep(time.Minute)
+	for _, m := range successors {
+		m.Kill()
+	}
+	restoreVoters()
+	if isVoterAbsent {
+		index := slices.IndexFunc(voters, func(m *machine) bool { return m.Name == survivor })
+		voters[index].Kill()
+		voters = slices.Delete(slices.Clone(voters), index, index+1)
+		asked = voters[0]
+		time.Sleep(10 * time.Second)
+	}
+	f.revokeKey(asked, revoked)
+	for _, m := range voters {
+		m.Kill()
+	}
+	f.startMachines(successors...)
+	time.Sleep(10 * time.Second)
+	f.startMachines(voters...)
+	time.Sleep(30 * time.Second)
+	return asked, revoked
+}
+
 func TestRestoredVoterOfARecoveryStopsTheRecoveredGroup(t *testing.T) {
 	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
-		voters := f.ListMachines()
-		asked := voters[0]
-		revoked := requireAdminCall(t, asked, adminapi.CreateKey, adminapi.Key{Name: "revoked"})
-		restoreVoters := f.captureImages(voters...)
-		require.NoError(t, asked.GetNode().Host.GetGroup(cluster.ControlGroup).StopAsOutdated(t.Context()))
-		time.Sleep(10 * time.Second)
-		f.setClockOffsets(2 * time.Hour)
-		requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
-		f.setClockOffsets(0)
-		successors := []*machine{f.AddMachine(), f.AddMachine(), f.AddMachine()}
-		f.startMachines(successors...)
-		time.Sleep(10 * time.Second)
-		for _, m := range voters {
-			require.NoError(t, asked.GetNode().Control.DrainNode(t.Context(), m.Name))
-		}
-		f.waitUntil("the control group has moved", 5*time.Minute, func() bool {
-			return !slices.ContainsFunc(f.listVoters(cluster.ControlGroup), func(m *machine) bool { return slices.Contains(voters, m) })
-		})
-		time.Sleep(time.Minute)
-		for _, m := range successors {
-			m.Kill()
-		}
-		restoreVoters()
-		f.revokeKey(asked, revoked)
-		for _, m := range voters {
-			m.Kill()
-		}
-		f.startMachines(successors...)
-		time.Sleep(10 * time.Second)
-		f.startMachines(voters...)
-		time.Sleep(30 * time.Second)
-
+		asked, revoked := f.forkBeforeRecovery(false)
 		require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).IsMerge)
 		time.Sleep(30 * time.Second)
 		for _, m := range f.ListMachines() {
