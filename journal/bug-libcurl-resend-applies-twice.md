@@ -7,9 +7,13 @@ The response to a DELETE was lost, another client wrote the key, and a second co
 repeated numbers [must start a new call](bug-proxy-replay-applies-twice.md).
 
 **Fix.** Each response to that SDK has `Connection: close`. After a failure on a new connection libcurl gives up, and the SDK sends `attempt=2`. `deploy/nginx.conf`
-adds that header to its own response. The case passes directly and behind nginx, and fails behind the earlier configuration.
+closes such connections too. The case passes directly and behind nginx, and fails behind the earlier configuration.
 
-**Cost.** One connection, and with TLS one handshake, for each request of that SDK. It was not measured.
+A first version only added the header in nginx, and an independent test found two faults in it. nginx kept the connection open, so the client closed first and ran
+out of ports above 470 requests/s. With HTTP/2, which forbids the header, the DELETE still took effect twice. nginx now closes the connection itself, and refuses that SDK on HTTP/2.
+
+**Cost.** One connection, and with TLS one handshake, for each request of that SDK. Its latency was not measured. Four pyarrow processes read 1,700 times a second through nginx
+without an error, and the client still closed first in about 1% of the requests, or 4% without nginx.
 
 **Limits.** The SDK's CRT client never numbers its retries, so it is left alone. Other HTTP libraries that resend, possibly that of .NET, were not tested.
 

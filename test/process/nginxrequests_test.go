@@ -2,7 +2,9 @@ package process
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -149,6 +151,16 @@ func TestSDKForCppReusesNoConnectionToNginx(t *testing.T) {
 			require.NoError(t, response.Body.Close())
 			require.Equal(t, isClosed, response.Close, userAgent)
 		}
+		// nginx must close first, or the client would keep each of its ports in TIME_WAIT.
+		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", strings.TrimPrefix(endpoint, "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = fmt.Fprintf(connection, "PUT /bucket/key HTTP/1.1\r\nHost: %s\r\nUser-Agent: aws-sdk-cpp/1\r\nContent-Length: 1\r\n\r\nx", connection.RemoteAddr())
+		require.NoError(t, err)
+		response, err := io.ReadAll(connection)
+		require.NoError(t, err)
+		require.Contains(t, string(response), "X-Amz-Request-Id")
 		return nil
 	})
 }
