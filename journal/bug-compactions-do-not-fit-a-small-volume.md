@@ -11,10 +11,12 @@ could exit with `no ballast`, although no other program used the volume.
 | Restarts used up the last quarter of the ballast. A compaction then took all free space, and a log write in that moment ended the process. | Such a write makes running compactions and snapshots fail, and waits up to 2 s for their space. |
 | A snapshot without space kept its partial file during its delay of 2 s. | The delay precedes the next snapshot instead. |
 | The critical level ended at three quarters of the ballast. A follower there took a snapshot that did not fit, and so changed its level every few seconds. | The level ends at a full ballast. |
+| The partial file had also kept the level critical. Without it, a follower that could not catch up reported a normal level, and writes got 503 instead of 507. | A snapshot that does not fit keeps the level critical for 30 s, or until its written part fits beside a full ballast. |
 | In the simulation alone, the hard link of an ingested snapshot counted twice, which ended the node. | The simulated volume identifies a file by its node instead of its name and size. |
 
 **Cost.** A volume under 4 GiB has more levels and up to about 1,000 tables, and so more compaction work, which was not measured. A node needs a third more
 space to leave the critical level. An exit for lack of space can come 2 s later. Large tables of an earlier build shrink only when they are compacted.
 
 **Tests.** `metastore.TestCompactionsOfASmallVolumeFitInItsBallast`, `TestFollowerWithACriticalMetadataVolumeCatchesUpAfterDeletions`, and in `freespace`
-`TestWriteWithoutBallastWaitsForTheSpaceOfACompaction`, `TestFailedSnapshotReleasesItsFileWithoutDelay` and `TestLevelsOfASmallVolumeLeaveSpaceForFlushes`.
+`TestWriteWithoutBallastWaitsForTheSpaceOfACompaction`, `TestFailedSnapshotReleasesItsFileWithoutDelay`,
+`TestSnapshotThatDoesNotFitKeepsTheLevelCritical` and `TestLevelsOfASmallVolumeLeaveSpaceForFlushes`.

@@ -135,6 +135,15 @@ func (f *guardedFile) Preallocate(offset, length int64) error {
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {
+	count, err := f.writeWithBallast(data)
+	if f.category == CategorySnapshot && (errors.Is(err, disk.ErrNoSpace) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		f.guard.failedSnapshot.Store(&failedSnapshot{f.offset, time.Now().Add(failedSnapshotLifetime)})
+		async.Signal(f.guard.wakeup)
+	}
+	return count, err
+}
+
+func (f *guardedFile) writeWithBallast(data []byte) (int, error) {
 	// A file system without preallocation has no ballast that would stop this writer.
 	if f.category == CategorySnapshot && f.guard.isNearlyExhausted.Load() {
 		return 0, fmt.Errorf("write %d bytes of a snapshot: %w", len(data), disk.ErrNoSpace)

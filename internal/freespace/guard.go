@@ -23,6 +23,8 @@ const (
 	maxBallastBytes        = 1 << 30
 	// minFreeBytes is what a growing ballast leaves to the other files of the volume.
 	minFreeBytes = 4 << 20
+	// failedSnapshotLifetime is finite, because deletions can make the next snapshot smaller.
+	failedSnapshotLifetime = 30 * time.Second
 )
 
 // Level classifies the free space of a metadata volume. Peers exchange its values.
@@ -46,6 +48,13 @@ type Status struct {
 	CapacityBytes, FreeBytes, BallastBytes int64
 }
 
+// failedSnapshot lacked space after writtenBytes. Its replica cannot catch up, so the level is LevelCritical until
+// expiryTime, or until that much fits beside a full ballast.
+type failedSnapshot struct {
+	writtenBytes int64
+	expiryTime   time.Time
+}
+
 // Config configures NewGuard.
 type Config struct {
 	FileSystem vfs.FS
@@ -65,6 +74,7 @@ type Guard struct {
 	status          atomic.Pointer[Status]
 	wakeup, changed chan struct{}
 	pending         pendingEntries
+	failedSnapshot  atomic.Pointer[failedSnapshot]
 	// isNearlyExhausted means that free space and ballast are under a quarter of a full ballast.
 	isNearlyExhausted atomic.Bool
 	// nextAttemptTimes are failureDelay after the latest compaction and the latest snapshot that lacked space.
@@ -144,8 +154,9 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
 	g.pending.recordMeasurement(usableBytes - targetBytes/2)
 	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
-	switch {
-	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.GetStatus().Level == LevelCritical:
+	switch failed := g.failedSnapshot.Load(); {
+	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.GetStatus().Level == LevelCritical,
+		failed != nil && time.Now().Before(failed.expiryTime) && usableBytes < targetBytes+failed.writtenBytes:
 		status.Level = LevelCritical
 	case status.FreeBytes < reserveBytes/2:
 		status.Level = LevelLow

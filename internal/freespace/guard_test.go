@@ -122,6 +122,34 @@ func TestLevelsOfASmallVolumeLeaveSpaceForFlushes(t *testing.T) {
 	}
 }
 
+func TestSnapshotThatDoesNotFitKeepsTheLevelCritical(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		volume := &smallVolume{FS: vfs.NewMem()}
+		guard := newGuardWithBallast(t, volume, 0)
+		store, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), MemoryBytes: 8 << 20, Logger: guard.config.Logger})
+		require.NoError(t, err)
+		defer store.Close()
+		requireLevel := func(freeMiB uint64, expected Level) {
+			// The fake volume does not subtract the ballast from its free space.
+			require.NoError(t, guard.ballast.resize(0, 0))
+			volume.freeBytes = freeMiB << 20
+			require.NoError(t, guard.checkVolume(store))
+			require.Equal(t, expected, guard.GetStatus().Level, "%d MiB", freeMiB)
+		}
+		snapshot, err := guard.Create("snapshot", CategorySnapshot)
+		require.NoError(t, err)
+		_, err = snapshot.Write(make([]byte, 8<<20))
+		require.NoError(t, err)
+		requireLevel(1, LevelCritical)
+		_, err = snapshot.Write([]byte("row"))
+		require.ErrorIs(t, err, disk.ErrNoSpace)
+		requireLevel(9, LevelCritical)
+		requireLevel(16, LevelNormal)
+		time.Sleep(failedSnapshotLifetime)
+		requireLevel(9, LevelNormal)
+	})
+}
+
 func TestBurstOfEntriesIsRefusedBeforeAMeasurementShowsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		guard := newGuardWithBallast(t, &smallVolume{FS: vfs.NewMem(), freeBytes: 4<<20 + entryAmplification*1000}, 0)
