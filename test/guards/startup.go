@@ -33,7 +33,7 @@ func listStartupGuards() []guard {
 			namePackageTest("multiraft", obsoleteMembership+"wiped_node_without_a_map")},
 		{"I6", "an acknowledgement beyond the log stops the group", divergencePath, "message.GetIndex() > g.storage.state.Last.Index", "false",
 			namePackageTest("multiraft", "TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks/0")},
-		{"I6", "an acknowledgement of another entry stops the group", divergencePath, "digest != nil &&", "false &&",
+		{"I6", "an acknowledgement of another entry stops the group", divergencePath, "return areDigestsDifferent(", "return false && areDigestsDifferent(",
 			namePackageTest("multiraft", "TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks/6")},
 		{"I6", "a candidate's term is durable before it asks for votes", "internal/multiraft/ready.go", "message.GetType() == raftpb.MsgVote", "false",
 			namePackageTest("multiraft", "TestCandidateRequestsNoVoteBeforeItsTermIsDurable")},
