@@ -289,6 +289,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`status` misstated space and repair](bug-status-misstates-space-and-repair.md)
 - [SIGHUP ended a node for good](bug-sighup-ends-a-node.md)
 - [A timed fuzz run failed without an input](bug-timed-fuzz-run-fails.md)
+- [`verify` takes a new learner for the former voter](bug-verify-reads-a-returned-replica.md)
 
 ### Resources and proxies
 
