@@ -41,11 +41,47 @@ even if they took no write.
 
 ## What remains
 
-The earlier history is still destroyed in two cases:
+An independent test of this fix found the two clusters, the voter that was not restored and the blocked rebuild.
 
-- The later log is truncated past the restore and has the higher term, the restored voters have no leader when they meet it, and one of them is wiped, lost or
-  has a pending membership change. `TestKnownIssueRestoredVoterWithoutItsPeersIsDestroyed` shows it.
-- The later history includes a `cluster recover` of that shard.
+Below cluster version 3, nothing is compared. From it on, the earlier history is still destroyed in two cases:
+
+- The later log begins after the restore and has the higher term, the restored voters have no leader when they meet it, and one voter of their membership was not
+  restored, or is wiped, lost or has a pending membership change. A replica that joined by a snapshot has no log before it, so an ordinary move suffices.
+  `TestKnownIssueRestoredVoterWithoutItsPeersIsDestroyed` shows the wiped voter.
+- The later history includes a `cluster recover` of that shard. No test shows this case.
+
+### A voter that was not restored
+
+Two of three voters are restored, take writes after `node skip`, stop, and start one by one after the later voters. All 40 of their objects get 404, and `status` says `HEALED`.
+The third voter destroyed its replica in the move, so it answers without a history. `checkVotersForRestore` counts that as having the change, although the second is still silent.
+`restored_voters_lose_writes_after_a_move.py` shows it. The commit before the fix loses all 40 too (one run).
+
+**Design, not built.** An answer without a history is no evidence, so the replica would wait for the other voters. But it is also the usual answer after an ordinary move, and
+one restored voter beside one that lagged would stop a healthy shard. The random ID of each term, in the table above, tells these apart without asking any former voter.
+
+### Two clusters
+
+All three voters are drained to added nodes, and restored while those are off. If the restored nodes change no map, theirs is a prefix of the later one.
+When all six run, each side has a control leader, reports `HEALED` and answers 404 for the other's writes. No node polls the other side, `checkHistory` sees only the maps of
+a leader's callers, and no shard has a node on both sides. `restored_voters_serve_as_second_cluster.py` shows it in the runs in which the restored nodes keep their
+map version, about half. The commit before the fix has it too (one run).
+
+**Design, not built.** The later nodes probe the restored ones, which therefore know them from handshakes. A control voter that has a leader would fetch the map of such a node.
+The later map then stops the restored control group, and names the peers with which each shard compares its history.
+
+### A blocked rebuild
+
+A node returns after its replacement, while its two former peers are drained and off in maintenance. Nothing is restored. `checkVotersForRestore` waits for those peers until they
+are lost, which a node in maintenance never is. The node keeps its old replicas, so no learner can be created on it, and a rebuild that needs it stalls until a peer starts.
+`former_peers_in_maintenance_block_rebuild.py` shows it in some runs. By the code, the others compare while the node's map still lists the node itself as lost.
+The fix introduced this: the commit before it has no such wait, and healed in four of four runs.
+
+| Option | Verdict |
+|---|---|
+| Treat a node in maintenance as lost | Unsafe. Nodes that are being restored are likely to be in maintenance, and their shard would lose its writes without a stop. |
+| Report the awaited nodes in `status`, as the start-up check does | Not built. It gives the operator a next step, but does not end the stall. |
+| Quarantine the old replica when a learner needs its node | Not built. The rebuild would go on, but the quarantined rows must keep their bodies and be compared when a former peer returns. |
+| The random ID of each term | Not built. It removes the wait. |
 
 ## Tests
 
