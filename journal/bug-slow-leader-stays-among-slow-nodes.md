@@ -19,3 +19,8 @@ neighbouring voters does not lead their shard.
 The tolerance for saturation follows the same value, so one idle reference would end the protection that [a saturated cluster needed](slow-nodes.md#wrong-guesses).
 
 **Test.** `TestSlowLeaderIsReplacedWhileMostNodesAreSlow`.
+
+## A test that counted the probe before a transfer
+
+`TestSlowGatewayMarksNoPeerAsSlow` failed in 4 of 16 runs. It required that a node had sent no probe since its start, but a leader now probes the candidate before each transfer,
+as in the initial balancing. It now requires no probe during the healthy load, and more probes after the fault than before it.
