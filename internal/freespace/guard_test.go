@@ -114,6 +114,9 @@ func TestLevelsOfASmallVolumeLeaveSpaceForFlushes(t *testing.T) {
 		expectedLevel    Level
 		expectedWriteErr error
 	}{{4, LevelNormal, nil}, {3, LevelCritical, nil}, {1, LevelCritical, disk.ErrNoSpace}, {7, LevelCritical, nil}, {8, LevelNormal, nil}} {
+		// Neither the ballast nor a failed snapshot of the previous step may decide the level.
+		require.NoError(t, guard.ballast.resize(0, 0))
+		guard.failedSnapshot.Store(nil)
 		volume.freeBytes = step.freeMiB << 20
 		require.NoError(t, guard.checkVolume(store))
 		require.Equal(t, step.expectedLevel, guard.GetStatus().Level, "%d MiB", step.freeMiB)
