@@ -88,6 +88,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A replaced peer that started with an old copy evicted the moved node](bug-replaced-peer-evicts-moved-node.md)
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
 - [A stalled marker write counted as a copy](bug-stalled-marker-write-counts-as-a-copy.md)
+- [A gateway kept relaying through a follower that could not reach the leader](bug-relay-never-changes.md)
 
 ### Commits and retries
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -21,12 +22,12 @@ func (g *Gateway) needsRelay(leader cluster.NodeID) bool {
 }
 
 // selectPath returns the presumed leader, or zero. If this gateway avoids that node while the shard's voters still
-// follow it, the fault may be in the link to it, and relay is one of those voters.
+// follow it, the fault may be in the link to it, and relay is one of those voters. It is a random one, because it may not reach the leader either.
 func (s *shardRouter) selectPath() (leader, relay cluster.NodeID) {
 	g, route := s.gateway, s.getRoute()
 	if leader = route.Leader.Node(); g.needsRelay(leader) && g.GetMap().ClusterVersion >= cluster.Version2 {
-		for _, voter := range route.Membership.Voters {
-			if node := voter.Node(); node != leader && node != g.endpoint.Node() && !g.isAvoided(node) {
+		for _, index := range rand.Perm(len(route.Membership.Voters)) {
+			if node := route.Membership.Voters[index].Node(); node != leader && node != g.endpoint.Node() && !g.isAvoided(node) {
 				return leader, node
 			}
 		}
