@@ -143,6 +143,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Wall clocks decided whether a recovery superseded a map](bug-clocks-order-map-branches.md)
 - [The merge of two maps dropped a bucket or its change without naming it](bug-merge-drops-changes.md)
 - [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)
+- [Restored voters served as a second cluster](bug-restored-voters-serve-as-a-second-cluster.md)
 - [The map of a lost history returns after nodes were added or removed](bug-late-map-after-a-restore.md)
 - [Peer messages had fields of cluster version 3 before it started](bug-peer-fields-precede-their-version.md)
 - [A removed node stopped the control group](bug-removed-node-stops-control-group.md)

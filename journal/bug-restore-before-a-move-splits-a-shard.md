@@ -41,7 +41,7 @@ even if they took no write.
 
 ## What remains
 
-An independent test of this fix found the two clusters, the voter that was not restored and the blocked rebuild.
+An independent test of this fix found [a second cluster](bug-restored-voters-serve-as-a-second-cluster.md), the voter that was not restored and the blocked rebuild.
 
 Below cluster version 3, nothing is compared. From it on, the earlier history is still destroyed in two cases:
 
@@ -58,16 +58,6 @@ The third voter destroyed its replica in the move, so it answers without a histo
 
 **Design, not built.** An answer without a history is no evidence, so the replica would wait for the other voters. But it is also the usual answer after an ordinary move, and
 one restored voter beside one that lagged would stop a healthy shard. The random ID of each term, in the table above, tells these apart without asking any former voter.
-
-### Two clusters
-
-All three voters are drained to added nodes, and restored while those are off. If the restored nodes change no map, theirs is a prefix of the later one.
-When all six run, each side has a control leader, reports `HEALED` and answers 404 for the other's writes. No node polls the other side, `checkHistory` sees only the maps of
-a leader's callers, and no shard has a node on both sides. `restored_voters_serve_as_second_cluster.py` shows it in the runs in which the restored nodes keep their
-map version, about half. The commit before the fix has it too (one run).
-
-**Design, not built.** The later nodes probe the restored ones, which therefore know them from handshakes. A control voter that has a leader would fetch the map of such a node.
-The later map then stops the restored control group, and names the peers with which each shard compares its history.
 
 ### A blocked rebuild
 

@@ -30,14 +30,16 @@ type restoreBeforeMoveCase struct {
 	keepsRestored      bool
 	// restartsRestored makes each restored machine meet the added ones without a quorum of its own history.
 	restartsRestored bool
+	// keepsMap drains the restored machines in the later history, and changes no map after the restore.
+	keepsMap bool
 }
 
 func TestShardThatWasRestoredToBeforeAMoveKeepsTheSelectedHistory(t *testing.T) {
 	// One, two or all three voters of a shard move. With 4 retained entries, the logs cannot be compared.
 	for _, test := range []restoreBeforeMoveCase{
-		{1, 4, true, false}, {1, 8192, false, false},
-		{3, 4, false, false}, {3, 4, true, true}, {3, 8192, true, false},
-		{9, 4, true, false}, {9, 4, true, true}, {9, 8192, false, true},
+		{1, 4, true, false, false}, {1, 8192, false, false, false},
+		{3, 4, false, false, false}, {3, 4, true, true, false}, {3, 8192, true, false, false},
+		{9, 4, true, false, false}, {9, 4, true, true, false}, {9, 8192, false, true, false},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runScenario(t, simcluster.Config{ShardCount: 8, RetainedEntryCount: test.retainedEntryCount}, func(_ *testing.T, f *fixture) {
@@ -51,6 +53,12 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 	restored := f.ListMachines()
 	asked := restored[0]
 	f.putObjects(asked, 16)
+	if test.keepsMap {
+		// In a stop in turn, the later machines would record the first one as down.
+		for _, m := range restored {
+			m.Kill()
+		}
+	}
 	var images []simcluster.Disks
 	for _, m := range restored {
 		m.Stop()
@@ -63,6 +71,12 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 	}
 	f.startMachines(added...)
 	time.Sleep(time.Minute)
+	if test.keepsMap {
+		for _, m := range restored {
+			requireAdminCall(f.t, asked, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: m.Name, IsSet: true})
+		}
+		time.Sleep(time.Minute)
+	}
 	f.requireHealed()
 	movedMap := f.GetMap()
 	getShard := func(key string) cluster.GroupID { return movedMap.LocateKey(movedMap.Buckets[bucketName], key) }
@@ -80,7 +94,9 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 	}
 	f.startMachines(restored...)
 	time.Sleep(10 * time.Second)
-	f.writeHistory(asked, "fresh", 0, 0)
+	if !test.keepsMap {
+		f.writeHistory(asked, "fresh", 0, 0)
+	}
 	keptKeys, keptMachines := f.putNumberedObjects(asked, "restored", 40), restored
 	lostKeys := movedKeys
 	if !test.keepsRestored {
@@ -90,6 +106,9 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 		for _, m := range restored {
 			m.Stop()
 		}
+	}
+	if test.keepsMap {
+		require.True(f.t, movedMap.Includes(f.GetMap().GetPosition()), "the later map must descend from that of the restored machines")
 	}
 	f.startMachines(added...)
 	if test.restartsRestored {
@@ -120,5 +139,15 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 		if send(asked, http.MethodGet, key, nil).Status != http.StatusOK {
 			require.True(f.t, divergedGroups[getShard(key).String()], "%s is lost, and the plans name only %v", key, slices.Sorted(maps.Keys(divergedGroups)))
 		}
+	}
+}
+
+func TestRestoredVotersWithAnUnchangedMapStopWhenTheLaterOnesReturn(t *testing.T) {
+	for _, keepsRestored := range []bool{true, false} {
+		t.Run(fmt.Sprint("keepsRestored=", keepsRestored), func(t *testing.T) {
+			runScenario(t, simcluster.Config{ShardCount: 8}, func(_ *testing.T, f *fixture) {
+				f.checkRestoreToBeforeAMove(restoreBeforeMoveCase{addedCount: 3, keepsRestored: keepsRestored, keepsMap: true})
+			})
+		})
 	}
 }
