@@ -35,6 +35,8 @@ type localNode struct {
 	// forkedMap and forkSources have the arguments of recordFork.
 	forkedMap   atomic.Pointer[cluster.Map]
 	forkSources chan string
+	// laterRecovery is a peer's map of another branch with more recoveries, until a recovery changes this node's map.
+	laterRecovery atomic.Pointer[cluster.Map]
 }
 
 func newLocalNode(config Config) (*localNode, error) {
@@ -129,6 +131,9 @@ func (n *localNode) installDelta(ctx context.Context, change *delta, maySupersed
 			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current))
 		}
 		if current != nil && !change.continuesMap(current) && (!maySupersede || !hasMoreRecoveries(change.Header.Version, current.Version)) {
+			if change.isFull() && hasMoreRecoveries(change.Header.Version, current.Version) {
+				n.recordLaterRecovery(change.applyTo(nil))
+			}
 			return ErrForkedMap
 		}
 		next := change.applyTo(current)
@@ -149,6 +154,9 @@ func (n *localNode) installDelta(ctx context.Context, change *delta, maySupersed
 			return err
 		}
 		n.history.publish(next, change)
+		if hasMoreRecoveries(next.Version, getVersion(current)) {
+			n.laterRecovery.Store(nil)
+		}
 		return nil
 	})
 }

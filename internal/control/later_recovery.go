@@ -1,0 +1,42 @@
+package control
+
+import (
+	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+// A peer's map of another branch with more recoveries may have superseded this node's, and only the control leader of
+// that branch can tell. A leader of this node's branch cannot: the recovery may have removed its voters.
+
+// CheckMap returns ErrForkedMap if the map is forked from the control group's, or if a recovery may have superseded it.
+func (a *Agent) CheckMap() error {
+	if a.laterRecovery.Load() != nil {
+		return ErrForkedMap
+	}
+	return a.localNode.CheckMap()
+}
+
+// recordLaterRecovery keeps the newest such map in laterRecovery. The caller holds storeLock.
+func (n *localNode) recordLaterRecovery(other *cluster.Map) {
+	previous := n.laterRecovery.Load()
+	if previous == nil {
+		n.config.Logger.Error("refusing S3 requests until the control leader of a later recovery answers", "recovered_map_version", other.Version)
+	}
+	if other.Version > getVersion(previous) {
+		n.laterRecovery.Store(other)
+	}
+}
+
+// pollLeaderOfLaterRecovery calls the control leader of laterRecovery whenever that is set, until the agent closes.
+func (n *localNode) pollLeaderOfLaterRecovery() {
+	for async.Sleep(n.ctx, maxPollRetryWait) {
+		n.callLeaderOfBranch(n.ctx, n.laterRecovery.Load())
+		// The control group of that branch may have moved.
+		if other := n.laterRecovery.Load(); other != nil {
+			address := other.Nodes[chooseRandom(listNodes(other, func(*cluster.Node) bool { return true }))].PeerAddress
+			if fetched := n.fetchWholeMap(n.ctx, address); getVersion(fetched) > other.Version {
+				n.installOrLog(newFullDelta(fetched), false)
+			}
+		}
+	}
+}

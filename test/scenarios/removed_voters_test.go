@@ -1,0 +1,55 @@
+package scenarios
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func TestRemovedVotersRefuseWritesWhileTheRecoveredGroupHasNoLeader(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 16}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.GetMachine(0), f.ListMachines()[1:]
+		survivor.Kill()
+		// The election starts an epoch that the survivor lacks.
+		for _, m := range lost {
+			m.Stop()
+		}
+		f.startMachines(lost...)
+		time.Sleep(10 * time.Second)
+		f.writeHistory(lost[0], "late", 0, 0)
+		for _, m := range lost {
+			m.Kill()
+		}
+		f.startMachines(survivor)
+		time.Sleep(10 * time.Second)
+		requireAdminCall(t, survivor, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{lost[0].Name, lost[1].Name}})
+		for range 5 {
+			f.startMachines(f.AddMachine())
+		}
+		time.Sleep(3 * time.Minute)
+		stopped := slices.DeleteFunc(f.listVoters(cluster.ControlGroup), func(m *machine) bool { return m == survivor })[:2]
+		for _, m := range stopped {
+			m.Kill()
+		}
+		time.Sleep(10 * time.Second)
+
+		f.startMachines(lost...)
+		time.Sleep(30 * time.Second)
+		for index := range 16 {
+			require.Equal(t, http.StatusServiceUnavailable, send(lost[index%2], http.MethodPut, formatKey(index), nil).Status)
+		}
+		f.startMachines(stopped...)
+		time.Sleep(30 * time.Second)
+		for _, m := range lost {
+			require.ErrorIs(t, m.GetExitError(), control.ErrNodeRemoved)
+		}
+	})
+}
