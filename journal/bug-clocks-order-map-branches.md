@@ -19,7 +19,7 @@ The running control group decides, and no times are compared.
   and the leader stops the group.
 - A recovery merges all branches of the answering nodes, including one that an earlier recovery would have superseded.
 
-**Cost.** A node with discarded changes keeps its map while the recovered group has no leader. Just after a merge, a node that meets a stopped replica
+**Cost.** A node with discarded changes keeps its map, and [answers 503](bug-removed-voters-form-a-second-cluster.md), while the recovered group has no leader. Just after a merge, a node that meets a stopped replica
 answers 503 until it has reached the leader. `Epoch` has a new field, at cluster version 3.
 
 | Option | Verdict |

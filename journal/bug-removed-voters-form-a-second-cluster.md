@@ -1,0 +1,24 @@
+# Voters that a recovery had removed formed a second cluster
+
+**Found by** an independent test of [the fix that lets the control leader order branches](bug-clocks-order-map-branches.md). No release had this cause.
+
+**Symptom.** Two removed voters returned while the recovered control group had no leader. They acknowledged PUTs, and those objects got 404 in the recovered cluster.
+
+**Cause.** They saw the recovered map on a peer, asked its leader once, and forgot it. They then elected their own control leader, so they polled no other node.
+
+**Fix.** A node keeps a peer's map of another branch with more recoveries in memory. Until a recovery changes its own map, it answers S3 requests with 503, and asks the
+leader of that branch every two seconds. A leader of its own branch does not end that.
+
+**Cost.** Nodes that were restored to before a recovery also answer 503, from when they see its map until `cluster recover` has merged the branches. Before, they went on serving.
+The voter of that recovery could prove the restore to them. That was not tried.
+
+**Test.** `TestRemovedVotersRefuseWritesWhileTheRecoveredGroupHasNoLeader`.
+
+## What remains
+
+By the code, only a node that has fetched the later map refuses, and only S3 requests. Its replicas still serve a gateway that has not.
+
+| Open bug | Cause | Why it stays |
+|---|---|---|
+| A gateway with a discarded map change answers 503 until the recovered group has a leader. | Only that leader can tell a discarded change from one after a restore. | Taking the map from any peer lost buckets and revocations. |
+| Removed voters that return stop recovered shards whose other voters are down. | Suspected, from the code: they learn the survivor's term and elect a leader above it, so `isComparable` no longer sees the recovery between the histories. | Not tried. Ignoring removed nodes could also hide writes of a restored branch, whereas the stop loses nothing. |
