@@ -88,9 +88,6 @@ func (d *distributor) installCommittedMaps() {
 
 // followUpstream long-polls for newer maps while this node's own control replica does not supply them.
 func (d *distributor) followUpstream() {
-	var leaderPolls sync.WaitGroup
-	defer leaderPolls.Wait()
-	leaderPolls.Go(d.pollLeaderOfLaterRecovery)
 	polls := rate.NewLimiter(rate.Every(pollInterval), updateBurstCount)
 	for delay := time.Duration(0); async.Sleep(d.ctx, delay) && polls.Wait(d.ctx) == nil; {
 		if d.hasCurrentControlReplica() {

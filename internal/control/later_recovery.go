@@ -8,14 +8,6 @@ import (
 // A peer's map of another branch with more recoveries may have superseded this node's, and only the control leader of
 // that branch can tell. A leader of this node's branch cannot: the recovery may have removed its voters.
 
-// CheckMap returns ErrForkedMap if the map is forked from the control group's, or if a recovery may have superseded it.
-func (a *Agent) CheckMap() error {
-	if a.laterRecovery.Load() != nil {
-		return ErrForkedMap
-	}
-	return a.localNode.CheckMap()
-}
-
 // recordLaterRecovery keeps the newest such map in laterRecovery. The caller holds storeLock.
 func (n *localNode) recordLaterRecovery(other *cluster.Map) {
 	previous := n.laterRecovery.Load()

@@ -89,6 +89,9 @@ func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, sende
 
 // CheckMap returns ErrForkedMap if the keys and buckets of GetMap must not be used.
 func (n *localNode) CheckMap() error {
+	if n.laterRecovery.Load() != nil {
+		return ErrForkedMap
+	}
 	if forked := n.forkedMap.Load(); forked != nil && countRecoveries(forked) == countRecoveries(n.GetMap()) {
 		return ErrForkedMap
 	}

@@ -54,7 +54,7 @@ def has_bug_shown(is_control):
         node.stop()
     time.sleep(5)
     paths = [f"/photos/{key}" for key in keys]
-    paths = [path for path, status in zip(paths, map_concurrently(lambda path: get_status(survivor, path), paths, 32)) if status == 200]
+    paths = [path for path, status in zip(paths, map_concurrently(lambda path: get_status(survivor, path), paths, 32), strict=True) if status == 200]
     log_message(control_row, "; readable keys without a control leader:", len(paths))
     gateway.start()
     time.sleep(15)
