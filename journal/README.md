@@ -48,7 +48,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [cost-at-scale](cost-at-scale.md), [cold-start](cold-start.md), [shard-count](shard-count.md) | predicted routes, kept connections, idle nodes and cold starts; whether splits would pay |
 | | [load-generator](load-generator.md) | checked load and the history checker |
 | Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
-| | [safety-review](safety-review.md), [promise-check](promise-check.md), [version-2-review](version-2-review.md), [version-2-promise-check](version-2-promise-check.md), [fast-path-review](fast-path-review.md), [parallel-commit-promise-check](parallel-commit-promise-check.md) | independent checks |
+| | [safety-review](safety-review.md), [promise-check](promise-check.md), [version-2-review](version-2-review.md), [version-2-promise-check](version-2-promise-check.md), [version-3-promise-check](version-3-promise-check.md), [fast-path-review](fast-path-review.md), [parallel-commit-promise-check](parallel-commit-promise-check.md) | independent checks |
 | | [operations](operations.md) | faults found by following the manual |
 | | [clocks](clocks.md), [bucket-settings](bucket-settings.md) | the time of a shard, and when a setting is in force |
 | | [startup-check](startup-check.md) | lineages, tokens and a model of them |
