@@ -7,18 +7,11 @@ Control: every PUT goes to the node of this build.
 
 import os
 import signal
-import subprocess
 
 from harness.cluster import Cluster
+from harness.releases import build_release
 from harness.s3 import make_attempt_headers
 from harness.scenario import log_message, run_scenario
-
-
-def build_release(cluster, commit):
-    source_directory = f"{cluster.directory}/{commit}"
-    command = 'mkdir "$0" && git archive "$1" | tar -x -C "$0" && go build -C "$0" -trimpath -o kavrel ./cmd/kavrel'
-    subprocess.run(["sh", "-c", command, source_directory, commit], check=True)
-    return source_directory + "/kavrel"
 
 
 def has_bug_shown(is_control):
