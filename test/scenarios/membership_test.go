@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"syscall"
@@ -243,8 +244,16 @@ func TestNodeWithoutTheSecretOrFromAnotherClusterIsRefused(t *testing.T) {
 	})
 }
 
+// Only from version 3 on does a node also poll unknown nodes while it has an upstream.
 func TestNodeThatKnowsNoPresentMemberLearnsTheMapFromThoseThatContactIt(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	for _, version := range []uint32{cluster.Version2, cluster.Version3} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) { checkMapFromUnknownNodes(t, version) })
+	}
+}
+
+func checkMapFromUnknownNodes(t *testing.T, version uint32) {
+	limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = version }
+	runScenario(t, simcluster.Config{ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
 		original := f.ListMachines()
 		isolated := original[0]
 		f.putObjects(isolated, 3)
