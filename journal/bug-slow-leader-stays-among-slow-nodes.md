@@ -23,4 +23,5 @@ The tolerance for saturation follows the same value, so one idle reference would
 ## A test that counted the probe before a transfer
 
 `TestSlowGatewayMarksNoPeerAsSlow` failed in 4 of 16 runs. It required that a node had sent no probe since its start, but a leader now probes the candidate before each transfer,
-as in the initial balancing. It now requires no probe during the healthy load, and more probes after the fault than before it.
+as in the initial balancing. A first correction counted only the second of healthy load, and so missed a needless probe in the set-up, where connections are new.
+The test now requires exactly one probe for each leadership that the node has handed over since its start, and more after the fault. It passed 120 of 120 runs.

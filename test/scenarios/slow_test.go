@@ -335,16 +335,15 @@ func TestSeparateStallsOfBothFollowersLinksCauseNoElection(t *testing.T) {
 
 func TestSlowGatewayMarksNoPeerAsSlow(t *testing.T) {
 	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
-		// A leader sends one probe before each transfer, which the initial balancing may have needed.
-		initialProbeCount := f.getMetric(slowNode, "kavrel_peer_delay_probes_total")
 		f.runLoad(others, time.Second)
 		probeCount := f.getMetric(slowNode, "kavrel_peer_delay_probes_total")
+		transferCount := f.getMetric(slowNode, "kavrel_node_elections_won_total") - countLeaderships(slowNode)
+		require.Equal(t, transferCount, probeCount, "a healthy node sends one probe before each leadership transfer, and no other")
 		f.Network.SetConditions(transporttest.Conditions{Delay: 400 * time.Millisecond}, slowNode.Name)
 		f.runLoad(f.ListMachines(), 6*time.Second)
 		f.Network.Block(others[0].Name, slowNode.Name)
 		time.AfterFunc(4*time.Second, f.Network.Heal)
 		f.runLoad(f.ListMachines(), 4*time.Second)
-		require.Equal(t, initialProbeCount, probeCount, "a healthy cluster needs no probe")
 		require.Greater(t, f.getMetric(slowNode, "kavrel_peer_delay_probes_total"), probeCount)
 		require.Zero(t, f.getMetric(slowNode, "kavrel_peer_slow_verdicts_total"))
 	})
