@@ -24,4 +24,5 @@ command lists that node only as absent. It must be started first or wiped, like 
 
 **Tests.** `TestInterruptedRecoveryCanBeRepeated` cancels the command after each of five steps, with and without a power loss on all nodes.
 The original script interrupts at the log line of the forced membership, which only shards write now. A copy that interrupts at
-`recovered the control group` was run too.
+`recovered the control group` passed four of four runs at 349032a: two with Ctrl-C, and two with a crash of the asked node. After the repeated command
+the cluster healed, all six nodes refused the revoked key and the anonymous read, and an overwrite kept both versions.
