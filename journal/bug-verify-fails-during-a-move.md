@@ -11,4 +11,4 @@
 **Cost.** A group without a leader fails after 5 s instead of 0.4 s.
 
 **Test.** `TestVerifyComparesAShardWhoseLeaderMovesDuringAStep`. In the upgrade test, the failed command ran on a node of 1d27b62, which keeps the fault.
-That step now waits for the end of the rebalance, under load, before it verifies.
+That step now waits for the end of the rebalance just before it verifies, so its writes and reads still overlap the moves.

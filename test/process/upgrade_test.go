@@ -126,7 +126,9 @@ func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 		name string
 		// binaryAfterCrash, if set, is what crashWithOpenIntents starts before the load does.
 		binaryAfterCrash string
-		run              func() error
+		// waitsForMoves delays only the verification until the rebalance has ended.
+		waitsForMoves bool
+		run           func() error
 	}{
 		{name: "released", run: func() error { return setUpgradeHold("true") }},
 		{name: "mixed", run: restartNodes(binaryPath, nodes[:2])},
@@ -141,13 +143,9 @@ func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 		}},
 		{name: "half-returned", run: restartNodes(released, nodes[:2])},
 		{name: "mixed-rebuilt", run: func() error { return errors.Join(wipeAndHeal(ctx, bed, nodes[1]), wipeAndHeal(ctx, bed, nodes[2])) }},
-		{name: "mixed-salvaged", run: func() error {
-			if err := errors.Join(restartWithRottenTables(ctx, nodes[3]), bed.WaitHealed(ctx, healTimeout)); err != nil || version == cluster.Version1 {
-				return err
-			}
-			// A released node has now run longest and gets the commands. Its verify fails if the rebalance moves a leader meanwhile.
-			_, err := bed.RunAdminCommand(ctx, "wait-healed", "--moves", "--timeout", healTimeout.String())
-			return err
+		// A released node has then run longest and gets the commands. Its verify fails if the rebalance moves a leader meanwhile.
+		{name: "mixed-salvaged", waitsForMoves: version != cluster.Version1, run: func() error {
+			return errors.Join(restartWithRottenTables(ctx, nodes[3]), bed.WaitHealed(ctx, healTimeout))
 		}},
 		{name: "returned", run: restartNodes(released, nodes[2:])},
 		{name: "held-after-crash", binaryAfterCrash: binaryPath, run: func() error { return nil }},
@@ -168,7 +166,10 @@ func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 			}
 			return errors.Join(extendArchive(step.name+"-first", nodes[0]), extendArchive(step.name+"-last", nodes[3]))
 		})
-		if err = errors.Join(err, stored.check(nodes[0]), stored.check(nodes[3]), bed.VerifyHealed(ctx)); err != nil {
+		if err = errors.Join(err, stored.check(nodes[0]), stored.check(nodes[3])); err == nil && step.waitsForMoves {
+			_, err = bed.RunAdminCommand(ctx, "wait-healed", "--moves", "--timeout", healTimeout.String())
+		}
+		if err = errors.Join(err, bed.VerifyHealed(ctx)); err != nil {
 			return err
 		}
 		// The status of the first release has no version.
