@@ -17,4 +17,4 @@ The client's signing time cannot decide instead: SDKs adopt the clock of their s
 
 ## Test
 
-`TestFastClockPostdatesNoVersionAfterRestartsDuringAnAbsence`.
+`TestFastClockPostdatesNoVersionAfterRestartsDuringAnAbsence`. `TestKnownIssueWrongClockStopsWritesAfterRestartsDuringAnAbsence` shows the cost.

@@ -27,6 +27,7 @@ usable disk, and the command waited until its timeout.
 Trusting every disk whose segments the metadata knows was rejected: indexing a disk to serve its reads would make it known.
 
 A directory that has segments but no intact label is still adopted, as the repair of a damaged label.
+`chunkstore.TestKnownIssueAnotherClusterAdoptsADiskWithoutItsLabel` shows the adoption. The deletion that follows is read from the code.
 
 ## Tests
 

@@ -31,4 +31,4 @@ for the call's result, which costs a second commit. A record does not name the k
 ## Tests
 
 `TestLateAttemptChangesNothingInARecreatedBucket` and `TestLateAttemptChangesNothingInABucketWithAnotherRouting`.
-`TestKnownIssueRetryOfAForgottenCallTakesEffectAgain` shows what remains.
+`TestKnownIssueRetryOfAForgottenCallTakesEffectAgain` and `known_call_across_upgrade_test.go` show what remains.

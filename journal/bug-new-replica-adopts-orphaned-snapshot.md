@@ -25,7 +25,8 @@ The deletion is written only if a row exists, because it would make the first sn
 
 ## Cost and limits
 
-A creation takes three more seeks. Undamaged orphaned rows keep their space until the node gets a replica of that group again.
+A creation takes three more seeks. Undamaged orphaned rows keep their space until the node gets a replica of that group again, as
+`multiraft.TestKnownIssueOrphanedSnapshotKeepsItsSpace` shows.
 
 ## Wrong guesses
 

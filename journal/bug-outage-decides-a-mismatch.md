@@ -24,6 +24,7 @@ Such a group keeps two reachable voters until the third returns or is removed. I
 ## Limit
 
 Both rules need a recorded mismatch. If the only intact voter is absent from before the copy until its replacement, nothing has seen a difference.
+The same holds if it returns behind the truncated log: `TestKnownIssueSnapshotsOfAWrongLeaderReplaceBothIntactStates`.
 
 ## Test
 

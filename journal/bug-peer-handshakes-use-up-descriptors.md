@@ -11,4 +11,4 @@
 **Cost.** Below 10,240 descriptors, fewer idle connections keep new peers out for the 10 s of a handshake: 511 at the lowest limit.
 Authenticated peer connections are still not limited by the descriptors.
 
-**Test.** `process.TestPeerHandshakesAreLimitedByTheDescriptors`.
+**Test.** `process.TestPeerHandshakesAreLimitedByTheDescriptors`. `transport.TestKnownIssueIdleConnectionsBlockNewPeerConnections` shows the cost.

@@ -13,4 +13,4 @@ The command carries the gateway's time too, and the later one counts. Entries ke
 
 ## Test
 
-`control.TestSlowLeaderKeepsTheFenceOfBucketCalls`.
+`control.TestSlowLeaderKeepsTheFenceOfBucketCalls`. `control.TestKnownIssueSlowLeaderAdmitsItsOwnForgottenBucketAttempt` shows the control group's part of what remains.
