@@ -1,11 +1,10 @@
-# Three fixes for full metadata volumes have side effects
+# Two fixes for full metadata volumes have side effects
 
-**Found by** an independent test of those fixes. All three are open, and no fix was tried yet. The causes are read from the code.
+**Found by** an independent test of those fixes. Both are open, and no fix was tried yet. The causes are read from the code.
 
 | Symptom | Runs; control | Cause | Possible fix |
 |---|---|---|---|
-| A node is killed late in a salvage, and starts on 1d27b62. With both other nodes lost, 261 to 1,013 of 1,500 keys were gone. | 3 of 3; 0 of 2 | Since 19e67c8 the quarantine files are staged in `metadata.salvaging`, which that release deletes. | Rename the staged directory to a name that it keeps, once the database is complete. |
 | With a hung peer, 500 to 1,000 concurrent PUTs end a follower whose 64 MiB volume is full. It cannot restart, and reads get 503. | 4 of 4; 0 of 2 | Since f3850ca, `admitUncommittedEntry` accepts the whole backlog regardless of space. | Refuse it while the volume is nearly exhausted. |
 | One shard that does not fit keeps its node critical with 54 of 64 MiB free, and five small shards stay at two copies. | 2 of 2; 0 of 1 | Since 47b289d, a failed snapshot of one group sets the level of the node, and each retry renews it. | Let the entry filter use the measured level. |
 
-**Tests,** in `test/knownissues`: `rollback_deletes_staged_quarantine.py`, `entry_backlog_exhausts_ballast.py`, `oversized_shard_keeps_node_critical.py`.
+**Tests,** in `test/knownissues`: `entry_backlog_exhausts_ballast.py`, `oversized_shard_keeps_node_critical.py`.

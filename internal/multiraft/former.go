@@ -11,12 +11,16 @@ import (
 // GetFormerRecordPath names the empty file which says that SaveFormerReplicas has finished with metadataDirectory.
 // It is among the quarantine files, so that it is deleted with them.
 func GetFormerRecordPath(fileSystem vfs.FS, metadataDirectory string) string {
-	return fileSystem.PathJoin(fileSystem.PathDir(metadataDirectory), quarantineDirectoryName, fileSystem.PathBase(metadataDirectory)+".saved")
+	return fileSystem.PathJoin(getQuarantineDirectory(fileSystem, metadataDirectory), fileSystem.PathBase(metadataDirectory)+".saved")
 }
 
 // WriteFormerRecord creates the file that GetFormerRecordPath names.
 func WriteFormerRecord(fileSystem vfs.FS, metadataDirectory string) error {
-	path := GetFormerRecordPath(fileSystem, metadataDirectory)
+	return createEmptyFile(fileSystem, GetFormerRecordPath(fileSystem, metadataDirectory))
+}
+
+// createEmptyFile also creates and syncs the directory of path.
+func createEmptyFile(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(fileSystem.PathDir(path), 0o700); err != nil {
 		return err
 	}

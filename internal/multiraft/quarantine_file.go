@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -61,7 +58,7 @@ type QuarantinedReplica struct {
 // getQuarantinePath returns a path beside the database, so that its files outlast a salvage.
 func getQuarantinePath(store *metastore.Store, fileName string) string {
 	fileSystem := store.Options.FS
-	return fileSystem.PathJoin(fileSystem.PathDir(store.Directory), quarantineDirectoryName, fileName)
+	return fileSystem.PathJoin(getQuarantineDirectory(fileSystem, store.Directory), fileName)
 }
 
 // readPositions sets the fields that describe the log. It keeps the run of consecutive entries that continues the state.
@@ -177,12 +174,7 @@ func (h *Host) scanQuarantineFile(fileName string, start, end []byte, visit func
 
 // ListQuarantineFiles returns the sorted names of the node's quarantine files.
 func (h *Host) ListQuarantineFiles() ([]string, error) {
-	names, err := h.config.Metadata.Options.FS.List(getQuarantinePath(h.config.Metadata, ""))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, quarantineFileSuffix) }), err
+	return listQuarantineNames(h.config.Metadata.Options.FS, getQuarantinePath(h.config.Metadata, ""))
 }
 
 // ListQuarantinedReplicas describes the quarantine files of this incarnation of the node, of earlier ones that the map

@@ -94,10 +94,22 @@ func (n *Node) salvageMetadata() error {
 
 // finishSalvage marks the new database as complete or, after err, deletes it.
 func (n *Node) finishSalvage(err error) error {
+	if err == nil {
+		// This precedes the rename of the source, because the previous release deletes the unfinished directory at its start.
+		err = multiraft.MoveQuarantineFiles(n.environment.MetadataFileSystem, n.getDataPath(unfinishedDatabaseName), n.getDataPath(metadataDirectoryName))
+	}
 	if err != nil {
-		return errors.Join(err, n.environment.MetadataFileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)))
+		return errors.Join(err, n.discardSalvage())
 	}
 	return n.renameDirectory(unfinishedDatabaseName, finishedSalvageDirectoryName)
+}
+
+// discardSalvage deletes the database and the quarantine files of a salvage whose source is still in place.
+func (n *Node) discardSalvage() error {
+	fileSystem := n.environment.MetadataFileSystem
+	return errors.Join(fileSystem.RemoveAll(n.getDataPath(finishedSalvageDirectoryName)),
+		fileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)),
+		multiraft.RemoveMovedQuarantineFiles(fileSystem, n.getDataPath(metadataDirectoryName)))
 }
 
 // salvageMetadataWithLinks is salvageMetadata for a volume without space for a copy. It returns the names of the
@@ -187,17 +199,12 @@ func listInvalidSpaces(unreadable metastore.KeyRanges) []metastore.Space {
 // installSalvagedMetadata runs before each start. It completes a salvage whose source is already quarantined,
 // and discards any other that a crash interrupted.
 func (n *Node) installSalvagedMetadata() error {
-	fileSystem := n.environment.MetadataFileSystem
-	_, err := fileSystem.Stat(n.getDataPath(metadataDirectoryName))
+	_, err := n.environment.MetadataFileSystem.Stat(n.getDataPath(metadataDirectoryName))
 	if errors.Is(err, fs.ErrNotExist) {
-		if err := multiraft.MoveQuarantineFiles(fileSystem, n.getDataPath(unfinishedSalvageDirectoryName), n.config.DataDirectory); err != nil {
-			return fmt.Errorf("move the quarantine files of a salvage: %w", err)
-		}
 		err = n.renameDirectory(finishedSalvageDirectoryName, metadataDirectoryName)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(fileSystem.RemoveAll(n.getDataPath(finishedSalvageDirectoryName)),
-		fileSystem.RemoveAll(n.getDataPath(unfinishedSalvageDirectoryName)))
+	return n.discardSalvage()
 }

@@ -1,8 +1,12 @@
 package scenarios
 
 import (
+	"errors"
+	"io/fs"
 	"net/http"
+	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -41,6 +45,25 @@ func TestBadBlockStopsNoNodeWithoutSpaceForACopyOfItsMetadata(t *testing.T) {
 }
 
 func TestSalvageWritesOneQuarantineFileAfterAPowerLossAtAnySync(t *testing.T) {
+	interruptSalvageAtEachSync(t, func(*testing.T, *machine) {})
+}
+
+func TestReturnToThePreviousReleaseKeepsTheQuarantineFileOfAnInterruptedSalvage(t *testing.T) {
+	interruptSalvageAtEachSync(t, func(t *testing.T, target *machine) {
+		// These are the steps of the start of 1d27b62 once the source is quarantined.
+		fileSystem := target.GetDisks().Metadata
+		if _, err := fileSystem.Stat(metadataDirectory); errors.Is(err, fs.ErrNotExist) {
+			require.NoError(t, fileSystem.Rename(metadataDirectory+".salvaged", metadataDirectory))
+			require.NoError(t, fileSystem.RemoveAll(metadataDirectory+".salvaging"))
+			names, err := fileSystem.List(path.Join(path.Dir(metadataDirectory), "quarantine"))
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }), "files: %v", names)
+		}
+	})
+}
+
+// interruptSalvageAtEachSync requires one quarantine file of the damaged shard after each crash, afterCrash and a start.
+func interruptSalvageAtEachSync(t *testing.T, afterCrash func(*testing.T, *machine)) {
 	for name, freeBytes := range map[string]int64{"copied": 64 << 20, "linked": 0} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
@@ -66,6 +89,7 @@ func TestSalvageWritesOneQuarantineFileAfterAPowerLossAtAnySync(t *testing.T) {
 					require.True(t, err == nil || hasCrashed, "step %d: %v", step, err)
 					target.Kill()
 					target.ClearMetadataVolume()
+					afterCrash(t, target)
 					f.startMachines(target)
 					groups := slices.DeleteFunc(f.listQuarantinedGroups(target), func(group cluster.GroupID) bool { return group != onlyShard })
 					require.Len(t, groups, 1, "step %d", step)
