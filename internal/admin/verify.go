@@ -27,7 +27,10 @@ const (
 	verifyWorkersPerNode = 4
 )
 
-var errUnconfirmedReplica = errors.New("the replica has not caught up with a leader, so it may not know every chunk")
+var (
+	errUnconfirmedReplica = errors.New("the replica has not caught up with a leader, so it may not know every chunk")
+	errNonVoter           = errors.New("the node's replica lacks bodies and is no longer a voter")
+)
 
 // Verify runs a verification from its start to its end.
 func (s *Server) Verify(ctx context.Context, request *adminapi.VerifyRequest) (*adminapi.Verification, error) {
@@ -84,12 +87,16 @@ func listCursors(m *cluster.Map, shard *health.Group) (cursors []adminapi.Verify
 	}
 	for _, id := range nodeIDs {
 		name := health.GetNodeName(m, cluster.NodeID(id))
-		cursors = append(cursors, adminapi.VerifyCursor{Node: name, NodeID: id, Shard: uint32(shard.ID), ShardNodeIDs: nodeIDs})
+		cursors = append(cursors, adminapi.VerifyCursor{
+			Node: name, NodeID: id, Shard: uint32(shard.ID), ShardNodeIDs: nodeIDs,
+			Generation: shard.Membership.Generation, IsVoter: shard.Membership.IsVoter(shard.Membership.FindMember(cluster.NodeID(id))),
+		})
 	}
 	return cursors
 }
 
 // followMoves replaces each failed cursor whose replica has moved with cursors on the shard's new nodes.
+// If its node is still listed in a later membership, the replica may have left and returned, so it is read again from the start.
 func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
 	o, err := s.observe(ctx, reportTimeout)
 	if err != nil {
@@ -104,11 +111,10 @@ func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
 			return failed.Kind == adminapi.VerifyFiles && o.Map.IsGone(cluster.NodeID(failed.NodeID))
 		}
 		current := cursorsByShard[failed.Shard]
-		if slices.ContainsFunc(current, failed.IsSameReplica) {
-			return false
-		}
+		isListed := slices.ContainsFunc(current, failed.IsSameReplica)
 		for _, cursor := range current {
-			if !slices.Contains(failed.ShardNodeIDs, cursor.NodeID) {
+			hasReturned := cursor.IsSameReplica(failed) && cursor.Generation > failed.Generation
+			if hasReturned || !isListed && !slices.Contains(failed.ShardNodeIDs, cursor.NodeID) {
 				hasMoved = true
 				if (v.Node == "" || v.Node == cursor.Node) && !slices.ContainsFunc(v.Pending, cursor.IsSameReplica) {
 					v.Pending = append(v.Pending, cursor)
@@ -228,6 +234,11 @@ func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.Verif
 	page, err := step.server.inspectPage(ctx, cluster.NodeID(cursor.NodeID), request)
 	if err != nil {
 		return false, err
+	}
+	hasBadBody := slices.ContainsFunc(page.Damaged, func(damage repair.Damage) bool { return damage.IsCorrupt || damage.IsUnreadable })
+	if cursor.IsVoter && page.IsNonVoter && len(page.Damaged) > 0 && !hasBadBody {
+		// A learner or a retiring member may lack bodies. The cursor stays failed unless followMoves replaces it.
+		return false, errNonVoter
 	}
 	step.mutex.Lock()
 	defer step.mutex.Unlock()

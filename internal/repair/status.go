@@ -82,4 +82,6 @@ type InspectResult struct {
 	// Last is the After of the next page.
 	Last   chunk.ID `cbor:"4,keyasint"`
 	IsDone bool     `cbor:"5,keyasint,omitempty"`
+	// IsNonVoter means that the replica was a learner or retiring at the start or the end of the page.
+	IsNonVoter bool `cbor:"6,keyasint,omitempty" since:"3"`
 }

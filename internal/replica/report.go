@@ -198,7 +198,11 @@ func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, requ
 		_, _ = s.extendReadIndex(readCtx, group, readIndex)
 	}
 	cancel()
+	initial := group.GetStatus()
 	result, err := s.config.Repair.Inspect(ctx, request)
+	if err == nil {
+		result.IsNonVoter = !initial.Membership.IsVoter(initial.ID) || !group.GetStatus().Membership.IsVoter(initial.ID)
+	}
 	if group.Context().Err() != nil {
 		return nil, fmt.Errorf("inspect shard %s: %w", request.Shard, multiraft.ErrStopped)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -40,4 +41,81 @@ func TestVerifyComparesAShardWhoseLeaderMovesDuringAStep(t *testing.T) {
 		require.Zero(t, len(verification.Failed), "first failure: %v", verification.Failed[:min(1, len(verification.Failed))])
 		require.Empty(t, verification.BadMetadata)
 	})
+}
+
+// startVerifyAndDrain starts a verification of the bodies of three objects on four nodes, and then moves a replica from source to target.
+func (f *fixture) startVerifyAndDrain() (verification *adminapi.Verification, source, target *machine) {
+	voters := f.listVoters(onlyShard)
+	source, target = voters[0], excludeMachines(f.ListMachines(), voters...)[0]
+	f.putObjects(target, 3)
+	f.requireHealed()
+	verification = requireAdminCall(f.t, target, adminapi.StartVerify, adminapi.VerifyRequest{})
+	verification.Pending = slices.DeleteFunc(verification.Pending, func(cursor adminapi.VerifyCursor) bool { return cursor.Kind != adminapi.VerifyBodies })
+	requireAdminCall(f.t, target, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: source.Name, IsSet: true})
+	f.waitUntil("the source has neither a replica nor bodies", healTimeout, func() bool {
+		return source.GetNode().Host.GetGroup(onlyShard) == nil && len(f.listBodies(source)) == 0
+	})
+	return verification, source, target
+}
+
+func (f *fixture) reverseDrain(source, target *machine) {
+	requireAdminCall(f.t, source, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: source.Name})
+	requireAdminCall(f.t, source, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: target.Name, IsSet: true})
+}
+
+func (f *fixture) finishVerify(m *machine, verification *adminapi.Verification) *adminapi.Verification {
+	for len(verification.Pending) > 0 {
+		verification = requireAdminCall(f.t, m, adminapi.ContinueVerify, *verification)
+	}
+	return verification
+}
+
+func TestVerifyReadsTheNewVoterInsteadOfALearnerOnTheFormerNode(t *testing.T) {
+	for _, corruptCount := range []int64{0, 1} {
+		runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+			verification, source, target := f.startVerifyAndDrain()
+			f.stallSegments(disktest.OpWrite, source)
+			f.reverseDrain(source, target)
+			f.waitUntil("the source has a learner with the references", healTimeout, func() bool { return len(f.listChunks(source)) == 3 })
+			if corruptCount > 0 {
+				f.rotBody(target, f.objects["key0"])
+			}
+			verification = f.finishVerify(target, verification)
+			require.Zero(t, verification.MissingCount)
+			require.Empty(t, verification.Failed)
+			require.Equal(t, corruptCount, verification.CorruptCount)
+			require.EqualValues(t, 9, verification.CopyCount)
+		})
+	}
+}
+
+func TestVerifyRereadsAReplicaThatReturnsDuringAStep(t *testing.T) {
+	for _, corruptCount := range []int64{0, 1} {
+		runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+			verification, source, target := f.startVerifyAndDrain()
+			// The stalled read keeps the step open after the source's cursor has failed.
+			stalled := excludeMachines(f.listVoters(onlyShard), target)[0]
+			f.stallSegments(disktest.OpRead, stalled)
+			verifyError := make(chan error, 1)
+			go func() {
+				var err error
+				verification, err = simcluster.CallAdmin(t.Context(), source, adminapi.ContinueVerify, verification)
+				verifyError <- err
+			}()
+			time.Sleep(6 * time.Second)
+			f.reverseDrain(source, target)
+			f.waitUntil("the source is a voter", time.Minute, func() bool { return slices.Contains(f.listVoters(onlyShard), source) })
+			if corruptCount > 0 {
+				f.rotBody(source, f.objects["key0"])
+			}
+			require.Empty(t, verifyError, "the step must outlast the move")
+			f.releaseStalls()
+			require.NoError(t, <-verifyError)
+			verification = f.finishVerify(source, verification)
+			require.Zero(t, verification.MissingCount)
+			require.Empty(t, verification.Failed)
+			require.Equal(t, corruptCount, verification.CorruptCount)
+			require.EqualValues(t, 9, verification.CopyCount)
+		})
+	}
 }

@@ -63,6 +63,9 @@ type VerifyCursor struct {
 	Shard  uint32     `json:"shard"`
 	// ShardNodeIDs are the nodes that had the shard's replicas when the cursor was created.
 	ShardNodeIDs []uint64 `json:"shard_node_ids,omitempty"`
+	// Generation is that of the shard's membership at that time, and IsVoter says whether the node was a voter in it.
+	Generation uint32 `json:"generation,omitempty"`
+	IsVoter    bool   `json:"voter,omitempty"`
 	// After is the ID of the last verified chunk.
 	After []byte `json:"after,omitempty"`
 	// IsUnconfirmed means that the replica was not current at its first page, so the cursor fails after its last.
