@@ -179,12 +179,15 @@ func (c *catalog) dropSegments(segments []*segment) error {
 	}
 	c.dropLock <- struct{}{}
 	defer func() { <-c.dropLock }()
-	lost := map[segmentID]*segment{}
+	lost, nonEmptyCount := map[segmentID]*segment{}, 0
 	for _, segment := range segments {
 		err := c.update(func(t *transaction) {
 			if c.getSegment(segment.id) == segment {
 				row := t.editRow(segment)
 				lost[segment.id], row.IsLost, row.IsSealed, row.End = segment, true, true, -1
+				if !row.isEmpty() {
+					nonEmptyCount++
+				}
 			}
 		})
 		if err != nil {
@@ -203,7 +206,10 @@ func (c *catalog) dropSegments(segments []*segment) error {
 			return err
 		}
 	}
-	c.config.Logger.Warn("dropped the bodies of lost segments", "segmentCount", len(lost))
+	// A crash in removeSegment leaves the row of an empty segment without its file, which loses no body.
+	if nonEmptyCount > 0 {
+		c.config.Logger.Warn("dropped the bodies of lost segments", "segmentCount", nonEmptyCount)
+	}
 	return c.sync()
 }
 
