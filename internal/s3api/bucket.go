@@ -72,7 +72,7 @@ func listBuckets(r *request) error {
 }
 
 // createBucket succeeds for an existing bucket with the requested settings, as us-east-1 does. rclone relies on
-// that answer before each upload, so it needs neither the control group nor a key for the whole bucket.
+// that answer before each upload, so it needs no key for the whole bucket, and the control group only for a possible retry.
 func createBucket(r *request) error {
 	template, err := r.parseBucketTemplate()
 	if err != nil {
@@ -98,12 +98,11 @@ func createBucket(r *request) error {
 	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
 		if r.hasFailedSync {
-			conflict = object.ErrServiceUnavailable.WithMessage("The bucket exists, and only the control group knows whether this call created it.")
-		} else if conflict = commitBucket(r); conflict == nil {
-			existing = template
+			return object.ErrServiceUnavailable.WithMessage("The bucket exists, and only the control group knows whether this call created it.")
 		}
-		// Behind a proxy any request may be a replay, so only a numbered retry can be made to wait for the record.
-		if errors.Is(conflict, object.ErrServiceUnavailable) && r.newCall().AttemptNumber > 1 {
+		if conflict = commitBucket(r); conflict == nil {
+			existing = template
+		} else if errors.Is(conflict, object.ErrServiceUnavailable) {
 			return conflict
 		}
 	}

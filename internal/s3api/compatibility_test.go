@@ -76,7 +76,8 @@ func TestBucketCheckNeedsNeitherTheControlGroupNorEveryShard(t *testing.T) {
 	f := newFixture(t, func(config *Config) { backend.Backend, config.Backend = config.Backend, backend })
 	f.backend.isControlDown.Store(true)
 	require.Equal(t, http.StatusOK, f.send("HEAD", "/photos", "").status)
-	f.requireSuccess("PUT", "/photos", "", proxyRequestIDHeader, "1")
+	f.requireSuccess("PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1")
+	f.requireCode("ServiceUnavailable", "PUT", "/photos", "", proxyRequestIDHeader, "1")
 	require.Zero(t, backend.creationCount.Load())
 }
 
@@ -94,7 +95,9 @@ func TestRetriedCreateBucketSucceedsOnlyWithItsRecord(t *testing.T) {
 	for _, isControlDown := range []bool{false, true} {
 		f := newFixture(t, func(config *Config) { config.Backend = &degradedBackend{Backend: config.Backend} })
 		f.backend.isControlDown.Store(isControlDown)
-		f.requireSuccess("PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1", proxyRequestIDHeader, "1")
+		f.requireSuccess("PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1")
+		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1", proxyRequestIDHeader, "1")
+		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call")
 		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=2")
 	}
 }

@@ -40,3 +40,11 @@ func TestLateAttemptOfAnAcknowledgedCreateBucketCreatesNothing(t *testing.T) {
 			http.Header{"Amz-Sdk-Invocation-Id": {"call"}, "Amz-Sdk-Request": {"attempt=2"}}))
 	})
 }
+
+func TestLateCopyOfAnAcknowledgedCreateBucketCreatesNothing(t *testing.T) {
+	for _, header := range []http.Header{{"X-Kavrel-Proxy-Request-Id": {"request"}}, {"Amz-Sdk-Invocation-Id": {"call"}}} {
+		runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
+			require.False(t, f.isBucketRecreatedAfterSuccess(header.Clone(), header.Clone()), "header %v", header)
+		})
+	}
+}
