@@ -44,6 +44,23 @@ func TestStatusCountsTheObjectsOfALostBucketSeparately(t *testing.T) {
 	})
 }
 
+func TestObjectsOfALostBucketAreKeptUntilTheyAreImportedAndDeleted(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		export := f.recoverWithoutBucket()
+		time.Sleep(20 * time.Minute)
+		requireAdminCall(t, f.GetMachine(0), adminapi.Import, adminapi.ImportRequest{Backup: *export})
+		for index := range 80 {
+			target := "/restored/" + formatKey(index)
+			require.Equal(t, "restored", f.fetchText(target))
+			f.newCall(http.MethodDelete, target, "").requireAttempt(1, http.StatusNoContent)
+		}
+		f.newCall(http.MethodDelete, "/restored", "").requireAttempt(1, http.StatusNoContent)
+		for _, m := range f.ListMachines() {
+			f.waitUntil("the bodies are deleted", healTimeout, func() bool { return len(f.listBodies(m)) == 0 })
+		}
+	})
+}
+
 func TestRecoveredBucketAgreesWithShardsOfTheDiscardedHistory(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		requireSuccess := func(m *machine, method, target, body string) {
