@@ -134,6 +134,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A salvage needed space for a second database](bug-salvage-needs-space.md)
 - [An interrupted salvage kept its quarantine files](bug-interrupted-salvage-keeps-quarantine-files.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
+- [A drained node warned of lost bodies](bug-empty-segment-is-logged-as-lost.md)
 - [A full leader refused writes although both followers had space](bug-full-leader-refuses-writes.md)
 - [A quarantine file had a stale applied index](bug-lost-install-row-leaves-stale-index.md)
 - [A return to 1d27b62 deleted the quarantine files of an interrupted salvage](bug-rollback-deletes-staged-quarantine.md)
@@ -294,7 +295,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [`status` misstated space and repair](bug-status-misstates-space-and-repair.md)
 - [SIGHUP ended a node for good](bug-sighup-ends-a-node.md)
 - [A timed fuzz run failed without an input](bug-timed-fuzz-run-fails.md)
-- [`verify` takes a new learner for the former voter](bug-verify-reads-a-returned-replica.md)
+- [`verify` took a new learner for the former voter](bug-verify-reads-a-returned-replica.md)
 
 ### Resources and proxies
 

@@ -22,8 +22,17 @@ Two successive intervals between pauses had nearly the same duration and work by
 
 ## Why it is open
 
-Each further interval costs every capped disk one more pause per measurement, and those pauses decide the clients' p99. A smaller tolerance would
-need new measurements on real limiters. Neither was tried, and either only makes the error rarer. A disk with declared limits measures none.
+Three stricter rules were tried in the simulation. Each only makes the error rarer, and delays the measurement of a real limit, whose pauses decide the clients' p99.
+False limits are counted over ten seeds of one minute, with a pause every 300 ms. The p99 is that of clients in the first 20 s of a repair, over 20 seeds.
+
+| Rule | False limits | Effect on a capped disk |
+|---|---|---|
+| Two intervals within 15% (current) | 23 | |
+| Three intervals | 3 | The p99 of writes rises from 42 to 54 ms, and `TestRepairUsesSpareTimeWithinTwiceTheClientLatency` fails. |
+| Two intervals within 5% | 4 | None if its pauses end exactly. With up to 10 ms of jitter, the p99 of writes rises from 50 to 59 ms, and that of reads from 49 to 66 ms. |
+| The pauses must match too | 8 | On the sliced disk, the p99 of large writes rises from 25 to 32 ms. |
+
+A disk with declared limits measures none.
 
 ## Tests
 

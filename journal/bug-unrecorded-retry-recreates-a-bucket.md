@@ -7,10 +7,17 @@ The delayed first attempt then created it again.
 
 **Cause.** Only the call's record in the control group stops a late attempt, and equal settings got 200 without one.
 
-**Fix.** An attempt with a number above 1 gets 503 if the control group does not answer.
+**Fix.** Each possible retry gets 503 if the control group does not answer. The first fix covered only attempt numbers above 1, which left a proxy's replay
+and a retry without a number.
 
-**Limit.** A proxy's replay cannot be told from its first copy, nor can a retry without an attempt number. To refuse those would refuse every CreateBucket
-behind a proxy while the control group is down, and with it every upload of rclone, which [checks its bucket](bug-bucket-check-needs-a-random-shard.md) that way.
-They still get 200, so a copy that is delayed past the outage and the deletion creates an empty bucket. A record in the shards could stop it, but each creation would then need a shard too. That was not built.
+**Cost.** A replay cannot be told from its first copy. So every CreateBucket behind a proxy that sets a request ID gets 503 while the control group is down,
+unless its key cannot create the bucket. rclone [checks its bucket](bug-bucket-check-needs-a-random-shard.md) that way. With that header and two control voters
+down, `rclone copyto` failed, while `rclone copy` of a directory and `copyto --s3-no-check-bucket` succeeded. Without the header, all three succeeded.
 
-**Tests.** `s3api.TestRetriedCreateBucketSucceedsOnlyWithItsRecord` and `TestLateAttemptOfAnAcknowledgedCreateBucketCreatesNothing`.
+| Option | Verdict |
+|---|---|
+| Record the call in the shards | Each creation would need a shard too. |
+| Record it once the control group returns | A crash of the gateway loses it. |
+| Refuse a creation that was signed before the deletion | A client with a slow clock could not recreate its bucket. |
+
+**Tests.** `s3api.TestRetriedCreateBucketSucceedsOnlyWithItsRecord`, `TestLateAttemptOfAnAcknowledgedCreateBucketCreatesNothing` and `TestLateCopyOfAnAcknowledgedCreateBucketCreatesNothing`.
