@@ -138,6 +138,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A full leader refused writes although both followers had space](bug-full-leader-refuses-writes.md)
 - [A quarantine file had a stale applied index](bug-lost-install-row-leaves-stale-index.md)
 - [A return to 1d27b62 deleted the quarantine files of an interrupted salvage](bug-rollback-deletes-staged-quarantine.md)
+- [The entries that blocked the log used up a follower's ballast](bug-entry-backlog-exhausts-ballast.md)
 - [Two fixes for full metadata volumes have side effects](bug-full-volume-fixes-have-side-effects.md)
 
 ### Recovery, backup and upgrade

@@ -11,6 +11,6 @@ Moves to added nodes stalled after their first snapshot, whose check proposes a 
 The leader refuses the same commands as the followers, but one can be in flight when a majority becomes critical. It blocked the log in the same way.
 So a follower accepts an entry that has stayed uncommitted for 2 s of refusals.
 
-**Cost.** A critical follower can store the entries that were in flight. Raft's limit on uncommitted bytes bounds them.
+**Cost.** A critical follower can store the entries that were in flight. It [keeps a quarter of its ballast](bug-entry-backlog-exhausts-ballast.md).
 
 **Tests.** `TestDeletesContinueAfterAComparisonOfReplicasOnCriticalVolumes`, `multiraft.TestRefusingFollowersDoNotBlockTheLog`.

@@ -4,7 +4,6 @@
 
 | Symptom | Runs; control | Cause | Possible fix |
 |---|---|---|---|
-| With a hung peer, 500 to 1,000 concurrent PUTs end a follower whose 64 MiB volume is full. It cannot restart, and reads get 503. | 4 of 4; 0 of 2 | Since f3850ca, `admitUncommittedEntry` accepts the whole backlog regardless of space. | Refuse it while the volume is nearly exhausted. |
 | One shard that does not fit keeps its node critical with 54 of 64 MiB free, and five small shards stay at two copies. | 2 of 2; 0 of 1 | Since 47b289d, a failed snapshot of one group sets the level of the node, and each retry renews it. | Let the entry filter use the measured level. |
 
-**Tests,** in `test/knownissues`: `entry_backlog_exhausts_ballast.py`, `oversized_shard_keeps_node_critical.py`.
+**Tests,** in `test/knownissues`: `oversized_shard_keeps_node_critical.py`.

@@ -152,7 +152,7 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	requiredBytes := int64(ballastMemtableCount*store.Options.MemTableSize + store.Metrics().Table.Local.LiveSize)
 	reserveBytes := g.config.Reserve.GetBytes(status.CapacityBytes)
 	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
-	g.pending.recordMeasurement(usableBytes - targetBytes/2)
+	g.pending.recordMeasurement(usableBytes-targetBytes/2, usableBytes-targetBytes/4)
 	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
 	switch failed := g.failedSnapshot.Load(); {
 	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.GetStatus().Level == LevelCritical,

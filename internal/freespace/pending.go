@@ -18,16 +18,23 @@ type pendingEntries struct {
 	currentBytes, previousBytes atomic.Int64
 	// headroomBytes is the usable space above LevelCritical in the latest measurement.
 	headroomBytes atomic.Int64
-	rotationTime  time.Time
+	// blockingHeadroomBytes is the usable space above a quarter of a full ballast.
+	blockingHeadroomBytes atomic.Int64
+	rotationTime          time.Time
 }
 
 // recordMeasurement must not overlap with itself.
-func (p *pendingEntries) recordMeasurement(headroomBytes int64) {
+func (p *pendingEntries) recordMeasurement(headroomBytes, blockingHeadroomBytes int64) {
 	p.headroomBytes.Store(headroomBytes)
+	p.blockingHeadroomBytes.Store(blockingHeadroomBytes)
 	if time.Since(p.rotationTime) >= pendingInterval {
 		p.previousBytes.Store(p.currentBytes.Swap(0))
 		p.rotationTime = time.Now()
 	}
+}
+
+func (p *pendingEntries) estimateBytes() int64 {
+	return entryAmplification * (p.currentBytes.Load() + p.previousBytes.Load())
 }
 
 // RecordEntries counts byteCount of log entries that a follower has accepted.
@@ -35,6 +42,10 @@ func (g *Guard) RecordEntries(byteCount int) { g.pending.currentBytes.Add(int64(
 
 // HasSpaceForEntries reports whether the level is below LevelCritical, and the recent entries cannot raise it to that.
 func (g *Guard) HasSpaceForEntries() bool {
-	p := &g.pending
-	return g.GetStatus().Level != LevelCritical && entryAmplification*(p.currentBytes.Load()+p.previousBytes.Load()) <= p.headroomBytes.Load()
+	return g.GetStatus().Level != LevelCritical && g.pending.estimateBytes() <= g.pending.headroomBytes.Load()
+}
+
+// HasSpaceForBlockingEntries reports whether the recent entries leave a quarter of a full ballast for a restart.
+func (g *Guard) HasSpaceForBlockingEntries() bool {
+	return g.pending.estimateBytes() <= g.pending.blockingHeadroomBytes.Load()
 }

@@ -36,7 +36,7 @@ func (h *Host) hasRefusedEntry(received envelope) bool {
 	})
 	if index >= 0 {
 		group, id := h.GetGroup(received.group), getEntryID(entries[index])
-		if group == nil || id.Index <= received.message.GetCommit() || !group.admitUncommittedEntry(id) {
+		if group == nil || id.Index <= received.message.GetCommit() || !group.admitUncommittedEntry(id) || !h.config.AcceptsBlockingEntries() {
 			return true
 		}
 	}

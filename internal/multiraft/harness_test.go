@@ -104,6 +104,7 @@ func (c *testCluster) openNode(index int) {
 		NewStateMachine:   func(group cluster.GroupID) StateMachine { return listMachine{group, node.onLoad} },
 		AcceptsEntry:      func(cluster.GroupID, []byte) bool { return !refusesEntries.Load() },
 		RuntimeFileSystem: node.runtime, RuntimeDirectory: "run", BootID: "boot", RetainedEntryCount: 16,
+		AcceptsBlockingEntries: func() bool { return true },
 	})
 	require.NoError(c.t, err)
 }

@@ -66,6 +66,9 @@ type Config struct {
 	NewStateMachine func(cluster.GroupID) StateMachine
 	// AcceptsEntry, unless nil, reports whether a follower may append a proposal now. It must not block.
 	AcceptsEntry func(group cluster.GroupID, data []byte) bool
+	// AcceptsBlockingEntries reports whether a follower may append refused proposals that block the log. It is required
+	// with AcceptsEntry, and must not block.
+	AcceptsBlockingEntries func() bool
 	// OnEntriesAccepted, unless nil, receives the size of each entry of an accepted message. It must not block.
 	OnEntriesAccepted func(byteCount int)
 	// LacksSpace, unless nil, reports whether a replica may take only a snapshot that frees space. It must not block.

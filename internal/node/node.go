@@ -210,10 +210,11 @@ func (n *Node) openStorage() (err error) {
 	n.Repair.SetBodies(n.Bodies)
 	n.Host, err = multiraft.Open(multiraft.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control, NewStateMachine: n.newStateMachine,
-		AcceptsEntry:      replica.NewEntryFilter(n.Space),
-		OnEntriesAccepted: n.Space.RecordEntries,
-		LacksSpace:        func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
-		RuntimeFileSystem: n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
+		AcceptsEntry:           replica.NewEntryFilter(n.Space),
+		AcceptsBlockingEntries: n.Space.HasSpaceForBlockingEntries,
+		OnEntriesAccepted:      n.Space.RecordEntries,
+		LacksSpace:             func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
+		RuntimeFileSystem:      n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
 		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount, IsTruncationSuspended: n.isTruncationSuspended,
 		Logger: config.Logger, OnFatalError: n.environment.OnFatalError,
 	})

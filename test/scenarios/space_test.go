@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,6 +118,37 @@ func TestOneFullMetadataVolumeFailsNoWriteAndStopsNoNode(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Equal(t, http.StatusInsufficientStorage, f.putEmptyObject(full, 0))
 		f.startMachines(other)
+		full.ClearMetadataVolume()
+		f.requireHealed()
+	})
+}
+
+func TestEntriesThatBlockTheLogLeaveAFollowerSpaceForARestart(t *testing.T) {
+	config := simcluster.Config{ConfigureNode: func(_ *machine, config *node.Config) { config.MemoryBytes = 1 << 30 }}
+	runScenario(t, config, func(t *testing.T, f *fixture) {
+		leader, full, hung := f.getShardMachines()
+		f.putObjects(leader, 3)
+		f.requireHealed()
+		full.FillMetadataVolume(0)
+		time.Sleep(5 * time.Second)
+		resume := hung.Pause()
+		defer resume()
+		// These objects are larger than the ballast.
+		var requests sync.WaitGroup
+		for index := range 1000 {
+			request := simcluster.Request{
+				Method: http.MethodPut, Target: fmt.Sprint("/", bucketName, "/empty", index),
+				Header: http.Header{"X-Amz-Meta-Text": {hex.EncodeToString(makeBody(3500))}},
+			}
+			// A request may fail, because only the leader has space for all of them.
+			requests.Go(func() { _, _ = leader.SendS3Request(t.Context(), request) })
+		}
+		requests.Wait()
+		time.Sleep(5 * time.Minute)
+		require.NoError(t, full.GetExitError())
+		full.Stop()
+		f.startMachines(full)
+		resume()
 		full.ClearMetadataVolume()
 		f.requireHealed()
 	})
