@@ -22,9 +22,14 @@ A held cluster therefore lacks the fixes that need those fields, as 1d27b62 does
 | `DivergedReplica`, the fields of `Report` that describe a divergence | A recovery must find a group that has stopped. | That member does not count as stopped. |
 | `probeAnswer.Applied` | A control group with an undecided membership change needs it for a leader, and so for the version's rise. | The answer proves no commit. |
 | `hello.Holder`, `hello.Refusal` | A handshake can precede the first map. | The process is admitted. |
+| `forceRequest.Floor` | Without it, a recovered shard could rank below a stopped replica of another membership. | The survivor skips terms and generations from its own. |
 | `Digest.Index`, `Digest.IsConfirmed` | Omitting them was tried: one wrong replica then stopped a held shard. | A rebuilt replica decides no mismatch. |
 
 The digests in Raft messages, and `RequiredIndex`, `IsStopping` and `IsLogStalled` of a replica's report, are not gated either. Without them, a node acts as 1d27b62 does.
+
+Neither release reads the context of an append or of its acknowledgement, so the longer digest of an empty entry does not affect them. Both were run with this release,
+in a held cluster of four old and two new nodes with 64 shards. Each node was killed and restarted in turn, and a new node then recovered from the loss of two.
+Old and new survivors received `Floor`. In one run per release, the cluster healed, all 192 objects were readable, and no group stopped.
 
 ## Stored rows
 

@@ -14,6 +14,20 @@ The voter of that recovery could prove the restore to them. That was not tried.
 
 **Test.** `TestRemovedVotersRefuseWritesWhileTheRecoveredGroupHasNoLeader`.
 
+## Removed voters stopped recovered shards
+
+**Symptom.** Removed voters returned while the other voters of the recovered shards were down. Some of those shards stopped as diverged, and needed another recovery.
+
+**Cause.** A recovery was recognized by the distance between two applied terms. The survivor admitted the removed voters' messages, and its answers gave them its term.
+Once they had elected a leader above it, the two histories looked like a divergence.
+
+**Fix.** A replica stores the term of its last recovery in its [term history](bug-restore-before-a-move-splits-a-shard.md#second-fix-the-term-history), and that term is compared.
+A recovered replica admits no leader or candidate of the discarded history. Ignoring the nodes that the map has removed was rejected, because it could hide the writes of a restored branch.
+
+**Cost.** One call for each message of such a sender, one at a time, until its replica is destroyed.
+
+**Test.** `TestRemovedVotersWithALaterTermDoNotStopTheRecoveredGroup`. The script that showed the bug in two of two runs passed in six of six, with frozen and with restarted voters.
+
 ## What remains
 
 By the code, only a node that has fetched the later map refuses, and only S3 requests. Its replicas still serve a gateway that has not.
@@ -21,4 +35,3 @@ By the code, only a node that has fetched the later map refuses, and only S3 req
 | Open bug | Cause | Why it stays |
 |---|---|---|
 | A gateway with a discarded map change answers 503 until the recovered group has a leader. | Only that leader can tell a discarded change from one after a restore. | Taking the map from any peer lost buckets and revocations. |
-| Removed voters that return stop recovered shards whose other voters are down. | Suspected, from the code: they learn the survivor's term and elect a leader above it, so `isComparable` no longer sees the recovery between the histories. | Not tried. Ignoring removed nodes could also hide writes of a restored branch, whereas the stop loses nothing. |

@@ -29,7 +29,7 @@ A recovery skips 65,536 terms, which marks the histories that it has discarded. 
 that it discards, and ranks the survivor above all of them. The digest of an empty entry covers its predecessors, and every leader's probe is compared.
 
 **Cost.** A removed replica is destroyed up to a second later. A voter that missed a move waits a round trip, or up to a second, before it follows a new member.
-If its log is too old to compare and the other voters of its membership are silent, it waits for one of them. A restore of all former voters can stop a shard
+A restore of all former voters can stop a shard
 even if they took no write.
 
 | Option | Verdict |
@@ -37,44 +37,49 @@ even if they took no write.
 | Join the two logs | Not tried. Both can have written one key. |
 | Quarantine each replica whose log cannot be compared | Every node that returns after a long absence would keep its old shards. |
 | Stop if a majority of the earlier voters lacks the change | One restored voter and one that lagged would stop a healthy shard. |
-| A random ID in the first entry of each term, kept in snapshots | It would close what remains, but changes the log and the snapshot. Not tried. |
+| A random ID in the first entry of each term, kept in snapshots | Built later, as the term history below. |
 
-## What remains
+## Second fix: the term history
 
-An independent test of this fix found [a second cluster](bug-restored-voters-serve-as-a-second-cluster.md), the voter that was not restored and the blocked rebuild.
+An independent test of the first fix found [a second cluster](bug-restored-voters-serve-as-a-second-cluster.md), and two bugs with one cause: a replica that joined by a
+snapshot has no log before it, so the comparison depended on the former voters.
 
-Below cluster version 3, nothing is compared. From it on, the earlier history is still destroyed in two cases:
+| Bug | Symptom | Cause |
+|---|---|---|
+| A voter that was not restored | Two of three voters were restored, took writes after `node skip`, and started one by one after the later voters. All 40 of their objects got 404, and `status` said `HEALED`. | The third voter had destroyed its replica in the move. `checkVotersForRestore` counted its empty answer as having the change. |
+| A blocked rebuild, which the first fix introduced | A node returned after its replacement, while its former peers were off in maintenance. It kept its old replicas, so a rebuild onto it stalled. `status` named no cause. | `checkVotersForRestore` waited until those peers were lost, which a node in maintenance never is. |
 
-- The later log begins after the restore and has the higher term, the restored voters have no leader when they meet it, and one voter of their membership was not
-  restored, or is wiped, lost or has a pending membership change. A replica that joined by a snapshot has no log before it, so an ordinary move suffices.
-  `TestKnownIssueRestoredVoterWithoutItsPeersIsDestroyed` shows the wiped voter.
-- The later history includes a `cluster recover` of that shard. No test shows this case.
+**Fix.** From cluster version 3 on, a shard's replica keeps the term, index and CRC of the first entry with data in each of its last 512 terms. That entry already has a
+random proposal ID, so the log is unchanged. The row is written with the applied index, and is part of a snapshot. Voters that restart write in a new term, so their
+last record is missing from the other history, and both stop. A replica whose last record is there waits for nobody. A snapshot is compared in the same way.
 
-### A voter that was not restored
+If the records do not reach back far enough, the replica still waits. `status` then names the awaited nodes, and `node skip` ends the wait.
 
-Two of three voters are restored, take writes after `node skip`, stop, and start one by one after the later voters. All 40 of their objects get 404, and `status` says `HEALED`.
-The third voter destroyed its replica in the move, so it answers without a history. `checkVotersForRestore` counts that as having the change, although the second is still silent.
-`restored_voters_lose_writes_after_a_move.py` shows it. The commit before the fix loses all 40 too (one run).
-
-**Design, not built.** An answer without a history is no evidence, so the replica would wait for the other voters. But it is also the usual answer after an ordinary move, and
-one restored voter beside one that lagged would stop a healthy shard. The random ID of each term, in the table above, tells these apart without asking any former voter.
-
-### A blocked rebuild
-
-A node returns after its replacement, while its two former peers are drained and off in maintenance. Nothing is restored. `checkVotersForRestore` waits for those peers until they
-are lost, which a node in maintenance never is. The node keeps its old replicas, so no learner can be created on it, and a rebuild that needs it stalls until a peer starts.
-`former_peers_in_maintenance_block_rebuild.py` shows it in some runs. By the code, the others compare while the node's map still lists the node itself as lost.
-The fix introduced this: the commit before it has no such wait, and healed in four of four runs.
+**Cost.** One row of up to about 10 KB per replica, rewritten once per term and sent with each page of a snapshot. A replica with writes that a `node skip` gave up
+now stops its shard when it returns, even after the log was truncated.
 
 | Option | Verdict |
 |---|---|
-| Treat a node in maintenance as lost | Unsafe. Nodes that are being restored are likely to be in maintenance, and their shard would lose its writes without a stop. |
-| Report the awaited nodes in `status`, as the start-up check does | Not built. It gives the operator a next step, but does not end the stall. |
-| Quarantine the old replica when a learner needs its node | Not built. The rebuild would go on, but the quarantined rows must keep their bodies and be compared when a former peer returns. |
-| The random ID of each term | Not built. It removes the wait. |
+| Take an empty answer for no evidence | It is the usual answer after a move. One restored voter beside one that lagged would stop a healthy shard. |
+| Treat a node in maintenance as lost | Unsafe. Nodes that are being restored are likely to be in maintenance. |
+| Quarantine the old replica when a learner needs its node | The quarantined rows would have to keep their bodies, and be compared when a former peer returns. |
+
+The scripts of both bugs passed in three of three runs each.
+
+## What remains
+
+Below cluster version 3, nothing is compared. From it on, the earlier history can still be destroyed in these cases:
+
+- The later history includes a `cluster recover` of that shard. The restored voters then look like those that the recovery has discarded, which must not stop it.
+  `TestKnownIssueEarlierRecoveryDiscardsTheWritesOfRestoredVoters` shows it.
+- The records do not cover the restored voters' last term: it is not after the one in which version 3 began, or over 512 terms with writes have followed. The
+  restored voters must also have no leader, and one voter of their membership must be unrestored, wiped, lost or in a membership change. No test shows this case.
+- A leader that returns to a memory image continues its term, so its record is equal. It must write fewer entries than the later history did before its next record,
+  and have no quorum at the meeting. The first fix waited for silent voters here. No test shows this case.
 
 ## Tests
 
 `TestShardThatWasRestoredToBeforeAMoveKeepsTheSelectedHistory`, and in `multiraft`: `TestRestoredVotersKeepTheirWritesUntilARecovery`,
 `TestOneRestoredVoterOfAnEarlierMembershipIsReplaced`, `TestAppendFromOutsideTheMembershipIsCompared`, `TestDigestOfAnEmptyEntryCoversTheLastData`.
 They replace `restore_before_move_splits_shards.py`, which expected the objects of both histories.
+`term_history_test.go` has the tests of the second fix.

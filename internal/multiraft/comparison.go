@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,26 +36,44 @@ type appliedHistory struct {
 	HasPendingMembership bool `cbor:"5,keyasint,omitempty"`
 	// IsContinuation, in an answer, means that the log has the last entry that the asking replica has applied.
 	IsContinuation bool `cbor:"6,keyasint,omitempty"`
+	// LastRecord and RecoveryTerm are those of the replica's termHistory, or zero.
+	LastRecord   termRecord `cbor:"7,keyasint,omitzero"`
+	RecoveryTerm uint64     `cbor:"8,keyasint,omitempty"`
+	// HasLastRecord, in an answer, means that the termHistory has the LastRecord of the asking replica.
+	HasLastRecord bool `cbor:"9,keyasint,omitempty"`
 }
 
 type historyVerdict uint8
 
 const (
-	// historyUnresolved means that a node did not answer, or that one of the two replicas has stopped.
+	// historyUnresolved means that a node did not answer, that one of the two replicas has stopped, or that
+	// a recovery has discarded the peer's history.
 	historyUnresolved historyVerdict = iota
-	// historyAccepted means that nothing shows a second history, or that a recovery has discarded one of the two.
+	// historyAccepted means that nothing shows a second history, or that a recovery has discarded this replica's.
 	historyAccepted
 	// historyRemoved is historyAccepted with a later membership that lacks this replica.
 	historyRemoved
 )
 
-// isRecoveredSince reports whether an operator's recovery, which discards other histories, lies between the two entries.
-func isRecoveredSince(later, earlier EntryID) bool {
-	return later.Term >= earlier.Term+skippedTermCount/2
+// isRecoveredSince reports whether an operator's recovery, which discards other histories, is in later and not in earlier.
+// The applied term is only a fallback, because discarded voters can learn the term of the recovery and elect a leader above it.
+func isRecoveredSince(later, earlier appliedHistory) bool {
+	return cmp.Or(later.RecoveryTerm, later.Applied.Term) >= cmp.Or(earlier.RecoveryTerm, earlier.Applied.Term)+skippedTermCount/2
 }
 
 func (h appliedHistory) isComparable(other appliedHistory) bool {
-	return h.Generation > 0 && other.Generation > 0 && !isRecoveredSince(h.Applied, other.Applied) && !isRecoveredSince(other.Applied, h.Applied)
+	return h.Generation > 0 && other.Generation > 0 && !isRecoveredSince(h, other) && !isRecoveredSince(other, h)
+}
+
+// isUnwritten reports whether the termHistory begins in the first term of the shard, and has no record.
+func (h appliedHistory) isUnwritten() bool {
+	return h.RecoveryTerm == 1 && h.LastRecord == termRecord{}
+}
+
+// comparisonWait has the silent voters without which a replica cannot leave its membership of generation.
+type comparisonWait struct {
+	generation uint32
+	nodes      []cluster.NodeID
 }
 
 // requiresHistoryComparison exempts the control group, because its recovery merges the maps of all nodes.
@@ -68,6 +87,7 @@ func (g *Group) getAppliedHistory() appliedHistory {
 		Applied: g.storage.applied, Generation: g.storage.membership.Generation,
 		Digest: g.storage.computeEntryDigest(g.storage.applied.Index), IsDiverged: g.check != nil && g.check.isDiverged,
 		HasPendingMembership: g.hasPendingMembership(),
+		LastRecord:           g.storage.terms.findRecord(g.storage.applied.Index), RecoveryTerm: g.storage.terms.RecoveryTerm,
 	}
 }
 
@@ -82,7 +102,8 @@ func (g *Group) contradictsHistory(other appliedHistory) bool {
 		return other.Applied.Term < own.Applied.Term || other.Generation < own.Generation
 	}
 	term, err := g.storage.Term(other.Applied.Index)
-	return err == nil && term != other.Applied.Term || other.Applied.Term > own.Applied.Term || other.Generation > own.Generation ||
+	_, isRecordDifferent := g.storage.terms.compareRecord(other)
+	return isRecordDifferent || err == nil && term != other.Applied.Term || other.Applied.Term > own.Applied.Term || other.Generation > own.Generation ||
 		areDigestsDifferent(g.storage.computeEntryDigest(other.Applied.Index), other.Digest)
 }
 
@@ -98,6 +119,7 @@ func (g *Group) answerHistory(node cluster.NodeID, other appliedHistory) *applie
 	g.stopIfContradicted(node, other)
 	own := g.getAppliedHistory()
 	own.IsContinuation = len(other.Digest) > 0 && bytes.Equal(other.Digest, g.storage.computeEntryDigest(other.Applied.Index))
+	own.HasLastRecord, _ = g.storage.terms.compareRecord(other)
 	if other.Generation > own.Generation && !own.IsDiverged && own.isComparable(other) && g.status.Load().IsLeader {
 		// Only the earlier membership can evaluate hasObsoleteQuorum.
 		g.startHistoryComparison(node, func(historyVerdict) {})
@@ -137,7 +159,12 @@ func (g *Group) isAdmittedByHistory(message *raftpb.Message) bool {
 func (g *Group) isForeignSnapshot(snapshot *raftpb.Snapshot) bool {
 	var membership cluster.Membership
 	entry := EntryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
-	return codec.Unmarshal(snapshot.GetData(), &membership) == nil && g.contradictsHistory(appliedHistory{Applied: entry, Generation: membership.Generation})
+	if codec.Unmarshal(snapshot.GetData(), &membership) != nil {
+		return false
+	}
+	own, other := g.getAppliedHistory(), appliedHistory{Applied: entry, Generation: membership.Generation, RecoveryTerm: g.receivedTerms.RecoveryTerm}
+	_, isRecordDifferent := g.receivedTerms.compareRecord(own)
+	return g.contradictsHistory(other) || isRecordDifferent && entry.Index >= own.Applied.Index && own.isComparable(other)
 }
 
 // startHistoryComparison runs compareHistory in the background, destroys the replica if it is removed, and then calls
@@ -170,10 +197,16 @@ func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
 	if answer.History != nil {
 		other = *answer.History
 	}
-	var isRestored, isAwaitingVoter bool
+	var isRestored bool
+	var awaitedNodes []cluster.NodeID
 	if !sent.IsDiverged && !other.IsDiverged && sent.isComparable(other) && other.Generation > sent.Generation {
 		if isRestored = g.hasObsoleteQuorum(other.Generation); !isRestored && !other.IsContinuation {
-			isRestored, isAwaitingVoter = g.checkVotersForRestore(sent)
+			isRestored, awaitedNodes = g.checkVotersForRestore(sent)
+			// Voters whose disks were restored write in a new term, which has another record.
+			if other.HasLastRecord || sent.isUnwritten() {
+				awaitedNodes = nil
+			}
+			g.comparisonWait.Store(&comparisonWait{sent.Generation, awaitedNodes})
 		}
 	}
 	verdict, _ := callInGroup(g.ctx, g, func() historyVerdict {
@@ -182,11 +215,14 @@ func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
 		other.IsDiverged = other.IsDiverged || isRestored || isExcluded && other.Generation <= own.Generation && g.isMember(g.replica) && own.isComparable(other)
 		g.stopIfContradicted(node, other)
 		switch {
-		case other.IsDiverged || isAwaitingVoter:
+		case other.IsDiverged || len(awaitedNodes) > 0:
 			return historyUnresolved
-		case isExcluded && isRecoveredSince(other.Applied, own.Applied):
+		case isExcluded && isRecoveredSince(other, own):
 			return historyRemoved
 		case g.status.Load().IsDiverged && own.isComparable(other):
+			return historyUnresolved
+		case isRecoveredSince(own, other) && other.Generation <= own.Generation:
+			// The messages of a discarded history must not reach Raft, whatever their term.
 			return historyUnresolved
 		case !isExcluded || other.Generation <= own.Generation:
 			return historyAccepted
@@ -217,38 +253,44 @@ func (g *Group) hasObsoleteQuorum(generation uint32) bool {
 }
 
 // checkVotersForRestore reports whether no voter has the membership change that follows own, which a majority of them
-// has committed. They may then have continued without it. If only silent voters can have it, isAwaitingVoter is true
-// until they answer or are lost. One restored voter never suffices for isRestored.
-func (g *Group) checkVotersForRestore(own appliedHistory) (isRestored, isAwaitingVoter bool) {
+// has committed. They may then have continued without it. If only silent voters can have it, awaitedNodes has them
+// until they answer, or are lost or skipped. One restored voter never suffices for isRestored.
+func (g *Group) checkVotersForRestore(own appliedHistory) (isRestored bool, awaitedNodes []cluster.NodeID) {
 	membership, clusterMap := g.status.Load().Membership, g.host.config.Maps.GetMap()
 	voters := slices.DeleteFunc(membership.ListMembers(), func(member cluster.ReplicaID) bool { return !membership.IsVoter(member) })
 	if len(voters) < 2 || own.HasPendingMembership || membership.Generation != own.Generation || slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool {
 		record := clusterMap.Nodes[voter.Node()]
 		return clusterMap.IsGone(voter.Node()) || record != nil && record.State == cluster.NodeLost
 	}) {
-		return false, false
+		return false, nil
 	}
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
 	voters = slices.DeleteFunc(voters, func(voter cluster.ReplicaID) bool { return voter == g.replica })
-	type reply struct{ isSilent, lacksChange bool }
+	type reply struct {
+		node                  cluster.NodeID
+		isSilent, lacksChange bool
+	}
 	replies := make(chan reply, len(voters))
 	for _, voter := range voters {
 		probes.Go(func() {
 			answer, err := g.host.probe(ctx, voter.Node(), probeRequest{Group: g.id, History: &own})
 			_, isReplaced := errors.AsType[*transport.ReplacedError](err)
-			replies <- reply{isSilent: err != nil && !isReplaced, lacksChange: err == nil && answer.History != nil && answer.History.Generation > 0 &&
+			replies <- reply{node: voter.Node(), isSilent: err != nil && !isReplaced, lacksChange: err == nil && answer.History != nil && answer.History.Generation > 0 &&
 				answer.History.Generation <= own.Generation && !answer.History.HasPendingMembership}
 		})
 	}
 	for range voters {
 		if received := <-replies; received.isSilent {
-			isAwaitingVoter = true
+			awaitedNodes = append(awaitedNodes, received.node)
 		} else if !received.lacksChange {
-			return false, false
+			return false, nil
 		}
 	}
-	return !isAwaitingVoter, isAwaitingVoter
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isRestored = len(awaitedNodes) == 0
+	return isRestored, slices.DeleteFunc(awaitedNodes, func(node cluster.NodeID) bool { return slices.Contains(g.skippedNodes, node) })
 }

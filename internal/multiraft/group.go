@@ -33,7 +33,7 @@ type Status struct {
 	AppliedIndex uint64
 	// QuarantinedMembers have asked to be replaced. Some may have left Membership since.
 	QuarantinedMembers []cluster.ReplicaID
-	// AwaitedNodes are the voters without whose answer or log the start-up check cannot finish.
+	// AwaitedNodes are the voters without whose answer or log the start-up check or a comparison of histories cannot finish.
 	AwaitedNodes []cluster.NodeID
 	// IsChecking means that the start-up check has not ended. IsRolledBack means that it has found forgotten writes.
 	IsChecking, IsRolledBack bool
@@ -45,7 +45,7 @@ type Status struct {
 	IsOutdated bool
 	// SentSnapshotCount counts the snapshots that this replica has delivered since its start.
 	SentSnapshotCount int
-	// Changed is closed when a field other than AppliedIndex changes.
+	// Changed is closed when a field other than AppliedIndex and AwaitedNodes changes.
 	Changed chan struct{}
 }
 
@@ -79,6 +79,7 @@ type Group struct {
 	plannedToken      atomic.Pointer[token]
 	isQuarantined     atomic.Bool
 	refusedEntry      atomic.Pointer[refusedEntry]
+	comparisonWait    atomic.Pointer[comparisonWait]
 	// isComparingHistory means that the goroutine of startHistoryComparison runs.
 	isComparingHistory atomic.Bool
 	// unansweredHeartbeatCount is the number of other members minus the heartbeat responses since the leader's last tick.
@@ -124,7 +125,9 @@ type Group struct {
 	memberPositions map[cluster.ReplicaID]memberPosition
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
 	receivedSnapshotPath string
-	scratch              []byte
+	// receivedTerms belongs to the same snapshot.
+	receivedTerms termHistory
+	scratch       []byte
 }
 
 func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
@@ -152,6 +155,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 	for _, row := range []namedRow{
 		{rowReplica, &g.replica}, {rowHardState, &g.storage.state}, {rowApplied, &g.storage.applied},
 		{rowTruncated, &g.storage.truncated}, {rowMembership, &g.storage.membership}, {rowCheck, &check}, {rowLineage, &lineage},
+		{rowTerms, &g.storage.terms},
 	} {
 		if _, err := metastore.GetRow(host.config.Metadata, makeRowKey(id, row.name), row.value); err != nil {
 			return nil, fmt.Errorf("load group %s: %w", id, err)
@@ -183,6 +187,9 @@ func (g *Group) Context() context.Context { return g.ctx }
 func (g *Group) GetStatus() *Status {
 	status := *g.status.Load()
 	status.AppliedIndex = g.appliedIndex.Load()
+	if wait := g.comparisonWait.Load(); wait != nil && wait.generation == status.Membership.Generation && len(status.AwaitedNodes) == 0 && !status.IsDiverged {
+		status.AwaitedNodes = wait.nodes
+	}
 	return &status
 }
 

@@ -106,6 +106,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 		g.host.requireNoError(g.applyEntry(batch, entry))
 	}
 	g.host.requireNoError(g.storage.recordWeights(entries))
+	g.host.requireNoError(g.recordTerms(batch, entries))
 	g.storage.applied = getEntryID(entries[len(entries)-1])
 	g.host.requireNoError(setRow(batch, g.id, rowApplied, &g.storage.applied))
 	g.host.requireNoError(g.truncateLog(batch))

@@ -18,6 +18,7 @@ const (
 	rowBegunIndex = 'b' // index of the latest snapshot whose installation has begun; absent before cluster.Version3
 	rowCheck      = 'c' // checkRow; present until the start-up check has ended
 	rowDivergence = 'd' // divergenceRow; obsolete once the log has changed
+	rowTerms      = 'e' // termHistory; absent before cluster.Version3
 	rowHardState  = 'h' // hardState
 	rowInstall    = 'i' // installRow; present between the two steps of a snapshot's installation
 	rowLineage    = 'l' // lineageRow; absent before cluster.Version2

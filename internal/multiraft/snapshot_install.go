@@ -23,6 +23,7 @@ type installRow struct {
 	Entry      EntryID            `cbor:"1,keyasint"`
 	State      hardState          `cbor:"2,keyasint"`
 	Membership cluster.Membership `cbor:"3,keyasint"`
+	Terms      termHistory        `cbor:"4,keyasint,omitzero"`
 }
 
 // installSnapshot atomically replaces the state and the log. It returns false if the host closed first.
@@ -33,9 +34,9 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 	entry := EntryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 	var membership cluster.Membership
 	g.host.requireNoError(codec.Unmarshal(snapshot.GetData(), &membership))
-	g.host.requireNoError(g.ingestSnapshot(installRow{Entry: entry, State: g.storage.state, Membership: membership}))
+	g.host.requireNoError(g.ingestSnapshot(installRow{Entry: entry, State: g.storage.state, Membership: membership, Terms: g.receivedTerms}))
 	g.storage.applied, g.storage.truncated, g.storage.state.Last = entry, entry, entry
-	g.storage.membership, g.storage.cache, g.storage.weights = membership, nil, nil
+	g.storage.membership, g.storage.terms, g.storage.cache, g.storage.weights = membership, g.receivedTerms, nil, nil
 	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
 	g.appliedIndex.Store(entry.Index)
 	g.updateStatus(func(status *Status) { status.Membership = membership })
@@ -78,7 +79,11 @@ func finishInstall(store *metastore.Store, group cluster.GroupID) error {
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(setInitialRows(batch, group, row.Entry, row.State, row.Membership), batch.Delete(key, nil),
+	err := batch.Delete(makeRowKey(group, rowTerms), nil)
+	if row.Terms.BaseTerm != 0 {
+		err = errors.Join(err, setRow(batch, group, rowTerms, row.Terms))
+	}
+	if err := errors.Join(err, setInitialRows(batch, group, row.Entry, row.State, row.Membership), batch.Delete(key, nil),
 		metastore.DeletePrefix(batch, metastore.SpaceLog.MakeGroupKey(group))); err != nil {
 		return err
 	}

@@ -138,13 +138,13 @@ func (g *Group) finishSnapshot(incoming *incomingSnapshot, page *snapshotPage) e
 	done := make(chan struct{})
 	g.post(func() {
 		defer close(done)
-		g.receivedSnapshotPath = incoming.path
+		g.receivedSnapshotPath, g.receivedTerms = incoming.path, page.Terms
 		g.stepPeerMessage(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: new(uint64(page.From)), To: new(uint64(page.To)), Term: new(page.Term),
 			Snapshot: makeSnapshot(page.Entry, page.Membership),
 		})
 		g.processReady()
-		g.receivedSnapshotPath = ""
+		g.receivedSnapshotPath, g.receivedTerms = "", termHistory{}
 	})
 	select {
 	case <-done:

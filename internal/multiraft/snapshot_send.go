@@ -46,6 +46,7 @@ type snapshotPage struct {
 	TransferID uint64             `cbor:"7,keyasint,omitempty"`
 	Sequence   uint64             `cbor:"8,keyasint,omitempty"`
 	IsLast     bool               `cbor:"9,keyasint,omitempty"`
+	Terms      termHistory        `cbor:"10,keyasint,omitzero" since:"3"`
 }
 
 func makeSnapshot(entry EntryID, membership cluster.Membership) *raftpb.Snapshot {
@@ -110,7 +111,7 @@ func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tr
 	g.sentSnapshots[target] = sentSnapshot{index: g.storage.applied.Index}
 	page := snapshotPage{
 		Group: g.id, From: g.replica, To: target, Term: raftStatus.GetTerm(),
-		Entry: g.storage.applied, Membership: g.storage.membership, TransferID: rand.Uint64(),
+		Entry: g.storage.applied, Membership: g.storage.membership, Terms: g.storage.terms, TransferID: rand.Uint64(),
 	}
 	rows := g.host.config.Metadata.NewSnapshot()
 	g.tasks.Go(func() {

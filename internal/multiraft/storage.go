@@ -31,6 +31,7 @@ type storage struct {
 	state              hardState
 	truncated, applied EntryID
 	membership         cluster.Membership
+	terms              termHistory
 	cache              []*raftpb.Entry
 	weights            logWeights
 	// isProbing limits the result of Entries to one entry.

@@ -1,0 +1,169 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kavrel/kavrel/internal/cluster"
+)
+
+func (c *testCluster) getTermHistory(index int) termHistory {
+	group := c.getGroup(index)
+	history, err := callInGroup(c.t.Context(), group, func() termHistory { return group.storage.terms })
+	require.NoError(c.t, err)
+	return history
+}
+
+func TestRestoredVoterWithoutItsPeersKeepsItsWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := moveAndRestoreVoters(t, 3)
+		c.startNodes(0, 1, 2)
+		c.write("restored")
+		c.readValues(0)
+		c.crashNodes(1, 2)
+		*c.nodes[2] = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
+		c.startNode(2)
+		time.Sleep(time.Minute)
+		c.addLearnerOnFirstNode()
+		require.EqualValues(t, 1, c.getGroup(0).replica.Generation(), "the restored replica was destroyed")
+		require.True(t, c.getGroup(0).GetStatus().IsDiverged)
+		require.True(t, c.getGroup(movedNodeIndex).GetStatus().IsDiverged)
+	})
+}
+
+func TestFormerVoterIsReplacedWhileItsPeersAreSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := moveAndRestoreVoters(t, 1)
+		c.startNode(0)
+		learner := c.addLearnerOnFirstNode()
+		require.Equal(t, learner, c.getGroup(0).replica)
+		require.Len(t, c.readValues(0), 101)
+	})
+}
+
+func TestFormerVoterWithoutATermHistoryNamesTheAwaitedNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := moveAndRestoreVoters(t, 1)
+		c.startNode(0)
+		former := c.getGroup(0)
+		former.post(func() { former.storage.terms = termHistory{} })
+		learner := c.addLearnerOnFirstNode()
+		require.Same(t, former, c.getGroup(0))
+		require.ElementsMatch(t, []cluster.NodeID{c.Endpoints[1].Node(), c.Endpoints[2].Node()}, former.GetStatus().AwaitedNodes)
+		former.SkipVoter(c.Endpoints[1].Node())
+		former.SkipVoter(c.Endpoints[2].Node())
+		c.waitUntil("the learner replaces the former voter", func() bool { return c.getGroup(0) != nil && c.getGroup(0).replica == learner })
+	})
+}
+
+func TestTermHistoryOutlastsASnapshotAndARestart(t *testing.T) {
+	runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
+		for range 2 {
+			c.crashNodes(0, 1, 2)
+			c.startNodes(0, 1, 2)
+			c.write("first")
+			synctest.Wait()
+		}
+		c.readValues(2)
+		c.crashNodes(2)
+		c.write(slices.Repeat([]string{"second"}, 16*maxRetentionFactor+100)...)
+		c.startNode(2)
+		c.readValues(2)
+		c.write("third")
+		c.crashNodes(2)
+		c.startNode(2)
+		c.write("fourth")
+		c.readValues(0)
+		c.readValues(2)
+		snapshotIndex, err := GetSnapshotIndex(c.nodes[2].store, testGroup)
+		require.NoError(t, err)
+		require.Greater(t, snapshotIndex, uint64(1))
+		history := c.getTermHistory(2)
+		require.Equal(t, c.getTermHistory(0), history)
+		if c.Maps.GetMap().ClusterVersion < cluster.Version3 {
+			require.Zero(t, history)
+		} else {
+			require.GreaterOrEqual(t, len(history.Records), 2)
+		}
+	})
+}
+
+func TestTermHistoryComparesOnlyTheTermsThatItCovers(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	defer store.Close()
+	batch := store.NewBatch()
+	defer batch.Close()
+	group := &Group{storage: storage{terms: termHistory{BaseTerm: 1, RecoveryTerm: 1}}}
+	var histories []appliedHistory
+	for term := uint64(2); term <= maxTermRecordCount+2; term++ {
+		for _, data := range []string{"", "first", "second"} {
+			entry := &raftpb.Entry{Term: &term, Index: new(group.storage.applied.Index + 1), Data: []byte(data)}
+			require.NoError(t, group.recordTerms(batch, []*raftpb.Entry{entry}))
+			group.storage.applied = getEntryID(entry)
+		}
+		histories = append(histories, appliedHistory{Applied: group.storage.applied, LastRecord: group.storage.terms.findRecord(group.storage.applied.Index)})
+	}
+	require.Len(t, group.storage.terms.Records, maxTermRecordCount)
+	compareRecord := func(other appliedHistory) [2]bool {
+		isEqual, isDifferent := group.storage.terms.compareRecord(other)
+		return [2]bool{isEqual, isDifferent}
+	}
+	require.Equal(t, [2]bool{false, false}, compareRecord(histories[0]))
+	require.Equal(t, [2]bool{true, false}, compareRecord(histories[1]))
+	otherData, longerTerm := histories[1], histories[1]
+	otherData.LastRecord.Checksum++
+	longerTerm.Applied.Index += 2
+	require.Equal(t, [2]bool{false, true}, compareRecord(otherData))
+	require.Equal(t, [2]bool{false, true}, compareRecord(longerTerm))
+}
+
+func TestSnapshotWithAnotherTermRecordIsForeign(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c.write("value")
+		c.readValues(0)
+		group := c.getGroup(0)
+		for _, isChanged := range []bool{false, true} {
+			isForeign, err := callInGroup(t.Context(), group, func() bool {
+				group.receivedTerms = group.storage.terms
+				if group.receivedTerms.Records = slices.Clone(group.receivedTerms.Records); isChanged {
+					group.receivedTerms.Records[0].Checksum++
+				}
+				return group.isForeignSnapshot(makeSnapshot(EntryID{Term: group.storage.applied.Term + 1, Index: 1000}, group.storage.membership))
+			})
+			require.NoError(t, err)
+			require.Equal(t, isChanged, isForeign)
+		}
+	})
+}
+
+func TestRemovedVotersWithALaterTermDoNotStopTheRecoveredGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c.write("old")
+		c.readValues(0)
+		c.waitForRegistrations()
+		c.crashNodes(1, 2)
+		require.NoError(t, c.getGroup(0).ForceMembership(t.Context(), []cluster.ReplicaID{c.getGroup(0).replica}, RecoveryFloor{}))
+		c.write("recovered")
+		term := getHardState(c, 0).Term
+		synctest.Wait()
+		c.crashNode(0)
+		c.startNodes(1, 2)
+		removed := c.getGroup(c.waitForLeader())
+		removed.post(func() { removed.advanceTerm(term + 10) })
+		time.Sleep(10 * time.Second)
+		c.write("discarded")
+		c.startNode(0)
+		time.Sleep(time.Minute)
+		require.False(t, c.getGroup(0).GetStatus().IsDiverged)
+		require.Equal(t, []string{"old", "recovered"}, c.readValues(0))
+		require.Less(t, getHardState(c, 0).Term, term+10, "the recovered replica adopted the term of a removed voter")
+	})
+}
