@@ -139,7 +139,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A quarantine file had a stale applied index](bug-lost-install-row-leaves-stale-index.md)
 - [A return to 1d27b62 deleted the quarantine files of an interrupted salvage](bug-rollback-deletes-staged-quarantine.md)
 - [The entries that blocked the log used up a follower's ballast](bug-entry-backlog-exhausts-ballast.md)
-- [Two fixes for full metadata volumes have side effects](bug-full-volume-fixes-have-side-effects.md)
+- [A shard that did not fit kept its node's other shards behind](bug-oversized-shard-keeps-node-critical.md)
 
 ### Recovery, backup and upgrade
 

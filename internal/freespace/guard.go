@@ -44,7 +44,8 @@ func (l Level) String() string { return [...]string{"normal", "low", "critical"}
 
 // Status is one measurement of the volume. FreeBytes excludes BallastBytes.
 type Status struct {
-	Level                                  Level
+	// MeasuredLevel is Level without the effect of a failed snapshot, which must not stop the node's other replicas.
+	Level, MeasuredLevel                   Level
 	CapacityBytes, FreeBytes, BallastBytes int64
 }
 
@@ -111,6 +112,9 @@ func (g *Guard) GetMaxMemtableBytes() int64 {
 // HasSpace reports whether the level is LevelNormal.
 func (g *Guard) HasSpace() bool { return g.GetStatus().Level == LevelNormal }
 
+// LacksSpace reports whether Status.MeasuredLevel is LevelCritical.
+func (g *Guard) LacksSpace() bool { return g.GetStatus().MeasuredLevel == LevelCritical }
+
 // LevelChanged signals one receiver after each change of the level.
 func (g *Guard) LevelChanged() <-chan struct{} { return g.changed }
 
@@ -154,12 +158,15 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
 	g.pending.recordMeasurement(usableBytes-targetBytes/2, usableBytes-targetBytes/4)
 	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
-	switch failed := g.failedSnapshot.Load(); {
-	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.GetStatus().Level == LevelCritical,
-		failed != nil && time.Now().Before(failed.expiryTime) && usableBytes < targetBytes+failed.writtenBytes:
-		status.Level = LevelCritical
+	switch {
+	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.LacksSpace():
+		status.MeasuredLevel = LevelCritical
 	case status.FreeBytes < reserveBytes/2:
-		status.Level = LevelLow
+		status.MeasuredLevel = LevelLow
+	}
+	status.Level = status.MeasuredLevel
+	if failed := g.failedSnapshot.Load(); failed != nil && time.Now().Before(failed.expiryTime) && usableBytes < targetBytes+failed.writtenBytes {
+		status.Level = LevelCritical
 	}
 	if previous := g.status.Swap(&status); previous.Level != status.Level {
 		g.config.Logger.Warn("the free space of the metadata volume is "+status.Level.String(),

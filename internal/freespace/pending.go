@@ -40,9 +40,9 @@ func (p *pendingEntries) estimateBytes() int64 {
 // RecordEntries counts byteCount of log entries that a follower has accepted.
 func (g *Guard) RecordEntries(byteCount int) { g.pending.currentBytes.Add(int64(byteCount)) }
 
-// HasSpaceForEntries reports whether the level is below LevelCritical, and the recent entries cannot raise it to that.
+// HasSpaceForEntries reports whether the measured level is below LevelCritical, and the recent entries cannot raise it to that.
 func (g *Guard) HasSpaceForEntries() bool {
-	return g.GetStatus().Level != LevelCritical && g.pending.estimateBytes() <= g.pending.headroomBytes.Load()
+	return !g.LacksSpace() && g.pending.estimateBytes() <= g.pending.headroomBytes.Load()
 }
 
 // HasSpaceForBlockingEntries reports whether the recent entries leave a quarter of a full ballast for a restart.

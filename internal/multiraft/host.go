@@ -73,6 +73,9 @@ type Config struct {
 	OnEntriesAccepted func(byteCount int)
 	// LacksSpace, unless nil, reports whether a replica may take only a snapshot that frees space. It must not block.
 	LacksSpace func() bool
+	// DelaysSnapshots, unless nil, reports whether a replica must pause between two snapshots, because one may not fit.
+	// LacksSpace implies it. It must not block.
+	DelaysSnapshots func() bool
 	// RuntimeFileSystem and RuntimeDirectory hold the sync marker, which is valid only for BootID.
 	RuntimeFileSystem vfs.FS
 	RuntimeDirectory  string

@@ -55,10 +55,12 @@ func (g *Group) OfferSnapshot(member cluster.ReplicaID) {
 // computeSnapshotLimit returns the highest size of a snapshot that begins now, or zero if there is no limit.
 // The caller holds incomingSnapshot.
 func (g *Group) computeSnapshotLimit() (limitBytes uint64, err error) {
-	if lacksSpace := g.host.config.LacksSpace; lacksSpace == nil || !lacksSpace() {
+	config := &g.host.config
+	isDelayed := config.DelaysSnapshots != nil && config.DelaysSnapshots() && time.Now().Before(g.nextShrinkTime)
+	if !isDelayed && (config.LacksSpace == nil || !config.LacksSpace()) {
 		return 0, nil
 	}
-	if time.Now().After(g.nextShrinkTime) {
+	if !isDelayed {
 		for _, space := range []metastore.Space{metastore.SpaceLog, metastore.SpaceState} {
 			prefix := space.MakeGroupKey(g.id)
 			byteCount, estimateErr := g.host.config.Metadata.EstimateDiskUsage(prefix, metastore.GetPrefixEnd(prefix))
@@ -81,8 +83,6 @@ func (s *incomingSnapshot) checkSize() error {
 // delayNextShrink follows the end of a transfer. The random part separates groups that compete for the same space.
 // The caller holds incomingSnapshot.
 func (g *Group) delayNextShrink(incoming *incomingSnapshot) {
-	if incoming.limitBytes > 0 {
-		delay := min(stallTimeout+shrinkBackoffFactor*time.Since(incoming.startTime), maxShrinkBackoff)
-		g.nextShrinkTime = time.Now().Add(delay + rand.N(delay))
-	}
+	delay := min(stallTimeout+shrinkBackoffFactor*time.Since(incoming.startTime), maxShrinkBackoff)
+	g.nextShrinkTime = time.Now().Add(delay + rand.N(delay))
 }

@@ -72,7 +72,7 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 		return &StoreResponse{Refusal: RefusalWrongEpoch}, nil, nil
 	case !status.Membership.IsVoter(status.ID) && !slices.Contains(status.Membership.Learners, status.ID):
 		return &StoreResponse{Refusal: RefusalNotTarget, Route: buildRoute(group)}, nil, nil
-	case s.config.Space.GetStatus().Level == freespace.LevelCritical:
+	case s.config.Space.LacksSpace():
 		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
 	}
 	err := s.storeBody(ctx, from, chunkstore.ClassClient, request, bodies)

@@ -245,6 +245,33 @@ func TestFollowerWithACriticalMetadataVolumeCatchesUpAfterDeletions(t *testing.T
 	})
 }
 
+func TestShardThatDoesNotFitOnAVolumeLeavesTheOtherShardsComplete(t *testing.T) {
+	config := simcluster.Config{ShardCount: 4, ConfigureNode: func(_ *machine, config *node.Config) { config.Reserve = disk.Reserve{Bytes: 1 << 20} }}
+	runScenario(t, config, func(t *testing.T, f *fixture) {
+		gateway, target := f.GetMachine(0), f.GetMachine(2)
+		f.putObjects(gateway, 3)
+		f.setVersioningStatus("Enabled")
+		target.Stop()
+		// These versions belong to one shard, and are larger than the free space and the ballast.
+		for range 4000 {
+			header := http.Header{"X-Amz-Meta-Text": {hex.EncodeToString(makeBody(3500))}}
+			require.Equal(t, http.StatusOK, f.sendWithHeader(gateway, http.MethodPut, "/"+bucketName+"/large", header))
+		}
+		time.Sleep(time.Minute)
+		target.FillMetadataVolume(8 << 20)
+		f.startMachines(target)
+		f.waitUntil("a snapshot has failed", time.Minute, func() bool { return getSpaceLevel(target) == freespace.LevelCritical })
+		for range 10 {
+			f.putObjects(gateway, 20)
+			require.NoError(t, f.WaitForStatus(10*time.Second, func(status *adminapi.Status) bool { return status.ShardCounts[adminapi.HealthHealed] == 3 }))
+			time.Sleep(5 * time.Second)
+		}
+		require.NoError(t, target.GetExitError())
+		target.ClearMetadataVolume()
+		f.requireHealed()
+	})
+}
+
 func TestDeletesContinueAfterAComparisonOfReplicasOnCriticalVolumes(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, _, _ := f.getShardMachines()
