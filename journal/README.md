@@ -103,6 +103,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The retry of a committed write got NoSuchBucket from an existing bucket](bug-predecessor-refusal-hides-a-success.md)
 - [A late attempt of an acknowledged CreateBucket recreated the bucket](bug-unrecorded-retry-recreates-a-bucket.md)
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
+- [A new call was taken for a late attempt](bug-new-call-is-taken-for-a-late-attempt.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
 - [A request that nginx repeated took effect twice](bug-proxy-replay-applies-twice.md)
 - [A request that a browser resent took effect twice](bug-browser-resend-applies-twice.md)

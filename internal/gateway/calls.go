@@ -28,7 +28,7 @@ func (g *Gateway) getRecordableCall(call *object.Call) *object.Call {
 	call = new(*call)
 	call.Version1RequestID = object.RequestID{}
 	if clusterMap.ClusterVersion < cluster.Version3 {
-		call.ProxyID = [16]byte{}
+		call.ProxyID, call.ReceivedUnixMilli = [16]byte{}, 0
 	}
 	return call
 }

@@ -10,6 +10,9 @@ const (
 	maxRetryDelay = 10 * time.Minute
 	// maxPostponedRotations bounds the records whatever the clocks show.
 	maxPostponedRotations = 3
+	// maxSigningDrift is how much further a client's clock may advance between two attempts than the nodes' time.
+	// More means that the client has corrected its clock, so the signing times do not order those attempts.
+	maxSigningDrift = 10 * time.Second
 )
 
 // ErrCallExpired means that the record of an earlier attempt may have been dropped, so the request had no effect.
@@ -39,6 +42,9 @@ type Call struct {
 	// Version1RequestID is the request ID that the release of cluster.Version1 derives for the call. It is zero without an
 	// invocation ID. The gateway leaves it out of every proposal.
 	Version1RequestID RequestID `cbor:"6,keyasint,omitzero"`
+	// ReceivedUnixMilli, unless zero, is the time of the attempt by the nodes' clocks. It is set if the client repeats
+	// invocation IDs and signs each attempt itself, so that SignedUnixMilli can tell its calls apart. It needs cluster.Version3.
+	ReceivedUnixMilli int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // IsPossibleRetry reports whether c, which may be nil, can have been preceded by an attempt or by a proxy's copy.
@@ -63,6 +69,9 @@ type CallRecord[Result any] struct {
 	// AttemptMask has the bit of each attempt number that got Result.
 	AttemptMask uint64 `cbor:"1,keyasint,omitempty"`
 	Result      Result `cbor:"2,keyasint"`
+	// SignedUnixMilli and ReceivedUnixMilli are those of the highest attempt in AttemptMask, or zero if it lacks the latter.
+	SignedUnixMilli   int64 `cbor:"3,keyasint,omitempty"`
+	ReceivedUnixMilli int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // getAttemptBit returns zero, which is never a repeated attempt, for a missing number and for one above 64.
@@ -71,7 +80,16 @@ func (c *Call) getAttemptBit() uint64 { return 1 << (c.AttemptNumber - 1) }
 // IsRetriedBy reports whether call, which has the record's key, is another attempt of the recorded call.
 // A repeated attempt number starts a new call: forked processes of some SDKs draw the same invocation IDs.
 func (r *CallRecord[Result]) IsRetriedBy(call *Call) bool {
-	return r.AttemptMask&call.getAttemptBit() == 0
+	return r.AttemptMask&call.getAttemptBit() == 0 && !r.isSignedOutOfOrder(call)
+}
+
+// isSignedOutOfOrder reports whether call was signed after a recorded attempt with a higher number, as no attempt of the same call is.
+func (r *CallRecord[Result]) isSignedOutOfOrder(call *Call) bool {
+	if bit := call.getAttemptBit(); bit == 0 || bit > r.AttemptMask || r.ReceivedUnixMilli == 0 || call.ReceivedUnixMilli == 0 {
+		return false
+	}
+	signedInterval, receivedInterval := call.SignedUnixMilli-r.SignedUnixMilli, call.ReceivedUnixMilli-r.ReceivedUnixMilli
+	return signedInterval > 0 && signedInterval <= receivedInterval+maxSigningDrift.Milliseconds()
 }
 
 // FindCallRecord returns the record that call replays or retries, or nil, and the keys under which call must be stored.
@@ -89,6 +107,11 @@ func FindCallRecord[Result any](call *Call, getRecord func(CallKey, *CallRecord[
 // AddAttempt adds call to the record, which the caller then stores in window.Generation.
 // nowUnixMilli, here and in IsExpired, must not be behind the true time.
 func (r *CallRecord[Result]) AddAttempt(call *Call, window *CallWindow, nowUnixMilli int64) {
+	if call.getAttemptBit() > r.AttemptMask {
+		if r.SignedUnixMilli, r.ReceivedUnixMilli = 0, call.ReceivedUnixMilli; r.ReceivedUnixMilli != 0 {
+			r.SignedUnixMilli = call.SignedUnixMilli
+		}
+	}
 	r.AttemptMask |= call.getAttemptBit()
 	// A gateway with a fast clock accepts signing times that would put the fence out of reach.
 	window.LatestUnixMilli = min(max(window.LatestUnixMilli, call.SignedUnixMilli), nowUnixMilli+maxCallAge.Milliseconds())

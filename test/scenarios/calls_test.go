@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -77,6 +79,81 @@ func TestRepeatedAttemptNumberStartsANewCall(t *testing.T) {
 			require.Contains(t, f.fetchText("/"), "other")
 			removal.requireAttempt(1, http.StatusNoContent)
 			require.NotContains(t, f.fetchText("/"), "other")
+		}
+	})
+}
+
+// signAt makes the following attempts of the call have signedTime.
+func (c *sdkCall) signAt(signedTime time.Time) *sdkCall {
+	c.request.SignedTime = signedTime
+	return c
+}
+
+// A call's attempt 2 commits, another client undoes it, and attempt 1 with the same invocation ID arrives 5 s later.
+func TestLowerAttemptNumberWithALaterSigningTimeStartsANewCall(t *testing.T) {
+	const cppAgent = "aws-sdk-cpp/1.11.833"
+	for name, test := range map[string]struct {
+		userAgent string
+		// These are the signing times of the attempts, relative to the arrival of attempt 2.
+		secondOffset, firstOffset time.Duration
+		isNewCall                 bool
+	}{
+		"forked process":                 {cppAgent, 0, 5 * time.Second, true},
+		"forked process with fast clock": {cppAgent, 3 * time.Minute, 3*time.Minute + 5*time.Second, true},
+		"forked process with slow clock": {cppAgent, -3 * time.Minute, -3*time.Minute + 5*time.Second, true},
+		"late attempt":                   {cppAgent, 0, -time.Second, false},
+		"late attempt in same second":    {cppAgent, 0, 0, false},
+		"corrected clock":                {cppAgent, 0, 4 * time.Minute, false},
+		"corrected clock of another SDK": {"aws-sdk-go-v2/1.40.0", 0, 3 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				put := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", test.userAgent)
+				publication := f.newCall(http.MethodPut, "/bucket?acl", "", "User-Agent", test.userAgent, "X-Amz-Acl", "public-read")
+				// hasEffect sends one attempt of each call and undoes its effect.
+				hasEffect := func(number int, signedTime time.Time) bool {
+					put.signAt(signedTime).requireAttempt(number, http.StatusOK)
+					publication.signAt(signedTime).requireAttempt(number, http.StatusOK)
+					isStored := f.fetchText("/bucket/key") == "forked"
+					require.Equal(t, isStored, strings.Contains(f.fetchText("/bucket?acl"), "AllUsers"))
+					f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
+					f.setBucketACL(f.GetMachine(0), "private")
+					return isStored
+				}
+				startTime := time.Now()
+				require.True(t, hasEffect(2, startTime.Add(test.secondOffset)))
+				time.Sleep(5 * time.Second)
+				require.Equal(t, test.isNewCall, hasEffect(1, startTime.Add(test.firstOffset)))
+				require.False(t, hasEffect(4, startTime.Add(test.secondOffset+7*time.Second)), "retry")
+				require.False(t, hasEffect(3, startTime.Add(test.secondOffset+6*time.Second)), "late retry")
+			})
+		})
+	}
+}
+
+// Replicas of the release of cluster version 2 do not compare signing times.
+func TestSigningTimesStartNoNewCallAtVersion2(t *testing.T) {
+	limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = cluster.Version2 }
+	runScenario(t, simcluster.Config{ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+		call := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", "aws-sdk-cpp/1.11.833")
+		call.requireAttempt(2, http.StatusOK)
+		f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
+		time.Sleep(5 * time.Second)
+		call.requireAttempt(1, http.StatusOK)
+		require.Equal(t, "other", f.fetchText("/bucket/key"))
+	})
+}
+
+func TestProxyReplayOfANewCallWithALowerAttemptNumberHasNoEffect(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		call := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", "aws-sdk-cpp/1.11.833")
+		call.copyWithProxyID().requireAttempt(2, http.StatusOK)
+		time.Sleep(5 * time.Second)
+		forked := call.copyWithProxyID().signAt(time.Now())
+		for _, expected := range []string{"forked", "other"} {
+			f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
+			forked.requireAttempt(1, http.StatusOK)
+			require.Equal(t, expected, f.fetchText("/bucket/key"))
 		}
 	})
 }
