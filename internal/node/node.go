@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -190,6 +191,9 @@ func (n *Node) openStorage() (err error) {
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control,
 		UploadLimiter: n.repairLimiter, UploadBytesPerSecond: config.RepairBytesPerSecond,
 		MemoryBytes: n.getMemoryShare(repairMemoryPercent), Logger: config.Logger, Registerer: n.Registry,
+		IsReplicaComplete: func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool {
+			return replica.IsCompleteVoter(ctx, n.Endpoint, node, shard)
+		},
 	})
 	directories := config.BodyDirectories
 	if len(directories) == 0 {

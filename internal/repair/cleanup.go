@@ -81,8 +81,8 @@ func (s *Service) listShardsWithRows() ([]cluster.GroupID, error) {
 	return slices.Compact(shards), errors.Join(err, missingErr, adoptedErr)
 }
 
-// isHeldElsewhere reports whether the control log has recorded the shard as settled, and so complete,
-// on other nodes that are all in service. A move copies no orphans, so that is never so while they are kept.
+// isHeldElsewhere reports whether the control log has recorded the shard as settled on other nodes that are all in service,
+// and one of them still has every body. A move copies no orphans, so that is never so while they are kept.
 func (s *Service) isHeldElsewhere(shardID cluster.GroupID) bool {
 	self, clusterMap := s.config.Endpoint.Node(), s.config.Maps.GetMap()
 	if clusterMap == nil || clusterMap.Nodes[self] == nil {
@@ -92,7 +92,7 @@ func (s *Service) isHeldElsewhere(shardID cluster.GroupID) bool {
 	return placement != nil && placement.IsSettled() && !placement.IsOrphanDeletionSuspended && !slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool {
 		record := clusterMap.Nodes[node]
 		return node == self || record == nil || record.IsDown || record.State == cluster.NodeLost || record.State == cluster.NodeGone
-	})
+	}) && slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool { return s.config.IsReplicaComplete(s.ctx, node, shardID) })
 }
 
 // deleteMovedShard deletes a page at a time, and stops if the shard returns to this node.

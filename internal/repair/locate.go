@@ -2,8 +2,10 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -29,8 +31,8 @@ const (
 
 // peerList holds the nodes that may have bodies of a shard.
 type peerList struct {
-	// peers are the other members and hosts. lastResorts are later incarnations of gone nodes, and then this node,
-	// which may have a copy in quarantine or on a disk that is out of service.
+	// peers are the other members and hosts. lastResorts are former holders, later incarnations of gone nodes, and then
+	// this node, which may have a copy in quarantine or on a disk that is out of service.
 	peers, lastResorts []cluster.NodeID
 }
 
@@ -63,16 +65,12 @@ type chunkLocation struct {
 // planBatches asks the peers which of chunks they have, and groups the chunks by their risk and their holders.
 func (w *worker) planBatches(ctx context.Context, chunks []shard.ChunkRow) (batches []*batch) {
 	s, list := w.service, w.listPeers()
-	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
-	defer cancel()
 	request := &locateRequest{Shard: w.group.ID(), IDs: listIDs(chunks)}
-	responses := async.Map(list.peers[:min(len(list.peers), maxLocatedPeerCount)], func(node cluster.NodeID) *locateResponse {
-		response, err := locateMethod.Call(ctx, s.config.Endpoint, node, request)
-		if err != nil || len(response.HasBody) != len(chunks) {
-			return &locateResponse{HasBody: make([]bool, len(chunks))}
-		}
-		return response
-	})
+	responses, hasAnswer := s.locateBodies(ctx, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
+	// A node whose peers are all silent is probably cut off, and would only dial the whole cluster.
+	if hasAnswer || len(list.peers) == 0 {
+		list.lastResorts = append(s.findFormerHolders(ctx, list, request, responses), list.lastResorts...)
+	}
 	maxBytes := min(maxBatchBytes, s.config.MemoryBytes/minBatchCount)
 	openBatches := map[chunkLocation]*batch{}
 	for index, row := range chunks {
@@ -85,6 +83,47 @@ func (w *worker) planBatches(ctx context.Context, chunks []shard.ChunkRow) (batc
 		b.addChunk(row)
 	}
 	return batches
+}
+
+// locateBodies returns the response of each of nodes, and whether any answered. A node that does not answer has no body.
+func (s *Service) locateBodies(ctx context.Context, nodes []cluster.NodeID, request *locateRequest) ([]*locateResponse, bool) {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	var hasAnswer atomic.Bool
+	responses := async.Map(nodes, func(node cluster.NodeID) *locateResponse {
+		response, err := locateMethod.Call(ctx, s.config.Endpoint, node, request)
+		if err != nil || len(response.HasBody) != len(request.IDs) {
+			return &locateResponse{HasBody: make([]bool, len(request.IDs))}
+		}
+		hasAnswer.Store(true)
+		return response
+	})
+	return responses, hasAnswer.Load()
+}
+
+// findFormerHolders returns the storage nodes outside list that have a body of request which none of peerResponses has.
+func (s *Service) findFormerHolders(ctx context.Context, list peerList, request *locateRequest, peerResponses []*locateResponse) (holders []cluster.NodeID) {
+	unlocated := &locateRequest{Shard: request.Shard}
+	for index, id := range request.IDs {
+		if !slices.ContainsFunc(peerResponses, func(response *locateResponse) bool { return response.HasBody[index] }) {
+			unlocated.IDs = append(unlocated.IDs, id)
+		}
+	}
+	clusterMap := s.config.Maps.GetMap()
+	if len(unlocated.IDs) == 0 || clusterMap == nil {
+		return nil
+	}
+	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Nodes)), func(node cluster.NodeID) bool {
+		record := clusterMap.Nodes[node]
+		return record.IsGatewayOnly || record.IsDown || clusterMap.IsGone(node) || slices.Contains(list.peers, node) || slices.Contains(list.lastResorts, node)
+	})
+	responses, _ := s.locateBodies(ctx, nodes, unlocated)
+	for index, response := range responses {
+		if slices.Contains(response.HasBody, true) {
+			holders = append(holders, nodes[index])
+		}
+	}
+	return holders
 }
 
 // locateChunk evaluates the element at index of each peer's response.

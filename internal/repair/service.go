@@ -45,8 +45,10 @@ type Config struct {
 	UploadBytesPerSecond int64
 	// MemoryBytes bounds the bodies that are being fetched.
 	MemoryBytes int64
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// IsReplicaComplete asks node whether it is a voter of the shard that has every body. No answer counts as false.
+	IsReplicaComplete func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Service runs backfill, the reference scan and the scrub for the replicas of one node.

@@ -187,6 +187,14 @@ func (s *Service) fetchReports(ctx context.Context, group cluster.GroupID, repli
 	})
 }
 
+// IsCompleteVoter asks node whether it is a voter of the shard that has every body. No answer counts as false.
+func IsCompleteVoter(ctx context.Context, endpoint *peer.Endpoint, node cluster.NodeID, shard cluster.GroupID) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+	defer cancel()
+	report, err := GetReport.Call(ctx, endpoint, node, &ReportRequest{Shard: shard})
+	return err == nil && report.IsComplete && report.Membership.IsVoter(report.ID)
+}
+
 func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, request *repair.InspectRequest) (*repair.InspectResult, error) {
 	group, _ := s.getShard(request.Shard)
 	if group == nil {
