@@ -14,8 +14,6 @@ type Epoch struct {
 	Term uint64 `cbor:"2,keyasint,omitempty"`
 	// StartUnixMilli only bounds the duration of an epoch. It does not order epochs, which are of different clocks.
 	StartUnixMilli int64 `cbor:"3,keyasint,omitempty"`
-	// RecoveryVoter is the node on which a recovery started the control group, or zero for a leader's epoch.
-	RecoveryVoter NodeID `cbor:"4,keyasint,omitempty"`
 }
 
 // MapPosition identifies a map and all that precede it.

@@ -103,6 +103,9 @@ type Node struct {
 	// CapacityBytes is the size, above their reserves, of the body disks that take writes. It determines the node's
 	// share of the replicas. It is zero until the control leader has measured it, and below Version2.
 	CapacityBytes int64 `cbor:"35,keyasint,omitempty"`
+	// RecoveryCount is the number of recoveries of the control group that led to a map which this storage node has
+	// persisted. It is zero below Version3.
+	RecoveryCount uint64 `cbor:"40,keyasint,omitempty"`
 }
 
 // MoveReason says why a placement is not settled.

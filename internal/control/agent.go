@@ -117,6 +117,7 @@ func (a *Agent) Start(services Services) {
 		if services.Host != nil {
 			a.goroutines.Go(a.distributor.installCommittedMaps)
 			a.goroutines.Go(a.leader.runReconciler)
+			a.goroutines.Go(a.confirmRecoveries)
 			a.bootstrapGroups()
 		}
 	})

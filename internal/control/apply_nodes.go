@@ -107,6 +107,17 @@ func (u *update) setLiveness(changes []livenessChange) *refusal {
 	return nil
 }
 
+func (u *update) setRecoveryCounts(counts map[cluster.NodeID]uint64) *refusal {
+	for id, count := range counts {
+		if record := u.m.Nodes[id]; record != nil && record.RecoveryCount < count {
+			node := *record
+			node.RecoveryCount = count
+			u.putNode(node)
+		}
+	}
+	return nil
+}
+
 // modifyNode stores what modify makes of a copy of the named node.
 func (u *update) modifyNode(name string, modify func(*cluster.Node) *refusal) *refusal {
 	record, refused := findNode(u.m, name)

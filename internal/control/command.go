@@ -42,6 +42,8 @@ type command struct {
 	SetOrphanDeletion *orphanDeletionChange    `cbor:"40,keyasint,omitempty"`
 	SetCapacities     map[cluster.NodeID]int64 `cbor:"45,keyasint,omitempty"`
 	RecordCall        *CallResult              `cbor:"61,keyasint,omitzero"`
+
+	SetRecoveryCounts map[cluster.NodeID]uint64 `cbor:"71,keyasint,omitempty"`
 }
 
 // registration adds a node or updates what it says about itself.
@@ -133,6 +135,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).setOrphanDeletion, c.SetOrphanDeletion)
 	case c.SetCapacities != nil:
 		return bindAction((*update).setCapacities, c.SetCapacities)
+	case c.SetRecoveryCounts != nil:
+		return bindAction((*update).setRecoveryCounts, c.SetRecoveryCounts)
 	case c.Import != nil:
 		return bindAction((*update).importMap, c.Import)
 	case c.RecordCall != nil:

@@ -93,16 +93,6 @@ func hasMoreRecoveries(version, otherVersion uint64) bool {
 	return version/recoveryVersionGap > otherVersion/recoveryVersionGap
 }
 
-// findRecoveryVoter returns the voter of the last recovery that led to m, or zero.
-func findRecoveryVoter(m *cluster.Map) cluster.NodeID {
-	for version, epoch := range m.Epochs {
-		if epoch.RecoveryVoter != 0 && !hasMoreRecoveries(m.Version, version) {
-			return epoch.RecoveryVoter
-		}
-	}
-	return 0
-}
-
 // isForkedFrom reports whether m proves that neither it nor the map at position descends from the other.
 // Only the map with the higher version can prove that.
 func isForkedFrom(m *cluster.Map, position cluster.MapPosition) bool {

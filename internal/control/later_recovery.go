@@ -8,6 +8,33 @@ import (
 // A peer's map of another branch with more recoveries may have superseded this node's, and only the control leader of
 // that branch can tell. A leader of this node's branch cannot: the recovery may have removed its voters.
 
+// confirmRecoveries sets this node's RecoveryCount after each recovery that it has persisted, until the agent closes.
+func (c *Client) confirmRecoveries() {
+	for {
+		m, changed := c.WatchMap()
+		if count := countRecoveries(m); m.ClusterVersion >= cluster.Version3 && m.Nodes[c.self.ID].RecoveryCount < count {
+			err := c.execute(c.ctx, &command{SetRecoveryCounts: map[cluster.NodeID]uint64{c.self.ID: count}, RequiredVersion: cluster.Version3})
+			if err != nil && async.Sleep(c.ctx, maxPollRetryWait) {
+				continue
+			}
+		}
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+// isRestoredBeforeRecovery reports whether this node has had the last recovery of other, and yet has m, which lacks that
+// recovery and has changes that other lacks. Those may be later than the recovery, so it must not supersede them.
+// m must be read from GetMap after other was received. The branch of a gone node is abandoned.
+func (n *localNode) isRestoredBeforeRecovery(m, other *cluster.Map) bool {
+	record := other.Nodes[n.self.ID]
+	return record != nil && record.State != cluster.NodeGone && record.RecoveryCount == countRecoveries(other) &&
+		hasMoreRecoveries(other.Version, m.Version) && !other.Includes(m.GetPosition())
+}
+
 // recordLaterRecovery keeps the newest such map in laterRecovery. The caller holds storeLock.
 func (n *localNode) recordLaterRecovery(other *cluster.Map) {
 	previous := n.laterRecovery.Load()

@@ -43,7 +43,7 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 	if refused := checkGoneSender(history.getMap(), from, position); refused != nil {
 		return &leaderResponse{SenderRefusal: refused}, nil
 	}
-	if err := l.checkHistory(ctx, group, from, position); err != nil {
+	if err := l.checkHistory(ctx, group, position, request.LostRecoveryCount); err != nil {
 		return nil, err
 	}
 	response := &leaderResponse{IsServed: true}

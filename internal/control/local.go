@@ -130,13 +130,16 @@ func (n *localNode) installDelta(ctx context.Context, change *delta, maySupersed
 		if change.BaseVersion > getVersion(current) {
 			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current))
 		}
-		if current != nil && !change.continuesMap(current) && (!maySupersede || !hasMoreRecoveries(change.Header.Version, current.Version)) {
-			if change.isFull() && hasMoreRecoveries(change.Header.Version, current.Version) {
-				n.recordLaterRecovery(change.applyTo(nil))
-			}
-			return ErrForkedMap
-		}
 		next := change.applyTo(current)
+		if current != nil && !change.continuesMap(current) {
+			if !change.isFull() || !hasMoreRecoveries(next.Version, current.Version) {
+				return ErrForkedMap
+			}
+			if !maySupersede || n.isRestoredBeforeRecovery(current, next) {
+				n.recordLaterRecovery(next)
+				return ErrForkedMap
+			}
+		}
 		if current == nil && next.Nodes[n.self.ID] == nil {
 			return newRefusal(ErrNoSuchNode, "map version %d does not name node %s", next.Version, n.self.ID)
 		}

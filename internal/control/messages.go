@@ -49,6 +49,8 @@ type leaderRequest struct {
 	NeedsUsageRound bool `cbor:"10,keyasint,omitempty"`
 	// MapEpoch is that of the caller's map.
 	MapEpoch cluster.Epoch `cbor:"11,keyasint,omitzero"`
+	// LostRecoveryCount, unless zero, is the recovery count of a map for which isRestoredBeforeRecovery held on the caller.
+	LostRecoveryCount uint64 `cbor:"12,keyasint,omitempty" since:"3"`
 }
 
 type leaderResponse struct {

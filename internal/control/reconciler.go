@@ -109,7 +109,7 @@ func (l *leader) runReconciler() {
 
 // reconcile proposes the next steps for m, which is nil before the first command.
 func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
-	if err := r.checkHistory(ctx, r.group, r.self.ID, cluster.MapPosition{}); err != nil {
+	if err := r.checkHistory(ctx, r.group, cluster.MapPosition{}, 0); err != nil {
 		return err
 	}
 	if m == nil {

@@ -139,7 +139,7 @@ func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
 // startEpoch returns m, the first map, in a new epoch.
 func (s *recoveryMachine) startEpoch(m *cluster.Map) *cluster.Map {
 	first := *m
-	first.Epoch = cluster.Epoch{ID: generateEpochID(), StartUnixMilli: s.unixMilli, RecoveryVoter: s.recovery.Voter.Node()}
+	first.Epoch = cluster.Epoch{ID: generateEpochID(), StartUnixMilli: s.unixMilli}
 	first.Epochs = applyRecords(m.Epochs, map[uint64]*cluster.Epoch{m.Version: new(first.Epoch)})
 	return &first
 }

@@ -56,8 +56,9 @@ func checkGoneSender(m *cluster.Map, sender cluster.NodeID, position cluster.Map
 	return checkAdmission(m, m.Nodes[sender], true)
 }
 
-// checkHistory stops group and returns an error unless its map covers peerPosition, which sender has, and the map of this node.
-func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, sender cluster.NodeID, peerPosition cluster.MapPosition) error {
+// checkHistory stops group and returns an error unless its map covers peerPosition and the map of this node.
+// lostRecoveryCount is the peer's leaderRequest.LostRecoveryCount.
+func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, peerPosition cluster.MapPosition, lostRecoveryCount uint64) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
@@ -69,8 +70,8 @@ func (l *leader) checkHistory(ctx context.Context, group *multiraft.Group, sende
 		if m == nil || m.ClusterVersion < cluster.Version3 {
 			return true
 		}
-		// The voter of a recovery has had its map. It has another branch only if it was restored and the cluster went on.
-		if !m.Includes(peerPosition) && sender != l.self.ID && sender == findRecoveryVoter(m) {
+		// A further recovery has merged or superseded the branch of a delayed report.
+		if lostRecoveryCount != 0 && lostRecoveryCount == countRecoveries(m) {
 			return false
 		}
 		return coversPosition(m, peerPosition) && (localMap == nil || coversPosition(m, localMap.GetPosition()))
@@ -167,12 +168,16 @@ func (n *localNode) callLeaderOfBranch(ctx context.Context, other *cluster.Map) 
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	m := n.GetMap()
+	request := &leaderRequest{MapVersion: m.Version, MapEpoch: m.Epoch}
+	if n.isRestoredBeforeRecovery(m, other) {
+		request.LostRecoveryCount = countRecoveries(other)
+	}
 	for _, host := range other.Control.ListHosts() {
 		if other.IsGone(host) || other.Nodes[host] == nil {
 			continue
 		}
 		calls.Go(func() {
-			response, err := callAddress(ctx, n, leaderMethod, other.Nodes[host].PeerAddress, attemptTimeout, &leaderRequest{MapVersion: m.Version, MapEpoch: m.Epoch})
+			response, err := callAddress(ctx, n, leaderMethod, other.Nodes[host].PeerAddress, attemptTimeout, request)
 			if err == nil && response.SenderRefusal != nil {
 				n.fail(response.SenderRefusal)
 			} else if err == nil && response.IsServed {

@@ -223,15 +223,27 @@ func (f *fixture) forkBeforeRecovery(isVoterAbsent bool) (asked *machine, revoke
 	return asked, revoked
 }
 
-func TestRestoredVoterOfARecoveryStopsTheRecoveredGroup(t *testing.T) {
-	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
-		asked, revoked := f.forkBeforeRecovery(false)
-		require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).IsMerge)
-		time.Sleep(30 * time.Second)
-		for _, m := range f.ListMachines() {
-			require.Equal(t, http.StatusForbidden, f.getStatusWithKey(m, revoked, "/bucket"))
-		}
-	})
+func TestRestoredVotersStopTheRecoveredGroup(t *testing.T) {
+	for _, isVoterAbsent := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isVoterAbsent=%t", isVoterAbsent), func(t *testing.T) {
+			runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+				asked, revoked := f.forkBeforeRecovery(isVoterAbsent)
+				require.Equal(t, http.StatusServiceUnavailable, f.getStatusWithKey(asked, revoked, "/bucket"))
+				for _, m := range f.ListMachines() {
+					if m.GetNode() == nil {
+						f.startMachines(m)
+					}
+				}
+				time.Sleep(10 * time.Second)
+				require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).IsMerge)
+				time.Sleep(30 * time.Second)
+				for _, m := range f.ListMachines() {
+					require.Equal(t, http.StatusForbidden, f.getStatusWithKey(m, revoked, "/bucket"))
+				}
+				requireAdminCall(t, asked, adminapi.CreateKey, adminapi.Key{Name: "later"})
+			})
+		})
+	}
 }
 
 func TestRecoveryAfterARelayedMapKeepsTheRemoval(t *testing.T) {
