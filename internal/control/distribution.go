@@ -22,6 +22,8 @@ const (
 	updateBurstCount = 4
 	pollInterval     = 25 * time.Millisecond
 	maxPollRetryWait = 2 * time.Second
+	// unknownNodeFetchInterval is the period of fetchMapsFromUnknownNodes.
+	unknownNodeFetchInterval = time.Second
 )
 
 // distributor keeps the node's map current, and passes updates on to its children in the distribution tree.
@@ -152,23 +154,46 @@ func (d *distributor) fetchFromAnyNode() {
 	if len(d.config.JoinAddresses) > 0 {
 		addresses = append(addresses, chooseRandom(d.config.JoinAddresses))
 	}
-	// Every member and seed that this node knows may have been replaced during its absence.
-	if unknown := d.services.Endpoint.ListUnknownNodes(); len(unknown) > 0 {
-		addresses = append(addresses, chooseRandom(unknown).Address)
-	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, address := range addresses {
-		calls.Go(func() {
-			response, err := callAddress(d.ctx, d.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version, NeedsAddresses: true})
-			if err != nil {
-				return
+		calls.Go(func() { d.fetchMapAndAddresses(address, m.Version) })
+	}
+}
+
+// fetchMapAndAddresses installs the changes after mapVersion and the unrecorded addresses that the node at address has.
+func (d *distributor) fetchMapAndAddresses(address string, mapVersion uint64) {
+	response, err := callAddress(d.ctx, d.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: mapVersion, NeedsAddresses: true})
+	if err != nil {
+		return
+	}
+	d.installFetched(address, response)
+	for _, suggestion := range response.Addresses {
+		d.services.Endpoint.SuggestAddress(suggestion)
+	}
+}
+
+// fetchMapsFromUnknownNodes installs the later map of nodes that this node's map lacks. Every member and seed that a
+// disconnected node knows may have been replaced during its absence. A connected node may follow control voters that
+// were restored to before a move of their group, while the later voters have their own leader.
+func (d *distributor) fetchMapsFromUnknownNodes() {
+	for async.WaitForTick(d.ctx, unknownNodeFetchInterval) {
+		m, unknown := d.GetMap(), d.services.Endpoint.ListUnknownNodes()
+		if len(unknown) == 0 {
+			continue
+		}
+		address, hasEpochs := chooseRandom(unknown).Address, m.ClusterVersion >= cluster.Version3
+		if isConnected, _ := d.watchConnected(); !isConnected {
+			d.fetchMapAndAddresses(address, m.Version)
+		} else if hasEpochs {
+			if response, err := callAddress(d.ctx, d.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
+				d.installOrLog(response.Delta, false)
 			}
-			d.installFetched(address, response)
-			for _, suggestion := range response.Addresses {
-				d.services.Endpoint.SuggestAddress(suggestion)
-			}
-		})
+		}
+		if hasEpochs && d.GetMap().Version > m.Version {
+			// The leader of m stops its group if that lacks the new position.
+			d.callLeaderOfBranch(d.ctx, m)
+		}
 	}
 }
 

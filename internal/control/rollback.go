@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -16,9 +15,6 @@ import (
 // changes. From cluster.Version3 on, the leader then stops the group until a recovery has merged the branches.
 // Meanwhile each node keeps its own branch, and serves no S3 request if the control group is on another.
 
-// unknownNodeFetchInterval is the period of fetchMapsFromUnknownNodes.
-const unknownNodeFetchInterval = time.Second
-
 // ErrForkedMap means that the node's map and the control group's each have changes that the other lacks.
 var ErrForkedMap = errors.New("the cluster map of this node is of another history than that of the control group; see `kavrel status`")
 
@@ -28,22 +24,6 @@ func (a *Agent) fetchMapsAtStart(wasMember bool) {
 	if wasMember && a.getControlGroup() != nil && a.GetMap().ClusterVersion >= cluster.Version3 {
 		for _, head := range a.FetchNewestMap(a.ctx).Heads {
 			a.installFromPeer(a.ctx, newFullDelta(head))
-		}
-	}
-}
-
-// fetchMapsFromUnknownNodes installs the later map of nodes that this node's map lacks. If the control voters were
-// restored to before a move of their group, they and the later voters each have a leader, and neither polls the other.
-func (a *Agent) fetchMapsFromUnknownNodes() {
-	for async.WaitForTick(a.ctx, unknownNodeFetchInterval) {
-		m, unknown := a.GetMap(), a.services.Endpoint.ListUnknownNodes()
-		if m.ClusterVersion < cluster.Version3 || len(unknown) == 0 {
-			continue
-		}
-		response, err := callAddress(a.ctx, a.localNode, fetchMethod, chooseRandom(unknown).Address, callTimeout, &fetchRequest{MapVersion: m.Version})
-		if err == nil && !a.installOrLog(response.Delta, false) && a.GetMap().Version > m.Version {
-			// The leader of m stops its group if that lacks the new position.
-			a.callLeaderOfBranch(a.ctx, m)
 		}
 	}
 }
