@@ -96,7 +96,12 @@ func (c *Client) execute(ctx context.Context, change *command) error {
 	if change.Call != nil {
 		change.RequiredVersion, change.UnixMilli = cluster.Version2, c.config.Clock.Now().UnixMilli()
 	}
-	return c.callLeader(ctx, leaderRequest{Command: change})
+	err := c.callLeader(ctx, leaderRequest{Command: change})
+	// The later recovery may discard the change. An answer of its own leader has cleared laterRecovery.
+	if err == nil && c.laterRecovery.Load() != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, ErrForkedMap)
+	}
+	return err
 }
 
 func (c *Client) executeAndConfirm(ctx context.Context, change *command) error {

@@ -118,10 +118,8 @@ func (r *request) dispatch() error {
 		r.setHeader("Connection", "close")
 		return object.ErrSlowDown.WithMessage("The node has more than %d connections.", r.server.maxConnections)
 	}
-	if r.server.checkMap != nil {
-		if err := r.server.checkMap(); err != nil {
-			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node's cluster map conflicts with that of the control group."), err)
-		}
+	if err := r.checkMap(); err != nil {
+		return err
 	}
 	if r.http.Method != http.MethodOptions {
 		if err := r.authenticate(); err != nil {
@@ -138,6 +136,16 @@ func (r *request) dispatch() error {
 			return err
 		}
 	}
+}
+
+// checkMap returns a 503 while Config.CheckMap fails.
+func (r *request) checkMap() error {
+	if r.server.checkMap != nil {
+		if err := r.server.checkMap(); err != nil {
+			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node's cluster map conflicts with that of the control group."), err)
+		}
+	}
+	return nil
 }
 
 // runRoute authorizes the request by the node's present map and runs its handler.

@@ -150,12 +150,20 @@ func (r *request) prepareCommand(command *object.Command) {
 
 func (r *request) runCommand(command *object.Command) (*object.Result, error) {
 	r.prepareCommand(command)
-	return unwrapResult(r.server.backend.Mutate(r.ctx, r.bucket, command))
+	return r.unwrapCheckedResult(r.server.backend.Mutate(r.ctx, r.bucket, command))
 }
 
 func (r *request) runUpload(command *object.Command, body object.Body) (*object.Result, error) {
 	r.prepareCommand(command)
-	return unwrapResult(r.server.backend.Upload(r.ctx, r.bucket, command, body))
+	return r.unwrapCheckedResult(r.server.backend.Upload(r.ctx, r.bucket, command, body))
+}
+
+// unwrapCheckedResult repeats checkMap, because a node that has just started admits requests before it has seen a peer's map.
+func (r *request) unwrapCheckedResult(result *object.Result, err error) (*object.Result, error) {
+	if mapErr := r.checkMap(); mapErr != nil {
+		return nil, mapErr
+	}
+	return unwrapResult(result, err)
 }
 
 func unwrapResult(result *object.Result, err error) (*object.Result, error) {
