@@ -108,7 +108,7 @@ func (a *Agent) Start(services Services) {
 		a.goroutines.Go(a.runReadmissions)
 		a.goroutines.Go(a.runForkReports)
 		a.goroutines.Go(a.pollLeaderOfLaterRecovery)
-		a.goroutines.Go(a.distributor.fetchMapsFromUnknownNodes)
+		a.goroutines.Go(a.distributor.fetchMapsOutsideTree)
 		a.goroutines.Go(a.distributor.followUpstream)
 		a.goroutines.Go(func() { a.leader.detector.Run(a.ctx) })
 		if services.GetUsage != nil {

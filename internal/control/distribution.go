@@ -22,8 +22,8 @@ const (
 	updateBurstCount = 4
 	pollInterval     = 25 * time.Millisecond
 	maxPollRetryWait = 2 * time.Second
-	// unknownNodeFetchInterval is the period of fetchMapsFromUnknownNodes.
-	unknownNodeFetchInterval = time.Second
+	// outsideFetchInterval is the period of fetchMapsOutsideTree.
+	outsideFetchInterval = time.Second
 )
 
 // distributor keeps the node's map current, and passes updates on to its children in the distribution tree.
@@ -173,22 +173,30 @@ func (d *distributor) fetchMapAndAddresses(address string, mapVersion uint64) {
 	}
 }
 
-// fetchMapsFromUnknownNodes installs the later map of nodes that this node's map lacks. Every member and seed that a
-// disconnected node knows may have been replaced during its absence. A connected node may follow control voters that
-// were restored to before a move of their group, while the later voters have their own leader.
-func (d *distributor) fetchMapsFromUnknownNodes() {
-	for async.WaitForTick(d.ctx, unknownNodeFetchInterval) {
-		m, unknown := d.GetMap(), d.services.Endpoint.ListUnknownNodes()
-		if len(unknown) == 0 {
+// fetchMapsOutsideTree installs the later map of nodes that this node's map lacks, because every member and seed that a
+// disconnected node knows may have been replaced during its absence. A connected node may follow control voters that were
+// restored to before a move, or that a recovery has removed, while the later voters have their own leader. A control
+// voter therefore also asks members.
+func (d *distributor) fetchMapsOutsideTree() {
+	for async.WaitForTick(d.ctx, outsideFetchInterval) {
+		m := d.GetMap()
+		isConnected, _ := d.watchConnected()
+		hasEpochs := m.ClusterVersion >= cluster.Version3
+		var addresses []string
+		for _, unknown := range d.services.Endpoint.ListUnknownNodes() {
+			addresses = append(addresses, unknown.Address)
+		}
+		if isConnected && slices.Contains(m.Control.Nodes, d.self.ID) {
+			member := chooseRandom(listNodes(m, func(node *cluster.Node) bool { return !node.IsDown || node.ID == d.self.ID }))
+			addresses = append(addresses, m.Nodes[member].PeerAddress)
+		}
+		if len(addresses) == 0 || isConnected && !hasEpochs {
 			continue
 		}
-		address, hasEpochs := chooseRandom(unknown).Address, m.ClusterVersion >= cluster.Version3
-		if isConnected, _ := d.watchConnected(); !isConnected {
+		if address := chooseRandom(addresses); !isConnected {
 			d.fetchMapAndAddresses(address, m.Version)
-		} else if hasEpochs {
-			if response, err := callAddress(d.ctx, d.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
-				d.installOrLog(response.Delta, false)
-			}
+		} else if response, err := callAddress(d.ctx, d.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
+			d.installOrLog(response.Delta, false)
 		}
 		if hasEpochs && d.GetMap().Version > m.Version {
 			// The leader of m stops its group if that lacks the new position.

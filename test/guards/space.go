@@ -3,7 +3,7 @@ package main
 func listSpaceGuards() []guard {
 	return []guard{
 		{"P5", "a node asks the unknown nodes that contact it for the map",
-			"internal/control/distribution.go", "len(unknown) == 0", "len(unknown) >= 0",
+			"internal/control/distribution.go", "len(addresses) == 0", "len(addresses) >= 0",
 			nameScenario("TestNodeThatKnowsNoPresentMemberLearnsTheMapFromThoseThatContactIt")},
 		{"I9", "a leader refuses new data while no quorum has space",
 			"internal/replica/handlers.go", "s.lacksSpace(status.Membership, request)", "false",

@@ -90,3 +90,19 @@ func TestRemovedVotersAcknowledgeNoMapChangeAfterSeeingTheRecovery(t *testing.T)
 		}
 	})
 }
+
+func TestRemovedVotersWithTheirOwnLeaderExitWhenAPartitionEnds(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.GetMachine(0), f.ListMachines()[1:]
+		f.Partition(survivor)
+		time.Sleep(30 * time.Second)
+		requireAdminCall(t, survivor, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{lost[0].Name, lost[1].Name}})
+		time.Sleep(30 * time.Second)
+
+		f.Network.Heal()
+		time.Sleep(time.Minute)
+		for _, m := range lost {
+			require.ErrorIs(t, m.GetExitError(), control.ErrNodeRemoved)
+		}
+	})
+}
