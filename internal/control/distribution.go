@@ -176,8 +176,10 @@ func (d *distributor) fetchMapAndAddresses(address string, mapVersion uint64) {
 // fetchMapsOutsideTree installs the later map of nodes that this node's map lacks, because every member and seed that a
 // disconnected node knows may have been replaced during its absence. A connected node may follow control voters that were
 // restored to before a move, or that a recovery has removed, while the later voters have their own leader. A control
-// voter therefore also asks members.
+// voter therefore also asks each member that has returned.
 func (d *distributor) fetchMapsOutsideTree() {
+	// wasDown has the members that have not answered since they were down.
+	wasDown := map[cluster.NodeID]bool{}
 	for async.WaitForTick(d.ctx, outsideFetchInterval) {
 		m := d.GetMap()
 		isConnected, _ := d.watchConnected()
@@ -186,9 +188,14 @@ func (d *distributor) fetchMapsOutsideTree() {
 		for _, unknown := range d.services.Endpoint.ListUnknownNodes() {
 			addresses = append(addresses, unknown.Address)
 		}
-		if isConnected && slices.Contains(m.Control.Nodes, d.self.ID) {
-			member := chooseRandom(listNodes(m, func(node *cluster.Node) bool { return !node.IsDown || node.ID == d.self.ID }))
-			addresses = append(addresses, m.Nodes[member].PeerAddress)
+		if slices.Contains(m.Control.Nodes, d.self.ID) {
+			for id, node := range m.Nodes {
+				if node.IsDown {
+					wasDown[id] = true
+				} else if wasDown[id] && isConnected {
+					addresses = append(addresses, node.PeerAddress)
+				}
+			}
 		}
 		if len(addresses) == 0 || isConnected && !hasEpochs {
 			continue
@@ -197,6 +204,7 @@ func (d *distributor) fetchMapsOutsideTree() {
 			d.fetchMapAndAddresses(address, m.Version)
 		} else if response, err := callAddress(d.ctx, d.localNode, fetchMethod, address, callTimeout, &fetchRequest{MapVersion: m.Version}); err == nil {
 			d.installOrLog(response.Delta, false)
+			delete(wasDown, response.Node)
 		}
 		if hasEpochs && d.GetMap().Version > m.Version {
 			// The leader of m stops its group if that lacks the new position.
