@@ -147,6 +147,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Two branches of the cluster map were compared by version](bug-forked-cluster-map.md)
 - [Wall clocks decided whether a recovery superseded a map](bug-clocks-order-map-branches.md)
 - [Voters that a recovery had removed formed a second cluster](bug-removed-voters-form-a-second-cluster.md)
+- [Removed voters still acknowledged changes](bug-removed-voters-acknowledge-changes.md)
+- [A recovered control group superseded the changes of restored voters](bug-recovery-supersedes-a-restored-branch.md)
 - [The merge of two maps dropped a bucket or its change without naming it](bug-merge-drops-changes.md)
 - [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)
 - [Restored voters served as a second cluster](bug-restored-voters-serve-as-a-second-cluster.md)

@@ -30,12 +30,8 @@ answers 503 until it has reached the leader. `Epoch` has a new field, at cluster
 
 ## What remains
 
-If the recovered group has a leader, it supersedes a branch that went on without the recovery's voter. `TestKnownIssueRecoveredGroupSupersedesARestoredBranch` shows it.
-By its code, the comparison of times noticed this case while the clocks were correct.
-
-Each node could record in the map that it has installed the recovery, and so prove its own restore. That was not tried: a delayed request with the node's earlier position
-would stop the group after an ordinary recovery, unless the leader asks the node again.
+The recovered group superseded a branch that went on without the recovery's voter. [Now each storage node proves its own restore](bug-recovery-supersedes-a-restored-branch.md).
 
 ## Tests
 
-`TestRecoverySupersedesAnAbsentNodeDespiteASlowClock`, `TestRecoveryOfAnotherBranchDoesNotReplaceLaterChanges`, `TestRestoredVoterOfARecoveryStopsTheRecoveredGroup`.
+`TestRecoverySupersedesAnAbsentNodeDespiteASlowClock`, `TestRecoveryOfAnotherBranchDoesNotReplaceLaterChanges`, `TestRestoredVotersStopTheRecoveredGroup`.

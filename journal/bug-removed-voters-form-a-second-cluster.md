@@ -30,8 +30,20 @@ A recovered replica admits no leader or candidate of the discarded history. Igno
 
 ## What remains
 
-By the code, only a node that has fetched the later map refuses, and only S3 requests. Its replicas still serve a gateway that has not.
+Only a node that has fetched the later map refuses. [Three gaps](bug-removed-voters-acknowledge-changes.md) were closed later.
 
 | Open bug | Cause | Why it stays |
 |---|---|---|
-| A gateway with a discarded map change answers 503 until the recovered group has a leader. | Only that leader can tell a discarded change from one after a restore. | Taking the map from any peer lost buckets and revocations. |
+| A gateway with a discarded map change answers 503 until the recovered group has a leader. | Only that leader can tell a discarded change from one after a restore. | [No safe fix exists](#why-the-gateway-must-refuse). |
+
+## Why the gateway must refuse
+
+The gateway has a map with a change C. A peer shows it a recovered map without C, and no control leader answers. Two histories lead to that:
+
+1. The recovery came after C and gave it up. The gateway's map is obsolete, and may hold a key that was revoked since.
+2. The voters were restored to before the recovery, and then committed C, for example a revocation that the gateway has confirmed. The peer's map is obsolete.
+
+The gateway missed the recovery in both, so it has no record of it, and both maps can be the same in either history except for times of different clocks.
+Whichever map it serves, it accepts a revoked key in one history. If it installs the peer's, it may also destroy the last running copy of C.
+A single control replica proves no more than another peer, because the restored voters can be the other two. Serving only what both maps permit
+would need a second authorization path, and bucket IDs and placements can differ too. The 503 ends when a leader answers.
