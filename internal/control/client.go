@@ -140,7 +140,7 @@ func (c *Client) callLeader(ctx context.Context, request leaderRequest) error {
 // tryControlNodes asks each node that may lead once, and follows their hints.
 func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*leaderResponse, error) {
 	m := c.GetMap()
-	request.MapVersion, request.MapEpoch = m.Version, m.Epoch
+	request.Caller, request.MapVersion, request.MapEpoch = c.self.ID, m.Version, m.Epoch
 	queue := append([]cluster.NodeID{c.getLeaderHint()}, m.Control.ListHosts()...)
 	tried := []cluster.NodeID{0}
 	lastError := errNoLeader
@@ -154,6 +154,10 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 		response, err := callNode(ctx, c.localNode, leaderMethod, node, attemptTimeout, &request)
 		if err == nil && !response.IsServed && response.Leader != 0 && c.services.Endpoint.IsSuspected(response.Leader) && m.ClusterVersion >= cluster.Version2 {
 			response, err = callNode(peer.WithRelay(ctx, response.Leader, node), c.localNode, leaderMethod, response.Leader, attemptTimeout, &request)
+			if err == nil && response.SenderRefusal != nil && m.ClusterVersion < cluster.Version3 {
+				// The request had no Caller, so the leader has refused the relay.
+				continue
+			}
 		}
 		switch {
 		case err != nil:

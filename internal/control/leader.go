@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 		return &leaderResponse{Leader: status.Leader.Node()}, nil
 	}
 	position := cluster.MapPosition{Version: request.MapVersion, Epoch: request.MapEpoch}
-	if refused := checkGoneSender(history.getMap(), from, position); refused != nil {
+	if refused := checkGoneSender(history.getMap(), cmp.Or(request.Caller, from), position); refused != nil {
 		return &leaderResponse{SenderRefusal: refused}, nil
 	}
 	if err := l.checkHistory(ctx, group, position, request.LostRecoveryCount); err != nil {

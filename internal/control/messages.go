@@ -51,6 +51,8 @@ type leaderRequest struct {
 	MapEpoch cluster.Epoch `cbor:"11,keyasint,omitzero"`
 	// LostRecoveryCount, unless zero, is the recovery count of a map for which isRestoredBeforeRecovery held on the caller.
 	LostRecoveryCount uint64 `cbor:"12,keyasint,omitempty" since:"3"`
+	// Caller, unless zero, replaces the sender of the request, which may be a relay.
+	Caller cluster.NodeID `cbor:"13,keyasint,omitempty" since:"3"`
 }
 
 type leaderResponse struct {

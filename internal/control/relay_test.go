@@ -1,7 +1,9 @@
 package control
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,5 +19,61 @@ func TestCallReachesTheControlLeaderDespiteABlockedLink(t *testing.T) {
 			require.NoError(t, err)
 			c.network.Heal()
 		}
+	})
+}
+
+// splitByLeadership returns the control leader, its followers and a node without a control replica.
+func (c *testCluster) splitByLeadership() (leader *testNode, followers []*testNode, outsider *testNode) {
+	time.Sleep(10 * time.Second)
+	voters, others := c.splitByControlRole()
+	leader = voters[slices.IndexFunc(voters, (*testNode).IsLeader)]
+	return leader, slices.DeleteFunc(voters, func(voter *testNode) bool { return voter == leader }), others[0]
+}
+
+func TestCallThroughARemovedRelayDoesNotStopTheCaller(t *testing.T) {
+	for name, version := range map[string]uint32{"current map": cluster.Version3, "map before the upgrade": cluster.Version2} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
+				leader, followers, caller := c.splitByLeadership()
+				// The relay keeps running, as a node does whose disk hangs.
+				require.NoError(t, leader.RemoveNode(t.Context(), followers[0].config.Name, true))
+				time.Sleep(5 * time.Second)
+				c.network.Partition([]string{caller.hostName}, []string{leader.hostName, followers[1].hostName})
+				time.Sleep(10 * time.Second)
+				m := *leader.GetMap()
+				m.ClusterVersion = version
+				caller.history.publish(&m, nil)
+				caller.client.mu.Lock()
+				caller.client.leaderHint = followers[0].config.Node
+				caller.client.mu.Unlock()
+
+				_, err := caller.SyncMap(t.Context())
+				require.False(t, caller.IsRemoved())
+				if version == cluster.Version3 {
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
+}
+
+func TestRelayedCallOfARemovedNodeDoesNotStopTheControlGroup(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, followers, caller := c.splitByLeadership()
+		c.network.Partition([]string{caller.hostName}, []string{leader.hostName, followers[0].hostName, followers[1].hostName})
+		require.NoError(t, leader.RemoveNode(t.Context(), caller.config.Name, true))
+		time.Sleep(10 * time.Second)
+		abandoned := *caller.GetMap()
+		abandoned.Version, abandoned.Epoch.ID = abandoned.Version+1000, abandoned.Epoch.ID+1
+		caller.history.publish(&abandoned, nil)
+
+		c.network.Heal()
+		c.network.Partition([]string{caller.hostName}, []string{leader.hostName})
+		time.Sleep(10 * time.Second)
+		_, err := caller.SyncMap(t.Context())
+		require.ErrorIs(t, err, ErrUnavailable)
+		_, err = leader.CreateBucket(t.Context(), nil, cluster.Bucket{Name: "later"})
+		require.NoError(t, err)
+		c.requireFailure(caller, ErrNodeRemoved)
 	})
 }
