@@ -89,6 +89,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Two processes acted as one voter](bug-two-processes-share-a-node-id.md)
 - [A stalled marker write counted as a copy](bug-stalled-marker-write-counts-as-a-copy.md)
 - [A gateway kept relaying through a follower that could not reach the leader](bug-relay-never-changes.md)
+- [The control leader took a relay for the caller](bug-relay-is-taken-for-the-caller.md)
 
 ### Commits and retries
 
@@ -148,6 +149,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Wall clocks decided whether a recovery superseded a map](bug-clocks-order-map-branches.md)
 - [Voters that a recovery had removed formed a second cluster](bug-removed-voters-form-a-second-cluster.md)
 - [Removed voters still acknowledged changes](bug-removed-voters-acknowledge-changes.md)
+- [Removed voters made the recovered nodes answer 503](bug-removed-voters-make-recovered-nodes-refuse.md)
 - [A recovered control group superseded the changes of restored voters](bug-recovery-supersedes-a-restored-branch.md)
 - [The merge of two maps dropped a bucket or its change without naming it](bug-merge-drops-changes.md)
 - [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)

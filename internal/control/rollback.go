@@ -108,7 +108,15 @@ func (n *localNode) installFetched(address string, response *fetchResponse) bool
 	if !n.installFromPeer(n.ctx, response.Delta) && !isForkedFrom(m, response.Position) {
 		return true
 	}
-	if response.IsConnected {
+	// Voters that a recovery has removed can still elect a leader, which other nodes that missed the recovery then follow.
+	// Only a control replica on a node that is not gone shows that the group itself was restored to before the recovery.
+	lacksRecovery := response.Position.Version != 0 && hasMoreRecoveries(m.Version, response.Position.Version)
+	if lacksRecovery && (m.IsGone(response.Node) || response.ReplicaPosition.Version == 0) {
+		if response.IsConnected {
+			// The report stops the control group of that branch.
+			async.TrySend(n.forkSources, address)
+		}
+	} else if response.IsConnected {
 		n.recordFork(m, address)
 	} else if response.IsReplicaStopped {
 		n.recordFork(m, "")
