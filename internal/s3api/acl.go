@@ -204,13 +204,12 @@ func putObjectACL(r *request) error {
 	update := &object.UpdateVersion{IsPrivate: new(readers != allReaders)}
 	if readers != noReaders && readers != allReaders {
 		version, err := r.getVersion()
-		if err != nil {
-			return err
-		}
 		switch {
+		case err != nil:
+			return r.failVersionUpdate(err)
 		case readers == inheritedPublicReaders && (version.Attributes.IsPrivate || version.Attributes.IsPublic):
 			// s3cmd continues after this code, so its copy keeps the ACL that the user named.
-			return errNotImplemented.WithMessage("Grantee %q cannot replace the object's own ACL. Use private or public-read.", inheritedPublicID)
+			return r.failVersionUpdate(errNotImplemented.WithMessage("Grantee %q cannot replace the object's own ACL. Use private or public-read.", inheritedPublicID))
 		case version.Attributes.IsPublic, readers == inheritedPrivateReaders && r.bucket.IsKeyPublic(r.key):
 			// The request has no grant to all users, so the object becomes private.
 		default:

@@ -3,6 +3,7 @@ package s3api
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -95,6 +96,29 @@ func (r *request) isPossibleRetry() bool { return r.newCall().IsPossibleRetry() 
 
 func (r *request) isMutation() bool {
 	return r.http.Method == http.MethodPut || r.http.Method == http.MethodPost || r.http.Method == http.MethodDelete
+}
+
+// failCall makes err, which no shard has seen, the result of the request's call if it is final.
+// It returns the result of another attempt instead if there is one.
+func (r *request) failCall(err error) (*object.Result, error) {
+	if failure, isCoded := errors.AsType[*object.Error](err); isCoded && !failure.IsRetryable() && r.newCall() != nil {
+		return r.runCommand(&object.Command{FailCall: failure})
+	}
+	return nil, err
+}
+
+// failVersionUpdate is failCall for a PUT of a version's ACL or tags. It responds if another attempt has succeeded.
+func (r *request) failVersionUpdate(err error) error {
+	result, err := r.failCall(err)
+	if err != nil {
+		return err
+	}
+	// These describe the version that this attempt has read.
+	for _, name := range [...]string{deleteMarkerHeader, versionIDHeader, "Allow"} {
+		r.responseHeader.Del(name)
+	}
+	r.setHeader(versionIDHeader, result.VersionID.String())
+	return r.writeStatus(http.StatusOK)
 }
 
 // convertRefusalOfRetry returns what the client is told of failure, given that its call may have other attempts.

@@ -195,8 +195,8 @@ func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Re
 	}
 	result, err := commitCopy()
 	// A final failure without a result has not reached the shard, which knows whether another attempt succeeded.
-	if failure, isCoded := errors.AsType[*object.Error](err); isCoded && !failure.IsRetryable() && result == nil && r.newCall() != nil {
-		result, err = r.runCommand(&object.Command{FailCall: failure})
+	if result == nil {
+		result, err = r.failCall(err)
 	}
 	if err == nil && result.IsFromOtherAttempt {
 		// These describe the source that this attempt has read.

@@ -131,11 +131,11 @@ func (r *request) getRequiredUploadOwner() string {
 	return ""
 }
 
-// findUpload returns nil for an absent upload. The commit then decides, because an earlier attempt may have a result.
+// findUpload returns nil for an absent upload or bucket. The commit then decides, because an earlier attempt may have a result.
 func (r *request) findUpload(id object.UploadID) (*object.Upload, error) {
 	result, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: id}})
 	switch {
-	case errors.Is(err, object.ErrNoSuchUpload):
+	case errors.Is(err, object.ErrNoSuchUpload), errors.Is(err, object.ErrNoSuchBucket):
 		return nil, nil
 	case err != nil:
 		return nil, err
@@ -176,10 +176,12 @@ func completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(r.checkChecksumType(complete), r.checkRepeatedAttributes(complete.UploadID)); err != nil {
-		return err
+	var result *object.Result
+	if err = cmp.Or(r.checkChecksumType(complete), r.checkRepeatedAttributes(complete.UploadID)); err != nil {
+		result, err = r.failCall(err)
+	} else {
+		result, err = r.runCommand(&object.Command{CompleteUpload: complete})
 	}
-	result, err := r.runCommand(&object.Command{CompleteUpload: complete})
 	if err != nil {
 		return err
 	}

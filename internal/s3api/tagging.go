@@ -112,7 +112,7 @@ func putObjectTagging(r *request) error {
 	}
 	if r.accessKey.IsDeleteDenied {
 		if err := r.checkTagsExpireNothing(tags); err != nil {
-			return err
+			return r.failVersionUpdate(err)
 		}
 	}
 	return r.updateVersion(http.StatusOK, &object.UpdateVersion{ReplacesTags: true, Tags: tags})

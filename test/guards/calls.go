@@ -20,7 +20,7 @@ func listCallGuards() []guard {
 			"internal/shard/call.go", "t.setCall(key, &row)", "",
 			namePackageTest("gateway", "TestSlowUploadOutlastsTheFenceAndIsStillRecognized")},
 		{"I10", "a copy that fails at its source asks for an earlier result",
-			"internal/s3api/copy.go", "result == nil && r.newCall() != nil", "false",
+			"internal/s3api/copy.go", "r.failCall(err)", "nil, err",
 			nameScenario("TestRetriedCopyGetsItsFirstResultWhateverTheSourceBecomes")},
 		{"I10", "the control group refuses a duplicate",
 			"internal/control/calls.go", "row != nil", "false",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
@@ -337,4 +338,78 @@ func TestSelfCopyKeepsConcurrentlyAcknowledgedTags(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The gateway reads the object before it commits these changes.
+func TestChangeOfAnAbsentObjectHasOneResultForAllAttempts(t *testing.T) {
+	const tagging = "<Tagging><TagSet><Tag><Key>a</Key><Value>late</Value></Tag></TagSet></Tagging>"
+	for _, versioning := range []string{"Suspended", "Enabled"} {
+		t.Run(versioning, func(t *testing.T) {
+			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+				f.setVersioningStatus(versioning)
+				restrictedKey := requireAdminCall(t, f.GetMachine(0), adminapi.CreateKey, adminapi.Key{IsDeleteDenied: true})
+				newCalls := func() []*sdkCall {
+					tagCall := f.newCall(http.MethodPut, "/bucket/key?tagging", tagging)
+					tagCall.request.Key = restrictedKey
+					return []*sdkCall{tagCall, f.newCall(http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "bucket-owner-read")}
+				}
+				for _, committed := range newCalls() {
+					f.putObject(f.GetMachine(0), "key", objectSize)
+					first := committed.requireAttempt(1, http.StatusOK)
+					f.newCall(http.MethodDelete, "/bucket/key", "").requireAttempt(1, http.StatusNoContent)
+					retry := committed.requireAttempt(2, http.StatusOK)
+					require.Equal(t, first.Header.Get("X-Amz-Version-Id"), retry.Header.Get("X-Amz-Version-Id"))
+					require.Empty(t, retry.Header.Get("X-Amz-Delete-Marker"))
+				}
+				for _, refused := range newCalls() {
+					refused.requireAttempt(2, http.StatusNotFound)
+					f.newCall(http.MethodPut, "/bucket/key", "new", "X-Amz-Acl", "public-read").requireAttempt(1, http.StatusOK)
+					refused.requireAttempt(1, http.StatusNotFound)
+					require.NotContains(t, f.fetchText("/bucket/key?tagging"), "late")
+					require.Contains(t, f.fetchText("/bucket/key?acl"), "AllUsers")
+					f.newCall(http.MethodDelete, "/bucket/key", "").requireAttempt(1, http.StatusNoContent)
+				}
+			})
+		})
+	}
+}
+
+// The gateway of the retry reads from the deleted bucket before it commits.
+func TestRetryThroughAGatewayThatMissedABucketDeletionGetsNoUnrecordedRefusal(t *testing.T) {
+	for _, operation := range []string{"part", "completion", "ACL"} {
+		for _, isRecreated := range []bool{false, true} {
+			t.Run(fmt.Sprint(operation, " ", isRecreated), func(t *testing.T) {
+				runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+					f.createOtherBucket(0)
+					var upload struct {
+						ID string `xml:"UploadId"`
+					}
+					creation := f.newCall(http.MethodPost, "/other/key?uploads", "", "X-Amz-Meta-A", "1")
+					require.NoError(t, xml.Unmarshal(creation.requireAttempt(1, http.StatusOK).Body, &upload))
+					target := "/other/key?uploadId=" + upload.ID
+					calls := map[string]*sdkCall{"part": f.newCall(http.MethodPut, target+"&partNumber=1", "data")}
+					etag := calls["part"].requireAttempt(1, http.StatusOK).Header.Get("ETag")
+					document := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+					calls["completion"] = f.newCall(http.MethodPost, target, document, "X-Amz-Meta-A", "1")
+					calls["completion"].requireAttempt(1, http.StatusOK)
+					calls["ACL"] = f.newCall(http.MethodPut, "/other/key?acl",
+						"<AccessControlPolicy><AccessControlList><Grant><Grantee><ID>kavrel</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant>"+
+							"<Grant><Grantee><ID>inherited-private</ID></Grantee><Permission>READ</Permission></Grant></AccessControlList></AccessControlPolicy>")
+					calls["ACL"].requireAttempt(1, http.StatusOK)
+
+					time.Sleep(time.Minute)
+					f.Partition(f.GetMachine(2))
+					time.Sleep(time.Minute)
+					f.newCall(http.MethodDelete, "/other/key", "").requireAttempt(1, http.StatusNoContent)
+					f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
+					if isRecreated {
+						f.createOtherBucket(0)
+					}
+					time.AfterFunc(10*time.Millisecond, f.Network.Heal)
+					require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, calls[operation].sendAttempt(2).Status)
+					calls[operation].requireAttempt(4, http.StatusOK)
+				})
+			})
+		}
+	}
 }
