@@ -266,3 +266,14 @@ func TestChecksumModeAndTypeMatchInAnyCase(t *testing.T) {
 	}
 	f.requireCode("NotImplemented", "GET", "/photos/b", "", checksumModeHeader, "enable")
 }
+
+func TestChecksumThatThePartsLackIsNoBadDigest(t *testing.T) {
+	f := newFixture(t)
+	crc := f.requireSuccess("PUT", "/photos/b", "video", algorithmHeader, "crc32").header.Get("x-amz-checksum-crc32")
+	for _, header := range [][]string{nil, {algorithmHeader, "crc64nvme"}} {
+		target := f.createUpload("a", header...)
+		document := f.uploadOnlyPart(target, "video")
+		require.Contains(t, f.requireCode("InvalidRequest", "POST", target, document, "x-amz-checksum-crc32", crc).body, "CreateMultipartUpload")
+		f.requireSuccess("POST", target, document)
+	}
+}

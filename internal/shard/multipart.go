@@ -191,7 +191,7 @@ func (t *transaction) completeUpload(operation *object.CompleteUpload) *object.R
 	if failure != nil {
 		return newFailure(failure)
 	}
-	row, failure := newMultipartVersion(operation, upload, listed, sumPartSizes(manifest))
+	row, failure := t.newMultipartVersion(operation, upload, listed, sumPartSizes(manifest))
 	if failure != nil {
 		return newFailure(failure)
 	}
@@ -253,7 +253,7 @@ func (v *view) resolveParts(id object.UploadID, listed []object.Part) ([]manifes
 }
 
 // newMultipartVersion returns the row, without its content, of the version that parts with a total of size bytes make.
-func newMultipartVersion(
+func (t *transaction) newMultipartVersion(
 	operation *object.CompleteUpload, upload *uploadRow, parts []object.Part, size int64,
 ) (*versionRow, *object.Error) {
 	for _, part := range parts[:len(parts)-1] {
@@ -275,6 +275,10 @@ func newMultipartVersion(
 	row := &versionRow{Version: object.Version{Attributes: upload.Attributes, PartCount: len(parts)}}
 	row.Size, row.ETag = size, object.ComputeMultipartETag(parts)
 	row.Checksum = object.ComputeMultipartChecksum(settings, parts)
+	if expected.Algorithm != 0 && expected.Algorithm != row.Checksum.Algorithm && t.state.Version >= cluster.Version3 {
+		return nil, object.ErrInvalidRequest.WithMessage(
+			"Not every part has a %s checksum. Name that algorithm in CreateMultipartUpload, or omit the checksum.", expected.Algorithm)
+	}
 	if expected.Algorithm != 0 && !expected.HasSameValue(row.Checksum) {
 		return nil, object.ErrBadDigest.WithMessage(
 			"The parts have the %s checksum %q, expected %q.", expected.Algorithm, row.Checksum, expected)
