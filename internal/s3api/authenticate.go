@@ -38,6 +38,10 @@ func (r *request) authenticate() error {
 		if slices.Equal(r.http.Header["Cache-Control"], []string{"no-cache"}) && authorization.HasSignedHeader("pragma") && !authorization.HasSignedHeader("cache-control") {
 			r.http.Header.Del("Cache-Control")
 		}
+		if err == nil && r.isMutation() {
+			// The JavaScript SDK v2 signs this header only as a parameter.
+			err = r.hoistAbsentHeaders("Content-Type")
+		}
 	}
 	if err != nil && !errors.Is(err, sigv4.ErrUnsigned) {
 		return err
@@ -127,6 +131,18 @@ func (r *request) hoistQueryHeaders() error {
 			(name == "X-Amz-Checksum-Crc32" || name == sdkAlgorithmHeader)
 		if !isPlaceholder && !isSigV4Field(name) {
 			if err := r.hoistParameter(name, parameter.Value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hoistAbsentHeaders hoists each of the named parameters whose header the request lacks.
+func (r *request) hoistAbsentHeaders(names ...string) error {
+	for _, name := range names {
+		if value := r.query.Get(name); value != "" && r.http.Header.Values(name) == nil {
+			if err := r.hoistParameter(http.CanonicalHeaderKey(name), value); err != nil {
 				return err
 			}
 		}

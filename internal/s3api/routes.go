@@ -144,13 +144,26 @@ func (routes *router) findRoute(r *request) (*route, error) {
 			continue
 		}
 		for _, parameter := range r.query {
-			if !candidate.acceptsParameter(parameter) {
+			switch {
+			case candidate.acceptsParameter(parameter):
+			case !isRepeatedHeader(parameter.Name):
 				return nil, errNotImplemented.WithMessage("Query parameter %q is not implemented for this request.", parameter.Name)
+			case !slices.Equal(r.http.Header.Values(parameter.Name), []string{parameter.Value}):
+				return nil, object.ErrInvalidArgument.WithMessage("Query parameter %q needs a header with the same name and value.", parameter.Name)
 			}
 		}
 		return candidate, nil
 	}
 	return nil, errNotImplemented
+}
+
+// isRepeatedHeader reports whether the JavaScript SDK v2 repeats the header name in the query of a presigned URL.
+func isRepeatedHeader(name string) bool {
+	switch name {
+	case "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-MD5", "Content-Type":
+		return true
+	}
+	return false
 }
 
 func (o *route) acceptsParameter(parameter sigv4.Parameter) bool {

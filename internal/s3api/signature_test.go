@@ -9,6 +9,8 @@ import (
 	"maps"
 	"mime/multipart"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,4 +143,36 @@ func TestPostObject(t *testing.T) {
 		require.Equal(t, testCase.statusCode, response.status, "%.200v: %s", testCase, response.body)
 		f.requireContents("alice/cat.jpg", "data")
 	}
+}
+
+// The JavaScript SDK v2 repeats headers in the query. Its SigV4 URL has no other signature of Content-Type.
+func TestPresignedURLRepeatsHeadersInItsQuery(t *testing.T) {
+	root := newFixture(t)
+	anonymous := root.withKey(nil)
+	const dataMD5 = "jXd/OF09/siBXSD3SWAm3A=="
+	query := url.Values{"Content-Type": {"image/jpeg"}, "Content-MD5": {dataMD5}, "Cache-Control": {"max-age=60"}}
+	header := []string{"Content-MD5", dataMD5, "Cache-Control", "max-age=60"}
+	sigV2Target := buildSigV2Target("/photos/v2", query, "PUT\n"+dataMD5+"\nimage/jpeg\n"+lateExpiry+"\n/photos/v2")
+	for path, target := range map[string]string{
+		"/photos/v2": sigV2Target,
+		"/photos/v4": signer.PreSignV4(*anonymous.newRequest("PUT", "/photos/v4?"+query.Encode(), ""), rootKeyID, rootSecret, "", region, 60).URL.RequestURI(),
+	} {
+		for _, typeHeader := range [][]string{nil, {"Content-Type", "image/jpeg"}} {
+			anonymous.requireSuccess("PUT", target, "data", slices.Concat(header, typeHeader)...)
+			stored := root.requireSuccess("HEAD", path, "").header
+			require.Equal(t, "image/jpeg", stored.Get("Content-Type"))
+			require.Equal(t, "max-age=60", stored.Get("Cache-Control"))
+		}
+		anonymous.requireCode("BadDigest", "PUT", target, "other", header...)
+		for _, changed := range []testResponse{
+			anonymous.send("PUT", target, "other", "Content-MD5", "eV8yArF8trw9S3cdjGyerw==", "Cache-Control", "max-age=60"),
+			anonymous.send("PUT", target, "data", slices.Concat(header, []string{"Content-Type", "text/html"})...),
+			anonymous.send("PUT", strings.Replace(target, "image%2Fjpeg", "text%2Fhtml", 1), "data", header...),
+			anonymous.send("PUT", strings.Replace(target, "max-age", "s-maxage", 1), "data", header...),
+		} {
+			require.Contains(t, []string{"InvalidArgument", "SignatureDoesNotMatch"}, changed.code)
+		}
+	}
+	// SigV2 does not sign this parameter, so it cannot stand for its header.
+	anonymous.requireCode("InvalidArgument", "PUT", sigV2Target, "data")
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -137,15 +136,9 @@ func (r *request) parseSigV2Query() (accessKeyID, signature, date string, err er
 	if r.startTime.Unix() > expiry {
 		return "", "", "", sigv4.ErrExpired
 	}
-	for _, name := range []string{"content-type", "content-md5"} {
-		// The signature decides whether a header that differs from the parameter is allowed.
-		if value := r.query.Get(name); value != "" && r.http.Header.Values(name) == nil {
-			if err := r.hoistParameter(http.CanonicalHeaderKey(name), value); err != nil {
-				return "", "", "", err
-			}
-		}
-	}
-	return r.query.Get(sigV2KeyParameter), r.query.Get("Signature"), date, nil
+	// The signature decides whether a header that differs from the parameter is allowed.
+	err = r.hoistAbsentHeaders("content-type", "content-md5", "Content-Type", "Content-MD5")
+	return r.query.Get(sigV2KeyParameter), r.query.Get("Signature"), date, err
 }
 
 func (r *request) buildSigV2String(date, path string) string {
