@@ -10,7 +10,7 @@ repeated numbers [must start a new call](bug-proxy-replay-applies-twice.md).
 closes such connections too. The case passes directly and behind nginx, and fails behind the earlier configuration.
 
 A first version only added the header in nginx, and an independent test found two faults in it. nginx kept the connection open, so the client closed first and ran
-out of ports above 470 requests/s. With HTTP/2, which forbids the header, the DELETE still took effect twice. nginx now closes the connection itself, and refuses that SDK on HTTP/2.
+out of ports above 470 requests/s. With HTTP/2, which forbids the header, the DELETE still took effect twice. nginx now closes the connection itself, and [refuses that SDK's writes](bug-nginx-rule-for-cpp-has-side-effects.md) on HTTP/2.
 
 **Cost.** One connection, and with TLS one handshake, for each request of that SDK. Its latency was not measured. Four pyarrow processes read 1,700 times a second through nginx
 without an error, and the client still closed first in about 1% of the requests, or 4% without nginx.

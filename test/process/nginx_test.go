@@ -36,7 +36,8 @@ http {
 }`
 
 // startNginx serves deploy/nginx.conf in front of three upstream addresses until the test ends, and returns its URL.
-func startNginx(t *testing.T, bed *testbed.Testbed, upstreams []string) (string, error) {
+// edits alternates texts of that file and their replacements.
+func startNginx(t *testing.T, bed *testbed.Testbed, upstreams []string, edits ...string) (string, error) {
 	_, err := exec.LookPath("nginx")
 	prerequisite.Require(t, "nginx", err)
 	site, err := os.ReadFile("../../deploy/nginx.conf")
@@ -45,11 +46,11 @@ func startNginx(t *testing.T, bed *testbed.Testbed, upstreams []string) (string,
 	}
 	// This is the S3 port of a further node, so it is free.
 	address := net.JoinHostPort(bed.GetConfig().Host, strconv.Itoa(bed.GetConfig().BasePort+len(bed.ListNodes())))
-	replacements := []string{"listen 80;", "listen " + address + ";", "server_name s3.example.com;", "server_name " + bed.GetConfig().Host + ";"}
+	replacements := []string{"listen 80", "listen " + address, "server_name s3.example.com;", "server_name " + bed.GetConfig().Host + ";"}
 	for index, upstream := range upstreams {
 		replacements = append(replacements, fmt.Sprintf("192.0.2.%d:9000", index+1), upstream)
 	}
-	config := fmt.Sprintf(nginxMainConfig, address, strings.NewReplacer(replacements...).Replace(string(site)))
+	config := fmt.Sprintf(nginxMainConfig, address, strings.NewReplacer(replacements...).Replace(strings.NewReplacer(edits...).Replace(string(site))))
 	if strings.Contains(config, "192.0.2.") || strings.Count(config, address) != 2 {
 		return "", fmt.Errorf("the example addresses were not all replaced:\n%s", config)
 	}

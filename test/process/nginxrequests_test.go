@@ -164,3 +164,55 @@ func TestSDKForCppReusesNoConnectionToNginx(t *testing.T) {
 		return nil
 	})
 }
+
+// runEditedNginx runs test with nginx in front of a cluster. edits are those of startNginx.
+func runEditedNginx(t *testing.T, edits []string, test func(endpoint string)) {
+	runCluster(t, 3, func(_ context.Context, bed *testbed.Testbed) error {
+		var upstreams []string
+		for _, node := range bed.ListNodes() {
+			upstreams = append(upstreams, node.S3Address)
+		}
+		endpoint, err := startNginx(t, bed, upstreams, edits...)
+		require.NoError(t, err)
+		test(endpoint)
+		return nil
+	})
+}
+
+func fetchStatusAsSDKForCpp(t *testing.T, client *http.Client, method, target string) int {
+	request, err := http.NewRequestWithContext(t.Context(), method, target, nil)
+	require.NoError(t, err)
+	request.Header.Set("User-Agent", "aws-sdk-cpp/1.11.833")
+	response, err := client.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestAccessRuleOfNginxAppliesToTheSDKForCpp(t *testing.T) {
+	edits := []string{"location / {", "location / { auth_basic kavrel; auth_basic_user_file /dev/null;"}
+	runEditedNginx(t, edits, func(endpoint string) {
+		require.Equal(t, http.StatusUnauthorized, fetchStatusAsSDKForCpp(t, http.DefaultClient, http.MethodGet, endpoint+"/photos/key"))
+	})
+}
+
+func TestNginxRefusesOnlyWritesOfTheSDKForCppOverHTTP2(t *testing.T) {
+	transport := &http.Transport{Protocols: &http.Protocols{}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	runEditedNginx(t, []string{"listen 80;", "listen 80 http2;"}, func(endpoint string) {
+		for method, expected := range map[string]int{
+			http.MethodGet: http.StatusNotFound, http.MethodHead: http.StatusNotFound,
+			http.MethodPut: http.StatusHTTPVersionNotSupported, http.MethodPost: http.StatusHTTPVersionNotSupported, http.MethodDelete: http.StatusHTTPVersionNotSupported,
+		} {
+			require.Equal(t, expected, fetchStatusAsSDKForCpp(t, &http.Client{Transport: transport}, method, endpoint+"/absent/key"), method)
+		}
+	})
+}
+
+func TestNginxPassesThePathAndQueryOfTheSDKForCppUnchanged(t *testing.T) {
+	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
+		client, bucket := createBucketBehindNginx(t, bed, endpoint)
+		return runMultipartRound(ctx, s3.New(client.Options(), func(options *s3.Options) { options.AppID = "aws-sdk-cpp" }), bucket)
+	})
+}
