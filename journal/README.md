@@ -110,6 +110,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A request that a browser resent took effect twice](bug-browser-resend-applies-twice.md)
 - [A retry by the CRT client took effect twice](bug-crt-retry-applies-twice.md)
 - [An attempt took effect after another was refused](bug-refused-call-takes-effect.md)
+- [A read before the commit gave a retry an unrecorded 404](bug-read-gives-a-retry-an-unrecorded-404.md)
 - [A retry took effect twice during the upgrade from the first release](bug-releases-derive-different-request-ids.md)
 - [A slow control leader admitted a forgotten bucket attempt](bug-slow-control-leader-ignores-fence.md)
 - [Slow copies kept a gateway failing after an outage](bug-slow-copies-prolong-outage.md)
@@ -250,6 +251,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A CORS rule without a scheme, or with a list of headers, never matched](bug-cors-rule-without-scheme-never-matches.md)
 - [`Pragma: no-cache` was stored as `Cache-Control`](bug-pragma-is-stored-as-cache-control.md)
 - [`${filename}` dropped a backslash](bug-form-drops-backslash-of-file-name.md)
+- [`${filename}` keeps a Windows path](bug-file-name-keeps-a-windows-path.md)
+- [A correct checksum got `BadDigest` if the parts had none](bug-correct-checksum-gets-bad-digest.md)
+- [A presigned PUT of the JavaScript SDK v2 got 501](bug-presigned-url-repeats-headers.md)
 - [A tab, a control character or a final backslash got a wrong answer](bug-unusual-characters-in-requests.md)
 - [A page of versions was out of order](bug-version-page-is-unordered.md)
 - [One page of versions mixed two states of a key](bug-version-page-mixes-states.md)
@@ -322,6 +326,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Concurrent DeleteObjects calls exceeded the memory limit](bug-parallel-deletions-exceed-memory.md)
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)
+- [nginx refused reads of the C++ SDK, and skipped access rules for it](bug-nginx-rule-for-cpp-has-side-effects.md)
 - [Behind nginx with TLS, an upload's `Location` was an http:// URL](bug-location-has-the-wrong-scheme.md)
 - [A rolling restart cut slow downloads behind nginx](bug-restart-cuts-slow-download.md)
 - [A stop cut uploads and downloads after 20 s](bug-stop-cuts-slow-transfers.md)

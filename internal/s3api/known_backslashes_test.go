@@ -12,9 +12,16 @@ import (
 
 // A browser does not escape the backslashes of a file name.
 func TestKnownIssueFormReadsTwoBackslashesAsOne(t *testing.T) {
-	const expected = `a\\b`
+	expectWrongFileName(t, `a\\b`, `a\\b`)
+}
+
+func TestKnownIssueFormKeepsAWindowsPath(t *testing.T) {
+	expectWrongFileName(t, `C:\Users\anna\a.jpg`, "a.jpg")
+}
+
+func expectWrongFileName(t *testing.T, sent, expected string) {
 	upload, err := readForm("multipart/form-data; boundary=b",
-		strings.NewReader("--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\""+expected+"\"\r\n\r\ndata\r\n--b--\r\n"))
+		strings.NewReader("--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\""+sent+"\"\r\n\r\ndata\r\n--b--\r\n"))
 	require.NoError(t, err)
 	var violation error
 	if actual := upload.file.FileName(); actual != expected {
