@@ -188,6 +188,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A cluster that was held at version 1 kept that release's faults](bug-version-1-keeps-faults.md)
 - [The procedure for a wrong data directory lost writes](bug-wrong-directory-procedure-loses-writes.md)
 - [The documented backup silently omitted keys that rclone confuses](bug-backup-omits-colliding-keys.md)
+- [A backup to a file system silently dropped keys with an empty path segment](bug-backup-to-file-system-drops-keys.md)
 - [The list of lost objects waited for each shard](bug-list-of-lost-objects-times-out.md)
 - [The procedure for replicas that differ could wait for ever](bug-mismatch-procedure-never-ends.md)
 

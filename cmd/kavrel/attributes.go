@@ -49,7 +49,10 @@ func (f *attributeFlags) openBucket(t *terminal) (*backup.Bucket, error) {
 	}, errors.Join(keyErr, tlsErr)
 }
 
-type saveAttributesCommand struct{ attributeFlags }
+type saveAttributesCommand struct {
+	attributeFlags
+	HasS3Remote bool `name:"s3-remote" env:"KAVREL_S3_REMOTE" help:"Accept keys with an empty path segment, such as a//b, because the objects are copied to an S3 bucket."`
+}
 
 func (*saveAttributesCommand) Help() string {
 	return formatHelp("Saves what a copy of the objects lacks: the bucket's ACL and policy, and each object's ACL, metadata, tags, retention and legal hold.",
@@ -61,6 +64,7 @@ func (c *saveAttributesCommand) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return err
 	}
+	bucket.HasS3Remote = c.HasS3Remote
 	var result *backup.SaveResult
 	if err := writeFileAtomically(c.File, func(file io.Writer) (err error) {
 		output := bufio.NewWriter(file)

@@ -36,6 +36,8 @@ type Bucket struct {
 	Endpoint, Name string
 	Client         *http.Client
 	Signer         *sigv4.Signer
+	// HasS3Remote means that rclone copies the objects to an S3 bucket, which keeps empty path segments.
+	HasS3Remote bool
 	// ReportProgress receives the number of objects done, after each page of the listing.
 	ReportProgress func(objectCount int)
 	// ReportProblem receives each key that is not saved or restored whole. The calls are not concurrent.

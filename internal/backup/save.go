@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -45,7 +46,7 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error
 		for _, saved := range records {
 			if err == nil && saved != nil {
 				var problem string
-				if problem, err = describeOmission(ctx, saved, collisions); problem != "" {
+				if problem, err = b.describeOmission(ctx, saved, collisions); problem != "" {
 					result.OmittedCount++
 					b.ReportProblem(saved.Key, problem)
 				}
@@ -71,7 +72,7 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error
 }
 
 // describeOmission returns why rclone omits data because of the key of saved, or "".
-func describeOmission(ctx context.Context, saved *record, collisions *collisionFinder) (string, error) {
+func (b *Bucket) describeOmission(ctx context.Context, saved *record, collisions *collisionFinder) (string, error) {
 	switch other, err := collisions.findCollision(ctx, saved); {
 	case err != nil:
 		return "", err
@@ -81,6 +82,8 @@ func describeOmission(ctx context.Context, saved *record, collisions *collisionF
 		return `has the path segment "." or "..", or only slashes, so rclone omits it`, nil
 	case strings.ContainsAny(saved.Key, "\x00\u201b"):
 		return "has the character U+0000 or U+201B, which rclone cannot represent in a name", nil
+	case !b.HasS3Remote && !saved.isOmittedByRclone() && slices.Contains(strings.Split(saved.Key, "/"), ""):
+		return "has an empty path segment, so a file system stores it under another key, which may replace that object; pass --s3-remote if the copy goes to an S3 bucket", nil
 	}
 	return "", nil
 }

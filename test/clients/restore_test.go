@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,8 @@ import (
 const (
 	saveCommand    = "kavrel bucket save-attributes photos saved"
 	restoreCommand = "kavrel bucket restore-attributes photos saved"
+
+	saveForS3Command = saveCommand + " --s3-remote"
 )
 
 // startProxy returns an --endpoint flag. The proxy drops the connection of each PUT for which allowsPut returns false.
@@ -174,6 +177,7 @@ func TestDocumentedBackupRestoresEveryObjectWithItsMetadata(t *testing.T) {
 	requireProgram(t, "rclone", "version")
 	t.Parallel()
 	backupLines, restoreLines, _ := readBackupCommands(t)
+	backupLines[1] = strings.Replace(backupLines[1], "save-attributes", "save-attributes --s3-remote", 1)
 	source := startSite(t, t.TempDir())
 	source.requireStatus(200, "PUT", "?x-amz-bucket-object-lock-enabled=true", "")
 	paths := []string{url.PathEscape("caf\u00e9"), url.PathEscape("cafe\u0301"), "tier?x-amz-meta-tier=g%C3%B6ld&x-amz-meta-empty=&x-amz-meta-mtime=noon", "a//b", "a"}
@@ -208,11 +212,11 @@ func TestDocumentedBackupRestoresEveryObjectWithItsMetadata(t *testing.T) {
 		}
 	}
 
-	require.Contains(t, source.runCommands(saveCommand), "omits 3 noncurrent versions")
+	require.Contains(t, source.runCommands(saveForS3Command), "omits 3 noncurrent versions")
 	source.requireStatus(200, "PUT", "/a/../b", "data")
-	source.requireFailure(saveCommand, `"a/../b" has the path segment`)
+	source.requireFailure(saveForS3Command, `"a/../b" has the path segment`)
 	source.requireStatus(200, "PUT", "//", "data")
-	source.requireFailure(saveCommand, "cannot copy 2 objects")
+	source.requireFailure(saveForS3Command, "cannot copy 2 objects")
 }
 
 func TestRestoreLeavesNoPublicVersionOfAPrivateObject(t *testing.T) {
@@ -272,10 +276,40 @@ func TestSaveFailsIfRcloneOmitsAKey(t *testing.T) {
 			for _, key := range keys {
 				source.requireStatus(200, "PUT", "/"+url.PathEscape(key), key)
 			}
-			_, saveErr := source.tryCommand(saveCommand)
+			_, saveErr := source.tryCommand(saveForS3Command)
 			source.runCommands(copyCommand)
 			isWhole := strings.Contains(source.runCommands("kavrel bucket save-attributes copy copied --json || true"), fmt.Sprintf(`"object_count": %d,`, len(keys)))
 			require.Equal(t, isWhole, saveErr == nil, "keys %q, error %v", keys, saveErr)
+		})
+	}
+}
+
+func TestSaveNamesEachKeyThatAFileSystemRemoteLoses(t *testing.T) {
+	requireProgram(t, "rclone", "version")
+	t.Parallel()
+	backupLines, _, _ := readBackupCommands(t)
+	copyCommand := strings.NewReplacer("kavrel:photos", "kavrel:photos --retries 1", "offsite:photos", "copy").Replace(backupLines[2])
+	for _, testCase := range []struct {
+		otherKey, key string
+		isPreserved   bool
+	}{
+		{"album/1", "album//1", false}, {"2", "/2", false}, {"other", "a//b", false}, {"other", "album/", false}, {"album/1", "album/2", true},
+	} {
+		t.Run(testCase.key, func(t *testing.T) {
+			t.Parallel()
+			source := startSite(t, t.TempDir())
+			source.runCommands("kavrel bucket create photos")
+			source.requireStatus(200, "PUT", "/marker/", "")
+			for _, key := range []string{testCase.otherKey, testCase.key} {
+				source.requireStatus(200, "PUT", "/"+url.PathEscape(key), key)
+			}
+			files := strings.Fields(source.runCommands(copyCommand+" || true", "rclone lsf --recursive --files-only copy"))
+			require.Equal(t, testCase.isPreserved, slices.Contains(files, testCase.key), files)
+			if testCase.isPreserved {
+				source.runCommands(backupLines[1])
+			} else {
+				source.requireFailure(backupLines[1], fmt.Sprintf("%q has an empty path segment", testCase.key))
+			}
 		})
 	}
 }
