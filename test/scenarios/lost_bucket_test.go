@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -13,18 +14,33 @@ import (
 )
 
 // recoverWithoutBucket wipes the only nodes whose map has a bucket with 80 objects, and returns an export of that map.
-// Those nodes have truncated the log of the shard and sent a snapshot, so only the control group has diverged.
+// The shard has no majority during the original history, so only the control group diverges.
 func (f *fixture) recoverWithoutBucket() (export *adminapi.Backup) {
-	f.createTwoHistories(func(m *machine) { f.writeHistory(m, "original", 10, 0) }, func(m *machine) {
-		f.writeHistory(m, "restored", 0, 80)
-		export = requireAdminCall(f.t, m, adminapi.Export, adminapi.Empty{})
-	})
-	for _, m := range f.ListMachines()[1:] {
-		m.Wipe()
-	}
-	f.startMachines(f.ListMachines()[1:]...)
+	survivor, restored, absent := f.GetMachine(0), f.GetMachine(1), f.GetMachine(2)
+	absent.Kill()
+	restoreImage := restored.CaptureMemoryImage()
+	f.Network.Isolate(restored.Name)
+	f.startMachines(restored)
+	require.NoError(f.t, restored.GetNode().Host.QuarantineReplica(onlyShard, errors.New("the shard must have no majority")))
+	f.Network.Reconnect(restored.Name)
 	time.Sleep(10 * time.Second)
-	requireAdminCall(f.t, f.GetMachine(0), adminapi.Recover, adminapi.RecoverRequest{})
+	f.writeHistory(survivor, "original", 10, 0)
+	survivor.Kill()
+	restoreImage()
+	f.startMachines(restored, absent)
+	time.Sleep(10 * time.Second)
+	f.writeHistory(restored, "restored", 0, 80)
+	export = requireAdminCall(f.t, restored, adminapi.Export, adminapi.Empty{})
+	f.startMachines(survivor)
+	time.Sleep(10 * time.Second)
+	restored.Wipe()
+	absent.Wipe()
+	f.startMachines(restored)
+	time.Sleep(10 * time.Second)
+	for _, group := range requireAdminCall(f.t, survivor, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{absent.Name}}).Groups {
+		require.Equal(f.t, group.Group == "control", group.IsDiverged, "group %s", group.Group)
+	}
+	f.startMachines(absent)
 	f.requireHealed()
 	return export
 }
