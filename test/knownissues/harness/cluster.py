@@ -20,7 +20,7 @@ MEMORY_MIB = 256
 class Node:
     def __init__(self, cluster, index, zone):
         self.cluster, self.zone, self.name, self.ip_address = cluster, zone, f"node{index + 1}", f"127.0.0.{index + 11}"
-        self.peer_address, self.s3_address, self.admin_address, self.proxy_address = (f"{self.ip_address}:{port}" for port in range(9000, 9004))
+        self.peer_address, self.s3_address, self.admin_address = (f"{self.ip_address}:{port}" for port in range(9000, 9003))
         self.data_directory = os.path.join(cluster.directory, self.name)
         self.runtime_directory, self.log_path = self.data_directory + ".runtime", self.data_directory + ".log"
         self.extra_arguments, self.extra_environment, self.open_file_limit, self.process = [], {}, None, None
@@ -59,11 +59,6 @@ class Node:
     def read_log(self):
         with open(self.log_path, errors="replace") as log_file:
             return log_file.read()
-
-    def read_memory_mib(self, field):
-        """Returns the field VmRSS (resident) or VmHWM (its peak) of the process."""
-        with open(f"/proc/{self.process.pid}/status") as status_file:
-            return int(re.search(rf"{field}:\s+(\d+)", status_file.read())[1]) // 1024
 
     def read_metric(self, name):
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self.admin_address}/metrics", timeout=60) as response:

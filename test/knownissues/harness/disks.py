@@ -1,16 +1,13 @@
-"""Small volumes, and a disk with faults. The mounts end with the namespace that `run` created."""
+"""Small volumes, and a disk that can hang. The mounts end with the namespace that `run` created."""
 
 import ctypes
 import errno
-import fcntl
 import multiprocessing
 import os
 import struct
 import subprocess
 import tempfile
 import time
-
-from harness.scenario import require
 
 BLOCK_SIZE = 4096
 
@@ -33,8 +30,7 @@ def invert_byte(path, offset):
 
 
 class FaultyDisk:
-    """An ext4 volume at mount_point, whose image is served by FUSE. It answers nothing while is_hung.value is set.
-    A bad block gives EIO until it is written again, as on a real drive."""
+    """An ext4 volume at mount_point, whose image is served by FUSE. It answers nothing while is_hung.value is set."""
 
     def __init__(self, size_mib):
         self.mount_point = tempfile.mkdtemp()
@@ -42,7 +38,7 @@ class FaultyDisk:
         with open(self.image_path, "wb") as image, open(fuse_path, "wb"):
             image.truncate(size_mib << 20)
         subprocess.run(["mkfs.ext4", "-q", "-b", str(BLOCK_SIZE), "-m", "0", "-E", "lazy_itable_init=0,lazy_journal_init=0", self.image_path], check=True)
-        self.bad_blocks, self.is_hung = multiprocessing.RawArray("b", (size_mib << 20) // BLOCK_SIZE), multiprocessing.RawValue("b")
+        self.size_bytes, self.is_hung = size_mib << 20, multiprocessing.RawValue("b")
         descriptor = os.open("/dev/fuse", os.O_RDWR)
         options = f"fd={descriptor},rootmode=100600,user_id=0,group_id=0".encode()
         if ctypes.CDLL(None, use_errno=True).mount(b"faulty", fuse_path.encode(), b"fuse", ctypes.c_ulong(0), options) != 0:
@@ -67,30 +63,15 @@ class FaultyDisk:
         if opcode == 26:  # INIT, with FUSE_BIG_WRITES and FUSE_MAX_PAGES
             return 0, struct.pack("<IIIIHHIIH34x", 7, 31, 0, 1 << 5 | 1 << 22, 16, 12, 1 << 20, 1, 256)
         if opcode in (3, 4):  # GETATTR, SETATTR
-            size = len(self.bad_blocks) * BLOCK_SIZE
+            size = self.size_bytes
             return 0, struct.pack("<QII6Q10I", 3600, 0, 0, 1, size, size // 512, 0, 0, 0, 0, 0, 0, 0o100600, 1, 0, 0, 0, BLOCK_SIZE, 0)
         if opcode == 14:  # OPEN, with FOPEN_DIRECT_IO
             return 0, struct.pack("<QII", 0, 1, 0)
         if opcode in (15, 16):  # READ, WRITE
             offset, size = struct.unpack_from("<QI", payload, 8)
-            first, end = offset // BLOCK_SIZE, min(-(-(offset + size) // BLOCK_SIZE), len(self.bad_blocks))
             if opcode == 16:
-                self.bad_blocks[first:end] = [0] * (end - first)
                 return 0, struct.pack("<II", os.pwrite(image, payload[40:40 + size], offset), 0)
-            if any(self.bad_blocks[first:end]):
-                return errno.EIO, b""
             return 0, os.pread(image, size, offset)
         if opcode in (18, 20, 25):  # RELEASE, FSYNC, FLUSH
             return 0, b""
         return errno.ENOSYS, b""
-
-    def add_bad_block(self, path, offset):
-        """Makes the block that holds byte offset of the file at path unreadable, and evicts that file from the page cache."""
-        with open(path, "rb") as file:
-            os.fsync(file.fileno())
-            request = bytearray(struct.pack("<QQIIII", offset, 1, 1, 0, 1, 0) + bytes(56))
-            fcntl.ioctl(file, 0xC020660B, request)  # FS_IOC_FIEMAP
-            require(struct.unpack_from("<I", request, 20)[0] == 1, f"{path} has no extent at offset {offset}")
-            logical, physical = struct.unpack_from("<QQ", request, 32)
-            self.bad_blocks[(physical + offset - logical) // BLOCK_SIZE] = 1
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -4,7 +4,6 @@ import collections
 import hashlib
 import hmac
 import http.client
-import itertools
 import re
 import socket
 import threading
@@ -96,30 +95,3 @@ class Client:
         response = self.send_request(method, path, body, query, headers)
         require(response.status // 100 == 2, f"{method} {path[:80]}: status {response.status}, expected 2xx: {response.body[:300]!r}")
         return response
-
-
-class WriteLoad:
-    """A context manager that sends puts_per_second PUTs of new keys to nodes, and counts their statuses."""
-
-    def __init__(self, nodes, puts_per_second):
-        self.nodes, self.puts_per_second = nodes, puts_per_second
-        self.statuses, self.sequence, self.is_stopping = collections.Counter(), itertools.count(), threading.Event()
-        self.threads = [threading.Thread(target=self.send_puts, daemon=True) for _ in range(8)]
-
-    def send_puts(self):
-        for index in self.sequence:
-            if self.is_stopping.wait(self.start_time + index / self.puts_per_second - time.monotonic()):
-                return
-            key = f"load-{self.start_time}-{index}"
-            self.statuses[self.nodes[index % len(self.nodes)].client.send_request("PUT", f"/photos/{key}", generate_body(key, 4096)).status] += 1
-
-    def __enter__(self):
-        self.start_time = time.monotonic()
-        for thread in self.threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *_):
-        self.is_stopping.set()
-        for thread in self.threads:
-            thread.join()
