@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import resource
 import shutil
 import signal
 import subprocess
@@ -23,7 +22,7 @@ class Node:
         self.peer_address, self.s3_address, self.admin_address = (f"{self.ip_address}:{port}" for port in range(9000, 9003))
         self.data_directory = os.path.join(cluster.directory, self.name)
         self.runtime_directory, self.log_path = self.data_directory + ".runtime", self.data_directory + ".log"
-        self.extra_arguments, self.extra_environment, self.open_file_limit, self.process = [], {}, None, None
+        self.extra_arguments, self.extra_environment, self.process = [], {}, None
         self.binary, self.client = os.environ["KAVREL_BINARY"], Client(self.s3_address)
 
     def start(self):
@@ -35,12 +34,8 @@ class Node:
             *self.cluster.server_arguments, *self.extra_arguments,
         ]
         with open(self.log_path, "ab") as log_file:
-            self.process = subprocess.Popen(command, env=ENVIRONMENT | self.extra_environment, stdout=log_file, stderr=log_file, preexec_fn=self.apply_limits)
+            self.process = subprocess.Popen(command, env=ENVIRONMENT | self.extra_environment, stdout=log_file, stderr=log_file)
         self.client = Client(self.s3_address)
-
-    def apply_limits(self):
-        if self.open_file_limit:
-            resource.setrlimit(resource.RLIMIT_NOFILE, (self.open_file_limit, self.open_file_limit))
 
     def is_running(self):
         return self.process is not None and self.process.poll() is None
