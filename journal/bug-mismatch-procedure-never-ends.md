@@ -10,4 +10,7 @@ Repeating the step was tried first, but each stop can hand the leadership to the
 snapshots replace their states, which [no longer happens](bug-outage-decides-a-mismatch.md). Rotating the leadership by itself was rejected:
 the leader could change between the operator's check and the rebuild, which would then copy a rejected state.
 
+A later test on the real programs lost nothing in 11 runs. In two of its eight interrupted runs, the kept node restarted between the steps, so the rebuilt node
+copied a rejected state and the 503s outlasted both rounds. Two more rounds healed the run that was continued. The procedure now says to start again.
+
 **Test.** `TestOperatorCanKeepAnyOfThreeStates` follows the steps for each of three different states.
