@@ -25,3 +25,4 @@ recognizes a late attempt from before a correction of the client's clock, and ho
   So does one that was delayed before a proxy that signs requests. Each takes two faults or an unusual setup, while the bug took one restart.
 
 **Tests.** `TestLowerAttemptNumberWithALaterSigningTimeStartsANewCall`, `TestProxyReplayOfANewCallWithALowerAttemptNumberHasNoEffect` and `TestSigningTimesStartNoNewCallAtVersion2` in `test/scenarios`.
+`TestKnownIssueLateAttemptWithALaterSigningTimeTakesEffectTwice` shows the second point of what remains.
