@@ -143,6 +143,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A return to 1d27b62 deleted the quarantine files of an interrupted salvage](bug-rollback-deletes-staged-quarantine.md)
 - [The entries that blocked the log used up a follower's ballast](bug-entry-backlog-exhausts-ballast.md)
 - [A shard that did not fit kept its node's other shards behind](bug-oversized-shard-keeps-node-critical.md)
+- [Bulk deletes on full metadata volumes ended every node](bug-bulk-deletes-exhaust-full-volumes.md)
 
 ### Recovery, backup and upgrade
 

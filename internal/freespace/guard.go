@@ -18,7 +18,9 @@ import (
 const (
 	checkInterval = time.Second
 	// ballastMemtableCount covers the logs and the flushes of one start.
-	ballastMemtableCount   = 8
+	ballastMemtableCount = 8
+	// restartMemtableCount covers one log, its flush and the next log.
+	restartMemtableCount   = 3
 	maxBallastReserveCount = 4
 	maxBallastBytes        = 1 << 30
 	// minFreeBytes is what a growing ballast leaves to the other files of the volume.
@@ -93,6 +95,7 @@ func NewGuard(config Config) *Guard {
 	}
 	g.status.Store(&Status{})
 	g.pending.headroomBytes.Store(math.MaxInt64)
+	g.pending.deleteHeadroomBytes.Store(math.MaxInt64)
 	return g
 }
 
@@ -156,7 +159,8 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	requiredBytes := int64(ballastMemtableCount*store.Options.MemTableSize + store.Metrics().Table.Local.LiveSize)
 	reserveBytes := g.config.Reserve.GetBytes(status.CapacityBytes)
 	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
-	g.pending.recordMeasurement(usableBytes-targetBytes/2, usableBytes-targetBytes/4)
+	restartBytes := min(targetBytes/4, restartMemtableCount*int64(store.Options.MemTableSize))
+	g.pending.recordMeasurement(usableBytes-targetBytes/2, usableBytes-targetBytes/4, usableBytes-restartBytes)
 	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
 	switch {
 	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.LacksSpace():

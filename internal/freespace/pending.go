@@ -8,6 +8,8 @@ import (
 const (
 	// entryAmplification covers the copies of a log entry: its row and those of the state, each in a log and in a table.
 	entryAmplification = 4
+	// deleteAmplification also covers the deletes that other leaders admit at the same time.
+	deleteAmplification = 3 * entryAmplification
 	// pendingInterval is the least time for which an accepted entry counts as not yet measured.
 	pendingInterval = time.Second
 )
@@ -20,11 +22,14 @@ type pendingEntries struct {
 	headroomBytes atomic.Int64
 	// blockingHeadroomBytes is the usable space above a quarter of a full ballast.
 	blockingHeadroomBytes atomic.Int64
-	rotationTime          time.Time
+	// deleteHeadroomBytes is the usable space above what a restart needs.
+	deleteHeadroomBytes atomic.Int64
+	rotationTime        time.Time
 }
 
 // recordMeasurement must not overlap with itself.
-func (p *pendingEntries) recordMeasurement(headroomBytes, blockingHeadroomBytes int64) {
+func (p *pendingEntries) recordMeasurement(headroomBytes, blockingHeadroomBytes, deleteHeadroomBytes int64) {
+	p.deleteHeadroomBytes.Store(deleteHeadroomBytes)
 	p.headroomBytes.Store(headroomBytes)
 	p.blockingHeadroomBytes.Store(blockingHeadroomBytes)
 	if time.Since(p.rotationTime) >= pendingInterval {
@@ -37,7 +42,7 @@ func (p *pendingEntries) estimateBytes() int64 {
 	return entryAmplification * (p.currentBytes.Load() + p.previousBytes.Load())
 }
 
-// RecordEntries counts byteCount of log entries that a follower has accepted.
+// RecordEntries counts byteCount of log entries that a follower has accepted, or of deletes that a leader proposes.
 func (g *Guard) RecordEntries(byteCount int) { g.pending.currentBytes.Add(int64(byteCount)) }
 
 // HasSpaceForEntries reports whether the measured level is below LevelCritical, and the recent entries cannot raise it to that.
@@ -48,4 +53,10 @@ func (g *Guard) HasSpaceForEntries() bool {
 // HasSpaceForBlockingEntries reports whether the recent entries leave a quarter of a full ballast for a restart.
 func (g *Guard) HasSpaceForBlockingEntries() bool {
 	return g.pending.estimateBytes() <= g.pending.blockingHeadroomBytes.Load()
+}
+
+// HasSpaceForDeletes reports whether byteCount of deletes and the recent entries leave the space for a restart.
+// A delete needs space for its entry and its tombstones until a compaction frees any.
+func (g *Guard) HasSpaceForDeletes(byteCount int) bool {
+	return g.pending.estimateBytes()+deleteAmplification*int64(byteCount) <= g.pending.deleteHeadroomBytes.Load()
 }

@@ -71,7 +71,8 @@ type Config struct {
 	AcceptsBlockingEntries func() bool
 	// OnEntriesAccepted, unless nil, receives the size of each entry of an accepted message. It must not block.
 	OnEntriesAccepted func(byteCount int)
-	// LacksSpace, unless nil, reports whether a replica may take only a snapshot that frees space. It must not block.
+	// LacksSpace, unless nil, reports whether a replica must keep a short log, and may take only a snapshot that frees space.
+	// It must not block.
 	LacksSpace func() bool
 	// DelaysSnapshots, unless nil, reports whether a replica must pause between two snapshots, because one may not fit.
 	// LacksSpace implies it. It must not block.

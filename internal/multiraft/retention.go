@@ -14,6 +14,8 @@ import (
 
 const (
 	maxRetentionFactor = 32
+	// criticalRetainedWeight replaces a higher Config.RetainedEntryCount while Config.LacksSpace is true.
+	criticalRetainedWeight = 128
 	// An entry weighs one, plus one for each entryWeightBytes of its data. So a limit on weight also limits bytes.
 	entryWeightBytes = 2 << 10
 )
@@ -67,22 +69,33 @@ func (s sentSnapshot) isRunning() bool { return s.index != 0 && s.deliveryIndex 
 
 // truncateLog keeps applied entries that weigh RetainedEntryCount. For a member that is not retiring, a leader also keeps
 // the entries that are written during a snapshot's transfer, and maxRetentionFactor times that weight while it catches up.
+// Without space, it keeps only criticalRetainedWeight of the entries that no member is known to need.
 func (g *Group) truncateLog(batch *pebble.Batch) error {
 	retainedWeight, getPosition := g.host.config.RetainedEntryCount, g.storage.weights.getPosition
 	truncated, applied := g.storage.truncated.Index, g.storage.applied.Index
 	getWeightAfter := func(index uint64) uint64 { return getPosition(applied) - getPosition(index) }
+	minWeight := retainedWeight
+	if lacksSpace := g.host.config.LacksSpace; lacksSpace != nil && lacksSpace() {
+		minWeight = min(retainedWeight, criticalRetainedWeight)
+	}
 	// Truncating in steps keeps range deletions rare.
-	stepWeight := retainedWeight/4 + 1
-	if getWeightAfter(truncated) < retainedWeight+stepWeight {
+	stepWeight := minWeight/4 + 1
+	if getWeightAfter(truncated) < minWeight+stepWeight {
 		return nil
 	}
-	limit := truncated + uint64(sort.Search(int(applied-truncated), func(offset int) bool {
-		return getWeightAfter(truncated+uint64(offset)+1) < retainedWeight
-	}))
-	index := limit
+	findLimit := func(weight uint64) uint64 {
+		return truncated + uint64(sort.Search(int(applied-truncated), func(offset int) bool {
+			return getWeightAfter(truncated+uint64(offset)+1) < weight
+		}))
+	}
+	limit, index := findLimit(retainedWeight), findLimit(minWeight)
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := cluster.ReplicaID(id)
 		sent := g.sentSnapshots[member]
+		if g.status.Load().IsLeader && progress.Match >= truncated {
+			// A member that is short of space too could not store a snapshot.
+			index = min(index, max(progress.Match, limit))
+		}
 		isCatchingUp := sent.index != 0 || progress.State == tracker.StateReplicate
 		isWithinLimit := sent.isRunning() || getWeightAfter(max(truncated, sent.deliveryIndex)) < maxRetentionFactor*retainedWeight
 		if isCatchingUp && isWithinLimit && !g.isRetiring(member) {

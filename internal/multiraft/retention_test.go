@@ -115,3 +115,30 @@ func TestQueuedSnapshotRetainsNoLogAndIsSentOnce(t *testing.T) {
 		require.Len(t, sender.host.snapshotSlots, maxOutgoingSnapshotCount-1)
 	})
 }
+
+func TestNodeWithoutSpaceRetainsOnlyTheEntriesThatAMemberNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 3 * criticalRetainedWeight
+		c := newTestCluster(t, 3, 3)
+		leader := c.waitForLeader()
+		group := c.getGroup(leader)
+		writeEntries := func() (retainedCount uint64) {
+			for range entryCount {
+				c.write("entry")
+			}
+			retainedCount, err := callInGroup(t.Context(), group, func() uint64 { return group.storage.applied.Index - group.storage.truncated.Index })
+			require.NoError(t, err)
+			return retainedCount
+		}
+		_, err := callInGroup(t.Context(), group, func() bool {
+			group.host.config.RetainedEntryCount, group.host.config.LacksSpace = defaultRetainedEntryCount, func() bool { return true }
+			return true
+		})
+		require.NoError(t, err)
+		require.Less(t, writeEntries(), uint64(2*criticalRetainedWeight))
+
+		c.Network.Isolate(transporttest.GetHostName((leader + 1) % 3))
+		time.Sleep(10 * time.Second)
+		require.GreaterOrEqual(t, writeEntries(), uint64(entryCount))
+	})
+}

@@ -144,6 +144,9 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 			return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
 		}
 		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
+	case !s.admitDelete(request.Command):
+		refusal := object.ErrServiceUnavailable.WithMessage("A metadata volume has no space for more deletes until earlier ones are compacted or space is freed.")
+		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
 	}
 	startTime := time.Now()
 	result, err := s.proposeAtShardTime(ctx, group, *request.Command)

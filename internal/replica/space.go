@@ -175,7 +175,23 @@ func buildSpaceRefusal(command *object.Command) *object.Error {
 	return object.ErrInsufficientStorage
 }
 
-// NewEntryFilter returns a multiraft.Config.AcceptsEntry that keeps the last space of a node for deletes and restarts.
+// admitDelete reports whether this node has space to propose command, which need not be a delete, and counts it if so.
+func (s *Service) admitDelete(command *object.Command) bool {
+	if command.Delete == nil {
+		return true
+	}
+	byteCount := 0
+	for _, item := range command.Delete.Items {
+		byteCount += len(item.Key)
+	}
+	if !s.config.Space.HasSpaceForDeletes(byteCount) {
+		return false
+	}
+	s.config.Space.RecordEntries(byteCount)
+	return true
+}
+
+// NewEntryFilter returns a multiraft.Config.AcceptsEntry that keeps the last space of a node for deletes, and the very last for restarts.
 func NewEntryFilter(space *freespace.Guard) func(cluster.GroupID, []byte) bool {
 	return func(group cluster.GroupID, data []byte) bool {
 		if space.HasSpaceForEntries() || group == cluster.ControlGroup {
@@ -183,6 +199,6 @@ func NewEntryFilter(space *freespace.Guard) func(cluster.GroupID, []byte) bool {
 		}
 		command, err := object.DecodeEntry(data)
 		// An entry that cannot be decoded is left to Apply, which reports it.
-		return err != nil || !command.AddsData()
+		return err != nil || !command.AddsData() && (command.Delete == nil || space.HasSpaceForDeletes(0))
 	}
 }

@@ -1,7 +1,10 @@
 package scenarios
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"net"
@@ -269,6 +272,55 @@ func TestShardThatDoesNotFitOnAVolumeLeavesTheOtherShardsComplete(t *testing.T) 
 		require.NoError(t, target.GetExitError())
 		target.ClearMetadataVolume()
 		f.requireHealed()
+	})
+}
+
+// deleteOnCriticalVolumes sends deletes that are larger than the remaining ballast, and requires that no node exits.
+// repeatDelete sends the last one again and reports whether it succeeded.
+func (f *fixture) deleteOnCriticalVolumes(gateway *machine) (repeatDelete func() bool) {
+	f.putObjects(gateway, 3)
+	documents := make([]string, 20)
+	// A delete of an absent key needs a log entry too.
+	for index := range 500 * len(documents) {
+		key := hex.EncodeToString(makeBody(500))
+		if index%4 == 0 {
+			f.requireStatus(http.StatusOK, gateway, http.MethodPut, key, nil)
+		}
+		documents[index/500] += "<Object><Key>" + key + "</Key></Object>"
+	}
+	time.Sleep(5 * time.Second)
+	for _, m := range f.ListMachines() {
+		m.FillMetadataVolume(-m.GetNode().Space.GetStatus().BallastBytes / 2)
+	}
+	time.Sleep(5 * time.Second)
+	deleteObjects := func(document string) bool {
+		body := []byte("<Delete><Quiet>true</Quiet>" + document + "</Delete>")
+		digest := md5.Sum(body)
+		header := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(digest[:])}}
+		response, err := gateway.SendS3Request(f.t.Context(), simcluster.Request{Method: http.MethodPost, Target: "/" + bucketName + "?delete", Header: header, Body: body})
+		for _, m := range f.ListMachines() {
+			require.NoError(f.t, m.GetExitError())
+		}
+		require.NoError(f.t, err)
+		return response.Status == http.StatusOK && !bytes.Contains(response.Body, []byte("<Error>"))
+	}
+	f.deleteObject(gateway, formatKey(0))
+	for _, document := range documents {
+		deleteObjects(document)
+		time.Sleep(time.Second)
+	}
+	return func() bool { return deleteObjects(documents[len(documents)-1]) }
+}
+
+func TestBulkDeletesOnFullVolumesStopNoNode(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 4}, func(t *testing.T, f *fixture) {
+		repeatDelete := f.deleteOnCriticalVolumes(f.GetMachine(0))
+		f.requireObjects(f.GetMachine(0))
+		for _, m := range f.ListMachines() {
+			m.ClearMetadataVolume()
+		}
+		f.requireHealed()
+		f.waitUntil("deletes succeed again", time.Minute, repeatDelete)
 	})
 }
 
