@@ -26,8 +26,24 @@ usable disk, and the command waited until its timeout.
 
 Trusting every disk whose segments the metadata knows was rejected: indexing a disk to serve its reads would make it known.
 
-A directory that has segments but no intact label is still adopted, as the repair of a damaged label.
-`chunkstore.TestKnownIssueAnotherClusterAdoptsADiskWithoutItsLabel` shows the adoption. The deletion that follows is read from the code.
+## A disk without a label
+
+A directory with segments but no intact label was still adopted, as the repair of a damaged label. That now takes a segment that the metadata knows, as
+it already did for a bad sector in the label. Otherwise the disk stays out of service and is not indexed, and `cluster init` is refused.
+Three real nodes without labels refused a new cluster, left their files unchanged, and healed with their own metadata.
+
+**Cost.** A disk that loses its label and its metadata during one downtime needs an operator, and serves no read until then. An interrupted wipe can leave that state.
+A running node rewrites a damaged label within seconds.
+
+| Option | Why not |
+|---|---|
+| Index the disk to serve its reads | Its segments would then be known. |
+| Rename the segments and use the disk | That modifies another cluster's disk, and may leave no space for the rebuild. |
+| Put the cluster's ID into each segment | It changes the format, and existing segments have none. |
+
+**What remains.** A node indexes a labeled disk before it has a map, and one with an earlier release's label to serve its reads. If that label is lost afterwards, the
+segments are known. A fix needs a durable row for each disk that is indexed but not adopted, and was not tried.
+`chunkstore.TestKnownIssueAnotherClusterAdoptsAnIndexedDiskWithoutItsLabel` shows the adoption. The deletion that follows is read from the code.
 
 ## Tests
 
