@@ -115,12 +115,9 @@ func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket
 // FinishBucketDeletion removes a bucket that every shard has sealed with bucket.DeletionAttempt. It succeeds if
 // the bucket is already removed, and returns ErrConflict if the attempt was canceled.
 func (c *Client) FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
-	now := c.config.Clock.Now()
-	if c.services.WaitForTime != nil {
-		var err error
-		if now, err = c.services.WaitForTime(ctx); err != nil {
-			return err
-		}
+	now, err := c.waitForTime(ctx)
+	if err != nil {
+		return err
 	}
 	return c.executeAndConfirm(ctx, &command{DeleteBucket: bucket, UnixMilli: now.UnixMilli()})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"encoding/binary"
 	"testing"
 	"time"
@@ -53,5 +54,25 @@ func TestSlowLeaderKeepsTheFenceOfBucketCalls(t *testing.T) {
 		require.NoError(t, node.Agent.config.Metadata.Set(makeCallWindowKey(), codec.Marshal(&window), nil))
 		require.NoError(t, recordAttempt(1, 1, now))
 		require.ErrorIs(t, recordAttempt(2, 2, now.Add(-2*time.Hour)), ErrCallExpired)
+	})
+}
+
+// The only node is the gateway and the leader, and its own clock is a day slow.
+func TestSlowLeaderRefusesItsOwnAttemptBehindTheFence(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		node, now := c.nodes[0], time.Now().Add(24*time.Hour)
+		var clockErr error
+		node.stop()
+		node.waitForTime = func(context.Context) (time.Time, error) { return now, clockErr }
+		c.start(node)
+		window := callWindowRow{Window: object.CallWindow{Generation: 2, FenceUnixMilli: now.Add(-time.Hour).UnixMilli()}}
+		require.NoError(t, node.Agent.config.Metadata.Set(makeCallWindowKey(), codec.Marshal(&window), nil))
+		recordAttempt := func(signedTime time.Time) error {
+			return node.RecordCall(t.Context(), &object.Call{AttemptNumber: 1, SignedUnixMilli: signedTime.UnixMilli()}, CallResult{})
+		}
+		require.ErrorIs(t, recordAttempt(now.Add(-2*time.Hour)), ErrCallExpired)
+		require.NoError(t, recordAttempt(now))
+		clockErr = object.ErrServiceUnavailable
+		require.ErrorIs(t, recordAttempt(now), ErrUnavailable)
 	})
 }

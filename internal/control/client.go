@@ -87,6 +87,14 @@ func (c *Client) runSyncs() {
 	}
 }
 
+// waitForTime returns the result of Services.WaitForTime, or the time of Config.Clock if that is nil.
+func (c *Client) waitForTime(ctx context.Context) (time.Time, error) {
+	if c.services.WaitForTime == nil {
+		return c.config.Clock.Now(), nil
+	}
+	return c.services.WaitForTime(ctx)
+}
+
 // execute commits change exactly once, however often it has to be sent, and returns its refusal.
 func (c *Client) execute(ctx context.Context, change *command) error {
 	// Settlements are idempotent, and too many to remember.
@@ -94,7 +102,15 @@ func (c *Client) execute(ctx context.Context, change *command) error {
 		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
 	}
 	if change.Call != nil {
-		change.RequiredVersion, change.UnixMilli = cluster.Version2, c.config.Clock.Now().UnixMilli()
+		// The timeout starts first, so that a pause of the process after waitForTime cannot commit an old UnixMilli.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		now, err := c.waitForTime(ctx)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		change.RequiredVersion, change.UnixMilli = cluster.Version2, now.UnixMilli()
 	}
 	err := c.callLeader(ctx, leaderRequest{Command: change})
 	// The later recovery may discard the change. An answer of its own leader has cleared laterRecovery.

@@ -40,6 +40,8 @@ type testNode struct {
 	isDiskBroken atomic.Bool
 	storedBytes  atomic.Int64
 	stop         func()
+	// waitForTime is Services.WaitForTime from the next start.
+	waitForTime func(context.Context) (time.Time, error)
 }
 
 type emptyMachine struct{}
@@ -115,6 +117,7 @@ func (c *testCluster) start(node *testNode) {
 	})
 	require.NoError(t, err)
 	services := Services{
+		WaitForTime:   node.waitForTime,
 		Endpoint:      peer.NewEndpoint(connections),
 		HasUsableDisk: func() bool { return !node.isDiskBroken.Load() },
 		GetUsage: func(bool) *placement.Usage {

@@ -12,7 +12,7 @@ import (
 	"github.com/kavrel/kavrel/test/knownissues"
 )
 
-// The only node is the gateway and the leader, and its clock is a day slow. The S3 server has accepted the signature before a pause.
+// The only node is the gateway and the leader, and its clock is a day slow. It has no later sample of another clock, as just after a suspend.
 func TestKnownIssueSlowLeaderAdmitsItsOwnForgottenBucketAttempt(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		node, trueTime := c.nodes[0], time.Now().Add(24*time.Hour)
