@@ -38,6 +38,9 @@ sees both answers 503 until the recovery. Builds of main without epochs cannot r
 - Until the late node returns, nothing knows its revocations. If it returns after a recovery, that branch is lost; the plan names absent nodes.
 - A node that missed everything can take the map of a removed node and stop the group with it. The recovery then keeps both branches and the removal.
 - A leader that returns to a memory snapshot, keeps its term and makes a change in the first hour of its epoch starts no new one. Versions alone then decide.
+  A prototype started an epoch with each change of a bucket or key, which separated those branches. But the 4,096 epochs then cover 4,096 changes instead of months:
+  after 4,200 new keys, a map that was restored from disk counted as a descendant of the lost one, which the present rule notices. It was not kept.
+  Dropping epochs from the middle instead would report a fork for a node that is only behind.
 - A shard whose voters were restored to before a move has two memberships. [It stops](bug-restore-before-a-move-splits-a-shard.md), and the recovery keeps one.
 
 ## Tests

@@ -22,11 +22,14 @@ for the call's result, which costs a second commit. A record does not name the k
 
 ## What remains
 
-- The record is still missed if the bucket was deleted before version 3, since nothing of it was kept.
+- The record is still missed if the bucket was deleted before version 3, since nothing of it was kept. The deleted bucket's ID selected the shard,
+  so a fix must ask every shard about each write to a new bucket, or refuse by signing time as rejected above. Neither was tried.
 - An attempt that is signed over ten minutes after the last one that arrived, and arrives after the result is forgotten, counts as a new call. No fix exists in bounded
   space: without the record, it equals the retry of a new call whose earlier attempts were lost, and that must take effect.
   No header says when a call began, so refusing it would refuse every retry after a lost request.
-- Cluster version 1 has no call records, so a call that spans its end can take effect twice.
+- Cluster version 1 has no call records, so a call that spans its end can take effect twice. In a prototype, each numbered retry first asked the shard for a result under both
+  request IDs of version 1. That stopped the test's retry, but not a late attempt 1, and those results last only five minutes. It added two commits to every retry
+  for the life of the cluster, which is worst under overload, so it was not kept. A lookup inside the entry would be cheaper, but changes what entries do, and was not tried.
 
 ## Tests
 

@@ -26,6 +26,14 @@ Such a group keeps two reachable voters until the third returns or is removed. I
 Both rules need a recorded mismatch. If the only intact voter is absent from before the copy until its replacement, nothing has seen a difference.
 The same holds if it returns behind the truncated log: `TestKnownIssueSnapshotsOfAWrongLeaderReplaceBothIntactStates`.
 
+A prototype made a leader that has sent a snapshot keep its log for every lagging member, so that the intact voter could catch up and be compared.
+That test's shard then stopped instead of losing the object in 10 of 12 runs. It was not kept:
+
+- With a fourth node and an absence beyond `replace-after`, the object still got 404 after `wait-healed`. Closing that means not replacing the voter.
+- Until the absent voter returns, the nodes cannot tell this case from two ordinary outages in turn. So those would grow the log without a bound, and leave two copies.
+
+A leader could check itself with a digest that each entry updates. That changes the stored state and costs a read for each overwritten row, and was not tried.
+
 ## Test
 
 `TestOutageOfTheIntactVoterDoesNotDecideAMismatch` fails without the fix, and with its first rule alone.
