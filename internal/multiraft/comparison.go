@@ -39,8 +39,6 @@ type appliedHistory struct {
 	// LastRecord and RecoveryTerm are those of the replica's termHistory, or zero.
 	LastRecord   termRecord `cbor:"7,keyasint,omitzero"`
 	RecoveryTerm uint64     `cbor:"8,keyasint,omitempty"`
-	// HasLastRecord, in an answer, means that the termHistory has the LastRecord of the asking replica.
-	HasLastRecord bool `cbor:"9,keyasint,omitempty"`
 }
 
 type historyVerdict uint8
@@ -63,11 +61,6 @@ func isRecoveredSince(later, earlier appliedHistory) bool {
 
 func (h appliedHistory) isComparable(other appliedHistory) bool {
 	return h.Generation > 0 && other.Generation > 0 && !isRecoveredSince(h, other) && !isRecoveredSince(other, h)
-}
-
-// isUnwritten reports whether the termHistory begins in the first term of the shard, and has no record.
-func (h appliedHistory) isUnwritten() bool {
-	return h.RecoveryTerm == 1 && h.LastRecord == termRecord{}
 }
 
 // comparisonWait has the silent voters without which a replica cannot leave its membership of generation.
@@ -102,8 +95,7 @@ func (g *Group) contradictsHistory(other appliedHistory) bool {
 		return other.Applied.Term < own.Applied.Term || other.Generation < own.Generation
 	}
 	term, err := g.storage.Term(other.Applied.Index)
-	_, isRecordDifferent := g.storage.terms.compareRecord(other)
-	return isRecordDifferent || err == nil && term != other.Applied.Term || other.Applied.Term > own.Applied.Term || other.Generation > own.Generation ||
+	return g.storage.terms.contradictsRecord(other) || err == nil && term != other.Applied.Term || other.Applied.Term > own.Applied.Term || other.Generation > own.Generation ||
 		areDigestsDifferent(g.storage.computeEntryDigest(other.Applied.Index), other.Digest)
 }
 
@@ -119,7 +111,6 @@ func (g *Group) answerHistory(node cluster.NodeID, other appliedHistory) *applie
 	g.stopIfContradicted(node, other)
 	own := g.getAppliedHistory()
 	own.IsContinuation = len(other.Digest) > 0 && bytes.Equal(other.Digest, g.storage.computeEntryDigest(other.Applied.Index))
-	own.HasLastRecord, _ = g.storage.terms.compareRecord(other)
 	if other.Generation > own.Generation && !own.IsDiverged && own.isComparable(other) && g.status.Load().IsLeader {
 		// Only the earlier membership can evaluate hasObsoleteQuorum.
 		g.startHistoryComparison(node, func(historyVerdict) {})
@@ -163,8 +154,7 @@ func (g *Group) isForeignSnapshot(snapshot *raftpb.Snapshot) bool {
 		return false
 	}
 	own, other := g.getAppliedHistory(), appliedHistory{Applied: entry, Generation: membership.Generation, RecoveryTerm: g.receivedTerms.RecoveryTerm}
-	_, isRecordDifferent := g.receivedTerms.compareRecord(own)
-	return g.contradictsHistory(other) || isRecordDifferent && entry.Index >= own.Applied.Index && own.isComparable(other)
+	return g.contradictsHistory(other) || g.receivedTerms.contradictsRecord(own) && entry.Index >= own.Applied.Index && own.isComparable(other)
 }
 
 // startHistoryComparison runs compareHistory in the background, destroys the replica if it is removed, and then calls
@@ -201,11 +191,8 @@ func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
 	var awaitedNodes []cluster.NodeID
 	if !sent.IsDiverged && !other.IsDiverged && sent.isComparable(other) && other.Generation > sent.Generation {
 		if isRestored = g.hasObsoleteQuorum(other.Generation); !isRestored && !other.IsContinuation {
+			// An equal LastRecord is no reason to skip this: it covers neither the rest of its term nor unapplied entries.
 			isRestored, awaitedNodes = g.checkVotersForRestore(sent)
-			// Voters whose disks were restored write in a new term, which has another record.
-			if other.HasLastRecord || sent.isUnwritten() {
-				awaitedNodes = nil
-			}
 			g.comparisonWait.Store(&comparisonWait{sent.Generation, awaitedNodes})
 		}
 	}

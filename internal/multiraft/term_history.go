@@ -37,14 +37,10 @@ func (h termHistory) findRecord(index uint64) termRecord {
 	return termRecord{}
 }
 
-// compareRecord compares the last record of other, which has applied no more entries than h covers.
-// Both results are false if h begins after that record, or other has none.
-func (h termHistory) compareRecord(other appliedHistory) (isEqual, isDifferent bool) {
-	if h.BaseTerm == 0 || other.LastRecord.Entry.Term <= h.BaseTerm {
-		return false, false
-	}
-	isEqual = h.findRecord(other.Applied.Index) == other.LastRecord
-	return isEqual, !isEqual
+// contradictsRecord reports whether h lacks the last record of other, which has applied no more entries than h covers.
+// It is false if h begins after that record, or other has none.
+func (h termHistory) contradictsRecord(other appliedHistory) bool {
+	return h.BaseTerm != 0 && other.LastRecord.Entry.Term > h.BaseTerm && h.findRecord(other.Applied.Index) != other.LastRecord
 }
 
 // recordTerms adds entries, which follow the applied index, to the termHistory, and writes any change to batch.

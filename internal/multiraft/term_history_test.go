@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -37,28 +38,69 @@ func TestRestoredVoterWithoutItsPeersKeepsItsWrites(t *testing.T) {
 	})
 }
 
-func TestFormerVoterIsReplacedWhileItsPeersAreSilent(t *testing.T) {
+// A first voter that lags has nothing to lose, but its destruction would end the wait of the two that have the write.
+func TestRestoredVotersKeepAWriteThatIsOnlyInTheirLogs(t *testing.T) {
+	for _, isFirstLagging := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isFirstLagging=%t", isFirstLagging), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := moveAndRestoreVoters(t, 3)
+				c.startNodes(0, 1, 2)
+				c.readValues(0)
+				c.waitForRegistrations()
+				if isFirstLagging {
+					c.crashNode(0)
+				}
+				c.write("restored")
+				c.crashNodes(0, 1, 2)
+				c.startNode(0)
+				c.addLearnerOnFirstNode()
+				require.EqualValues(t, 1, c.getGroup(0).replica.Generation(), "the restored replica was destroyed")
+				require.Len(t, c.getGroup(0).GetStatus().AwaitedNodes, 2)
+				c.startNode(1)
+				time.Sleep(time.Minute)
+				c.startNode(2)
+				c.requireDivergence()
+				require.NotNil(t, c.getGroup(1))
+				require.True(t, c.getGroup(1).GetStatus().IsDiverged)
+			})
+		})
+	}
+}
+
+// A leader that returns to a memory image continues its term, so its writes leave the records of both histories equal.
+func TestRestoredVoterWithEqualRecordsKeepsItsWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := moveAndRestoreVoters(t, 1)
-		c.startNode(0)
-		learner := c.addLearnerOnFirstNode()
-		require.Equal(t, learner, c.getGroup(0).replica)
-		require.Len(t, c.readValues(0), 101)
+		c := moveAndRestoreVoters(t, 3)
+		c.startNode(movedNodeIndex)
+		laterTerms := c.getTermHistory(movedNodeIndex)
+		synctest.Wait()
+		c.crashNode(movedNodeIndex)
+		c.startNodes(0, 1, 2)
+		c.write("restored")
+		c.readValues(0)
+		c.crashNodes(1, 2)
+		time.Sleep(time.Minute)
+		restored := c.getGroup(0)
+		restored.post(func() { restored.storage.terms = laterTerms })
+		c.addLearnerOnFirstNode()
+		require.True(t, restored == c.getGroup(0), "the restored replica was destroyed")
+		c.startNodes(1, 2)
+		c.requireDivergence()
 	})
 }
 
-func TestFormerVoterWithoutATermHistoryNamesTheAwaitedNodes(t *testing.T) {
+func TestFormerVoterNamesTheAwaitedNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := moveAndRestoreVoters(t, 1)
 		c.startNode(0)
 		former := c.getGroup(0)
-		former.post(func() { former.storage.terms = termHistory{} })
 		learner := c.addLearnerOnFirstNode()
 		require.Same(t, former, c.getGroup(0))
 		require.ElementsMatch(t, []cluster.NodeID{c.Endpoints[1].Node(), c.Endpoints[2].Node()}, former.GetStatus().AwaitedNodes)
 		former.SkipVoter(c.Endpoints[1].Node())
 		former.SkipVoter(c.Endpoints[2].Node())
 		c.waitUntil("the learner replaces the former voter", func() bool { return c.getGroup(0) != nil && c.getGroup(0).replica == learner })
+		require.Len(t, c.readValues(0), 101)
 	})
 }
 
@@ -110,17 +152,15 @@ func TestTermHistoryComparesOnlyTheTermsThatItCovers(t *testing.T) {
 		histories = append(histories, appliedHistory{Applied: group.storage.applied, LastRecord: group.storage.terms.findRecord(group.storage.applied.Index)})
 	}
 	require.Len(t, group.storage.terms.Records, maxTermRecordCount)
-	compareRecord := func(other appliedHistory) [2]bool {
-		isEqual, isDifferent := group.storage.terms.compareRecord(other)
-		return [2]bool{isEqual, isDifferent}
-	}
-	require.Equal(t, [2]bool{false, false}, compareRecord(histories[0]))
-	require.Equal(t, [2]bool{true, false}, compareRecord(histories[1]))
+	terms, uncovered := group.storage.terms, histories[0]
+	uncovered.LastRecord.Checksum++
+	require.False(t, terms.contradictsRecord(uncovered))
+	require.False(t, terms.contradictsRecord(histories[1]))
 	otherData, longerTerm := histories[1], histories[1]
 	otherData.LastRecord.Checksum++
 	longerTerm.Applied.Index += 2
-	require.Equal(t, [2]bool{false, true}, compareRecord(otherData))
-	require.Equal(t, [2]bool{false, true}, compareRecord(longerTerm))
+	require.True(t, terms.contradictsRecord(otherData))
+	require.True(t, terms.contradictsRecord(longerTerm))
 }
 
 func TestSnapshotWithAnotherTermRecordIsForeign(t *testing.T) {
