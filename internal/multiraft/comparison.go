@@ -125,9 +125,15 @@ func (g *Group) isAdmittedByHistory(message *raftpb.Message) bool {
 	if !isLeaderMessage(message) && kind != raftpb.MsgVote && kind != raftpb.MsgPreVote {
 		return true
 	}
-	if kind == raftpb.MsgSnap && g.requiresHistoryComparison() && g.isForeignSnapshot(message.GetSnapshot()) {
-		g.stopForDivergence(sender)
-		return false
+	if kind == raftpb.MsgSnap && g.requiresHistoryComparison() {
+		if g.isForeignSnapshot(message.GetSnapshot()) {
+			g.stopForDivergence(sender)
+			return false
+		}
+		// Two histories can assign the same replica ID, so the sender of a discarded one may pass for a member.
+		if isRecoveredSince(g.getAppliedHistory(), appliedHistory{Applied: EntryID{Term: message.GetSnapshot().GetMetadata().GetTerm()}, RecoveryTerm: g.receivedTerms.RecoveryTerm}) {
+			return false
+		}
 	}
 	if g.isMember(sender) || slices.Contains(g.comparedSenders, sender) || !g.requiresHistoryComparison() {
 		return true
@@ -208,8 +214,8 @@ func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
 			return historyRemoved
 		case g.status.Load().IsDiverged && own.isComparable(other):
 			return historyUnresolved
-		case isRecoveredSince(own, other) && other.Generation <= own.Generation:
-			// The messages of a discarded history must not reach Raft, whatever their term.
+		case isRecoveredSince(own, other):
+			// A discarded history must neither reach Raft nor remove this replica, whatever its term and generation.
 			return historyUnresolved
 		case !isExcluded || other.Generation <= own.Generation:
 			return historyAccepted

@@ -207,3 +207,70 @@ func TestRemovedVotersWithALaterTermDoNotStopTheRecoveredGroup(t *testing.T) {
 		require.Less(t, getHardState(c, 0).Term, term+10, "the recovered replica adopted the term of a removed voter")
 	})
 }
+
+func TestRemovedVotersWithALaterGenerationDoNotReplaceTheRecoveredGroup(t *testing.T) {
+	for _, isSurvivorExcluded := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isSurvivorExcluded=%t", isSurvivorExcluded), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+				c.write("old")
+				c.readValues(0)
+				c.waitForRegistrations()
+				survivor := c.getGroup(0).replica
+				c.crashNodes(0)
+				for range 50 {
+					require.NoError(t, c.changeMembership(func(*cluster.Membership) {}))
+				}
+				if isSurvivorExcluded {
+					require.NoError(t, c.changeMembership(func(next *cluster.Membership) {
+						next.OutgoingVoters, next.Retiring, next.Voters = next.Voters, next.Voters[:1], next.Voters[1:]
+					}))
+					require.NoError(t, c.changeMembership(func(next *cluster.Membership) { next.OutgoingVoters = nil }))
+					require.NoError(t, c.changeMembership(func(next *cluster.Membership) { next.Retiring = nil }))
+				}
+				c.write(slices.Repeat([]string{"discarded"}, 16*maxRetentionFactor+100)...)
+				synctest.Wait()
+				c.crashNodes(1, 2)
+				c.startNode(0)
+				recovered := c.getGroup(0)
+				require.NoError(t, recovered.ForceMembership(t.Context(), []cluster.ReplicaID{survivor}, RecoveryFloor{}))
+				c.write("recovered")
+				term := getHardState(c, 0).Term
+				synctest.Wait()
+				c.crashNode(0)
+				c.startNodes(1, 2)
+				removed := c.getGroup(c.waitForLeader())
+				removed.post(func() { removed.advanceTerm(term + 10) })
+				time.Sleep(10 * time.Second)
+				c.startNode(0)
+				recovered = c.getGroup(0)
+				require.Equal(t, historyUnresolved, recovered.compareHistory(c.Endpoints[1].Node()))
+				time.Sleep(time.Minute)
+				require.Equal(t, []string{"old", "recovered"}, c.readValues(0))
+			})
+		})
+	}
+}
+
+func TestRecoveredReplicaDropsASnapshotOfTheDiscardedHistoryFromAMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c.write("old")
+		c.readValues(0)
+		group, discardedTerms := c.getGroup(0), c.getTermHistory(0)
+		member := c.getGroup(1).replica
+		c.crashNodes(1, 2)
+		require.NoError(t, group.ForceMembership(t.Context(), []cluster.ReplicaID{group.replica, member}, RecoveryFloor{}))
+		c.write("recovered")
+		for isExpected, terms := range map[bool]termHistory{false: discardedTerms, true: c.getTermHistory(0)} {
+			isAdmitted, err := callInGroup(t.Context(), group, func() bool {
+				group.receivedTerms = terms
+				snapshot := makeSnapshot(EntryID{Term: group.storage.state.Term + 1, Index: 1000}, group.storage.membership)
+				return group.isAdmittedByHistory(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(member)), Snapshot: snapshot})
+			})
+			require.NoError(t, err)
+			require.Equal(t, isExpected, isAdmitted)
+		}
+		require.False(t, group.GetStatus().IsDiverged)
+	})
+}
