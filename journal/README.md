@@ -155,6 +155,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A recovered control group superseded the changes of restored voters](bug-recovery-supersedes-a-restored-branch.md)
 - [The merge of two maps dropped a bucket or its change without naming it](bug-merge-drops-changes.md)
 - [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)
+- [Equal term records ended the wait of restored voters](bug-equal-term-records-lose-writes.md)
+- [Removed voters with a higher generation replaced recovered shards](bug-discarded-generation-replaces-a-recovery.md)
 - [Restored voters served as a second cluster](bug-restored-voters-serve-as-a-second-cluster.md)
 - [The map of a lost history returns after nodes were added or removed](bug-late-map-after-a-restore.md)
 - [Peer messages had fields of cluster version 3 before it started](bug-peer-fields-precede-their-version.md)

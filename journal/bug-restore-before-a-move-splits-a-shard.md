@@ -51,9 +51,10 @@ snapshot has no log before it, so the comparison depended on the former voters.
 
 **Fix.** From cluster version 3 on, a shard's replica keeps the term, index and CRC of the first entry with data in each of its last 512 terms. That entry already has a
 random proposal ID, so the log is unchanged. The row is written with the applied index, and is part of a snapshot. Voters that restart write in a new term, so their
-last record is missing from the other history, and both stop. A replica whose last record is there waits for nobody. A snapshot is compared in the same way.
+last record is missing from the other history, and both stop. A snapshot is compared in the same way.
 
-If the records do not reach back far enough, the replica still waits. `status` then names the awaited nodes, and `node skip` ends the wait.
+A replica whose last record was equal at first waited for nobody, which [lost writes](bug-equal-term-records-lose-writes.md). It waits again, so the blocked rebuild
+is open. `status` now names the awaited nodes, and `node skip` ends the wait.
 
 **Cost.** One row of up to about 10 KB per replica, rewritten once per term and sent with each page of a snapshot. A replica with writes that a `node skip` gave up
 now stops its shard when it returns, even after the log was truncated.
@@ -64,7 +65,7 @@ now stops its shard when it returns, even after the log was truncated.
 | Treat a node in maintenance as lost | Unsafe. Nodes that are being restored are likely to be in maintenance. |
 | Quarantine the old replica when a learner needs its node | The quarantined rows would have to keep their bodies, and be compared when a former peer returns. |
 
-The scripts of both bugs passed in three of three runs each.
+The script of the first bug passed in three of three runs.
 
 ## What remains
 
@@ -72,10 +73,11 @@ Below cluster version 3, nothing is compared. From it on, the earlier history ca
 
 - The later history includes a `cluster recover` of that shard. The restored voters then look like those that the recovery has discarded, which must not stop it.
   `TestKnownIssueEarlierRecoveryDiscardsTheWritesOfRestoredVoters` shows it.
-- The records do not cover the restored voters' last term: it is not after the one in which version 3 began, or over 512 terms with writes have followed. The
-  restored voters must also have no leader, and one voter of their membership must be unrestored, wiped, lost or in a membership change. No test shows this case.
-- A leader that returns to a memory image continues its term, so its record is equal. It must write fewer entries than the later history did before its next record,
-  and have no quorum at the meeting. The first fix waited for silent voters here. No test shows this case.
+- The restored voters have no leader, one voter of their membership is unrestored, wiped, lost or in a membership change, and their last record does not differ:
+  - They crashed before the first entry with data of their new term was durably applied. `TestKnownIssueEmptyVoterDiscardsTheUnappliedWriteOfRestoredVoters` shows it.
+    If the later log still has their last applied entry, they wait for no voter at all.
+  - Their leader returned to a memory image and continued its term, for fewer entries than the later history had before its next record. No test shows this case.
+  - Their last term is not after the one in which version 3 began, or over 512 terms with writes have followed. No test shows this case.
 
 ## Tests
 
