@@ -121,6 +121,13 @@ A later series ran three to seven test processes at once on two cores of a loade
 | `TestLocalClusterCommands/media`, after a connection reset | 11, and 135 of its command | Its S3 clients use only a node that is never wiped, and their idle connections are closed at each restart. |
 | The tests of Pebble's manifest | 24 in `metastore`, 9 of the scenario | The test that failed was a draft, so it could not be repeated itself. |
 
+## Two tests that failed on a loaded machine
+
+| Test | Failure | Cause | Change |
+|---|---|---|---|
+| `TestSlowUploadsAllSucceedAndDelayNoFastOne` | SlowDown for 16 uploads, in one of about 190 runs | 1,124 uploads started at one simulated instant. The Go scheduler could admit over 1,024 before any had blocked, so the limit rightly applied. | They start a nanosecond apart, as do those of `TestDelayedSpoolRefusesNoRequest`. Both still fail if a waiting upload counts as active. |
+| `TestLogoutEndsTheCookieAndTheLink` | The first page had no console, once | Unknown, because the harness ignored a failed navigation. It did not recur in 148 runs, with starved cores and changing addresses. | A failed navigation fails the test with its error. It is repeated only if Chromium itself aborted it, which is the suspected cause. |
+
 ## A second review of changed tests
 
 The reviewer had written none of these changes.

@@ -40,6 +40,15 @@ func newRateLimitedReader(data []byte, bytesPerSecond int) io.Reader {
 	})
 }
 
+// runStaggered starts the tasks a simulated nanosecond apart, so that each blocks before the next is admitted.
+// Requests that start at one instant can all be active, depending on the Go scheduler.
+func runStaggered(count int, task func(index int) error) []error {
+	return runConcurrently(count, func(index int) error {
+		time.Sleep(time.Duration(index + 1))
+		return task(index)
+	})
+}
+
 // applyMemoryPressure reserves over half of the write budget until the test ends.
 func (c *fakeCluster) applyMemoryPressure() {
 	for budget := c.gateway.writes.Memory; !budget.IsUnderPressure(); {
@@ -100,7 +109,7 @@ func TestSlowUploadsAllSucceedAndDelayNoFastOne(t *testing.T) {
 		watchMemory(t, c.gateway.writes, 2*forwardedChunkSize)
 		data, finished := generateData(12*forwardedChunkSize), make(chan []error)
 		go func() {
-			finished <- runConcurrently(clientCount, func(index int) error {
+			finished <- runStaggered(clientCount, func(index int) error {
 				return c.uploadStream("slow", io.MultiReader(bytes.NewReader(data[:burstSize]), newRateLimitedReader(data[burstSize:size], 50_000+10*index)), size)
 			})
 		}()
@@ -123,7 +132,7 @@ func TestDelayedSpoolRefusesNoRequest(t *testing.T) {
 		})
 		finished := make(chan []error, 1)
 		go func() {
-			finished <- runConcurrently(admission.MaxActiveRequestCount+100, func(int) error {
+			finished <- runStaggered(admission.MaxActiveRequestCount+100, func(int) error {
 				return c.uploadStream("slow", newRateLimitedReader(make([]byte, 64<<10), 100_000), admission.MaxSmallBytes+1)
 			})
 		}()

@@ -127,7 +127,17 @@ func (b *browser) waitForText(selector, expected string) {
 
 func (b *browser) openURL(url string) {
 	b.t.Helper()
-	b.call("Page.navigate", map[string]any{"url": url}, new(any))
+	var errorText string
+	waitUntil(b.t, func() error {
+		var navigation struct{ ErrorText string }
+		b.call("Page.navigate", map[string]any{"url": url}, &navigation)
+		// Chromium itself aborts its connections when its certificate verifier or the machine's network changes.
+		if errorText = navigation.ErrorText; errorText == "net::ERR_CERT_VERIFIER_CHANGED" || errorText == "net::ERR_NETWORK_CHANGED" {
+			return errors.New(errorText)
+		}
+		return nil
+	})
+	require.Empty(b.t, errorText, "navigation to %s", url)
 }
 
 // pressKey takes a value of KeyboardEvent.key.
