@@ -19,7 +19,7 @@ its own lacks that recovery and is of another branch, has been restored. It keep
 | Record the leader of each epoch, and stop unless that node is gone | A merge keeps only the epochs of one branch, so the other would stop the group again. |
 
 **Cost.** One map update per storage node after a recovery, and one per storage node that joins later. One node that is restored to a copy with a discarded
-or merged branch stops the control group, as only the recovery's voter did before.
+or merged branch stops the control group, as only the recovery's voter did before. [A later fix](bug-restored-node-stops-a-recovered-group.md) narrows that.
 
 **Test.** `TestRestoredVotersStopTheRecoveredGroup`. One run with seven real processes kept the revocation and the bucket of the restored voters.
 

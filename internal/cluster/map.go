@@ -106,6 +106,8 @@ type Node struct {
 	// RecoveryCount is the number of recoveries of the control group that led to a map which this storage node has
 	// persisted. It is zero below Version3.
 	RecoveryCount uint64 `cbor:"40,keyasint,omitempty"`
+	// DiscardedPosition is that of the last map of another branch which a recovery has superseded on this node, or zero.
+	DiscardedPosition MapPosition `cbor:"41,keyasint,omitzero"`
 }
 
 // MoveReason says why a placement is not settled.

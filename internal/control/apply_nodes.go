@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/placement"
 )
@@ -107,13 +108,11 @@ func (u *update) setLiveness(changes []livenessChange) *refusal {
 	return nil
 }
 
-func (u *update) setRecoveryCounts(counts map[cluster.NodeID]uint64) *refusal {
-	for id, count := range counts {
-		if record := u.m.Nodes[id]; record != nil && record.RecoveryCount < count {
-			node := *record
-			node.RecoveryCount = count
-			u.putNode(node)
-		}
+func (u *update) confirmRecovery(confirmation *recoveryConfirmation) *refusal {
+	if record := u.m.Nodes[confirmation.Node]; record != nil && record.RecoveryCount < confirmation.RecoveryCount {
+		node := *record
+		node.RecoveryCount, node.DiscardedPosition = confirmation.RecoveryCount, cmp.Or(confirmation.DiscardedPosition, node.DiscardedPosition)
+		u.putNode(node)
 	}
 	return nil
 }

@@ -43,7 +43,14 @@ type command struct {
 	SetCapacities     map[cluster.NodeID]int64 `cbor:"45,keyasint,omitempty"`
 	RecordCall        *CallResult              `cbor:"61,keyasint,omitzero"`
 
-	SetRecoveryCounts map[cluster.NodeID]uint64 `cbor:"71,keyasint,omitempty"`
+	ConfirmRecovery *recoveryConfirmation `cbor:"72,keyasint,omitempty"`
+}
+
+// recoveryConfirmation raises the RecoveryCount of Node. A zero DiscardedPosition keeps the recorded one.
+type recoveryConfirmation struct {
+	Node              cluster.NodeID      `cbor:"1,keyasint,omitempty"`
+	RecoveryCount     uint64              `cbor:"2,keyasint,omitempty"`
+	DiscardedPosition cluster.MapPosition `cbor:"3,keyasint,omitzero"`
 }
 
 // registration adds a node or updates what it says about itself.
@@ -135,8 +142,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).setOrphanDeletion, c.SetOrphanDeletion)
 	case c.SetCapacities != nil:
 		return bindAction((*update).setCapacities, c.SetCapacities)
-	case c.SetRecoveryCounts != nil:
-		return bindAction((*update).setRecoveryCounts, c.SetRecoveryCounts)
+	case c.ConfirmRecovery != nil:
+		return bindAction((*update).confirmRecovery, c.ConfirmRecovery)
 	case c.Import != nil:
 		return bindAction((*update).importMap, c.Import)
 	case c.RecordCall != nil:

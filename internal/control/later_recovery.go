@@ -13,7 +13,11 @@ func (c *Client) confirmRecoveries() {
 	for {
 		m, changed := c.WatchMap()
 		if count := countRecoveries(m); m.ClusterVersion >= cluster.Version3 && m.Nodes[c.self.ID].RecoveryCount < count {
-			err := c.execute(c.ctx, &command{SetRecoveryCounts: map[cluster.NodeID]uint64{c.self.ID: count}, RequiredVersion: cluster.Version3})
+			confirmation := &recoveryConfirmation{Node: c.self.ID, RecoveryCount: count}
+			if position := c.discardedPosition.Load(); position != nil {
+				confirmation.DiscardedPosition = *position
+			}
+			err := c.execute(c.ctx, &command{ConfirmRecovery: confirmation, RequiredVersion: cluster.Version3})
 			if err != nil && async.Sleep(c.ctx, maxPollRetryWait) {
 				continue
 			}
@@ -32,7 +36,12 @@ func (c *Client) confirmRecoveries() {
 func (n *localNode) isRestoredBeforeRecovery(m, other *cluster.Map) bool {
 	record := other.Nodes[n.self.ID]
 	return record != nil && record.State != cluster.NodeGone && record.RecoveryCount == countRecoveries(other) &&
-		hasMoreRecoveries(other.Version, m.Version) && !other.Includes(m.GetPosition())
+		hasMoreRecoveries(other.Version, m.Version) && !other.Includes(m.GetPosition()) && !wasDiscardedBy(m, record)
+}
+
+// wasDiscardedBy reports whether a recovery has already superseded every change of m on node.
+func wasDiscardedBy(m *cluster.Map, node *cluster.Node) bool {
+	return m.Epoch.ID != 0 && m.Epoch.ID == node.DiscardedPosition.Epoch.ID && m.Version <= node.DiscardedPosition.Version
 }
 
 // recordLaterRecovery keeps the newest such map in laterRecovery. The caller holds storeLock.

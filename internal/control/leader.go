@@ -42,6 +42,10 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 	}
 	position := cluster.MapPosition{Version: request.MapVersion, Epoch: request.MapEpoch}
 	if refused := checkGoneSender(history.getMap(), cmp.Or(request.Caller, from), position); refused != nil {
+		// The caller's recovery may have discarded its removal, so neither side may stop the other.
+		if hasMoreRecoveries(position.Version, history.getMap().Version) {
+			return &leaderResponse{}, nil
+		}
 		return &leaderResponse{SenderRefusal: refused}, nil
 	}
 	if err := l.checkHistory(ctx, group, position, request.LostRecoveryCount); err != nil {

@@ -37,6 +37,8 @@ type localNode struct {
 	forkSources chan string
 	// laterRecovery is a peer's map of another branch with more recoveries, until a recovery changes this node's map.
 	laterRecovery atomic.Pointer[cluster.Map]
+	// discardedPosition is that of the last map of another branch which a recovery has superseded in this process.
+	discardedPosition atomic.Pointer[cluster.MapPosition]
 }
 
 func newLocalNode(config Config) (*localNode, error) {
@@ -131,7 +133,8 @@ func (n *localNode) installDelta(ctx context.Context, change *delta, maySupersed
 			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current))
 		}
 		next := change.applyTo(current)
-		if current != nil && !change.continuesMap(current) {
+		isOtherBranch := current != nil && !change.continuesMap(current)
+		if isOtherBranch {
 			if !change.isFull() || !hasMoreRecoveries(next.Version, current.Version) {
 				return ErrForkedMap
 			}
@@ -155,6 +158,9 @@ func (n *localNode) installDelta(ctx context.Context, change *delta, maySupersed
 		if err := n.persist(change); err != nil {
 			n.fail(err)
 			return err
+		}
+		if isOtherBranch {
+			n.discardedPosition.Store(new(current.GetPosition()))
 		}
 		n.history.publish(next, change)
 		if hasMoreRecoveries(next.Version, getVersion(current)) {
