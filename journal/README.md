@@ -268,6 +268,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 ### Healing and placement
 
 - [A former voter deleted the last copies](bug-former-voter-deletes-last-copies.md)
+- [A write-off deleted an object that a former voter had](bug-write-off-ignores-former-voter.md)
+- [A drain called a former voter with the last copies safe to remove](bug-drain-ignores-former-voter.md)
 - [The repair dispatcher ran in a busy loop during a pause](bug-repair-spins-during-a-pause.md)
 - [An adopted body counted as a copy without being hashed](bug-adopted-body-counts-unhashed.md)
 - [Clock jumps overflowed the calibration clock](bug-calibration-clock-overflows.md)

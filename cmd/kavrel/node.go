@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -165,8 +166,8 @@ func (c *nodeDrainCommand) Run(ctx context.Context, t *terminal) error {
 		if progress, err = callAdmin(ctx, &c.adminFlags, adminapi.GetDrainProgress, adminapi.NodeRequest{Node: c.Name}); err != nil {
 			return false, "", err
 		}
-		return progress.IsSafeToRemove || !progress.IsDraining,
-			fmt.Sprintf("%s is draining: %d replicas are moving and %d are waiting", c.Name, progress.MovingCount, progress.WaitingCount), nil
+		state := cmp.Or(progress.Reason, fmt.Sprintf("%d replicas are moving and %d are waiting", progress.MovingCount, progress.WaitingCount))
+		return progress.IsSafeToRemove || !progress.IsDraining, c.Name + " is draining: " + state, nil
 	})
 	if err != nil {
 		return err
@@ -212,7 +213,8 @@ func (c *nodeRemoveCommand) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return err
 	}
-	if !progress.IsSafeToRemove {
+	// Without --force, the server refuses the removal for progress.Reason.
+	if !progress.IsSafeToRemove && (c.Force || progress.Reason == "") {
 		var risk string
 		if c.Force {
 			risk = " With --force, a group may lose its majority, and bodies that only this node has are lost."

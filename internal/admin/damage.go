@@ -13,10 +13,15 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
-const maxDamageLimit = 100_000
+const (
+	maxDamageLimit = 100_000
+	// damagePageSize is the number of chunks for which ListDamage asks the other storage nodes at a time.
+	damagePageSize = 512
+)
 
 // ListDamage joins the missing sets of each shard's replicas to find the chunks with few copies. An unreadable copy counts.
-// Retiring members are not counted, so a chunk may have more copies than it says, but never fewer known ones.
+// Retiring members and former voters count only for a chunk without another copy, so a chunk may have more copies than it says,
+// but never fewer known ones.
 func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest) (*adminapi.DamageList, error) {
 	if request.Limit < 1 || request.Limit > maxDamageLimit {
 		return nil, newBadRequest("limit is %d, expected 1 to %d", request.Limit, maxDamageLimit)
@@ -39,19 +44,56 @@ func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest
 		if list.IsTruncated || len(holders)-len(incompleteNodes) > request.MaxCopyCount {
 			continue
 		}
+		var page []missingChunk
+		flushPage := func() {
+			for index, copyCount := range s.countCopies(ctx, o.Map, shard, len(holders), page) {
+				if copyCount <= request.MaxCopyCount {
+					list.Chunks = append(list.Chunks, adminapi.DamagedChunk{ChunkName: namer.nameChunk(shard.ID, page[index].Damage), CopyCount: copyCount})
+				}
+			}
+			page, list.IsTruncated = nil, len(list.Chunks) > request.Limit
+		}
 		for missing, err := range s.joinMissingSets(ctx, shard.ID, bucket, incompleteNodes) {
 			if err != nil {
 				return nil, err
 			}
-			if copyCount := len(holders) - missing.nodeCount; copyCount <= request.MaxCopyCount {
-				if list.IsTruncated = len(list.Chunks) == request.Limit; list.IsTruncated {
+			if len(holders)-missing.nodeCount <= request.MaxCopyCount {
+				page = append(page, missing)
+			}
+			if len(page) == damagePageSize {
+				if flushPage(); list.IsTruncated {
 					break
 				}
-				list.Chunks = append(list.Chunks, adminapi.DamagedChunk{ChunkName: namer.nameChunk(shard.ID, missing.Damage), CopyCount: copyCount})
 			}
 		}
+		flushPage()
 	}
+	list.Chunks = list.Chunks[:min(len(list.Chunks), request.Limit)]
 	return list, nil
+}
+
+// countCopies returns the number of copies of each of chunks on the holderCount nodes of listHolders.
+// Where that is zero, it counts the copies on the running nodes that are no body targets of shard.
+func (s *Server) countCopies(ctx context.Context, m *cluster.Map, shard *health.Group, holderCount int, chunks []missingChunk) (counts []int) {
+	var lostIDs []chunk.ID
+	for _, missing := range chunks {
+		if missing.nodeCount == holderCount {
+			lostIDs = append(lostIDs, missing.ID)
+		}
+	}
+	var targets []cluster.NodeID
+	for _, member := range shard.Membership.ListBodyTargets() {
+		targets = append(targets, member.Node())
+	}
+	otherCounts := repair.CountCopies(ctx, s.config.Endpoint, repair.ListOtherStorageNodes(m, targets), shard.ID, lostIDs)
+	for _, missing := range chunks {
+		count := holderCount - missing.nodeCount
+		if count == 0 {
+			count, otherCounts = otherCounts[0], otherCounts[1:]
+		}
+		counts = append(counts, count)
+	}
+	return counts
 }
 
 // listHolders returns the nodes whose missing set is exact, and those of them whose missing set may not be empty.

@@ -51,6 +51,7 @@ func (s *Server) SetDraining(ctx context.Context, request *adminapi.NodeFlagRequ
 }
 
 // GetDrainProgress counts the groups that still depend on a node, according to the control group.
+// Once there are none, it asks the nodes whether this one may still have the last copy of a body.
 func (s *Server) GetDrainProgress(ctx context.Context, request *adminapi.NodeRequest) (*adminapi.DrainProgress, error) {
 	m, err := s.config.Control.SyncMap(ctx)
 	if err != nil {
@@ -61,10 +62,20 @@ func (s *Server) GetDrainProgress(ctx context.Context, request *adminapi.NodeReq
 		return nil, err
 	}
 	progress := placement.GetDrainProgress(m, node.ID)
-	return &adminapi.DrainProgress{
+	result := &adminapi.DrainProgress{
 		IsDraining: node.IsDrainRequested, WaitingCount: progress.WaitingCount, MovingCount: progress.MovingCount,
 		IsSafeToRemove: progress.IsSafeToRemove(),
-	}, nil
+	}
+	if result.IsSafeToRemove {
+		o, err := s.observe(ctx, reportTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if err := o.CheckLastCopies(node.ID); err != nil {
+			result.IsSafeToRemove, result.Reason = false, err.Error()
+		}
+	}
+	return result, nil
 }
 
 // SetMaintenance sets whether a node may stay down without losing its replicas.

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -107,7 +108,9 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 		ids = append(ids, extent.Reference.ID)
 	}
 	statesByChunk := shard.checkCopies(ctx, shard.ListNodes(), ids)
+	formerReplicas := shard.addFormerCopies(ctx, ids, statesByChunk)
 	location.Shard = shard.BuildCheckedStatus(statesByChunk)
+	location.Shard.Replicas = append(location.Shard.Replicas, formerReplicas...)
 	for index, states := range statesByChunk {
 		extent := result.Extents[index]
 		location.Chunks = append(location.Chunks, adminapi.ChunkLocation{
@@ -120,8 +123,27 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 	return location, nil
 }
 
+// addFormerCopies asks the nodes outside ListNodes if a chunk has no good copy in statesByChunk.
+// It returns those that have a good copy of any of ids, and appends their states.
+func (k *keyShard) addFormerCopies(ctx context.Context, ids []chunk.ID, statesByChunk [][]adminapi.CopyState) (replicas []adminapi.ReplicaStatus) {
+	if !slices.ContainsFunc(statesByChunk, func(states []adminapi.CopyState) bool { return !slices.Contains(states, adminapi.CopyGood) }) {
+		return nil
+	}
+	nodes := repair.ListOtherStorageNodes(k.clusterMap, k.ListNodes())
+	formerStates := k.checkCopies(ctx, nodes, ids)
+	for nodeIndex, node := range nodes {
+		if slices.ContainsFunc(formerStates, func(states []adminapi.CopyState) bool { return states[nodeIndex] == adminapi.CopyGood }) {
+			replicas = append(replicas, adminapi.ReplicaStatus{Node: health.GetNodeName(k.clusterMap, node), NodeID: node.String(), Role: adminapi.RoleFormer, IsAnswering: true})
+			for index := range ids {
+				statesByChunk[index] = append(statesByChunk[index], formerStates[index][nodeIndex])
+			}
+		}
+	}
+	return replicas
+}
+
 // WriteOff deletes each version and upload of a key that has a chunk without any copy. It first makes every member
-// of the shard confirm that, so it refuses while one of them is absent or cannot read its copy.
+// of the shard and every running storage node confirm that, so it refuses while one of them is absent or cannot read its copy.
 // If the key has a lost intent, it aborts only that.
 func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest) (*adminapi.WriteOffResult, error) {
 	shard, err := s.observeKeyShard(ctx, request.Bucket, request.Key)
@@ -180,7 +202,7 @@ func (k *keyShard) writeOffIntent(ctx context.Context, request *adminapi.WriteOf
 	return response.IsLost, nil
 }
 
-// listPossibleHolders returns the nodes that repair asks: the members, the hosts of the placement,
+// listPossibleHolders returns the nodes that must answer even if they are down: the members, the hosts of the placement,
 // and the later incarnations of those that were wiped, which may have kept the bodies.
 func (k *keyShard) listPossibleHolders() []cluster.NodeID {
 	nodes := k.ListNodes()
@@ -198,7 +220,9 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 	if k.GetLeader() == 0 {
 		return nil, k.newNoLeaderError()
 	}
-	nodes := k.listPossibleHolders()
+	holders := k.listPossibleHolders()
+	otherNodes := repair.ListOtherStorageNodes(k.clusterMap, holders)
+	nodes := slices.Concat(otherNodes, holders)
 	_, incompleteNodes := listHolders(k.Group)
 	if leader := k.GetLeader().Node(); !slices.Contains(incompleteNodes, leader) {
 		incompleteNodes = append(incompleteNodes, leader)
@@ -210,7 +234,9 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 		if missing.Key != key {
 			continue
 		}
-		states := k.checkCopies(ctx, nodes, []chunk.ID{missing.ID})[0]
+		// A former voter deletes its copy once a member has fetched it, so the members are asked last.
+		ids := []chunk.ID{missing.ID}
+		states := slices.Concat(k.checkCopies(ctx, otherNodes, ids)[0], k.checkCopies(ctx, holders, ids)[0])
 		if slices.Contains(states, adminapi.CopyGood) {
 			continue
 		}

@@ -104,6 +104,9 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *re
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
 	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx, request.RequiredIndexes), s.config.Repair.GetStatus()
+	if shards, err := s.config.Bodies.ListShards(); err == nil {
+		report.BodyShards = shards
+	}
 	if names, err := s.config.Host.ListQuarantineFiles(); err == nil {
 		report.QuarantineFileCount = len(names)
 		for _, name := range names {

@@ -28,6 +28,8 @@ type batch struct {
 	service *Service
 	shard   cluster.GroupID
 	job     *schedule.Job
+	// isUnlocated means that no peer said it has the chunks.
+	isUnlocated bool
 	// chunks are those that no source has supplied yet.
 	chunks []shard.ChunkRow
 	// readFailures has the chunks that a source may have but could not read.
@@ -48,7 +50,7 @@ func (w *worker) newBatch(list peerList, location chunkLocation) *batch {
 		}
 	}
 	job.Fallbacks = append(job.Fallbacks, list.lastResorts...)
-	return &batch{service: w.service, shard: w.group.ID(), job: job, readFailures: map[chunk.ID]*ReadFailure{}}
+	return &batch{service: w.service, shard: w.group.ID(), job: job, isUnlocated: location.holders == 0, readFailures: map[chunk.ID]*ReadFailure{}}
 }
 
 // getMemoryBytes returns the size of the body's buffer, which is aligned however small the body is.

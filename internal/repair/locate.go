@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/async"
 	"github.com/kavrel/kavrel/internal/chunk"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/peer"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/shard"
 )
@@ -66,7 +67,7 @@ type chunkLocation struct {
 func (w *worker) planBatches(ctx context.Context, chunks []shard.ChunkRow) (batches []*batch) {
 	s, list := w.service, w.listPeers()
 	request := &locateRequest{Shard: w.group.ID(), IDs: listIDs(chunks)}
-	responses, hasAnswer := s.locateBodies(ctx, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
+	responses, hasAnswer := locateBodies(ctx, s.config.Endpoint, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
 	// A node whose peers are all silent is probably cut off, and would only dial the whole cluster.
 	if hasAnswer || len(list.peers) == 0 {
 		list.lastResorts = append(s.findFormerHolders(ctx, list, request, responses), list.lastResorts...)
@@ -86,12 +87,12 @@ func (w *worker) planBatches(ctx context.Context, chunks []shard.ChunkRow) (batc
 }
 
 // locateBodies returns the response of each of nodes, and whether any answered. A node that does not answer has no body.
-func (s *Service) locateBodies(ctx context.Context, nodes []cluster.NodeID, request *locateRequest) ([]*locateResponse, bool) {
+func locateBodies(ctx context.Context, endpoint *peer.Endpoint, nodes []cluster.NodeID, request *locateRequest) ([]*locateResponse, bool) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	var hasAnswer atomic.Bool
 	responses := async.Map(nodes, func(node cluster.NodeID) *locateResponse {
-		response, err := locateMethod.Call(ctx, s.config.Endpoint, node, request)
+		response, err := locateMethod.Call(ctx, endpoint, node, request)
 		if err != nil || len(response.HasBody) != len(request.IDs) {
 			return &locateResponse{HasBody: make([]bool, len(request.IDs))}
 		}
@@ -113,17 +114,40 @@ func (s *Service) findFormerHolders(ctx context.Context, list peerList, request 
 	if len(unlocated.IDs) == 0 || clusterMap == nil {
 		return nil
 	}
-	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Nodes)), func(node cluster.NodeID) bool {
-		record := clusterMap.Nodes[node]
-		return record.IsGatewayOnly || record.IsDown || clusterMap.IsGone(node) || slices.Contains(list.peers, node) || slices.Contains(list.lastResorts, node)
-	})
-	responses, _ := s.locateBodies(ctx, nodes, unlocated)
+	nodes := ListOtherStorageNodes(clusterMap, slices.Concat(list.peers, list.lastResorts))
+	responses, _ := locateBodies(ctx, s.config.Endpoint, nodes, unlocated)
 	for index, response := range responses {
 		if slices.Contains(response.HasBody, true) {
 			holders = append(holders, nodes[index])
 		}
 	}
 	return holders
+}
+
+// ListOtherStorageNodes returns the running storage nodes outside excluded. Each may have kept the bodies of a former replica.
+func ListOtherStorageNodes(clusterMap *cluster.Map, excluded []cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Nodes)), func(node cluster.NodeID) bool {
+		record := clusterMap.Nodes[node]
+		return record.IsGatewayOnly || record.IsDown || clusterMap.IsGone(node) || slices.Contains(excluded, node)
+	})
+}
+
+// CountCopies returns, for each of ids, the number of nodes that answer and have its body in their index.
+// ids must be in ascending order.
+func CountCopies(ctx context.Context, endpoint *peer.Endpoint, nodes []cluster.NodeID, shardID cluster.GroupID, ids []chunk.ID) (counts []int) {
+	for page := range slices.Chunk(ids, missingPageSize) {
+		responses, _ := locateBodies(ctx, endpoint, nodes, &locateRequest{Shard: shardID, IDs: page})
+		for index := range page {
+			count := 0
+			for _, response := range responses {
+				if response.HasBody[index] {
+					count++
+				}
+			}
+			counts = append(counts, count)
+		}
+	}
+	return counts
 }
 
 // locateChunk evaluates the element at index of each peer's response.

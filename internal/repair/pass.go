@@ -150,6 +150,10 @@ func (p *pass) runBatch(b *batch, onStart func()) {
 	if b.storedCount > 0 {
 		w.mutex.Lock()
 		w.failures.StallReason = ""
+		if b.isUnlocated {
+			// A new source has appeared, so the failures of the previous pass are outdated. This pass counts them again.
+			w.failures = Backlog{}
+		}
 		w.mutex.Unlock()
 	}
 	// A peer has lost copies since their walk ended, so a new pass has to look for more of them.

@@ -183,9 +183,18 @@ func (w *worker) fetchOne(id chunk.ID) error {
 	if err != nil || !isMissing || !w.isBodyTarget() {
 		return err
 	}
-	b := w.newBatch(w.listPeers(), chunkLocation{priority: schedule.PriorityReader})
-	b.addChunk(row)
-	// A pass reports the chunk if this fails.
-	b.run(w.ctx, func() {})
+	fetchFrom := func(list peerList) *batch {
+		b := w.newBatch(list, chunkLocation{priority: schedule.PriorityReader})
+		b.addChunk(row)
+		// A pass reports the chunk if this fails.
+		b.run(w.ctx, func() {})
+		return b
+	}
+	list := w.listPeers()
+	if b := fetchFrom(list); len(b.chunks) > 0 && b.hasAnswer && b.storeError == nil {
+		if holders := w.service.findFormerHolders(w.ctx, list, &locateRequest{Shard: b.shard, IDs: []chunk.ID{id}}, nil); len(holders) > 0 {
+			fetchFrom(peerList{peers: holders})
+		}
+	}
 	return nil
 }

@@ -249,6 +249,8 @@ type DrainProgress struct {
 	WaitingCount   int  `json:"waiting_count"`
 	MovingCount    int  `json:"moving_count"`
 	IsSafeToRemove bool `json:"safe_to_remove"`
+	// Reason says why a node that hosts no replica is not safe to remove.
+	Reason string `json:"reason,omitempty"`
 }
 
 // StopRequest names nodes that would stop together.

@@ -225,6 +225,8 @@ const (
 	RoleRetiring Role = "retiring"
 	// RolePlanned is a target node that is not a member yet.
 	RolePlanned Role = "planned"
+	// RoleFormer is a node that has bodies of the shard but no replica. Only LocateObject lists it.
+	RoleFormer Role = "former"
 )
 
 // ReplicaStatus describes one member of a group.

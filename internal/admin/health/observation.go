@@ -35,6 +35,8 @@ type NodeReport struct {
 	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
 	// IntactFileCount is the number of those that are undamaged replicas of an earlier incarnation.
 	IntactFileCount int `cbor:"45,keyasint,omitempty" since:"3"`
+	// BodyShards are the shards of which the node has a body, with or without a replica.
+	BodyShards []cluster.GroupID `cbor:"46,keyasint,omitempty" since:"3"`
 	// SlowNodes are the peers that the node avoids as slow.
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 	// Duplicates are the peers of which the node has refused a second process.

@@ -95,16 +95,37 @@ func (o *Observation) HasQuorumsWithout(nodes []cluster.NodeID) bool {
 // CheckRemoval returns an error if a group needs node for its majority, or if node may have the last copy of a body.
 // It uses the voters that the replicas report, because the map does not say when the target of a move begins to vote.
 func (o *Observation) CheckRemoval(node cluster.NodeID) error {
-	lacksNoBody := func(report *replica.Report) bool {
-		return report.ID.Node() != node && isInitialized(report) && (report.IsComplete || report.Backlog.BodyCount == 0 && !report.Backlog.IsScanRequired && !report.Backlog.HasUnverifiedBodies)
-	}
 	for _, group := range o.ListGroups() {
 		if cause := group.explainMissingQuorum([]cluster.NodeID{node}, group.findQuorumDefect); cause != "" {
 			return fmt.Errorf("group %s would lack a majority: %s", group.ID, cause)
 		}
-		if group.Membership.FindMember(node) != 0 && !slices.ContainsFunc(group.listMembers(lacksNoBody), group.Membership.IsVoter) {
+	}
+	return o.CheckLastCopies(node)
+}
+
+// CheckLastCopies returns an error if node, as a member or a former one, may have bodies of a shard whose other voters all lack some.
+func (o *Observation) CheckLastCopies(node cluster.NodeID) error {
+	lacksNoBody := func(report *replica.Report) bool {
+		return report.ID.Node() != node && isInitialized(report) && (report.IsComplete || report.Backlog.BodyCount == 0 && !report.Backlog.IsScanRequired && !report.Backlog.HasUnverifiedBodies)
+	}
+	for _, group := range o.ListGroups() {
+		isHolder := group.Membership.FindMember(node) != 0 || group.ID != cluster.ControlGroup && o.mayHaveBodies(node, group.ID)
+		if isHolder && !slices.ContainsFunc(group.listMembers(lacksNoBody), group.Membership.IsVoter) {
 			return fmt.Errorf("every other voter of shard %s lacks bodies, so the node may have their last copies", group.ID)
 		}
 	}
 	return nil
+}
+
+// mayHaveBodies is false for a node that is down, because nothing records which replicas it once had.
+func (o *Observation) mayHaveBodies(node cluster.NodeID, shard cluster.GroupID) bool {
+	switch report, record := o.Reports[node], o.Map.Nodes[node]; {
+	case report == nil:
+		return record != nil && !record.IsDown && !record.IsGatewayOnly && !o.IsGone(node)
+	case len(report.BodyShards) == 0:
+		// Before cluster.Version3, a node reports only the number of its bodies.
+		return slices.ContainsFunc(report.Disks, func(disk adminapi.DiskStatus) bool { return disk.BodyCount > 0 })
+	default:
+		return slices.Contains(report.BodyShards, shard)
+	}
 }

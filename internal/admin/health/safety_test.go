@@ -1,6 +1,7 @@
 package health
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +42,38 @@ func TestStopAndRemovalCountTheSameVoters(t *testing.T) {
 			require.ErrorContains(t, f.CheckRemoval(1), "node3")
 			require.True(t, f.CheckStop([]cluster.NodeID{3}).IsSafe)
 			require.NoError(t, f.CheckRemoval(3))
+		})
+	}
+}
+
+func TestOnlyARunningHolderOfAnIncompleteShardIsKept(t *testing.T) {
+	const node = 4
+	storeBodies := func(shards ...cluster.GroupID) func(fixture) {
+		return func(f fixture) {
+			f.Reports[node].BodyShards, f.Reports[node].Disks = shards, []adminapi.DiskStatus{{BodyCount: 1}}
+		}
+	}
+	for name, test := range map[string]struct {
+		change    func(fixture)
+		isRefused bool
+	}{
+		"no bodies":                      {func(fixture) {}, false},
+		"bodies of the shard":            {storeBodies(0), true},
+		"bodies of another shard":        {storeBodies(1), false},
+		"bodies of an unreported shard":  {storeBodies(), true},
+		"silent but not yet marked down": {func(f fixture) { f.silence(context.DeadlineExceeded, node) }, true},
+		"down": {func(f fixture) {
+			f.silence(context.DeadlineExceeded, node)
+			f.Map.Nodes[node].IsDown = true
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(7, 1)
+			test.change(f)
+			f.modify(loseQuorum, 1, 2, 3)
+			require.NoError(t, f.CheckRemoval(node), "the shard has no leader but lacks no body")
+			f.modify(loseBodies, 1, 2, 3)
+			require.Equal(t, test.isRefused, f.CheckRemoval(node) != nil)
 		})
 	}
 }
