@@ -39,6 +39,10 @@ type appliedHistory struct {
 	// LastRecord and RecoveryTerm are those of the replica's termHistory, or zero.
 	LastRecord   termRecord `cbor:"7,keyasint,omitzero"`
 	RecoveryTerm uint64     `cbor:"8,keyasint,omitempty"`
+	// PendingRecords are those of listPendingRecords. MissingRecord, in an answer, is the first of the asking
+	// replica's that the termHistory lacks, or zero.
+	PendingRecords []termRecord `cbor:"9,keyasint,omitempty"`
+	MissingRecord  termRecord   `cbor:"10,keyasint,omitzero"`
 }
 
 type historyVerdict uint8
@@ -81,6 +85,7 @@ func (g *Group) getAppliedHistory() appliedHistory {
 		Digest: g.storage.computeEntryDigest(g.storage.applied.Index), IsDiverged: g.check != nil && g.check.isDiverged,
 		HasPendingMembership: g.hasPendingMembership(),
 		LastRecord:           g.storage.terms.findRecord(g.storage.applied.Index), RecoveryTerm: g.storage.terms.RecoveryTerm,
+		PendingRecords: g.storage.listPendingRecords(),
 	}
 }
 
@@ -111,6 +116,7 @@ func (g *Group) answerHistory(node cluster.NodeID, other appliedHistory) *applie
 	g.stopIfContradicted(node, other)
 	own := g.getAppliedHistory()
 	own.IsContinuation = len(other.Digest) > 0 && bytes.Equal(other.Digest, g.storage.computeEntryDigest(other.Applied.Index))
+	own.MissingRecord = g.storage.terms.findMissingRecord(other.PendingRecords)
 	if other.Generation > own.Generation && !own.IsDiverged && own.isComparable(other) && g.status.Load().IsLeader {
 		// Only the earlier membership can evaluate hasObsoleteQuorum.
 		g.startHistoryComparison(node, func(historyVerdict) {})
@@ -199,8 +205,11 @@ func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
 		if isRestored = g.hasObsoleteQuorum(other.Generation); !isRestored && !other.IsContinuation {
 			// An equal LastRecord is no reason to skip this: it covers neither the rest of its term nor unapplied entries.
 			isRestored, awaitedNodes = g.checkVotersForRestore(sent)
-			g.comparisonWait.Store(&comparisonWait{sent.Generation, awaitedNodes})
 		}
+		if !isRestored && len(awaitedNodes) == 0 && other.MissingRecord != (termRecord{}) && g.isExcludedBy(answer.Membership) {
+			isRestored, awaitedNodes = g.checkVotersForRecord(sent, other.MissingRecord)
+		}
+		g.comparisonWait.Store(&comparisonWait{sent.Generation, awaitedNodes})
 	}
 	verdict, _ := callInGroup(g.ctx, g, func() historyVerdict {
 		own, isExcluded := g.getAppliedHistory(), g.isExcludedBy(answer.Membership)
@@ -282,8 +291,39 @@ func (g *Group) checkVotersForRestore(own appliedHistory) (isRestored bool, awai
 			return false, nil
 		}
 	}
+	isRestored = len(awaitedNodes) == 0
+	return isRestored, slices.DeleteFunc(awaitedNodes, g.isVoterSkipped)
+}
+
+// checkVotersForRecord reports whether a quorum has the unapplied entry of record, which the later history lacks. In one
+// history, a quorum has replaced that entry before it committed the next membership. If silent voters can complete
+// the quorum, the entry may be an acknowledged write, and awaitedNodes has them until they answer, or are removed or skipped.
+func (g *Group) checkVotersForRecord(own appliedHistory, record termRecord) (isRestored bool, awaitedNodes []cluster.NodeID) {
+	membership, clusterMap := g.status.Load().Membership, g.host.config.Maps.GetMap()
+	if membership.Generation != own.Generation {
+		return false, nil
+	}
+	holders := []cluster.ReplicaID{g.replica}
+	var silentVoters []cluster.ReplicaID
+	for _, voter := range membership.ListMembers() {
+		if voter == g.replica || !membership.IsVoter(voter) || clusterMap.IsGone(voter.Node()) || g.isVoterSkipped(voter.Node()) {
+			continue
+		}
+		answer, err := g.host.probe(g.ctx, voter.Node(), probeRequest{Group: g.id, History: &own})
+		if _, isReplaced := errors.AsType[*transport.ReplacedError](err); err != nil && !isReplaced {
+			silentVoters, awaitedNodes = append(silentVoters, voter), append(awaitedNodes, voter.Node())
+		} else if err == nil && answer.History != nil && (answer.History.LastRecord == record || slices.Contains(answer.History.PendingRecords, record)) {
+			holders = append(holders, voter)
+		}
+	}
+	if isRestored = membership.HasQuorum(holders); isRestored || !membership.HasQuorum(slices.Concat(holders, silentVoters)) {
+		return isRestored, nil
+	}
+	return false, awaitedNodes
+}
+
+func (g *Group) isVoterSkipped(node cluster.NodeID) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	isRestored = len(awaitedNodes) == 0
-	return isRestored, slices.DeleteFunc(awaitedNodes, func(node cluster.NodeID) bool { return slices.Contains(g.skippedNodes, node) })
+	return slices.Contains(g.skippedNodes, node)
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"hash/crc32"
+	"math"
 	"slices"
 	"sort"
 
@@ -43,6 +44,49 @@ func (h termHistory) contradictsRecord(other appliedHistory) bool {
 	return h.BaseTerm != 0 && other.LastRecord.Entry.Term > h.BaseTerm && h.findRecord(other.Applied.Index) != other.LastRecord
 }
 
+// findMissingRecord returns the first of records that h covers and lacks, or zero.
+func (h termHistory) findMissingRecord(records []termRecord) termRecord {
+	for _, record := range records {
+		if h.contradictsRecord(appliedHistory{Applied: record.Entry, LastRecord: record}) {
+			return record
+		}
+	}
+	return termRecord{}
+}
+
+// addRecord records entry if it is the first with data in its term, and reports whether it is.
+func (h *termHistory) addRecord(entry *raftpb.Entry) bool {
+	recordedTerm := h.BaseTerm
+	if count := len(h.Records); count > 0 {
+		recordedTerm = h.Records[count-1].Entry.Term
+	}
+	if entry.GetTerm() <= recordedTerm || len(entry.GetData()) == 0 {
+		return false
+	}
+	// A snapshot transfer may be reading the previous array.
+	h.Records = append(slices.Clip(h.Records), termRecord{getEntryID(entry), crc32.Checksum(entry.GetData(), castagnoliTable)})
+	if len(h.Records) > maxTermRecordCount {
+		h.BaseTerm, h.Records = h.Records[0].Entry.Term, h.Records[1:]
+	}
+	return true
+}
+
+// listPendingRecords returns the records of the unapplied entries that precede any further membership change.
+func (s *storage) listPendingRecords() (records []termRecord) {
+	history := s.terms
+	// The only error is that of an empty range.
+	entries, _ := s.Entries(s.applied.Index+1, s.state.Last.Index+1, math.MaxUint64)
+	for _, entry := range entries {
+		if history.BaseTerm == 0 || entry.GetType() == raftpb.EntryConfChangeV2 {
+			break
+		}
+		if history.addRecord(entry) {
+			records = append(records, history.findRecord(entry.GetIndex()))
+		}
+	}
+	return records
+}
+
 // recordTerms adds entries, which follow the applied index, to the termHistory, and writes any change to batch.
 func (g *Group) recordTerms(batch *pebble.Batch, entries []*raftpb.Entry) error {
 	history, previousTerm, isChanged := &g.storage.terms, g.storage.applied.Term, false
@@ -58,18 +102,7 @@ func (g *Group) recordTerms(batch *pebble.Batch, entries []*raftpb.Entry) error 
 			history.RecoveryTerm, isChanged = entry.GetTerm(), true
 		}
 		previousTerm = entry.GetTerm()
-		recordedTerm := history.BaseTerm
-		if count := len(history.Records); count > 0 {
-			recordedTerm = history.Records[count-1].Entry.Term
-		}
-		if entry.GetTerm() <= recordedTerm || len(entry.GetData()) == 0 {
-			continue
-		}
-		// A snapshot transfer may be reading the previous array.
-		history.Records = append(slices.Clip(history.Records), termRecord{getEntryID(entry), crc32.Checksum(entry.GetData(), castagnoliTable)})
-		if isChanged = true; len(history.Records) > maxTermRecordCount {
-			history.BaseTerm, history.Records = history.Records[0].Entry.Term, history.Records[1:]
-		}
+		isChanged = history.addRecord(entry) || isChanged
 	}
 	if !isChanged {
 		return nil

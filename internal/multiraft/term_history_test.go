@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -273,4 +275,77 @@ func TestRecoveredReplicaDropsASnapshotOfTheDiscardedHistoryFromAMember(t *testi
 		}
 		require.False(t, group.GetStatus().IsDiverged)
 	})
+}
+
+func TestUnappliedWriteOfRestoredVotersOutlastsAWipedOrLostVoter(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isWiped=%t", isWiped), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := moveAndRestoreVoters(t, 3)
+				c.startNodes(0, 1, 2)
+				c.readValues(0)
+				c.readValues(1)
+				c.waitForRegistrations()
+				c.write("restored")
+				c.crashNodes(0, 1, 2)
+				if isWiped {
+					*c.nodes[2] = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
+					c.startNode(2)
+				} else {
+					c.markNodeLost(2)
+				}
+				c.startNode(0)
+				c.addLearnerOnFirstNode()
+				require.EqualValues(t, 1, c.getGroup(0).replica.Generation(), "the restored replica was destroyed")
+				require.Contains(t, c.getGroup(0).GetStatus().AwaitedNodes, c.Endpoints[1].Node())
+				c.startNode(1)
+				for _, index := range []int{0, 1, movedNodeIndex} {
+					c.waitUntil("the replica has stopped", func() bool { return c.getGroup(index).GetStatus().IsDiverged })
+				}
+			})
+		})
+	}
+}
+
+func (c *testCluster) markNodeLost(index int) {
+	clusterMap, node := *c.Maps.GetMap(), c.Endpoints[index].Node()
+	record := *clusterMap.Nodes[node]
+	record.State, clusterMap.Nodes = cluster.NodeLost, maps.Clone(clusterMap.Nodes)
+	clusterMap.Nodes[node] = &record
+	c.Maps.SetMap(&clusterMap)
+}
+
+func TestFormerVoterWithAnUncommittedEntryWaitsOnlyForAPossibleQuorum(t *testing.T) {
+	for _, isSkipped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isSkipped=%t", isSkipped), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := moveAndRestoreVoters(t, 3)
+				c.startNodes(0, 1, 2)
+				c.readValues(0)
+				c.waitUntil("the first voter leads", func() bool {
+					c.getGroup(c.waitForLeader()).TransferLeadership(c.getGroup(0).replica)
+					return c.findLeader() == 0
+				})
+				c.crashNodes(1, 2)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				former := c.getGroup(0)
+				_, err := former.Propose(ctx, []byte("uncommitted"))
+				require.Error(t, err)
+				for _, node := range c.nodes[1:3] {
+					*node = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
+				}
+				c.startNode(2)
+				learner := c.addLearnerOnFirstNode()
+				require.Equal(t, []cluster.NodeID{c.Endpoints[1].Node()}, former.GetStatus().AwaitedNodes)
+				if isSkipped {
+					former.SkipVoter(c.Endpoints[1].Node())
+				} else {
+					c.startNode(1)
+				}
+				c.waitUntil("the learner replaces the former voter", func() bool { return c.getGroup(0) != nil && c.getGroup(0).replica == learner })
+				require.Len(t, c.readValues(0), 101)
+			})
+		})
+	}
 }
