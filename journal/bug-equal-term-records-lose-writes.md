@@ -14,10 +14,25 @@ applied without a sync, so the PUT was only in the logs. A leader that returns t
 |---|---|
 | Wait only if the log has unapplied data in a later term | It misses the memory image. |
 | Wait only if an entry with data follows the equal record | A voter that lagged is then destroyed, and its empty answer ends the wait of the two that have the write. |
-| Also wait for lost voters, and despite an empty answer, if the other history lacks a logged entry | Not tried. It would close [a remaining case](bug-restore-before-a-move-splits-a-shard.md#what-remains). But the uncommitted entry of a crashed leader looks the same, so ordinary failures would need an operator. |
 
 **Cost.** A node that returns after its replacement can again block rebuilds onto it while its former peers are off in maintenance. `status` names them, and
 `node skip` ends the wait. `former_peers_in_maintenance_block_rebuild.py` shows it in some runs.
 
 **Tests.** `TestRestoredVotersKeepAWriteThatIsOnlyInTheirLogs`, `TestRestoredVoterWithEqualRecordsKeepsItsWrites` and `TestFormerVoterNamesTheAwaitedNodes`.
 They replace `TestFormerVoterIsReplacedWhileItsPeersAreSilent`, which required the unsafe behavior. The script that showed the bug passed in three of three runs.
+
+## With a wiped or lost voter
+
+**Found by** the review of that fix. The term history did not introduce it.
+
+**Symptom and cause.** The wait does not apply if a voter of the restored membership is lost, or answers without a replica. Nodes that stay off for `replace-after` are
+lost in the later map, so the same PUT still got 404 in two of two runs.
+
+**Fix.** A replica also sends the records of its unapplied entries. If the later history lacks one, the replica asks its voters for that entry before it accepts its removal.
+Both histories stop if a quorum has it: in one history, a quorum has replaced it before the next membership change. The replica waits for silent voters that could
+complete the quorum, including lost ones. Stopping on the missing record alone was rejected, because the uncommitted entry of a crashed leader looks the same.
+
+**Cost.** A leader that crashed with the uncommitted first write of its term, and returns after its replacement, keeps that replica while a former peer is silent.
+`status` names the peer, and `node skip` or `node remove` ends the wait.
+
+**Tests.** `TestUnappliedWriteOfRestoredVotersOutlastsAWipedOrLostVoter` and `TestFormerVoterWithAnUncommittedEntryWaitsOnlyForAPossibleQuorum`. The PUT was kept in two of two runs.

@@ -74,8 +74,6 @@ Below cluster version 3, nothing is compared. From it on, the earlier history ca
 - The later history includes a `cluster recover` of that shard. The restored voters then look like those that the recovery has discarded, which must not stop it.
   `TestKnownIssueEarlierRecoveryDiscardsTheWritesOfRestoredVoters` shows it.
 - The restored voters have no leader, one voter of their membership is unrestored, wiped, lost or in a membership change, and their last record does not differ:
-  - They crashed before the first entry with data of their new term was durably applied. `TestKnownIssueEmptyVoterDiscardsTheUnappliedWriteOfRestoredVoters` shows it.
-    If the later log still has their last applied entry, they wait for no voter at all.
   - Their leader returned to a memory image and continued its term, for fewer entries than the later history had before its next record. No test shows this case.
   - Their last term is not after the one in which version 3 began, or over 512 terms with writes have followed. No test shows this case.
 
