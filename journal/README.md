@@ -155,6 +155,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A recovered control group superseded the changes of restored voters](bug-recovery-supersedes-a-restored-branch.md)
 - [One restored node stopped a healthy control group](bug-restored-node-stops-a-recovered-group.md)
 - [Removed voters evicted the survivor of a recovery](bug-removed-voters-evict-the-survivor.md)
+- [Nodes that had removed the survivor miss its recovery](bug-nodes-that-removed-the-survivor-miss-its-recovery.md)
 - [The merge of two maps dropped a bucket or its change without naming it](bug-merge-drops-changes.md)
 - [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)
 - [Equal term records ended the wait of restored voters](bug-equal-term-records-lose-writes.md)

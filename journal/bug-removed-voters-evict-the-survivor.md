@@ -12,7 +12,7 @@ exited as removed, or quarantined its metadata and joined them. Every node then 
 | Option | Verdict |
 |---|---|
 | The caller ignores a refusal from a host that its map lists as gone | The discarded branch may have moved its leader to a node that is a member of both. |
-| The leader stops its group, or fetches the caller's map and exits | Not tried. See below. |
+| The leader stops its group, or fetches the caller's map and exits | [A narrower attempt](bug-nodes-that-removed-the-survivor-miss-its-recovery.md) ended a healthy majority. |
 
 **Cost.** If a whole cluster is restored to before a recovery and then removes a node that has that recovery, the node no longer exits when it returns.
 It answers 503 once it has polled a control voter, and the operator must stop it.

@@ -106,3 +106,28 @@ func TestNodeRestoredToADiscardedBranchCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+func TestMajorityKeepsItsWritesAfterRemovingANodeThatRecoveredInIsolation(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+		isolated, majority := f.GetMachine(0), slices.Clone(f.ListMachines()[1:])
+		isolated.Kill()
+		f.startEpochOn(majority)
+		require.NoError(t, majority[0].GetNode().Control.RemoveNode(t.Context(), isolated.Name, true))
+		added := f.AddMachine()
+		f.startMachines(added)
+		time.Sleep(time.Minute)
+		f.Partition(isolated)
+		f.startMachines(isolated)
+		time.Sleep(30 * time.Second)
+		requireAdminCall(t, isolated, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{majority[0].Name, majority[1].Name}})
+		require.Equal(t, http.StatusOK, send(added, http.MethodPut, "majority", nil).Status)
+		time.Sleep(30 * time.Second)
+
+		f.Network.Heal()
+		time.Sleep(2 * time.Minute)
+		for _, m := range append(majority, added) {
+			require.NoError(t, m.GetExitError())
+			require.Equal(t, http.StatusOK, send(m, http.MethodGet, "majority", nil).Status)
+		}
+	})
+}
