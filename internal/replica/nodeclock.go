@@ -126,8 +126,23 @@ func (c *NodeClock) WaitForTime(ctx context.Context) (time.Time, error) {
 	}
 }
 
+// GetMajorityTime returns the time that a majority of the domains has reached, which may be before the local time.
+func (c *NodeClock) GetMajorityTime() time.Time {
+	localTime, votes := c.collectVotes()
+	return localTime.Add(votes[len(votes)/2].lead)
+}
+
 // computeNodeTime returns the later of the local time and the time that a majority of the domains has reached.
 func (c *NodeClock) computeNodeTime() (nodeTime time.Time, isKnown bool) {
+	localTime, votes := c.collectVotes()
+	if len(votes) < minClockVoteCount {
+		return localTime.Add(votes[0].lead), len(votes) == 2 && votes[0].lead <= maxClockDisagreement
+	}
+	return localTime.Add(max(votes[len(votes)/2].lead, 0)), true
+}
+
+// collectVotes returns the local time and the votes, including that of the local domain, by descending lead.
+func (c *NodeClock) collectVotes() (time.Time, []clockVote) {
 	clusterMap := c.maps.GetMap()
 	c.clocks.mutex.RLock()
 	defer c.clocks.mutex.RUnlock()
@@ -145,10 +160,7 @@ func (c *NodeClock) computeNodeTime() (nodeTime time.Time, isKnown bool) {
 		addVotes(true)
 	}
 	slices.SortFunc(votes, func(a, b clockVote) int { return cmp.Compare(b.lead, a.lead) })
-	if len(votes) < minClockVoteCount {
-		return localTime.Add(votes[0].lead), len(votes) == 2 && votes[0].lead <= maxClockDisagreement
-	}
-	return localTime.Add(max(votes[len(votes)/2].lead, 0)), true
+	return localTime, votes
 }
 
 // clockVote says how far the clocks of a domain are ahead of the local clock.

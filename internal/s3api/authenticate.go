@@ -63,6 +63,11 @@ func (r *request) correctStartTime() error {
 		r.setHeader("Date", now.UTC().Format(http.TimeFormat))
 	}
 	r.startTime = now
+	// A call's record compares a retry's arrival with that of a later first attempt. Of only two clocks, either may be wrong,
+	// so the retry takes the earlier time and the first attempt the later, and that interval is never too short.
+	if r.getAttemptNumber() > 1 {
+		r.clockLead = now.Sub(r.server.getMajorityTime())
+	}
 	return nil
 }
 

@@ -49,7 +49,7 @@ func (r *request) newCall() *object.Call {
 	call.Key.ID, call.AttemptNumber = computeCallID(seed), r.getAttemptNumber()
 	// Other SDKs draw unique IDs, and some adjust their clocks by each response. A presigned URL has no signing time for each attempt.
 	if call.AttemptNumber > 0 && strings.Contains(r.getHeader("User-Agent"), "aws-sdk-cpp") && r.getHeader("Authorization") != "" {
-		call.ReceivedUnixMilli = r.startTime.UnixMilli()
+		call.ReceivedUnixMilli = r.startTime.Add(-r.clockLead).UnixMilli()
 	}
 	call.Version1RequestID = r.computeVersion1RequestID(accessKeyID, invocationID)
 	if proxyID != "" {

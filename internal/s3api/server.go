@@ -47,6 +47,8 @@ type Config struct {
 	Clock   cluster.Clock
 	// WaitForTime, unless nil, replaces Clock as the time of a request's arrival and of later checks of its key.
 	WaitForTime func(context.Context) (time.Time, error)
+	// GetMajorityTime returns a time that one fast clock does not raise. It is required with WaitForTime.
+	GetMajorityTime func() time.Time
 	// CheckMap, unless nil, returns an error while the map of Backend must not authorize any request.
 	CheckMap func() error
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
@@ -69,11 +71,12 @@ type Config struct {
 
 // Server is an S3 endpoint.
 type Server struct {
-	backend     Backend
-	clock       cluster.Clock
-	waitForTime func(context.Context) (time.Time, error)
-	checkMap    func() error
-	rootKeys    []cluster.AccessKey
+	backend         Backend
+	clock           cluster.Clock
+	waitForTime     func(context.Context) (time.Time, error)
+	getMajorityTime func() time.Time
+	checkMap        func() error
+	rootKeys        []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
 	domains           []string
 	maxConnections    int64
@@ -113,6 +116,7 @@ func NewServer(config Config) (*Server, error) {
 		backend:           config.Backend,
 		clock:             config.Clock,
 		waitForTime:       config.WaitForTime,
+		getMajorityTime:   config.GetMajorityTime,
 		checkMap:          config.CheckMap,
 		rootKeys:          slices.Clone(config.RootKeys),
 		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),

@@ -413,3 +413,23 @@ func TestRetryThroughAGatewayThatMissedABucketDeletionGetsNoUnrecordedRefusal(t 
 		}
 	}
 }
+
+// Attempt 2 of a call commits through one machine, and a forked process sends attempt 1 to another.
+func TestNewCallWithALowerAttemptNumberTakesEffectDespiteOneWrongNodeClock(t *testing.T) {
+	for index := range 3 {
+		for _, offset := range []time.Duration{15 * time.Second, 10 * time.Minute, -10 * time.Minute} {
+			t.Run(fmt.Sprint(index, " ", offset), func(t *testing.T) {
+				runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+					f.GetMachine(index).SetClockOffset(offset)
+					time.Sleep(time.Minute)
+					call := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", "aws-sdk-cpp/1.11.833")
+					call.signAt(time.Now()).requireAttempt(2, http.StatusOK)
+					f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
+					time.Sleep(20 * time.Second)
+					call.signAt(time.Now()).requireAttempt(1, http.StatusOK)
+					require.Equal(t, "forked", f.fetchText("/bucket/key"))
+				})
+			})
+		}
+	}
+}
