@@ -98,7 +98,10 @@ func createBucket(r *request) error {
 	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
 		if r.hasFailedSync {
-			return object.ErrServiceUnavailable.WithMessage("The bucket exists, and only the control group knows whether this call created it.")
+			// An election can outlast optionalSyncTimeout.
+			if _, err := r.syncMap(syncTimeout); err != nil {
+				return err
+			}
 		}
 		if conflict = commitBucket(r); conflict == nil {
 			existing = template

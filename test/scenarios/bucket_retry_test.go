@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -47,4 +48,20 @@ func TestLateCopyOfAnAcknowledgedCreateBucketCreatesNothing(t *testing.T) {
 			require.False(t, f.isBucketRecreatedAfterSuccess(header.Clone(), header.Clone()), "header %v", header)
 		})
 	}
+}
+
+func TestCreateBucketBehindAProxyWaitsForAControlElection(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		for index := range 6 {
+			leader := f.FindLeader(cluster.ControlGroup)
+			gateway := excludeMachines(f.listVoters(cluster.ControlGroup), leader)[0]
+			f.Partition(leader)
+			header := http.Header{"X-Kavrel-Proxy-Request-Id": {strconv.Itoa(index)}}
+			response, err := gateway.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/bucket", Header: header})
+			require.NoError(t, err)
+			require.Equal(t, http.StatusOK, response.Status, "%s", response.Body)
+			f.Network.Heal()
+			f.requireHealed()
+		}
+	})
 }
