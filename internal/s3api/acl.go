@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"github.com/kavrel/kavrel/internal/cluster"
@@ -204,7 +205,12 @@ func putObjectACL(r *request) error {
 	update := &object.UpdateVersion{IsPrivate: new(readers != allReaders)}
 	if readers != noReaders && readers != allReaders {
 		version, err := r.getVersion()
+		isAbsent := errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrNoSuchVersion)
 		switch {
+		case isAbsent && readers == bucketReaders && !r.hasClusterVersion(cluster.Version2):
+			// Cluster version 1 remembers only the result of a commit. It has no IsPublic, so a read would decide the same for any object.
+			r.responseHeader.Del(deleteMarkerHeader)
+			update.IsPrivate = nil
 		case err != nil:
 			return r.failVersionUpdate(err)
 		case readers == inheritedPublicReaders && (version.Attributes.IsPrivate || version.Attributes.IsPublic):

@@ -433,3 +433,19 @@ func TestNewCallWithALowerAttemptNumberTakesEffectDespiteOneWrongNodeClock(t *te
 		}
 	}
 }
+
+func TestACLOfAnAbsentObjectHasOneResultForAllAttemptsAtVersion1(t *testing.T) {
+	runScenarioAtVersion1(t, func(t *testing.T, f *fixture) {
+		newCall := func() *sdkCall {
+			return f.newCall(http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "bucket-owner-read")
+		}
+		committed, refused := newCall(), newCall()
+		f.putObject(f.GetMachine(0), "key", objectSize)
+		committed.requireAttempt(1, http.StatusOK)
+		f.newCall(http.MethodDelete, "/bucket/key", "").requireAttempt(1, http.StatusNoContent)
+		committed.requireAttempt(2, http.StatusOK)
+		refused.requireAttempt(2, http.StatusNotFound)
+		f.putObject(f.GetMachine(0), "key", objectSize)
+		refused.requireAttempt(1, http.StatusNotFound)
+	})
+}
