@@ -9,6 +9,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/bench/testbed"
+	"github.com/kavrel/kavrel/test/prerequisite"
 )
 
 func createBucketBehindNginx(t *testing.T, bed *testbed.Testbed, endpoint string) (client *s3.Client, bucket *string) {
@@ -214,5 +218,33 @@ func TestNginxPassesThePathAndQueryOfTheSDKForCppUnchanged(t *testing.T) {
 	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
 		client, bucket := createBucketBehindNginx(t, bed, endpoint)
 		return runMultipartRound(ctx, s3.New(client.Options(), func(options *s3.Options) { options.AppID = "aws-sdk-cpp" }), bucket)
+	})
+}
+
+// nginx would run no "if" for the limited methods, so the SDK could resend a write on a reused connection.
+func TestNginxRefusesToStartWithAnAddedLimitExcept(t *testing.T) {
+	_, err := exec.LookPath("nginx")
+	prerequisite.Require(t, "nginx", err)
+	site, err := os.ReadFile("../../deploy/nginx.conf")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	editedSite := strings.NewReplacer("listen 80;", "listen unix:site;", "location / {", "location / { limit_except GET { deny all; }").Replace(string(site))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, nginxMainConfig, "unix:default", editedSite), 0o600))
+	command := exec.CommandContext(t.Context(), "nginx", "-t", "-p", directory, "-c", "nginx.conf")
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), `"limit_except" directive is duplicate`)
+}
+
+// appendNginxRule returns the edits that add rule to the outer location, after the rule for the C++ SDK.
+func appendNginxRule(rule string) []string {
+	const nestedLocation = "location = /./single_request {"
+	return []string{nestedLocation, rule + nestedLocation}
+}
+
+func TestAppendedMethodRuleOfNginxAppliesToTheSDKForCpp(t *testing.T) {
+	runEditedNginx(t, appendNginxRule("if ($request_method = DELETE) { return 410; }"), func(endpoint string) {
+		require.Equal(t, http.StatusGone, fetchStatusAsSDKForCpp(t, http.DefaultClient, http.MethodDelete, endpoint+"/absent/key"))
 	})
 }
