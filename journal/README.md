@@ -103,14 +103,17 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A slow clock let a late attempt take effect in a recreated bucket](bug-slow-clock-backdates-a-bucket-deletion.md)
 - [The retry of a committed write got NoSuchBucket from an existing bucket](bug-predecessor-refusal-hides-a-success.md)
 - [A late attempt of an acknowledged CreateBucket recreated the bucket](bug-unrecorded-retry-recreates-a-bucket.md)
+- [CreateBucket behind a proxy got 503 during a control election](bug-create-bucket-fails-during-election.md)
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
 - [A new call was taken for a late attempt](bug-new-call-is-taken-for-a-late-attempt.md)
+- [One fast node clock made a new call look like a late attempt](bug-fast-clock-hides-a-new-call.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
 - [A request that nginx repeated took effect twice](bug-proxy-replay-applies-twice.md)
 - [A request that a browser resent took effect twice](bug-browser-resend-applies-twice.md)
 - [A retry by the CRT client took effect twice](bug-crt-retry-applies-twice.md)
 - [An attempt took effect after another was refused](bug-refused-call-takes-effect.md)
 - [A read before the commit gave a retry an unrecorded 404](bug-read-gives-a-retry-an-unrecorded-404.md)
+- [An ACL got an unrecorded 404 at cluster version 1](bug-unrecorded-404-at-version-1.md)
 - [A retry took effect twice during the upgrade from the first release](bug-releases-derive-different-request-ids.md)
 - [A slow control leader admitted a forgotten bucket attempt](bug-slow-control-leader-ignores-fence.md)
 - [Slow copies kept a gateway failing after an outage](bug-slow-copies-prolong-outage.md)
@@ -336,6 +339,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [nginx dropped or refused signed headers beside another site](bug-nginx-default-site-refuses-headers.md)
 - [Valid requests failed behind nginx](bug-nginx-refuses-valid-requests.md)
 - [nginx refused reads of the C++ SDK, and skipped access rules for it](bug-nginx-rule-for-cpp-has-side-effects.md)
+- [An operator's nginx rules conflicted with the rule for the C++ SDK](bug-nginx-rules-conflict-with-cpp-rule.md)
 - [Behind nginx with TLS, an upload's `Location` was an http:// URL](bug-location-has-the-wrong-scheme.md)
 - [A rolling restart cut slow downloads behind nginx](bug-restart-cuts-slow-download.md)
 - [A stop cut uploads and downloads after 20 s](bug-stop-cuts-slow-transfers.md)
