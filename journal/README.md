@@ -147,6 +147,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The entries that blocked the log used up a follower's ballast](bug-entry-backlog-exhausts-ballast.md)
 - [A shard that did not fit kept its node's other shards behind](bug-oversized-shard-keeps-node-critical.md)
 - [Bulk deletes on full metadata volumes ended every node](bug-bulk-deletes-exhaust-full-volumes.md)
+- [A large DeleteObjects never fits on a small full volume](bug-large-delete-never-fits.md)
 
 ### Recovery, backup and upgrade
 

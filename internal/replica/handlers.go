@@ -145,7 +145,7 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 		}
 		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
 	case !s.admitDelete(request.Command):
-		refusal := object.ErrServiceUnavailable.WithMessage("A metadata volume has no space for more deletes until earlier ones are compacted or space is freed.")
+		refusal := object.ErrServiceUnavailable.WithMessage("A metadata volume has no space for more deletes until earlier ones are compacted or space is freed. A request with fewer keys may fit.")
 		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
 	}
 	startTime := time.Now()
