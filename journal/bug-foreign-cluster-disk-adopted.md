@@ -26,24 +26,21 @@ usable disk, and the command waited until its timeout.
 
 Trusting every disk whose segments the metadata knows was rejected: indexing a disk to serve its reads would make it known.
 
-## A disk without a label
+A directory that has segments but no intact label is still adopted, as the repair of a damaged label.
+`chunkstore.TestKnownIssueAnotherClusterAdoptsADiskWithoutItsLabel` shows the adoption. The deletion that follows is read from the code.
 
-A directory with segments but no intact label was still adopted, as the repair of a damaged label. That now takes a segment that the metadata knows, as
-it already did for a bad sector in the label. Otherwise the disk stays out of service and is not indexed, and `cluster init` is refused.
-Three real nodes without labels refused a new cluster, left their files unchanged, and healed with their own metadata.
+## A failed attempt for disks without a label
 
-**Cost.** A disk that loses its label and its metadata during one downtime needs an operator, and serves no read until then. An interrupted wipe can leave that state.
-A running node rewrites a damaged label within seconds.
+Commit fb08878 refused such a disk unless the metadata knew one of its segments. An independent test of wipes then emptied the directories of a running node under load and
+restarted it. Its writer had created new segments without a label, so the disk was refused and the node never rebuilt, in seven of seven runs. So did a loss of the label
+together with the manifest, or files that were truncated to zero bytes. The commit was reverted: a wipe is an ordinary fault, while the bug takes a foreign disk and a lost label.
+`TestWipedNodeUsesItsDiskWithSegmentsButNoLabel` keeps that behaviour.
 
 | Option | Why not |
 |---|---|
-| Index the disk to serve its reads | Its segments would then be known. |
+| Check the label before each new segment | It covers the running writer, but not an interrupted wipe. |
 | Rename the segments and use the disk | That modifies another cluster's disk, and may leave no space for the rebuild. |
 | Put the cluster's ID into each segment | It changes the format, and existing segments have none. |
-
-**What remains.** A node indexes a labeled disk before it has a map, and one with an earlier release's label to serve its reads. If that label is lost afterwards, the
-segments are known. A fix needs a durable row for each disk that is indexed but not adopted, and was not tried.
-`chunkstore.TestKnownIssueAnotherClusterAdoptsAnIndexedDiskWithoutItsLabel` shows the adoption. The deletion that follows is read from the code.
 
 ## Tests
 

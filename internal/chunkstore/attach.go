@@ -179,9 +179,6 @@ func (v *volume) labelDirectory() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := v.checkUnlabeledAdoption(ids); err != nil {
-		return err
-	}
 	id := v.getDiskID()
 	if !slices.ContainsFunc(ids, func(file segmentID) bool {
 		segment := v.catalog.getSegment(file)

@@ -9,14 +9,12 @@ import (
 	"github.com/kavrel/kavrel/test/knownissues"
 )
 
-// The node indexes the disk before it has a map, and refuses it after the join.
-func TestKnownIssueAnotherClusterAdoptsAnIndexedDiskWithoutItsLabel(t *testing.T) {
+func TestKnownIssueAnotherClusterAdoptsADiskWithoutItsLabel(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
 		bodies := f.putBodies(3, 5000)
-		f.restartAsNewIncarnation().publish(otherCluster, f.config.Node)
-		waitForMaintenance()
-		require.False(f.t, f.IsUsable())
+		require.NoError(f.t, f.Close())
 		require.NoError(f.t, f.bodyFiles.Remove("/a/"+labelName))
+		f.restartAsNewIncarnation().publish(otherCluster, f.config.Node)
 		waitForMaintenance()
 		var violation error
 		if f.IsUsable() && f.hasBody(bodies[0]) {

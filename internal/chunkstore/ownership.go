@@ -56,19 +56,6 @@ func (v *volume) checkAdoption(found *label) error {
 		"correct --data-dir, or remove it from --body-dir once the cluster is healed", found.Node)}
 }
 
-// checkUnlabeledAdoption is checkAdoption for a directory that has the segments ids and no intact label. The only evidence
-// is a segment that the catalog knows, so a refused directory must not be indexed.
-func (v *volume) checkUnlabeledAdoption(ids []segmentID) error {
-	switch {
-	case len(ids) == 0 || slices.ContainsFunc(ids, func(id segmentID) bool { return v.catalog.getSegment(id) != nil }):
-		return nil
-	case v.getMap() == nil:
-		return deviceError{errAwaitingMap}
-	}
-	return deviceError{fmt.Errorf("it has no intact %s and only segment files that this node does not know, which may belong to another cluster; "+
-		"correct --data-dir or --body-dir, or move those files out of it", labelName)}
-}
-
 // makeLabel returns the label of disk id of this node. previous, which may be nil, supplies the cluster if no map does.
 func (v *volume) makeLabel(id DiskID, previous *label) label {
 	made := label{Version: formatVersion, Disk: id, Node: v.config.Node, NodeName: v.config.NodeName}

@@ -188,62 +188,15 @@ func TestMetadataOfAnEarlierIncarnationAcceptsTheDisksOfALaterOne(t *testing.T) 
 	})
 }
 
-func TestDiskWithoutAnIntactLabelIsAdoptedOnlyWithAKnownSegment(t *testing.T) {
-	for name, damageLabel := range map[string]func(*fixture){
-		"absent":  func(f *fixture) { f.bodyFiles.DeleteAll("/a/" + labelName) },
-		"corrupt": func(f *fixture) { require.True(f.t, f.bodyFiles.CorruptByte("/a/"+labelName, 20)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithOneDisk(t, func(f *fixture) {
-				bodies := f.putBodies(3, 5000)
-				require.NoError(f.t, f.Close())
-				damageLabel(f)
-				config, metadataFiles := f.config, f.metadataFiles
-				f.bodyFiles.SetInjector(func(operation disktest.Operation, path string) error {
-					if operation == disktest.OpWrite {
-						f.t.Errorf("%s was modified", path)
-					}
-					return nil
-				})
-				maps := f.restartAsNewIncarnation()
-				require.Equal(f.t, "/a", f.FindDirectoryAwaitingMap())
-				maps.publish(otherCluster, f.config.Node)
-				for range 2 {
-					waitForMaintenance()
-					require.False(f.t, f.IsUsable())
-					require.False(f.t, f.hasBody(bodies[0]))
-					require.Contains(f.t, f.ListDisks()[0].Error, labelName)
-					f.restart()
-				}
-
-				f.bodyFiles.SetInjector(nil)
-				f.config.Node, f.config.Maps = config.Node, config.Maps
-				f.restartFrom(f.bodyFiles, metadataFiles)
-				f.requireStored(bodies...)
-			})
-		})
-	}
-}
-
-func TestUnlabeledDiskEntersServiceWithoutItsSegmentsAndAdoptsThemLater(t *testing.T) {
+// A running node creates segments in a directory that is being emptied, so a wipe can leave segments without a label.
+func TestWipedNodeUsesItsDiskWithSegmentsButNoLabel(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
 		bodies := f.putBodies(3, 5000)
 		require.NoError(f.t, f.Close())
 		f.bodyFiles.DeleteAll("/a/" + labelName)
-		paths := f.bodyFiles.ListFiles(".segment")
 		f.restartAsNewIncarnation().publish(testCluster)
 		waitForMaintenance()
-		f.requireFirstDiskState(DiskFailed)
-		for _, path := range paths {
-			require.NoError(f.t, f.bodyFiles.Rename(path, path+".saved"))
-		}
-		waitForMaintenance()
 		f.requireFirstDiskState(DiskActive)
-		require.NoError(f.t, f.Close())
-		for _, path := range paths {
-			require.NoError(f.t, f.bodyFiles.Rename(path+".saved", path))
-		}
-		f.restart()
 		f.requireStored(bodies...)
 	})
 }
