@@ -21,8 +21,8 @@ func TestKnownIssueRemovedVotersServeWhileNoLaterNodeAnswers(t *testing.T) {
 		f.startMachines(survivor)
 		time.Sleep(30 * time.Second)
 		var violation error
-		if isAcknowledged && send(survivor, http.MethodGet, "key", nil).Status != http.StatusOK {
-			violation = errors.New("the survivor does not serve a write that a removed voter has acknowledged")
+		if isAcknowledged && send(survivor, http.MethodGet, "key", nil).Status == http.StatusNotFound {
+			violation = errors.New("the survivor answers 404 for a write that a removed voter has acknowledged")
 		}
 		knownissues.ExpectFailure(t, violation)
 	})
