@@ -148,6 +148,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A shard that did not fit kept its node's other shards behind](bug-oversized-shard-keeps-node-critical.md)
 - [Bulk deletes on full metadata volumes ended every node](bug-bulk-deletes-exhaust-full-volumes.md)
 - [A large DeleteObjects never fits on a small full volume](bug-large-delete-never-fits.md)
+- [Retried bulk deletes fill a leader whose followers are full](bug-retried-deletes-fill-the-leader.md)
 
 ### Recovery, backup and upgrade
 
