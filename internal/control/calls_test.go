@@ -76,3 +76,20 @@ func TestSlowLeaderRefusesItsOwnAttemptBehindTheFence(t *testing.T) {
 		require.ErrorIs(t, recordAttempt(now), ErrUnavailable)
 	})
 }
+
+// The process pauses after it has read the time, so the attempt may be behind the fence by then.
+func TestPauseAfterWaitForTimeCommitsNoBucketCall(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		node, pauseDuration := c.nodes[0], 2*requestTimeout
+		node.stop()
+		node.waitForTime = func(context.Context) (time.Time, error) {
+			defer time.Sleep(pauseDuration)
+			return time.Now(), nil
+		}
+		c.start(node)
+		call := &object.Call{AttemptNumber: 1, SignedUnixMilli: time.Now().UnixMilli()}
+		require.ErrorIs(t, node.RecordCall(t.Context(), call, CallResult{}), ErrUnavailable)
+		pauseDuration = 0
+		require.NoError(t, node.RecordCall(t.Context(), call, CallResult{}), "a recorded attempt gets ErrCallRepeated")
+	})
+}
