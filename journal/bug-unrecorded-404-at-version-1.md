@@ -11,4 +11,6 @@ An ACL with an `inherited-*` grantee still gets the read's 404, but no node retu
 
 **Cost.** The commits of a write for such a 404.
 
-**Test.** `TestACLOfAnAbsentObjectHasOneResultForAllAttemptsAtVersion1` in `test/scenarios`.
+A review found that this fix dropped `x-amz-delete-marker` from the 404. The header is now removed only if the commit succeeds.
+
+**Tests.** `TestACLOfAnAbsentObjectHasOneResultForAllAttemptsAtVersion1` and `TestACLOfADeleteMarkerSetsItsHeaderOnlyOnA404AtVersion1` in `test/scenarios`.

@@ -209,7 +209,6 @@ func putObjectACL(r *request) error {
 		switch {
 		case isAbsent && readers == bucketReaders && !r.hasClusterVersion(cluster.Version2):
 			// Cluster version 1 remembers only the result of a commit. It has no IsPublic, so a read would decide the same for any object.
-			r.responseHeader.Del(deleteMarkerHeader)
 			update.IsPrivate = nil
 		case err != nil:
 			return r.failVersionUpdate(err)

@@ -223,6 +223,8 @@ func (r *request) updateVersion(status int, update *object.UpdateVersion) (err e
 	if err != nil {
 		return err
 	}
+	// A read before the commit may have found a delete marker.
+	r.responseHeader.Del(deleteMarkerHeader)
 	r.setHeader(versionIDHeader, result.VersionID.String())
 	return r.writeStatus(status)
 }

@@ -449,3 +449,18 @@ func TestACLOfAnAbsentObjectHasOneResultForAllAttemptsAtVersion1(t *testing.T) {
 		refused.requireAttempt(1, http.StatusNotFound)
 	})
 }
+
+func TestACLOfADeleteMarkerSetsItsHeaderOnlyOnA404AtVersion1(t *testing.T) {
+	runScenarioAtVersion1(t, func(t *testing.T, f *fixture) {
+		newCall := func() *sdkCall {
+			return f.newCall(http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "bucket-owner-read")
+		}
+		f.setVersioningStatus("Enabled")
+		f.putObject(f.GetMachine(0), "key", objectSize)
+		committed := newCall()
+		committed.requireAttempt(1, http.StatusOK)
+		f.newCall(http.MethodDelete, "/bucket/key", "").requireAttempt(1, http.StatusNoContent)
+		require.Empty(t, committed.requireAttempt(2, http.StatusOK).Header.Get("X-Amz-Delete-Marker"))
+		require.Equal(t, "true", newCall().requireAttempt(1, http.StatusNotFound).Header.Get("X-Amz-Delete-Marker"))
+	})
+}
