@@ -17,6 +17,10 @@
 
 **Cost.** Methods that S3 lacks get 403 from nginx. An operator limits methods with `if` instead.
 
-**What remains.** A later rule sees the rewritten `$uri`. nginx selects a location only by the path, so the SDK's rule must change it. The file and the manual say where rules belong.
+**What remains.** A later rule sees the rewritten `$uri`. nginx selects a location only by the path, so the SDK's rule must change it.
 
-**Tests.** `TestNginxRefusesToStartWithAnAddedLimitExcept`, `TestAppendedMethodRuleOfNginxAppliesToTheSDKForCpp` and `TestKnownIssueAppendedPathRuleOfNginxMissesTheSDKForCpp` in `test/process`.
+An earlier `break` ends the location's rules before the SDK's. An independent test lost a write that way in three of three runs, with the rule at the position that the file then recommended,
+and in neither of two with it in the `server` block. The file and the manual now recommend only that block, whose rules run before a location is selected.
+
+**Tests.** `TestNginxRefusesToStartWithAnAddedLimitExcept`, `TestAppendedMethodRuleOfNginxAppliesToTheSDKForCpp` and `TestServerRulesOfNginxApplyToTheSDKForCppAndKeepItsRule` in `test/process`.
+`known_nginx_rule_test.go` shows both remaining cases.

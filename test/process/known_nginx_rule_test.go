@@ -17,3 +17,13 @@ func TestKnownIssueAppendedPathRuleOfNginxMissesTheSDKForCpp(t *testing.T) {
 		knownissues.ExpectFailure(t, violation)
 	})
 }
+
+func TestKnownIssueBreakInTheLocationOfNginxSkipsTheRuleForTheSDKForCpp(t *testing.T) {
+	runEditedNginx(t, []string{"location / {", "location / { if ($request_method = DELETE) { break; }"}, func(endpoint string) {
+		var violation error
+		if response := sendRequestAsSDKForCpp(t, http.DefaultClient, http.MethodDelete, endpoint+"/absent/key"); !response.isClosed {
+			violation = fmt.Errorf("the connection stays open after status %d, so libcurl can resend a write", response.status)
+		}
+		knownissues.ExpectFailure(t, violation)
+	})
+}

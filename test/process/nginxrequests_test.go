@@ -184,13 +184,23 @@ func runEditedNginx(t *testing.T, edits []string, test func(endpoint string)) {
 }
 
 func fetchStatusAsSDKForCpp(t *testing.T, client *http.Client, method, target string) int {
+	return sendRequestAsSDKForCpp(t, client, method, target).status
+}
+
+// responseSummary has the status of a response, and whether it closes its connection.
+type responseSummary struct {
+	status   int
+	isClosed bool
+}
+
+func sendRequestAsSDKForCpp(t *testing.T, client *http.Client, method, target string) responseSummary {
 	request, err := http.NewRequestWithContext(t.Context(), method, target, nil)
 	require.NoError(t, err)
 	request.Header.Set("User-Agent", "aws-sdk-cpp/1.11.833")
 	response, err := client.Do(request)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	return response.StatusCode
+	return responseSummary{response.StatusCode, response.Close}
 }
 
 func TestAccessRuleOfNginxAppliesToTheSDKForCpp(t *testing.T) {
@@ -247,4 +257,29 @@ func TestAppendedMethodRuleOfNginxAppliesToTheSDKForCpp(t *testing.T) {
 	runEditedNginx(t, appendNginxRule("if ($request_method = DELETE) { return 410; }"), func(endpoint string) {
 		require.Equal(t, http.StatusGone, fetchStatusAsSDKForCpp(t, http.DefaultClient, http.MethodDelete, endpoint+"/absent/key"))
 	})
+}
+
+// deploy/nginx.conf recommends the server block for every added rule.
+func TestServerRulesOfNginxApplyToTheSDKForCppAndKeepItsRule(t *testing.T) {
+	for name, test := range map[string]struct {
+		rule           string
+		expectedStatus int
+	}{
+		"path":               {"if ($uri ~ ^/absent/) { return 410; }", http.StatusGone},
+		"method":             {"if ($request_method = DELETE) { return 410; }", http.StatusGone},
+		"deny":               {"deny all;", http.StatusForbidden},
+		"break":              {"if ($request_method = DELETE) { break; } return 410;", http.StatusNotFound},
+		"rewrite":            {"rewrite ^ /other;", http.StatusNotFound},
+		"rewrite with break": {"rewrite ^ /other break;", http.StatusNotFound},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runEditedNginx(t, []string{"location / {", test.rule + " location / {"}, func(endpoint string) {
+				response := sendRequestAsSDKForCpp(t, http.DefaultClient, http.MethodDelete, endpoint+"/absent/key")
+				require.Equal(t, test.expectedStatus, response.status)
+				if test.expectedStatus == http.StatusNotFound {
+					require.True(t, response.isClosed, "the response of a node must close the connection")
+				}
+			})
+		})
+	}
 }
