@@ -127,6 +127,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Three disk procedures left a node unable to start, or its disks failed](bug-disk-procedures-block-start.md)
 - [A drain called a disk with an only copy safe to remove](bug-drain-ignores-quarantined-copy.md)
 - [A new cluster deleted the bodies on another cluster's disks](bug-foreign-cluster-disk-adopted.md)
+- [A node under load writes to another cluster's disk](bug-writer-modifies-a-foreign-disk.md)
 - [A follower with a critically full metadata volume never caught up](bug-full-metadata-volume-keeps-replicas.md)
 - [A follower with a full metadata volume never reached later deletions](bug-full-follower-never-reaches-deletions.md)
 - [Followers with critical metadata volumes blocked the log](bug-critical-followers-block-the-log.md)
