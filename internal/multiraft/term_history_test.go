@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
 func (c *testCluster) getTermHistory(index int) termHistory {
@@ -292,7 +293,7 @@ func TestUnappliedWriteOfRestoredVotersOutlastsAWipedOrLostVoter(t *testing.T) {
 					*c.nodes[2] = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
 					c.startNode(2)
 				} else {
-					c.markNodeLost(2)
+					c.setNodeState(2, cluster.NodeLost)
 				}
 				c.startNode(0)
 				c.addLearnerOnFirstNode()
@@ -307,10 +308,10 @@ func TestUnappliedWriteOfRestoredVotersOutlastsAWipedOrLostVoter(t *testing.T) {
 	}
 }
 
-func (c *testCluster) markNodeLost(index int) {
+func (c *testCluster) setNodeState(index int, state cluster.NodeState) {
 	clusterMap, node := *c.Maps.GetMap(), c.Endpoints[index].Node()
 	record := *clusterMap.Nodes[node]
-	record.State, clusterMap.Nodes = cluster.NodeLost, maps.Clone(clusterMap.Nodes)
+	record.State, clusterMap.Nodes = state, maps.Clone(clusterMap.Nodes)
 	clusterMap.Nodes[node] = &record
 	c.Maps.SetMap(&clusterMap)
 }
@@ -321,17 +322,8 @@ func TestFormerVoterWithAnUncommittedEntryWaitsOnlyForAPossibleQuorum(t *testing
 			synctest.Test(t, func(t *testing.T) {
 				c := moveAndRestoreVoters(t, 3)
 				c.startNodes(0, 1, 2)
-				c.readValues(0)
-				c.waitUntil("the first voter leads", func() bool {
-					c.getGroup(c.waitForLeader()).TransferLeadership(c.getGroup(0).replica)
-					return c.findLeader() == 0
-				})
-				c.crashNodes(1, 2)
-				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-				defer cancel()
+				c.proposeUncommittedEntry()
 				former := c.getGroup(0)
-				_, err := former.Propose(ctx, []byte("uncommitted"))
-				require.Error(t, err)
 				for _, node := range c.nodes[1:3] {
 					*node = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
 				}
@@ -348,4 +340,119 @@ func TestFormerVoterWithAnUncommittedEntryWaitsOnlyForAPossibleQuorum(t *testing
 			})
 		})
 	}
+}
+
+// replaceVoter moves the voter on node sourceIndex to node targetIndex, and waits until its replica is destroyed.
+func (c *testCluster) replaceVoter(sourceIndex, targetIndex int) {
+	source := c.getGroup(sourceIndex).replica
+	var target cluster.ReplicaID
+	require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) {
+		target = cluster.NewReplicaID(c.Endpoints[targetIndex].Node(), next.Generation)
+		next.Learners = []cluster.ReplicaID{target}
+	}))
+	c.readValues(targetIndex)
+	require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) {
+		voters := slices.DeleteFunc(slices.Concat(next.Voters, next.Learners), func(voter cluster.ReplicaID) bool { return voter == source })
+		next.OutgoingVoters, next.Retiring, next.Voters, next.Learners = next.Voters, []cluster.ReplicaID{source}, voters, nil
+	}))
+	c.transferLeadership(targetIndex)
+	require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) { next.OutgoingVoters = nil }))
+	require.NoError(c.t, c.changeMembership(func(next *cluster.Membership) { next.Retiring = nil }))
+	c.waitUntil("the replaced voter is destroyed", func() bool { return c.getGroup(sourceIndex) == nil })
+}
+
+func (c *testCluster) transferLeadership(targetIndex int) {
+	c.waitUntil("the target voter leads", func() bool {
+		c.getGroup(c.waitForLeader()).TransferLeadership(c.getGroup(targetIndex).replica)
+		return c.findLeader() == targetIndex
+	})
+}
+
+// proposeUncommittedEntry crashes nodes 1 and 2, and leaves node 0 with a pending record that only it has.
+func (c *testCluster) proposeUncommittedEntry() {
+	c.readValues(0)
+	c.transferLeadership(0)
+	c.crashNodes(1, 2)
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	group := c.getGroup(0)
+	_, err := group.Propose(ctx, []byte("uncommitted"))
+	require.Error(c.t, err)
+	history, err := callInGroup(c.t.Context(), group, group.getAppliedHistory)
+	require.NoError(c.t, err)
+	require.Len(c.t, history.PendingRecords, 1)
+}
+
+// The later membership has no quorum without node 0, so a wait for node 1 would be an outage with one voter down.
+func TestVoterWithAnUncommittedEntryThatMissedAMoveDoesNotWaitForACrashedPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOfVersion(t, 4, 3, cluster.Version3)
+		c.write("old")
+		c.waitForRegistrations()
+		// Node 0 must lead a term without a record.
+		c.transferLeadership(1)
+		c.proposeUncommittedEntry()
+		c.Network.Isolate(transporttest.GetHostName(0))
+		c.waitUntil("the isolated leader has stepped down", func() bool { return c.findLeader() < 0 })
+		c.startNodes(1, 2)
+		c.write("before")
+		c.replaceVoter(2, 3)
+		c.waitForRegistrations()
+		c.crashNode(1)
+		c.Network.Heal()
+		time.Sleep(time.Minute)
+		require.Empty(t, c.getGroup(0).GetStatus().AwaitedNodes)
+		c.write("after")
+		require.Equal(t, []string{"old", "before", "after"}, c.readValues(0))
+	})
+}
+
+func TestFormerVoterWithAnUncommittedEntryDoesNotWaitForARemovedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := moveAndRestoreVoters(t, 3)
+		c.startNodes(0, 1, 2)
+		c.proposeUncommittedEntry()
+		*c.nodes[2] = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
+		c.startNode(2)
+		learner := c.addLearnerOnFirstNode()
+		require.Equal(t, []cluster.NodeID{c.Endpoints[1].Node()}, c.getGroup(0).GetStatus().AwaitedNodes)
+		c.setNodeState(1, cluster.NodeGone)
+		c.waitUntil("the learner replaces the former voter", func() bool { return c.getGroup(0) != nil && c.getGroup(0).replica == learner })
+		require.Len(t, c.readValues(0), 101)
+	})
+}
+
+func TestVoterThatAppliedARecordCountsTowardItsQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c.write("old")
+		c.transferLeadership(1)
+		c.transferLeadership(0)
+		c.write("recorded")
+		for index := range 3 {
+			c.readValues(index)
+		}
+		group := c.getGroup(0)
+		history, err := callInGroup(t.Context(), group, group.getAppliedHistory)
+		require.NoError(t, err)
+		require.NotZero(t, history.LastRecord)
+		otherRecord := history.LastRecord
+		otherRecord.Checksum++
+		for record, isExpected := range map[termRecord]bool{history.LastRecord: true, otherRecord: false} {
+			hasQuorum, awaitedNodes := group.checkVotersForRecord(history, record)
+			require.Equal(t, isExpected, hasQuorum)
+			require.Empty(t, awaitedNodes)
+		}
+	})
+}
+
+// An entry after a membership change is committed by a quorum of other voters than checkVotersForRecord asks.
+func TestPendingRecordsEndAtAMembershipChange(t *testing.T) {
+	log := &storage{terms: termHistory{BaseTerm: 1}}
+	for index, entryType := range []raftpb.EntryType{raftpb.EntryNormal, raftpb.EntryConfChangeV2, raftpb.EntryNormal} {
+		log.append([]*raftpb.Entry{{Term: new(uint64(index + 2)), Index: new(uint64(index + 1)), Type: &entryType, Data: []byte("data")}})
+	}
+	records := log.listPendingRecords()
+	require.Len(t, records, 1)
+	require.Equal(t, EntryID{Term: 2, Index: 1}, records[0].Entry)
 }
