@@ -36,3 +36,37 @@ complete the quorum, including lost ones. Stopping on the missing record alone w
 `status` names the peer, and `node skip` or `node remove` ends the wait.
 
 **Tests.** `TestUnappliedWriteOfRestoredVotersOutlastsAWipedOrLostVoter` and `TestFormerVoterWithAnUncommittedEntryWaitsOnlyForAPossibleQuorum`. The PUT was kept in two of two runs.
+`TestFormerVoterWithAnUncommittedEntryDoesNotWaitForARemovedNode`, `TestVoterThatAppliedARecordCountsTowardItsQuorum` and `TestPendingRecordsEndAtAMembershipChange`
+each fail without one condition of the fix.
+
+## What remains
+
+An independent test of that fix found two cases that it misses. In both, three restored voters acknowledge one PUT and are killed before they have durably applied it,
+and one is wiped. They start one by one after the later voters. The object gets 404, nothing stops, and `status` says `HEALED`. The code before that fix lost it too.
+
+### A voter of both memberships
+
+**Symptom and cause.** A replica asks its voters for the entry only before its removal. One that is also in the later membership follows the later leader, which
+overwrites the entry. The other holder then finds no quorum, and is destroyed. The PUT was lost in five of five runs.
+`TestKnownIssueVoterOfBothMembershipsDiscardsAnUnappliedWrite` shows it.
+
+| Option | Verdict |
+|---|---|
+| Ask the voters before following a new member too | Tried, by dropping `isExcludedBy` from the condition. It kept the PUT, but caused an outage without any restore. A leader was cut off with an uncommitted first write, missed a move, and returned while one peer was down. It waited for that peer, and the shard had no leader with two of three voters up. `TestVoterWithAnUncommittedEntryThatMissedAMoveDoesNotWaitForACrashedPeer` fails with it. |
+| Wait only for silent voters that the later membership lacks | Not tried. A voter that missed a move would not catch up while a drained node is off, which is a usual state after a drain. |
+| Ask, but do not wait | Not tried. The other holder is still off when the entry is overwritten. |
+
+### A wiped voter that was part of the quorum
+
+**Symptom and cause.** The third voter was down during the PUT, so the wipe leaves one copy of the entry. A voter without a replica counts as lacking it, so that
+copy is destroyed. The PUT was lost in four of four runs. `TestKnownIssueWipedVoterOfItsQuorumDiscardsAnUnappliedWrite` shows it.
+
+**Why the replicas cannot tell.** Voter A has the entry, B has the earlier membership without the entry, and C is empty. A single history leads to the same state:
+
+1. A leads, logs the entry without sending it, and crashes. The disk of B is copied.
+2. B and C elect a leader and commit the move. C is wiped.
+3. B alone is restored from its copy, and A returns.
+
+Here nobody acknowledged the entry, and the shard must keep serving: one restored voter is a tolerated fault. The two cases differ only in whether C had logged the
+entry, which the wipe has erased. Counting an empty voter as a holder would be worse still. Every moved voter is empty, so a crashed leader that returns after its
+replacement would stop a healthy shard. `TestFormerVoterWithAnUncommittedEntryWaitsOnlyForAPossibleQuorum` forbids that.

@@ -76,6 +76,8 @@ Below cluster version 3, nothing is compared. From it on, the earlier history ca
 - The restored voters have no leader, one voter of their membership is unrestored, wiped, lost or in a membership change, and their last record does not differ:
   - Their leader returned to a memory image and continued its term, for fewer entries than the later history had before its next record. No test shows this case.
   - Their last term is not after the one in which version 3 began, or over 512 terms with writes have followed. No test shows this case.
+  - Their writes are logged but not applied, and either one holder is also in the later membership, or the wiped voter was part of their quorum.
+    [Both cases](bug-equal-term-records-lose-writes.md#what-remains) have a test.
 
 ## Tests
 
