@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/async"
@@ -64,9 +65,22 @@ func (n *Node) drainRequests() error {
 }
 
 func (n *Node) serveAdminRequest(w http.ResponseWriter, r *http.Request) {
+	defer n.logAdminPanic(r)
 	if r.URL.Path == "/readyz" && n.isStopping.Load() {
 		http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
 		return
 	}
 	n.Admin.ServeHTTP(w, r)
+}
+
+// logAdminPanic is deferred. It logs a panic at the error level, because the http.Server's ErrorLog has the debug level.
+func (n *Node) logAdminPanic(r *http.Request) {
+	value := recover()
+	if value == nil {
+		return
+	}
+	if value != any(http.ErrAbortHandler) {
+		n.config.Logger.Error("admin request panicked", "path", r.URL.Path, "panic", value, "stack", string(debug.Stack()))
+	}
+	panic(http.ErrAbortHandler)
 }

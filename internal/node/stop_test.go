@@ -3,6 +3,9 @@ package node
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +43,14 @@ func TestStopTimeoutStartsAfterTheLastTransfer(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.Len(t, exits, 1)
 	})
+}
+
+func TestPanicOfAnAdminHandlerIsLoggedAsAnError(t *testing.T) {
+	var log strings.Builder
+	// The nil Admin causes the panic.
+	n := &Node{config: Config{Logger: slog.New(slog.NewTextHandler(&log, nil))}}
+	require.PanicsWithValue(t, http.ErrAbortHandler, func() {
+		n.serveAdminRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/status", nil))
+	})
+	require.Contains(t, log.String(), `level=ERROR msg="admin request panicked" path=/status`)
 }

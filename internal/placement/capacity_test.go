@@ -249,3 +249,12 @@ func BenchmarkUnequalNodes(b *testing.B) {
 		})
 	}
 }
+
+func TestDrainOfAGatewayOnlyNodeNeedsNoSpace(t *testing.T) {
+	m := newTestMap(3, 3, 4)
+	usages := makeUsages(m, 10)
+	gateway := addNode(m, "zone0")
+	m.Nodes[gateway].IsGatewayOnly = true
+	require.NoError(t, CheckDrainSpace(m, gateway, usages))
+	require.Empty(t, PreviewDrain(m, gateway, usages))
+}

@@ -56,6 +56,9 @@ func newDrainPlanner(m *cluster.Map, node cluster.NodeID, usages map[cluster.Nod
 // the zone rule allows.
 func CheckDrainSpace(m *cluster.Map, node cluster.NodeID, usages map[cluster.NodeID]*Usage) error {
 	const maxNameCount = 5
+	if m.Nodes[node].IsGatewayOnly {
+		return nil
+	}
 	p := newDrainPlanner(m, node, usages)
 	var overfull []*nodeLoad
 	for _, group := range p.nodes[node].groups {
