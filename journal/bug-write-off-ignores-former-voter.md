@@ -25,6 +25,6 @@ nearly every key, and `object locate` showed no copy. The write-off deleted the 
 **Cost.** One small call per storage node for each missing chunk of a write-off, each read of a lost chunk, and each 512 lost chunks of a list. A running node that cannot index
 a body disk blocks every write-off until that disk is readable or given up. The error names it.
 
-**Limit.** A node that the map marks as down is not asked. `status` reports the latest pass, so it says LOST until each voter has stored its first batch from the former voter.
+**Limit.** A node that the map marks as down was not asked, until [a later fix](bug-write-off-skips-node-marked-down.md). `status` reports the latest pass, so it says LOST until each voter has stored its first batch from the former voter.
 
 **Test.** `TestObjectOnAFormerVoterIsNotLost` fails on each of the five rows without the fix.

@@ -22,10 +22,12 @@ type keyShard struct {
 	server     *Server
 	clusterMap *cluster.Map
 	bucket     *cluster.Bucket
+	// isMapCurrent is false if no control leader has confirmed clusterMap.
+	isMapCurrent bool
 }
 
 func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*keyShard, error) {
-	m, _, err := s.getNewestMap(ctx)
+	m, isMapCurrent, err := s.getNewestMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +35,7 @@ func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*
 	if err != nil {
 		return nil, err
 	}
-	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket}, nil
+	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket, isMapCurrent}, nil
 }
 
 func (k *keyShard) newNoLeaderError() error {
@@ -129,7 +131,7 @@ func (k *keyShard) addFormerCopies(ctx context.Context, ids []chunk.ID, statesBy
 	if !slices.ContainsFunc(statesByChunk, func(states []adminapi.CopyState) bool { return !slices.Contains(states, adminapi.CopyGood) }) {
 		return nil
 	}
-	nodes := repair.ListOtherStorageNodes(k.clusterMap, k.ListNodes())
+	nodes := repair.ListPossibleFormerHolders(k.clusterMap, k.ListNodes())
 	formerStates := k.checkCopies(ctx, nodes, ids)
 	for nodeIndex, node := range nodes {
 		if slices.ContainsFunc(formerStates, func(states []adminapi.CopyState) bool { return states[nodeIndex] == adminapi.CopyGood }) {
@@ -214,6 +216,11 @@ func (k *keyShard) listPossibleHolders() []cluster.NodeID {
 	return nodes
 }
 
+// isStopped reports whether node is unreachable and marked down. Without a control leader, nothing sets that mark, so it is not required.
+func (k *keyShard) isStopped(node cluster.NodeID) bool {
+	return (k.clusterMap.Nodes[node].IsDown || !k.isMapCurrent) && k.server.config.Endpoint.IsSuspected(node)
+}
+
 // findLostOwners starts from the leader's missing set, which must contain every lost chunk.
 // The other missing sets add the chunks whose only copy the leader cannot read, so that the error names that cause.
 func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []object.ChunkOwner, err error) {
@@ -221,7 +228,7 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 		return nil, k.newNoLeaderError()
 	}
 	holders := k.listPossibleHolders()
-	otherNodes := repair.ListOtherStorageNodes(k.clusterMap, holders)
+	otherNodes := repair.ListPossibleFormerHolders(k.clusterMap, holders)
 	nodes := slices.Concat(otherNodes, holders)
 	_, incompleteNodes := listHolders(k.Group)
 	if leader := k.GetLeader().Node(); !slices.Contains(incompleteNodes, leader) {
@@ -239,6 +246,11 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 		states := slices.Concat(k.checkCopies(ctx, otherNodes, ids)[0], k.checkCopies(ctx, holders, ids)[0])
 		if slices.Contains(states, adminapi.CopyGood) {
 			continue
+		}
+		for index, node := range otherNodes {
+			if states[index] == adminapi.CopyUnknown && k.isStopped(node) {
+				states[index] = adminapi.CopyMissing
+			}
 		}
 		if index := slices.Index(states, adminapi.CopyUnknown); index >= 0 {
 			return nil, newError(http.StatusConflict, "%[1]s does not answer and may have a copy; start it, or run `kavrel node remove --force %[1]s`",

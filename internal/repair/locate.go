@@ -124,11 +124,16 @@ func (s *Service) findFormerHolders(ctx context.Context, list peerList, request 
 	return holders
 }
 
-// ListOtherStorageNodes returns the running storage nodes outside excluded. Each may have kept the bodies of a former replica.
+// ListOtherStorageNodes returns the nodes of ListPossibleFormerHolders that are not marked down.
 func ListOtherStorageNodes(clusterMap *cluster.Map, excluded []cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(ListPossibleFormerHolders(clusterMap, excluded), func(node cluster.NodeID) bool { return clusterMap.Nodes[node].IsDown })
+}
+
+// ListPossibleFormerHolders returns the storage nodes outside excluded. Each may have kept the bodies of a former replica.
+// It includes those that are marked down, as a running node without a usable disk is.
+func ListPossibleFormerHolders(clusterMap *cluster.Map, excluded []cluster.NodeID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Nodes)), func(node cluster.NodeID) bool {
-		record := clusterMap.Nodes[node]
-		return record.IsGatewayOnly || record.IsDown || clusterMap.IsGone(node) || slices.Contains(excluded, node)
+		return clusterMap.Nodes[node].IsGatewayOnly || clusterMap.IsGone(node) || slices.Contains(excluded, node)
 	})
 }
 

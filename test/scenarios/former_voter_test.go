@@ -12,6 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/disk"
 	"github.com/kavrel/kavrel/internal/disk/disktest"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -120,4 +121,58 @@ func TestFormerVoterIsNotRemovedWithTheLastCopies(t *testing.T) {
 			f.requireObjects(voter)
 		})
 	}
+}
+
+func TestWriteOffAsksAFormerVoterThatIsMarkedDown(t *testing.T) {
+	for name, test := range map[string]struct {
+		injector      disktest.Injector
+		expectedError string
+		isReadable    bool
+	}{
+		"read-only":   {disktest.RefuseWrites(simcluster.GetBodyDirectory(0)), "known to be lost", true},
+		"not mounted": {func(disktest.Operation, string) error { return disk.ErrNotMounted }, "may have a copy that it cannot read", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+				former, voters := f.replaceVoterAndLoseBodies(3)
+				f.startMachines(voters...)
+				f.requireNotHealed(voters[0], time.Minute)
+				request := adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0), IsDryRun: true}
+				requireAdminCall(t, voters[0], adminapi.WriteOff, request)
+
+				setBodyInjector(former, test.injector)
+				f.startMachines(former)
+				time.Sleep(15 * time.Second)
+				require.True(t, voters[0].GetNode().Control.GetMap().FindNode(former.Name).IsDown)
+				_, err := simcluster.CallAdmin(t.Context(), voters[0], adminapi.WriteOff, &request)
+				require.ErrorContains(t, err, test.expectedError)
+				if test.isReadable {
+					location := requireAdminCall(t, voters[0], adminapi.LocateObject, adminapi.LocateRequest{Bucket: bucketName, Key: request.Key})
+					require.Contains(t, location.Chunks[0].Copies, adminapi.CopyGood)
+				}
+			})
+		})
+	}
+}
+
+func TestWriteOffWithoutAControlLeaderIgnoresStoppedNonMembers(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 9}, func(t *testing.T, f *fixture) {
+		f.waitForLeader(onlyShard)
+		voters := f.listVoters(onlyShard)
+		f.putObjects(voters[0], 1)
+		require.NoError(t, f.WaitHealed(time.Minute))
+		for _, m := range voters {
+			m.Kill()
+			m.GetDisks().Bodies.DeleteAll(simcluster.GetBodyDirectory(0))
+		}
+		f.startMachines(voters...)
+		f.requireNotHealed(voters[0], time.Minute)
+		nonMembers := excludeMachines(f.listVoters(cluster.ControlGroup), voters...)
+		require.GreaterOrEqual(t, len(nonMembers), 3)
+		for _, m := range nonMembers {
+			m.Kill()
+		}
+		time.Sleep(15 * time.Second)
+		requireAdminCall(t, voters[0], adminapi.WriteOff, adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0)})
+	})
 }
