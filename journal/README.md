@@ -279,7 +279,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A drain called a former voter with the last copies safe to remove](bug-drain-ignores-former-voter.md)
 - [A write-off skipped a running former voter that was marked down](bug-write-off-skips-node-marked-down.md)
 - [Copies on a former voter's read-only disk are reported as lost](bug-former-voters-read-only-disk-is-not-counted.md)
-- [Without a control leader, an unrelated dead node blocked write-offs](bug-dead-node-blocks-write-off.md)
+- [Without a control leader, an unrelated dead node blocks write-offs](bug-dead-node-blocks-write-off.md)
 - [A drain of a gateway-only node panicked](bug-drain-of-gateway-panics.md)
 - [The repair dispatcher ran in a busy loop during a pause](bug-repair-spins-during-a-pause.md)
 - [An adopted body counted as a copy without being hashed](bug-adopted-body-counts-unhashed.md)

@@ -82,6 +82,29 @@ and repair fell to 32 MiB/s in the next. A limit that shows no delay until it is
 
 Six `overflow` runs of that commit healed in 41, 38, 34, 39, 36 and 38 s, with p50 ratios of 0.61, 0.96, 0.96, 0.96, 0.86 and 0.96, and p99 ratios of 1.05, 1.30, 1.12, 1.13, 0.97 and 1.23.
 
+## Later series
+
+`wiped-node` again, each series on another machine, alternating with its control. The manual has a third series, of commit 4fec9d3.
+
+| Commit | Healed, s | PUT p50 ratio | PUT p99 ratio | Control p50 | Control p99 |
+|---|---|---|---|---|---|
+| 349032a, after 45 s of idleness, with controls of 15 s | 15, 26, 36, 29, 24 | 0.10, 1.21, **3.43**, 1.56, 1.69 | 0.60, **7.61, 4.87, 3.30, 6.30** | **2.26**, 0.99, **2.45**, 1.39, 1.82 | 0.57, 1.58, 1.75, 1.47, **2.65** |
+| 84de3b5 | 24, 13, 13 | 1.21, 1.06, 1.07 | 1.71, 1.15, 1.30 | 1.16, 1.03, 0.96 | 1.83, 0.91, 0.93 |
+
+The guess that a pause between runs would avoid the host's limit was wrong. In the second series the disk's counters showed 500 MiB/s without repair, twice the bodies'
+volume, because light writes are extended with zeros. Repair added 40 to 290 MiB/s. The host's sustained limit is 350 to 470 MiB/s, so the load alone can reach it.
+
+The manual's figures before those: `single-replica` at 89b2081 healed in 22 to 25 s with p99 ratios of 1.23, 1.20, 1.13, 1.05 and 1.27, and controls of 2.05, 0.70, 1.00,
+0.97 and 0.87. On tmpfs, 6632e2c healed in 11 to 14 s with 1.40, 1.32, 1.28, 1.17 and 1.14.
+
+| | Commit 1d27b62 | Commit 6632e2c |
+|---|---|---|
+| PUT p50 at 500 PUT/s, ms | 2.5, 2.8, 2.7, 3.1, 3.0 | 3.6, 4.4, 3.5, 4.0, 4.0 |
+| PUT/s | 3,739, 4,157, 4,103, 4,046, 3,832 | 3,921, 4,222, 4,250, 4,597, 4,250 |
+| GET/s, uniform | 19,161, 17,782, 20,510, 18,985, 19,663 | 17,390, 19,117, 17,989, 19,474, 17,960 |
+| The [rebuild on tmpfs](#healing) after each run: healed, s | 3.2, 1.2, 1.9, 1.2, 1.9 | 11 to 14 |
+| Its PUT p99 ratio | 4.9, 3.2, 7.8, 10.1, 7.5 | 1.1 to 1.4 |
+
 ## Earlier figures of the manual
 
 | Scenario | Healed, s | PUT p50 ratio | PUT p99 ratio |

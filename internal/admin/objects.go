@@ -22,12 +22,10 @@ type keyShard struct {
 	server     *Server
 	clusterMap *cluster.Map
 	bucket     *cluster.Bucket
-	// isMapCurrent is false if no control leader has confirmed clusterMap.
-	isMapCurrent bool
 }
 
 func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*keyShard, error) {
-	m, isMapCurrent, err := s.getNewestMap(ctx)
+	m, _, err := s.getNewestMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +33,7 @@ func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*
 	if err != nil {
 		return nil, err
 	}
-	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket, isMapCurrent}, nil
+	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket}, nil
 }
 
 func (k *keyShard) newNoLeaderError() error {
@@ -216,9 +214,9 @@ func (k *keyShard) listPossibleHolders() []cluster.NodeID {
 	return nodes
 }
 
-// isStopped reports whether node is unreachable and marked down. Without a control leader, nothing sets that mark, so it is not required.
+// isStopped reports whether node is unreachable and marked down.
 func (k *keyShard) isStopped(node cluster.NodeID) bool {
-	return (k.clusterMap.Nodes[node].IsDown || !k.isMapCurrent) && k.server.config.Endpoint.IsSuspected(node)
+	return k.clusterMap.Nodes[node].IsDown && k.server.config.Endpoint.IsSuspected(node)
 }
 
 // findLostOwners starts from the leader's missing set, which must contain every lost chunk.

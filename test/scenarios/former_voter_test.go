@@ -155,7 +155,8 @@ func TestWriteOffAsksAFormerVoterThatIsMarkedDown(t *testing.T) {
 	}
 }
 
-func TestWriteOffWithoutAControlLeaderIgnoresStoppedNonMembers(t *testing.T) {
+// A node without a control leader cannot tell stopped nodes from a partition that hides a former voter.
+func TestWriteOffWithoutAControlLeaderWaitsForSilentNonMembers(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 9}, func(t *testing.T, f *fixture) {
 		f.waitForLeader(onlyShard)
 		voters := f.listVoters(onlyShard)
@@ -173,6 +174,12 @@ func TestWriteOffWithoutAControlLeaderIgnoresStoppedNonMembers(t *testing.T) {
 			m.Kill()
 		}
 		time.Sleep(15 * time.Second)
-		requireAdminCall(t, voters[0], adminapi.WriteOff, adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0)})
+		request := adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0)}
+		_, err := simcluster.CallAdmin(t.Context(), voters[0], adminapi.WriteOff, &request)
+		require.ErrorContains(t, err, "does not answer and may have a copy")
+
+		f.startMachines(nonMembers...)
+		time.Sleep(15 * time.Second)
+		requireAdminCall(t, voters[0], adminapi.WriteOff, request)
 	})
 }
