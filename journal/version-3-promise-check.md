@@ -11,6 +11,8 @@ The bugs that they found have their own files.
 | 6632e2c | six configurations | 246,662 | the same kinds, in shorter runs | No violation. |
 | 349032a, b83cfe5 | 3 to 9, in six runs | 1,022,023 | 135 faults | Linearizable. The checker caught all 300 injected stale reads. |
 | 7fb8931 to c90181b | 90 with 720 shards, in four runs | 167,569, and 113,501 PUTs of new keys, at about 200 requests/s | kills, pauses, partitions, power cuts, drains, removals, and wipes of nodes and of zones | Linearizable, and all PUTs were read back. `verify` found no bad copy among 426,308. [One relay](bug-relay-never-changes.md) caused 503. |
+| e5432b0 | 3 and 6, in four runs | 423,060 | 122, of 29 kinds | Linearizable. One broken download was not traced. |
+| e5432b0 | 90 with 720 shards, in two runs | 73,928 | 81 pauses, kills, partitions, wipes, restores and changes of address | Linearizable, and `verify` was clean. 158 answers were 503, on saturated cores; they were not traced one by one. |
 
 The first checker caught 120 of 121 injected stale reads; the miss was not examined. One run got 507 while a volume was full and another node was down.
 On 90 nodes, one run had seven leader changes 20 to 53 s after its links returned, which a repetition did not have.
