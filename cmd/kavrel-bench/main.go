@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/kavrel/kavrel/internal/decimalflag"
+	"github.com/kavrel/kavrel/internal/base/decimalflag"
 )
 
 // heapBallastBytes of untouched memory make garbage collections rare. With its small live heap, the generator would

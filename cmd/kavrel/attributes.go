@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/backup"
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 // copyTimeout allows for a server-side copy of 5 GiB, whose response header arrives early.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 func TestImportReportsEachSettingAndKeepsTheUpgradeHold(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 const (

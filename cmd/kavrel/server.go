@@ -19,9 +19,9 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
 const (

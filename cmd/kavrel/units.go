@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
 func FuzzReserveFlag(f *testing.F) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // CreateKey creates an access key with the request's name, scope, rights and expiry, and returns it with its secret.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 func TestLimitedCallsDoNotTimeOutWhileTheyWait(t *testing.T) {

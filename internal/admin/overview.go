@@ -10,9 +10,9 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
-	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/network/peer"
 )
 
 var serverErrorCodes = []string{object.ErrSlowDown.Code, object.ErrServiceUnavailable.Code, object.ErrInternal.Code, object.ErrInsufficientStorage.Code}

@@ -10,13 +10,13 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
-	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/shard"
-	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 var (

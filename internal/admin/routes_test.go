@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 // newBareServer has no node behind it, so it can serve only what needs no cluster.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/base/codec"
 )
 
 const (

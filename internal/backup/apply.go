@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // applyAttributes gives the object current, which has the data of saved, its saved attributes. It never removes the

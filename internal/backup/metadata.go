@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 // extractMetadata returns the content headers and the user metadata of a response.

@@ -2,8 +2,8 @@ package control
 
 import (
 	"cmp"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 func findNode(m *cluster.Map, name string) (*cluster.Node, *refusal) {

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // recoveryVersionGap exceeds the number of updates that recovery of the control group can have discarded.

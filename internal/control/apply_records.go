@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const minReplaceAfter = time.Second

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // Branches describes the maps of the answering nodes.

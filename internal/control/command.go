@@ -1,9 +1,9 @@
 package control
 
 import (
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // command is an entry of the control log. Exactly one of the pointer and slice fields after Epoch is set.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // header holds the scalar fields of a map.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // maxHistoryRecords bounds the deltas of a history. A node that is further behind receives the whole map.

@@ -13,12 +13,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
-	"github.com/kavrel/kavrel/internal/metastore"
-	"github.com/kavrel/kavrel/internal/peer"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 const (

@@ -1,8 +1,8 @@
 package control
 
 import (
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // A peer's map of another branch with more recoveries may have superseded this node's, and only the control leader of

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
-	"github.com/kavrel/kavrel/internal/liveness"
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
-	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/network/liveness"
+	"github.com/kavrel/kavrel/internal/network/peer"
 )
 
 // leader answers the clients and reconciles the map while this node leads the control group.

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
-	"github.com/kavrel/kavrel/internal/placement"
-	_ "github.com/kavrel/kavrel/internal/testseed"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
+	_ "github.com/kavrel/kavrel/internal/testutil/testseed"
 )
 
 func newTestNode(id cluster.NodeID) cluster.Node {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // Merge is a map with the changes of several branches.

@@ -3,7 +3,7 @@ package control
 import (
 	"context"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 type orphanDeletionChange struct {

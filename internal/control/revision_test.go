@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // A shard that has received a discarded revision would otherwise refuse every request of the bucket.

@@ -1,8 +1,8 @@
 package control
 
 import (
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // addsData reports whether c enlarges m. It is false for the repetition of a command that has taken effect.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // maxDeliveryCount bounds how often concurrent changes of a bucket restart the delivery of its settings.

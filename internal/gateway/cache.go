@@ -6,8 +6,8 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/kavrel/kavrel/internal/buffer"
-	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
 const (

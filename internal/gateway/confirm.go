@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/replica"
-	"github.com/kavrel/kavrel/internal/transport"
 )
 
 // A witness that takes longer than minWitnessTimeout plus hedgeFactor round trips is not waited for.

@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/admission"
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/buffer"
-	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/disk"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/gateway/admission"
+	"github.com/kavrel/kavrel/internal/gateway/spool"
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/replica"
-	"github.com/kavrel/kavrel/internal/spool"
+	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
 const (

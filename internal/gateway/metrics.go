@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/kavrel/kavrel/internal/admission"
+	"github.com/kavrel/kavrel/internal/gateway/admission"
 )
 
 type metrics struct {

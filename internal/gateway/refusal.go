@@ -7,8 +7,8 @@ import (
 	"maps"
 	"sync/atomic"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // findUnrecordedRefusal returns the error of an attempt of call if the client takes it as final although no shard has

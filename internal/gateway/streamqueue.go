@@ -3,8 +3,8 @@ package gateway
 import (
 	"context"
 
-	"github.com/kavrel/kavrel/internal/admission"
-	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/gateway/admission"
+	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
 // These bound the reads of streams that any other request can queue behind. journal/large-body-cost.md has the

@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 // taskGroup tracks goroutines that may outlive their request.

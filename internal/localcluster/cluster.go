@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // startupCheck keeps a replica that may have forgotten entries or votes from electing a leader that lacks them.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // GetFormerRecordPath names the empty file which says that SaveFormerReplicas has finished with metadataDirectory.

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/transport"
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 )
 
 func makeValues(count, size int) (values []string) {

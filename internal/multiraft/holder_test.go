@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 )
 
 func TestLeaderConfirmsItsOwnReadsAfterAVoterChangesItsLineage(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 )
 
 // The leader of the third term commits entries of the first, and its append to one follower ends before its own entry.

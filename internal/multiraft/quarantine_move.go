@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // movedNamesDirectoryName is in the source of a salvage. It has an empty file with the name of each quarantine file

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
 // readRetryInterval is how long a ReadIndex round may stay unanswered before another one starts, since Raft drops

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 )
 
 func TestReadIndexCompletesWithARoundTripAboveTheRetryInterval(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/codec"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // installRow is ingested atomically with a snapshot's state, and stands for the group's other rows until

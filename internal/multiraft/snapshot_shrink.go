@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/disk"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/storage/disk"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // A follower without space refuses the entries that add data, and so cannot reach the deletions that follow them.

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // stopProbeTimeout is how long a stopping node waits before it counts a voter as absent.

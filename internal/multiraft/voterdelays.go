@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
 // The transport compares a node with reference nodes, which may be slow too. So a follower also compares its leader

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/kavrel/kavrel/internal/s3api"
+	"github.com/kavrel/kavrel/internal/s3/s3api"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/control"
-	"github.com/kavrel/kavrel/internal/metastore"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
 // lockDataDirectory excludes other servers until the result is closed. It must precede every change to the node's

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/kavrel/kavrel/internal/metastore"
+import "github.com/kavrel/kavrel/internal/storage/metastore"
 
 // Shares of Config.MemoryBytes, in percent. The rest is for Raft, the runtime and garbage that awaits collection.
 const (

@@ -16,10 +16,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/chunkstore"
-	"github.com/kavrel/kavrel/internal/disk"
-	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
+	"github.com/kavrel/kavrel/internal/storage/disk"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/chunkstore"
-	"github.com/kavrel/kavrel/internal/disk"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
+	"github.com/kavrel/kavrel/internal/storage/disk"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 func TestUnmountedDiskIsOutOfServiceAndEmptiedDiskIsNot(t *testing.T) {

@@ -13,20 +13,20 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/admin"
-	"github.com/kavrel/kavrel/internal/chunkstore"
-	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/control"
-	"github.com/kavrel/kavrel/internal/freespace"
 	"github.com/kavrel/kavrel/internal/gateway"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/gateway/spool"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
-	"github.com/kavrel/kavrel/internal/peer"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
-	"github.com/kavrel/kavrel/internal/s3api"
+	"github.com/kavrel/kavrel/internal/s3/s3api"
 	"github.com/kavrel/kavrel/internal/scrub"
-	"github.com/kavrel/kavrel/internal/spool"
-	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // Node is one running server. The storage components are nil on a gateway-only node.

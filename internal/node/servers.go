@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin"
-	"github.com/kavrel/kavrel/internal/headerlimit"
-	"github.com/kavrel/kavrel/internal/s3api"
+	"github.com/kavrel/kavrel/internal/s3/headerlimit"
+	"github.com/kavrel/kavrel/internal/s3/s3api"
 )
 
 const adminIdleTimeout = time.Minute

@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 // stopTimeout bounds a graceful stop after Config.StopDelay and the last transfer. It covers requestDrainTimeout and the steps after it.

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/kavrel/kavrel/internal/freespace"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
 // getUsage implements control.Services.GetUsage.

@@ -3,8 +3,8 @@ package repair
 import (
 	"time"
 
-	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // Backlog is the missing work of one replica.

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/kavrel/kavrel/internal/cluster"
+import "github.com/kavrel/kavrel/internal/model/cluster"
 
 // completenessCheck holds the log indexes up to which a leader requires bodies for its next membership step.
 //

@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/buffer"
-	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/chunkstore"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
-	"github.com/kavrel/kavrel/internal/object"
 	"github.com/kavrel/kavrel/internal/scrub"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
 // getShard returns the node's replica of a shard, or nil if it has none or that replica has no state yet.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
 func TestLeadersShareOneMedianEpochPerRound(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/placement"
-	_ "github.com/kavrel/kavrel/internal/testseed"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	_ "github.com/kavrel/kavrel/internal/testutil/testseed"
 )
 
 // moveModel runs the planner and the membership steps against nodes of limited capacity. Every group has a quorum.

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 func (t transition) hasQuarantinedMember() bool {

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // addDefaultRetention gives a command of cluster version 1 the default retention that its gateway has missed, if

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // clockSampleLifetime is how long a sample proves that its node has reached a time. The clock may have been set since.

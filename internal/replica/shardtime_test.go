@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	_ "github.com/kavrel/kavrel/internal/testseed"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	_ "github.com/kavrel/kavrel/internal/testutil/testseed"
 )
 
 func TestShardTimeContainsTheTrueTimeDespiteOneWrongClock(t *testing.T) {

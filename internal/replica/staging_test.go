@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/buffer"
-	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
 // testStream sends one body to a Stager.

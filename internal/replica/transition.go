@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // transition decides the next step from a group's membership towards its placement. It performs no I/O.

@@ -3,8 +3,8 @@ package shard
 import (
 	"encoding/binary"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 const (

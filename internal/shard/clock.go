@@ -1,6 +1,6 @@
 package shard
 
-import "github.com/kavrel/kavrel/internal/cluster"
+import "github.com/kavrel/kavrel/internal/model/cluster"
 
 // getReachedUnixMilli returns the time that decides whether a deadline has passed. No minority's clock advances it.
 func (t *transaction) getReachedUnixMilli() int64 {

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // manifestPageSize is the number of parts in each page of a manifest but the last.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const (

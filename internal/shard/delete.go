@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 func (t *transaction) deleteItems(operation *object.Delete) *object.Result {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
 const (

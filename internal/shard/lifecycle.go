@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // uploadIdleEpochs is the number of epochs, about seven days, without a new part after which

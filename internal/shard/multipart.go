@@ -6,9 +6,9 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // completionEpochs is the number of epochs for which a repeated CompleteUpload returns the first result.

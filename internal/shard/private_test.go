@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 func TestPublicListingSkipsABoundedNumberOfPrivateObjects(t *testing.T) {

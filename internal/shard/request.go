@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"github.com/kavrel/kavrel/internal/chunk"
-	"github.com/kavrel/kavrel/internal/codec"
-	"github.com/kavrel/kavrel/internal/metastore"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // executeOnce executes the command unless its request has a remembered result.

@@ -21,7 +21,7 @@ const (
 	modulePrefix = "github.com/kavrel/kavrel/"
 )
 
-// readPackageTable returns the packages of the table in order. A name without a slash is under internal/.
+// readPackageTable returns the packages of the table in order. A name is under internal/ unless it starts with cmd/.
 func readPackageTable(t *testing.T) (names []string) {
 	document, err := os.ReadFile(path.Join(moduleRoot, "docs/architecture.md"))
 	require.NoError(t, err)
@@ -31,7 +31,7 @@ func readPackageTable(t *testing.T) (names []string) {
 	for _, cell := range regexp.MustCompile(`(?m)^\|[^|]*`).FindAllString(section, -1) {
 		for _, match := range quotedName.FindAllStringSubmatch(cell, -1) {
 			name := match[1]
-			if !strings.Contains(name, "/") {
+			if !strings.HasPrefix(name, "cmd/") {
 				name = "internal/" + name
 			}
 			names = append(names, name)
@@ -92,7 +92,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 }
 
 func TestS3FrontEndImportsOnlySharedPackages(t *testing.T) {
-	table := readPackageTable(t)
-	allowed := append([]string{"internal/sigv4", "internal/headerlimit"}, table[slices.Index(table, "internal/object"):]...)
-	require.Subset(t, allowed, readImports(t)["internal/s3api"])
+	for _, name := range readImports(t)["internal/s3/s3api"] {
+		assert.Regexp(t, `^internal/(s3|model|base)/`, name)
+	}
 }

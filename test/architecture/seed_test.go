@@ -16,7 +16,7 @@ func TestPropertyTestsHaveAFixedSeed(t *testing.T) {
 	require.Contains(t, string(output), rapidPath)
 	for line := range strings.Lines(string(output)) {
 		if strings.Contains(line, rapidPath) {
-			assert.Contains(t, line, modulePrefix+"internal/testseed")
+			assert.Contains(t, line, modulePrefix+"internal/testutil/testseed")
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/localcluster"
-	"github.com/kavrel/kavrel/internal/testcert"
+	"github.com/kavrel/kavrel/internal/testutil/testcert"
 )
 
 const (

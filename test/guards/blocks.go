@@ -3,16 +3,16 @@ package main
 func listBlockGuards() []guard {
 	return []guard{
 		{"P2", "only a body that is marked as ciphertext leaves TLS",
-			"internal/transport/frame.go", " && body.IsCiphertext()", "",
-			namePackageTest("transport", "TestOnlyCiphertextBodiesAppearOnTheWire")},
+			"internal/network/transport/frame.go", " && body.IsCiphertext()", "",
+			namePackageTest("network/transport", "TestOnlyCiphertextBodiesAppearOnTheWire")},
 		{"P2", "the gateway verifies each block",
-			"internal/chunk/open.go", "!o.openBlock(block, offset)", "o.openBlock(block, offset); false",
+			"internal/model/chunk/open.go", "!o.openBlock(block, offset)", "o.openBlock(block, offset); false",
 			namePackageTest("gateway", "TestBadBlockIsReportedAndReadElsewhereDuringADownload")},
 		{"P2", "a block table is verified against the committed hash",
-			"internal/chunk/open.go", "reference.checkHash(computeHashFromValues(table, tableOffset, table))", "error(nil)",
-			namePackageTest("chunk", "TestOpenerRefusesAnotherHashKeyOrOffset")},
+			"internal/model/chunk/open.go", "reference.checkHash(computeHashFromValues(table, tableOffset, table))", "error(nil)",
+			namePackageTest("model/chunk", "TestOpenerRefusesAnotherHashKeyOrOffset")},
 		{"P2", "a body of format 1 is verified before its chaining values are used",
-			"internal/chunk/open.go", "reference.checkHash(computeHashFromValues(o.chainingValues, len(body), nil))", "nil",
-			namePackageTest("chunk", "TestFormat1BodyYieldsAnOpenerOnlyIfItIsIntact")},
+			"internal/model/chunk/open.go", "reference.checkHash(computeHashFromValues(o.chainingValues, len(body), nil))", "nil",
+			namePackageTest("model/chunk", "TestFormat1BodyYieldsAnOpenerOnlyIfItIsIntact")},
 	}
 }

@@ -39,13 +39,13 @@ func listWriteGuards() []guard {
 			"internal/shard/chunktable.go", "!t.membership.HasQuorum(chunks[index].Receipts)", "false",
 			namePackageTest("shard", "TestChunkNeedsReceiptsFromBothVoterSets")},
 		{"I1", "a joint configuration needs both majorities",
-			"internal/cluster/membership.go", "(!m.IsJoint() || hasMajority(m.OutgoingVoters, replicas))", "true",
+			"internal/model/cluster/membership.go", "(!m.IsJoint() || hasMajority(m.OutgoingVoters, replicas))", "true",
 			namePackageTest("shard", "TestChunkNeedsReceiptsFromBothVoterSets")},
 		{"I1", "one receipt of three is no majority",
-			"internal/cluster/membership.go", "count > len(voters)/2", "count > 0",
+			"internal/model/cluster/membership.go", "count > len(voters)/2", "count > 0",
 			nameScenario("TestWriteIsRefusedWhileOnlyOneReplicaStoresBodies")},
 		{"I1", "a body is synced before its receipt",
-			"internal/chunkstore/devicefile.go", "f.file.Sync()", "error(nil)", powerLoss},
+			"internal/storage/chunkstore/devicefile.go", "f.file.Sync()", "error(nil)", powerLoss},
 		{"P1", "a start finishes an interrupted snapshot installation",
 			"internal/multiraft/group.go", "finishInstall(host.config.Metadata, id)", "error(nil)",
 			namePackageTest("multiraft", "TestPowerLossAfterTheIngestionKeepsTheSnapshot")},
@@ -106,8 +106,8 @@ func listElectionGuards() []guard {
 			"internal/multiraft/survey.go", "case !s.answers[node].IsRolledBack:", "default:",
 			namePackageTest("multiraft", "TestAnswerOfARolledBackVoterDoesNotCountAmongFive")},
 		{"I6", "a lost write-ahead log is corruption",
-			"internal/metastore/store.go", "backoffFileSystem{logs}", "backoffFileSystem{config.FileSystem}",
-			namePackageTest("metastore", "TestLostLogBeforeANewerOneIsCorruption")},
+			"internal/storage/metastore/store.go", "backoffFileSystem{logs}", "backoffFileSystem{config.FileSystem}",
+			namePackageTest("storage/metastore", "TestLostLogBeforeANewerOneIsCorruption")},
 		{"I6", "no vote for a log behind the best answer",
 			checkPath, "!g.check.isRolledBack && last.Compare(g.check.answers.best) >= 0", "!g.check.isRolledBack",
 			namePackageTest("multiraft", "TestAnsweredCheckStillRefusesShorterLogs")},
@@ -171,7 +171,7 @@ func listTimeGuards() []guard {
 func listBoundGuards() []guard {
 	return []guard{
 		{"I9", "the gateway bounds its active requests",
-			"internal/admission/limiter.go", "l.activeCount.Add(1) > MaxActiveRequestCount", "l.activeCount.Add(1) < -1<<40",
+			"internal/gateway/admission/limiter.go", "l.activeCount.Add(1) > MaxActiveRequestCount", "l.activeCount.Add(1) < -1<<40",
 			namePackageTest("gateway", "TestWriteOverloadIsRefusedImmediatelyWhileReadsSucceed")},
 		{"I9", "the gateway bounds its retries",
 			"internal/gateway/retry.go", "elapsed < outageRetryTimeout ||", "elapsed < time.Hour ||",
@@ -180,8 +180,8 @@ func listBoundGuards() []guard {
 			"internal/multiraft/read.go", "len(q.waiting) >= maxInboxLength", "false",
 			namePackageTest("multiraft", "TestAbandonedReadsWithoutARoundAreBounded")},
 		{"I9", "a connection bounds its send queue",
-			"internal/transport/connection.go", "queuedBytes >= maxQueuedBytes", "queuedBytes < 0",
-			namePackageTest("transport", "TestSendQueueIsBounded")},
+			"internal/network/transport/connection.go", "queuedBytes >= maxQueuedBytes", "queuedBytes < 0",
+			namePackageTest("network/transport", "TestSendQueueIsBounded")},
 	}
 }
 

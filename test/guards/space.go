@@ -12,13 +12,13 @@ func listSpaceGuards() []guard {
 			"internal/multiraft/wire.go", "h.hasRefusedEntry(received)", "false",
 			nameScenario("TestOneFullMetadataVolumeFailsNoWriteAndStopsNoNode")},
 		{"I9", "a write that lacks space releases ballast",
-			"internal/freespace/filesystem.go", "g.ballast.releaseFile(isDeferrable)", "false",
+			"internal/storage/freespace/filesystem.go", "g.ballast.releaseFile(isDeferrable)", "false",
 			nameScenario("TestNodesStartAndServeReadsAndDeletesOnVolumesThatAnotherProgramFilled")},
 		{"P1", "a second server changes no file of the first",
-			"internal/disk/lock.go", "syscall.LOCK_EX", "syscall.LOCK_SH",
+			"internal/storage/disk/lock.go", "syscall.LOCK_EX", "syscall.LOCK_SH",
 			testName{"test/operations", "TestRepeatedServerCommandChangesNoFile"}},
 		{"P1", "a second server adopts no body disk of the first",
-			"internal/chunkstore/lock.go", "!isShared ||", "isShared ||",
-			namePackageTest("chunkstore", "TestSecondStoreDoesNotAdoptADirectoryThatIsInUse")},
+			"internal/storage/chunkstore/lock.go", "!isShared ||", "isShared ||",
+			namePackageTest("storage/chunkstore", "TestSecondStoreDoesNotAdoptADirectoryThatIsInUse")},
 	}
 }

@@ -1,18 +1,18 @@
 package main
 
 func listUpgradeGuards() []guard {
-	laterVersion := namePackageTest("object", "TestEntryOfALaterVersionStopsEveryEarlierRelease")
+	laterVersion := namePackageTest("model/object", "TestEntryOfALaterVersionStopsEveryEarlierRelease")
 	return []guard{
 		{"I11", "apply stops at an unknown version",
-			"internal/object/entry.go", "version > cluster.SupportedVersion", "false", laterVersion},
+			"internal/model/object/entry.go", "version > cluster.SupportedVersion", "false", laterVersion},
 		{"I11", "the first release cannot decode a later entry",
-			"internal/object/entry.go", "version > cluster.Version1", "false", laterVersion},
+			"internal/model/object/entry.go", "version > cluster.Version1", "false", laterVersion},
 		{"I11", "only an entry of version 2 changes what apply does",
 			"internal/shard/machine.go", "command.Version > max(t.state.Version, cluster.Version1)", "command.Version = cluster.Version2; true",
 			namePackageTest("shard", "TestEntriesOfVersion1GiveTheRowsOfTheirRelease")},
 		{"I11", "a member of an earlier release cannot connect",
-			"internal/transport/handshake.go", "supported < clusterMap.ClusterVersion", "false",
-			namePackageTest("transport", "TestMemberOfAnEarlierReleaseIsIncompatibleOnceTheVersionRises")},
+			"internal/network/transport/handshake.go", "supported < clusterMap.ClusterVersion", "false",
+			namePackageTest("network/transport", "TestMemberOfAnEarlierReleaseIsIncompatibleOnceTheVersionRises")},
 		{"I11", "a shard of version 1 writes no usage row",
 			"internal/shard/usage.go", "t.state.Version >= cluster.Version2 && ", "", namePackageTest("shard", "TestEntriesOfVersion1GiveTheRowsOfTheirRelease")},
 		{"I11", "an upgraded shard counts a write before its cursor, and none after it",

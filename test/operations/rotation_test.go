@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/localcluster"
-	"github.com/kavrel/kavrel/internal/testcert"
+	"github.com/kavrel/kavrel/internal/testutil/testcert"
 )
 
 // runUnderLoad calls action while each client writes and reads back objects. Any failed request fails the test.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
-	"github.com/kavrel/kavrel/internal/cluster"
 	"github.com/kavrel/kavrel/internal/localcluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // findShardWithoutControlMajority returns the replicas of a shard whose nodes the control group can spare.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/backup"
-	"github.com/kavrel/kavrel/internal/disk"
-	"github.com/kavrel/kavrel/internal/disk/disktest"
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
+	"github.com/kavrel/kavrel/internal/storage/disk"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 

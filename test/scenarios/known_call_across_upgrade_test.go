@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/knownissues"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"

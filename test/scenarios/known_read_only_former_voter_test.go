@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/knownissues"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )

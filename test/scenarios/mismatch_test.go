@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/scrub"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/disk/disktest"
-	"github.com/kavrel/kavrel/internal/freespace"
-	"github.com/kavrel/kavrel/internal/metastore"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
-	"github.com/kavrel/kavrel/internal/transport"
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/async"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )

@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 

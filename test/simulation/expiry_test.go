@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kavrel/kavrel/internal/object"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // One schedule in largeUploadRatio has an object of several parts, of which the first alone has 1,280 chunks.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )

@@ -3,9 +3,9 @@ package simulation
 import (
 	"strings"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/peer"
-	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
 // quarantineReplicas does to running replicas what the scrub does after a mismatch. It calls a peer method,

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/bench/history"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
 // writeResumptionDelay is the bound of docs/storage.md.

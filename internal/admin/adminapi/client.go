@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // BuildCheckedStatus is BuildStatus with the damage that a check of copies has found, which the reports may not show yet.

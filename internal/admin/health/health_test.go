@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
-	"github.com/kavrel/kavrel/internal/transport"
 )
 
 // fixture is a healed cluster in which shard i has voters on nodes i+1 to i+3, and control on the last three nodes.

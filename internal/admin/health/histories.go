@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 

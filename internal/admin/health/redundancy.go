@@ -10,10 +10,10 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/freespace"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
 // missingCopy says since when a shard has lacked a copy, and how it gets one back. Either time is zero if unknown.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/transport"
+	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
 // addSlowNodes names the answering nodes that their peers avoid. A single observer points to the link between the two.

@@ -6,7 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/freespace"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
 func addMetadataSpaceProblem(list *problemList, node adminapi.NodeStatus) {

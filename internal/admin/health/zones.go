@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/placement"
+	"github.com/kavrel/kavrel/internal/control/placement"
 )
 
 // addZoneProblems judges the target voters, so a move that separates them ends the warning when it starts.

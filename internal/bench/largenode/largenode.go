@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/bench/load"
 	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/stats"
 	"github.com/kavrel/kavrel/internal/bench/testbed"
-	"github.com/kavrel/kavrel/internal/chunk"
+	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	_ "github.com/kavrel/kavrel/internal/testseed"
+	_ "github.com/kavrel/kavrel/internal/testutil/testseed"
 )
 
 func readBody(body *Body) []byte {

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/bench/payload"
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 const (

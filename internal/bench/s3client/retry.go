@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/async"
+	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 const (

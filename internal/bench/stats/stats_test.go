@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	_ "github.com/kavrel/kavrel/internal/testseed"
+	_ "github.com/kavrel/kavrel/internal/testutil/testseed"
 )
 
 func TestMergedPercentilesAreWithinOnePercent(t *testing.T) {

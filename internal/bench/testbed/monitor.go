@@ -12,7 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/bench/monitor"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
-	"github.com/kavrel/kavrel/internal/disk"
+	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
 // minFreeBytes is the free space below which a benchmark is cancelled instead of filling the file system.

@@ -3,7 +3,7 @@ package schedule
 import (
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // A link's window bounds its bytes in flight, and so the delay that it can add to a client's message. Probes size the

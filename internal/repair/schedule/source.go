@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // UploadAllocator divides a source's upload among its receivers. The zero value is ready.

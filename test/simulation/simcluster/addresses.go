@@ -4,7 +4,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 )
 
 // firstChangedPort is above the ports of the S3 and admin servers.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 // The root key of every simulated cluster.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 // errClockStepped replaces a refusal that may be RequestTimeTooSkewed, which an SDK retries.

@@ -18,9 +18,9 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
-	"github.com/kavrel/kavrel/internal/cluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
 )
 
 // ClientHostName is the network host from which all S3 and admin requests come.

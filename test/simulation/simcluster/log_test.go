@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/s3api"
+	"github.com/kavrel/kavrel/internal/s3/s3api"
 )
 
 type httpServer interface {

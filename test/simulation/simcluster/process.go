@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/kavrel/kavrel/internal/cluster"
-	"github.com/kavrel/kavrel/internal/disk/disktest"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
-	"github.com/kavrel/kavrel/internal/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 )
 
 const (

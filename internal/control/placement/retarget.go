@@ -1,0 +1,111 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+// minRetargetSpeedup is how many times sooner another node must finish a running rebuild to take it over.
+// Rates are noisy, and the new target starts from zero (journal/rebuild-on-90-machines.md).
+const minRetargetSpeedup = 4
+
+// assignRates gives a node that has not been measured the median rate of the others. A wiped node gets the highest,
+// because it is no source and leads no shard.
+func (p *planner) assignRates() {
+	median, highest := 1.0, 1.0
+	if rates := slices.Sorted(maps.Values(p.options.ReceiveRates)); len(rates) > 0 {
+		median, highest = rates[len(rates)/2], rates[len(rates)-1]
+	}
+	p.medianReceiveRate = median
+	for id, node := range p.nodes {
+		if node.receiveRate = cmp.Or(p.options.ReceiveRates[id], median); node.isSuccessor {
+			node.receiveRate = highest
+		}
+	}
+}
+
+// addSourceShares divides the transfers that replace the lost ones of voters among the others.
+func (p *planner) addSourceShares(voters []cluster.NodeID) {
+	lost := filter(voters, func(id cluster.NodeID) bool { return p.nodes[id].isLost() })
+	for _, id := range voters {
+		if !slices.Contains(lost, id) {
+			p.nodes[id].sourceShare += float64(len(lost)) / float64(len(voters)-len(lost))
+		}
+	}
+}
+
+func isRebuildTarget(placement *cluster.Placement, node cluster.NodeID) bool {
+	return placement != nil && placement.Reason == cluster.MoveRebuild && slices.Contains(placement.Nodes, node) && !slices.Contains(placement.SourceNodes, node)
+}
+
+// HasRebuildBacklog reports whether node lacks bodies of a shard that it rebuilds. u may be nil.
+func (u *Usage) HasRebuildBacklog(m *cluster.Map, node cluster.NodeID) bool {
+	if u == nil {
+		return false
+	}
+	for group, replica := range u.Replicas {
+		if replica.MissingBytes > 0 && isRebuildTarget(m.GetPlacement(group), node) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) listRebuilds(node *nodeLoad) []cluster.GroupID {
+	return filter(node.groups, func(group cluster.GroupID) bool { return isRebuildTarget(p.m.Shards[group], node.ID) })
+}
+
+func (p *planner) getMissingBytes(node *nodeLoad, group cluster.GroupID) int64 {
+	if node.usage == nil {
+		return p.shardBytes[group]
+	}
+	if replica, isKnown := node.usage.Replicas[group]; isKnown {
+		return replica.MissingBytes
+	}
+	return p.shardBytes[group]
+}
+
+// retargetRebuilds gives running rebuilds to other nodes where their targets have proved slow.
+func (p *planner) retargetRebuilds() {
+	reporting := filter(p.eligible, func(node *nodeLoad) bool { return node.usage != nil })
+	for _, node := range reporting {
+		for _, group := range p.listRebuilds(node) {
+			node.backlogBytes += p.getMissingBytes(node, group)
+		}
+	}
+	for _, node := range reporting {
+		groups := p.listRebuilds(node)
+		slices.SortStableFunc(groups, func(a, b cluster.GroupID) int {
+			return cmp.Compare(p.getMissingBytes(node, b), p.getMissingBytes(node, a))
+		})
+		for _, group := range groups {
+			placement := p.m.Shards[group]
+			if p.movedGroups[group] || p.getMissingBytes(node, group) == 0 {
+				continue
+			}
+			peers := subtract(placement.Nodes, []cluster.NodeID{node.ID})
+			candidates := filter(reporting, func(candidate *nodeLoad) bool { return p.isBetterTarget(group, node, candidate) })
+			if target := p.chooseTarget(group, peers, candidates, cluster.MoveRebuild); target != nil {
+				node.backlogBytes -= p.getMissingBytes(node, group)
+				target.backlogBytes += p.shardBytes[group]
+				p.addMove(group, keepSlots(placement.Nodes, append(peers, target.ID)), cluster.MoveRebuild)
+			}
+		}
+	}
+}
+
+// isBetterTarget never returns to an earlier target, and changes a target for speed only once, because the sources
+// may be what is slow. So a rebuild cannot restart forever.
+func (p *planner) isBetterTarget(group cluster.GroupID, current, candidate *nodeLoad) bool {
+	placement, size := p.m.Shards[group], p.shardBytes[group]
+	if !candidate.canComplete(size) || slices.Contains(placement.PreviousNodes, candidate.ID) {
+		return false
+	}
+	seconds := float64(current.backlogBytes) / current.receiveRate
+	candidateSeconds := float64(candidate.backlogBytes+size) / candidate.receiveRate
+	isFirstTarget := len(placement.PreviousNodes) == len(placement.SourceNodes)
+	return isFirstTarget && p.options.ReceiveRates[current.ID] > 0 && minRetargetSpeedup*candidateSeconds < seconds
+}

@@ -1,0 +1,180 @@
+package s3api
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
+)
+
+// emptyBodyCRC32 is what the JavaScript SDK puts in every presigned upload URL, whatever the body will be.
+const emptyBodyCRC32 = "AAAAAA=="
+
+// authenticate verifies the request's signature, if it has one, and sets r.accessKey.
+func (r *request) authenticate() error {
+	if err := r.correctStartTime(); err != nil {
+		return err
+	}
+	r.signedTime = r.startTime
+	if strings.HasPrefix(r.getHeader("Authorization"), sigV2Prefix) || r.query.Has(sigV2KeyParameter) {
+		return r.authenticateSigV2()
+	}
+	authorization, err := sigv4.Parse(r.http, r.query)
+	if err == nil {
+		err = r.verifyAccessKey(authorization.AccessKeyID, func(secret string) error {
+			return r.server.verifier.Verify(r.http, r.query, &authorization, secret, r.startTime)
+		})
+		if r.authorization = authorization; !authorization.IsPresigned {
+			r.signedTime = authorization.GetSignedTime()
+		}
+		// Package http adds this Cache-Control to "Pragma: no-cache". A client that signs Pragma would have signed it too.
+		if slices.Equal(r.http.Header["Cache-Control"], []string{"no-cache"}) && authorization.HasSignedHeader("pragma") && !authorization.HasSignedHeader("cache-control") {
+			r.http.Header.Del("Cache-Control")
+		}
+		if err == nil && r.isMutation() {
+			// The JavaScript SDK v2 signs this header only as a parameter.
+			err = r.hoistAbsentHeaders("Content-Type")
+		}
+	}
+	if err != nil && !errors.Is(err, sigv4.ErrUnsigned) {
+		return err
+	}
+	return r.hoistQueryHeaders()
+}
+
+// correctStartTime keeps a slow clock from extending a signature or a key.
+func (r *request) correctStartTime() error {
+	if r.server.waitForTime == nil {
+		return nil
+	}
+	now, err := r.server.waitForTime(r.ctx)
+	if err != nil {
+		return err
+	}
+	if now.Sub(r.startTime) > time.Second {
+		// SDKs sign by this header once they have noticed a skew.
+		r.setHeader("Date", now.UTC().Format(http.TimeFormat))
+	}
+	r.startTime = now
+	// A call's record compares a retry's arrival with that of a later first attempt. Of only two clocks, either may be wrong,
+	// so the retry takes the earlier time and the first attempt the later, and that interval is never too short.
+	if r.getAttemptNumber() > 1 {
+		r.clockLead = now.Sub(r.server.getMajorityTime())
+	}
+	return nil
+}
+
+// verifyAccessKey sets r.accessKey to the key with the given ID whose secret verifySignature accepts.
+func (r *request) verifyAccessKey(id string, verifySignature func(secret string) error) (err error) {
+	for index := range r.server.rootKeys {
+		if key := &r.server.rootKeys[index]; key.ID == id {
+			if err = verifySignature(key.Secret); err == nil {
+				return r.acceptAccessKey(key)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	var position cluster.MapPosition
+	key, err := findInMap(r, object.ErrInvalidAccessKeyID, func(m *cluster.Map) *cluster.AccessKey {
+		position = m.GetPosition()
+		return m.AccessKeys[id]
+	})
+	if err != nil {
+		return err
+	}
+	if err := verifySignature(key.Secret); err != nil {
+		return err
+	}
+	r.caller = object.Caller{AccessKeyID: id, MapVersion: position.Version, EpochID: position.Epoch.ID, ExpiresUnixMilli: key.ExpiresUnixMilli}
+	return r.acceptAccessKey(key)
+}
+
+func (r *request) acceptAccessKey(key *cluster.AccessKey) error {
+	if key.ExpiresUnixMilli != 0 && r.startTime.UnixMilli() >= key.ExpiresUnixMilli {
+		return object.ErrInvalidAccessKeyID
+	}
+	r.accessKey = key
+	return nil
+}
+
+// getShardCaller returns the Caller of the request's commands and queries.
+func (r *request) getShardCaller() object.Caller {
+	if r.hasClusterVersion(cluster.Version3) {
+		return r.caller
+	}
+	return object.Caller{}
+}
+
+// confirmAccessKey precedes a change of a bucket, which no shard authorizes.
+func (r *request) confirmAccessKey() (err error) {
+	if r.caller != (object.Caller{}) {
+		_, err = r.syncMap(syncTimeout)
+	}
+	return err
+}
+
+// hoistQueryHeaders turns the x-amz-* parameters of a presigned URL into the headers that they stand for.
+func (r *request) hoistQueryHeaders() error {
+	for _, parameter := range r.query {
+		if !hasPrefixFold(parameter.Name, "x-amz-") {
+			continue
+		}
+		if !httpguts.ValidHeaderFieldName(parameter.Name) {
+			return object.ErrInvalidArgument.WithMessage("Query parameter %q is not a valid header name.", parameter.Name)
+		}
+		name := http.CanonicalHeaderKey(parameter.Name)
+		isPlaceholder := r.query.Get("x-amz-checksum-crc32") == emptyBodyCRC32 &&
+			(name == "X-Amz-Checksum-Crc32" || name == sdkAlgorithmHeader)
+		if !isPlaceholder && !isSigV4Field(name) {
+			if err := r.hoistParameter(name, parameter.Value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hoistAbsentHeaders hoists each of the named parameters whose header the request lacks.
+func (r *request) hoistAbsentHeaders(names ...string) error {
+	for _, name := range names {
+		if value := r.query.Get(name); value != "" && r.http.Header.Values(name) == nil {
+			if err := r.hoistParameter(http.CanonicalHeaderKey(name), value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hoistParameter sets the header with the canonical name to the value of a query parameter. A line feed in it
+// would add a line to SigV2's string to sign, and no signature covers the choice between two values.
+func (r *request) hoistParameter(name, value string) error {
+	if err := checkHeaderText(strings.ToLower(name), value); err != nil {
+		return err
+	}
+	value = strings.Trim(value, " \t")
+	if values := r.http.Header[name]; values != nil && !slices.Equal(values, []string{value}) {
+		return object.ErrInvalidArgument.WithMessage("The query and the headers give %s more than one value.", strings.ToLower(name))
+	}
+	r.http.Header[name] = []string{value}
+	return nil
+}
+
+// isSigV4Field reports whether the canonical name belongs to the signature of a URL or form.
+func isSigV4Field(name string) bool {
+	switch name {
+	case "X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-Signedheaders",
+		"X-Amz-Signature", sigv4.PayloadHashHeader:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,179 @@
+package s3api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/s3/headerlimit"
+)
+
+const (
+	// maxWriteBytes per stallTimeout is the slowest download that is not taken for a stalled one.
+	maxWriteBytes = 256 << 10
+	// maxDiscardBytes and discardTimeout bound the reading of a refused upload. They cover the default part sizes
+	// of common clients.
+	maxDiscardBytes = 32 << 20
+	discardTimeout  = 10 * time.Second
+	// deadlineRefreshInterval lets most reads skip updating the deadline.
+	deadlineRefreshInterval = time.Second
+)
+
+// connectionReader reads the raw request body under stallTimeout and turns transport failures into S3 errors.
+type connectionReader struct {
+	writer    http.ResponseWriter
+	request   *http.Request
+	transfers *transferTracker
+	// awaitsContinue is true while the client holds its body back for "100 Continue", which the first read sends.
+	awaitsContinue bool
+	refreshTime    time.Time
+	byteCount      int64
+	// err is sticky. The deadline must not be set after io.EOF: net/http then reads to detect a disconnect,
+	// and a timeout of that read would cancel the request.
+	err error
+}
+
+func (c *connectionReader) initialize(writer http.ResponseWriter, request *http.Request, transfers *transferTracker) {
+	c.writer, c.request, c.transfers = writer, request, transfers
+	c.awaitsContinue = strings.EqualFold(getFirstValue(request.Header, "Expect"), "100-continue")
+	if request.ContentLength != 0 {
+		// This also bounds net/http's own reading of a body that the handler ignores.
+		c.setDeadline(stallTimeout)
+		return
+	}
+	c.err = io.EOF
+	if c.awaitsContinue {
+		// net/http sends no 100 for an empty body, after which older versions of boto3 misread their next response.
+		writer.WriteHeader(http.StatusContinue)
+	}
+}
+
+func (c *connectionReader) setDeadline(timeout time.Duration) {
+	c.refreshTime = time.Now()
+	// This fails only on a closed connection, which the next read reports.
+	_ = http.NewResponseController(c.writer).SetReadDeadline(c.refreshTime.Add(timeout))
+}
+
+func (c *connectionReader) Read(buffer []byte) (int, error) {
+	if c.err != nil {
+		return 0, c.err
+	}
+	if time.Since(c.refreshTime) > deadlineRefreshInterval {
+		c.setDeadline(stallTimeout)
+	}
+	c.awaitsContinue = false
+	count, err := c.transfers.trackIO(c.request.Body.Read, buffer)
+	c.byteCount += int64(count)
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		c.err = err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		c.err = errRequestTimeout
+	default:
+		c.err = errIncompleteBody
+	}
+	return count, c.err
+}
+
+// discardRemainder consumes the body of a refused request and reports whether the connection is reusable.
+// Many clients read no response until they have sent everything, so closing would hide the error behind a reset.
+func (c *connectionReader) discardRemainder() bool {
+	if errors.Is(c.err, io.EOF) {
+		return true
+	}
+	if c.err != nil || c.awaitsContinue || c.request.ContentLength-c.byteCount > maxDiscardBytes {
+		return false
+	}
+	c.setDeadline(discardTimeout)
+	count, err := io.CopyN(io.Discard, c.request.Body, maxDiscardBytes+1)
+	c.byteCount += count
+	return errors.Is(err, io.EOF)
+}
+
+// announcer is a connection that fills its packets across writes, once it knows that at least size bytes will follow.
+// net/http writes a header with the first 4 KiB of its body, and crypto/tls writes each record by itself.
+type announcer interface{ AnnounceBytes(size int) }
+
+// connectionKey is the context key of a request's connection, below TLS.
+type connectionKey struct{}
+
+func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	connection = connection.(*headerlimit.Connection).Conn
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// response writes the response under stallTimeout.
+type response struct {
+	writer          http.ResponseWriter
+	transfers       *transferTracker
+	responseHeader  http.Header
+	isHeaderWritten bool
+	// announcer is set only for the content of a GET. net/http discards the body of some other responses.
+	announcer announcer
+	// isKeptAlive means that startKeepAlive has sent the status 200 and the XML declaration.
+	isKeptAlive   bool
+	sentByteCount int64
+	// headerValues backs the value slices of responseHeader.
+	headerValues     [8]string
+	headerValueCount int
+}
+
+// setHeader sets a response header, spelled exactly as name, unless value is empty.
+func (r *response) setHeader(name, value string) {
+	switch index := r.headerValueCount; {
+	case value == "":
+	case index == len(r.headerValues):
+		r.responseHeader[name] = []string{value}
+	default:
+		r.headerValues[index] = value
+		r.responseHeader[name] = r.headerValues[index : index+1 : index+1]
+		r.headerValueCount++
+	}
+}
+
+func (r *response) setNumberHeader(name string, value int64) {
+	r.setHeader(name, strconv.FormatInt(value, 10))
+}
+
+func (r *response) refreshWriteDeadline() {
+	// This fails only on a closed connection, which the next write reports.
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(stallTimeout))
+}
+
+// writeStatus sends the response header. Its result is always nil, for use in a handler's return statement.
+func (r *response) writeStatus(status int) error {
+	r.isHeaderWritten = true
+	r.refreshWriteDeadline()
+	r.writer.WriteHeader(status)
+	return nil
+}
+
+// writeBody sends data after writeStatus.
+func (r *response) writeBody(data []byte) (int, error) {
+	for offset := 0; offset < len(data); {
+		if r.sentByteCount > 0 {
+			r.refreshWriteDeadline()
+		}
+		piece := data[offset:min(offset+maxWriteBytes, len(data))]
+		if r.announcer != nil {
+			r.announcer.AnnounceBytes(len(piece))
+		}
+		count, err := r.transfers.trackIO(r.writer.Write, piece)
+		offset += count
+		r.sentByteCount += int64(count)
+		if err != nil {
+			return offset, errClientDisconnected.WithMessage("Write the response: %v.", err)
+		}
+	}
+	return len(data), nil
+}

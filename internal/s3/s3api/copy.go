@@ -1,0 +1,340 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+)
+
+const sourceVersionIDHeader = "X-Amz-Copy-Source-Version-Id"
+
+// copySource is a parsed x-amz-copy-source.
+type copySource struct {
+	bucketName, key string
+	versionID       object.VersionID
+	// The remaining fields are set by openCopySource. isPublicAccess means that the caller's key does not cover the source.
+	isPublicAccess bool
+	bucket         *cluster.Bucket
+	conditions     readConditions
+	caller         object.Caller
+}
+
+type copyResult struct {
+	ETag         string
+	LastModified string
+	objectChecksum
+}
+
+// parseCopySource parses the percent-encoded "[/]bucket/key[?versionId=ID]". As on AWS, "+" is a space.
+func parseCopySource(text string) (source copySource, err error) {
+	encodedPath, versionText, hasVersion := strings.Cut(text, "?versionId=")
+	path, err := url.QueryUnescape(encodedPath)
+	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	switch {
+	case err != nil || source.bucketName == "" || source.key == "" || !utf8.ValidString(path):
+		return source, object.ErrInvalidArgument.WithMessage("Copy source %q is not a percent-encoded BUCKET/KEY.", text)
+	case len(source.key) > object.MaxKeyLength:
+		return source, errKeyTooLong
+	case hasVersion:
+		source.versionID, err = parseVersionID(versionText)
+	}
+	return source, err
+}
+
+// openCopySource authorizes reading the source exactly as a GetObject of it would be.
+func (r *request) openCopySource() (*copySource, error) {
+	source, err := parseCopySource(r.getHeader(copySourceHeader))
+	switch {
+	case err != nil:
+	case permitReadObject.isGrantedTo(r.accessKey, source.bucketName, source.key):
+		source.bucket, err = r.findBucket(source.bucketName)
+	case source.versionID == 0:
+		source.bucket, err = r.findPublicBucket(source.bucketName, source.key, permitReadObject)
+		source.isPublicAccess = true
+	default:
+		err = object.ErrAccessDenied
+	}
+	source.conditions = parseReadConditions(r.http.Header, copySourceHeader+"-")
+	source.caller = r.getShardCaller()
+	return &source, err
+}
+
+func (s *copySource) newQuery(get object.GetQuery) *object.Query {
+	get.VersionID = s.versionID
+	return &object.Query{Bucket: s.bucket.ID, Caller: s.caller, Key: s.key, Get: &get}
+}
+
+// checkResult returns the reason why the version in result cannot be copied, or nil.
+func (s *copySource) checkResult(result *object.QueryResult) error {
+	switch {
+	case s.isPublicAccess && checkPublicVersion(s.bucket, s.key, result.Version) != nil:
+		return object.ErrAccessDenied
+	case errors.Is(result.Error.AsError(), object.ErrMethodNotAllowed):
+		return object.ErrInvalidRequest.WithMessage("The copy source is a delete marker.")
+	case result.Error != nil:
+		return result.Error
+	case s.conditions.evaluate(result.Version) != http.StatusOK:
+		return object.ErrPreconditionFailed
+	}
+	return nil
+}
+
+// streamCopy pipes the selected bytes of one version of source into store, which runs on another goroutine
+// and selects the checksum algorithm of payload. If the response starts before the commit, prepareHeader runs first,
+// and returns before payload ends.
+func (r *request) streamCopy(
+	source *copySource, byteRange *object.Range, prepareHeader func() error, store func(*object.Version, *payloadReader) error,
+) error {
+	pipeReader, pipeWriter := io.Pipe()
+	var storeErrors chan error
+	stopKeepAlive := func() {}
+	query := source.newQuery(object.GetQuery{Range: byteRange})
+	err := r.server.backend.Download(r.ctx, source.bucket, query, func(result *object.QueryResult) (io.Writer, error) {
+		switch err := source.checkResult(result); {
+		case err != nil:
+			return nil, err
+		case byteRange != nil && byteRange.Last >= result.Version.Size:
+			return nil, object.ErrInvalidRange
+		case result.Length > maxUploadBytes:
+			return nil, object.ErrInvalidRequest.WithMessage("The copy source is larger than 5 GiB; copy it in parts.")
+		}
+		r.setHeader(sourceVersionIDHeader, formatVersionID(source.bucket, result.Version))
+		stopKeepAlive = r.startKeepAlive(func() bool {
+			err := prepareHeader()
+			if err != nil {
+				pipeWriter.CloseWithError(err)
+			}
+			return err == nil
+		})
+		payload := &payloadReader{source: pipeReader, size: result.Length, maxSize: maxUploadBytes}
+		version := result.Version
+		storeErrors = make(chan error, 1)
+		go func() {
+			defer pipeReader.Close()
+			storeErrors <- store(version, payload)
+		}()
+		return pipeWriter, nil
+	})
+	stopKeepAlive()
+	// A failure of the download reaches store through the pipe, so the result of store is the result of both.
+	pipeWriter.CloseWithError(err)
+	if storeErrors != nil {
+		err = <-storeErrors
+	}
+	return err
+}
+
+// objectCopy is a parsed CopyObject request.
+type objectCopy struct {
+	source                         *copySource
+	attributes                     object.Attributes
+	conditions                     object.Conditions
+	replacesMetadata, replacesTags bool
+	inheritsPrivate                bool
+	// algorithm is zero to keep that of the source.
+	algorithm object.ChecksumAlgorithm
+}
+
+func (r *request) parseObjectCopy() (*objectCopy, error) {
+	var c objectCopy
+	var errs [6]error
+	c.source, errs[0] = r.openCopySource()
+	c.attributes, errs[1] = r.parseAttributes(r.http.Header)
+	c.conditions, errs[2] = r.parseConditions(r.http.Header)
+	c.replacesMetadata, errs[3] = r.parseDirective("X-Amz-Metadata-Directive")
+	c.replacesTags, errs[4] = r.parseDirective("X-Amz-Tagging-Directive")
+	c.inheritsPrivate = r.inheritsPrivate()
+	c.algorithm, errs[5] = parseOptionalAlgorithm(r.getHeader(algorithmHeader))
+	if r.getHeader("X-Amz-Copy-Source-Range") != "" {
+		return nil, object.ErrInvalidArgument.WithMessage("x-amz-copy-source-range applies only to UploadPartCopy.")
+	}
+	return &c, cmp.Or(errs[:]...)
+}
+
+func (r *request) parseDirective(name string) (isReplace bool, err error) {
+	value := r.getHeader(name)
+	if value != "" && value != "COPY" && value != "REPLACE" {
+		return false, object.ErrInvalidArgument.WithMessage("Value %q of %s is not COPY or REPLACE.", value, strings.ToLower(name))
+	}
+	return value == "REPLACE", nil
+}
+
+// mergeAttributes returns the attributes of the copy of version. A lock or a public ACL is never inherited.
+func (c *objectCopy) mergeAttributes(version *object.Version) object.Attributes {
+	attributes := c.attributes
+	if !c.replacesMetadata {
+		attributes.Metadata = version.Attributes.Metadata
+	}
+	// Public access does not include the tags.
+	if !c.replacesTags && !c.source.isPublicAccess {
+		attributes.Tags = version.Attributes.Tags
+	}
+	attributes.IsPrivate = attributes.IsPrivate || c.inheritsPrivate && version.Attributes.IsPrivate
+	return attributes
+}
+
+// isOntoItself reports whether the source is the current version of the request's key.
+func (c *objectCopy) isOntoItself(r *request) bool {
+	return c.source.bucketName == r.bucketName && c.source.key == r.key && c.source.versionID == 0
+}
+
+// runCopy returns the result of commitCopy, or that of another attempt of the call, whose source may have differed.
+func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Result, error) {
+	if r.isPossibleRetry() {
+		// This saves copying the data again, and precedes the version ID that a slow copy announces.
+		if first, err := r.runCommand(&object.Command{RenewCall: &object.RenewCall{}}); err != nil || first.IsFromOtherAttempt {
+			return first, err
+		}
+	}
+	result, err := commitCopy()
+	// A final failure without a result has not reached the shard, which knows whether another attempt succeeded.
+	if result == nil {
+		result, err = r.failCall(err)
+	}
+	if err == nil && result.IsFromOtherAttempt {
+		// These describe the source that this attempt has read.
+		r.responseHeader.Del(sourceVersionIDHeader)
+		r.responseHeader.Del("X-Amz-Expiration")
+	}
+	return result, err
+}
+
+// addDigests returns result with the ETag and checksum of this attempt's data, unless the shard has remembered them.
+func addDigests(result *object.Result, etag string, checksum object.Checksum) *object.Result {
+	if result == nil || result.ETag != "" {
+		return result
+	}
+	completed := *result
+	completed.ETag, completed.Checksum = etag, checksum
+	return &completed
+}
+
+func copyObject(r *request) error {
+	put := &object.Put{}
+	result, err := r.runCopy(func() (*object.Result, error) { return r.commitObjectCopy(put) })
+	if err != nil {
+		return err
+	}
+	if put.ReservedID != 0 && put.ReservedID != result.VersionID {
+		return object.ErrServiceUnavailable.WithMessage("Another attempt created version %s, not %s. Retry the request.", result.VersionID, put.ReservedID)
+	}
+	r.setHeader(versionIDHeader, result.VersionID.String())
+	return r.writeXML("CopyObjectResult",
+		copyResult{quoteETag(result.ETag), formatModifiedTime(result.ModifiedUnixMilli), newObjectChecksum(result.Checksum)})
+}
+
+// commitObjectCopy completes and commits put, unless only the metadata of the source changes.
+func (r *request) commitObjectCopy(put *object.Put) (result *object.Result, err error) {
+	c, err := r.parseObjectCopy()
+	if err != nil {
+		return nil, err
+	}
+	if c.isOntoItself(r) {
+		if !c.replacesMetadata && !c.replacesTags && c.algorithm == 0 {
+			return nil, object.ErrInvalidRequest.WithMessage("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
+		}
+		if result, err := r.replaceMetadata(c); !errors.Is(err, object.ErrCopyRequired) {
+			return result, err
+		}
+	}
+	put.Conditions = c.conditions
+	err = r.streamCopy(c.source, nil, func() error { return r.reserveVersionID(put) }, func(version *object.Version, payload *payloadReader) (err error) {
+		payload.setAlgorithm(cmp.Or(c.algorithm, version.Checksum.Algorithm))
+		put.Attributes = c.mergeAttributes(version)
+		// A change of metadata must not bring back data or tags that a concurrent request has replaced.
+		if c.isOntoItself(r) {
+			put.SourceSequence, put.KeepsTags = version.Sequence, !c.replacesTags
+			put.KeepsPrivate = c.inheritsPrivate && r.hasClusterVersion(cluster.Version3)
+		}
+		// Cluster version 1 ignores SourceSequence.
+		pinsSource := c.isOntoItself(r) && c.conditions == object.Conditions{}
+		if pinsSource {
+			put.Conditions.IfMatch = version.ETag
+		}
+		result, err = r.storeObject(put, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
+		if pinsSource && errors.Is(err, object.ErrPreconditionFailed) {
+			return object.ErrVersionChanged
+		}
+		return err
+	})
+	return addDigests(result, put.ETag, put.Checksum), err
+}
+
+// reserveVersionID sets the version ID header before put is committed.
+func (r *request) reserveVersionID(put *object.Put) error {
+	if r.bucket.GetTargetVersioning() != cluster.VersioningEnabled {
+		return nil
+	}
+	// The command has no Call, because a retry after ErrVersionChanged needs a new reservation.
+	result, err := unwrapResult(r.server.backend.Mutate(r.ctx, r.bucket, &object.Command{Key: r.key, ReserveVersion: &object.ReserveVersion{}}))
+	if err == nil {
+		put.ReservedID = result.VersionID
+		r.setHeader(versionIDHeader, result.VersionID.String())
+	}
+	return err
+}
+
+// replaceMetadata copies an object onto itself without moving its data, or returns object.ErrCopyRequired.
+func (r *request) replaceMetadata(c *objectCopy) (*object.Result, error) {
+	if r.bucket.GetTargetVersioning() == cluster.VersioningEnabled {
+		return nil, object.ErrCopyRequired
+	}
+	current, err := r.server.backend.Query(r.ctx, r.bucket, c.source.newQuery(object.GetQuery{IsHead: true}))
+	if err != nil {
+		return nil, err
+	}
+	if err := c.source.checkResult(current); err != nil {
+		return nil, err
+	}
+	if checksum := current.Version.Checksum; c.algorithm != 0 && (c.algorithm != checksum.Algorithm || checksum.PartCount > 0) {
+		return nil, object.ErrCopyRequired
+	}
+	return r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
+		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions, KeepsTags: !c.replacesTags,
+		KeepsPrivate: c.inheritsPrivate && r.hasClusterVersion(cluster.Version3),
+	}})
+}
+
+func uploadPartCopy(r *request) error {
+	result, err := r.runCopy(r.commitPartCopy)
+	if err != nil {
+		return err
+	}
+	return r.writeXML("CopyPartResult", copyResult{
+		quoteETag(result.ETag), formatModifiedTime(result.ModifiedUnixMilli), objectChecksum{Element: newChecksumElement(result.Checksum)},
+	})
+}
+
+func (r *request) commitPartCopy() (result *object.Result, err error) {
+	source, err := r.openCopySource()
+	if err != nil {
+		return nil, err
+	}
+	part, err := r.parsePutPart()
+	if err != nil {
+		return nil, err
+	}
+	rangeText := r.getHeader("X-Amz-Copy-Source-Range")
+	byteRange := parseRange(rangeText)
+	if rangeText != "" && (byteRange == nil || byteRange.IsSuffix || byteRange.Last < 0) {
+		return nil, object.ErrInvalidArgument.WithMessage("Value %q of x-amz-copy-source-range is not bytes=FIRST-LAST.", rangeText)
+	}
+	pending, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: part.UploadID}})
+	if err != nil {
+		return nil, err
+	}
+	err = r.streamCopy(source, byteRange, func() error { return nil }, func(version *object.Version, payload *payloadReader) (err error) {
+		part.IsSourcePrivate = version.Attributes.IsPrivate && r.hasClusterVersion(cluster.Version3)
+		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)
+		result, err = r.runUpload(&object.Command{PutPart: part}, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
+		return err
+	})
+	return addDigests(result, part.ETag, part.Checksum), err
+}

@@ -1,0 +1,81 @@
+package s3api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
+	f := newFixture(t)
+	formatRule := func(origin, header string) string {
+		return "<CORSConfiguration><CORSRule><AllowedMethod>PUT</AllowedMethod><AllowedOrigin>" + origin +
+			"</AllowedOrigin><AllowedHeader>" + header + "</AllowedHeader></CORSRule></CORSConfiguration>"
+	}
+	for _, origin := range []string{
+		"app.example", "localhost", "localhost:3000", "localhost:*", "app.*", "https://", "“*”", "https://bücher.example",
+		"intranet", "localhost*", "LocalHost*:3000", "192.168.*", "10*",
+	} {
+		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule(origin, "*"))
+	}
+	for _, header := range []string{"Content-Type, Authorization", "Content-Type Range", "Content–Type"} {
+		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule("*", header))
+	}
+	for _, origin := range []string{
+		"*", "null", "*.example", "http*://app.example", "http://localhost:*", "http://[::1]:80", "capacitor://localhost",
+		"file://", "chrome-extension*", "tauri*", "start*end", "com.example.app*", "com.example.*",
+	} {
+		f.requireSuccess("PUT", "/photos?cors", formatRule(origin, "x-amz-*"))
+	}
+}
+
+func TestCORSOriginMatchesAsBrowsersSendIt(t *testing.T) {
+	f := newFixture(t)
+	for pattern, origin := range map[string]string{
+		"https://app.example:443": "https://app.example", "HTTP://*.example:80/": "http://app.example", "http://app.example:80": "http://app.example:80",
+		"https://app.example:80": "https://app.example:80", "https://*:443": "https://app.example", "file://": "file://", "chrome-extension*": "chrome-extension://abc",
+		"com.example.app*": "com.example.app://localhost",
+	} {
+		f.requireSuccess("PUT", "/photos?cors",
+			"<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>"+pattern+"</AllowedOrigin></CORSRule></CORSConfiguration>")
+		f.requireSuccess("OPTIONS", "/photos/a", "", "Origin", origin, requestMethodHeader, "GET")
+		require.Equal(t, 403, f.send("OPTIONS", "/photos/a", "", "Origin", "https://app.example:8443", requestMethodHeader, "GET").status, pattern)
+	}
+}
+
+func TestReadOnlyKeyCanRepeatCreateBucketButCreatesNone(t *testing.T) {
+	root := newFixture(t)
+	reader := root.withKey(&cluster.AccessKey{IsReadOnly: true})
+	reader.requireSuccess("PUT", "/photos", "")
+	reader.requireCode("AccessDenied", "PUT", "/other", "")
+	root.requireCode("NoSuchBucket", "GET", "/other", "")
+}
+
+func TestPragmaIsNotStoredAsCacheControl(t *testing.T) {
+	f := newFixture(t)
+	for _, expected := range []*string{nil, new("no-cache")} {
+		_, err := f.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucketName), Key: new("a"), CacheControl: expected},
+			s3.WithAPIOptions(smithyhttp.SetHeaderValue("Pragma", "no-cache")))
+		require.NoError(t, err)
+		require.Equal(t, getOrZero(expected), f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+	}
+	// The fixture signs neither header.
+	f.requireSuccess("PUT", "/photos/a", "data", "Pragma", "no-cache", "Cache-Control", "no-cache")
+	require.Equal(t, "no-cache", f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+}
+
+func TestFormKeepsTheBackslashOfAFileName(t *testing.T) {
+	for encoded, expected := range map[string]string{
+		`a\(1).txt`: `a\(1).txt`, `a\\(1).txt`: `a\(1).txt`, `a\b`: `a\b`, `a\"b`: `a"b`, `a\`: `a\`, `a\\`: `a\`, `a\"`: `a"`,
+	} {
+		upload, err := readForm("multipart/form-data; boundary=b",
+			strings.NewReader("--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\""+encoded+"\"\r\n\r\ndata\r\n--b--\r\n"))
+		require.NoError(t, err)
+		require.Equal(t, expected, upload.file.FileName())
+	}
+}

@@ -1,0 +1,155 @@
+package s3api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+const samplePolicy = `{"Version":"2012-10-17","Statement":[{"Sid":"a","Effect":"Allow","Principal":"*","Action":"s3:GetObject",` +
+	`"Resource":"arn:aws:s3:::photos/public/*"}]}`
+
+// requirePublic checks each way in which a caller without a key for the object could read it.
+func (f *fixture) requirePublic(key string, isPublic bool) {
+	f.t.Helper()
+	expected, target := http.StatusForbidden, "/photos/"+key
+	if isPublic {
+		expected = http.StatusOK
+	}
+	anonymous, bob := f.withKey(nil), f.withKey(&cluster.AccessKey{Prefixes: []string{"bob/"}})
+	for index, response := range []testResponse{
+		anonymous.send("GET", target, ""), anonymous.send("HEAD", target, ""), bob.send("GET", target, ""),
+		bob.send("PUT", "/photos/bob/copy", "", copySourceHeader, target),
+	} {
+		require.Equal(f.t, expected, response.status, "request %d for %s", index, key)
+		require.NotContains(f.t, response.header, deleteMarkerHeader)
+	}
+	for _, query := range []string{"?versionId=null", "?tagging", "?acl"} {
+		anonymous.requireCode("AccessDenied", "GET", target+query, "")
+	}
+}
+
+func TestPolicyAllowsReadsWithoutListing(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	for _, key := range []string{"public/a", "public/deleted", "public2/a"} {
+		f.requireSuccess("PUT", "/photos/"+key, "data")
+	}
+	f.requireSuccess("DELETE", "/photos/public/deleted", "")
+	f.requireSuccess("PUT", "/photos/public/private", "data", aclHeader, privateACL)
+	f.requireRoundTrip("/photos?policy", samplePolicy)
+	f.requirePublic("public/a", true)
+	for _, key := range []string{"public/deleted", "public/absent", "public/private", "public2/a"} {
+		f.requirePublic(key, false)
+	}
+	for _, query := range []string{"", "list-type=2", "versions", "uploads"} {
+		f.withKey(nil).requireCode("AccessDenied", "GET", "/photos?prefix=public/&"+query, "")
+	}
+	f.requireSuccess("DELETE", "/photos?policy", "")
+	f.requireCode("NoSuchBucketPolicy", "GET", "/photos?policy", "")
+	f.requirePublic("public/a", false)
+}
+
+func TestPolicyWithAnyOtherStatementIsRefused(t *testing.T) {
+	f := newFixture(t)
+	for _, testCase := range []struct{ original, replacement, expectedCode string }{
+		{"Allow", "Deny", "NotImplemented"},
+		{`"*"`, `{"AWS":"arn:aws:iam::1:root"}`, "NotImplemented"},
+		{`"*"`, `{"AWS":"*","Service":"a"}`, "NotImplemented"},
+		{`"s3:GetObject"`, `["s3:GetObject","s3:ListBucket"]`, "NotImplemented"},
+		{"GetObject", "Get*", "NotImplemented"},
+		{`"Sid":"a"`, `"Condition":{}`, "NotImplemented"},
+		{`"Sid":"a"`, `"effect":"Deny"`, "NotImplemented"},
+		{"Resource", "NotResource", "NotImplemented"},
+		{"public/*", "*.jpg", "NotImplemented"},
+		{"public/*", "public/", "NotImplemented"},
+		{"public/*", "${aws:username}/*", "NotImplemented"},
+		{`"Sid":"a"`, `"Effect":"Deny"`, "MalformedPolicy"},
+		{`"Effect":"Allow",`, "", "MalformedPolicy"},
+		{"photos/", "photos2/", "MalformedPolicy"},
+		{"2012", "2027", "MalformedPolicy"},
+		{"}]}", "},{}]}", "MalformedPolicy"},
+		{"}]}", "}]}{}", "MalformedPolicy"},
+		{samplePolicy, `{"Statement":[]}`, "MalformedPolicy"},
+	} {
+		response := f.send("PUT", "/photos?policy", strings.Replace(samplePolicy, testCase.original, testCase.replacement, 1))
+		require.Equal(t, testCase.expectedCode, response.code, testCase)
+	}
+	f.requireCode("NoSuchBucketPolicy", "GET", "/photos?policy", "")
+
+	f.requireSuccess("PUT", "/photos?policy", byteOrderMark+`{"Statement": {"Effect": "Allow", "Principal": {"AWS": ["*"]},
+		"Action": ["s3:getobject"], "Resource": ["arn:aws:s3:::photos/é/*", "arn:aws:s3:::photos\/*"]}}`+"\r\n")
+	require.Equal(t, []string{"", "é/"}, f.backend.GetMap().Buckets[bucketName].PublicPrefixes)
+}
+
+func FuzzBucketPolicy(f *testing.F) {
+	f.Add(samplePolicy)
+	f.Add(strings.Replace(samplePolicy, `"*"`, `{"AWS":["*"]}`, 1))
+	f.Fuzz(func(t *testing.T, text string) {
+		prefixes, err := parseBucketPolicy([]byte(text), bucketName)
+		if requireClientError(t, err); err != nil {
+			return
+		}
+		var document any
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		require.NoError(t, decoder.Decode(&document))
+		require.NotEmpty(t, prefixes)
+		for _, prefix := range prefixes {
+			require.Contains(t, fmt.Sprint(document), "arn:aws:s3:::photos/"+prefix+"*")
+		}
+	})
+}
+
+func TestPublicObjectInPrivateBucket(t *testing.T) {
+	f := newFixture(t)
+	writer, publisher := f.withKey(&cluster.AccessKey{}), f.withKey(&cluster.AccessKey{CanPublish: true})
+	writer.requireSuccess("PUT", "/photos/plain", "data")
+	writer.requireCode("AccessDenied", "PUT", "/photos/a", "data", aclHeader, publicReadACL)
+	require.Empty(t, f.backend.GetMap().Buckets[bucketName].ListPublicAccess())
+
+	publisher.requireSuccess("PUT", "/photos/a", "data", aclHeader, publicReadACL)
+	require.NotEmpty(t, f.backend.GetMap().Buckets[bucketName].ListPublicAccess())
+	publicDocument := f.requireSuccess("GET", "/photos/a?acl", "").body
+	writer.requireCode("AccessDenied", "PUT", "/photos/plain?acl", publicDocument)
+	publisher.requireSuccess("PUT", "/photos/copy", "", copySourceHeader, "photos/a")
+	for _, key := range []string{"a", "plain", "copy", "absent"} {
+		f.requirePublic(key, key == "a")
+	}
+	f.withKey(nil).requireCode("AccessDenied", "GET", "/photos", "")
+
+	publisher.requireSuccess("PUT", "/photos/plain?acl", publicDocument)
+	writer.requireSuccess("DELETE", "/photos/plain?tagging", "")
+	f.requirePublic("plain", true)
+	writer.requireSuccess("PUT", "/photos/plain?acl", "", aclHeader, privateACL)
+	f.requirePublic("plain", false)
+	writer.requireSuccess("PUT", "/photos/a", "replaced")
+	f.requirePublic("a", false)
+
+	publisher.requireMultipartUpload("", "a", publicReadACL)
+	f.requirePublic("a", true)
+}
+
+func TestUpgradeMakesNoStoredObjectPublic(t *testing.T) {
+	f := newFixture(t)
+	setVersion := func(version uint32) {
+		require.NoError(t, f.backend.updateMap(func(m *cluster.Map) error { m.ClusterVersion = version; return nil }))
+	}
+	setVersion(1)
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+	f.requireSuccess("PUT", "/photos/old", "data", aclHeader, publicReadACL)
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, privateACL)
+	f.requireCode("NotImplemented", "PUT", "/photos/new", "data", aclHeader, publicReadACL)
+	f.requireCode("NotImplemented", "PUT", "/photos?policy", samplePolicy)
+
+	setVersion(cluster.Version2)
+	f.requireSuccess("PUT", "/photos/new", "data", aclHeader, publicReadACL)
+	f.requirePublic("new", true)
+	f.requirePublic("old", false)
+}

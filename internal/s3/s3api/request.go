@@ -1,0 +1,298 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/sigv4"
+)
+
+// request is the state of one S3 request. It embeds its buffers, so that the hot path allocates it only once.
+type request struct {
+	response
+	server    *Server
+	http      *http.Request
+	ctx       context.Context
+	id        string
+	startTime time.Time
+	body      connectionReader
+	// signedTime is the time in a header signature, and otherwise startTime.
+	signedTime time.Time
+	// clockLead is how far startTime is ahead of the majority's time. It is zero unless the attempt number is above 1.
+	clockLead time.Duration
+	// documentMD5 is the digest of an XML body, once it has been read.
+	documentMD5 [md5.Size]byte
+	// reservedBytes is the request's part of Server.documentMemory.
+	reservedBytes int64
+
+	bucketName    string
+	key           string
+	isVirtualHost bool
+	query         sigv4.Query
+	queryBuffer   [2]sigv4.Parameter
+	route         *route
+
+	// accessKey is nil for an anonymous caller.
+	accessKey *cluster.AccessKey
+	// caller is zero unless accessKey is from the cluster map.
+	caller object.Caller
+	// authorization is nonzero only if the request has a verified SigV4 signature.
+	authorization sigv4.Authorization
+	// bucket is set before the handler of a route runs, unless the route has skipsBucketLookup.
+	bucket *cluster.Bucket
+	// hasFailedSync means that the control group did not answer the latest syncMap.
+	hasFailedSync bool
+	// pastRetentionUnixMilli is passed on as object.Command.PastRetentionUnixMilli.
+	pastRetentionUnixMilli *int64
+	// hasImpliedACL is passed on by object.Command.MarkImpliedACL.
+	hasImpliedACL bool
+}
+
+func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	if !s.addActiveRequest() {
+		panic(http.ErrAbortHandler)
+	}
+	defer s.activeRequests.Done()
+	receivedTime := time.Now()
+	r := &request{server: s, http: httpRequest, ctx: httpRequest.Context(), id: newRequestID(), startTime: s.clock.Now()}
+	r.writer, r.responseHeader, r.transfers = writer, writer.Header(), &s.transfers
+	defer r.logPanic()
+	defer r.releaseDocumentMemory()
+	r.body.initialize(writer, httpRequest, &s.transfers)
+	r.setHeader("X-Amz-Request-Id", r.id)
+	if s.isKeepAliveDisabled.Load() || r.requiresNewConnections() {
+		r.setHeader("Connection", "close")
+	}
+
+	code := "OK"
+	err := r.dispatch()
+	isTruncated := err != nil && r.isHeaderWritten
+	if err != nil {
+		converted, isExpected := r.convertError(err)
+		code = converted.Code
+		r.logFailure(err, converted, isExpected && (!isTruncated || converted.Is(errClientDisconnected)))
+		if !isTruncated {
+			r.writeError(converted, err)
+		}
+	}
+	s.metrics.requests.WithLabelValues(r.getOperationName(), code).Inc()
+	s.metrics.durations.WithLabelValues(r.getOperationName()).Observe(time.Since(receivedTime).Seconds())
+	s.metrics.receivedBytes.Add(float64(r.body.byteCount))
+	s.metrics.sentBytes.Add(float64(r.sentByteCount))
+	if isTruncated {
+		// Only a broken connection tells the client that the body is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func newRequestID() string {
+	var number [8]byte
+	var text [16]byte
+	binary.BigEndian.PutUint64(number[:], rand.Uint64())
+	hex.Encode(text[:], number[:])
+	return string(text[:])
+}
+
+// dispatch runs the stages that every request passes, none of which reads the body, and then its handler.
+func (r *request) dispatch() error {
+	if err := r.parseAddress(); err != nil {
+		return err
+	}
+	if r.http.Method != http.MethodOptions {
+		r.setCORSHeaders()
+	}
+	if r.server.connectionCount.Load() > r.server.maxConnections {
+		r.setHeader("Connection", "close")
+		return object.ErrSlowDown.WithMessage("The node has more than %d connections.", r.server.maxConnections)
+	}
+	if err := r.checkMap(); err != nil {
+		return err
+	}
+	if r.http.Method != http.MethodOptions {
+		if err := r.authenticate(); err != nil {
+			return err
+		}
+	}
+	var err error
+	if r.route, err = r.server.router.findRoute(r); err != nil {
+		return err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		clusterMap := r.server.backend.GetMap()
+		if isStale, err := r.checkStaleBucket(r.runRoute(), clusterMap); !isStale || attemptCount == maxRouteAttemptCount {
+			return err
+		}
+	}
+}
+
+// checkMap returns a 503 while Config.CheckMap fails.
+func (r *request) checkMap() error {
+	if r.server.checkMap != nil {
+		if err := r.server.checkMap(); err != nil {
+			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node's cluster map conflicts with that of the control group."), err)
+		}
+	}
+	return nil
+}
+
+// runRoute authorizes the request by the node's present map and runs its handler.
+func (r *request) runRoute() error {
+	if err := r.authorize(); err != nil {
+		return err
+	}
+	if err := cmp.Or(checkHeadersSupported(r.http.Header, r.route), r.checkSigV2URL()); err != nil {
+		return err
+	}
+	return r.route.handle(r)
+}
+
+// parseAddress sets the bucket name, key and query. The path is never cleaned: "a//b" and "../c" are keys.
+func (r *request) parseAddress() error {
+	path, isAbsolute := strings.CutPrefix(r.http.URL.Path, "/")
+	if r.bucketName = r.server.getHostBucketName(r.http.Host); r.bucketName != "" {
+		r.key, r.isVirtualHost = path, true
+	} else {
+		r.bucketName, r.key, _ = strings.Cut(path, "/")
+	}
+	var err error
+	r.query, err = sigv4.ParseQuery(r.queryBuffer[:0], r.http.URL.RawQuery)
+	if err != nil || !isAbsolute || !utf8.ValidString(path) || (r.bucketName == "" && path != "") {
+		return errInvalidURI
+	}
+	for index, parameter := range r.query {
+		if !utf8.ValidString(parameter.Value) {
+			return errInvalidURI
+		}
+		// A signature does not cover the order of parameters, so the choice between two values would be unsigned.
+		if value, isRepeated := r.query[:index].Lookup(parameter.Name); isRepeated && value != parameter.Value {
+			return object.ErrInvalidArgument.WithMessage("Query parameter %q has more than one value.", parameter.Name)
+		}
+	}
+	if len(r.key) > object.MaxKeyLength {
+		return errKeyTooLong
+	}
+	return nil
+}
+
+// getHostBucketName returns the bucket that host names, or "" for path-style addressing.
+func (s *Server) getHostBucketName(host string) string {
+	if len(s.domains) == 0 {
+		return ""
+	}
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		host = name
+	}
+	host = strings.ToLower(host)
+	for _, domain := range s.domains {
+		if prefix, hasSuffix := strings.CutSuffix(host, domain); hasSuffix && (prefix == "" || strings.HasSuffix(prefix, ".")) {
+			return strings.TrimSuffix(prefix, ".")
+		}
+	}
+	return ""
+}
+
+// getObjectURL returns the URL of the request's object in the addressing style of the request.
+func (r *request) getObjectURL() string {
+	scheme, path := "http://", "/"+r.key
+	// The first element is the scheme of the client. A forged one changes only the response to its sender.
+	forwarded, _, _ := strings.Cut(r.getHeader("X-Forwarded-Proto"), ",")
+	if strings.EqualFold(forwarded, "https") || r.server.usesTLS && !strings.EqualFold(forwarded, "http") {
+		scheme = "https://"
+	}
+	if !r.isVirtualHost {
+		path = "/" + r.bucketName + path
+	}
+	return scheme + r.http.Host + sigv4.EscapePath(path)
+}
+
+// getHeader returns the first value of the request header with the given canonical name.
+func (r *request) getHeader(name string) string { return getFirstValue(r.http.Header, name) }
+
+func getFirstValue(header http.Header, name string) string {
+	if values := header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// getVersionID returns the versionId parameter, or zero if it is absent.
+func (r *request) getVersionID() (object.VersionID, error) {
+	text, isPresent := r.query.Lookup("versionId")
+	if !isPresent {
+		return 0, nil
+	}
+	return parseVersionID(text)
+}
+
+// parseVersionID refuses every text that would mean "the current version".
+func parseVersionID(text string) (object.VersionID, error) {
+	versionID, err := object.ParseVersionID(text)
+	if err == nil && versionID == 0 {
+		err = object.ErrInvalidArgument.WithMessage("The version ID is empty.")
+	}
+	return versionID, err
+}
+
+// parseCount parses the non-negative value of the named parameter. It returns fallback for an empty text.
+func parseCount(name, text string, fallback int) (int, error) {
+	if text == "" {
+		return fallback, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, object.ErrInvalidArgument.WithMessage("Value %q of %s is not a non-negative integer.", text, name)
+	}
+	return int(count), nil
+}
+
+// parsePageSize parses a parameter such as max-keys and caps it at object.MaxPageSize.
+func parsePageSize(name, text string) (int, error) {
+	size, err := parseCount(name, text, object.MaxPageSize)
+	return min(size, object.MaxPageSize), err
+}
+
+func (r *request) getOperationName() string {
+	if r.route == nil {
+		return "Unrouted"
+	}
+	return r.route.name
+}
+
+// logFailure never logs the query or headers, which hold signatures.
+func (r *request) logFailure(err error, converted *object.Error, isExpected bool) {
+	level := slog.LevelDebug
+	if (!isExpected || converted.Is(object.ErrInternal)) && r.server.logLimiter.Allow() {
+		level = slog.LevelWarn
+	}
+	if r.server.logger.Enabled(r.ctx, level) {
+		r.server.logger.Log(r.ctx, level, "S3 request failed", "request_id", r.id, "operation", r.getOperationName(),
+			"bucket", r.bucketName, "key", r.key, "client", r.http.RemoteAddr, "code", converted.Code, "error", err.Error())
+	}
+}
+
+// logPanic is deferred. It reports a defect at the error level, which net/http's own report does not have.
+func (r *request) logPanic() {
+	value := recover()
+	if value == nil {
+		return
+	}
+	if value != any(http.ErrAbortHandler) {
+		r.server.logger.Error("S3 request panicked", "request_id", r.id, "panic", value, "stack", string(debug.Stack()))
+	}
+	panic(http.ErrAbortHandler)
+}

@@ -1,0 +1,140 @@
+package chunkstore
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/storage/disk"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
+)
+
+// badSectorFileSystem fails the reads that include one block, until a rename replaces its file.
+type badSectorFileSystem struct {
+	disk.FileSystem
+	path   string
+	offset int64
+	// replaced is closed by that rename.
+	replaced chan struct{}
+}
+
+func (s badSectorFileSystem) wrapFile(path string, open func(string) (disk.File, error)) (disk.File, error) {
+	file, err := open(path)
+	select {
+	case <-s.replaced:
+	default:
+		if err == nil && path == s.path {
+			file = badSectorFile{file, s.offset}
+		}
+	}
+	return file, err
+}
+
+func (s badSectorFileSystem) Open(path string) (disk.File, error) {
+	return s.wrapFile(path, s.FileSystem.Open)
+}
+
+func (s badSectorFileSystem) OpenReadOnly(path string) (disk.File, error) {
+	return s.wrapFile(path, s.FileSystem.OpenReadOnly)
+}
+
+func (s badSectorFileSystem) Rename(oldPath, newPath string) error {
+	if newPath == s.path {
+		close(s.replaced)
+	}
+	return s.FileSystem.Rename(oldPath, newPath)
+}
+
+type badSectorFile struct {
+	disk.File
+	badOffset int64
+}
+
+func (f badSectorFile) ReadAt(offset int64, buffers ...[]byte) error {
+	if offset <= f.badOffset && f.badOffset < offset+sumLengths(buffers) {
+		return syscall.EIO
+	}
+	return f.File.ReadAt(offset, buffers...)
+}
+
+func (f *fixture) setBadSector(path string, offset int64) {
+	f.wrapBodyFiles = func(fileSystem disk.FileSystem) disk.FileSystem {
+		return badSectorFileSystem{fileSystem, path, offset, make(chan struct{})}
+	}
+}
+
+func TestBadSectorAnywhereInASegmentCostsAtMostOneRecord(t *testing.T) {
+	for name, state := range map[string]struct{ isSealed, isIndexed bool }{
+		"open": {false, true}, "open without index": {false, false}, "sealed without index": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithOneDisk(t, func(f *fixture) {
+				bodies := f.putBodies(4, 100)
+				path, last := f.locate(bodies[3])
+				if state.isSealed {
+					f.restart()
+				}
+				waitForMaintenance()
+				bodyImage, metadataImage := f.bodyFiles.Clone(), f.cloneSyncedMetadata()
+				if !state.isIndexed {
+					metadataImage = vfs.NewCrashableMem()
+				}
+				for offset := int64(0); offset < last.getEnd()+2*blockSize; offset += blockSize {
+					f.setBadSector(path, offset)
+					f.restartFrom(bodyImage.Clone(), metadataImage.CrashClone(vfs.CrashCloneCfg{}))
+					waitForMaintenance()
+					f.requireFirstDiskState(DiskActive)
+					require.False(f.t, f.HasUnresolvedDamage())
+					lostCount := 0
+					for _, body := range bodies {
+						if f.Verify(f.t.Context(), testShard, body.Reference.ID) != nil {
+							lostCount++
+						}
+					}
+					require.LessOrEqual(f.t, lostCount, 1, "offset %d", offset)
+					f.requireStored(f.putBodies(1, 100)...)
+				}
+			})
+		})
+	}
+}
+
+func TestBadSectorInTheLabelCostsNoBody(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		bodies := f.putBodies(4, 100)
+		f.setBadSector("/a/"+labelName, 0)
+		f.restart()
+		waitForMaintenance()
+		f.requireFirstDiskState(DiskActive)
+		f.requireStored(bodies...)
+	})
+}
+
+func TestOutageDuringRecoverySkipsNoRecord(t *testing.T) {
+	runWithOneDisk(t, func(f *fixture) {
+		bodies := f.putBodies(4, 100)
+		path, _ := f.locate(bodies[0])
+		image := f.bodyFiles.Clone()
+		var endTime time.Time
+		image.SetInjector(func(operation disktest.Operation, readPath string) error {
+			if operation != disktest.OpRead {
+				return nil
+			}
+			if readPath == path && endTime.IsZero() {
+				endTime = time.Now().Add(time.Minute)
+			}
+			if time.Now().Before(endTime) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.restartFrom(image, vfs.NewCrashableMem())
+		f.requireFirstDiskState(DiskFailed)
+		time.Sleep(time.Minute)
+		waitForMaintenance()
+		f.requireStored(bodies...)
+	})
+}

@@ -1,0 +1,173 @@
+package chunkstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
+)
+
+const indexValueSize = 56
+
+// table is the prefix of one kind of row.
+type table string
+
+const (
+	// tableIndex maps (shard, chunk ID) to an IndexEntry.
+	tableIndex = table(metastore.SpaceBodyIndex)
+	// tableQuarantine maps (shard, chunk ID) to the IndexEntry of a copy that failed verification.
+	tableQuarantine = table(metastore.SpaceDisk) + "q"
+	// tableSegment maps a segment ID to a segmentRow.
+	tableSegment = table(metastore.SpaceDisk) + "s"
+	// tableGarbage is the set of (segment ID, offset, end) that no row names and that is not yet punched.
+	tableGarbage = table(metastore.SpaceDisk) + "g"
+	// tableDraining is the set of disk IDs that take no writes.
+	tableDraining = table(metastore.SpaceDisk) + "d"
+	// Releases before cluster version 3 use the prefix "a" in metastore.SpaceDisk.
+)
+
+// bodyKey identifies a body.
+type bodyKey struct {
+	shard cluster.GroupID
+	id    chunk.ID
+}
+
+func (t table) makeBodyKey(key bodyKey) []byte {
+	encoded := append(make([]byte, 0, len(t)+4+len(key.id)), t...)
+	return append(binary.BigEndian.AppendUint32(encoded, uint32(key.shard)), key.id[:]...)
+}
+
+func (t table) parseBodyKey(encoded []byte) bodyKey {
+	return bodyKey{cluster.GroupID(binary.BigEndian.Uint32(encoded[len(t):])), metastore.ParseChunkID(encoded)}
+}
+
+func (t table) makeNumericKey(fields ...uint64) []byte {
+	encoded := append(make([]byte, 0, len(t)+8*len(fields)), t...)
+	for _, field := range fields {
+		encoded = binary.BigEndian.AppendUint64(encoded, field)
+	}
+	return encoded
+}
+
+func (t table) parseNumericField(encoded []byte, index int) uint64 {
+	return binary.BigEndian.Uint64(encoded[len(t)+8*index:])
+}
+
+// scan calls visit for each row at or after cursor (nil is the start) until visit returns false.
+// It returns the key of the first row that it did not visit, or nil at the end of the table.
+func (t table) scan(reader pebble.Reader, cursor []byte, visit func(key, value []byte) (bool, error)) ([]byte, error) {
+	iterator, err := metastore.NewPrefixIterator(reader, []byte(t))
+	if err != nil {
+		return nil, fmt.Errorf("scan table %q: %w", t, err)
+	}
+	isValid, shouldContinue := iterator.SeekGE(cursor), true
+	for ; isValid && shouldContinue && err == nil; isValid = iterator.Next() {
+		shouldContinue, err = visit(iterator.Key(), iterator.Value())
+	}
+	var next []byte
+	if isValid {
+		next = slices.Clone(iterator.Key())
+	}
+	return next, errors.Join(err, iterator.Close())
+}
+
+// IndexEntry is the location of a stored body. A location is never reused.
+type IndexEntry struct {
+	DiskID  DiskID
+	Size    uint32
+	Hash    chunk.Hash
+	segment segmentID
+	offset  int64
+}
+
+func (e IndexEntry) getEnd() int64 { return e.offset + getStoredSize(e.Size) }
+
+// GetLocation returns the name of the body's segment file and the byte range that it occupies, with its padding.
+func (e IndexEntry) GetLocation() (fileName string, start, end int64) {
+	return formatSegmentName(e.segment), e.offset, e.getEnd()
+}
+
+func (e IndexEntry) getReference(id chunk.ID) chunk.Reference {
+	return chunk.Reference{ID: id, Size: e.Size, Hash: e.Hash}
+}
+
+func (e IndexEntry) encode() []byte {
+	value := binary.BigEndian.AppendUint64(make([]byte, 0, indexValueSize), uint64(e.DiskID))
+	value = binary.BigEndian.AppendUint64(value, uint64(e.segment))
+	value = binary.BigEndian.AppendUint32(value, uint32(e.offset/blockSize))
+	return append(binary.BigEndian.AppendUint32(value, e.Size), e.Hash[:]...)
+}
+
+// ParseIndexValue decodes the value of a row in metastore.SpaceBodyIndex.
+func ParseIndexValue(value []byte) (IndexEntry, error) {
+	if len(value) != indexValueSize {
+		return IndexEntry{}, fmt.Errorf("body index value has %d bytes, expected %d", len(value), indexValueSize)
+	}
+	entry := IndexEntry{
+		DiskID:  DiskID(binary.BigEndian.Uint64(value)),
+		segment: segmentID(binary.BigEndian.Uint64(value[8:])),
+		offset:  int64(binary.BigEndian.Uint32(value[16:])) * blockSize,
+		Size:    binary.BigEndian.Uint32(value[20:]),
+		Hash:    chunk.Hash(value[24:]),
+	}
+	if entry.Size > chunk.MaxStoredSize {
+		return IndexEntry{}, fmt.Errorf("body index value has size %d, expected at most %d", entry.Size, chunk.MaxStoredSize)
+	}
+	return entry, nil
+}
+
+// HasBody reports whether the index in reader names a body.
+func HasBody(reader pebble.Reader, shard cluster.GroupID, id chunk.ID) (bool, error) {
+	return metastore.GetRow(reader, tableIndex.makeBodyKey(bodyKey{shard, id}), nil)
+}
+
+func (t table) getEntry(reader pebble.Reader, key bodyKey) (entry IndexEntry, isFound bool, err error) {
+	value, closer, err := reader.Get(t.makeBodyKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return IndexEntry{}, false, nil
+	}
+	if err != nil {
+		return IndexEntry{}, false, fmt.Errorf("look up chunk %s of shard %s: %w", key.id, key.shard, err)
+	}
+	defer closer.Close()
+	entry, err = ParseIndexValue(value)
+	return entry, err == nil, err
+}
+
+// indexRow is a row of tableIndex or tableQuarantine.
+type indexRow struct {
+	key   bodyKey
+	entry IndexEntry
+}
+
+// forEachPage passes the rows whose entry matches to process, in pages of at most rowsPerTransaction.
+// No iterator is open while process runs.
+func (t table) forEachPage(reader pebble.Reader, isMatch func(IndexEntry) bool, process func([]indexRow) error) error {
+	const maxVisitCount = 1 << 16
+	var cursor []byte
+	for {
+		var rows []indexRow
+		var err error
+		visitCount := 0
+		cursor, err = t.scan(reader, cursor, func(key, value []byte) (bool, error) {
+			entry, err := ParseIndexValue(value)
+			if err == nil && isMatch(entry) {
+				rows = append(rows, indexRow{t.parseBodyKey(key), entry})
+			}
+			visitCount++
+			return len(rows) < rowsPerTransaction && visitCount < maxVisitCount, err
+		})
+		if err == nil {
+			err = process(rows)
+		}
+		if err != nil || cursor == nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,259 @@
+package chunkstore
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/model/chunk"
+)
+
+// recoverSegments makes the index agree with the disk. Unless the disk lost data or the metadata is new,
+// it lists the directory and reads the records that the index lacks. It leaves all but a sample of the sealed
+// segments to checkDeferredSegments. No writer may own a segment.
+func (v *volume) recoverSegments(isWritable bool) error {
+	var deferred []*segment
+	for index, segment := range v.catalog.listSegments(v.getDiskID()) {
+		if row := segment.getRow(); index >= segmentsPerCheck && row.IsSealed && row.End >= 0 {
+			deferred = append(deferred, segment)
+		} else if err := v.checkSegmentAge(segment); err != nil && !isFileDamage(err) {
+			return err
+		}
+	}
+	v.deferredSegments.Store(&deferred)
+	if err := v.resolveDamage(); err != nil {
+		return err
+	}
+	if err := v.indexNewRecords(isWritable); err != nil {
+		return err
+	}
+	return v.resolveDamage()
+}
+
+// checkDeferredSegments ends the check that recoverSegments began. After an error it can be repeated.
+func (v *volume) checkDeferredSegments() error {
+	for _, segment := range v.getDeferredSegments() {
+		if err := v.checkSize(segment); err != nil && !isFileDamage(err) {
+			return err
+		}
+	}
+	v.deferredSegments.Store(nil)
+	return nil
+}
+
+func (v *volume) getDeferredSegments() []*segment {
+	if segments := v.deferredSegments.Load(); segments != nil {
+		return *segments
+	}
+	return nil
+}
+
+// checkSegmentAge reports damage if segment is absent, short or older than its row.
+func (v *volume) checkSegmentAge(segment *segment) error {
+	row := segment.getRow()
+	if row.IsSealed || row.End == 0 {
+		return v.checkSize(segment)
+	}
+	return v.withSegmentFile(segment, false, func(file *deviceFile) error {
+		header, isValid, err := segment.readIndexBlock(file, kindHeader, row.NewestRecord)
+		if err != nil && !isMediaError(err) {
+			return err
+		}
+		if !isValid || header.link != row.End {
+			v.reportDamage(segment)
+		}
+		return nil
+	})
+}
+
+func (v *volume) listSegmentFiles() (ids []segmentID, err error) {
+	names, err := v.device.listFiles(classMaintenance)
+	for _, name := range names {
+		if id, isSegment := parseSegmentName(name); isSegment {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// dropRelabeledSegments drops the rows that attribute files of this directory to a disk that is in no directory,
+// as after the loss of a label, so that the files are indexed again.
+func (v *volume) dropRelabeledSegments(ids []segmentID) error {
+	var relabeled []*segment
+	for _, id := range ids {
+		if segment := v.catalog.getSegment(id); segment != nil && v.catalog.getOwner(segment.disk) == nil {
+			relabeled = append(relabeled, segment)
+		}
+	}
+	return v.catalog.dropSegments(relabeled)
+}
+
+// indexNewRecords indexes the tails of open segments and all segments that have no row, and retires them.
+// After an error in one file it still indexes the others, so that their bodies can be read.
+func (v *volume) indexNewRecords(isWritable bool) (firstErr error) {
+	ids, err := v.listSegmentFiles()
+	// After a process crash, a file may be visible although its directory entry is not durable.
+	if err == nil && isWritable {
+		err = v.device.syncDirectory(classMaintenance)
+	}
+	if err == nil {
+		err = v.dropRelabeledSegments(ids)
+	}
+	if err != nil {
+		return err
+	}
+	// The footers in the queue would lack the records that are indexed now.
+	v.takeRetiredSegments()
+	for _, id := range ids {
+		if err := v.lifetime.Err(); err != nil {
+			return err
+		}
+		segment := v.catalog.getSegment(id)
+		if segment == nil {
+			segment = v.catalog.addSegment(id, v.getDiskID())
+		}
+		row := segment.getRow()
+		if segment.disk != v.getDiskID() || (row.IsSealed && !row.isEmpty()) {
+			continue
+		}
+		if !row.IsSealed {
+			err := v.withSegmentFile(segment, isWritable, func(file *deviceFile) error {
+				return v.indexSegment(segment, file, row.End, isWritable)
+			})
+			if firstErr == nil && !isFileDamage(err) {
+				firstErr = err
+			}
+		}
+		v.retireSegment(segment, nil)
+	}
+	return firstErr
+}
+
+// indexSegment indexes the bodies after offset: in one step from a footer, or else record by record.
+func (v *volume) indexSegment(segment *segment, file *deviceFile, offset int64, isWritable bool) error {
+	// After a process crash, a record may be readable although it is not durable.
+	if isWritable {
+		if err := file.sync(); err != nil {
+			return err
+		}
+	}
+	size, err := file.getSize()
+	if err != nil {
+		return err
+	}
+	if offset == 0 {
+		entries, hasFooter, err := segment.readFooter(file, size)
+		if err != nil {
+			return err
+		}
+		if hasFooter {
+			return v.indexEntries(segment, file, entries, true, isWritable, func(row *segmentRow) { row.IsSealed, row.End = true, size })
+		}
+	}
+	return segment.scanRecords(file, offset, size, func(header indexBlock) error {
+		return v.indexEntries(segment, file, header.entries, false, isWritable, func(row *segmentRow) {
+			row.NewestRecord, row.End = header.offset, min(header.link, size-size%blockSize)
+		})
+	})
+}
+
+// copyState is the result of examining a body during recovery.
+type copyState uint8
+
+const (
+	copyGood copyState = iota
+	// copyIncomplete is punched, or was never written in full.
+	copyIncomplete
+	// copyBad is complete but wrong or unreadable.
+	copyBad
+)
+
+// indexEntries examines entries and commits their rows together with updateRow.
+func (v *volume) indexEntries(
+	segment *segment, file *deviceFile, entries []blockEntry, isFromFooter, isWritable bool, updateRow func(*segmentRow),
+) error {
+	states := make([]copyState, len(entries))
+	for index, entry := range entries {
+		var err error
+		row := segment.makeIndexRow(entry)
+		states[index], err = v.examineCopy(file, row, isFromFooter)
+		if states[index] == copyIncomplete && !isFromFooter && isWritable {
+			err = eraseTornCopy(file, row.entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return v.catalog.update(func(t *transaction) {
+		updateRow(t.editRow(segment))
+		for index, entry := range entries {
+			row := segment.makeIndexRow(entry)
+			switch _, isIndexed := t.getEntry(tableIndex, row.key); {
+			case states[index] == copyGood:
+				t.putBody(row)
+				if hook := v.config.OnBodyAdopted; isFromFooter && hook != nil {
+					hook(t.batch, row.key.shard, row.key.id)
+				}
+			case states[index] == copyBad && !isIndexed:
+				t.quarantine(row)
+			default:
+				t.addGarbage(row.entry)
+			}
+		}
+	})
+}
+
+// eraseTornCopy makes sure that a copy has a hole before a footer lists it. If its garbage row were lost with the
+// metadata, examineCopy would otherwise take it for a good one.
+func eraseTornCopy(file *deviceFile, entry IndexEntry) error {
+	if hole, err := file.findHole(entry.offset); err != nil || hole < entry.getEnd() {
+		return err
+	}
+	if err := file.punchHole(entry.offset, entry.getEnd()-entry.offset); err != nil {
+		return err
+	}
+	return file.sync()
+}
+
+// examineCopy hashes a body, unless a footer lists it, it has no hole, and it would replace no other copy.
+// Such a body is left to Config.OnBodyAdopted, because hashing every sealed segment would delay the start by days.
+func (v *volume) examineCopy(file *deviceFile, row indexRow, isFromFooter bool) (copyState, error) {
+	hole, err := file.findHole(row.entry.offset)
+	if err != nil {
+		return copyBad, err
+	}
+	hasHole := hole < row.entry.getEnd()
+	if isFromFooter && !hasHole {
+		if isIndexed, err := HasBody(v.config.Metadata, row.key.shard, row.key.id); err != nil || !isIndexed {
+			return copyGood, err
+		}
+	}
+	// A hole is not proof of deletion: some file systems and copy tools store zeros as holes.
+	body, err := readAndHash(v.lifetime, classMaintenance, file, row)
+	body.Release()
+	switch {
+	case err == nil:
+		return copyGood, nil
+	case isMediaError(err):
+	case !errors.Is(err, chunk.ErrCorrupt) && !isFileDamage(err):
+		return copyBad, err
+	case hasHole, !isFromFooter && v.hasZeroBlock(file, row.entry):
+		return copyIncomplete, nil
+	}
+	return copyBad, nil
+}
+
+// hasZeroBlock reports whether a body may have been written in part over the zeros of writer.getPrefillEnd.
+func (v *volume) hasZeroBlock(file *deviceFile, entry IndexEntry) bool {
+	body, err := readWithRetry(v.lifetime, classMaintenance, file, entry.offset, int(entry.Size))
+	if err != nil {
+		return false
+	}
+	defer body.Release()
+	for block := range slices.Chunk(body.AlignedBytes(), blockSize) {
+		if bytes.Equal(block, getZeros()[:blockSize]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,197 @@
+package chunkstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+// maxVerifyAttemptCount bounds how often Verify follows a body that is being replaced.
+const maxVerifyAttemptCount = 8
+
+// Verify rereads the node's copy of a body from the device and hashes it, even if the copy does not count.
+// Unless ctx has ended or the metadata has failed, an error wraps one of these:
+//   - chunk.ErrMissing: there is no copy.
+//   - chunk.ErrCorrupt: the bytes are wrong, or their file is short or gone.
+//   - chunk.ErrUnreadable: the read failed, so the copy may be intact.
+//   - chunk.ErrMissing and chunk.ErrUnreadable: no copy is known, but a disk could not be indexed.
+//
+// A copy that is corrupt or gives an I/O error is quarantined: it leaves the index, and its bytes are kept
+// until a good copy is stored. It returns to the index when it passes verification.
+func (s *Store) Verify(ctx context.Context, shard cluster.GroupID, id chunk.ID) error {
+	if err := s.beginTask(); err != nil {
+		return err
+	}
+	defer s.tasks.Done()
+	body, err := s.readVerified(ctx, ClassScrub, bodyKey{shard, id})
+	body.Release()
+	return err
+}
+
+// MayHaveIntactCopy reports whether Verify could succeed once all disks are readable. It reads only a quarantined copy.
+func (s *Store) MayHaveIntactCopy(ctx context.Context, shard cluster.GroupID, id chunk.ID) bool {
+	if located, err := s.locateCopy(tableIndex, bodyKey{shard, id}); located != nil || err != nil {
+		return true
+	}
+	return !IsAbsentOrCorrupt(s.Verify(ctx, shard, id))
+}
+
+// IsAbsentOrCorrupt reports whether err, the result of reading a body, proves that the node has no intact copy.
+func IsAbsentOrCorrupt(err error) bool {
+	return (errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt)) && !errors.Is(err, chunk.ErrUnreadable)
+}
+
+// ListQuarantinedChunks returns up to maxCount chunks of each shard whose copy here is quarantined.
+func (s *Store) ListQuarantinedChunks(maxCount int) (map[cluster.GroupID][]chunk.ID, error) {
+	chunks := map[cluster.GroupID][]chunk.ID{}
+	_, err := tableQuarantine.scan(s.config.Metadata, nil, func(encoded, _ []byte) (bool, error) {
+		if key := tableQuarantine.parseBodyKey(encoded); len(chunks[key.shard]) < maxCount {
+			chunks[key.shard] = append(chunks[key.shard], key.id)
+		}
+		return true, nil
+	})
+	return chunks, err
+}
+
+// readVerified is Verify, and returns the body if it is good.
+func (s *Store) readVerified(ctx context.Context, class Class, key bodyKey) (*buffer.Buffer, error) {
+	for range maxVerifyAttemptCount {
+		located, err := s.locateAnyCopy(key)
+		if err != nil {
+			return nil, err
+		}
+		if body, isCurrent, err := located.volume.verifyCopy(ctx, class, located.table, located.indexRow); isCurrent {
+			return body, err
+		}
+	}
+	return nil, fmt.Errorf("verify chunk %s of shard %s: replaced %d times during the read",
+		key.id, key.shard, maxVerifyAttemptCount)
+}
+
+// locateAnyCopy returns the indexed or quarantined copy of key, or an error as described at Verify.
+func (s *Store) locateAnyCopy(key bodyKey) (*locatedCopy, error) {
+	unindexed := slices.IndexFunc(s.volumes, func(v *volume) bool { return !v.isIndexed.Load() })
+	// The third lookup finds a row that left the quarantine between the first two.
+	for _, table := range []table{tableIndex, tableQuarantine, tableIndex} {
+		if located, err := s.locateCopy(table, key); located != nil || err != nil {
+			return located, err
+		}
+	}
+	err := fmt.Errorf("chunk %s of shard %s: %w", key.id, key.shard, chunk.ErrMissing)
+	if unindexed >= 0 {
+		err = fmt.Errorf("%w, or %w in %s", err, chunk.ErrUnreadable, s.config.Directories[unindexed])
+	}
+	return nil, err
+}
+
+// verifyCopy reads and hashes the copy that row of table names, and moves the row into or out of the quarantine.
+// isCurrent is false if the read failed and the row has changed, since its space may then have been punched.
+func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row indexRow) (body *buffer.Buffer, isCurrent bool, err error) {
+	body, readErr := v.readCopy(ctx, class, row)
+	if readErr == nil && table == tableIndex {
+		return body, true, nil
+	}
+	// A cached descriptor of a removed file would keep serving the copy that cannot be verified.
+	v.files.evict(v.catalog.getSegment(row.entry.segment))
+	// The bodies of a disk that is out of service are repaired anyway, and count again when it returns.
+	isBad := table == tableIndex && (errors.Is(readErr, chunk.ErrCorrupt) || (isMediaError(readErr) && v.isInService.Load()))
+	err = v.catalog.update(func(t *transaction) {
+		switch isCurrent = t.hasRow(table, row); {
+		case isCurrent && isBad:
+			t.removeRow(tableIndex, row)
+			t.quarantine(row)
+			t.notifyBodyLost(row.key)
+		case isCurrent && readErr == nil:
+			t.restoreBody(row)
+		}
+	})
+	if err == nil && isCurrent && isBad {
+		v.handleBadCopy(row, readErr)
+		// The damage must stay known after a crash, since the caller may report it.
+		err = v.config.Metadata.Sync()
+	}
+	if err != nil {
+		body.Release()
+		return nil, true, err
+	}
+	return body, isCurrent || readErr == nil, readErr
+}
+
+// handleBadCopy reports a quarantined copy, and has its whole segment checked if the file is gone or short.
+func (v *volume) handleBadCopy(row indexRow, cause error) {
+	v.metrics.lostBodies.Inc()
+	v.config.Logger.Warn("body failed verification", "shard", row.key.shard, "disk", row.entry.DiskID, "error", cause)
+	if segment := v.catalog.getSegment(row.entry.segment); segment != nil && isFileDamage(cause) {
+		v.reportDamage(segment)
+	}
+}
+
+// readCopy reads and hashes the copy that row names. It opens the file anew, so that it notices a removal.
+// The error is that of ctx, or wraps chunk.ErrCorrupt or chunk.ErrUnreadable.
+func (v *volume) readCopy(ctx context.Context, class Class, row indexRow) (body *buffer.Buffer, err error) {
+	file, err := v.device.openReadOnly(ctx, class, formatSegmentName(row.entry.segment))
+	if err == nil {
+		defer file.release()
+		body, err = readAndHash(ctx, class, file, row)
+	}
+	switch {
+	case !isDeviceError(err):
+		return body, err
+	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, fs.ErrNotExist) && v.checkMounted(ctx, class) == nil:
+		return nil, fmt.Errorf("chunk %s: %w: %w", row.key.id, err, chunk.ErrCorrupt)
+	}
+	v.recordReadError(err)
+	return nil, fmt.Errorf("chunk %s: %w: %w", row.key.id, chunk.ErrUnreadable, err)
+}
+
+func readAndHash(ctx context.Context, class Class, file *deviceFile, row indexRow) (*buffer.Buffer, error) {
+	body, err := readWithRetry(ctx, class, file, row.entry.offset, int(row.entry.Size))
+	if err != nil {
+		return nil, err
+	}
+	if err := row.entry.getReference(row.key.id).Verify(body.Bytes()); err != nil {
+		body.Release()
+		return nil, err
+	}
+	return body, nil
+}
+
+// readWithRetry returns size bytes from offset. It tolerates one transient I/O error.
+func readWithRetry(ctx context.Context, class Class, file *deviceFile, offset int64, size int) (*buffer.Buffer, error) {
+	data := buffer.Get(size)
+	err := file.readAt(ctx, class, offset, data)
+	if isMediaError(err) {
+		err = file.readAt(ctx, class, offset, data)
+	}
+	if err != nil {
+		data.Release()
+		return nil, err
+	}
+	return trimPadding(data), nil
+}
+
+// retryQuarantine verifies a bounded number of the disk's quarantined copies from cursor on, and returns the next cursor.
+func (v *volume) retryQuarantine(cursor []byte) ([]byte, error) {
+	const maxRowCount = 256
+	var rows []indexRow
+	next, err := tableQuarantine.scan(v.config.Metadata, cursor, func(key, value []byte) (bool, error) {
+		entry, err := ParseIndexValue(value)
+		if err == nil && entry.DiskID == v.getDiskID() {
+			rows = append(rows, indexRow{tableQuarantine.parseBodyKey(key), entry})
+		}
+		return len(rows) < maxRowCount, err
+	})
+	for _, row := range rows {
+		// A copy that fails again stays quarantined.
+		body, _, _ := v.verifyCopy(v.lifetime, classMaintenance, tableQuarantine, row)
+		body.Release()
+	}
+	return next, err
+}
