@@ -4,10 +4,11 @@ package cluster
 // version is sent or stored before Map.ClusterVersion has reached it.
 const (
 	Version1 = 1
-	// Version2 and Version3 are described in CHANGELOG.md.
+	// CHANGELOG.md describes the later versions, and docs/formats.md assigns their field numbers.
 	Version2 = 2
 	Version3 = 3
+	Version4 = 4
 
 	// SupportedVersion is the highest version that this release implements.
-	SupportedVersion = Version3
+	SupportedVersion = Version4
 )
