@@ -24,7 +24,7 @@ const maxParallelReportCount = 128
 
 type reportRequest struct {
 	// RequiredIndexes has the replica.ReportRequest.RequiredIndex of some of the node's groups.
-	RequiredIndexes map[cluster.GroupID]uint64 `cbor:"1,keyasint,omitempty" since:"3"`
+	RequiredIndexes map[cluster.GroupID]uint64 `cbor:"1,keyasint,omitempty"`
 }
 
 // reportRequests has the request for some nodes. The others report on all writes so far.

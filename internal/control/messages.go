@@ -50,9 +50,9 @@ type leaderRequest struct {
 	// MapEpoch is that of the caller's map.
 	MapEpoch cluster.Epoch `cbor:"11,keyasint,omitzero"`
 	// LostRecoveryCount, unless zero, is the recovery count of a map for which isRestoredBeforeRecovery held on the caller.
-	LostRecoveryCount uint64 `cbor:"12,keyasint,omitempty" since:"3"`
+	LostRecoveryCount uint64 `cbor:"12,keyasint,omitempty"`
 	// Caller, unless zero, replaces the sender of the request, which may be a relay.
-	Caller cluster.NodeID `cbor:"13,keyasint,omitempty" since:"3"`
+	Caller cluster.NodeID `cbor:"13,keyasint,omitempty"`
 }
 
 type leaderResponse struct {
@@ -79,11 +79,11 @@ type fetchResponse struct {
 	// Addresses answers NeedsAddresses.
 	Addresses []transport.NodeAddress `cbor:"3,keyasint,omitempty"`
 	// Node is the answering node, Position that of its map, and ReplicaPosition that of its control replica, if any.
-	Node            cluster.NodeID      `cbor:"4,keyasint,omitempty" since:"3"`
-	Position        cluster.MapPosition `cbor:"5,keyasint,omitzero" since:"3"`
-	ReplicaPosition cluster.MapPosition `cbor:"6,keyasint,omitzero" since:"3"`
+	Node            cluster.NodeID      `cbor:"4,keyasint,omitempty"`
+	Position        cluster.MapPosition `cbor:"5,keyasint,omitzero"`
+	ReplicaPosition cluster.MapPosition `cbor:"6,keyasint,omitzero"`
 	// IsReplicaStopped means that the control replica has stopped for a divergence.
-	IsReplicaStopped bool `cbor:"7,keyasint,omitempty" since:"3"`
+	IsReplicaStopped bool `cbor:"7,keyasint,omitempty"`
 }
 
 // confirmRequest asks a node to persist MapVersion and to have Subtree do the same.

@@ -27,7 +27,7 @@ type probeRequest struct {
 	// DivergedReplica is the sender if it has stopped because the group has two histories, and otherwise zero.
 	DivergedReplica cluster.ReplicaID `cbor:"6,keyasint,omitempty"`
 	// History, unless nil, is the sender's. It stops a replica whose own contradicts it.
-	History *appliedHistory `cbor:"7,keyasint,omitempty" since:"3"`
+	History *appliedHistory `cbor:"7,keyasint,omitempty"`
 }
 
 // probeAnswer is a node's state in one group. Without a replica, its term, log and membership are zero.
@@ -52,7 +52,7 @@ type probeAnswer struct {
 	// Applied is the latest entry that the replica has applied.
 	Applied EntryID `cbor:"11,keyasint"`
 	// History is the replica's if the request has one.
-	History *appliedHistory `cbor:"12,keyasint,omitempty" since:"3"`
+	History *appliedHistory `cbor:"12,keyasint,omitempty"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {

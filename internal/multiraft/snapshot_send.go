@@ -46,7 +46,7 @@ type snapshotPage struct {
 	TransferID uint64             `cbor:"7,keyasint,omitempty"`
 	Sequence   uint64             `cbor:"8,keyasint,omitempty"`
 	IsLast     bool               `cbor:"9,keyasint,omitempty"`
-	Terms      termHistory        `cbor:"10,keyasint,omitzero" since:"3"`
+	Terms      termHistory        `cbor:"10,keyasint,omitzero"`
 }
 
 func makeSnapshot(entry EntryID, membership cluster.Membership) *raftpb.Snapshot {

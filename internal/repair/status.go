@@ -26,7 +26,7 @@ type Backlog struct {
 	UnreadableCount int64        `cbor:"8,keyasint,omitempty"`
 	ReadFailure     *ReadFailure `cbor:"9,keyasint,omitempty"`
 	// HasUnverifiedBodies means that the replica has adopted bodies which it has not hashed yet.
-	HasUnverifiedBodies bool `cbor:"20,keyasint,omitempty" since:"3"`
+	HasUnverifiedBodies bool `cbor:"20,keyasint,omitempty"`
 }
 
 // ReadFailure says why a node could not read a body.
@@ -83,5 +83,5 @@ type InspectResult struct {
 	Last   chunk.ID `cbor:"4,keyasint"`
 	IsDone bool     `cbor:"5,keyasint,omitempty"`
 	// IsNonVoter means that the replica was a learner or retiring at the start or the end of the page.
-	IsNonVoter bool `cbor:"6,keyasint,omitempty" since:"3"`
+	IsNonVoter bool `cbor:"6,keyasint,omitempty"`
 }

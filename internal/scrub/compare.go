@@ -29,7 +29,7 @@ type compareRequest struct {
 	Group cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Start []byte          `cbor:"2,keyasint,omitempty"`
 	// Receiver, unless zero, is checking its snapshot, and needs no digests beyond those of isSufficient.
-	Receiver cluster.ReplicaID `cbor:"3,keyasint,omitempty" since:"3"`
+	Receiver cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
 }
 
 // Comparison has each voter's digest of one page, all at the same log index.

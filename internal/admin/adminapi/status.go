@@ -180,7 +180,7 @@ type DiskStatus struct {
 	State       string `json:"state"`
 	IsInService bool   `json:"in_service"`
 	// IsStalled also covers a full or draining disk. A release without cluster version 3 reports only State.
-	IsStalled bool `json:"stalled,omitempty" since:"3"`
+	IsStalled bool `json:"stalled,omitempty"`
 	// Error says why the disk is out of service.
 	Error         string `json:"error,omitempty"`
 	CapacityBytes int64  `json:"capacity_bytes"`

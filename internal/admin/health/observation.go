@@ -34,15 +34,15 @@ type NodeReport struct {
 	// QuarantineFileCount is the number of quarantined replicas whose rows the node keeps.
 	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
 	// IntactFileCount is the number of those that are undamaged replicas of an earlier incarnation.
-	IntactFileCount int `cbor:"45,keyasint,omitempty" since:"3"`
+	IntactFileCount int `cbor:"45,keyasint,omitempty"`
 	// BodyShards are the shards of which the node has a body, with or without a replica.
-	BodyShards []cluster.GroupID `cbor:"46,keyasint,omitempty" since:"3"`
+	BodyShards []cluster.GroupID `cbor:"46,keyasint,omitempty"`
 	// SlowNodes are the peers that the node avoids as slow.
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 	// Duplicates are the peers of which the node has refused a second process.
-	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty" since:"3"`
+	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty"`
 	// IsMetadataDiskHung means that the node fails its liveness probes because a log sync does not end.
-	IsMetadataDiskHung bool `cbor:"60,keyasint,omitempty" since:"3"`
+	IsMetadataDiskHung bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Observation is one round of reports.

@@ -2,7 +2,7 @@
 //
 // Struct fields carry a tag of the form `cbor:"1,keyasint,omitempty"`. A field number is never reused.
 // Unknown fields are skipped, but a new field must not be sent or stored before its cluster version. In a peer
-// message, the tag `since:"3"` ensures that.
+// message, the tag `since:"4"` ensures that.
 //
 // The last field of a `toarray` struct may have the tag `codec:"optional"`, which omits it if it is zero. The library
 // lacks that option, so such a type implements cbor.Marshaler with Marshal and cbor.Unmarshaler with UnmarshalByPlan.

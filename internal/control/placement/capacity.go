@@ -30,11 +30,11 @@ type Usage struct {
 	LatestReceiveBytesPerSecond float64 `cbor:"6,keyasint,omitempty"`
 	// IsMetadataFull means that the metadata volume has no space for another replica. A release without
 	// cluster.Version3 never sets it.
-	IsMetadataFull bool `cbor:"7,keyasint,omitempty" since:"3"`
+	IsMetadataFull bool `cbor:"7,keyasint,omitempty"`
 	// IsMetadataCritical implies IsMetadataFull, and means that the node's replicas take no new data.
-	IsMetadataCritical bool `cbor:"8,keyasint,omitempty" since:"3"`
+	IsMetadataCritical bool `cbor:"8,keyasint,omitempty"`
 	// MetadataCapacityBytes is the size of the metadata volume. A release without cluster.Version3 never sets it.
-	MetadataCapacityBytes int64 `cbor:"9,keyasint,omitempty" since:"3"`
+	MetadataCapacityBytes int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // ReplicaUsage is the size on disk of a shard's chunks, and of those whose body one replica lacks.

@@ -9,6 +9,8 @@ const (
 	Version3 = 3
 	Version4 = 4
 
+	// MinServingVersion is the lowest version at which this release serves clients, and the lowest that a peer must support.
+	MinServingVersion = Version3
 	// SupportedVersion is the highest version that this release implements.
 	SupportedVersion = Version4
 )

@@ -1,29 +1,32 @@
 package peer
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-// version3Types caches the result of hasVersion3Field by type.
-var version3Types sync.Map
+// latestFieldVersions caches the result of findLatestFieldVersion by type.
+var latestFieldVersions sync.Map
 
-// encodeMessage encodes message, a pointer. Below cluster.Version3, it omits each field with the tag `since:"3"`.
+// encodeMessage encodes message, a pointer. It omits each field with a tag such as `since:"4"` while the cluster
+// version is lower.
 func (e *Endpoint) encodeMessage(message any) []byte {
-	data := codec.Marshal(message)
-	if e.GetClusterVersion() >= cluster.Version3 {
+	data, clusterVersion := codec.Marshal(message), e.GetClusterVersion()
+	if clusterVersion >= cluster.SupportedVersion {
 		return data
 	}
 	messageType := reflect.TypeOf(message)
-	hasField, isCached := version3Types.Load(messageType)
+	latestVersion, isCached := latestFieldVersions.Load(messageType)
 	if !isCached {
-		hasField, _ = version3Types.LoadOrStore(messageType, hasVersion3Field(messageType, nil))
+		latestVersion, _ = latestFieldVersions.LoadOrStore(messageType, findLatestFieldVersion(messageType, nil))
 	}
-	if !hasField.(bool) {
+	if latestVersion.(uint32) <= clusterVersion {
 		return data
 	}
 	// message is immutable. If its decoding fails here, it fails at the receiver too.
@@ -31,50 +34,64 @@ func (e *Endpoint) encodeMessage(message any) []byte {
 	if codec.Unmarshal(data, clone.Interface()) != nil {
 		return data
 	}
-	clearVersion3Fields(clone)
+	clearLaterFields(clone, clusterVersion)
 	return codec.Marshal(clone.Interface())
 }
 
-func isVersion3Field(field reflect.StructField) bool { return field.Tag.Get("since") == "3" }
-
-func hasVersion3Field(valueType reflect.Type, ancestors []reflect.Type) bool {
-	if slices.Contains(ancestors, valueType) {
-		return false
+// getFieldVersion returns the cluster version in the field's tag, or zero if it has none.
+func getFieldVersion(field reflect.StructField) uint32 {
+	tag, hasTag := field.Tag.Lookup("since")
+	if !hasTag {
+		return 0
 	}
-	switch kind := valueType.Kind(); {
-	case slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}, kind):
-		return hasVersion3Field(valueType.Elem(), ancestors)
-	case kind == reflect.Struct:
-		for field := range valueType.Fields() {
-			if isVersion3Field(field) || hasVersion3Field(field.Type, append(ancestors, valueType)) {
-				return true
-			}
-		}
+	version, err := strconv.ParseUint(tag, 10, 32)
+	if err != nil || version > cluster.SupportedVersion {
+		panic(fmt.Sprintf("field %s has the tag since:%q, expected a cluster version up to %d", field.Name, tag, cluster.SupportedVersion))
 	}
-	return false
+	return uint32(version)
 }
 
-func clearVersion3Fields(value reflect.Value) {
+// findLatestFieldVersion returns the highest version among the fields that a value of valueType can contain.
+func findLatestFieldVersion(valueType reflect.Type, ancestors []reflect.Type) (version uint32) {
+	if slices.Contains(ancestors, valueType) {
+		return 0
+	}
+	switch valueType.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return findLatestFieldVersion(valueType.Elem(), ancestors)
+	case reflect.Struct:
+		for field := range valueType.Fields() {
+			version = max(version, getFieldVersion(field), findLatestFieldVersion(field.Type, append(ancestors, valueType)))
+		}
+	default:
+	}
+	return version
+}
+
+func clearLaterFields(value reflect.Value, clusterVersion uint32) {
 	switch value.Kind() {
 	case reflect.Pointer:
-		clearVersion3Fields(value.Elem())
+		clearLaterFields(value.Elem(), clusterVersion)
 	case reflect.Slice, reflect.Array:
+		if value.Type().Elem().Kind() == reflect.Uint8 {
+			return
+		}
 		for index := range value.Len() {
-			clearVersion3Fields(value.Index(index))
+			clearLaterFields(value.Index(index), clusterVersion)
 		}
 	case reflect.Map:
 		for key, element := range value.Seq2() {
 			clone := reflect.New(element.Type()).Elem()
 			clone.Set(element)
-			clearVersion3Fields(clone)
+			clearLaterFields(clone, clusterVersion)
 			value.SetMapIndex(key, clone)
 		}
 	case reflect.Struct:
 		for field, member := range value.Fields() {
-			if isVersion3Field(field) {
+			if getFieldVersion(field) > clusterVersion {
 				member.SetZero()
 			} else if field.IsExported() || field.Anonymous {
-				clearVersion3Fields(member)
+				clearLaterFields(member, clusterVersion)
 			}
 		}
 	default:

@@ -15,7 +15,7 @@ import (
 
 type versionedFields struct {
 	Released int `cbor:"1,keyasint,omitempty"`
-	Added    int `cbor:"2,keyasint,omitempty" since:"3"`
+	Added    int `cbor:"2,keyasint,omitempty" since:"4"`
 }
 
 type versionedMessage struct {
@@ -24,12 +24,12 @@ type versionedMessage struct {
 	Map     map[int]versionedFields `cbor:"3,keyasint,omitempty"`
 }
 
-func TestFieldsOfVersion3AreNotSentEarlier(t *testing.T) {
+func TestFieldsOfALaterVersionAreNotSent(t *testing.T) {
 	method := peer.Method[versionedMessage, versionedMessage]{Name: "test.versioned", Class: transport.ClassMetadata}
 	makeMessage := func(added int) *versionedMessage {
 		return &versionedMessage{&versionedFields{1, added}, []*versionedFields{nil, {1, added}}, map[int]versionedFields{1: {1, added}}}
 	}
-	for version, expectedAdded := range map[uint32]int{cluster.Version2: 0, cluster.Version3: 2} {
+	for version, expectedAdded := range map[uint32]int{cluster.Version3: 0, cluster.Version4: 2} {
 		synctest.Test(t, func(t *testing.T) {
 			c, requests, sent := transporttest.NewCluster(t, 2), make(chan *versionedMessage, 1), makeMessage(2)
 			clusterMap := *c.Maps.GetMap()

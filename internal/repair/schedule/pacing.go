@@ -64,7 +64,7 @@ type ProbeResponse struct {
 	// ClockUnixNano is the result of the source's MergeClock.
 	ClockUnixNano int64 `cbor:"6,keyasint,omitempty"`
 	// CommitSlowdown is the result of the source's CommitMeter.
-	CommitSlowdown float64 `cbor:"7,keyasint,omitempty" since:"3"`
+	CommitSlowdown float64 `cbor:"7,keyasint,omitempty"`
 }
 
 // pacing is the congestion control of one link.
