@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
 )
@@ -46,11 +47,11 @@ func (k *keyShard) runQuery(ctx context.Context, query *object.Query) (*object.Q
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	response, err := replica.Query.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &replica.QueryRequest{Shard: k.ID, Query: query})
+	response, err := shardrpc.Query.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &shardrpc.QueryRequest{Shard: k.ID, Query: query})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("query shard %s: %w", k.ID, err)
-	case response.Refusal != replica.RefusalNone:
+	case response.Refusal != shardrpc.RefusalNone:
 		return nil, k.newNoLeaderError()
 	case response.Result.Error != nil:
 		return nil, response.Result.Error
@@ -273,11 +274,11 @@ func (k *keyShard) proposeWriteOff(ctx context.Context, owner object.ChunkOwner)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	command := &object.Command{UnixMilli: time.Now().UnixMilli(), WriteOff: &owner}
-	response, err := replica.Propose.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &replica.ProposeRequest{Shard: k.ID, Command: command})
+	response, err := shardrpc.Propose.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &shardrpc.ProposeRequest{Shard: k.ID, Command: command})
 	switch {
 	case err != nil:
 		return fmt.Errorf("write off %q in shard %s: %w", owner.Key, k.ID, err)
-	case response.Refusal != replica.RefusalNone:
+	case response.Refusal != shardrpc.RefusalNone:
 		return k.newNoLeaderError()
 	case response.Result.Error != nil:
 		return response.Result.Error

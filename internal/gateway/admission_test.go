@@ -17,7 +17,7 @@ import (
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 // watchMemory fails the test if a exceeds its budget by more than one chunk before the test ends.
@@ -36,7 +36,7 @@ func TestClosedLoopClientsShareASmallBudget(t *testing.T) {
 	const chunkSize = 4 << 20
 	runCluster(t, 1, chunkSize, func(t *testing.T, c *fakeCluster) {
 		watchMemory(t, c.gateway.writes, chunkSize)
-		c.setDelay(replica.StoreBody.Name, 20*time.Millisecond, 1, 2, 3)
+		c.setDelay(shardrpc.StoreBody.Name, 20*time.Millisecond, 1, 2, 3)
 		data := generateData(2 * chunkSize)
 		require.NoError(t, errors.Join(runConcurrently(512, func(index int) error {
 			size := 40 << 10
@@ -54,7 +54,7 @@ func TestClosedLoopClientsShareASmallBudget(t *testing.T) {
 func TestWaitingUploadsLeaveTheBudgetToRunningOnes(t *testing.T) {
 	const clientCount, size, storeTime = 600, 96 << 10, 50 * time.Millisecond
 	runCluster(t, 1, 4<<20, func(t *testing.T, c *fakeCluster) {
-		c.setDelay(replica.StoreBody.Name, storeTime, 1, 2, 3)
+		c.setDelay(shardrpc.StoreBody.Name, storeTime, 1, 2, 3)
 		data := generateData(size)
 		elapsed := measureTime(func() {
 			require.NoError(t, errors.Join(runConcurrently(clientCount, func(int) error {
@@ -69,7 +69,7 @@ func TestWaitingUploadsLeaveTheBudgetToRunningOnes(t *testing.T) {
 func TestWriteOverloadIsRefusedImmediatelyWhileReadsSucceed(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("key", []byte("data")))
-		c.setDelay(replica.Propose.Name, 100*time.Millisecond, 1)
+		c.setDelay(shardrpc.Propose.Name, 100*time.Millisecond, 1)
 		admitted := make(chan error)
 		for range admission.MaxActiveRequestCount {
 			go func() { admitted <- c.putObject("other", nil) }()
@@ -88,7 +88,7 @@ func TestWriteOverloadIsRefusedImmediatelyWhileReadsSucceed(t *testing.T) {
 func TestRequestsThatWaitForASilentLeaderRaiseTheLimitByABoundedCount(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("key", nil))
-		c.setDelay(replica.Propose.Name, 5*time.Second, 1)
+		c.setDelay(shardrpc.Propose.Name, 5*time.Second, 1)
 		admitted := make(chan error)
 		c.gateway.leaderWaits.maxCount = 100
 		counts := []int{admission.MaxActiveRequestCount, 100}

@@ -11,7 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 // chunker splits the body of an upload into chunks and computes its MD5. It reads pieces into a transfer buffer, so
@@ -52,7 +52,7 @@ func (c *chunker) fillChunk(ctx context.Context, incoming *incomingChunk, size i
 	for length := 0; ; {
 		c.startHashing()
 		startTime := time.Now()
-		if err := c.readPiece(min(size-length, replica.FragmentSize-length%replica.FragmentSize)); err != nil {
+		if err := c.readPiece(min(size-length, shardrpc.FragmentSize-length%shardrpc.FragmentSize)); err != nil {
 			return err
 		}
 		if length += c.piece.Len(); length == size || c.isFinished {
@@ -67,7 +67,7 @@ func (c *chunker) fillChunk(ctx context.Context, incoming *incomingChunk, size i
 // hashRemainder completes c.digest without storing the rest of the body.
 func (c *chunker) hashRemainder() error {
 	for c.finishHashing(); !c.isFinished; c.finishHashing() {
-		if err := c.readPiece(replica.FragmentSize); err != nil {
+		if err := c.readPiece(shardrpc.FragmentSize); err != nil {
 			return err
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
-	"github.com/kavrel/kavrel/internal/replica"
 )
 
 // A witness that takes longer than minWitnessTimeout plus hedgeFactor round trips is not waited for.
@@ -21,7 +21,7 @@ var errWitnessTimeout = errors.New("witness timed out")
 // ReadIndex round, so a read takes one round trip. multiraft.TermView has the argument.
 type confirmation struct {
 	// localAnswer is zero unless this node is a witness. calls go to the other witnesses.
-	localAnswer replica.TermResponse
+	localAnswer shardrpc.TermResponse
 	calls       []transport.PendingCall
 	endpoint    *peer.Endpoint
 	timeout     time.Duration
@@ -41,12 +41,12 @@ func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.Node
 	if !membership.HasQuorum(quorum) {
 		return nil
 	}
-	c, request := &confirmation{endpoint: g.endpoint}, &replica.RouteRequest{Shard: s.id}
+	c, request := &confirmation{endpoint: g.endpoint}, &shardrpc.RouteRequest{Shard: s.id}
 	for _, witness := range quorum[1:] {
 		if node := witness.Node(); node != g.endpoint.Node() {
 			c.timeout = max(c.timeout, minWitnessTimeout+hedgeFactor*g.endpoint.GetRoundTripTime(node))
-			c.calls = append(c.calls, replica.GetTerm.StartCall(ctx, g.endpoint, node, request))
-		} else if answer, err := replica.GetTerm.Call(ctx, g.endpoint, node, request); err == nil {
+			c.calls = append(c.calls, shardrpc.GetTerm.StartCall(ctx, g.endpoint, node, request))
+		} else if answer, err := shardrpc.GetTerm.Call(ctx, g.endpoint, node, request); err == nil {
 			c.localAnswer = *answer
 		}
 	}
@@ -61,10 +61,10 @@ func (c *confirmation) abandonCalls() {
 }
 
 // isConfirmed reports whether leader, which sent response, and the witnesses in its term are a quorum.
-func (c *confirmation) isConfirmed(ctx context.Context, leader cluster.NodeID, response *replica.QueryResponse) bool {
+func (c *confirmation) isConfirmed(ctx context.Context, leader cluster.NodeID, response *shardrpc.QueryResponse) bool {
 	membership := response.Route.Membership
 	quorum := append(make([]cluster.ReplicaID, 0, 4), membership.FindMember(leader))
-	addAnswer := func(answer *replica.TermResponse) {
+	addAnswer := func(answer *shardrpc.TermResponse) {
 		if answer.Term == response.UnconfirmedTerm {
 			quorum = append(quorum, answer.Replica)
 		}
@@ -76,7 +76,7 @@ func (c *confirmation) isConfirmed(ctx context.Context, leader cluster.NodeID, r
 		defer cancel()
 	}
 	for ; len(c.calls) > 0; c.calls = c.calls[1:] {
-		if answer, err := replica.GetTerm.WaitForCall(ctx, &c.calls[0]); err == nil {
+		if answer, err := shardrpc.GetTerm.WaitForCall(ctx, &c.calls[0]); err == nil {
 			addAnswer(answer)
 		} else if errors.Is(context.Cause(ctx), errWitnessTimeout) {
 			c.endpoint.ExamineNode(c.calls[0].Node())

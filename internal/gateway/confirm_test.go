@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 func TestReadFallsBackToReadIndexWithoutConfirmation(t *testing.T) {
@@ -18,7 +18,7 @@ func TestReadFallsBackToReadIndexWithoutConfirmation(t *testing.T) {
 		"same term":      {func(*fakeCluster) {}, 0},
 		"later term":     {func(c *fakeCluster) { c.modify(func() { c.nodes[2].term, c.nodes[3].term = 2, 2 }) }, 1},
 		"start-up check": {func(c *fakeCluster) { c.modify(func() { c.nodes[2].term, c.nodes[3].term = 0, 0 }) }, 1},
-		"slow witness":   {func(c *fakeCluster) { c.setDelay(replica.GetTerm.Name, time.Minute, 2, 3) }, 1},
+		"slow witness":   {func(c *fakeCluster) { c.setDelay(shardrpc.GetTerm.Name, time.Minute, 2, 3) }, 1},
 		"former voter": {func(c *fakeCluster) {
 			c.modify(func() {
 				membership := &c.shards[0].membership

@@ -12,8 +12,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
-	"github.com/kavrel/kavrel/internal/replica"
 )
 
 func (c *fakeCluster) corruptBodies(nodes ...cluster.NodeID) {
@@ -36,7 +36,7 @@ func TestRangeReadsOnlyItsChunks(t *testing.T) {
 		var actual bytes.Buffer
 		require.NoError(t, c.downloadStream("key", &object.Range{First: 4*testChunkSize - 1, Last: 5 * testChunkSize}, &actual))
 		require.Equal(t, data[4*testChunkSize-1:5*testChunkSize+1], actual.Bytes())
-		require.Equal(t, 3, c.getCallCount(replica.ReadBody.Name))
+		require.Equal(t, 3, c.getCallCount(shardrpc.ReadBody.Name))
 	})
 }
 
@@ -49,15 +49,15 @@ func TestBadCopiesAreReportedAndNeverSent(t *testing.T) {
 		c.corruptBodies(1, 2)
 		c.requireObject("first", data)
 		c.requireObject("inline", data)
-		require.Equal(t, 1, c.getCallCount(replica.QueryWithBody.Name))
+		require.Equal(t, 1, c.getCallCount(shardrpc.QueryWithBody.Name))
 
 		c.corruptBodies(3)
 		actual, err := c.getObject("lost")
 		require.ErrorIs(t, err, object.ErrServiceUnavailable)
 		require.Empty(t, actual)
 		synctest.Wait()
-		require.Positive(t, c.getCallCount(replica.ReportBadBody.Name))
-		require.Equal(t, getCounterValue(t, c.gateway.metrics.badBodies), c.getCallCount(replica.ReportBadBody.Name))
+		require.Positive(t, c.getCallCount(shardrpc.ReportBadBody.Name))
+		require.Equal(t, getCounterValue(t, c.gateway.metrics.badBodies), c.getCallCount(shardrpc.ReportBadBody.Name))
 	})
 }
 
@@ -65,7 +65,7 @@ func TestSlowReplicaIsHedged(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		data := generateData(30 * testChunkSize)
 		require.NoError(t, c.putObject("key", data))
-		c.setDelay(replica.ReadBody.Name, time.Minute, 1, 2)
+		c.setDelay(shardrpc.ReadBody.Name, time.Minute, 1, 2)
 		require.Less(t, measureTime(func() { c.requireObject("key", data) }), time.Second)
 	})
 }
@@ -77,7 +77,7 @@ func TestHedgedReadStartsAnExaminationOfItsSource(t *testing.T) {
 		require.NoError(t, c.putObject("key", data))
 		time.Sleep(time.Minute)
 		c.Endpoints[1].SetLogHooks(transport.LogHooks{MeasureSync: func() time.Duration { return time.Second }, OnSlowNode: func(cluster.NodeID) {}})
-		c.setDelay(replica.ReadBody.Name, time.Minute, 2)
+		c.setDelay(shardrpc.ReadBody.Name, time.Minute, 2)
 		require.False(t, c.gateway.endpoint.IsSlow(2))
 		c.requireObject("key", data)
 		time.Sleep(3 * time.Second)
@@ -95,7 +95,7 @@ func TestSmallReadTakesOneRequest(t *testing.T) {
 			c.requireObject("key", data)
 		}
 		// Only the very first read lacks the size estimate that an inline body needs.
-		require.Equal(t, 1, c.getCallCount(replica.ReadBody.Name))
+		require.Equal(t, 1, c.getCallCount(shardrpc.ReadBody.Name))
 		require.Equal(t, 4, getCounterValue(t, c.gateway.metrics.cacheHits))
 	})
 }
@@ -103,7 +103,7 @@ func TestSmallReadTakesOneRequest(t *testing.T) {
 func TestSharedLookupStartsAfterItsRequests(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("key", []byte("old")))
-		c.setDelay(replica.Query.Name, 100*time.Millisecond, 1)
+		c.setDelay(shardrpc.Query.Name, 100*time.Millisecond, 1)
 		go func() { _, _ = c.getObject("key") }()
 		synctest.Wait()
 		require.NoError(t, c.putObject("key", []byte("new")))
@@ -113,7 +113,7 @@ func TestSharedLookupStartsAfterItsRequests(t *testing.T) {
 			}
 			return nil
 		})...))
-		require.Equal(t, 2, c.getCallCount(replica.Query.Name))
+		require.Equal(t, 2, c.getCallCount(shardrpc.Query.Name))
 	})
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/replica"
@@ -188,18 +189,18 @@ func (c *fakeCluster) replaceVoters() {
 	})
 }
 
-func (s *fakeShard) getRoute(node cluster.NodeID) (*replica.Route, replica.Refusal) {
+func (s *fakeShard) getRoute(node cluster.NodeID) (*shardrpc.Route, shardrpc.Refusal) {
 	if s.membership.FindMember(node) == 0 {
-		return nil, replica.RefusalNoReplica
+		return nil, shardrpc.RefusalNoReplica
 	}
 	state := s.machine.GetState()
-	route := &replica.Route{Membership: s.membership, Leader: s.membership.FindMember(s.leader), Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
+	route := &shardrpc.Route{Membership: s.membership, Leader: s.membership.FindMember(s.leader), Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
 	if s.staleLeader == node {
 		route.Leader = s.membership.FindMember(node)
 	} else if s.leader != node {
-		return route, replica.RefusalNotLeader
+		return route, shardrpc.RefusalNotLeader
 	}
-	return route, replica.RefusalNone
+	return route, shardrpc.RefusalNone
 }
 
 // serveMethod runs handler under c.mu and delays its response, so that the response is as old as possible.
@@ -249,9 +250,9 @@ func (n *fakeNode) readRanges(id chunk.ID, ranges []chunk.Range) (parts [][]byte
 func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 	id, node := endpoint.Node(), &fakeNode{bodies: map[chunk.ID][]byte{}, delays: map[string]time.Duration{}, term: 1}
 	c.nodes[id] = node
-	runQuery := func(request *replica.QueryRequest, _ []*buffer.Buffer) (response *replica.QueryResponse, _ [][]byte, err error) {
-		response = &replica.QueryResponse{}
-		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
+	runQuery := func(request *shardrpc.QueryRequest, _ []*buffer.Buffer) (response *shardrpc.QueryResponse, _ [][]byte, err error) {
+		response = &shardrpc.QueryResponse{}
+		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == shardrpc.RefusalNone {
 			response.Result, err = shard.Query(c.database, request.Shard, request.Query)
 			if request.AcceptsUnconfirmed {
 				response.UnconfirmedTerm = node.term
@@ -261,11 +262,11 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		return response, nil, err
 	}
-	serveMethod(c, endpoint, replica.Query, runQuery)
-	serveMethod(c, endpoint, replica.GetTerm, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.TermResponse, [][]byte, error) {
-		return &replica.TermResponse{Replica: c.shards[request.Shard].membership.FindMember(id), Term: node.term}, nil, nil
+	serveMethod(c, endpoint, shardrpc.Query, runQuery)
+	serveMethod(c, endpoint, shardrpc.GetTerm, func(request *shardrpc.RouteRequest, _ []*buffer.Buffer) (*shardrpc.TermResponse, [][]byte, error) {
+		return &shardrpc.TermResponse{Replica: c.shards[request.Shard].membership.FindMember(id), Term: node.term}, nil, nil
 	})
-	serveMethod(c, endpoint, replica.QueryWithBody, func(request *replica.QueryRequest, _ []*buffer.Buffer) (*replica.QueryResponse, [][]byte, error) {
+	serveMethod(c, endpoint, shardrpc.QueryWithBody, func(request *shardrpc.QueryRequest, _ []*buffer.Buffer) (*shardrpc.QueryResponse, [][]byte, error) {
 		response, body, err := runQuery(request, nil)
 		if result := response.Result; result != nil && len(result.Extents) > 0 {
 			if window := result.GetFirstWindow(); request.CachedChunk == nil || *request.CachedChunk != window.Reference.ID {
@@ -274,8 +275,8 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		return response, body, err
 	})
-	serveMethod(c, endpoint, replica.QueryMany, func(request *replica.QueryManyRequest, _ []*buffer.Buffer) (*replica.QueryManyResponse, [][]byte, error) {
-		batch := &replica.QueryManyResponse{}
+	serveMethod(c, endpoint, shardrpc.QueryMany, func(request *shardrpc.QueryManyRequest, _ []*buffer.Buffer) (*shardrpc.QueryManyResponse, [][]byte, error) {
+		batch := &shardrpc.QueryManyResponse{}
 		for index := range request.Requests {
 			response, _, err := runQuery(&request.Requests[index], nil)
 			if err != nil {
@@ -285,13 +286,13 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		return batch, nil, nil
 	})
-	serveMethod(c, endpoint, replica.GetRoute, func(request *replica.RouteRequest, _ []*buffer.Buffer) (*replica.RouteResponse, [][]byte, error) {
+	serveMethod(c, endpoint, shardrpc.GetRoute, func(request *shardrpc.RouteRequest, _ []*buffer.Buffer) (*shardrpc.RouteResponse, [][]byte, error) {
 		route, _ := c.shards[request.Shard].getRoute(id)
-		return &replica.RouteResponse{Route: route}, nil, nil
+		return &shardrpc.RouteResponse{Route: route}, nil, nil
 	})
-	serveMethod(c, endpoint, replica.Propose, func(request *replica.ProposeRequest, _ []*buffer.Buffer) (response *replica.ProposeResponse, _ [][]byte, err error) {
-		response = &replica.ProposeResponse{}
-		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == replica.RefusalNone {
+	serveMethod(c, endpoint, shardrpc.Propose, func(request *shardrpc.ProposeRequest, _ []*buffer.Buffer) (response *shardrpc.ProposeResponse, _ [][]byte, err error) {
+		response = &shardrpc.ProposeResponse{}
+		if response.Route, response.Refusal = c.shards[request.Shard].getRoute(id); response.Refusal == shardrpc.RefusalNone {
 			if refusal := c.shards[request.Shard].refusal; refusal != nil {
 				response.Result = &object.Result{Error: refusal}
 			} else if response.Result = c.apply(request.Shard, request.Command); c.afterApply != nil {
@@ -300,25 +301,25 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		}
 		return response, nil, err
 	})
-	storeBody := wrapHandler(c, endpoint, replica.StoreBody, func(request *replica.StoreRequest, bodies []*buffer.Buffer) (*replica.StoreResponse, [][]byte, error) {
+	storeBody := wrapHandler(c, endpoint, shardrpc.StoreBody, func(request *shardrpc.StoreRequest, bodies []*buffer.Buffer) (*shardrpc.StoreResponse, [][]byte, error) {
 		member := c.shards[request.Shard].membership.FindMember(id)
-		var route *replica.Route
+		var route *shardrpc.Route
 		if request.IsPredicted {
 			route, _ = c.shards[request.Shard].getRoute(id)
 		}
 		switch {
 		case member == 0:
-			return &replica.StoreResponse{Refusal: replica.RefusalNoReplica}, nil, nil
+			return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalNoReplica}, nil, nil
 		case request.IsPredicted && !route.IsEpochOpen(request.Reference.ID.Epoch()):
-			return &replica.StoreResponse{Refusal: replica.RefusalWrongEpoch, Route: route}, nil, nil
+			return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalWrongEpoch, Route: route}, nil, nil
 		case node.isFull:
-			return &replica.StoreResponse{Refusal: replica.RefusalDiskFull, Route: route}, nil, nil
+			return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalDiskFull, Route: route}, nil, nil
 		}
 		node.bodies[request.Reference.ID] = append([]byte{}, bodies[0].Bytes()...)
-		return &replica.StoreResponse{Receipt: member, Route: route}, nil, request.Reference.Verify(bodies[0].Bytes())
+		return &shardrpc.StoreResponse{Receipt: member, Route: route}, nil, request.Reference.Verify(bodies[0].Bytes())
 	})
 	node.stager.Store(replica.StartStager(endpoint, testMemoryBytes))
-	replica.StoreBody.HandleWithBodies(endpoint, func(ctx context.Context, from cluster.NodeID, request *replica.StoreRequest, bodies []*buffer.Buffer) (response *replica.StoreResponse, _ []*buffer.Buffer, err error) {
+	shardrpc.StoreBody.HandleWithBodies(endpoint, func(ctx context.Context, from cluster.NodeID, request *shardrpc.StoreRequest, bodies []*buffer.Buffer) (response *shardrpc.StoreResponse, _ []*buffer.Buffer, err error) {
 		c.modify(func() { c.callCounts[storeBytesName] += bodies[0].Len() })
 		if request.Reference.IsSealed() {
 			c.t.Error("a store request has the key of its body")
@@ -329,13 +330,13 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 		})
 		return response, nil, err
 	})
-	serveMethod(c, endpoint, replica.ReadBody, func(request *replica.ReadRequest, _ []*buffer.Buffer) (*replica.BodyResponse, [][]byte, error) {
+	serveMethod(c, endpoint, shardrpc.ReadBody, func(request *shardrpc.ReadRequest, _ []*buffer.Buffer) (*shardrpc.BodyResponse, [][]byte, error) {
 		if body := node.readRanges(request.ID, request.Ranges); body != nil {
 			return nil, body, nil
 		}
-		return &replica.BodyResponse{Refusal: replica.RefusalMissingBody}, nil, nil
+		return &shardrpc.BodyResponse{Refusal: shardrpc.RefusalMissingBody}, nil, nil
 	})
-	serveMethod(c, endpoint, replica.ReportBadBody, func(*replica.BodyRequest, []*buffer.Buffer) (*peer.Empty, [][]byte, error) {
+	serveMethod(c, endpoint, shardrpc.ReportBadBody, func(*shardrpc.BodyRequest, []*buffer.Buffer) (*peer.Empty, [][]byte, error) {
 		return nil, nil, nil
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 func TestDeletionsShareALimitOfParallelProposals(t *testing.T) {
@@ -20,10 +20,10 @@ func TestDeletionsShareALimitOfParallelProposals(t *testing.T) {
 			operation.Items = append(operation.Items, object.DeleteItem{Key: fmt.Sprint(index)})
 			require.NoError(t, c.putObject(fmt.Sprint(index), nil))
 		}
-		c.setDelay(replica.Propose.Name, proposalDuration, 1, 2, 3)
+		c.setDelay(shardrpc.Propose.Name, proposalDuration, 1, 2, 3)
 		countParallelProposals := func(requestCount int) int {
-			earlierCount, startedCount := c.getCallCount(replica.Propose.Name), make(chan int, 1)
-			time.AfterFunc(proposalDuration/2, func() { startedCount <- c.getCallCount(replica.Propose.Name) })
+			earlierCount, startedCount := c.getCallCount(shardrpc.Propose.Name), make(chan int, 1)
+			time.AfterFunc(proposalDuration/2, func() { startedCount <- c.getCallCount(shardrpc.Propose.Name) })
 			require.NoError(t, errors.Join(runConcurrently(requestCount, func(int) error {
 				return getResultError(c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Delete: operation}))
 			})...))

@@ -13,7 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 // roundTripResolution is the difference in round-trip time below which sources count as equally near.
@@ -137,7 +137,7 @@ func (g *Gateway) fetchFromSources(
 		if len(sources) > 0 {
 			node := sources[0]
 			sources, lastSource, pendingCount = sources[1:], node, pendingCount+1
-			if !g.endpoint.IsConnected(node, replica.ReadBody.Class) {
+			if !g.endpoint.IsConnected(node, shardrpc.ReadBody.Class) {
 				sourceTimeout += hedgeHandshakeDelay
 			}
 			g.tasks.start(func() {
@@ -178,14 +178,14 @@ func (g *Gateway) fetchFromSources(
 }
 
 func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node cluster.NodeID, read *bodyRead) (readResult, error) {
-	response, bodies, err := replica.ReadBody.CallWithBodies(ctx, g.endpoint, node, &replica.ReadRequest{
+	response, bodies, err := shardrpc.ReadBody.CallWithBodies(ctx, g.endpoint, node, &shardrpc.ReadRequest{
 		Shard: shard, ID: read.reference.ID, Ranges: read.ranges, IsSealed: read.reference.IsSealed(),
 	})
 	if err != nil {
 		return readResult{}, err
 	}
 	defer buffer.ReleaseAll(bodies)
-	if response.Refusal == replica.RefusalUnreadableBody {
+	if response.Refusal == shardrpc.RefusalUnreadableBody {
 		return readResult{}, chunk.ErrUnreadable
 	}
 	if len(bodies) == 0 {
@@ -206,7 +206,7 @@ func (g *Gateway) reportBadBody(shard cluster.GroupID, node cluster.NodeID, id c
 	g.tasks.start(func() {
 		ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
 		defer cancel()
-		_, err := replica.ReportBadBody.Call(ctx, g.endpoint, node, &replica.BodyRequest{Shard: shard, ID: id})
+		_, err := shardrpc.ReportBadBody.Call(ctx, g.endpoint, node, &shardrpc.BodyRequest{Shard: shard, ID: id})
 		g.logger.Warn("replica sent a bad body", "shard", shard, "holder", node, "error", errors.Join(cause, err))
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 // forwarder stages a sealed body at the other nodes of its shard while the client still sends it, so that StoreBody
@@ -15,7 +15,7 @@ import (
 type forwarder struct {
 	gateway *Gateway
 	// position has the offset of the next fragment.
-	position replica.StagingPosition
+	position shardrpc.StagingPosition
 	streams  map[cluster.NodeID]*fragmentStream
 }
 
@@ -26,7 +26,7 @@ type fragmentStream struct {
 	cancel        context.CancelFunc
 	confirmedMask atomic.Uint64
 	// end is set by takeStream.
-	end replica.StagingPosition
+	end shardrpc.StagingPosition
 }
 
 // startForwarder returns nil if too many bodies are being forwarded. That keeps the staging memory of the replicas
@@ -35,7 +35,7 @@ func (g *Gateway) startForwarder(shard *shardRouter, maxSize int) *forwarder {
 	if !g.forwardedBytes.TryAcquire(int64(maxSize)) {
 		return nil
 	}
-	f := &forwarder{g, replica.StagingPosition{StreamID: rand.Uint64(), MaxSize: uint32(maxSize)}, map[cluster.NodeID]*fragmentStream{}}
+	f := &forwarder{g, shardrpc.StagingPosition{StreamID: rand.Uint64(), MaxSize: uint32(maxSize)}, map[cluster.NodeID]*fragmentStream{}}
 	for _, target := range shard.getLikelyMembership().ListBodyTargets() {
 		if node := target.Node(); node != g.endpoint.Node() && g.isResponsive(node) && !g.isAvoided(node) {
 			stream := &fragmentStream{}
@@ -55,16 +55,16 @@ func copyCiphertext(ciphertext []byte) *buffer.Buffer {
 // sendFragments sends the whole fragments of prefix that it has not sent before. It does not wait.
 func (f *forwarder) sendFragments(prefix []byte) {
 	g := f.gateway
-	for ; int(f.position.Offset)+replica.FragmentSize <= len(prefix); f.position.Offset += replica.FragmentSize {
-		position, fragment := f.position, copyCiphertext(prefix[f.position.Offset:][:replica.FragmentSize])
+	for ; int(f.position.Offset)+shardrpc.FragmentSize <= len(prefix); f.position.Offset += shardrpc.FragmentSize {
+		position, fragment := f.position, copyCiphertext(prefix[f.position.Offset:][:shardrpc.FragmentSize])
 		for node, stream := range f.streams {
 			fragment.Retain()
 			g.tasks.start(func() {
 				defer fragment.Release()
-				if _, _, err := replica.StageFragment.CallWithBodies(stream.ctx, g.endpoint, node, &position, fragment); err != nil {
+				if _, _, err := shardrpc.StageFragment.CallWithBodies(stream.ctx, g.endpoint, node, &position, fragment); err != nil {
 					stream.cancel()
 				} else {
-					stream.confirmedMask.Or(1 << (position.Offset / replica.FragmentSize))
+					stream.confirmedMask.Or(1 << (position.Offset / shardrpc.FragmentSize))
 				}
 			})
 		}
@@ -95,19 +95,19 @@ func (f *forwarder) close() {
 }
 
 // sendBody calls StoreBody with the bytes that stream, which may be nil, has not staged.
-func (g *Gateway) sendBody(ctx context.Context, node cluster.NodeID, request *replica.StoreRequest, body *buffer.Buffer, stream *fragmentStream) (*replica.StoreResponse, error) {
+func (g *Gateway) sendBody(ctx context.Context, node cluster.NodeID, request *shardrpc.StoreRequest, body *buffer.Buffer, stream *fragmentStream) (*shardrpc.StoreResponse, error) {
 	if stream != nil {
 		defer context.AfterFunc(ctx, stream.cancel)()
 		staged, remainder := *request, copyCiphertext(body.Bytes()[stream.end.Offset:])
 		staged.Staged, stream.end.ConfirmedMask = &stream.end, stream.confirmedMask.Load()
-		response, _, err := replica.StoreBody.CallWithBodies(stream.ctx, g.endpoint, node, &staged, remainder)
+		response, _, err := shardrpc.StoreBody.CallWithBodies(stream.ctx, g.endpoint, node, &staged, remainder)
 		remainder.Release()
 		stream.cancel()
-		if ctx.Err() != nil || err == nil && response.Refusal != replica.RefusalNotStaged {
+		if ctx.Err() != nil || err == nil && response.Refusal != shardrpc.RefusalNotStaged {
 			return response, err
 		}
 	}
-	response, _, err := replica.StoreBody.CallWithBodies(ctx, g.endpoint, node, request, body)
+	response, _, err := shardrpc.StoreBody.CallWithBodies(ctx, g.endpoint, node, request, body)
 	if stream != nil && err == nil {
 		g.metrics.resentBodies.Inc()
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
@@ -138,7 +138,7 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 // forwardPaced stages a complete chunk one fragment at a time, after the slow chunks before it. The gateway's link then
 // carries an even flow, behind which fast clients do not queue. Pacing ends when a request waits for memory.
 func (c *incomingChunk) forwardPaced(ctx context.Context) {
-	if c.sealedLength <= replica.FragmentSize || c.forwarder != nil {
+	if c.sealedLength <= shardrpc.FragmentSize || c.forwarder != nil {
 		return
 	}
 	g := c.shard.gateway
@@ -150,7 +150,7 @@ func (c *incomingChunk) forwardPaced(ctx context.Context) {
 	if waitForOffset(0) {
 		c.forwarder = g.startForwarder(c.shard, c.body.Len())
 	}
-	for end := replica.FragmentSize; c.forwarder != nil && end < c.sealedLength; end += replica.FragmentSize {
+	for end := shardrpc.FragmentSize; c.forwarder != nil && end < c.sealedLength; end += shardrpc.FragmentSize {
 		c.forwarder.sendFragments(c.body.Bytes()[:end])
 		if !waitForOffset(end) {
 			return

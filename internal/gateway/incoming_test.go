@@ -17,13 +17,14 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 )
 
 // forwardedChunkSize is within the forwarding limit of testMemoryBytes, and is not aligned.
-const forwardedChunkSize = 3*replica.FragmentSize + 1000
+const forwardedChunkSize = 3*shardrpc.FragmentSize + 1000
 
 func (c *fakeCluster) setClusterVersion(version uint32) {
 	clusterMap := *c.Maps.GetMap()
@@ -67,7 +68,7 @@ func TestUploadsOfAnySizeAndRateAreExact(t *testing.T) {
 			}
 			source, chunkCount := generateData(3*forwardedChunkSize+1), 0
 			for index := range 60 {
-				unit := []int{chunk.BlockSize, replica.FragmentSize, forwardedChunkSize, random.IntN(forwardedChunkSize)}[index%4]
+				unit := []int{chunk.BlockSize, shardrpc.FragmentSize, forwardedChunkSize, random.IntN(forwardedChunkSize)}[index%4]
 				data := source[:max(random.IntN(4)*unit+random.IntN(3)-1, 0)]
 				fastSize := random.IntN(len(data) + 1)
 				body := object.Body{
@@ -171,7 +172,7 @@ func TestFailedSpoolCommitsNothing(t *testing.T) {
 				time.Sleep(time.Second)
 				c.spoolVolume.SetInjector(disktest.FailOperations("/spool", operation))
 			}), len(data)), disktest.ErrInjected)
-			require.Zero(t, c.getCallCount(replica.StoreBody.Name))
+			require.Zero(t, c.getCallCount(shardrpc.StoreBody.Name))
 		})
 	}
 }
@@ -200,7 +201,7 @@ func TestOnlyTheEndOfAChunkIsSentAfterItsLastByte(t *testing.T) {
 		data := generateData(forwardedChunkSize)
 		require.NoError(t, c.uploadStream("key", newRateLimitedReader(data, 125e6), len(data)))
 		synctest.Wait()
-		require.Equal(t, 3*(chunk.GetSealedSize(len(data))%replica.FragmentSize), c.getCallCount(storeBytesName))
+		require.Equal(t, 3*(chunk.GetSealedSize(len(data))%shardrpc.FragmentSize), c.getCallCount(storeBytesName))
 		c.requireObject("key", data)
 	})
 }
@@ -226,7 +227,7 @@ func TestFaultDuringForwardingCostsNoTimeout(t *testing.T) {
 				c.setClusterVersion(cluster.Version2)
 				data := generateData(2 * forwardedChunkSize)
 				require.Less(t, measureTime(func() {
-					require.NoError(t, c.uploadStream("key", newPausingReader(data, replica.FragmentSize+1, func() {
+					require.NoError(t, c.uploadStream("key", newPausingReader(data, shardrpc.FragmentSize+1, func() {
 						synctest.Wait()
 						injectFault(c)
 					}), len(data)))

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 // listExpectedKeys is the reference listing: a key once per version, and a common prefix once.
@@ -86,8 +86,8 @@ func TestListingOfManyShards(t *testing.T) {
 			}
 		})
 		require.Equal(t, object.MaxPageSize, c.getVersionCount())
-		require.LessOrEqual(t, c.getCallCount(replica.QueryMany.Name), 2*3)
-		require.Zero(t, c.getCallCount(replica.GetRoute.Name))
+		require.LessOrEqual(t, c.getCallCount(shardrpc.QueryMany.Name), 2*3)
+		require.Zero(t, c.getCallCount(shardrpc.GetRoute.Name))
 
 		c.modify(func() { c.shards[3].leader = 2 })
 		require.Equal(t, object.MaxPageSize, c.getVersionCount())

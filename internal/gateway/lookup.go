@@ -10,7 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 const hintSlotCount = 32 << 10
@@ -76,12 +76,12 @@ func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *
 	slot := g.hints.getSlot(key)
 	key.caller = query.Caller
 	return g.lookups.call(ctx, key, func(ctx context.Context, isShared bool) (*object.QueryResult, error) {
-		method, request := replica.Query, &replica.QueryRequest{Shard: shard.id, Query: query}
+		method, request := shardrpc.Query, &shardrpc.QueryRequest{Shard: shard.id, Query: query}
 		expectedSize := int(g.hints.readSize.Load())
 		if !isShared && d != nil && !key.isHead && expectedSize > 0 &&
 			shard.getLikelyMembership().FindMember(g.endpoint.Node()) == 0 && g.windowMemory.tryReserve(expectedSize, prefetchLimit) {
 			defer g.windowMemory.release(expectedSize)
-			method = replica.QueryWithBody
+			method = shardrpc.QueryWithBody
 			if position := slot.Load(); position != nil && g.cache.hasBlock(*position) {
 				request.CachedChunk = &position.id
 			}
@@ -120,9 +120,9 @@ func (d *download) acceptFirstWindow(answer *queryAnswer, window *chunk.Window) 
 
 // queryLeaderOrOmitBody repeats a slow QueryWithBody as a Query, so that another replica can supply the body.
 func (s *shardRouter) queryLeaderOrOmitBody(
-	ctx context.Context, method peer.Method[replica.QueryRequest, replica.QueryResponse], request *replica.QueryRequest,
+	ctx context.Context, method peer.Method[shardrpc.QueryRequest, shardrpc.QueryResponse], request *shardrpc.QueryRequest,
 ) (queryAnswer, error) {
-	if method == replica.QueryWithBody {
+	if method == shardrpc.QueryWithBody {
 		g := s.gateway
 		bodyContext, cancel := context.WithTimeout(ctx, g.hedges.getDelay(int(g.hints.readSize.Load()))+hedgeFactor*g.leaderWaits.latency.getValue())
 		defer cancel()
@@ -130,5 +130,5 @@ func (s *shardRouter) queryLeaderOrOmitBody(
 			return answer, err
 		}
 	}
-	return s.queryLeader(ctx, replica.Query, request)
+	return s.queryLeader(ctx, shardrpc.Query, request)
 }

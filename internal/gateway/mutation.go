@@ -10,8 +10,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
-	"github.com/kavrel/kavrel/internal/replica"
 )
 
 // maxParallelShardCount bounds the shards that one request waits for at a time.
@@ -124,15 +124,15 @@ func (m *mutation) adoptRecreatedBucket() bool {
 	return m.bucket != deleted
 }
 
-func (m *mutation) newRequest() *replica.ProposeRequest {
+func (m *mutation) newRequest() *shardrpc.ProposeRequest {
 	m.command.UnixMilli = m.shard.gateway.clock.Now().UnixMilli()
 	m.command.Version = m.shard.gateway.GetMap().ClusterVersion
-	return &replica.ProposeRequest{Shard: m.shard.id, Command: m.command, HasUnknownOutcome: m.hasUnknownOutcome}
+	return &shardrpc.ProposeRequest{Shard: m.shard.id, Command: m.command, HasUnknownOutcome: m.hasUnknownOutcome}
 }
 
 func (m *mutation) propose(ctx context.Context) (result *object.Result, err error) {
-	err = m.shard.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
-		response, err := replica.Propose.Call(ctx, m.shard.gateway.endpoint, node, m.newRequest())
+	err = m.shard.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (shardrpc.Refusal, *shardrpc.Route, error) {
+		response, err := shardrpc.Propose.Call(ctx, m.shard.gateway.endpoint, node, m.newRequest())
 		if err != nil {
 			m.hasUnknownOutcome = m.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)
 			return 0, nil, err

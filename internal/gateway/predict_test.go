@@ -12,7 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 func (c *fakeCluster) advanceAllEpochs(count int) {
@@ -33,9 +33,9 @@ func TestUnusedAndStaleShardsNeedNoRouteRequest(t *testing.T) {
 			time.Sleep(10 * time.Minute)
 			c.advanceAllEpochs(10)
 		}
-		require.Equal(t, 1, c.getCallCount(replica.GetRoute.Name))
-		require.Equal(t, 3*30, c.getCallCount(replica.StoreBody.Name))
-		require.Equal(t, 30, c.getCallCount(replica.Propose.Name))
+		require.Equal(t, 1, c.getCallCount(shardrpc.GetRoute.Name))
+		require.Equal(t, 3*30, c.getCallCount(shardrpc.StoreBody.Name))
+		require.Equal(t, 30, c.getCallCount(shardrpc.Propose.Name))
 	})
 }
 
@@ -49,7 +49,7 @@ func TestWronglyPredictedEpochIsCorrectedBeforeTheProposal(t *testing.T) {
 				c.advanceAllEpochs(epochCount)
 				require.NoError(t, c.putObject("second", []byte("x")))
 				synctest.Wait()
-				require.Equal(t, 2, c.getCallCount(replica.Propose.Name))
+				require.Equal(t, 2, c.getCallCount(shardrpc.Propose.Name))
 				for _, voter := range c.shards[0].membership.Voters {
 					require.Len(t, c.nodes[voter.Node()].bodies, 2)
 				}
@@ -102,8 +102,8 @@ func TestPredictedTargetsAreCorrectedByTheReplicas(t *testing.T) {
 			require.NoError(t, c.putObject("second", []byte("x")))
 			synctest.Wait()
 			require.Len(t, c.nodes[4].bodies, 1)
-			require.Equal(t, 1, c.getCallCount(replica.GetRoute.Name))
-			require.Equal(t, 2, c.getCallCount(replica.Propose.Name))
+			require.Equal(t, 1, c.getCallCount(shardrpc.GetRoute.Name))
+			require.Equal(t, 2, c.getCallCount(shardrpc.Propose.Name))
 		})
 	}
 }
@@ -116,8 +116,8 @@ func TestNewLeaderCostsNoRouteRequest(t *testing.T) {
 			c.modify(func() { c.shards[0].leader, c.callCounts = leader, map[string]int{} })
 			_, err := c.gateway.Query(t.Context(), c.bucket, &object.Query{Bucket: c.bucket.ID, Key: "key", Get: &object.GetQuery{}})
 			require.NoError(t, err)
-			require.Zero(t, c.getCallCount(replica.GetRoute.Name))
-			return c.getCallCount(replica.Query.Name)
+			require.Zero(t, c.getCallCount(shardrpc.GetRoute.Name))
+			return c.getCallCount(shardrpc.Query.Name)
 		}
 		require.Equal(t, 2, countQueries(2), "the refusal names the leader")
 		require.Equal(t, 2, countQueries(1))

@@ -14,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 const (
@@ -77,7 +77,7 @@ func (g *Gateway) QueryShard(ctx context.Context, shard cluster.GroupID, query *
 	if err := g.checkShard(shard); err != nil {
 		return nil, err
 	}
-	answer, err := g.getRouter(shard).queryLeader(ctx, replica.Query, &replica.QueryRequest{Shard: shard, Query: query})
+	answer, err := g.getRouter(shard).queryLeader(ctx, shardrpc.Query, &shardrpc.QueryRequest{Shard: shard, Query: query})
 	return answer.result, err
 }
 
@@ -89,9 +89,9 @@ type queryAnswer struct {
 }
 
 func (s *shardRouter) queryLeader(
-	ctx context.Context, method peer.Method[replica.QueryRequest, replica.QueryResponse], request *replica.QueryRequest,
+	ctx context.Context, method peer.Method[shardrpc.QueryRequest, shardrpc.QueryResponse], request *shardrpc.QueryRequest,
 ) (answer queryAnswer, err error) {
-	err = s.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error) {
+	err = s.callLeader(ctx, func(ctx context.Context, node cluster.NodeID) (shardrpc.Refusal, *shardrpc.Route, error) {
 		confirmation := s.startConfirmation(ctx, node)
 		defer confirmation.abandonCalls()
 		request.AcceptsUnconfirmed = confirmation != nil
@@ -145,9 +145,9 @@ func (g *Gateway) queryShards(ctx context.Context, queries []shardQuery) error {
 
 // queryNode sets the results of those queries that node answers. pendingCount counts the unanswered batches.
 func (g *Gateway) queryNode(ctx context.Context, node cluster.NodeID, queries []*shardQuery, pendingCount *atomic.Int32) {
-	request := &replica.QueryManyRequest{Requests: make([]replica.QueryRequest, len(queries))}
+	request := &shardrpc.QueryManyRequest{Requests: make([]shardrpc.QueryRequest, len(queries))}
 	for index, q := range queries {
-		request.Requests[index] = replica.QueryRequest{Shard: q.shard, Query: q.query}
+		request.Requests[index] = shardrpc.QueryRequest{Shard: q.shard, Query: q.query}
 	}
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
@@ -160,7 +160,7 @@ func (g *Gateway) queryNode(ctx context.Context, node cluster.NodeID, queries []
 		return false
 	})
 	defer stopWatch()
-	batch, err := replica.QueryMany.Call(ctx, g.endpoint, node, request)
+	batch, err := shardrpc.QueryMany.Call(ctx, g.endpoint, node, request)
 	if err != nil || len(batch.Responses) != len(queries) {
 		return
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 const (
@@ -76,7 +76,7 @@ func (r *retry) prepareAttempt(ctx context.Context, cause error) error {
 }
 
 // leaderCall makes one attempt on node and returns the refusal and the route of the response.
-type leaderCall func(ctx context.Context, node cluster.NodeID) (replica.Refusal, *replica.Route, error)
+type leaderCall func(ctx context.Context, node cluster.NodeID) (shardrpc.Refusal, *shardrpc.Route, error)
 
 // callLeader repeats call, following the leadership, until it gets a response that is no refusal.
 func (s *shardRouter) callLeader(ctx context.Context, call leaderCall) error {
@@ -140,9 +140,9 @@ func (s *shardRouter) attemptCall(ctx context.Context, node, relay cluster.NodeI
 }
 
 // recordResponse learns from the response of a presumed leader, and converts a refusal to an error.
-func (s *shardRouter) recordResponse(node cluster.NodeID, refusal replica.Refusal, route *replica.Route) error {
+func (s *shardRouter) recordResponse(node cluster.NodeID, refusal shardrpc.Refusal, route *shardrpc.Route) error {
 	s.updateRoute(node, route)
-	if refusal == replica.RefusalNone {
+	if refusal == shardrpc.RefusalNone {
 		return nil
 	}
 	s.forgetLeader(node)

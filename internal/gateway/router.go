@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 const (
@@ -28,7 +28,7 @@ type shardRouter struct {
 	gateway *Gateway
 	id      cluster.GroupID
 	// route is immutable and never nil. Its generation is zero until a member has answered.
-	route atomic.Pointer[replica.Route]
+	route atomic.Pointer[shardrpc.Route]
 	// updateTime, firstFailureTime and lastFailureTime are values of Gateway.getUptime.
 	// The failure times span the current run of failed attempts, and are zero after a success.
 	updateTime, firstFailureTime, lastFailureTime atomic.Int64
@@ -44,7 +44,7 @@ func (g *Gateway) getRouter(shard cluster.GroupID) *shardRouter {
 	router, isPresent := g.routers.Load(shard)
 	if !isPresent {
 		created := &shardRouter{gateway: g, id: shard, examinationTimes: map[cluster.NodeID]time.Duration{}}
-		created.route.Store(&replica.Route{})
+		created.route.Store(&shardrpc.Route{})
 		router, _ = g.routers.LoadOrStore(shard, created)
 	}
 	return router.(*shardRouter)
@@ -54,7 +54,7 @@ func (g *Gateway) locateKey(bucket *cluster.Bucket, key string) *shardRouter {
 	return g.getRouter(g.GetMap().LocateKey(bucket, key))
 }
 
-func (s *shardRouter) getRoute() *replica.Route { return s.route.Load() }
+func (s *shardRouter) getRoute() *shardrpc.Route { return s.route.Load() }
 
 func (s *shardRouter) getRouteAge() time.Duration {
 	return s.gateway.getUptime() - time.Duration(s.updateTime.Load())
@@ -66,7 +66,7 @@ func (s *shardRouter) isRouteStale() bool {
 
 // updateRoute merges the view of node, which may be nil. The generation and the epoch never decrease, and a
 // follower, whose view may be old, displaces no recently known leader.
-func (s *shardRouter) updateRoute(node cluster.NodeID, reported *replica.Route) {
+func (s *shardRouter) updateRoute(node cluster.NodeID, reported *shardrpc.Route) {
 	for reported != nil {
 		current := s.route.Load()
 		if reported.Membership.Generation < current.Membership.Generation {
@@ -145,7 +145,7 @@ func (s *shardRouter) refreshRoute(ctx context.Context) {
 
 type routeAnswer struct {
 	node  cluster.NodeID
-	route *replica.Route
+	route *shardrpc.Route
 }
 
 func (s *shardRouter) fetchRoute(ctx context.Context) {
@@ -156,7 +156,7 @@ func (s *shardRouter) fetchRoute(ctx context.Context) {
 	for _, node := range hosts {
 		s.gateway.tasks.start(func() {
 			answer := routeAnswer{node: node}
-			if response, err := replica.GetRoute.Call(ctx, s.gateway.endpoint, node, &replica.RouteRequest{Shard: s.id}); err == nil {
+			if response, err := shardrpc.GetRoute.Call(ctx, s.gateway.endpoint, node, &shardrpc.RouteRequest{Shard: s.id}); err == nil {
 				answer.route = response.Route
 			}
 			arrivals <- answer
@@ -215,7 +215,7 @@ func (s *shardRouter) fetchRouteFromLeader(ctx context.Context) bool {
 		return s.gateway.getUptime() >= deadline
 	})
 	defer stopWatch()
-	response, err := replica.GetRoute.Call(ctx, s.gateway.endpoint, node, &replica.RouteRequest{Shard: s.id})
+	response, err := shardrpc.GetRoute.Call(ctx, s.gateway.endpoint, node, &shardrpc.RouteRequest{Shard: s.id})
 	if err != nil || response.Route == nil || response.Route.Leader.Node() != node {
 		return false
 	}
@@ -224,7 +224,7 @@ func (s *shardRouter) fetchRouteFromLeader(ctx context.Context) bool {
 }
 
 // getFreshRoute returns a route whose epoch is recent enough for a write.
-func (s *shardRouter) getFreshRoute(ctx context.Context) (*replica.Route, error) {
+func (s *shardRouter) getFreshRoute(ctx context.Context) (*shardrpc.Route, error) {
 	retry := s.newRetry()
 	if s.isRouteStale() && !s.fetchRouteFromLeader(ctx) {
 		s.refreshRoute(ctx)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
-	"github.com/kavrel/kavrel/internal/replica"
 )
 
 // runHedgedRead asks source, which must answer late, and then node 3 for a chunk that does not exist.
@@ -39,7 +39,7 @@ func TestHedgedReadDoesNotSuppressTheExaminationOfTheLeader(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(_ *testing.T, c *fakeCluster) {
 		time.Sleep(time.Second)
 		c.Network.SetConditions(transporttest.Conditions{Delay: 100 * time.Millisecond}, transporttest.GetHostName(0))
-		c.setDelay(replica.ReadBody.Name, 20*time.Millisecond, 2)
+		c.setDelay(shardrpc.ReadBody.Name, 20*time.Millisecond, 2)
 		c.runHedgedRead(2)
 		c.gateway.getRouter(0).examineNode(1)
 		c.requireSlowVerdicts(1)
@@ -49,12 +49,12 @@ func TestHedgedReadDoesNotSuppressTheExaminationOfTheLeader(t *testing.T) {
 func TestHandshakeWithAHealthySourceCausesNoHedge(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		c.Network.SetConditions(transporttest.Conditions{Delay: 800 * time.Microsecond})
-		require.False(t, c.gateway.endpoint.IsConnected(2, replica.ReadBody.Class))
+		require.False(t, c.gateway.endpoint.IsConnected(2, shardrpc.ReadBody.Class))
 		_, err := c.gateway.fetchFromSources(t.Context(), 0, &bodyRead{}, []cluster.NodeID{2, 3}, time.Hour)
 		require.ErrorIs(t, err, chunk.ErrMissing)
 		require.Zero(t, getCounterValue(t, c.gateway.metrics.hedges))
 
-		c.setDelay(replica.ReadBody.Name, minHedgeDelay, 2)
+		c.setDelay(shardrpc.ReadBody.Name, minHedgeDelay, 2)
 		c.runHedgedRead(2)
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 const (
@@ -60,7 +60,7 @@ type bodyCopy struct {
 	state  atomic.Int32
 	// dueTime is the uptime until which the copy is timely, or zero before the quorum.
 	dueTime  atomic.Int64
-	response *replica.StoreResponse
+	response *shardrpc.StoreResponse
 	err      error
 }
 
@@ -71,7 +71,7 @@ func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buff
 		return &bodyStore{body: body, err: err}
 	}
 	if leader := shard.getLeader(); isPredicted && leader != 0 {
-		g.endpoint.PrepareConnection(leader, replica.Propose.Class)
+		g.endpoint.PrepareConnection(leader, shardrpc.Propose.Class)
 	}
 	reference.ID = newChunkID(epoch)
 	return g.resumeStore(shard, body, chunk.Stored{Reference: reference}, forwarded, isPredicted)
@@ -132,7 +132,7 @@ func (s *bodyStore) startCopy(node cluster.NodeID) {
 	ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
 	c := &bodyCopy{node: node, cancel: cancel}
 	s.copies = append(s.copies, c)
-	request := &replica.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal(), IsPredicted: s.isPredicted}
+	request := &shardrpc.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal(), IsPredicted: s.isPredicted}
 	stream := s.forwarder.takeStream(node)
 	g.tasks.start(func() {
 		defer cancel()
@@ -141,7 +141,7 @@ func (s *bodyStore) startCopy(node cluster.NodeID) {
 		if c.err == nil {
 			s.shard.updateRoute(node, c.response.Route)
 		}
-		isStored := c.err == nil && c.response.Refusal == replica.RefusalNone
+		isStored := c.err == nil && c.response.Refusal == shardrpc.RefusalNone
 		isDetached := c.state.Swap(copyFinished) == copyDetached
 		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.getUptime() <= dueTime) {
 			g.backlog.RecordTimelyCopy(node)
@@ -164,9 +164,9 @@ func (s *bodyStore) collectOutcomes() {
 		switch node := c.node; {
 		case c.err != nil:
 			s.err = c.err
-		case c.response.Refusal == replica.RefusalDiskFull:
+		case c.response.Refusal == shardrpc.RefusalDiskFull:
 			s.fullNodes = append(s.fullNodes, node)
-		case c.response.Refusal != replica.RefusalNone:
+		case c.response.Refusal != shardrpc.RefusalNone:
 			s.err = fmt.Errorf("node %s takes no bodies of the shard", node)
 		case !slices.Contains(s.stored.Receipts, c.response.Receipt):
 			s.stored.Receipts = append(s.stored.Receipts, c.response.Receipt)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 func TestStreamReadsAreBoundedAndDelayNoSmallDownload(t *testing.T) {
@@ -30,15 +30,15 @@ func TestStreamReadsAreBoundedAndDelayNoSmallDownload(t *testing.T) {
 		resume := startStalledClients(streamCount, func(index int, stall func()) error {
 			return c.downloadAndCompare(fmt.Sprint(index), data, 0, len(data), func(int) { stall() })
 		})
-		initialCount := c.getCallCount(replica.ReadBody.Name)
-		countReads := func() int { return c.getCallCount(replica.ReadBody.Name) - initialCount }
-		c.setDelay(replica.ReadBody.Name, time.Second, 1, 2, 3)
+		initialCount := c.getCallCount(shardrpc.ReadBody.Name)
+		countReads := func() int { return c.getCallCount(shardrpc.ReadBody.Name) - initialCount }
+		c.setDelay(shardrpc.ReadBody.Name, time.Second, 1, 2, 3)
 		finished := make(chan []error)
 		go func() { finished <- resume() }()
 		time.Sleep(time.Second / 2)
 		startedCount := countReads()
 
-		c.setDelay(replica.ReadBody.Name, 0, 1, 2, 3)
+		c.setDelay(shardrpc.ReadBody.Name, 0, 1, 2, 3)
 		startTime := time.Now()
 		err := c.downloadAndCompare("small", data, 0, chunk.MaxPieceSize, ignoreWrite)
 		latency := time.Since(startTime)

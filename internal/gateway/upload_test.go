@@ -17,8 +17,8 @@ import (
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
-	"github.com/kavrel/kavrel/internal/replica"
 )
 
 func TestUploadRoundTrip(t *testing.T) {
@@ -35,7 +35,7 @@ func TestUploadRoundTrip(t *testing.T) {
 			}
 		}
 		synctest.Wait()
-		require.Equal(t, c.getCallCount(replica.StoreBody.Name), 3*c.getBodyCount(3))
+		require.Equal(t, c.getCallCount(shardrpc.StoreBody.Name), 3*c.getBodyCount(3))
 	})
 }
 
@@ -52,7 +52,7 @@ func TestInvalidBodyCommitsNothing(t *testing.T) {
 			_, err := c.gateway.Upload(t.Context(), c.bucket, &object.Command{Key: "key", Put: &object.Put{}}, body)
 			require.ErrorIs(t, err, object.ErrBadDigest)
 		}
-		require.Zero(t, c.getCallCount(replica.Propose.Name))
+		require.Zero(t, c.getCallCount(shardrpc.Propose.Name))
 	})
 }
 
@@ -173,8 +173,8 @@ func TestFailoverIsOnlyADelay(t *testing.T) {
 		"crash":   func(c *fakeCluster) { c.Hosts[0].Crash() },
 		"silence": func(c *fakeCluster) { c.Network.Isolate(transporttest.GetHostName(0)) },
 		"stalled disk": func(c *fakeCluster) {
-			c.setDelay(replica.Propose.Name, time.Hour, 1)
-			c.setDelay(replica.GetRoute.Name, time.Millisecond, 2, 3)
+			c.setDelay(shardrpc.Propose.Name, time.Hour, 1)
+			c.setDelay(shardrpc.GetRoute.Name, time.Millisecond, 2, 3)
 			c.modify(func() { c.shards[0].staleLeader = 1 })
 		},
 	}
@@ -202,7 +202,7 @@ func TestShardWithoutQuorumRefusesWrites(t *testing.T) {
 		putKey := func() { require.ErrorIs(t, c.putObject("key", []byte("data")), object.ErrServiceUnavailable) }
 		require.InDelta(t, retryTimeout, measureTime(putKey), float64(watchInterval))
 		require.InDelta(t, outageRetryTimeout, measureTime(putKey), float64(watchInterval))
-		require.Zero(t, c.getCallCount(replica.Propose.Name))
+		require.Zero(t, c.getCallCount(shardrpc.Propose.Name))
 	})
 }
 
@@ -218,8 +218,8 @@ func TestFullDisks(t *testing.T) {
 func TestThirdReplica(t *testing.T) {
 	const clientCount, writeCount, quorumTime = 64, 8, 10 * time.Millisecond
 	runWrites := func(t *testing.T, c *fakeCluster, thirdTime time.Duration) time.Duration {
-		c.setDelay(replica.StoreBody.Name, quorumTime, 1, 2)
-		c.setDelay(replica.StoreBody.Name, thirdTime, 3)
+		c.setDelay(shardrpc.StoreBody.Name, quorumTime, 1, 2)
+		c.setDelay(shardrpc.StoreBody.Name, thirdTime, 3)
 		data := generateData(testChunkSize)
 		return measureTime(func() {
 			require.NoError(t, errors.Join(runConcurrently(clientCount, func(index int) (err error) {
@@ -244,7 +244,7 @@ func TestThirdReplica(t *testing.T) {
 			time.Sleep(time.Second)
 			droppedCount := getCounterValue(t, c.gateway.metrics.droppedCopies)
 			require.Positive(t, droppedCount)
-			c.setDelay(replica.StoreBody.Name, 0, 3)
+			c.setDelay(shardrpc.StoreBody.Name, 0, 3)
 			require.NoError(t, c.putObject("key", []byte("data")))
 			synctest.Wait()
 			runWrites(t, c, 5*quorumTime/2)
@@ -267,10 +267,10 @@ func TestRouteNeverGoesBack(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		router := c.gateway.getRouter(0)
 		leader, formerLeader := cluster.NewReplicaID(2, 1), cluster.NewReplicaID(1, 1)
-		expected := replica.Route{Membership: cluster.Membership{Generation: 2}, Leader: leader, Epoch: 9}
+		expected := shardrpc.Route{Membership: cluster.Membership{Generation: 2}, Leader: leader, Epoch: 9}
 		router.updateRoute(2, &expected)
-		router.updateRoute(1, &replica.Route{Membership: cluster.Membership{Generation: 1}, Leader: formerLeader, Epoch: 9})
-		router.updateRoute(3, &replica.Route{Membership: expected.Membership, Leader: formerLeader, Epoch: 8})
+		router.updateRoute(1, &shardrpc.Route{Membership: cluster.Membership{Generation: 1}, Leader: formerLeader, Epoch: 9})
+		router.updateRoute(3, &shardrpc.Route{Membership: expected.Membership, Leader: formerLeader, Epoch: 8})
 		require.Equal(t, expected, *router.getRoute())
 	})
 }
@@ -279,9 +279,9 @@ func TestStaleRouteIsFetchedFromTheLeaderAlone(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("first", []byte("x")))
 		time.Sleep(maxRouteAge)
-		previousCount := c.getCallCount(replica.GetRoute.Name)
+		previousCount := c.getCallCount(shardrpc.GetRoute.Name)
 		require.NoError(t, c.putObject("second", []byte("x")))
-		require.Equal(t, previousCount+1, c.getCallCount(replica.GetRoute.Name))
+		require.Equal(t, previousCount+1, c.getCallCount(shardrpc.GetRoute.Name))
 
 		time.Sleep(maxRouteAge)
 		c.Network.Isolate(transporttest.GetHostName(0))

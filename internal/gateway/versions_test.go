@@ -11,7 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 func TestPageOfVersionsShowsOneStateOfEachKey(t *testing.T) {
@@ -28,7 +28,7 @@ func TestPageOfVersionsShowsOneStateOfEachKey(t *testing.T) {
 			for range versionCount {
 				items = append(items, object.DeleteItem{Key: "key", VersionID: apply(object.Command{Put: &object.Put{}}).VersionID})
 			}
-			c.setDelay(replica.QueryMany.Name, queryDelay, 1, 2, 3)
+			c.setDelay(shardrpc.QueryMany.Name, queryDelay, 1, 2, 3)
 			deletion := time.AfterFunc(time.Duration(queryCount)*queryDelay+queryDelay/2, func() {
 				apply(object.Command{Delete: &object.Delete{Items: items[2:]}})
 			})
@@ -84,7 +84,7 @@ func TestPageOfVersionsStaysOrderedWhileKeysAreCreated(t *testing.T) {
 			}
 			putKeys("m", 20)
 			putKeys("z", 2)
-			c.setDelay(replica.QueryMany.Name, queryDelay, 1, 2, 3)
+			c.setDelay(shardrpc.QueryMany.Name, queryDelay, 1, 2, 3)
 			defer time.AfterFunc(time.Duration(queryCount)*queryDelay+queryDelay/2, func() { putKeys("a", 300) }).Stop()
 			page, err := c.listPage(object.ListQuery{Kind: object.ListVersions, Limit: object.MaxPageSize})
 			require.NoError(t, err)

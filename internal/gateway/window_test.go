@@ -18,7 +18,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 const largeChunkSize = 4 << 20
@@ -120,7 +120,7 @@ func TestLargeChunkTakesItsFirstBlockAndOneMoreRead(t *testing.T) {
 		var writeSizes []int
 		require.NoError(t, c.downloadAndCompare("key", data, 0, len(data), func(size int) { writeSizes = append(writeSizes, size) }))
 		require.Equal(t, chunk.BlockSize, writeSizes[0])
-		require.Equal(t, 2, c.getCallCount(replica.ReadBody.Name))
+		require.Equal(t, 2, c.getCallCount(shardrpc.ReadBody.Name))
 		for range 3 {
 			require.NoError(t, c.downloadAndCompare("key", data, 0, len(data), ignoreWrite))
 		}
@@ -177,7 +177,7 @@ func TestBadBlockIsReportedAndReadElsewhereDuringADownload(t *testing.T) {
 		_, err := download("no intact copy", map[cluster.NodeID]int{1: 10, 2: 20, 3: 30})
 		require.NoError(t, err)
 		synctest.Wait()
-		require.Positive(t, c.getCallCount(replica.ReportBadBody.Name))
+		require.Positive(t, c.getCallCount(shardrpc.ReportBadBody.Name))
 
 		sentBytes, err := download("lost block", map[cluster.NodeID]int{1: 10, 2: 10, 3: 10})
 		require.ErrorIs(t, err, object.ErrServiceUnavailable)
@@ -213,7 +213,7 @@ func TestStreamsThatWaitForAReplicaDoNotGetNewRequestsRefused(t *testing.T) {
 				return len(part), nil
 			}))
 		})
-		c.setDelay(replica.ReadBody.Name, time.Second, 1, 2, 3)
+		c.setDelay(shardrpc.ReadBody.Name, time.Second, 1, 2, 3)
 		finished := make(chan []error)
 		go func() { finished <- resume() }()
 		synctest.Wait()

@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/shard"
@@ -209,7 +210,7 @@ func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, shardID
 			continue
 		}
 		if err := row.Verify(body.Bytes()); err != nil {
-			s.reportBadBody(fetch.Source, BodyRequest{Shard: shardID, ID: row.ID}, err)
+			s.reportBadBody(fetch.Source, shardrpc.BodyRequest{Shard: shardID, ID: row.ID}, err)
 		} else {
 			result.verified = append(result.verified, chunkstore.Body{Shard: shardID, Reference: row.Reference, Data: body.Retain()})
 		}
@@ -218,12 +219,12 @@ func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, shardID
 }
 
 // reportBadBody tells the holder. If the message is lost, the holder's scrub finds the copy.
-func (s *Service) reportBadBody(holder cluster.NodeID, body BodyRequest, cause error) {
+func (s *Service) reportBadBody(holder cluster.NodeID, body shardrpc.BodyRequest, cause error) {
 	s.metrics.rejectedBodies.Inc()
 	s.config.Logger.Warn("refused a bad body from a peer", "peer", holder.String(), "shard", body.Shard.String(), "error", cause)
 	ctx, cancel := context.WithTimeout(s.ctx, recheckTimeout)
 	defer cancel()
-	_, _ = RecheckBody.Call(ctx, s.config.Endpoint, holder, &body)
+	_, _ = shardrpc.ReportBadBody.Call(ctx, s.config.Endpoint, holder, &body)
 }
 
 // findMissingChunk returns the reference of id and reports whether it exists and has no body.

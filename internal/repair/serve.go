@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/shard"
@@ -27,15 +28,7 @@ var (
 	fetchMethod  = peer.Method[fetchRequest, fetchResponse]{Name: "repair.fetch", Class: transport.ClassRepair}
 	locateMethod = peer.Method[locateRequest, locateResponse]{Name: "repair.locate", Class: transport.ClassMetadata}
 	probeMethod  = peer.Method[schedule.Pace, schedule.ProbeResponse]{Name: "repair.probe", Class: transport.ClassMetadata}
-	// RecheckBody makes the holder of a body verify its copy and replace it if it is bad.
-	RecheckBody = peer.Method[BodyRequest, peer.Empty]{Name: "repair.recheck", Class: transport.ClassMetadata}
 )
-
-// BodyRequest names one body.
-type BodyRequest struct {
-	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
-	ID    chunk.ID        `cbor:"2,keyasint"`
-}
 
 // Field 3 of fetchRequest and fields 1 and 2 of fetchResponse are reserved: cluster version 1 sends latencies in them.
 type fetchRequest struct {
@@ -150,7 +143,7 @@ func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fet
 }
 
 // handleRecheck trusts only its own verification, against its committed reference if it has one.
-func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *BodyRequest) (*peer.Empty, error) {
+func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *shardrpc.BodyRequest) (*peer.Empty, error) {
 	row, isReferenced, err := shard.GetChunk(s.config.Metadata, request.Shard, request.ID)
 	if isReferenced && err == nil {
 		err = s.rehashBody(ctx, request.Shard, row.Reference)

@@ -20,6 +20,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -66,7 +67,7 @@ type Service struct {
 	// scans bounds the required scans that run, and reads the fetches of each class that are being served.
 	scans  *semaphore.Weighted
 	reads  map[chunkstore.Class]*semaphore.Weighted
-	urgent chan BodyRequest
+	urgent chan shardrpc.BodyRequest
 	// workers maps a cluster.GroupID to its *worker.
 	workers sync.Map
 	// missingBodies and missingBytes are the sums over the workers.
@@ -82,7 +83,7 @@ func New(config Config) *Service {
 	config.MemoryBytes = max(config.MemoryBytes, maxBatchBytes)
 	s := &Service{
 		config: config, load: &loadMonitor{startTime: time.Now(), clientLoadBegan: make(chan struct{}, 1)},
-		scans: semaphore.NewWeighted(maxScanCount), urgent: make(chan BodyRequest, urgentQueueLength),
+		scans: semaphore.NewWeighted(maxScanCount), urgent: make(chan shardrpc.BodyRequest, urgentQueueLength),
 	}
 	s.dispatcher = newDispatcher(s)
 	s.scrubber = newScrubber(s)
@@ -107,7 +108,7 @@ func (s *Service) Start(host *multiraft.Host) {
 	locateMethod.Handle(s.config.Endpoint, s.handleLocate)
 	probeMethod.Handle(s.config.Endpoint, s.handleProbe)
 	pingMethod.Handle(s.config.Endpoint, s.handlePing)
-	RecheckBody.Handle(s.config.Endpoint, s.handleRecheck)
+	shardrpc.ReportBadBody.Handle(s.config.Endpoint, s.handleRecheck)
 	s.tasks.Go(func() { host.RunForEachGroup(s.ctx, s.runWorker) })
 	s.tasks.Go(s.runPeriodicScans)
 	s.tasks.Go(s.runAmbientMeter)
@@ -128,7 +129,7 @@ func (s *Service) Close() {
 
 // Prioritize asks for a body ahead of the backlog. It is a hint and never blocks.
 func (s *Service) Prioritize(shard cluster.GroupID, id chunk.ID) {
-	async.TrySend(s.urgent, BodyRequest{Shard: shard, ID: id})
+	async.TrySend(s.urgent, shardrpc.BodyRequest{Shard: shard, ID: id})
 }
 
 // Wake makes the replica of a shard check whether it lacks bodies, as it must after a snapshot. It never blocks.

@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
@@ -34,32 +35,32 @@ func (s *Service) canServe(group *multiraft.Group, status *multiraft.Status) boo
 	return status.IsLeader && err == nil && !hasMismatch
 }
 
-func buildRoute(group *multiraft.Group) *Route {
+func buildRoute(group *multiraft.Group) *shardrpc.Route {
 	status, state := group.GetStatus(), getShardState(group)
-	return &Route{Membership: status.Membership, Leader: status.Leader, Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
+	return &shardrpc.Route{Membership: status.Membership, Leader: status.Leader, Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
 }
 
-func (s *Service) handleGetRoute(ctx context.Context, _ cluster.NodeID, request *RouteRequest) (*RouteResponse, error) {
+func (s *Service) handleGetRoute(ctx context.Context, _ cluster.NodeID, request *shardrpc.RouteRequest) (*shardrpc.RouteResponse, error) {
 	group, _ := s.getShard(request.Shard)
 	if group == nil {
-		return &RouteResponse{Refusal: RefusalNoReplica}, nil
+		return &shardrpc.RouteResponse{Refusal: shardrpc.RefusalNoReplica}, nil
 	}
 	waitForElection(ctx, group, maxElectionWait)
-	return &RouteResponse{Route: buildRoute(group), ByteCount: getShardState(group).ChunkBytes}, nil
+	return &shardrpc.RouteResponse{Route: buildRoute(group), ByteCount: getShardState(group).ChunkBytes}, nil
 }
 
-func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *RouteRequest) (*TermResponse, error) {
+func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *shardrpc.RouteRequest) (*shardrpc.TermResponse, error) {
 	group, status := s.getShard(request.Shard)
 	if group == nil {
-		return &TermResponse{}, nil
+		return &shardrpc.TermResponse{}, nil
 	}
-	return &TermResponse{Replica: status.ID, Term: group.GetTermView().Term}, nil
+	return &shardrpc.TermResponse{Replica: status.ID, Term: group.GetTermView().Term}, nil
 }
 
-func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (response *StoreResponse, _ []*buffer.Buffer, _ error) {
+func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, request *shardrpc.StoreRequest, bodies []*buffer.Buffer) (response *shardrpc.StoreResponse, _ []*buffer.Buffer, _ error) {
 	group, status := s.getShard(request.Shard)
 	if group == nil {
-		return &StoreResponse{Refusal: RefusalNoReplica}, nil, nil
+		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalNoReplica}, nil, nil
 	}
 	defer func() {
 		if response != nil && request.IsPredicted {
@@ -69,27 +70,27 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	switch {
 	case request.IsPredicted && !getShardState(group).IsEpochOpen(request.Reference.ID.Epoch()):
 		// An orphan of a future epoch would stay until that epoch has closed.
-		return &StoreResponse{Refusal: RefusalWrongEpoch}, nil, nil
+		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalWrongEpoch}, nil, nil
 	case !status.Membership.IsVoter(status.ID) && !slices.Contains(status.Membership.Learners, status.ID):
-		return &StoreResponse{Refusal: RefusalNotTarget, Route: buildRoute(group)}, nil, nil
+		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalNotTarget, Route: buildRoute(group)}, nil, nil
 	case s.config.Space.LacksSpace():
-		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
+		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalDiskFull}, nil, nil
 	}
 	err := s.storeBody(ctx, from, chunkstore.ClassClient, request, bodies)
 	if errors.Is(err, ErrNotStaged) {
-		return &StoreResponse{Refusal: RefusalNotStaged}, nil, nil
+		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalNotStaged}, nil, nil
 	}
 	if errors.Is(err, chunkstore.ErrFull) {
-		return &StoreResponse{Refusal: RefusalDiskFull}, nil, nil
+		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalDiskFull}, nil, nil
 	} else if err != nil {
 		return nil, nil, err
 	}
 	s.config.Repair.RecordClientRequest()
-	return &StoreResponse{Receipt: status.ID}, nil, nil
+	return &shardrpc.StoreResponse{Receipt: status.ID}, nil, nil
 }
 
 // storeBody makes the one element of bodies durable if it matches the reference of request.
-func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, class chunkstore.Class, request *StoreRequest, bodies []*buffer.Buffer) error {
+func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, class chunkstore.Class, request *shardrpc.StoreRequest, bodies []*buffer.Buffer) error {
 	if len(bodies) != 1 || bodies[0] == nil {
 		return fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
@@ -98,18 +99,18 @@ func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, class chun
 	})
 }
 
-func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request *ReadRequest, _ []*buffer.Buffer) (*BodyResponse, []*buffer.Buffer, error) {
+func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request *shardrpc.ReadRequest, _ []*buffer.Buffer) (*shardrpc.BodyResponse, []*buffer.Buffer, error) {
 	bodies, err := s.readBody(ctx, request)
 	if chunkstore.IsAbsentOrCorrupt(err) {
-		return &BodyResponse{Refusal: RefusalMissingBody}, nil, nil
+		return &shardrpc.BodyResponse{Refusal: shardrpc.RefusalMissingBody}, nil, nil
 	} else if errors.Is(err, chunk.ErrUnreadable) {
-		return &BodyResponse{Refusal: RefusalUnreadableBody}, nil, nil
+		return &shardrpc.BodyResponse{Refusal: shardrpc.RefusalUnreadableBody}, nil, nil
 	}
-	return &BodyResponse{}, bodies, err
+	return &shardrpc.BodyResponse{}, bodies, err
 }
 
 // readBody returns the body or its ranges, or none and an error. It moves a missing body to the front of the backfill.
-func (s *Service) readBody(ctx context.Context, request *ReadRequest) (bodies []*buffer.Buffer, err error) {
+func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (bodies []*buffer.Buffer, err error) {
 	if len(request.Ranges) > 0 {
 		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, request.Shard, request.ID, request.Ranges)
 	} else {
@@ -129,45 +130,45 @@ func (s *Service) readBody(ctx context.Context, request *ReadRequest) (bodies []
 	return bodies, nil
 }
 
-func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *ProposeRequest) (*ProposeResponse, error) {
+func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *shardrpc.ProposeRequest) (*shardrpc.ProposeResponse, error) {
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
-		return &ProposeResponse{Refusal: RefusalNoReplica}, nil
+		return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNoReplica}, nil
 	case request.Command == nil:
 		return nil, errors.New("propose request has no command")
 	case !s.canServe(group, status):
-		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+		return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	case s.lacksSpace(status.Membership, request):
 		if s.hasQuorumBelowLevel(status.Membership, freespace.LevelLow) {
 			// Only this node lacks space, and runSpaceReports is transferring its leadership.
-			return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+			return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 		}
-		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
+		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
 	case !s.admitDelete(request.Command):
 		refusal := object.ErrServiceUnavailable.WithMessage("A metadata volume has no space for more deletes until earlier ones are compacted or space is freed. A request with fewer keys may fit.")
-		return &ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
+		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
 	}
 	startTime := time.Now()
 	result, err := s.proposeAtShardTime(ctx, group, *request.Command)
 	if errors.Is(err, multiraft.ErrNotLeader) {
-		return &ProposeResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+		return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	s.config.Repair.RecordClientCommit(time.Since(startTime))
-	return &ProposeResponse{Route: buildRoute(group), Result: result}, nil
+	return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: result}, nil
 }
 
-func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *QueryRequest) (*QueryResponse, error) {
+func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *shardrpc.QueryRequest) (*shardrpc.QueryResponse, error) {
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
-		return &QueryResponse{Refusal: RefusalNoReplica}, nil
+		return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNoReplica}, nil
 	case request.Query == nil:
 		return nil, errors.New("query request has no query")
 	case !s.canServe(group, status):
-		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+		return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	}
 	// The route precedes the view, because the membership of a later term says nothing about a quorum of this one.
 	route := buildRoute(group)
@@ -175,33 +176,33 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *Qu
 	if view := group.GetTermView(); view.IsLeading && request.AcceptsUnconfirmed {
 		unconfirmedTerm = view.Term
 	} else if _, err := group.ReadIndex(ctx); errors.Is(err, multiraft.ErrNotLeader) {
-		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+		return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	result, err := s.runQuery(ctx, group, request.Query)
 	if errors.Is(err, multiraft.ErrNotLeader) {
-		return &QueryResponse{Refusal: RefusalNotLeader, Route: buildRoute(group)}, nil
+		return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	if group.Context().Err() != nil {
 		// The replica was removed, and the query may have seen its rows deleted.
-		return &QueryResponse{Refusal: RefusalNoReplica}, nil
+		return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNoReplica}, nil
 	}
 	if request.Query.Get != nil {
 		s.config.Repair.RecordClientRequest()
 	}
-	return &QueryResponse{Route: route, Result: result, UnconfirmedTerm: unconfirmedTerm}, nil
+	return &shardrpc.QueryResponse{Route: route, Result: result, UnconfirmedTerm: unconfirmedTerm}, nil
 }
 
-func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, request *QueryRequest, _ []*buffer.Buffer) (*QueryResponse, []*buffer.Buffer, error) {
+func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, request *shardrpc.QueryRequest, _ []*buffer.Buffer) (*shardrpc.QueryResponse, []*buffer.Buffer, error) {
 	response, err := s.handleQuery(ctx, from, request)
 	if err != nil || response.Result == nil || len(response.Result.Extents) == 0 {
 		return response, nil, err
 	}
 	window := response.Result.GetFirstWindow()
-	read := &ReadRequest{Shard: request.Shard, ID: window.Reference.ID, IsSealed: window.Reference.IsSealed()}
+	read := &shardrpc.ReadRequest{Shard: request.Shard, ID: window.Reference.ID, IsSealed: window.Reference.IsSealed()}
 	if !window.CanAccompanyQuery() || request.CachedChunk != nil && *request.CachedChunk == read.ID {
 		return response, nil, nil
 	}
@@ -213,14 +214,14 @@ func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, 
 	return response, bodies, nil
 }
 
-func (s *Service) handleQueryMany(ctx context.Context, from cluster.NodeID, request *QueryManyRequest) (*QueryManyResponse, error) {
-	return &QueryManyResponse{Responses: async.Map(request.Requests, func(query QueryRequest) QueryResponse {
+func (s *Service) handleQueryMany(ctx context.Context, from cluster.NodeID, request *shardrpc.QueryManyRequest) (*shardrpc.QueryManyResponse, error) {
+	return &shardrpc.QueryManyResponse{Responses: async.Map(request.Requests, func(query shardrpc.QueryRequest) shardrpc.QueryResponse {
 		response, err := s.handleQuery(ctx, from, &query)
 		if err != nil {
 			// The gateway retries this shard alone.
-			return QueryResponse{Refusal: RefusalNoReplica}
+			return shardrpc.QueryResponse{Refusal: shardrpc.RefusalNoReplica}
 		}
-		if response.Refusal == RefusalNone {
+		if response.Refusal == shardrpc.RefusalNone {
 			response.Route = nil
 		}
 		return *response

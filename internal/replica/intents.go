@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/shard"
 )
@@ -18,17 +19,17 @@ import (
 
 var (
 	// proposeIntent is called by the gateways of that release.
-	proposeIntent = peer.Method[ProposeRequest, ProposeResponse]{Name: "shard.intent", Class: transport.ClassMetadata}
+	proposeIntent = peer.Method[shardrpc.ProposeRequest, shardrpc.ProposeResponse]{Name: "shard.intent", Class: transport.ClassMetadata}
 	// closeIntents is served by the leader. It answers once every intent that may have been acknowledged before the call is closed.
-	closeIntents = peer.Method[RouteRequest, peer.Empty]{Name: "shard.close-intents", Class: transport.ClassMetadata}
+	closeIntents = peer.Method[shardrpc.RouteRequest, peer.Empty]{Name: "shard.close-intents", Class: transport.ClassMetadata}
 )
 
 func getIntentTable(group *multiraft.Group) *intentTable {
 	return group.GetStateMachine().(*stateMachine).intents
 }
 
-func refuseIntent(context.Context, cluster.NodeID, *ProposeRequest) (*ProposeResponse, error) {
-	return &ProposeResponse{Refusal: RefusalNoIntent}, nil
+func refuseIntent(context.Context, cluster.NodeID, *shardrpc.ProposeRequest) (*shardrpc.ProposeResponse, error) {
+	return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNoIntent}, nil
 }
 
 // proposeEntry appends command to the log. The entry has the highest version that this node knows to be active.
@@ -96,7 +97,7 @@ func waitUntilClosed(ctx context.Context, group *multiraft.Group, intents []*sha
 	return nil
 }
 
-func (s *Service) handleCloseIntents(ctx context.Context, _ cluster.NodeID, request *RouteRequest) (*peer.Empty, error) {
+func (s *Service) handleCloseIntents(ctx context.Context, _ cluster.NodeID, request *shardrpc.RouteRequest) (*peer.Empty, error) {
 	group, status := s.getShard(request.Shard)
 	if group == nil || !status.IsLeader {
 		return nil, multiraft.ErrNotLeader
@@ -111,7 +112,7 @@ func (s *Service) handleCloseIntents(ctx context.Context, _ cluster.NodeID, requ
 // every write that was acknowledged before that ReadIndex has its reference.
 func (s *Service) extendReadIndex(ctx context.Context, group *multiraft.Group, readIndex uint64) (uint64, error) {
 	if len(getIntentTable(group).listOpenIntents()) > 0 {
-		if _, err := closeIntents.Call(ctx, s.config.Endpoint, group.GetStatus().Leader.Node(), &RouteRequest{Shard: group.ID()}); err != nil {
+		if _, err := closeIntents.Call(ctx, s.config.Endpoint, group.GetStatus().Leader.Node(), &shardrpc.RouteRequest{Shard: group.ID()}); err != nil {
 			return 0, err
 		}
 		return readIndexAcrossElection(ctx, group)

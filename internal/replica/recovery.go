@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
@@ -26,9 +27,9 @@ const (
 
 var (
 	// fenceIntent reports on the chunk's body. A node with a ledger also witnesses no further receipt for it.
-	fenceIntent = peer.Method[StoreRequest, fenceResponse]{Name: "shard.fence-intent", Class: transport.ClassMetadata}
+	fenceIntent = peer.Method[shardrpc.StoreRequest, fenceResponse]{Name: "shard.fence-intent", Class: transport.ClassMetadata}
 	// storeIntentBody is fenceIntent after it has stored one body, for which it may use the reserve of repair.
-	storeIntentBody = peer.Method[StoreRequest, fenceResponse]{Name: "shard.store-intent", Class: transport.ClassBody}
+	storeIntentBody = peer.Method[shardrpc.StoreRequest, fenceResponse]{Name: "shard.store-intent", Class: transport.ClassBody}
 )
 
 type bodyState uint8
@@ -57,7 +58,7 @@ type UndecidedWrite struct {
 	IsLost bool `cbor:"4,keyasint,omitempty"`
 }
 
-func (s *Service) handleFenceIntent(ctx context.Context, _ cluster.NodeID, request *StoreRequest) (*fenceResponse, error) {
+func (s *Service) handleFenceIntent(ctx context.Context, _ cluster.NodeID, request *shardrpc.StoreRequest) (*fenceResponse, error) {
 	response, id, bodies := &fenceResponse{}, request.Reference.ID, s.config.Bodies
 	if group, status := s.getShard(request.Shard); group != nil {
 		response.Witness.Replica = status.ID
@@ -72,7 +73,7 @@ func (s *Service) handleFenceIntent(ctx context.Context, _ cluster.NodeID, reque
 	return response, err
 }
 
-func (s *Service) handleStoreIntentBody(ctx context.Context, from cluster.NodeID, request *StoreRequest, bodies []*buffer.Buffer) (*fenceResponse, []*buffer.Buffer, error) {
+func (s *Service) handleStoreIntentBody(ctx context.Context, from cluster.NodeID, request *shardrpc.StoreRequest, bodies []*buffer.Buffer) (*fenceResponse, []*buffer.Buffer, error) {
 	if err := s.storeBody(ctx, from, chunkstore.ClassUrgentRepair, request, bodies); err != nil {
 		return nil, nil, err
 	}
@@ -124,7 +125,7 @@ func (s *Service) collectEvidence(ctx context.Context, group *multiraft.Group, i
 		response *fenceResponse
 		err      error
 	}
-	request, nodes := &StoreRequest{Shard: group.ID(), Reference: intent.GetReference().RemoveSeal()}, evidence.listNodes()
+	request, nodes := &shardrpc.StoreRequest{Shard: group.ID(), Reference: intent.GetReference().RemoveSeal()}, evidence.listNodes()
 	// Each node is fenced once and gets at most one copy.
 	answers, pendingCount := make(chan nodeAnswer, 2*len(nodes)), 0
 	startCall := func(node cluster.NodeID, call func() (*fenceResponse, error)) {
@@ -161,13 +162,13 @@ func (s *Service) collectEvidence(ctx context.Context, group *multiraft.Group, i
 }
 
 // copyIntentBody sends target the body from the first of sources that has a good copy.
-func (s *Service) copyIntentBody(ctx context.Context, request *StoreRequest, sources []cluster.NodeID, target cluster.NodeID) (*fenceResponse, error) {
+func (s *Service) copyIntentBody(ctx context.Context, request *shardrpc.StoreRequest, sources []cluster.NodeID, target cluster.NodeID) (*fenceResponse, error) {
 	if err := s.recoveryBodies.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.recoveryBodies.Release(1)
 	for _, source := range sources {
-		_, bodies, _ := ReadBody.CallWithBodies(ctx, s.config.Endpoint, source, &ReadRequest{Shard: request.Shard, ID: request.Reference.ID})
+		_, bodies, _ := shardrpc.ReadBody.CallWithBodies(ctx, s.config.Endpoint, source, &shardrpc.ReadRequest{Shard: request.Shard, ID: request.Reference.ID})
 		if len(bodies) == 1 && bodies[0] != nil && request.Reference.Verify(bodies[0].Bytes()) == nil {
 			response, _, err := storeIntentBody.CallWithBodies(ctx, s.config.Endpoint, target, request, bodies[0])
 			bodies[0].Release()
@@ -175,7 +176,7 @@ func (s *Service) copyIntentBody(ctx context.Context, request *StoreRequest, sou
 		}
 		buffer.ReleaseAll(bodies)
 		// A bad copy must leave the index, or its holder would prevent the abort for ever. The next round repeats this.
-		_, _ = ReportBadBody.Call(ctx, s.config.Endpoint, source, &BodyRequest{Shard: request.Shard, ID: request.Reference.ID})
+		_, _ = shardrpc.ReportBadBody.Call(ctx, s.config.Endpoint, source, &shardrpc.BodyRequest{Shard: request.Shard, ID: request.Reference.ID})
 	}
 	return nil, fmt.Errorf("nodes %v may have chunk %s but cannot read it", sources, request.Reference.ID)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
@@ -70,14 +71,14 @@ func Start(config Config) *Service {
 	WriteOffIntent.Handle(config.Endpoint, s.handleWriteOffIntent)
 	fenceIntent.Handle(config.Endpoint, s.handleFenceIntent)
 	storeIntentBody.HandleWithBodies(config.Endpoint, s.handleStoreIntentBody)
-	GetRoute.Handle(config.Endpoint, s.handleGetRoute)
-	GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
-	StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
-	ReadBody.HandleWithBodies(config.Endpoint, s.handleReadBody)
-	Propose.Handle(config.Endpoint, s.handlePropose)
-	Query.Handle(config.Endpoint, s.handleQuery)
-	QueryWithBody.HandleWithBodies(config.Endpoint, s.handleQueryWithBody)
-	QueryMany.Handle(config.Endpoint, s.handleQueryMany)
+	shardrpc.GetRoute.Handle(config.Endpoint, s.handleGetRoute)
+	shardrpc.GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
+	shardrpc.StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
+	shardrpc.ReadBody.HandleWithBodies(config.Endpoint, s.handleReadBody)
+	shardrpc.Propose.Handle(config.Endpoint, s.handlePropose)
+	shardrpc.Query.Handle(config.Endpoint, s.handleQuery)
+	shardrpc.QueryWithBody.HandleWithBodies(config.Endpoint, s.handleQueryWithBody)
+	shardrpc.QueryMany.Handle(config.Endpoint, s.handleQueryMany)
 	GetReport.Handle(config.Endpoint, s.handleGetReport)
 	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
 	listRecordedNodes.Handle(config.Endpoint, s.handleListRecordedNodes)

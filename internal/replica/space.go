@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
@@ -139,7 +140,7 @@ func (s *Service) transferToVoterWithSpace(ctx context.Context, group *multiraft
 
 // lacksSpace reports whether the leader must refuse request. The refusal of new data begins at LevelLow, and so
 // before the members of any quorum would refuse its log entry.
-func (s *Service) lacksSpace(membership cluster.Membership, request *ProposeRequest) bool {
+func (s *Service) lacksSpace(membership cluster.Membership, request *shardrpc.ProposeRequest) bool {
 	limit, addsData := freespace.LevelCritical, request.Command.AddsData()
 	if !addsData && !request.Command.AddsDeleteMarker() && !isSpaceRefusal(request.Command) {
 		return false

@@ -14,12 +14,10 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
-	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 )
 
 const (
-	// FragmentSize is the unit of staging. Each fragment of a body has one bit in a mask.
-	FragmentSize = chunk.MaxSize / 64
 	// stagingTimeout is how long a body is kept after its latest fragment.
 	stagingTimeout = 3 * time.Second
 	// tombstoneLifetime is how long the stream of an expired body is refused. It exceeds the timeout of a StoreBody
@@ -27,22 +25,8 @@ const (
 	tombstoneLifetime = 5 * stagingTimeout
 )
 
-// StageFragment, from cluster version 2 on, puts a part of a body into memory for a later StoreBody. It promises nothing.
-var StageFragment = peer.Method[StagingPosition, peer.Empty]{Name: "shard.stage", Class: transport.ClassBody}
-
 // ErrNotStaged means that fragments have expired or did not fit in memory.
 var ErrNotStaged = errors.New("the fragments of the body are not staged")
-
-// StagingPosition locates the bytes of a request in a staged body.
-type StagingPosition struct {
-	// StreamID is unique among the bodies of its sender.
-	StreamID uint64 `cbor:"1,keyasint,omitempty"`
-	// MaxSize bounds the size of the body, and Offset is a multiple of FragmentSize.
-	MaxSize uint32 `cbor:"2,keyasint,omitempty"`
-	Offset  uint32 `cbor:"3,keyasint,omitempty"`
-	// ConfirmedMask, in a StoreRequest, has the fragments that were answered. The others are still in flight.
-	ConfirmedMask uint64 `cbor:"4,keyasint,omitempty"`
-}
 
 // Stager assembles bodies from fragments in bounded memory. It is safe for concurrent use.
 type Stager struct {
@@ -75,7 +59,7 @@ type stagedBody struct {
 // StartStager serves StageFragment on endpoint.
 func StartStager(endpoint *peer.Endpoint, memoryBytes int64) *Stager {
 	s := newStager(memoryBytes)
-	StageFragment.HandleWithBodies(endpoint, func(_ context.Context, from cluster.NodeID, position *StagingPosition, bodies []*buffer.Buffer) (*peer.Empty, []*buffer.Buffer, error) {
+	shardrpc.StageFragment.HandleWithBodies(endpoint, func(_ context.Context, from cluster.NodeID, position *shardrpc.StagingPosition, bodies []*buffer.Buffer) (*peer.Empty, []*buffer.Buffer, error) {
 		if len(bodies) != 1 || bodies[0] == nil {
 			return nil, nil, fmt.Errorf("stage request has %d bodies, expected 1", len(bodies))
 		}
@@ -89,9 +73,9 @@ func newStager(memoryBytes int64) *Stager {
 }
 
 // findOrAddBody returns the body that size bytes at position belong to.
-func (s *Stager) findOrAddBody(sender cluster.NodeID, position *StagingPosition, size int) (*stagedBody, error) {
+func (s *Stager) findOrAddBody(sender cluster.NodeID, position *shardrpc.StagingPosition, size int) (*stagedBody, error) {
 	offset, maxSize := int(position.Offset), int(position.MaxSize)
-	if maxSize > chunk.MaxStoredSize || offset%FragmentSize != 0 || offset+size > maxSize {
+	if maxSize > chunk.MaxStoredSize || offset%shardrpc.FragmentSize != 0 || offset+size > maxSize {
 		return nil, fmt.Errorf("%d bytes at offset %d are no part of a body of at most %d bytes", size, offset, maxSize)
 	}
 	key := streamKey{sender, position.StreamID, position.MaxSize}
@@ -133,21 +117,21 @@ func (s *Stager) removeBody(body *stagedBody, isExpired bool) {
 	})
 }
 
-func (s *Stager) addFragment(sender cluster.NodeID, position *StagingPosition, fragment []byte) error {
-	if len(fragment) != FragmentSize {
-		return fmt.Errorf("fragment has %d bytes, expected %d", len(fragment), FragmentSize)
+func (s *Stager) addFragment(sender cluster.NodeID, position *shardrpc.StagingPosition, fragment []byte) error {
+	if len(fragment) != shardrpc.FragmentSize {
+		return fmt.Errorf("fragment has %d bytes, expected %d", len(fragment), shardrpc.FragmentSize)
 	}
-	body, err := s.findOrAddBody(sender, position, FragmentSize)
+	body, err := s.findOrAddBody(sender, position, shardrpc.FragmentSize)
 	if err != nil {
 		return err
 	}
 	body.mutex.Lock()
 	defer body.mutex.Unlock()
-	bit := uint64(1) << (position.Offset / FragmentSize)
+	bit := uint64(1) << (position.Offset / shardrpc.FragmentSize)
 	if body.data == nil || body.fragmentMask&bit != 0 {
 		return ErrNotStaged
 	}
-	destination := body.data.Bytes()[position.Offset:][:FragmentSize]
+	destination := body.data.Bytes()[position.Offset:][:shardrpc.FragmentSize]
 	copy(destination, fragment)
 	body.hasher.AddBlocks(destination, int(position.Offset))
 	body.fragmentMask |= bit
@@ -160,7 +144,7 @@ func (s *Stager) addFragment(sender cluster.NodeID, position *StagingPosition, f
 
 // StoreVerified passes the body of request to store if it matches the reference. data is the whole body or, with
 // request.Staged, what follows its fragments.
-func (s *Stager) StoreVerified(ctx context.Context, sender cluster.NodeID, request *StoreRequest, data *buffer.Buffer, store func(*buffer.Buffer) error) error {
+func (s *Stager) StoreVerified(ctx context.Context, sender cluster.NodeID, request *shardrpc.StoreRequest, data *buffer.Buffer, store func(*buffer.Buffer) error) error {
 	position, reference := request.Staged, request.Reference
 	if position == nil {
 		if err := reference.VerifyBuffer(data); err != nil {
@@ -188,7 +172,7 @@ func (s *Stager) StoreVerified(ctx context.Context, sender cluster.NodeID, reque
 }
 
 // addRemainder waits for the fragments before position, and returns the whole body, which no longer changes.
-func (b *stagedBody) addRemainder(ctx context.Context, position *StagingPosition, remainder []byte) (*buffer.Buffer, error) {
+func (b *stagedBody) addRemainder(ctx context.Context, position *shardrpc.StagingPosition, remainder []byte) (*buffer.Buffer, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClaimed || position.ConfirmedMask&^b.fragmentMask != 0 {
@@ -196,7 +180,7 @@ func (b *stagedBody) addRemainder(ctx context.Context, position *StagingPosition
 	}
 	b.isClaimed = true
 	b.expiry.Stop()
-	for expectedMask := uint64(1)<<(position.Offset/FragmentSize) - 1; b.data != nil && expectedMask&^b.fragmentMask != 0; {
+	for expectedMask := uint64(1)<<(position.Offset/shardrpc.FragmentSize) - 1; b.data != nil && expectedMask&^b.fragmentMask != 0; {
 		b.mutex.Unlock()
 		select {
 		case <-b.changed:

@@ -14,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -54,7 +54,7 @@ func (f *fixture) storeBody(key string, content []byte, holders ...*machine) *ob
 	stored := chunk.Stored{Reference: chunk.NewReference(chunk.NewID(f.getShardState().Epoch, uint64(time.Now().UnixNano()), rand.Uint64()), content)}
 	for _, holder := range holders {
 		endpoint := holder.GetNode().Endpoint
-		response, _, err := replica.StoreBody.CallWithBodies(f.t.Context(), endpoint, endpoint.Node(), &replica.StoreRequest{Shard: onlyShard, Reference: stored.Reference}, body)
+		response, _, err := shardrpc.StoreBody.CallWithBodies(f.t.Context(), endpoint, endpoint.Node(), &shardrpc.StoreRequest{Shard: onlyShard, Reference: stored.Reference}, body)
 		require.NoError(f.t, err)
 		stored.Receipts = append(stored.Receipts, response.Receipt)
 	}

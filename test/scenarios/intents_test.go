@@ -15,8 +15,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
-	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
@@ -29,7 +29,7 @@ import (
 // holders, and expects it as the key's content if there are any.
 func (f *fixture) buildIntent(key string, holders ...*machine) *object.Command {
 	n := f.waitForLeader(onlyShard).GetNode()
-	response, err := replica.GetRoute.Call(f.t.Context(), n.Endpoint, n.Endpoint.Node(), &replica.RouteRequest{Shard: onlyShard})
+	response, err := shardrpc.GetRoute.Call(f.t.Context(), n.Endpoint, n.Endpoint.Node(), &shardrpc.RouteRequest{Shard: onlyShard})
 	require.NoError(f.t, err)
 	body, sequence := buffer.Get(objectSize), uint64(time.Now().UnixNano())
 	defer body.Release()
@@ -47,7 +47,7 @@ func (f *fixture) buildIntent(key string, holders ...*machine) *object.Command {
 		command.Intent.Witnesses = append(command.Intent.Witnesses, object.Witness{Replica: voter, LedgerID: 1, DiskSetID: diskSetID})
 	}
 	for _, holder := range holders {
-		stored, _, err := replica.StoreBody.CallWithBodies(f.t.Context(), n.Endpoint, holder.GetNode().Endpoint.Node(), &replica.StoreRequest{Shard: onlyShard, Reference: reference}, body)
+		stored, _, err := shardrpc.StoreBody.CallWithBodies(f.t.Context(), n.Endpoint, holder.GetNode().Endpoint.Node(), &shardrpc.StoreRequest{Shard: onlyShard, Reference: reference}, body)
 		require.NoError(f.t, err)
 		require.NotZero(f.t, stored.Receipt)
 		f.objects[key] = content
@@ -71,12 +71,12 @@ func (f *fixture) putWithoutDecision(holder *machine, key string) {
 
 func TestLeaderRefusesTheIntentOfAnEarlierGateway(t *testing.T) {
 	runCommitScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
-		proposeIntent := peer.Method[replica.ProposeRequest, replica.ProposeResponse]{Name: "shard.intent", Class: transport.ClassMetadata}
+		proposeIntent := peer.Method[shardrpc.ProposeRequest, shardrpc.ProposeResponse]{Name: "shard.intent", Class: transport.ClassMetadata}
 		command := f.buildIntent(commitKey)
 		command.Intent = nil
-		response, err := proposeIntent.Call(t.Context(), first.GetNode().Endpoint, leader.GetNode().Endpoint.Node(), &replica.ProposeRequest{Shard: onlyShard, Command: command})
+		response, err := proposeIntent.Call(t.Context(), first.GetNode().Endpoint, leader.GetNode().Endpoint.Node(), &shardrpc.ProposeRequest{Shard: onlyShard, Command: command})
 		require.NoError(t, err)
-		require.Equal(t, &replica.ProposeResponse{Refusal: replica.RefusalNoIntent}, response)
+		require.Equal(t, &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNoIntent}, response)
 		f.requireObjects(second)
 	})
 }

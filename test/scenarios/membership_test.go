@@ -12,9 +12,9 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
-	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -235,7 +235,7 @@ func TestNodeWithoutTheSecretOrFromAnotherClusterIsRefused(t *testing.T) {
 		for _, refused := range []*machine{wrongSecret, foreign} {
 			require.NotEqual(t, http.StatusOK, send(refused, http.MethodGet, formatKey(0), nil).Status)
 			if n := refused.GetNode(); n != nil {
-				_, err := replica.GetRoute.CallAddress(t.Context(), n.Endpoint, transporttest.GetAddress(0), &replica.RouteRequest{Shard: onlyShard})
+				_, err := shardrpc.GetRoute.CallAddress(t.Context(), n.Endpoint, transporttest.GetAddress(0), &shardrpc.RouteRequest{Shard: onlyShard})
 				require.Error(t, err)
 			}
 			refused.Kill()

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -173,8 +173,8 @@ func TestFalseReportOfABadBodyDeletesNothing(t *testing.T) {
 		reporter, holder, _ := f.getShardMachines()
 		f.putObjects(reporter, 1)
 		f.requireHealed()
-		request := &replica.BodyRequest{Shard: onlyShard, ID: f.listBodies(holder)[0]}
-		_, err := replica.ReportBadBody.Call(t.Context(), reporter.GetNode().Endpoint, holder.GetNode().Endpoint.Node(), request)
+		request := &shardrpc.BodyRequest{Shard: onlyShard, ID: f.listBodies(holder)[0]}
+		_, err := shardrpc.ReportBadBody.Call(t.Context(), reporter.GetNode().Endpoint, holder.GetNode().Endpoint.Node(), request)
 		require.NoError(t, err)
 		require.Len(t, f.listBodies(holder), 1)
 	})

@@ -8,9 +8,9 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
-	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -98,7 +98,7 @@ func (r *run) callAllNodes(ctx context.Context, caller *host) error {
 		if source == nil || target == nil {
 			return fmt.Errorf("%s or %s is not running", caller, h)
 		}
-		if _, err := replica.GetRoute.Call(ctx, source.Endpoint, target.Endpoint.Node(), &replica.RouteRequest{}); err != nil {
+		if _, err := shardrpc.GetRoute.Call(ctx, source.Endpoint, target.Endpoint.Node(), &shardrpc.RouteRequest{}); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,5 @@
-package replica
+// Package shardrpc defines the peer methods with which gateways and the admin API call the replicas of a shard.
+package shardrpc
 
 import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
@@ -6,8 +7,6 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
-	"github.com/kavrel/kavrel/internal/repair"
-	"github.com/kavrel/kavrel/internal/shard"
 )
 
 // Peer methods that a gateway calls.
@@ -16,10 +15,12 @@ var (
 	GetRoute = peer.Method[RouteRequest, RouteResponse]{Name: "shard.route", Class: transport.ClassMetadata}
 	// StoreBody takes one body, verifies it, and answers once it is durable.
 	StoreBody = peer.Method[StoreRequest, StoreResponse]{Name: "shard.store", Class: transport.ClassBody}
+	// StageFragment puts a part of a body into memory for a later StoreBody. It promises nothing.
+	StageFragment = peer.Method[StagingPosition, peer.Empty]{Name: "shard.stage", Class: transport.ClassBody}
 	// ReadBody returns one unverified body or its ranges, RefusalMissingBody or RefusalUnreadableBody.
 	ReadBody = peer.Method[ReadRequest, BodyResponse]{Name: "shard.read", Class: transport.ClassBody}
 	// ReportBadBody makes the holder recheck its copy and replace it if it is bad.
-	ReportBadBody = repair.RecheckBody
+	ReportBadBody = peer.Method[BodyRequest, peer.Empty]{Name: "repair.recheck", Class: transport.ClassMetadata}
 	// Propose is served by the leader and answers after apply. An error means that the outcome is unknown.
 	Propose = peer.Method[ProposeRequest, ProposeResponse]{Name: "shard.propose", Class: transport.ClassMetadata}
 	// GetTerm is answered by any member from its local state.
@@ -70,7 +71,7 @@ type Route struct {
 
 // IsEpochOpen reports whether the replica accepted chunks of epoch.
 func (r *Route) IsEpochOpen(epoch chunk.Epoch) bool {
-	return shard.State{Epoch: r.Epoch, OldestOpenEpoch: r.OldestOpenEpoch}.IsEpochOpen(epoch)
+	return r.OldestOpenEpoch <= epoch && epoch <= r.Epoch
 }
 
 // RouteRequest is the argument of GetRoute and GetTerm.
@@ -92,13 +93,27 @@ type TermResponse struct {
 	Term    uint64            `cbor:"2,keyasint,omitempty"`
 }
 
+// FragmentSize is the unit of staging. Each fragment of a body has one bit in a mask.
+const FragmentSize = chunk.MaxSize / 64
+
+// StagingPosition locates the bytes of a request in a staged body.
+type StagingPosition struct {
+	// StreamID is unique among the bodies of its sender.
+	StreamID uint64 `cbor:"1,keyasint,omitempty"`
+	// MaxSize bounds the size of the body, and Offset is a multiple of FragmentSize.
+	MaxSize uint32 `cbor:"2,keyasint,omitempty"`
+	Offset  uint32 `cbor:"3,keyasint,omitempty"`
+	// ConfirmedMask, in a StoreRequest, has the fragments that were answered. The others are still in flight.
+	ConfirmedMask uint64 `cbor:"4,keyasint,omitempty"`
+}
+
 // StoreRequest is the argument of StoreBody.
 type StoreRequest struct {
 	Shard     cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Reference chunk.Reference `cbor:"2,keyasint"`
-	// Staged, from cluster version 2 on, means that the request carries only what follows the staged fragments.
+	// Staged means that the request carries only what follows the staged fragments.
 	Staged *StagingPosition `cbor:"3,keyasint,omitempty"`
-	// IsPredicted, from cluster version 2 on, means that the caller has guessed the epoch and needs the route.
+	// IsPredicted means that the caller has guessed the epoch and needs the route.
 	IsPredicted bool `cbor:"10,keyasint,omitempty"`
 	// The release of cluster.Version2 uses key 20.
 }
@@ -123,7 +138,10 @@ type ReadRequest struct {
 }
 
 // BodyRequest is the argument of ReportBadBody.
-type BodyRequest = repair.BodyRequest
+type BodyRequest struct {
+	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	ID    chunk.ID        `cbor:"2,keyasint"`
+}
 
 // BodyResponse is the result of ReadBody.
 type BodyResponse struct {
