@@ -145,9 +145,6 @@ func TestConditionOfAMultipartUploadHoldsAtItsCompletion(t *testing.T) {
 	f.requireSuccess("POST", winner, document)
 	f.requireCode("PreconditionFailed", "POST", loser, f.uploadOnlyPart(loser, "lost"))
 	f.requireContents("a", "second")
-
-	f.setClusterVersion(cluster.Version2)
-	f.requireCode("NotImplemented", "POST", "/photos/b?uploads", "", "If-None-Match", "*")
 }
 
 func TestAttributeChangeHonoursConditions(t *testing.T) {
@@ -162,9 +159,6 @@ func TestAttributeChangeHonoursConditions(t *testing.T) {
 	require.Equal(t, "none", getACL())
 	f.requireSuccess("PUT", "/photos/a?acl", "", aclHeader, privateACL, "If-Match", etag)
 	require.Equal(t, privateACL, getACL())
-
-	f.setClusterVersion(cluster.Version2)
-	f.requireCode("NotImplemented", "DELETE", "/photos/a?tagging", "", "If-Match", etag)
 }
 
 func TestFormHonoursConditionsAndExpandsTheFileName(t *testing.T) {

@@ -106,14 +106,6 @@ func (r *request) acceptAccessKey(key *cluster.AccessKey) error {
 	return nil
 }
 
-// getShardCaller returns the Caller of the request's commands and queries.
-func (r *request) getShardCaller() object.Caller {
-	if r.hasClusterVersion(cluster.Version3) {
-		return r.caller
-	}
-	return object.Caller{}
-}
-
 // confirmAccessKey precedes a change of a bucket, which no shard authorizes.
 func (r *request) confirmAccessKey() (err error) {
 	if r.caller != (object.Caller{}) {

@@ -18,7 +18,7 @@ func (r *request) queryBeforeBody(query *object.Query) *object.QueryResult {
 	if r.body.awaitsContinue && r.http.ContentLength != 0 && !r.isPossibleRetry() {
 		ctx, cancel := context.WithTimeout(r.ctx, earlyQueryTimeout)
 		defer cancel()
-		query.Bucket, query.Key, query.Caller = r.bucket.ID, r.key, r.getShardCaller()
+		query.Bucket, query.Key, query.Caller = r.bucket.ID, r.key, r.caller
 		if result, err := r.server.backend.Query(ctx, r.bucket, query); err == nil {
 			return result
 		}

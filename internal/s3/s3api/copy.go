@@ -62,7 +62,7 @@ func (r *request) openCopySource() (*copySource, error) {
 		err = object.ErrAccessDenied
 	}
 	source.conditions = parseReadConditions(r.http.Header, copySourceHeader+"-")
-	source.caller = r.getShardCaller()
+	source.caller = r.caller
 	return &source, err
 }
 
@@ -251,17 +251,9 @@ func (r *request) commitObjectCopy(put *object.Put) (result *object.Result, err 
 		// A change of metadata must not bring back data or tags that a concurrent request has replaced.
 		if c.isOntoItself(r) {
 			put.SourceSequence, put.KeepsTags = version.Sequence, !c.replacesTags
-			put.KeepsPrivate = c.inheritsPrivate && r.hasClusterVersion(cluster.Version3)
-		}
-		// Cluster version 1 ignores SourceSequence.
-		pinsSource := c.isOntoItself(r) && c.conditions == object.Conditions{}
-		if pinsSource {
-			put.Conditions.IfMatch = version.ETag
+			put.KeepsPrivate = c.inheritsPrivate
 		}
 		result, err = r.storeObject(put, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
-		if pinsSource && errors.Is(err, object.ErrPreconditionFailed) {
-			return object.ErrVersionChanged
-		}
 		return err
 	})
 	return addDigests(result, put.ETag, put.Checksum), err
@@ -298,7 +290,7 @@ func (r *request) replaceMetadata(c *objectCopy) (*object.Result, error) {
 	}
 	return r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
 		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions, KeepsTags: !c.replacesTags,
-		KeepsPrivate: c.inheritsPrivate && r.hasClusterVersion(cluster.Version3),
+		KeepsPrivate: c.inheritsPrivate,
 	}})
 }
 
@@ -331,7 +323,7 @@ func (r *request) commitPartCopy() (result *object.Result, err error) {
 		return nil, err
 	}
 	err = r.streamCopy(source, byteRange, func() error { return nil }, func(version *object.Version, payload *payloadReader) (err error) {
-		part.IsSourcePrivate = version.Attributes.IsPrivate && r.hasClusterVersion(cluster.Version3)
+		part.IsSourcePrivate = version.Attributes.IsPrivate
 		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)
 		result, err = r.runUpload(&object.Command{PutPart: part}, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
 		return err

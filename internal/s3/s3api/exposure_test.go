@@ -162,10 +162,11 @@ func TestKeyThatCannotDeleteChangesOnlyItsOwnUploads(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, camera.send("DELETE", camera.createUpload("b"), "").status)
 	f.requireSuccess("DELETE", camera.createUpload("b"), "")
 
-	f.setClusterVersion(cluster.Version2)
-	ownerless := camera.createUpload("c")
-	camera.requireCode("AccessDenied", "DELETE", ownerless, "")
-	f.setClusterVersion(cluster.Version3)
+	// An upload of cluster version 1 or 2 has no owner.
+	bucket := f.backend.GetMap().Buckets["photos"]
+	created, err := f.backend.Mutate(t.Context(), bucket, &object.Command{Key: "c", CreateUpload: &object.CreateUpload{}})
+	require.NoError(t, err)
+	ownerless := "/photos/c?uploadId=" + created.Upload.ID.String()
 	camera.requireCode("AccessDenied", "DELETE", ownerless, "")
 	camera.requireSuccess("POST", ownerless, camera.uploadOnlyPart(ownerless, "video"))
 }

@@ -49,7 +49,7 @@ func getObject(r *request) error {
 
 func (d *download) parseRequest() (err error) {
 	r := d.request
-	d.query = object.Query{Bucket: r.bucket.ID, Caller: r.getShardCaller(), Key: r.key, Get: &d.get}
+	d.query = object.Query{Bucket: r.bucket.ID, Caller: r.caller, Key: r.key, Get: &d.get}
 	d.get = object.GetQuery{IsHead: r.http.Method == http.MethodHead, Range: parseRange(r.getHeader("Range"))}
 	if d.get.VersionID, err = r.getVersionID(); err != nil {
 		return err

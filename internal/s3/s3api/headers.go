@@ -130,12 +130,10 @@ func (r *request) parseConditions(header http.Header) (conditions object.Conditi
 	return conditions, checkHeaderText("If-None-Match", conditions.IfNoneMatch)
 }
 
-// parseVersion3Conditions returns the preconditions of a request that replaces no data, which need cluster.Version3.
-func (r *request) parseVersion3Conditions() (object.Conditions, error) {
+// parseUpdateConditions returns the preconditions of a request that replaces no data.
+func (r *request) parseUpdateConditions() (object.Conditions, error) {
 	conditions, err := r.parseConditions(r.http.Header)
-	if conditions.IsOverwriteDenied = false; err == nil && conditions != (object.Conditions{}) {
-		err = r.checkClusterVersion(cluster.Version3, "A condition on this operation")
-	}
+	conditions.IsOverwriteDenied = false
 	return conditions, err
 }
 

@@ -220,11 +220,6 @@ func putBucketLifecycle(r *request) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(rules, func(rule cluster.LifecycleRule) bool { return rule.IsEmptyFilterConfirmed }) {
-		if err := r.checkClusterVersion(cluster.Version3, "An enabled lifecycle rule for the whole bucket"); err != nil {
-			return err
-		}
-	}
 	return r.setLifecycleRules(http.StatusOK, rules)
 }
 

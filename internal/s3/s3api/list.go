@@ -8,7 +8,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
@@ -41,9 +40,7 @@ func (r *request) queryListing(kind object.ListKind, after object.Marker, limitN
 		return nil, object.ErrInvalidArgument.WithMessage("Value %q of encoding-type is not url.", page.EncodingType)
 	}
 	query := &object.ListQuery{Kind: kind, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), After: after, Limit: limit}
-	if !permitList.isGrantedTo(r.accessKey, r.bucketName, query.Prefix) {
-		query.OmitsPrivate = r.hasClusterVersion(cluster.Version3)
-	}
+	query.OmitsPrivate = !permitList.isGrantedTo(r.accessKey, r.bucketName, query.Prefix)
 	page.Prefix, page.Delimiter = page.encodeText(query.Prefix), page.encodeText(query.Delimiter)
 	if limit == 0 {
 		return page, r.confirmBucket(r.bucket)

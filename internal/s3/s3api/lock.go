@@ -85,9 +85,6 @@ func (r *request) parseRetention(mode cluster.RetentionMode, untilText string, e
 		return object.Retention{}, object.ErrInvalidArgument.WithMessage("Retention date %q is after the year 9999 in UTC.", untilText)
 	}
 	if !until.After(r.startTime) {
-		if !r.hasShardTime() {
-			return object.Retention{}, object.NewPastRetentionError(until)
-		}
 		r.pastRetentionUnixMilli = new(until.UnixMilli())
 	}
 	return object.Retention{Mode: mode, UntilUnixMilli: until.UnixMilli()}, nil

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 )
 
@@ -86,12 +85,10 @@ func createMultipartUpload(r *request) (err error) {
 	if create.Attributes, err = r.parseAttributes(r.http.Header); err != nil {
 		return err
 	}
-	if create.Conditions, err = r.parseVersion3Conditions(); err != nil {
+	if create.Conditions, err = r.parseUpdateConditions(); err != nil {
 		return err
 	}
-	if r.hasClusterVersion(cluster.Version3) {
-		create.OwnerKeyID, create.InheritsPrivate = r.accessKey.ID, r.inheritsPrivate()
-	}
+	create.OwnerKeyID, create.InheritsPrivate = r.accessKey.ID, r.inheritsPrivate()
 	if create.ChecksumAlgorithm, err = parseOptionalAlgorithm(r.getHeader(algorithmHeader)); err != nil {
 		return err
 	}
@@ -125,7 +122,7 @@ func (r *request) parsePutPart() (*object.PutPart, error) {
 
 // getRequiredUploadOwner confines a key that cannot delete to its own uploads: a new part or a completion discards data too.
 func (r *request) getRequiredUploadOwner() string {
-	if r.accessKey.IsDeleteDenied && r.hasClusterVersion(cluster.Version3) {
+	if r.accessKey.IsDeleteDenied {
 		return r.accessKey.ID
 	}
 	return ""
@@ -200,7 +197,7 @@ func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 	lock, lockErr := r.parseLockHeaders(r.http.Header)
 	acl := r.getHeader(aclHeader)
 	hasAttributes := len(metadata.User)+len(tags) > 0 || acl != "" || lock != object.Lock{}
-	if err := cmp.Or(metadataErr, tagErr, lockErr); err != nil || !hasAttributes || !r.hasClusterVersion(cluster.Version3) {
+	if err := cmp.Or(metadataErr, tagErr, lockErr); err != nil || !hasAttributes {
 		return err
 	}
 	result, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: id, IncludesAttributes: true}})
@@ -241,7 +238,7 @@ func (r *request) checkChecksumType(complete *object.CompleteUpload) error {
 }
 
 func (r *request) parseCompleteUpload() (complete *object.CompleteUpload, err error) {
-	complete = &object.CompleteUpload{DefaultRetention: r.addDefaultRetention(object.Lock{}).Retention, RequiredOwnerKeyID: r.getRequiredUploadOwner()}
+	complete = &object.CompleteUpload{RequiredOwnerKeyID: r.getRequiredUploadOwner()}
 	if complete.UploadID, err = r.getUploadID(); err != nil {
 		return nil, err
 	}
@@ -312,9 +309,6 @@ func abortMultipartUpload(r *request) error {
 		return err
 	}
 	abort := &object.AbortUpload{UploadID: uploadID, RequiredOwnerKeyID: r.getRequiredUploadOwner()}
-	if r.accessKey.IsDeleteDenied && abort.RequiredOwnerKeyID == "" {
-		return object.ErrAccessDenied.WithMessage("A key that cannot delete can abort its uploads only from cluster version %d on.", cluster.Version3)
-	}
 	if _, err := r.runCommand(&object.Command{AbortUpload: abort}); err != nil {
 		return err
 	}

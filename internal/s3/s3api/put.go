@@ -3,7 +3,6 @@ package s3api
 import (
 	"net/http"
 
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 )
 
@@ -29,25 +28,13 @@ func putObject(r *request) (err error) {
 	return r.writeStatus(http.StatusOK)
 }
 
-// hasShardTime reports whether shards decide retention by the clocks of their voters.
-func (r *request) hasShardTime() bool { return r.hasClusterVersion(cluster.Version2) }
-
 func (r *request) hasClusterVersion(version uint32) bool {
 	m := r.server.backend.GetMap()
 	return m != nil && m.ClusterVersion >= version
 }
 
-// addDefaultRetention completes lock unless the shard does.
-func (r *request) addDefaultRetention(lock object.Lock) object.Lock {
-	if r.hasShardTime() {
-		return lock
-	}
-	return lock.WithDefaultRetention(r.bucket.ObjectLock, r.startTime)
-}
-
 // storeObject commits put and sets the headers of the new version.
 func (r *request) storeObject(put *object.Put, body object.Body) (*object.Result, error) {
-	put.Attributes.Lock = r.addDefaultRetention(put.Attributes.Lock)
 	result, err := r.runUpload(&object.Command{Put: put}, body)
 	if err == nil {
 		r.setHeader(versionIDHeader, result.VersionID.String())

@@ -79,9 +79,6 @@ func TestRuleForTheWholeBucketReadsAsItActs(t *testing.T) {
 		bucket.LifecycleRules = []cluster.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}
 	})
 	requireActive(false, "Disabled")
-	f.setClusterVersion(cluster.Version2)
-	f.requireCode("NotImplemented", "PUT", "/photos?lifecycle", document)
-	f.setClusterVersion(cluster.Version3)
 	f.requireSuccess("PUT", "/photos?lifecycle", document)
 	requireActive(true, "Enabled")
 }

@@ -92,7 +92,7 @@ func (r *request) confirmBucket(bucket *cluster.Bucket) error {
 	defer cancel()
 	answers := make(chan error, confirmationQueryCount)
 	for index := range confirmationQueryCount {
-		query := &object.Query{Bucket: bucket.ID, Caller: r.getShardCaller(), Key: fmt.Sprint(r.id, index), Get: &object.GetQuery{IsHead: true}}
+		query := &object.Query{Bucket: bucket.ID, Caller: r.caller, Key: fmt.Sprint(r.id, index), Get: &object.GetQuery{IsHead: true}}
 		queries.Go(func() {
 			result, err := r.server.backend.Query(ctx, bucket, query)
 			if err == nil && !errors.Is(result.Error.AsError(), object.ErrNoSuchKey) {
@@ -141,7 +141,7 @@ func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) e
 }
 
 func (r *request) prepareCommand(command *object.Command) {
-	command.Key, command.Call, command.Caller = r.key, r.newCall(), r.getShardCaller()
+	command.Key, command.Call, command.Caller = r.key, r.newCall(), r.caller
 	command.PastRetentionUnixMilli = r.pastRetentionUnixMilli
 	if r.hasImpliedACL {
 		command.MarkImpliedACL()
@@ -175,7 +175,7 @@ func unwrapResult(result *object.Result, err error) (*object.Result, error) {
 
 // runQuery queries the request's bucket and key.
 func (r *request) runQuery(query *object.Query) (*object.QueryResult, error) {
-	query.Bucket, query.Key, query.Caller = r.bucket.ID, r.key, r.getShardCaller()
+	query.Bucket, query.Key, query.Caller = r.bucket.ID, r.key, r.caller
 	result, err := r.server.backend.Query(r.ctx, r.bucket, query)
 	if err != nil {
 		return nil, err
@@ -214,7 +214,7 @@ func (r *request) updateVersion(status int, update *object.UpdateVersion) (err e
 	if update.VersionID, err = r.getVersionID(); err != nil {
 		return err
 	}
-	conditions, err := r.parseVersion3Conditions()
+	conditions, err := r.parseUpdateConditions()
 	if err != nil {
 		return err
 	}
