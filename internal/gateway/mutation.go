@@ -63,8 +63,8 @@ func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, err
 	retry := m.shard.newRetry()
 	for {
 		// An earlier command of the same upload may have refreshed m.bucket.
-		if m.command.HasImpliedACL() && !m.bucket.IsKeyPublic(m.command.Key) {
-			return nil, object.ErrServiceUnavailable.WithMessage("Bucket %q stopped making the key public during this public-read request.", m.bucket.Name)
+		if err := m.command.Reauthorize(m.bucket); err != nil {
+			return nil, err
 		}
 		if !m.hasUnknownOutcome {
 			epoch, err := m.shard.selectRequestEpoch(ctx)
@@ -93,7 +93,6 @@ func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, err
 			if err != nil {
 				return nil, err
 			}
-			// The right to write depends on the access key alone, so the command needs no new authorization.
 			m.bucket = current
 			m.command.SetBucket(current)
 		default:
@@ -115,8 +114,6 @@ func (m *mutation) adoptRecreatedBucket() bool {
 	case !deleted.IsRoutedByName || !current.IsRoutedByName || deleted.PrefixDepth != current.PrefixDepth:
 	case !slices.Equal(deleted.Predecessors, current.Predecessors):
 	case deleted.ObjectLock.IsEnabled && !current.ObjectLock.IsEnabled, deleted.HasPublicObjects && !current.HasPublicObjects:
-	case deleted.IsKeyPublic(m.command.Key) && !current.IsKeyPublic(m.command.Key):
-		// The command omits the ACL public-read if its bucket made the key public.
 	default:
 		m.bucket = current
 		m.command.SetBucket(current)

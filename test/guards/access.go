@@ -13,10 +13,10 @@ func listAccessGuards() []guard {
 		{"P1", "a key that cannot delete cannot overwrite",
 			"internal/shard/put.go", "conditions.IsOverwriteDenied", "false", nameS3Test("TestKeyThatCannotDeleteDestroysNoVersion")},
 		{"S3", "a bucket's settings need their own right",
-			"internal/s3/s3api/authorize.go", " && accessKey.CanConfigure", "", nameS3Test("TestEveryOperationRefusesCallersOutsideTheirScope")},
+			"internal/s3/policy/compile.go", "if !key.CanConfigure {", "if false {", nameS3Test("TestEveryOperationRefusesCallersOutsideTheirScope")},
 		{"S3", "one public object publishes no other",
-			"internal/s3/s3api/public.go", "(version.Attributes.IsPublic || bucket.IsKeyPublic(key))", "true", nameS3Test("TestPublicObjectInPrivateBucket")},
-		{"I11", "a policy or public object waits for version 2",
-			"internal/s3/s3api/public.go", "actual < required", "false", nameS3Test("TestUpgradeMakesNoStoredObjectPublic")},
+			"internal/s3/policy/compile.go", "acl == UnreadACL && bucket.HasPublicObjects", "followsBucket && bucket.HasPublicObjects", nameS3Test("TestPublicObjectInPrivateBucket")},
+		{"S3", "a write is authorized again under new bucket settings",
+			"internal/s3/s3api/store.go", "command.SetAuthorizer(r)", "", nameS3Test("TestWriteIsAuthorizedAgainUnderNewSettings")},
 	}
 }

@@ -54,8 +54,8 @@ type Command struct {
 	Intent    *Intent    `cbor:"81,keyasint,omitzero"`
 	// Caller is checked by the leader, which leaves it out of the log entry.
 	Caller Caller `cbor:"53,keyasint,omitzero"`
-	// hasImpliedACL is not encoded, since only the gateway reads it.
-	hasImpliedACL bool
+	// authorizer is not encoded, since only the gateway uses it.
+	authorizer Authorizer
 	// Call is nil unless the client identified its call. It needs cluster.Version2, as do RenewCall and FailCall.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 
@@ -95,11 +95,26 @@ func (c *Command) SetBucket(bucket *cluster.Bucket) {
 	c.Bucket, c.ObjectLock = NewBucketState(bucket), bucket.ObjectLock
 }
 
-// MarkImpliedACL records that the command omits the requested ACL public-read, because its bucket makes Key public.
-func (c *Command) MarkImpliedACL() { c.hasImpliedACL = true }
+// Authorizer has authorized a command under one record of its bucket.
+type Authorizer interface {
+	// Reauthorize returns the refusal of the command under bucket, or nil. It may be called concurrently.
+	Reauthorize(bucket *cluster.Bucket) error
+}
 
-// HasImpliedACL reports whether MarkImpliedACL was called.
-func (c *Command) HasImpliedACL() bool { return c.hasImpliedACL }
+// SetAuthorizer makes Reauthorize ask authorizer.
+func (c *Command) SetAuthorizer(authorizer Authorizer) { c.authorizer = authorizer }
+
+// Reauthorize precedes each proposal of the command, because bucket may be newer than the record that authorized it.
+// Its error is retryable, since an earlier proposal may have taken effect.
+func (c *Command) Reauthorize(bucket *cluster.Bucket) error {
+	if c.authorizer == nil || bucket == nil {
+		return nil
+	}
+	if err := c.authorizer.Reauthorize(bucket); err != nil {
+		return ErrServiceUnavailable.WithMessage("The settings of bucket %q changed during the request, and now refuse it: %v", bucket.Name, err)
+	}
+	return nil
+}
 
 // GetContent returns the content that the command carries, or nil.
 func (c *Command) GetContent() *Content {

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -188,9 +187,6 @@ func getObjectACL(r *request) error {
 		return r.writeACL(noReaders)
 	case version.Attributes.IsPublic:
 		return r.writeACL(allReaders)
-	case !r.hasClusterVersion(cluster.Version3):
-		// The client may write the document back to an earlier release, which refuses the inherited-* grantees.
-		return r.writeACL(getACLReaders(r.bucket.IsPublicRead))
 	case r.bucket.IsKeyPublic(r.key):
 		return r.writeACL(inheritedPublicReaders)
 	}
@@ -205,11 +201,7 @@ func putObjectACL(r *request) error {
 	update := &object.UpdateVersion{IsPrivate: new(readers != allReaders)}
 	if readers != noReaders && readers != allReaders {
 		version, err := r.getVersion()
-		isAbsent := errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrNoSuchVersion)
 		switch {
-		case isAbsent && readers == bucketReaders && !r.hasClusterVersion(cluster.Version2):
-			// Cluster version 1 remembers only the result of a commit. It has no IsPublic, so a read would decide the same for any object.
-			update.IsPrivate = nil
 		case err != nil:
 			return r.failVersionUpdate(err)
 		case readers == inheritedPublicReaders && (version.Attributes.IsPrivate || version.Attributes.IsPublic):

@@ -57,14 +57,3 @@ func TestOnlyGrantsOfCannedACLsAreAccepted(t *testing.T) {
 	f.requireCode("InvalidArgument", "PUT", "/photos?acl", "", aclHeader, "public-ready")
 	f.requireCode("InvalidRequest", "PUT", "/photos?acl", privateDocument, aclHeader, "public-read")
 }
-
-// An earlier release refuses the inherited-* grantees, and s3cmd then leaves its copy with the bucket's ACL.
-func TestObjectACLHasNoInheritedGranteeBeforeVersion3(t *testing.T) {
-	f := newFixture(t)
-	f.setClusterVersion(cluster.Version2)
-	f.requireSuccess("PUT", "/photos/a", "data")
-	for _, acl := range []string{privateACL, publicReadACL} {
-		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, acl)
-		require.Equal(t, f.requireSuccess("GET", "/photos?acl", "").body, f.requireSuccess("GET", "/photos/a?acl", "").body)
-	}
-}

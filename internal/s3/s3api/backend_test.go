@@ -93,6 +93,9 @@ func (b *fakeBackend) Mutate(_ context.Context, bucket *cluster.Bucket, command 
 	b.callCount.Add(1)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if err := command.Reauthorize(b.GetMap().Buckets[bucket.Name]); err != nil {
+		return nil, err
+	}
 	b.index++
 	command.Version = cluster.SupportedVersion
 	command.SetBucket(bucket)

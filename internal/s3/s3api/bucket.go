@@ -11,6 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 const (
@@ -58,7 +59,7 @@ func listBuckets(r *request) error {
 		Prefix            string `xml:",omitempty"`
 	}{Owner: newOwner(), Prefix: r.query.Get("prefix")}
 	for _, name := range slices.Sorted(maps.Keys(clusterMap.Buckets)) {
-		if name <= lastName || !strings.HasPrefix(name, response.Prefix) || !permitReadInBucket.isGrantedTo(r.accessKey, name, "") {
+		if name <= lastName || !strings.HasPrefix(name, response.Prefix) || r.authorize(policy.HeadBucket, policy.Resource{BucketName: name}) == policy.Denied {
 			continue
 		}
 		if len(response.Buckets.Bucket) == limit {
@@ -78,16 +79,13 @@ func createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
-	required := permitWriteBucket
-	if template.IsPublicRead || template.ObjectLock.IsEnabled {
-		required = permitConfigureBucket
-	}
+	denial := r.authorizeCreation(template)
 	commitBucket := withChangeLog(func(r *request) error { return r.server.backend.CreateBucket(r.ctx, r.newCall(), template) })
 	var conflict error = object.ErrBucketAlreadyOwnedByYou
 	existing, err := r.findFreshBucket(r.bucketName)
 	if errors.Is(err, object.ErrNoSuchBucket) {
-		if !required.isGrantedTo(r.accessKey, r.bucketName, "") {
-			return required.newDenial()
+		if denial != nil {
+			return denial
 		}
 		if existing, err = template, commitBucket(r); errors.Is(err, object.ErrBucketAlreadyOwnedByYou) {
 			// A concurrent request has created it, perhaps with the same settings.
@@ -95,7 +93,7 @@ func createBucket(r *request) error {
 				existing, err = winner, findError
 			}
 		}
-	} else if err == nil && r.isPossibleRetry() && required.isGrantedTo(r.accessKey, r.bucketName, "") {
+	} else if err == nil && r.isPossibleRetry() && denial == nil {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
 		if r.hasFailedSync {
 			// An election can outlast optionalSyncTimeout.
@@ -118,6 +116,17 @@ func createBucket(r *request) error {
 	}
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeStatus(http.StatusOK)
+}
+
+// authorizeCreation returns the refusal of a caller who may not create a bucket with the settings of template.
+func (r *request) authorizeCreation(template *cluster.Bucket) (denial error) {
+	if template.IsPublicRead {
+		denial = r.requireRight(policy.PutBucketACL)
+	}
+	if template.ObjectLock.IsEnabled {
+		denial = cmp.Or(denial, r.requireRight(policy.PutBucketObjectLockConfiguration))
+	}
+	return cmp.Or(denial, r.requireRight(policy.CreateBucket))
 }
 
 func (r *request) parseBucketTemplate() (*cluster.Bucket, error) {

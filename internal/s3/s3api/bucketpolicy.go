@@ -144,9 +144,6 @@ func putBucketPolicy(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkClusterVersion(cluster.Version2, "A bucket policy"); err != nil {
-		return err
-	}
 	return r.setPolicy(string(data), prefixes)
 }
 

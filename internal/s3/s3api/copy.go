@@ -11,6 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 const sourceVersionIDHeader = "X-Amz-Copy-Source-Version-Id"
@@ -21,6 +22,7 @@ type copySource struct {
 	versionID       object.VersionID
 	// The remaining fields are set by openCopySource. isPublicAccess means that the caller's key does not cover the source.
 	isPublicAccess bool
+	authorize      func(policy.ObjectACL) policy.Decision
 	bucket         *cluster.Bucket
 	conditions     readConditions
 	caller         object.Caller
@@ -51,14 +53,17 @@ func parseCopySource(text string) (source copySource, err error) {
 // openCopySource authorizes reading the source exactly as a GetObject of it would be.
 func (r *request) openCopySource() (*copySource, error) {
 	source, err := parseCopySource(r.getHeader(copySourceHeader))
-	switch {
-	case err != nil:
-	case permitReadObject.isGrantedTo(r.accessKey, source.bucketName, source.key):
+	if err != nil {
+		return &source, err
+	}
+	action := policy.GetObject.SelectVersion(source.versionID != 0)
+	source.authorize = func(acl policy.ObjectACL) policy.Decision {
+		return r.authorize(action, policy.Resource{BucketName: source.bucketName, Key: source.key, Bucket: source.bucket, ACL: acl})
+	}
+	if source.isPublicAccess = source.authorize(policy.UnreadACL) != policy.AllowedToPrincipal; !source.isPublicAccess || action.CanBePublic() {
 		source.bucket, err = r.findBucket(source.bucketName)
-	case source.versionID == 0:
-		source.bucket, err = r.findPublicBucket(source.bucketName, source.key, permitReadObject)
-		source.isPublicAccess = true
-	default:
+	}
+	if err == nil && source.authorize(policy.UnreadACL) == policy.Denied {
 		err = object.ErrAccessDenied
 	}
 	source.conditions = parseReadConditions(r.http.Header, copySourceHeader+"-")
@@ -74,7 +79,7 @@ func (s *copySource) newQuery(get object.GetQuery) *object.Query {
 // checkResult returns the reason why the version in result cannot be copied, or nil.
 func (s *copySource) checkResult(result *object.QueryResult) error {
 	switch {
-	case s.isPublicAccess && checkPublicVersion(s.bucket, s.key, result.Version) != nil:
+	case s.authorize(policy.GetVersionACL(result.Version)) == policy.Denied:
 		return object.ErrAccessDenied
 	case errors.Is(result.Error.AsError(), object.ErrMethodNotAllowed):
 		return object.ErrInvalidRequest.WithMessage("The copy source is a delete marker.")

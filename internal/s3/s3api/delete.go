@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 type deleteRequest struct {
@@ -117,7 +118,7 @@ func deleteObjects(r *request) error {
 // parseDeleteItem validates and authorizes one object of a DeleteObjects request.
 func (r *request) parseDeleteItem(identifier objectIdentifier) (item object.DeleteItem, err error) {
 	switch item.Key = identifier.Key; {
-	case !permitDeleteObject.isGrantedTo(r.accessKey, r.bucketName, item.Key):
+	case r.authorize(policy.DeleteObject.SelectVersion(identifier.VersionID != nil), r.newResource(item.Key)) == policy.Denied:
 		return item, object.ErrAccessDenied
 	case item.Key == "":
 		return item, object.ErrInvalidArgument.WithMessage("The key is empty.")

@@ -150,6 +150,23 @@ func TestKeyThatCannotDeleteSetsNoTagsThatExpire(t *testing.T) {
 	require.NotEmpty(t, f.requireSuccess("HEAD", "/photos/a", "").header.Get("X-Amz-Expiration"))
 }
 
+func TestWriteIsAuthorizedAgainUnderNewSettings(t *testing.T) {
+	var rules []cluster.LifecycleRule
+	f := newInterruptedFixture(t, func(backend Backend) {
+		_ = backend.UpdateBucket(t.Context(), nil, bucketName, func(bucket *cluster.Bucket) error {
+			bucket.LifecycleRules = rules
+			return nil
+		})
+	})
+	camera := f.withKey(&cluster.AccessKey{IsDeleteDenied: true})
+	f.requireSuccess("PUT", "/photos/a", "data")
+	const document = "<Tagging><TagSet><Tag><Key>state</Key><Value>trash</Value></Tag></TagSet></Tagging>"
+	rules = []cluster.LifecycleRule{{IsEnabled: true, Tags: []cluster.Tag{{Key: "state", Value: "trash"}}, ExpirationDays: 1}}
+	camera.requireCode("ServiceUnavailable", "PUT", "/photos/a?tagging", document)
+	require.NotContains(t, f.requireSuccess("GET", "/photos/a?tagging", "").body, "trash")
+	camera.requireSuccess("PUT", "/photos/a?tagging", strings.Replace(document, "trash", "new", 1))
+}
+
 func TestKeyThatCannotDeleteChangesOnlyItsOwnUploads(t *testing.T) {
 	f := newFixture(t)
 	camera := f.withKey(&cluster.AccessKey{IsDeleteDenied: true})

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 // maxProxyBufferBytes is below proxy_max_temp_file_size in deploy/nginx.conf. Once that file is full, nginx reads nothing
@@ -67,7 +68,7 @@ func (d *download) parseRequest() (err error) {
 			continue
 		}
 		// Otherwise any visitor could have a public object served as a web page.
-		if !permitReadObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
+		if !r.hasRight(r.getAction()) {
 			return object.ErrInvalidRequest.WithMessage("The response-* parameters need a signed request.")
 		}
 		if err := checkHeaderText(parameter.Name, parameter.Value); err != nil {
@@ -92,10 +93,9 @@ func (d *download) run() error {
 // start is an object.StartDownload. It decides the conditions on the version whose bytes will follow.
 func (d *download) start(result *object.QueryResult) (io.Writer, error) {
 	r, version := d.request, result.Version
-	if !permitReadObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
-		if err := checkPublicVersion(r.bucket, r.key, version); err != nil {
-			return nil, err
-		}
+	resource := r.newResource(r.key)
+	if resource.ACL = policy.GetVersionACL(version); r.authorize(r.getAction(), resource) == policy.Denied {
+		return nil, object.ErrAccessDenied
 	}
 	if version == nil || version.IsDeleteMarker {
 		return nil, cmp.Or(r.reportQueryError(result), error(object.ErrNoSuchKey))
@@ -184,7 +184,7 @@ func (d *download) setContentHeaders() error {
 		// boto3 returns these names to the application as they are spelled here.
 		r.responseHeader["x-amz-meta-"+name] = []string{value}
 	}
-	if tagCount := len(version.Attributes.Tags); tagCount > 0 && permitReadObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
+	if tagCount := len(version.Attributes.Tags); tagCount > 0 && r.hasRight(policy.GetObjectTagging) {
 		r.setNumberHeader("X-Amz-Tagging-Count", int64(tagCount))
 	}
 	r.setLockHeaders(version.Attributes.Lock)

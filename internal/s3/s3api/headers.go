@@ -14,6 +14,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
@@ -125,7 +126,7 @@ func (r *request) parseConditions(header http.Header) (conditions object.Conditi
 	if err != nil {
 		return conditions, err
 	}
-	conditions.IsOverwriteDenied = r.accessKey.IsDeleteDenied
+	conditions.IsOverwriteDenied = r.http.Method != http.MethodDelete && !r.hasRight(policy.OverwriteObject)
 	conditions.IfNoneMatch = strings.Join(header["If-None-Match"], ",")
 	return conditions, checkHeaderText("If-None-Match", conditions.IfNoneMatch)
 }

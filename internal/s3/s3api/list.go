@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
@@ -40,7 +41,7 @@ func (r *request) queryListing(kind object.ListKind, after object.Marker, limitN
 		return nil, object.ErrInvalidArgument.WithMessage("Value %q of encoding-type is not url.", page.EncodingType)
 	}
 	query := &object.ListQuery{Kind: kind, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), After: after, Limit: limit}
-	query.OmitsPrivate = !permitList.isGrantedTo(r.accessKey, r.bucketName, query.Prefix)
+	query.OmitsPrivate = r.authorizeAction(r.bucket) != policy.AllowedToPrincipal
 	page.Prefix, page.Delimiter = page.encodeText(query.Prefix), page.encodeText(query.Delimiter)
 	if limit == 0 {
 		return page, r.confirmBucket(r.bucket)

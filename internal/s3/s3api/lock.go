@@ -6,6 +6,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 const (
@@ -224,8 +225,8 @@ func putObjectLegalHold(r *request) error {
 	if !isLegalHold(document.Status) {
 		return errMalformedXML.WithMessage("Legal hold status %q is not ON or OFF.", document.Status)
 	}
-	if document.Status == object.LegalHoldOff && !permitDeleteObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
-		return object.ErrAccessDenied.WithMessage("A key that cannot delete cannot end a legal hold.")
+	if document.Status == object.LegalHoldOff && !r.hasRight(policy.EndLegalHold) {
+		return newDenial(policy.EndLegalHold)
 	}
 	return r.updateVersion(http.StatusOK, &object.UpdateVersion{LegalHold: document.Status})
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 type completeRequest struct {
@@ -117,12 +118,12 @@ func (r *request) parsePutPart() (*object.PutPart, error) {
 		return nil, err
 	}
 	uploadID, err := r.getUploadID()
-	return &object.PutPart{UploadID: uploadID, Number: number, RequiredOwnerKeyID: r.getRequiredUploadOwner()}, err
+	return &object.PutPart{UploadID: uploadID, Number: number, RequiredOwnerKeyID: r.getRequiredUploadOwner(policy.ChangeForeignUpload)}, err
 }
 
-// getRequiredUploadOwner confines a key that cannot delete to its own uploads: a new part or a completion discards data too.
-func (r *request) getRequiredUploadOwner() string {
-	if r.accessKey.IsDeleteDenied {
+// getRequiredUploadOwner confines a caller who may not perform foreignAction to its own uploads: a new part or a completion discards data too.
+func (r *request) getRequiredUploadOwner(foreignAction policy.Action) string {
+	if !r.hasRight(foreignAction) {
 		return r.accessKey.ID
 	}
 	return ""
@@ -238,7 +239,7 @@ func (r *request) checkChecksumType(complete *object.CompleteUpload) error {
 }
 
 func (r *request) parseCompleteUpload() (complete *object.CompleteUpload, err error) {
-	complete = &object.CompleteUpload{RequiredOwnerKeyID: r.getRequiredUploadOwner()}
+	complete = &object.CompleteUpload{RequiredOwnerKeyID: r.getRequiredUploadOwner(policy.ChangeForeignUpload)}
 	if complete.UploadID, err = r.getUploadID(); err != nil {
 		return nil, err
 	}
@@ -308,7 +309,7 @@ func abortMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	abort := &object.AbortUpload{UploadID: uploadID, RequiredOwnerKeyID: r.getRequiredUploadOwner()}
+	abort := &object.AbortUpload{UploadID: uploadID, RequiredOwnerKeyID: r.getRequiredUploadOwner(policy.AbortForeignUpload)}
 	if _, err := r.runCommand(&object.Command{AbortUpload: abort}); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
@@ -133,7 +134,7 @@ func postObject(r *request) error {
 		return errKeyTooLong
 	}
 	fields.Set("Bucket", r.bucketName)
-	policy, err := r.authorizeForm(fields)
+	formPolicy, err := r.authorizeForm(fields)
 	if err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func postObject(r *request) error {
 	if put.Conditions, err = r.parseConditions(fields); err != nil {
 		return err
 	}
-	payload := &payloadReader{source: upload, size: object.UnknownSize, minSize: policy.minSize, maxSize: policy.maxSize}
+	payload := &payloadReader{source: upload, size: object.UnknownSize, minSize: formPolicy.minSize, maxSize: formPolicy.maxSize}
 	expectedMD5, err := parseContentMD5(fields)
 	if err = cmp.Or(err, payload.expectHeaderChecksum(fields)); err != nil {
 		return err
@@ -186,14 +187,14 @@ func (r *request) authorizeForm(fields http.Header) (*postPolicy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !permitWriteObject.isGrantedTo(r.accessKey, r.bucketName, r.key) {
+	if !r.hasRight(policy.PutObject) {
 		return nil, object.ErrAccessDenied
 	}
-	policy, err := parsePostPolicy(encodedPolicy)
+	formPolicy, err := parsePostPolicy(encodedPolicy)
 	if err != nil {
 		return nil, err
 	}
-	return policy, policy.checkFields(fields, r.startTime)
+	return formPolicy, formPolicy.checkFields(fields, r.startTime)
 }
 
 // parseFormAttributes treats the fields as the headers of a PutObject. It removes the signature fields.

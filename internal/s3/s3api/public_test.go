@@ -135,21 +135,3 @@ func TestPublicObjectInPrivateBucket(t *testing.T) {
 	publisher.requireMultipartUpload("", "a", publicReadACL)
 	f.requirePublic("a", true)
 }
-
-func TestUpgradeMakesNoStoredObjectPublic(t *testing.T) {
-	f := newFixture(t)
-	setVersion := func(version uint32) {
-		require.NoError(t, f.backend.updateMap(func(m *cluster.Map) error { m.ClusterVersion = version; return nil }))
-	}
-	setVersion(1)
-	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
-	f.requireSuccess("PUT", "/photos/old", "data", aclHeader, publicReadACL)
-	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, privateACL)
-	f.requireCode("NotImplemented", "PUT", "/photos/new", "data", aclHeader, publicReadACL)
-	f.requireCode("NotImplemented", "PUT", "/photos?policy", samplePolicy)
-
-	setVersion(cluster.Version2)
-	f.requireSuccess("PUT", "/photos/new", "data", aclHeader, publicReadACL)
-	f.requirePublic("new", true)
-	f.requirePublic("old", false)
-}

@@ -59,8 +59,8 @@ type request struct {
 	hasFailedSync bool
 	// pastRetentionUnixMilli is passed on as object.Command.PastRetentionUnixMilli.
 	pastRetentionUnixMilli *int64
-	// hasImpliedACL is passed on by object.Command.MarkImpliedACL.
-	hasImpliedACL bool
+	// bucketChecks are the arguments of requireOfBucket.
+	bucketChecks []func(*cluster.Bucket) error
 }
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -152,7 +152,7 @@ func (r *request) checkMap() error {
 
 // runRoute authorizes the request by the node's present map and runs its handler.
 func (r *request) runRoute() error {
-	if err := r.authorize(); err != nil {
+	if err := r.authorizeRoute(); err != nil {
 		return err
 	}
 	if err := cmp.Or(checkHeadersSupported(r.http.Header, r.route), r.checkSigV2URL()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
@@ -26,7 +27,7 @@ type route struct {
 	selector string
 	// parameters are the other query parameters that the operation understands.
 	parameters []string
-	permission permission
+	action     policy.Action
 	handle     func(*request) error
 	flags      routeFlags
 }
@@ -36,8 +37,8 @@ type routeFlags uint8
 const (
 	// isCopy requires x-amz-copy-source. No other route matches a request with that header.
 	isCopy routeFlags = 1 << iota
-	// isPublic opens the operation to everyone on a public bucket or object, unless the request names a version.
-	isPublic
+	// skipsAuthorization marks a route without an action. Its handler reveals nothing, or authorizes the request itself.
+	skipsAuthorization
 	// skipsBucketLookup leaves request.bucket nil.
 	skipsBucketLookup
 	// prefersFreshMap looks the bucket up in a synchronized map. If that fails, a shard confirms the local record.
@@ -54,60 +55,60 @@ func listRoutes() []route {
 	read := append([]string{"versionId", "partNumber"}, listOverrideParameters()...)
 	list := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
 	return []route{
-		{"ListBuckets", serviceResource, get, "", []string{"prefix", "max-buckets", "continuation-token"}, permitAnyKey, listBuckets, skipsBucketLookup},
+		{"ListBuckets", serviceResource, get, "", []string{"prefix", "max-buckets", "continuation-token"}, policy.ListAllMyBuckets, listBuckets, skipsBucketLookup},
 
-		{"ListObjectsV2", bucketResource, get, "list-type", list("max-keys", "continuation-token", "start-after", "fetch-owner"), permitList, listObjectsV2, isPublic},
-		{"ListObjectVersions", bucketResource, get, "versions", list("max-keys", "key-marker", "version-id-marker"), permitList, listObjectVersions, 0},
-		{"ListMultipartUploads", bucketResource, get, "uploads", list("max-uploads", "key-marker", "upload-id-marker"), permitList, listMultipartUploads, 0},
-		{"GetBucketLocation", bucketResource, get, "location", nil, permitReadInBucket, getBucketLocation, isPublic | prefersFreshMap},
-		{"GetBucketVersioning", bucketResource, get, "versioning", nil, permitReadInBucket, getBucketVersioning, readsSettings},
-		{"GetObjectLockConfiguration", bucketResource, get, "object-lock", nil, permitReadInBucket, getObjectLockConfiguration, readsSettings},
-		{"GetBucketAcl", bucketResource, get, "acl", nil, permitReadBucket, getBucketACL, readsSettings},
-		{"GetBucketCors", bucketResource, get, "cors", nil, permitReadBucket, getBucketCORS, readsSettings},
-		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", []string{"withUpdatedAt"}, permitReadBucket, getBucketLifecycle, readsSettings},
-		{"GetBucketPolicy", bucketResource, get, "policy", nil, permitReadBucket, getBucketPolicy, readsSettings},
-		{"GetBucketTagging", bucketResource, get, "tagging", nil, permitReadBucket, getBucketTagging, readsSettings},
-		{"ListObjects", bucketResource, get, "", list("max-keys", "marker"), permitList, listObjects, isPublic},
-		{"HeadBucket", bucketResource, head, "", nil, permitReadInBucket, headBucket, isPublic | prefersFreshMap},
-		{"PutBucketVersioning", bucketResource, put, "versioning", nil, permitConfigureBucket, putBucketVersioning, 0},
-		{"PutObjectLockConfiguration", bucketResource, put, "object-lock", nil, permitConfigureBucket, putObjectLockConfiguration, 0},
-		{"PutBucketAcl", bucketResource, put, "acl", nil, permitConfigureBucket, putBucketACL, 0},
-		{"PutBucketCors", bucketResource, put, "cors", nil, permitConfigureBucket, putBucketCORS, 0},
-		{"PutBucketLifecycleConfiguration", bucketResource, put, "lifecycle", nil, permitConfigureBucket, putBucketLifecycle, 0},
-		{"PutBucketPolicy", bucketResource, put, "policy", nil, permitConfigureBucket, putBucketPolicy, 0},
-		{"PutBucketTagging", bucketResource, put, "tagging", nil, permitConfigureBucket, putBucketTagging, 0},
-		{"CreateBucket", bucketResource, put, "", nil, permitReadInBucket, createBucket, skipsBucketLookup},
-		{"DeleteBucketCors", bucketResource, remove, "cors", nil, permitConfigureBucket, deleteBucketCORS, 0},
-		{"DeleteBucketLifecycle", bucketResource, remove, "lifecycle", nil, permitConfigureBucket, deleteBucketLifecycle, 0},
-		{"DeleteBucketPolicy", bucketResource, remove, "policy", nil, permitConfigureBucket, deleteBucketPolicy, 0},
-		{"DeleteBucketTagging", bucketResource, remove, "tagging", nil, permitConfigureBucket, deleteBucketTagging, 0},
-		{"DeleteBucket", bucketResource, remove, "", nil, permitConfigureBucket, deleteBucket, skipsBucketLookup},
-		{"DeleteObjects", bucketResource, post, "delete", nil, permitDeleteInBucket, deleteObjects, 0},
-		{"PostObject", bucketResource, post, "", nil, permitEveryone, postObject, 0},
-		{"Preflight", bucketResource, http.MethodOptions, "", nil, permitEveryone, answerPreflight, 0},
+		{"ListObjectsV2", bucketResource, get, "list-type", list("max-keys", "continuation-token", "start-after", "fetch-owner"), policy.ListBucket, listObjectsV2, 0},
+		{"ListObjectVersions", bucketResource, get, "versions", list("max-keys", "key-marker", "version-id-marker"), policy.ListBucketVersions, listObjectVersions, 0},
+		{"ListMultipartUploads", bucketResource, get, "uploads", list("max-uploads", "key-marker", "upload-id-marker"), policy.ListBucketMultipartUploads, listMultipartUploads, 0},
+		{"GetBucketLocation", bucketResource, get, "location", nil, policy.GetBucketLocation, getBucketLocation, prefersFreshMap},
+		{"GetBucketVersioning", bucketResource, get, "versioning", nil, policy.GetBucketVersioning, getBucketVersioning, readsSettings},
+		{"GetObjectLockConfiguration", bucketResource, get, "object-lock", nil, policy.GetBucketObjectLockConfiguration, getObjectLockConfiguration, readsSettings},
+		{"GetBucketAcl", bucketResource, get, "acl", nil, policy.GetBucketACL, getBucketACL, readsSettings},
+		{"GetBucketCors", bucketResource, get, "cors", nil, policy.GetBucketCORS, getBucketCORS, readsSettings},
+		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", []string{"withUpdatedAt"}, policy.GetLifecycleConfiguration, getBucketLifecycle, readsSettings},
+		{"GetBucketPolicy", bucketResource, get, "policy", nil, policy.GetBucketPolicy, getBucketPolicy, readsSettings},
+		{"GetBucketTagging", bucketResource, get, "tagging", nil, policy.GetBucketTagging, getBucketTagging, readsSettings},
+		{"ListObjects", bucketResource, get, "", list("max-keys", "marker"), policy.ListBucket, listObjects, 0},
+		{"HeadBucket", bucketResource, head, "", nil, policy.HeadBucket, headBucket, prefersFreshMap},
+		{"PutBucketVersioning", bucketResource, put, "versioning", nil, policy.PutBucketVersioning, putBucketVersioning, 0},
+		{"PutObjectLockConfiguration", bucketResource, put, "object-lock", nil, policy.PutBucketObjectLockConfiguration, putObjectLockConfiguration, 0},
+		{"PutBucketAcl", bucketResource, put, "acl", nil, policy.PutBucketACL, putBucketACL, 0},
+		{"PutBucketCors", bucketResource, put, "cors", nil, policy.PutBucketCORS, putBucketCORS, 0},
+		{"PutBucketLifecycleConfiguration", bucketResource, put, "lifecycle", nil, policy.PutLifecycleConfiguration, putBucketLifecycle, 0},
+		{"PutBucketPolicy", bucketResource, put, "policy", nil, policy.PutBucketPolicy, putBucketPolicy, 0},
+		{"PutBucketTagging", bucketResource, put, "tagging", nil, policy.PutBucketTagging, putBucketTagging, 0},
+		{"CreateBucket", bucketResource, put, "", nil, policy.ConfirmBucket, createBucket, skipsBucketLookup},
+		{"DeleteBucketCors", bucketResource, remove, "cors", nil, policy.PutBucketCORS, deleteBucketCORS, 0},
+		{"DeleteBucketLifecycle", bucketResource, remove, "lifecycle", nil, policy.PutLifecycleConfiguration, deleteBucketLifecycle, 0},
+		{"DeleteBucketPolicy", bucketResource, remove, "policy", nil, policy.DeleteBucketPolicy, deleteBucketPolicy, 0},
+		{"DeleteBucketTagging", bucketResource, remove, "tagging", nil, policy.PutBucketTagging, deleteBucketTagging, 0},
+		{"DeleteBucket", bucketResource, remove, "", nil, policy.DeleteBucket, deleteBucket, skipsBucketLookup},
+		{"DeleteObjects", bucketResource, post, "delete", nil, policy.DeleteObjects, deleteObjects, 0},
+		{"PostObject", bucketResource, post, "", nil, 0, postObject, skipsAuthorization},
+		{"Preflight", bucketResource, http.MethodOptions, "", nil, 0, answerPreflight, skipsAuthorization},
 
-		{"ListParts", objectResource, get, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, permitReadObject, listParts, 0},
-		{"GetObjectAttributes", objectResource, get, "attributes", version, permitReadObject, getObjectAttributes, 0},
-		{"GetObjectAcl", objectResource, get, "acl", version, permitReadObject, getObjectACL, 0},
-		{"GetObjectTagging", objectResource, get, "tagging", version, permitReadObject, getObjectTagging, 0},
-		{"GetObjectRetention", objectResource, get, "retention", version, permitReadObject, getObjectRetention, 0},
-		{"GetObjectLegalHold", objectResource, get, "legal-hold", version, permitReadObject, getObjectLegalHold, 0},
-		{"GetObject", objectResource, get, "", read, permitReadObject, getObject, isPublic},
-		{"HeadObject", objectResource, head, "", read, permitReadObject, getObject, isPublic},
-		{"UploadPart", objectResource, put, "uploadId", part, permitWriteObject, uploadPart, 0},
-		{"UploadPartCopy", objectResource, put, "uploadId", part, permitWriteObject, uploadPartCopy, isCopy},
-		{"PutObjectAcl", objectResource, put, "acl", version, permitWriteObject, putObjectACL, prefersFreshMap},
-		{"PutObjectTagging", objectResource, put, "tagging", version, permitWriteObject, putObjectTagging, 0},
-		{"PutObjectRetention", objectResource, put, "retention", version, permitWriteObject, putObjectRetention, 0},
-		{"PutObjectLegalHold", objectResource, put, "legal-hold", version, permitWriteObject, putObjectLegalHold, 0},
-		{"PutObject", objectResource, put, "", nil, permitWriteObject, putObject, 0},
-		{"CopyObject", objectResource, put, "", nil, permitWriteObject, copyObject, isCopy},
-		{"CreateMultipartUpload", objectResource, post, "uploads", nil, permitWriteObject, createMultipartUpload, 0},
-		{"CompleteMultipartUpload", objectResource, post, "uploadId", nil, permitWriteObject, completeMultipartUpload, 0},
-		{"AbortMultipartUpload", objectResource, remove, "uploadId", nil, permitWriteObject, abortMultipartUpload, 0},
-		{"DeleteObjectTagging", objectResource, remove, "tagging", version, permitWriteObject, deleteObjectTagging, 0},
-		{"DeleteObject", objectResource, remove, "", version, permitDeleteObject, deleteObject, 0},
-		{"Preflight", objectResource, http.MethodOptions, "", nil, permitEveryone, answerPreflight, 0},
+		{"ListParts", objectResource, get, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, policy.ListMultipartUploadParts, listParts, 0},
+		{"GetObjectAttributes", objectResource, get, "attributes", version, policy.GetObjectAttributes, getObjectAttributes, 0},
+		{"GetObjectAcl", objectResource, get, "acl", version, policy.GetObjectACL, getObjectACL, 0},
+		{"GetObjectTagging", objectResource, get, "tagging", version, policy.GetObjectTagging, getObjectTagging, 0},
+		{"GetObjectRetention", objectResource, get, "retention", version, policy.GetObjectRetention, getObjectRetention, 0},
+		{"GetObjectLegalHold", objectResource, get, "legal-hold", version, policy.GetObjectLegalHold, getObjectLegalHold, 0},
+		{"GetObject", objectResource, get, "", read, policy.GetObject, getObject, 0},
+		{"HeadObject", objectResource, head, "", read, policy.GetObject, getObject, 0},
+		{"UploadPart", objectResource, put, "uploadId", part, policy.PutObject, uploadPart, 0},
+		{"UploadPartCopy", objectResource, put, "uploadId", part, policy.PutObject, uploadPartCopy, isCopy},
+		{"PutObjectAcl", objectResource, put, "acl", version, policy.PutObjectACL, putObjectACL, prefersFreshMap},
+		{"PutObjectTagging", objectResource, put, "tagging", version, policy.PutObjectTagging, putObjectTagging, 0},
+		{"PutObjectRetention", objectResource, put, "retention", version, policy.PutObjectRetention, putObjectRetention, 0},
+		{"PutObjectLegalHold", objectResource, put, "legal-hold", version, policy.PutObjectLegalHold, putObjectLegalHold, 0},
+		{"PutObject", objectResource, put, "", nil, policy.PutObject, putObject, 0},
+		{"CopyObject", objectResource, put, "", nil, policy.PutObject, copyObject, isCopy},
+		{"CreateMultipartUpload", objectResource, post, "uploads", nil, policy.PutObject, createMultipartUpload, 0},
+		{"CompleteMultipartUpload", objectResource, post, "uploadId", nil, policy.PutObject, completeMultipartUpload, 0},
+		{"AbortMultipartUpload", objectResource, remove, "uploadId", nil, policy.AbortMultipartUpload, abortMultipartUpload, 0},
+		{"DeleteObjectTagging", objectResource, remove, "tagging", version, policy.DeleteObjectTagging, deleteObjectTagging, 0},
+		{"DeleteObject", objectResource, remove, "", version, policy.DeleteObject, deleteObject, 0},
+		{"Preflight", objectResource, http.MethodOptions, "", nil, 0, answerPreflight, skipsAuthorization},
 	}
 }
 
@@ -117,7 +118,7 @@ type router [objectResource + 1]map[string][]*route
 func newRouter() router {
 	result := router{{}, {}, {}}
 	for _, entry := range listRoutes() {
-		if entry.permission == permitConfigureBucket {
+		if entry.action.ConfiguresBucket() {
 			entry.handle = withChangeLog(entry.handle)
 		}
 		result[entry.resource][entry.method] = append(result[entry.resource][entry.method], &entry)
@@ -175,7 +176,7 @@ func (o *route) acceptsParameter(parameter sigv4.Parameter) bool {
 	}
 	// Web pages add parameters such as "v=2" to defeat caches. A subresource has no value, or a known name.
 	isMisspelled := slices.ContainsFunc(o.parameters, func(known string) bool { return strings.EqualFold(name, known) })
-	return o.permission == permitReadObject && o.selector == "" && parameter.Value != "" && !isSubresource(name) && !isMisspelled
+	return o.action == policy.GetObject && parameter.Value != "" && !isSubresource(name) && !isMisspelled
 }
 
 func hasPrefixFold(text, prefix string) bool {

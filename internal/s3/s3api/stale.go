@@ -17,7 +17,7 @@ func (r *request) checkStaleBucket(err error, clusterMap *cluster.Map) (isStale 
 	switch {
 	case r.isHeaderWritten || r.isKeptAlive || r.body.byteCount > 0:
 		return false, err
-	case errors.Is(err, object.ErrAccessDenied) && r.route.flags&isPublic != 0 && clusterMap != nil:
+	case errors.Is(err, object.ErrAccessDenied) && r.route.action.CanBePublic() && clusterMap != nil:
 		current, findErr := r.findFreshBucket(r.bucketName)
 		if findErr == nil || errors.Is(findErr, object.ErrNoSuchBucket) {
 			return current != clusterMap.Buckets[r.bucketName], err

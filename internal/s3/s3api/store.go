@@ -143,9 +143,7 @@ func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) e
 func (r *request) prepareCommand(command *object.Command) {
 	command.Key, command.Call, command.Caller = r.key, r.newCall(), r.caller
 	command.PastRetentionUnixMilli = r.pastRetentionUnixMilli
-	if r.hasImpliedACL {
-		command.MarkImpliedACL()
-	}
+	command.SetAuthorizer(r)
 }
 
 func (r *request) runCommand(command *object.Command) (*object.Result, error) {

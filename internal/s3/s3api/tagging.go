@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
@@ -110,7 +111,7 @@ func putObjectTagging(r *request) error {
 	if err != nil {
 		return err
 	}
-	if r.accessKey.IsDeleteDenied {
+	if !r.hasRight(policy.PutExpiringTags) {
 		if err := r.checkTagsExpireNothing(tags); err != nil {
 			return r.failVersionUpdate(err)
 		}
@@ -124,13 +125,15 @@ func (r *request) checkTagsExpireNothing(tags []object.Tag) error {
 	if _, err := r.getVersion(); err != nil {
 		return err
 	}
-	for _, rule := range r.bucket.LifecycleRules {
-		lacksTag := slices.ContainsFunc(rule.Tags, func(tag object.Tag) bool { return !slices.Contains(tags, tag) })
-		if len(rule.Tags) > 0 && !lacksTag && strings.HasPrefix(r.key, rule.Prefix) {
-			return r.refuseAttempt(object.ErrAccessDenied.WithMessage("A key that cannot delete cannot set the tags that lifecycle rule %q selects.", rule.ID))
+	return r.requireOfBucket(func(bucket *cluster.Bucket) error {
+		for _, rule := range bucket.LifecycleRules {
+			lacksTag := slices.ContainsFunc(rule.Tags, func(tag object.Tag) bool { return !slices.Contains(tags, tag) })
+			if len(rule.Tags) > 0 && !lacksTag && strings.HasPrefix(r.key, rule.Prefix) {
+				return r.refuseAttempt(object.ErrAccessDenied.WithMessage("A key that cannot delete cannot set the tags that lifecycle rule %q selects.", rule.ID))
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func deleteObjectTagging(r *request) error {

@@ -1,0 +1,77 @@
+package policy
+
+import (
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+// maxCompiledStatementCount is the number of statements that a record compiles to without an allocation.
+const maxCompiledStatementCount = 8
+
+var (
+	keyActions      = selectRights(useKey)
+	inBucketActions = selectRights(findBucket, deleteBatch)
+	inPrefixActions = selectRights(readObjects, writeObjects, destroyObjects, publishObjects)
+	// wholeBucketActions need a key without prefixes.
+	wholeBucketActions = selectRights(readSettings, createBucket, configureBucket)
+	// unlimitedActions need a key without a scope, so that a lock protects a backup from the key that writes it.
+	unlimitedActions = selectRights(bypassLocks)
+
+	writeActions     = selectRights(createBucket, configureBucket, writeObjects, destroyObjects, deleteBatch, publishObjects, bypassLocks)
+	destroyActions   = selectRights(configureBucket, destroyObjects, deleteBatch, bypassLocks)
+	configureActions = selectRights(configureBucket)
+	publishActions   = selectRights(publishObjects)
+
+	// listActions are those that the bucket ACL public-read allows.
+	listActions = newActionSet(ListBucket, HeadBucket, GetBucketLocation)
+	readActions = newActionSet(GetObject)
+)
+
+func selectRights(rights ...right) actionSet {
+	return selectActions(func(action Action) bool { return slices.Contains(rights, actions[action].right) })
+}
+
+// appendKeyStatements appends the statements that the scope and the flags of key stand for.
+func appendKeyStatements(statements []statement, key *cluster.AccessKey) []statement {
+	statements = append(statements,
+		statement{actions: keyActions},
+		statement{actions: inBucketActions, buckets: key.Buckets},
+		statement{actions: inPrefixActions, buckets: key.Buckets, prefixes: key.Prefixes})
+	if len(key.Prefixes) == 0 {
+		statements = append(statements, statement{actions: wholeBucketActions, buckets: key.Buckets})
+	}
+	if len(key.Prefixes)+len(key.Buckets) == 0 {
+		statements = append(statements, statement{actions: unlimitedActions})
+	}
+	if key.IsReadOnly {
+		statements = append(statements, statement{isDeny: true, actions: writeActions})
+	} else if key.IsDeleteDenied {
+		statements = append(statements, statement{isDeny: true, actions: destroyActions})
+	}
+	if !key.CanConfigure {
+		statements = append(statements, statement{isDeny: true, actions: configureActions})
+	}
+	if !key.CanConfigure && !key.CanPublish {
+		statements = append(statements, statement{isDeny: true, actions: publishActions})
+	}
+	return statements
+}
+
+// appendPublicStatements appends what bucket and the ACL of an object allow everyone.
+func appendPublicStatements(statements []statement, bucket *cluster.Bucket, acl ObjectACL) []statement {
+	if bucket.IsPublicRead {
+		statements = append(statements, statement{actions: listActions})
+	}
+	followsBucket := acl == NoACL || acl == UnreadACL
+	switch {
+	case acl == PublicACL, acl == UnreadACL && bucket.HasPublicObjects, followsBucket && bucket.IsPublicRead:
+		statements = append(statements, statement{actions: readActions})
+	case (acl == AbsentObject || acl == UnreadACL) && bucket.IsPublicRead:
+		// Only a caller who may list the bucket can tell an absent object from a private one.
+		statements = append(statements, statement{actions: readActions})
+	case followsBucket && len(bucket.PublicPrefixes) > 0:
+		statements = append(statements, statement{actions: readActions, prefixes: bucket.PublicPrefixes})
+	}
+	return statements
+}
