@@ -11,6 +11,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/storage/disk"
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
 const (
@@ -40,12 +42,19 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 			continue
 		}
 		planner.UsualEpoch = s.medianEpoch.getMedian(s.listEpochs)
+		planner.MaxDeletedKeyBytes = s.config.Space.GetDeleteBudget()
+		planner.SkipsDeleteMarkers = s.hasReachedLevel(group.GetStatus().Membership, freespace.LevelCritical)
 		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.earliest)
 		if err != nil {
 			s.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
 		}
 		proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 		for index := 0; index < len(commands) && err == nil; index++ {
+			if !s.admitDelete(commands[index]) {
+				// Other deletes have used the budget since the plan.
+				err = disk.ErrNoSpace
+				break
+			}
 			if commands[index].Expire != nil {
 				// Its delete markers start the periods of noncurrent versions.
 				now.stampCommand(commands[index])

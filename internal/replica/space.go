@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
 
@@ -141,14 +142,19 @@ func (s *Service) transferToVoterWithSpace(ctx context.Context, group *multiraft
 // lacksSpace reports whether the leader must refuse request. The refusal of new data begins at LevelLow, and so
 // before the members of any quorum would refuse its log entry.
 func (s *Service) lacksSpace(membership cluster.Membership, request *shardrpc.ProposeRequest) bool {
-	limit, addsData := freespace.LevelCritical, request.Command.AddsData()
-	if !addsData && !request.Command.AddsDeleteMarker() && !isSpaceRefusal(request.Command) {
+	limit, use := freespace.LevelCritical, shard.GetSpaceUse(request.Command)
+	if !use.AddsData && !use.AddsDeleteMarker && !isSpaceRefusal(request.Command) {
 		return false
 	}
 	// Only the log can tell the outcome of an interrupted proposal, and those are few.
-	if addsData && !request.HasUnknownOutcome {
+	if use.AddsData && !request.HasUnknownOutcome {
 		limit = freespace.LevelLow
 	}
+	return s.hasReachedLevel(membership, limit)
+}
+
+// hasReachedLevel reports whether a voter is at limit, and either no quorum is below it or this node is at LevelCritical.
+func (s *Service) hasReachedLevel(membership cluster.Membership, limit freespace.Level) bool {
 	isFull := func(voter cluster.ReplicaID) bool { return s.getSpaceLevel(voter.Node()) >= limit }
 	if !slices.ContainsFunc(membership.Voters, isFull) && !slices.ContainsFunc(membership.OutgoingVoters, isFull) {
 		return false
@@ -178,14 +184,8 @@ func buildSpaceRefusal(command *object.Command) *object.Error {
 
 // admitDelete reports whether this node has space to propose command, which need not be a delete, and counts it if so.
 func (s *Service) admitDelete(command *object.Command) bool {
-	if command.Delete == nil {
-		return true
-	}
-	byteCount := 0
-	for _, item := range command.Delete.Items {
-		byteCount += len(item.Key)
-	}
-	if !s.config.Space.HasSpaceForDeletes(byteCount) {
+	byteCount := shard.GetSpaceUse(command).DeletedKeyBytes
+	if byteCount > 0 && byteCount > s.config.Space.GetDeleteBudget() {
 		return false
 	}
 	s.config.Space.RecordEntries(byteCount)
@@ -199,7 +199,11 @@ func NewEntryFilter(space *freespace.Guard) func(cluster.GroupID, []byte) bool {
 			return true
 		}
 		command, err := object.DecodeEntry(data)
-		// An entry that cannot be decoded is left to Apply, which reports it.
-		return err != nil || !command.AddsData() && (command.Delete == nil || space.HasSpaceForDeletes(0))
+		if err != nil {
+			// Apply reports an entry that cannot be decoded.
+			return true
+		}
+		use := shard.GetSpaceUse(command)
+		return !use.AddsData && (use.DeletedKeyBytes == 0 || space.GetDeleteBudget() >= 0)
 	}
 }

@@ -68,7 +68,7 @@ func (t *transaction) sealBucket(operation *object.SealBucket) *object.Result {
 	if operation.Attempt <= t.bucket.SealedAttempt {
 		return &object.Result{}
 	}
-	for _, versions := range [...]table{tableObject, tableHistory} {
+	for _, versions := range listVersionTables() {
 		if t.getFirst(versions.makeKey(t.shard, uint64(t.name.bucket)), nil, nil) {
 			return newFailure(object.ErrBucketNotEmpty)
 		}

@@ -14,6 +14,7 @@ import (
 type table byte
 
 // Tables, with the fields of their keys. A name is a bucket ID followed by an escaped object key.
+// Each table has an element of tableDescriptors.
 const (
 	// tableAttempt maps (attempt ID) to an attemptRow.
 	tableAttempt table = 'a'

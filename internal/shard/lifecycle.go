@@ -36,10 +36,10 @@ func (p *plan) hasElapsed(startUnixMilli int64, dayCount int) bool {
 	return dayCount > 0 && object.AddLifecycleDays(startUnixMilli, dayCount) <= p.nowUnixMilli
 }
 
-func (p *plan) visitUpload(key, value []byte) bool {
+func (p *plan) visitUpload(key, value []byte) scanStep {
 	var upload uploadRow
 	if !p.decode(value, &upload) {
-		return false
+		return stepNextBucket
 	}
 	n := parseName(key)
 	isExpired := p.state.Epoch-upload.LastEpoch >= uploadIdleEpochs
@@ -60,18 +60,18 @@ func (p *plan) visitUpload(key, value []byte) bool {
 		operation := p.getExpire(state)
 		operation.Uploads = append(operation.Uploads, object.ExpiredUpload{Key: n.key, ID: upload.ID, LastEpoch: upload.LastEpoch})
 	}
-	return true
+	return stepNextRow
 }
 
-func (p *plan) visitVersion(key, value []byte) bool {
+func (p *plan) visitVersion(key, value []byte) scanStep {
 	n := parseName(key)
 	bucket := p.findBucket(n.bucket)
 	if bucket == nil || !slices.ContainsFunc(bucket.LifecycleRules, canExpireVersions) {
-		return false
+		return stepNextBucket
 	}
 	row := p.decodeVersion(value)
 	if row == nil {
-		return true
+		return stepNextRow
 	}
 	expired := object.ExpiredVersion{Key: n.key, Sequence: row.Sequence, Revision: row.Revision}
 	var isExpired bool
@@ -84,11 +84,17 @@ func (p *plan) visitVersion(key, value []byte) bool {
 	} else {
 		isExpired = p.isVersionExpired(bucket.LifecycleRules, n, row)
 	}
-	if isExpired {
-		operation := p.getExpire(object.NewBucketState(bucket))
-		operation.Versions = append(operation.Versions, expired)
+	state := object.NewBucketState(bucket)
+	if !isExpired || p.planner.SkipsDeleteMarkers && !row.isInHistory() && state.Versioning == cluster.VersioningEnabled {
+		return stepNextRow
 	}
-	return true
+	if p.deletedKeyBytes+len(n.key) > p.planner.MaxDeletedKeyBytes {
+		return stepWait
+	}
+	p.deletedKeyBytes += len(n.key)
+	operation := p.getExpire(state)
+	operation.Versions = append(operation.Versions, expired)
+	return stepNextRow
 }
 
 func canExpireVersions(rule cluster.LifecycleRule) bool {

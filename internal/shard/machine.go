@@ -11,7 +11,6 @@ package shard
 
 import (
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -145,69 +144,6 @@ type transaction struct {
 	intents      []*OpenIntent
 	// isNewKey means that name is known to have no version.
 	isNewKey bool
-}
-
-func (t *transaction) execute() *object.Result {
-	switch command := t.command; {
-	case command.AdvanceEpoch != nil:
-		t.advanceEpoch(command.AdvanceEpoch)
-	case command.CollectGarbage != nil:
-		t.collectGarbage()
-	case command.CountUsage != nil && t.state.Version >= cluster.Version2:
-		t.countUsage()
-	case command.ExpireAttempts != nil:
-		return t.expireAttempts(command.ExpireAttempts)
-	case command.WriteOff != nil:
-		return t.writeOff(command.WriteOff)
-	case command.AbortAttempt != nil:
-		t.abortAttempt(command.AbortAttempt.Attempt)
-	default:
-		t.loadBucket()
-		return t.executeOnBucket()
-	}
-	return &object.Result{}
-}
-
-func (t *transaction) executeOnBucket() *object.Result {
-	switch command := t.command; {
-	case command.SyncBucket != nil:
-		return t.syncBucket()
-	case command.SealBucket != nil:
-		return t.sealBucket(command.SealBucket)
-	case command.UnsealBucket != nil:
-		return t.unsealBucket(command.UnsealBucket)
-	case command.Expire != nil:
-		return t.expire(command.Expire)
-	case t.bucket.isSealed():
-		return newFailure(object.ErrBucketSealed)
-	case command.Bucket.Revision < t.bucket.DeliveredRevision:
-		return newFailure(object.ErrStaleBucket)
-	case t.hasPastRetention():
-		return newFailure(object.NewPastRetentionError(time.UnixMilli(*command.PastRetentionUnixMilli)))
-	case command.Delete != nil:
-		return t.deleteItems(command.Delete)
-	case !isValidKey(command.Key):
-		return newFailure(newKeyError(command.Key))
-	case command.Put != nil:
-		return t.addCopyDigests(t.put(command.Put), command.Put.ETag, command.Put.Checksum)
-	case command.ReserveVersion != nil:
-		return t.reserveVersion()
-	case command.PutPart != nil:
-		return t.addCopyDigests(t.putPart(command.PutPart), command.PutPart.ETag, command.PutPart.Checksum)
-	case command.AppendChunks != nil:
-		return t.appendChunks(command.AppendChunks)
-	case command.ReplaceMetadata != nil:
-		return t.replaceMetadata(command.ReplaceMetadata)
-	case command.UpdateVersion != nil:
-		return t.updateVersion(command.UpdateVersion)
-	case command.CreateUpload != nil:
-		return t.createUpload(command.CreateUpload)
-	case command.CompleteUpload != nil:
-		return t.completeUpload(command.CompleteUpload)
-	case command.AbortUpload != nil:
-		return t.abortUpload(command.AbortUpload)
-	}
-	return newFailure(object.ErrInvalidRequest.WithMessage("The command has no known operation."))
 }
 
 func isValidKey(key string) bool { return key != "" && len(key) <= object.MaxKeyLength }

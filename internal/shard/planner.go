@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,6 +28,11 @@ type Planner struct {
 	// UsualEpoch is the epoch of most other shards. A shard that was unavailable catches up with it slowly, so that
 	// gateways can predict the epoch of one shard from others.
 	UsualEpoch chunk.Epoch
+	// MaxDeletedKeyBytes bounds the sum of SpaceUse.DeletedKeyBytes over the commands of one call of Plan.
+	// A scan waits at the first version that exceeds it.
+	MaxDeletedKeyBytes int
+	// SkipsDeleteMarkers leaves each expiry that would only add a delete marker to a later scan.
+	SkipsDeleteMarkers bool
 
 	shard cluster.GroupID
 	// previousScans is scans before the latest call of Plan.
@@ -37,16 +43,26 @@ type Planner struct {
 type tableScan struct {
 	table          table
 	intervalEpochs chunk.Epoch
-	// visit plans for one row. It returns false to skip the other rows of the row's bucket.
-	visit     func(p *plan, key, value []byte) bool
+	// visit plans for one row.
+	visit     func(p *plan, key, value []byte) scanStep
 	nextEpoch chunk.Epoch
 	// nextKey is nil between scans.
 	nextKey []byte
 }
 
+// scanStep says where a scan continues after a row.
+type scanStep uint8
+
+const (
+	stepNextRow scanStep = iota
+	stepNextBucket
+	// stepWait visits the same row in the next call of Plan.
+	stepWait
+)
+
 // NewPlanner returns a planner whose scans are all due.
 func NewPlanner(shard cluster.GroupID) *Planner {
-	return &Planner{shard: shard, scans: []tableScan{
+	return &Planner{MaxDeletedKeyBytes: math.MaxInt, shard: shard, scans: []tableScan{
 		{table: tableAttempt, intervalEpochs: pendingScanEpochs, visit: (*plan).visitAttempt},
 		{table: tableUpload, intervalEpochs: pendingScanEpochs, visit: (*plan).visitUpload},
 		{table: tableObject, intervalEpochs: versionScanEpochs, visit: (*plan).visitVersion},
@@ -93,6 +109,8 @@ type plan struct {
 	commands   []*object.Command
 	hasMore    bool
 	noncurrent noncurrentCursor
+	// deletedKeyBytes is the sum of SpaceUse.DeletedKeyBytes over commands.
+	deletedKeyBytes int
 }
 
 func (p *plan) addCommand(command *object.Command) *object.Command {
@@ -143,10 +161,15 @@ func (p *plan) continueScan(scan *tableScan, budget *int) {
 	}
 	isValid := iterator.SeekGE(scan.nextKey)
 	for ; isValid && *budget > 0; *budget-- {
-		if key := iterator.Key(); scan.visit(p, key, iterator.Value()) {
+		switch key := iterator.Key(); scan.visit(p, key, iterator.Value()) {
+		case stepNextRow:
 			isValid = iterator.Next()
-		} else {
+		case stepNextBucket:
 			isValid = iterator.SeekGE(metastore.GetPrefixEnd(key[:tablePrefixSize+numberSize]))
+		case stepWait:
+			scan.nextKey = bytes.Clone(key)
+			p.check(iterator.Close())
+			return
 		}
 	}
 	if isValid {
@@ -157,7 +180,7 @@ func (p *plan) continueScan(scan *tableScan, budget *int) {
 	p.check(iterator.Close())
 }
 
-func (p *plan) visitAttempt(key, value []byte) bool {
+func (p *plan) visitAttempt(key, value []byte) scanStep {
 	var attempt attemptRow
 	if p.decode(value, &attempt) && attempt.isIdle(p.state.Epoch) {
 		operation := p.getLastCommand().ExpireAttempts
@@ -167,5 +190,5 @@ func (p *plan) visitAttempt(key, value []byte) bool {
 		}
 		operation.Attempts = append(operation.Attempts, object.AttemptID(parseNumber(key, 0)))
 	}
-	return true
+	return stepNextRow
 }

@@ -115,7 +115,7 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	if operation.Conditions != nil && !operation.Conditions.Match(&row.Summary) {
 		return newFailure(object.ErrPreconditionFailed)
 	}
-	lock := &row.Attributes.Lock
+	previous, lock := *row, &row.Attributes.Lock
 	if next := operation.Retention; next != nil {
 		if !lock.Retention.AllowsChange(*next, t.getReachedUnixMilli(), operation.BypassesGovernance) {
 			return newFailure(errLocked)
@@ -132,7 +132,7 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 		row.Attributes.IsPrivate, row.Attributes.IsPublic = *operation.IsPrivate, operation.IsPublic
 	}
 	row.Revision++
-	t.storeVersion(t.name, row)
+	t.changeVersion(versionChange{name: t.name, before: &previous, after: row})
 	if t.bucket.Versioning == cluster.VersioningOff {
 		return &object.Result{}
 	}

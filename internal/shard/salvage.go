@@ -1,11 +1,7 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -26,8 +22,10 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 	state.ObjectCount, state.ObjectBytes, state.ChunkCount, state.ChunkBytes = 0, 0, 0, 0
 	// The leader counts the usage again.
 	state.CountedObjectCount, state.UsageCursor = 0, ""
-	v.check(store.DeleteRange(tableUsage.makeKey(shard), metastore.GetPrefixEnd(tableUsage.makeKey(shard)), pebble.NoSync))
-	for _, versions := range []table{tableHistory, tableObject} {
+	for _, recounted := range listTables(func(descriptor tableDescriptor) bool { return descriptor.isRecounted }) {
+		v.check(metastore.DeletePrefix(store, recounted.makeKey(shard)))
+	}
+	for _, versions := range listVersionTables() {
 		for key, value := range v.scan(versions.makeKey(shard), nil) {
 			row, n := v.decodeVersion(value), parseName(key)
 			if row == nil || row.IsDeleteMarker {
@@ -68,32 +66,4 @@ func (v *view) listAttempts(pin object.Pin) (attempts []object.AttemptID) {
 		attempts = append(attempts, object.AttemptID(pin.ContentID))
 	}
 	return attempts
-}
-
-// DescribeKey returns, for an operator, the position of key among the rows of shard. key need not be that of a row.
-func DescribeKey(m *cluster.Map, shard cluster.GroupID, key []byte) string {
-	if len(key) < tablePrefixSize {
-		if string(key) <= string(metastore.SpaceState.MakeGroupKey(shard)) {
-			return "the first row"
-		}
-		return "the last row"
-	}
-	t := table(key[tablePrefixSize-1])
-	tableName := cmp.Or(map[table]string{
-		tableAttempt: "pending writes", tableBucket: "bucket settings", tableChunk: "chunks", tableCompletion: "completed uploads",
-		tableExtent: "extents", tableGarbage: "garbage", tableHistory: "noncurrent versions", tablePin: "pins",
-		tableManifest: "manifests", tableNull: "null versions", tableObject: "objects", tablePart: "parts",
-		tableRequest: "request results", tableState: "counters", tableUpload: "uploads", tableUsage: "bucket usage",
-		tableIntent: "undecided writes",
-	}[t], fmt.Sprintf("table %q", t))
-	if t != tableObject && t != tableHistory && t != tableUpload || len(key) < tablePrefixSize+numberSize {
-		return tableName
-	}
-	n, bucketName := parseName(key), "(deleted bucket)"
-	for _, bucket := range m.Buckets {
-		if bucket.ID == n.bucket {
-			bucketName = bucket.Name
-		}
-	}
-	return fmt.Sprintf("%s at %q", tableName, bucketName+"/"+n.key)
 }

@@ -46,6 +46,15 @@ func makeUsagePosition(n name, row *versionRow) string {
 	return string(makeHistoryKey(0, n, row.Sequence)[tablePrefixSize:])
 }
 
+// updateUsage keeps the usage rows and the counters of the state in step with change.
+func (t *transaction) updateUsage(change versionChange) {
+	if change.before == nil {
+		t.countVersion(change.name, change.after, 1)
+	} else if change.after == nil {
+		t.countVersion(change.name, change.before, -1)
+	}
+}
+
 // countVersion records that row was added, if delta is 1, or removed, if it is -1.
 func (t *transaction) countVersion(n name, row *versionRow, delta int64) {
 	if row.IsDeleteMarker {

@@ -111,42 +111,17 @@ func (t *transaction) findCurrent(n name) *versionRow {
 	return t.findByID(n, 0)
 }
 
-// storeVersion writes row into the table that its flags select.
-func (t *transaction) storeVersion(n name, row *versionRow) {
-	if !row.isInHistory() {
-		t.set(tableObject.makeNameKey(t.shard, n), row)
-		return
-	}
-	t.set(makeHistoryKey(t.shard, n, row.Sequence), row)
-	if !row.HasVersionID {
-		t.set(tableNull.makeNameKey(t.shard, n), row.Sequence)
-	}
-}
-
-// unlinkVersion is the inverse of storeVersion.
-func (t *transaction) unlinkVersion(n name, row *versionRow) {
-	if !row.isInHistory() {
-		t.delete(tableObject.makeNameKey(t.shard, n))
-		return
-	}
-	t.delete(makeHistoryKey(t.shard, n, row.Sequence))
-	if !row.HasVersionID {
-		t.delete(tableNull.makeNameKey(t.shard, n))
-	}
-}
-
 // setNoncurrent makes a stored row noncurrent or current again.
 func (t *transaction) setNoncurrent(n name, row *versionRow, isNoncurrent bool, sinceUnixMilli int64) {
-	t.unlinkVersion(n, row)
+	previous := *row
 	row.IsNoncurrent, row.NoncurrentUnixMilli = isNoncurrent, sinceUnixMilli
 	row.Revision++
-	t.storeVersion(n, row)
+	t.changeVersion(versionChange{name: n, before: &previous, after: row})
 }
 
 // discardVersion removes row and has its chunks collected in dueEpoch.
 func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
-	t.unlinkVersion(n, row)
-	t.countVersion(n, row, -1)
+	t.changeVersion(versionChange{name: n, before: row})
 	t.releaseContent(row, dueEpoch)
 }
 
@@ -208,8 +183,7 @@ func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Re
 	if write.current != nil && write.current != write.replaced {
 		t.setNoncurrent(write.name, write.current, true, row.GetCommitUnixMilli())
 	}
-	t.storeVersion(write.name, row)
-	t.countVersion(write.name, row, 1)
+	t.changeVersion(versionChange{name: write.name, after: row})
 	return result
 }
 

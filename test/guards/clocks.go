@@ -22,7 +22,7 @@ func listClockGuards() []guard {
 func listSettingGuards() []guard {
 	return []guard{
 		{"P1", "a shard refuses a command with stale bucket settings",
-			"internal/shard/machine.go", "command.Bucket.Revision < t.bucket.DeliveredRevision", "false",
+			"internal/shard/operation.go", "command.Bucket.Revision < t.bucket.DeliveredRevision", "false",
 			namePackageTest("shard", "TestDeliveredRevisionRefusesOlderCommandsButKeepsTheirResults")},
 		{"P1", "a change of settings is delivered to every shard",
 			"internal/gateway/buckets.go", "g.GetMap().ClusterVersion >= cluster.Version2", "false",

@@ -55,8 +55,12 @@ func (g *Guard) HasSpaceForBlockingEntries() bool {
 	return g.pending.estimateBytes() <= g.pending.blockingHeadroomBytes.Load()
 }
 
-// HasSpaceForDeletes reports whether byteCount of deletes and the recent entries leave the space for a restart.
-// A delete needs space for its entry and its tombstones until a compaction frees any.
-func (g *Guard) HasSpaceForDeletes(byteCount int) bool {
-	return g.pending.estimateBytes()+deleteAmplification*int64(byteCount) <= g.pending.deleteHeadroomBytes.Load()
+// GetDeleteBudget returns the bytes of deleted keys that, with the recent entries, leave the space for a restart. It is
+// negative if that space is gone. A delete needs space for its entry and its tombstones until a compaction frees any.
+func (g *Guard) GetDeleteBudget() (byteCount int) {
+	headroomBytes := g.pending.deleteHeadroomBytes.Load() - g.pending.estimateBytes()
+	if headroomBytes < 0 {
+		return -1
+	}
+	return int(headroomBytes / deleteAmplification)
 }

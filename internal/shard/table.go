@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
+)
+
+// tableDescriptor is what code that handles the rows of every table knows of one table.
+type tableDescriptor struct {
+	// description names the table for an operator.
+	description string
+	// hasNames means that each key starts with a name.
+	hasNames bool
+	// hasVersions means that each value is a versionRow. Only changeVersion writes such a table.
+	hasVersions bool
+	// isRecounted means that a salvage empties the table, and the leader's maintenance fills it again.
+	isRecounted bool
+}
+
+// tableDescriptors has one element for each table.
+var tableDescriptors = map[table]tableDescriptor{
+	tableAttempt:    {description: "pending writes"},
+	tableBucket:     {description: "bucket settings"},
+	tableChunk:      {description: "chunks"},
+	tableCompletion: {description: "completed uploads", hasNames: true},
+	tableExtent:     {description: "extents"},
+	tableGarbage:    {description: "garbage"},
+	tableHistory:    {description: "noncurrent versions", hasNames: true, hasVersions: true},
+	tablePin:        {description: "pins"},
+	tableManifest:   {description: "manifests"},
+	tableNull:       {description: "null versions", hasNames: true},
+	tableObject:     {description: "objects", hasNames: true, hasVersions: true},
+	tablePart:       {description: "parts"},
+	tableRequest:    {description: "request results"},
+	tableState:      {description: "counters"},
+	tableIntent:     {description: "undecided writes"},
+	tableUpload:     {description: "uploads", hasNames: true},
+	tableCall:       {description: "call records"},
+	tableUsage:      {description: "bucket usage", isRecounted: true},
+}
+
+// listTables returns, in key order, the tables whose descriptors satisfy isSelected.
+func listTables(isSelected func(tableDescriptor) bool) []table {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(tableDescriptors)), func(t table) bool { return !isSelected(tableDescriptors[t]) })
+}
+
+func listVersionTables() []table {
+	return listTables(func(descriptor tableDescriptor) bool { return descriptor.hasVersions })
+}
+
+// DescribeKey returns, for an operator, the position of key among the rows of shard. key need not be that of a row.
+func DescribeKey(m *cluster.Map, shard cluster.GroupID, key []byte) string {
+	if len(key) < tablePrefixSize {
+		if string(key) <= string(metastore.SpaceState.MakeGroupKey(shard)) {
+			return "the first row"
+		}
+		return "the last row"
+	}
+	t := table(key[tablePrefixSize-1])
+	description := cmp.Or(tableDescriptors[t].description, fmt.Sprintf("table %q", t))
+	if !tableDescriptors[t].hasNames || len(key) < tablePrefixSize+numberSize {
+		return description
+	}
+	n, bucketName := parseName(key), "(deleted bucket)"
+	for _, bucket := range m.Buckets {
+		if bucket.ID == n.bucket {
+			bucketName = bucket.Name
+		}
+	}
+	return fmt.Sprintf("%s at %q", description, bucketName+"/"+n.key)
+}
