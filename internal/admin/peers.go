@@ -147,7 +147,7 @@ func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *for
 		return nil, err
 	}
 	// An earlier release chooses the survivor of each group by its term, and so mixes two histories.
-	if status := group.GetStatus(); status.IsDiverged && !status.IsRecoverySource {
+	if status := group.GetStatus(); status.State.IsDiverged() && !status.State.IsRecoverySource() {
 		return nil, fmt.Errorf("group %s has diverged, and the recovery has not selected its history; repeat `cluster recover --dry-run` on %s",
 			request.Group, s.config.Name)
 	}

@@ -24,9 +24,9 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 		switch status := group.GetStatus(); {
 		case !status.Membership.IsVoter(status.ID):
 			// Every new learner runs the check too, which must not take its node out of a load balancer.
-		case status.IsChecking:
+		case status.State.IsChecking():
 			waitingCount++
-			isStarting = isStarting || !status.IsRolledBack && !slices.ContainsFunc(status.AwaitedNodes, s.config.Endpoint.IsSuspected)
+			isStarting = isStarting || !status.State.IsRolledBack() && !slices.ContainsFunc(status.AwaitedNodes, s.config.Endpoint.IsSuspected)
 		case group.ID() != cluster.ControlGroup:
 			hasCheckedShard = true
 		}

@@ -246,7 +246,7 @@ func (d *distributor) handleFetch(ctx context.Context, _ cluster.NodeID, request
 			}
 			if group := d.getControlGroup(); group != nil {
 				if committed := getMachineHistory(group).getMap(); committed != nil {
-					response.ReplicaPosition, response.IsReplicaStopped = committed.GetPosition(), group.GetStatus().IsDiverged
+					response.ReplicaPosition, response.IsReplicaStopped = committed.GetPosition(), group.GetStatus().State.IsDiverged()
 				}
 			}
 			if request.NeedsAddresses {

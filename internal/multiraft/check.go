@@ -19,23 +19,14 @@ import (
 // It then moves past every term in which it may have voted. Until its log has caught up, it supports
 // no candidate behind the best answer, and no other candidate at all if it is known to have been rolled back.
 type startupCheck struct {
-	// isUnconfirmed means that the replica awaits a confirmation and has not begun the full check.
-	isUnconfirmed    bool
-	isRolledBack     bool
-	isDiverged       bool
-	isRecoverySource bool
-	isOutdated       bool
-	isAnswered       bool
+	state      StartupState
+	isAnswered bool
 	// answers and term are valid once isAnswered is true.
 	answers surveyResult
 	term    uint64
 	// leaderMessage is the newest one that arrived before the answers.
 	leaderMessage *raftpb.Message
 	cancel        context.CancelFunc
-}
-
-func newFullCheck(row checkRow) *startupCheck {
-	return &startupCheck{isRolledBack: row.IsRolledBack, isDiverged: row.IsDiverged, isRecoverySource: row.IsRecoverySource, isOutdated: row.IsOutdated}
 }
 
 // SkipVoter makes the start-up check proceed without node, as it does for a wiped node.
@@ -48,14 +39,20 @@ func (g *Group) SkipVoter(node cluster.NodeID) {
 	}
 }
 
-func (g *Group) isUnchecked() bool   { return g.check != nil && !g.check.isAnswered }
-func (g *Group) isUnconfirmed() bool { return g.check != nil && g.check.isUnconfirmed }
+func (g *Group) isUnchecked() bool { return g.check != nil && !g.check.isAnswered }
+
+func (g *Group) getState() StartupState {
+	if g.check == nil {
+		return StateActive
+	}
+	return g.check.state
+}
 
 // advanceTerm reports whether the replica has durably left the terms below term. One that awaits the answers of
 // its own full check accepts no entry, and will move past the terms that those answers name.
 func (g *Group) advanceTerm(term uint64) bool {
 	if g.isUnchecked() {
-		return !g.check.isUnconfirmed
+		return g.check.state != StateUnconfirmed
 	}
 	if g.storage.state.Term < term {
 		// A response from a later term only makes its receiver a follower in that term. Raft refuses it in a non-member.
@@ -69,17 +66,21 @@ func (g *Group) advanceTerm(term uint64) bool {
 // loadCheck restores the check from the replica's rows, each of which may be nil.
 func (g *Group) loadCheck(check *checkRow, lineage *lineageRow) {
 	state := &lineageState{}
-	if g.isLineageStored = lineage != nil; g.isLineageStored {
+	if lineage != nil {
 		state.lineageRow = *lineage
 	}
+	startupState := check.decode()
+	if startupState == StateQuarantined && g.storage.membership.Generation > 0 {
+		// It has caught up in part at cluster version 1.
+		startupState = StateRolledBack
+	}
 	if state.isUnconfirmed = check == nil && lineage != nil; state.isUnconfirmed {
-		g.setCheck(&startupCheck{isUnconfirmed: true})
+		startupState = StateUnconfirmed
 	} else {
 		state.lineageRow = state.makeSuccessor()
 	}
-	if check != nil {
-		g.setCheck(newFullCheck(*check))
-		g.isQuarantined.Store(check.IsQuarantined && g.storage.membership.Generation == 0)
+	if startupState.IsChecking() {
+		g.setCheck(&startupCheck{state: startupState})
 	}
 	g.lineage.Store(state)
 }
@@ -114,34 +115,33 @@ func (g *Group) setCheck(check *startupCheck) {
 		g.check.cancel()
 	}
 	g.check = check
-	g.updateStatus(func(status *Status) {
-		status.AwaitedNodes, status.IsChecking, status.IsRolledBack = nil, check != nil, check != nil && check.isRolledBack
-		status.IsDiverged = check != nil && check.isDiverged
-		status.IsRecoverySource = check != nil && check.isRecoverySource
-		status.IsOutdated = check != nil && check.isOutdated
-	})
+	g.updateStatus(func(status *Status) { status.AwaitedNodes, status.State = nil, g.getState() })
 }
 
-func (g *Group) publishCheckStatus(awaitedNodes []cluster.NodeID, isRolledBack bool) {
-	if status := g.status.Load(); !slices.Equal(status.AwaitedNodes, awaitedNodes) || status.IsRolledBack != isRolledBack {
-		g.updateStatus(func(status *Status) { status.AwaitedNodes, status.IsRolledBack = awaitedNodes, isRolledBack })
+// publishCheckStatus shows a replica in an obsolete membership as rolled back, since it cannot end its check either.
+func (g *Group) publishCheckStatus(result surveyResult) {
+	state := g.getState()
+	if result.isMembershipObsolete {
+		state = max(state, StateRolledBack)
+	}
+	if status := g.status.Load(); !slices.Equal(status.AwaitedNodes, result.awaitedNodes) || status.State != state {
+		g.updateStatus(func(status *Status) { status.AwaitedNodes, status.State = result.awaitedNodes, state })
 	}
 }
 
 func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
-	if check != g.check || check.isDiverged {
+	if check != g.check || check.state.IsDiverged() {
 		return
 	}
-	g.publishCheckStatus(result.awaitedNodes, check.isRolledBack || result.isMembershipObsolete)
+	g.publishCheckStatus(result)
 	switch {
 	case result.hasPendingVoter && !check.isAnswered:
-	case check.isUnconfirmed && result.isConfirmed:
+	case check.state == StateUnconfirmed && result.isConfirmed:
 		g.committedEntry = result.committed
 		g.confirmLineage()
-	case check.isUnconfirmed && result.hasEnoughAnswers():
-		g.startFullCheck(checkRow{}, 0)
-	case result.isComplete && !g.isAwaitingReplacement():
-		g.isQuarantined.Store(false)
+	case check.state == StateUnconfirmed && result.hasEnoughAnswers():
+		g.startFullCheck(StateChecking, 0)
+	case result.isComplete && check.state != StateQuarantined:
 		g.acceptAnswers(check, result)
 	}
 	if message := check.leaderMessage; message != nil && !g.isUnchecked() {
@@ -171,7 +171,7 @@ func (g *Group) acceptAnswers(check *startupCheck, result surveyResult) {
 		// The new term also makes the leader step down, which resets its match index for this replica.
 		// A learner has cast no vote that counts, so it does not force that election.
 		term := max(state.Term, result.term)
-		if result.isVoter || check.isRolledBack {
+		if result.isVoter || check.state.IsRolledBack() {
 			term++
 		}
 		state.Term, state.Vote = term, uint64(g.replica)
@@ -186,7 +186,7 @@ func (g *Group) acceptAnswers(check *startupCheck, result surveyResult) {
 
 func (g *Group) isCaughtUp() bool {
 	last := g.storage.state.Last
-	return g.check.isAnswered && last.Compare(g.check.answers.best) >= 0 && (!g.check.isRolledBack || last.Term >= g.check.term)
+	return g.check.isAnswered && last.Compare(g.check.answers.best) >= 0 && (!g.check.state.IsRolledBack() || last.Term >= g.check.term)
 }
 
 // endCheckIfCaughtUp reports whether the check ends with the write that is being prepared.
@@ -203,7 +203,7 @@ func (g *Group) mayElect(last EntryID) bool {
 	if g.check == nil {
 		return last.Compare(g.committedEntry) >= 0
 	}
-	return g.check.isAnswered && !g.check.isRolledBack && last.Compare(g.check.answers.best) >= 0
+	return g.check.isAnswered && !g.check.state.IsRolledBack() && last.Compare(g.check.answers.best) >= 0
 }
 
 // mayCampaign also admits a rolled-back replica whose log is ahead of a majority of intact voters. It then has
@@ -240,7 +240,7 @@ func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
 		if message.GetCommit() > g.storage.state.Last.Index && message.GetTerm() >= g.storage.state.Term {
 			g.logger.Warn("the log is behind what this replica acknowledged; it will not vote until it has caught up",
 				"last_index", g.storage.state.Last.Index, "acknowledged_index", message.GetCommit())
-			g.startFullCheck(checkRow{IsRolledBack: true}, message.GetTerm())
+			g.startFullCheck(StateRolledBack, message.GetTerm())
 			return false
 		}
 	}
@@ -248,16 +248,13 @@ func (g *Group) isAdmittedByCheck(message *raftpb.Message) bool {
 }
 
 // startFullCheck replaces any running check. The replica will move past minimumTerm.
-func (g *Group) startFullCheck(row checkRow, minimumTerm uint64) {
+func (g *Group) startFullCheck(state StartupState, minimumTerm uint64) {
 	// An earlier write may delete the row of the previous check.
 	g.waitForWrites()
-	if row.IsDiverged {
-		g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowDivergence, divergenceRow{Replica: g.replica, Last: g.storage.state.Last, Check: row}))
-	}
-	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, row))
+	g.host.requireNoError(setRow(g.host.config.Metadata, g.id, rowCheck, state.encode()))
 	g.host.requireNoError(g.host.syncMetadata())
 	g.withdrawTerm()
-	g.setCheck(newFullCheck(row))
+	g.setCheck(&startupCheck{state: state})
 	g.setLineage(g.lineage.Load().makeSuccessor())
 	g.startSurvey(minimumTerm)
 	g.registerWithMembers()

@@ -82,7 +82,7 @@ func (g *Group) requiresHistoryComparison() bool {
 func (g *Group) getAppliedHistory() appliedHistory {
 	return appliedHistory{
 		Applied: g.storage.applied, Generation: g.storage.membership.Generation,
-		Digest: g.storage.computeEntryDigest(g.storage.applied.Index), IsDiverged: g.check != nil && g.check.isDiverged,
+		Digest: g.storage.computeEntryDigest(g.storage.applied.Index), IsDiverged: g.getState().IsDiverged(),
 		HasPendingMembership: g.hasPendingMembership(),
 		LastRecord:           g.storage.terms.findRecord(g.storage.applied.Index), RecoveryTerm: g.storage.terms.RecoveryTerm,
 		PendingRecords: g.storage.listPendingRecords(),
@@ -221,7 +221,7 @@ func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
 			return historyUnresolved
 		case isExcluded && isRecoveredSince(other, own):
 			return historyRemoved
-		case g.status.Load().IsDiverged && own.isComparable(other):
+		case g.getState().IsDiverged() && own.isComparable(other):
 			return historyUnresolved
 		case isRecoveredSince(own, other):
 			// A discarded history must neither reach Raft nor remove this replica, whatever its term and generation.

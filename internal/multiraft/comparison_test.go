@@ -18,7 +18,7 @@ const movedNodeIndex = 3
 // moveAndRestoreVoters moves the group from nodes 0 to 2 to movedNodeIndex, whose log then has a high term and is
 // truncated. It leaves all nodes crashed, and the first restoredCount of them with their disks from before the move.
 func moveAndRestoreVoters(t *testing.T, restoredCount int) *testCluster {
-	c := newClusterOfVersion(t, 4, 3, cluster.Version3)
+	c := newTestCluster(t, 4, 3)
 	c.write("old")
 	c.waitForRegistrations()
 	c.crashNodes(0, 1, 2)
@@ -104,7 +104,7 @@ func TestOneRestoredVoterOfAnEarlierMembershipIsReplaced(t *testing.T) {
 }
 
 func TestAppendFromOutsideTheMembershipIsCompared(t *testing.T) {
-	runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 		group := c.getGroup(0)
 		isForeign, err := callInGroup(t.Context(), group, func() bool {
 			last := group.storage.state.Last

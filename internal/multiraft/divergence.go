@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,30 +16,6 @@ import (
 // A group has diverged if a member acknowledges an entry that its leader lacks. Raft excludes that, so a majority has
 // forgotten writes. Both histories may hold acknowledged writes, so every member stops with its state intact until an
 // operator's recovery selects one. A diverged replica stays in a check that never ends, whose probes stop the others.
-
-// divergenceRow is a copy of the checkRow of a diverged replica. Releases before cluster.Version3 rewrite the checkRow
-// without its later fields when they start, and leave this row alone.
-type divergenceRow struct {
-	Replica cluster.ReplicaID `cbor:"1,keyasint,omitempty"`
-	// Last is the end of the log. Every release appends an entry before it ends the check of a rolled-back replica.
-	Last  EntryID  `cbor:"2,keyasint"`
-	Check checkRow `cbor:"3,keyasint"`
-}
-
-// restoreDivergence sets the fields of check that an earlier release has dropped, unless the replica has continued since.
-func restoreDivergence(reader pebble.Reader, group cluster.GroupID, check *checkRow) error {
-	if !check.IsRolledBack || check.IsDiverged {
-		return nil
-	}
-	var row divergenceRow
-	var replica cluster.ReplicaID
-	var state hardState
-	areFound, err := readRows(reader, group, namedRow{rowDivergence, &row}, namedRow{rowReplica, &replica}, namedRow{rowHardState, &state})
-	if areFound && err == nil && row.Replica == replica && row.Last == state.Last {
-		check.IsDiverged, check.IsRecoverySource, check.IsOutdated = true, row.Check.IsRecoverySource, row.Check.IsOutdated
-	}
-	return err
-}
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -131,23 +106,29 @@ func (g *Group) isMember(replica cluster.ReplicaID) bool {
 // stopForDivergence durably ends this replica's part in the group. reporter is the member that supplied the evidence,
 // or zero if that came from outside the group.
 func (g *Group) stopForDivergence(reporter cluster.ReplicaID) {
-	if g.check != nil && g.check.isDiverged {
+	if g.getState().IsDiverged() {
 		return
 	}
 	g.logger.Error("the replicas have different histories, so the group stops; see `kavrel status`",
 		"reporter", reporter.String(), "applied_index", g.storage.applied.Index)
-	g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true, IsOutdated: reporter == 0}, 0)
+	state := StateDiverged
+	if reporter == 0 {
+		state = StateOutdated
+	}
+	g.startFullCheck(state, 0)
 	if g.waitForWrites() {
 		g.restartRaft()
 	}
 }
 
-// MarkRecoverySource durably sets Status.IsRecoverySource until the group is recovered. It does nothing unless this
+// MarkRecoverySource makes StartupState.IsRecoverySource hold durably, until the group is recovered. It does nothing unless this
 // replica has stopped for a divergence.
 func (g *Group) MarkRecoverySource(ctx context.Context) error {
 	_, err := callInGroup(ctx, g, func() (_ struct{}) {
-		if g.check != nil && g.check.isDiverged {
-			g.startFullCheck(checkRow{IsRolledBack: true, IsDiverged: true, IsRecoverySource: true, IsOutdated: g.check.isOutdated}, 0)
+		if state := g.getState(); state.IsOutdated() {
+			g.startFullCheck(StateOutdatedSource, 0)
+		} else if state.IsDiverged() {
+			g.startFullCheck(StateDivergedSource, 0)
 		}
 		return
 	})

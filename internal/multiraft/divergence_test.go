@@ -10,17 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 )
-
-func runBeforeAndAtVersion3(t *testing.T, test func(t *testing.T, c *testCluster)) {
-	runOnSettledCluster(t, 3, test)
-	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
-		c.setClusterVersion(cluster.Version3)
-		test(t, c)
-	})
-}
 
 // restoreMemoryImages crashes all nodes after lostValues were written, and returns nodes 0 and 1 to their earlier
 // disks and markers. Files in memory have no identity, so a copy of the marker passes as the original.
@@ -44,7 +35,7 @@ func restoreMemoryImages(c *testCluster, lostValues ...string) {
 func (c *testCluster) requireDivergence() {
 	c.t.Helper()
 	for index := range c.nodes {
-		c.waitUntil("the replica has stopped", func() bool { return c.getGroup(index).GetStatus().IsDiverged })
+		c.waitUntil("the replica has stopped", func() bool { return c.getGroup(index).GetStatus().State.IsDiverged() })
 	}
 	c.requireNoLeader(10 * time.Second)
 }
@@ -53,7 +44,7 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 	// The restored leader's log is shorter than, as long as, or longer than that of the intact voter.
 	for _, laterCount := range []int{0, 3, 6} {
 		t.Run(fmt.Sprint(laterCount), func(t *testing.T) {
-			runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
+			runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 				restoreMemoryImages(c, "a", "b", "c")
 				c.crashNode(2)
 				c.startNodes(0, 1)
@@ -74,15 +65,9 @@ func TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks(t *testing.T) {
 	}
 }
 
-func TestDivergenceSurvivesAReturnToAnEarlierRelease(t *testing.T) {
+func TestDivergenceAndItsRecoverySourceSurviveARestart(t *testing.T) {
 	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
-		// An earlier release stores only IsRolledBack when it starts.
-		restartAfterEarlierRelease := func(indexes ...int) {
-			for _, index := range indexes {
-				host := c.nodes[index].host
-				require.NoError(t, setRow(host.config.Metadata, c.getGroup(index).id, rowCheck, checkRow{IsRolledBack: true}))
-				require.NoError(t, host.syncMetadata())
-			}
+		restartNodes := func(indexes ...int) {
 			c.crashNodes(indexes...)
 			c.startNodes(indexes...)
 		}
@@ -93,17 +78,17 @@ func TestDivergenceSurvivesAReturnToAnEarlierRelease(t *testing.T) {
 		c.startNode(2)
 		c.requireDivergence()
 		require.NoError(t, c.getGroup(2).MarkRecoverySource(t.Context()))
-		restartAfterEarlierRelease(0, 1, 2)
+		restartNodes(0, 1, 2)
 		for index := range c.nodes {
 			status := c.getGroup(index).GetStatus()
-			require.True(t, status.IsDiverged)
-			require.Equal(t, index == 2, status.IsRecoverySource)
+			require.True(t, status.State.IsDiverged())
+			require.Equal(t, index == 2, status.State.IsRecoverySource())
 		}
 
 		require.NoError(t, c.getGroup(2).ForceMembership(t.Context(), c.getGroup(2).GetStatus().Membership.Voters, RecoveryFloor{}))
 		c.readValues(2)
-		restartAfterEarlierRelease(2)
-		require.False(t, c.getGroup(2).GetStatus().IsDiverged, "the recovered replica has stopped again")
+		restartNodes(2)
+		require.False(t, c.getGroup(2).GetStatus().State.IsDiverged(), "the recovered replica has stopped again")
 	})
 }
 
@@ -123,7 +108,7 @@ func TestRestoredVotersElectNoLeaderBehindAReachableVoter(t *testing.T) {
 }
 
 func TestAcknowledgementOfAnEarlierTermHasNoDigest(t *testing.T) {
-	runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 		group, state := c.getGroup(0), getHardState(c, 0)
 		responses, err := callInGroup(t.Context(), group, func() (responses []*raftpb.Message) {
 			for _, term := range []uint64{state.Term - 1, state.Term} {
@@ -140,7 +125,7 @@ func TestAcknowledgementOfAnEarlierTermHasNoDigest(t *testing.T) {
 
 // Both histories have the same term, so Raft's comparison of the entry before an append succeeds.
 func TestFollowerAppendsNothingToAnotherHistory(t *testing.T) {
-	runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 		index := slices.IndexFunc([]int{0, 1, 2}, func(index int) bool { return !c.getGroup(index).GetStatus().IsLeader })
 		follower := c.getGroup(index)
 		c.readValues(index)

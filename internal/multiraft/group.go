@@ -35,14 +35,7 @@ type Status struct {
 	QuarantinedMembers []cluster.ReplicaID
 	// AwaitedNodes are the voters without whose answer or log the start-up check or a comparison of histories cannot finish.
 	AwaitedNodes []cluster.NodeID
-	// IsChecking means that the start-up check has not ended. IsRolledBack means that it has found forgotten writes.
-	IsChecking, IsRolledBack bool
-	// IsDiverged means that the group has two histories and waits for an operator's recovery. It implies IsRolledBack.
-	IsDiverged bool
-	// IsRecoverySource means that an unfinished recovery has selected the history of this diverged replica.
-	IsRecoverySource bool
-	// IsOutdated means that StopAsOutdated has stopped this replica. It implies IsDiverged.
-	IsOutdated bool
+	State        StartupState
 	// SentSnapshotCount counts the snapshots that this replica has delivered since its start.
 	SentSnapshotCount int
 	// Changed is closed when a field other than AppliedIndex and AwaitedNodes changes.
@@ -77,7 +70,6 @@ type Group struct {
 	pendingWriteCount atomic.Int32
 	lineage           atomic.Pointer[lineageState]
 	plannedToken      atomic.Pointer[token]
-	isQuarantined     atomic.Bool
 	refusedEntry      atomic.Pointer[refusedEntry]
 	comparisonWait    atomic.Pointer[comparisonWait]
 	// isComparingHistory means that the goroutine of startHistoryComparison runs.
@@ -113,8 +105,6 @@ type Group struct {
 	comparedSenders []cluster.ReplicaID
 	// cancelRegistration ends the goroutines of registerWithMembers.
 	cancelRegistration context.CancelFunc
-	// isLineageStored means that the replica has a rowLineage, or has queued its first write.
-	isLineageStored bool
 	// checkpoints are the newest views, some of which may have ended.
 	checkpoints []checkpointView
 	// queuedSnapshots has the replicas whose snapshot waits for one of Host.snapshotSlots.
@@ -187,7 +177,7 @@ func (g *Group) Context() context.Context { return g.ctx }
 func (g *Group) GetStatus() *Status {
 	status := *g.status.Load()
 	status.AppliedIndex = g.appliedIndex.Load()
-	if wait := g.comparisonWait.Load(); wait != nil && wait.generation == status.Membership.Generation && len(status.AwaitedNodes) == 0 && !status.IsDiverged {
+	if wait := g.comparisonWait.Load(); wait != nil && wait.generation == status.Membership.Generation && len(status.AwaitedNodes) == 0 && !status.State.IsDiverged() {
 		status.AwaitedNodes = wait.nodes
 	}
 	return &status

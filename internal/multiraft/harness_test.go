@@ -55,7 +55,7 @@ type testCluster struct {
 
 // newTestCluster starts nodeCount nodes, of which the first voterCount form testGroup.
 func newTestCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
-	return newClusterOfVersion(t, nodeCount, voterCount, cluster.Version2)
+	return newClusterOfVersion(t, nodeCount, voterCount, cluster.Version4)
 }
 
 func (c *testCluster) setClusterVersion(version uint32) {

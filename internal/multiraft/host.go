@@ -160,7 +160,6 @@ func Open(config Config) (*Host, error) {
 	for _, group := range h.ListGroups() {
 		group.start()
 	}
-	h.tasks.Go(h.storeLineagesAfterUpgrade)
 	return h, nil
 }
 

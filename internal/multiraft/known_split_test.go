@@ -35,7 +35,7 @@ func TestKnownIssueEarlierRecoveryDiscardsTheWritesOfRestoredVoters(t *testing.T
 
 func TestKnownIssueVoterOfBothMembershipsDiscardsAnUnappliedWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOfVersion(t, 5, 3, cluster.Version3)
+		c := newTestCluster(t, 5, 3)
 		c.write("old")
 		c.waitForRegistrations()
 		c.crashNodes(0, 1, 2)
@@ -70,7 +70,7 @@ func TestKnownIssueVoterOfBothMembershipsDiscardsAnUnappliedWrite(t *testing.T) 
 			time.Sleep(time.Minute)
 		}
 		var violation error
-		if !c.getGroup(0).GetStatus().IsDiverged && !slices.Contains(c.readValues(0), "restored") {
+		if !c.getGroup(0).GetStatus().State.IsDiverged() && !slices.Contains(c.readValues(0), "restored") {
 			violation = errors.New("the later leader overwrote an acknowledged entry that a quorum had logged")
 		}
 		knownissues.ExpectFailure(t, violation)

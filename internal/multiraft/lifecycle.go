@@ -23,8 +23,7 @@ func (h *Host) Bootstrap(group cluster.GroupID, membership cluster.Membership, w
 		return fmt.Errorf("bootstrap group %s: node %s is not among %v", group, h.node, membership.Voters)
 	}
 	return h.createReplica(group, replica, func(batch *pebble.Batch) error {
-		// Each recovery raises the generation, so the log of a recreated group ranks above every earlier one.
-		term := 1 + uint64(membership.Generation-1)*skippedTermCount
+		term := getGenerationTerm(membership) + 1
 		err := setInitialRows(batch, group, EntryID{Term: term, Index: 1}, hardState{Term: term}, membership)
 		if err != nil || writeInitialState == nil {
 			return err
@@ -102,11 +101,16 @@ func (h *Host) createReplica(id cluster.GroupID, replica cluster.ReplicaID, writ
 		}
 		// Only a replica that an operator's recovery creates is known not to be one whose rows were lost.
 		isRolledBack := h.hasLostReplicas && (writeState == nil || replica.Generation() == 1)
+		state := StateChecking
 		// The first ID that a leader addresses is taken for the lost one, and the next for its replacement.
-		check := checkRow{IsRolledBack: isRolledBack, IsQuarantined: isRolledBack && destroyedGeneration == 0}
+		if isRolledBack && destroyedGeneration == 0 {
+			state = StateQuarantined
+		} else if isRolledBack {
+			state = StateRolledBack
+		}
 		batch := h.config.Metadata.NewBatch()
 		defer batch.Close()
-		err = errors.Join(setRow(batch, id, rowReplica, replica), setRow(batch, id, rowCheck, check))
+		err = errors.Join(setRow(batch, id, rowReplica, replica), setRow(batch, id, rowCheck, state.encode()))
 		if err == nil && writeState != nil && !isRolledBack {
 			err = writeState(batch)
 		}

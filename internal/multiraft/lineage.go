@@ -43,37 +43,11 @@ type lineageState struct {
 	saved chan struct{}
 }
 
-func hasLineages(clusterMap *cluster.Map) bool {
-	return clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version2
-}
-
-// setLineage publishes row and queues its write. Before cluster.Version2 the row exists only in memory.
+// setLineage publishes row and queues its write.
 func (g *Group) setLineage(row lineageRow) {
-	state := &lineageState{lineageRow: row, isUnconfirmed: g.isUnconfirmed(), saved: make(chan struct{})}
+	state := &lineageState{lineageRow: row, isUnconfirmed: g.getState() == StateUnconfirmed, saved: make(chan struct{})}
 	g.lineage.Store(state)
-	if g.isLineageStored = g.isLineageStored || hasLineages(g.host.config.Maps.GetMap()); g.isLineageStored {
-		g.host.writer.submit(logWrite{group: g, lineage: state})
-	} else {
-		close(state.saved)
-	}
-}
-
-// storeLineagesAfterUpgrade writes every replica's row once the cluster has reached cluster.Version2.
-func (h *Host) storeLineagesAfterUpgrade() {
-	for clusterMap, changed := h.config.Maps.WatchMap(); !hasLineages(clusterMap); clusterMap, changed = h.config.Maps.WatchMap() {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-changed:
-		}
-	}
-	for _, group := range h.ListGroups() {
-		group.post(func() {
-			if !group.isLineageStored {
-				group.setLineage(group.lineage.Load().lineageRow)
-			}
-		})
-	}
+	g.host.writer.submit(logWrite{group: g, lineage: state})
 }
 
 // ListRecordedNodes returns the nodes of whose replicas this one has recorded a lineage. It can confirm the start of no other.
@@ -106,10 +80,9 @@ func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fence
 		if _, isHolder := state.Token.Holders[node]; isHolder {
 			request.ExpectedRecord = state.Token.Lineage
 		}
-		if g.isAwaitingReplacement() {
+		if startupState := g.status.Load().State; startupState == StateQuarantined {
 			request.QuarantinedReplica = g.replica
-		}
-		if g.status.Load().IsDiverged {
+		} else if startupState.IsDiverged() {
 			request.DivergedReplica = g.replica
 		}
 		answer, err := g.host.probe(ctx, node, request)
@@ -130,7 +103,7 @@ func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fence
 // registerWithMembers exchanges lineages with every other member in the background, so that any of them can confirm
 // this replica after a crash. It also drops the records of former members.
 func (g *Group) registerWithMembers() {
-	if g.isUnconfirmed() {
+	if g.getState() == StateUnconfirmed {
 		return
 	}
 	membership, state := g.storage.membership, g.lineage.Load()

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
-	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // runOnSettledCluster runs test once every voter has the write "old" and the lineages of the others.
@@ -189,7 +188,7 @@ func TestHolderThatMayHaveBeenRestoredConfirmsNoToken(t *testing.T) {
 		require.NoError(t, c.stopNode(1))
 		rebootNodes(c, 0, 1)
 		c.requireNoLeader(20 * time.Second)
-		require.True(t, c.getGroup(1).GetStatus().IsChecking)
+		require.True(t, c.getGroup(1).GetStatus().State.IsChecking())
 		c.startNode(2)
 		require.Equal(t, []string{"old"}, c.readValues(1))
 	})
@@ -230,7 +229,7 @@ func TestTokenThatTheMarkerMissedIsNotUsable(t *testing.T) {
 		c.startNode(0)
 		answer := probeAnswer{Record: c.getGroup(0).lineage.Load().ID}
 		probeMethod.Handle(c.RestartNode(t, 2), func(context.Context, cluster.NodeID, *probeRequest) (*probeAnswer, error) { return &answer, nil })
-		c.waitUntil("node 0 is confirmed", func() bool { return !c.getGroup(0).GetStatus().IsChecking })
+		c.waitUntil("node 0 is confirmed", func() bool { return !c.getGroup(0).GetStatus().State.IsChecking() })
 		c.Hosts[2].Crash()
 		node.disk = tokenImage
 		rebootNodes(c, 1)
@@ -245,31 +244,6 @@ func TestLostSyncPositionStartsTheFullCheckWithoutARollback(t *testing.T) {
 		c.startNode(1)
 		c.requireNoLeader(10 * time.Second)
 		c.getGroup(1).SkipVoter(c.Endpoints[0].Node())
-		require.Equal(t, []string{"old"}, c.readValues(1))
-	})
-}
-
-func TestLineagesAreStoredFromClusterVersion2(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOfVersion(t, 3, 3, cluster.Version1)
-		c.write("old")
-		c.waitForRegistrations()
-		c.crashNodes(0, 1)
-		c.startNode(1)
-		// Without a stored lineage, no peer could expose an old marker.
-		c.requireNoLeader(20 * time.Second)
-		c.startNode(0)
-		require.Equal(t, []string{"old"}, c.readValues(1))
-		c.waitForRegistrations()
-		for _, node := range c.nodes {
-			isFound, err := metastore.GetRow(node.store, makeRowKey(testGroup, rowLineage), &lineageRow{})
-			require.NoError(t, err)
-			require.False(t, isFound)
-		}
-		c.setClusterVersion(cluster.Version2)
-		synctest.Wait()
-		c.crashNodes(0, 1, 2)
-		c.startNodes(1, 2)
 		require.Equal(t, []string{"old"}, c.readValues(1))
 	})
 }

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -117,12 +116,11 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 		}
 		return setRow(batch, group, rowLineage, lineage)
 	}
-	check = cmp.Or(check, &checkRow{})
-	check.IsRolledBack = isRolledBack || check.IsRolledBack
-	if err := restoreDivergence(config.Metadata, group, check); err != nil {
-		return err
+	state := max(check.decode(), StateChecking)
+	if isRolledBack {
+		state = max(state, StateRolledBack)
 	}
-	return setRow(batch, group, rowCheck, check)
+	return setRow(batch, group, rowCheck, state.encode())
 }
 
 // read also sets m.inode. Unless isOriginal, the file may be a copy, and position is only a lower bound of the last sync.

@@ -17,6 +17,17 @@ import (
 // skippedTermCount takes a recovery past the terms in which the lost replicas may have led.
 const skippedTermCount = 1 << 16
 
+// computeRecoveryTerm returns the term at which a recovery starts a history that outranks those of earlierTerms.
+func computeRecoveryTerm(earlierTerms ...uint64) uint64 {
+	return slices.Max(earlierTerms) + skippedTermCount
+}
+
+// getGenerationTerm stands for the terms of the earlier histories, where no replica reports them.
+// Each recovery raises the generation, so it exceeds them all. It is zero for a new group.
+func getGenerationTerm(membership cluster.Membership) uint64 {
+	return uint64(membership.Generation-1) * skippedTermCount
+}
+
 // membershipChange is the context of a configuration entry. Apply derives Raft's changes from Next alone.
 type membershipChange struct {
 	ProposalID uint64             `cbor:"1,keyasint,omitempty"`
@@ -66,7 +77,7 @@ func (g *Group) forceMembership(survivors []cluster.ReplicaID, floor RecoveryFlo
 	if !slices.Contains(survivors, g.replica) || !slices.Contains(members, g.replica) {
 		return fmt.Errorf("group %s: replica %s must be among the survivors %v and the members %v", g.id, g.replica, survivors, members)
 	}
-	if g.status.Load().IsDiverged {
+	if g.getState().IsDiverged() {
 		// Equal terms and indexes do not prove equal entries here, so no other state can continue this log.
 		survivors = voters
 	}
@@ -84,7 +95,7 @@ func (g *Group) forceMembership(survivors []cluster.ReplicaID, floor RecoveryFlo
 		return ErrStopped
 	}
 	state := &g.storage.state
-	entry.Term, entry.Index = new(max(state.Term, floor.Term)+skippedTermCount), new(state.Last.Index+1)
+	entry.Term, entry.Index = new(computeRecoveryTerm(state.Term, floor.Term)), new(state.Last.Index+1)
 	g.storage.append([]*raftpb.Entry{entry})
 	state.Term, state.Vote, state.Commit = entry.GetTerm(), uint64(g.replica), entry.GetIndex()
 	g.cancelCheck()

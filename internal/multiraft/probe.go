@@ -115,7 +115,7 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
 		return &probeAnswer{
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
-			IsRolledBack: group.check != nil && group.check.isRolledBack, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
+			IsRolledBack: group.getState().IsRolledBack(), IsFenced: isFenced, IsStopping: h.isStopping.Load(),
 			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group), Applied: group.storage.applied,
 			History: history,
 		}

@@ -13,12 +13,6 @@ import (
 
 // A quarantined replica is saved to a file and emptied. Its start-up check never ends: it only answers probes as
 // rolled back, and its own probes ask the leader to replace it with a replica of a new ID.
-// A leader of cluster version 1 cannot do that, so there it catches up like any other rolled-back replica.
-
-func (g *Group) isAwaitingReplacement() bool {
-	clusterMap := g.host.config.Maps.GetMap()
-	return g.isQuarantined.Load() && (clusterMap == nil || clusterMap.ClusterVersion >= cluster.Version2)
-}
 
 // recordQuarantine updates Status.QuarantinedMembers with the QuarantinedReplica of a probe from node.
 func (g *Group) recordQuarantine(node cluster.NodeID, replica cluster.ReplicaID) {
@@ -106,7 +100,7 @@ func quarantineRows(store *metastore.Store, record QuarantinedReplica) error {
 	defer batch.Close()
 	err := deleteReplicaRows(batch, group)
 	if replica != 0 {
-		err = errors.Join(err, setRow(batch, group, rowReplica, replica), setRow(batch, group, rowCheck, checkRow{IsRolledBack: true, IsQuarantined: true}),
+		err = errors.Join(err, setRow(batch, group, rowReplica, replica), setRow(batch, group, rowCheck, StateQuarantined.encode()),
 			setRow(batch, group, rowHardState, hardState{Term: state.Term, Vote: state.Vote}))
 	}
 	if err != nil {

@@ -86,9 +86,8 @@ func (h *Host) writeReplacement(ctx context.Context, id cluster.GroupID, members
 	if err != nil {
 		return fmt.Errorf("replay the log of group %s: %w", id, err)
 	}
-	// The new log ranks above every earlier one, as those of Bootstrap and ForceMembership do.
-	first := EntryID{Term: max(state.Term, uint64(membership.Generation-1)*skippedTermCount) + skippedTermCount, Index: state.Last.Index + 1}
-	if err := errors.Join(machine.FinishState(batch), setRow(batch, id, rowReplica, membership.FindMember(h.node)), setRow(batch, id, rowCheck, checkRow{}),
+	first := EntryID{Term: computeRecoveryTerm(state.Term, getGenerationTerm(membership)), Index: state.Last.Index + 1}
+	if err := errors.Join(machine.FinishState(batch), setRow(batch, id, rowReplica, membership.FindMember(h.node)), setRow(batch, id, rowCheck, StateChecking.encode()),
 		setInitialRows(batch, id, first, hardState{Term: first.Term}, membership)); err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ func (h *Host) RestoreQuarantinedReplica(ctx context.Context, source *Quarantine
 		if err != nil {
 			return errors.Join(err, metastore.DeletePrefix(store, prefix))
 		}
-		first := EntryID{Term: source.Term + skippedTermCount, Index: source.Last.Index + 1}
+		first := EntryID{Term: computeRecoveryTerm(source.Term), Index: source.Last.Index + 1}
 		return setInitialRows(batch, source.Group, first, hardState{Term: first.Term}, membership)
 	})
 }

@@ -17,11 +17,11 @@ const (
 	rowApplied    = 'a' // EntryID
 	rowBegunIndex = 'b' // index of the latest snapshot whose installation has begun; absent before cluster.Version3
 	rowCheck      = 'c' // checkRow; present until the start-up check has ended
-	rowDivergence = 'd' // divergenceRow; obsolete once the log has changed
+	_             = 'd' // no longer read
 	rowTerms      = 'e' // termHistory; absent before cluster.Version3
 	rowHardState  = 'h' // hardState
 	rowInstall    = 'i' // installRow; present between the two steps of a snapshot's installation
-	rowLineage    = 'l' // lineageRow; absent before cluster.Version2
+	rowLineage    = 'l' // lineageRow
 	rowMembership = 'm' // cluster.Membership at the applied index
 	rowReplica    = 'r' // cluster.ReplicaID; present exactly while the replica exists
 	rowSnapshot   = 's' // index of the latest installed snapshot
@@ -48,19 +48,6 @@ type hardState struct {
 	Vote   uint64
 	Commit uint64
 	Last   EntryID
-}
-
-type checkRow struct {
-	// IsRolledBack means that the replica is known to have forgotten synced writes.
-	IsRolledBack bool `cbor:"1,keyasint,omitempty"`
-	// IsQuarantined means that it has lost them to corrupt metadata, and must be replaced.
-	IsQuarantined bool `cbor:"2,keyasint,omitempty"`
-	// IsDiverged means that the group has two histories, so only an operator's recovery ends the check.
-	IsDiverged bool `cbor:"3,keyasint,omitempty"`
-	// IsRecoverySource means that such a recovery has selected this replica's history.
-	IsRecoverySource bool `cbor:"4,keyasint,omitempty"`
-	// IsOutdated means that the other history was found outside the group.
-	IsOutdated bool `cbor:"5,keyasint,omitempty"`
 }
 
 func makeRowKey(group cluster.GroupID, row byte) []byte {

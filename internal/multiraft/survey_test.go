@@ -270,7 +270,7 @@ func TestRestoredVoterElectsNoLeaderInAnObsoleteMembership(t *testing.T) {
 				rebootNodes(c, 2)
 				c.requireNoLeader(20 * time.Second)
 				status := c.getGroup(2).GetStatus()
-				require.True(t, status.IsRolledBack || len(status.AwaitedNodes) == 2, "the status names no cause")
+				require.True(t, status.State.IsRolledBack() || len(status.AwaitedNodes) == 2, "the status names no cause")
 				c.startNodes(3, 4)
 				require.Equal(t, []string{"old", "new"}, c.readValues(2))
 			})

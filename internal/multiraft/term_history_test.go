@@ -36,8 +36,8 @@ func TestRestoredVoterWithoutItsPeersKeepsItsWrites(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.addLearnerOnFirstNode()
 		require.EqualValues(t, 1, c.getGroup(0).replica.Generation(), "the restored replica was destroyed")
-		require.True(t, c.getGroup(0).GetStatus().IsDiverged)
-		require.True(t, c.getGroup(movedNodeIndex).GetStatus().IsDiverged)
+		require.True(t, c.getGroup(0).GetStatus().State.IsDiverged())
+		require.True(t, c.getGroup(movedNodeIndex).GetStatus().State.IsDiverged())
 	})
 }
 
@@ -64,7 +64,7 @@ func TestRestoredVotersKeepAWriteThatIsOnlyInTheirLogs(t *testing.T) {
 				c.startNode(2)
 				c.requireDivergence()
 				require.NotNil(t, c.getGroup(1))
-				require.True(t, c.getGroup(1).GetStatus().IsDiverged)
+				require.True(t, c.getGroup(1).GetStatus().State.IsDiverged())
 			})
 		})
 	}
@@ -108,7 +108,7 @@ func TestFormerVoterNamesTheAwaitedNodes(t *testing.T) {
 }
 
 func TestTermHistoryOutlastsASnapshotAndARestart(t *testing.T) {
-	runBeforeAndAtVersion3(t, func(t *testing.T, c *testCluster) {
+	runOnSettledCluster(t, 3, func(t *testing.T, c *testCluster) {
 		for range 2 {
 			c.crashNodes(0, 1, 2)
 			c.startNodes(0, 1, 2)
@@ -131,11 +131,7 @@ func TestTermHistoryOutlastsASnapshotAndARestart(t *testing.T) {
 		require.Greater(t, snapshotIndex, uint64(1))
 		history := c.getTermHistory(2)
 		require.Equal(t, c.getTermHistory(0), history)
-		if c.Maps.GetMap().ClusterVersion < cluster.Version3 {
-			require.Zero(t, history)
-		} else {
-			require.GreaterOrEqual(t, len(history.Records), 2)
-		}
+		require.GreaterOrEqual(t, len(history.Records), 2)
 	})
 }
 
@@ -168,7 +164,7 @@ func TestTermHistoryComparesOnlyTheTermsThatItCovers(t *testing.T) {
 
 func TestSnapshotWithAnotherTermRecordIsForeign(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c := newTestCluster(t, 3, 3)
 		c.write("value")
 		c.readValues(0)
 		group := c.getGroup(0)
@@ -188,7 +184,7 @@ func TestSnapshotWithAnotherTermRecordIsForeign(t *testing.T) {
 
 func TestRemovedVotersWithALaterTermDoNotStopTheRecoveredGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c := newTestCluster(t, 3, 3)
 		c.write("old")
 		c.readValues(0)
 		c.waitForRegistrations()
@@ -205,7 +201,7 @@ func TestRemovedVotersWithALaterTermDoNotStopTheRecoveredGroup(t *testing.T) {
 		c.write("discarded")
 		c.startNode(0)
 		time.Sleep(time.Minute)
-		require.False(t, c.getGroup(0).GetStatus().IsDiverged)
+		require.False(t, c.getGroup(0).GetStatus().State.IsDiverged())
 		require.Equal(t, []string{"old", "recovered"}, c.readValues(0))
 		require.Less(t, getHardState(c, 0).Term, term+10, "the recovered replica adopted the term of a removed voter")
 	})
@@ -215,7 +211,7 @@ func TestRemovedVotersWithALaterGenerationDoNotReplaceTheRecoveredGroup(t *testi
 	for _, isSurvivorExcluded := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isSurvivorExcluded=%t", isSurvivorExcluded), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+				c := newTestCluster(t, 3, 3)
 				c.write("old")
 				c.readValues(0)
 				c.waitForRegistrations()
@@ -257,7 +253,7 @@ func TestRemovedVotersWithALaterGenerationDoNotReplaceTheRecoveredGroup(t *testi
 
 func TestRecoveredReplicaDropsASnapshotOfTheDiscardedHistoryFromAMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c := newTestCluster(t, 3, 3)
 		c.write("old")
 		c.readValues(0)
 		group, discardedTerms := c.getGroup(0), c.getTermHistory(0)
@@ -274,7 +270,7 @@ func TestRecoveredReplicaDropsASnapshotOfTheDiscardedHistoryFromAMember(t *testi
 			require.NoError(t, err)
 			require.Equal(t, isExpected, isAdmitted)
 		}
-		require.False(t, group.GetStatus().IsDiverged)
+		require.False(t, group.GetStatus().State.IsDiverged())
 	})
 }
 
@@ -301,7 +297,7 @@ func TestUnappliedWriteOfRestoredVotersOutlastsAWipedOrLostVoter(t *testing.T) {
 				require.Contains(t, c.getGroup(0).GetStatus().AwaitedNodes, c.Endpoints[1].Node())
 				c.startNode(1)
 				for _, index := range []int{0, 1, movedNodeIndex} {
-					c.waitUntil("the replica has stopped", func() bool { return c.getGroup(index).GetStatus().IsDiverged })
+					c.waitUntil("the replica has stopped", func() bool { return c.getGroup(index).GetStatus().State.IsDiverged() })
 				}
 			})
 		})
@@ -386,7 +382,7 @@ func (c *testCluster) proposeUncommittedEntry() {
 // The later membership has no quorum without node 0, so a wait for node 1 would be an outage with one voter down.
 func TestVoterWithAnUncommittedEntryThatMissedAMoveDoesNotWaitForACrashedPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOfVersion(t, 4, 3, cluster.Version3)
+		c := newTestCluster(t, 4, 3)
 		c.write("old")
 		c.waitForRegistrations()
 		// Node 0 must lead a term without a record.
@@ -424,7 +420,7 @@ func TestFormerVoterWithAnUncommittedEntryDoesNotWaitForARemovedNode(t *testing.
 
 func TestVoterThatAppliedARecordCountsTowardItsQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOfVersion(t, 3, 3, cluster.Version3)
+		c := newTestCluster(t, 3, 3)
 		c.write("old")
 		c.transferLeadership(1)
 		c.transferLeadership(0)

@@ -74,7 +74,7 @@ func (n *Node) handleRefusal(refusal transport.Refusal) error {
 func (n *Node) isRollbackRequired(peer cluster.NodeID) bool {
 	return slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool {
 		status := group.GetStatus()
-		return status.IsChecking || slices.Contains(n.Host.ListPeers(group.ID(), status.Membership), peer)
+		return status.State.IsChecking() || slices.Contains(n.Host.ListPeers(group.ID(), status.Membership), peer)
 	})
 }
 

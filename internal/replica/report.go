@@ -153,8 +153,8 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 	report.IsStopping, report.IsLogStalled = s.isStopping.Load(), s.config.Host.IsDiskStalled()
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership
-	report.AppliedIndex, report.AwaitedNodes, report.IsRolledBack = status.AppliedIndex, status.AwaitedNodes, status.IsRolledBack
-	report.IsDiverged, report.IsRecoverySource, report.IsOutdated = status.IsDiverged, status.IsRecoverySource, status.IsOutdated
+	report.AppliedIndex, report.AwaitedNodes, report.IsRolledBack = status.AppliedIndex, status.AwaitedNodes, status.State.IsRolledBack()
+	report.IsDiverged, report.IsRecoverySource, report.IsOutdated = status.State.IsDiverged(), status.State.IsRecoverySource(), status.State.IsOutdated()
 	report.ObjectCount, report.ChunkCount, report.ByteCount = state.ObjectCount, state.ChunkCount, state.ChunkBytes
 	return report
 }

@@ -5,13 +5,13 @@ func listQuarantineGuards() []guard {
 	suspension := nameScenario("TestOrphanDeletionStaysSuspendedOnLaterReplicasUntilItIsResumed")
 	return []guard{
 		{"P1", "a recreated group outranks older quarantined logs",
-			"internal/multiraft/lifecycle.go", "uint64(membership.Generation-1)*skippedTermCount", "uint64(0)",
+			"internal/multiraft/lifecycle.go", "getGenerationTerm(membership)", "uint64(0)",
 			nameScenario("TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica")},
 		{"I6", "a quarantined replica elects no leader",
-			"internal/multiraft/quarantine.go", "checkRow{IsRolledBack: true, IsQuarantined: true}", "checkRow{}",
+			"internal/multiraft/quarantine.go", "StateQuarantined.encode()", "StateChecking.encode()",
 			nameScenario("TestQuarantinedReplicaElectsNoLeaderThatLacksItsEntries/state")},
 		{"I6", "a quarantined replica rejoins under a new ID",
-			"internal/multiraft/quarantine.go", "g.isQuarantined.Load() &&", "false &&",
+			"internal/multiraft/startup_state.go", "case r.IsQuarantined:", "case false:",
 			nameScenario("TestQuarantinedReplicaRejoinsUnderANewIDWithItsBodies")},
 		{"I6", "a replica whose Raft rows were unreadable counts as rolled back",
 			"internal/multiraft/lifecycle.go", "h.hasLostReplicas && ", "false && ",

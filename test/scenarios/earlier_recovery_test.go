@@ -25,6 +25,6 @@ func TestEarlierReleaseCannotRecoverADivergedGroup(t *testing.T) {
 		request := &forceRequest{Group: onlyShard, Survivors: status.Membership.Voters}
 		_, err := forceMethod.Call(t.Context(), f.GetMachine(0).GetNode().Endpoint, status.ID.Node(), request)
 		require.ErrorContains(t, err, "has not selected its history")
-		require.True(t, group.GetStatus().IsDiverged)
+		require.True(t, group.GetStatus().State.IsDiverged())
 	})
 }

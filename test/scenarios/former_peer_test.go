@@ -72,7 +72,7 @@ func TestLateRefusalOfAMemberRestartsARestoredNode(t *testing.T) {
 			group.SkipVoter(absentID)
 		}
 		f.waitUntil("all start-up checks have ended", time.Minute, func() bool {
-			return !slices.ContainsFunc(process.Host.ListGroups(), func(group *multiraft.Group) bool { return group.GetStatus().IsChecking })
+			return !slices.ContainsFunc(process.Host.ListGroups(), func(group *multiraft.Group) bool { return group.GetStatus().State.IsChecking() })
 		})
 		require.True(t, restored.GetNode() == process)
 
