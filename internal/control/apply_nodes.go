@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+
 	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -185,6 +186,7 @@ func getCommonVersion(nodes map[cluster.NodeID]*cluster.Node) (version uint32) {
 func (u *update) raiseVersion(version uint32) *refusal {
 	if version <= getCommonVersion(u.m.Nodes) && !u.m.Settings.IsUpgradeHeld {
 		u.Header.ClusterVersion = max(u.m.ClusterVersion, version)
+		u.fenceObsoleteCalls()
 	}
 	return nil
 }

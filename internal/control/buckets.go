@@ -27,8 +27,7 @@ func (c *Client) CreateBucket(ctx context.Context, call *object.Call, template c
 	// A random ID stays unique even if recovery from a lost majority rolls the control group back.
 	template.ID = cluster.BucketID(rand.Uint64N(math.MaxUint64) + 1)
 	template.Revision, template.CreatedUnixMilli = 1, c.config.Clock.Now().UnixMilli()
-	m := c.GetMap()
-	template.IsRoutedByName = m != nil && m.ClusterVersion >= cluster.Version3
+	template.IsRoutedByName = true
 	if err := c.executeAndConfirm(ctx, &command{Call: call, CreateBucket: &template}); err != nil {
 		return nil, err
 	}

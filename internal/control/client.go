@@ -110,7 +110,7 @@ func (c *Client) execute(ctx context.Context, change *command) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		change.RequiredVersion, change.UnixMilli = cluster.Version2, now.UnixMilli()
+		change.UnixMilli = now.UnixMilli()
 	}
 	err := c.callLeader(ctx, leaderRequest{Command: change})
 	// The later recovery may discard the change. An answer of its own leader has cleared laterRecovery.
@@ -168,12 +168,8 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 		}
 		tried = append(tried, node)
 		response, err := callNode(ctx, c.localNode, leaderMethod, node, attemptTimeout, &request)
-		if err == nil && !response.IsServed && response.Leader != 0 && c.services.Endpoint.IsSuspected(response.Leader) && m.ClusterVersion >= cluster.Version2 {
+		if err == nil && !response.IsServed && response.Leader != 0 && c.services.Endpoint.IsSuspected(response.Leader) {
 			response, err = callNode(peer.WithRelay(ctx, response.Leader, node), c.localNode, leaderMethod, response.Leader, attemptTimeout, &request)
-			if err == nil && response.SenderRefusal != nil && m.ClusterVersion < cluster.Version3 {
-				// The request had no Caller, so the leader has refused the relay.
-				continue
-			}
 		}
 		switch {
 		case err != nil:

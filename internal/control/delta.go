@@ -17,10 +17,12 @@ type header struct {
 	ShardCount       int              `cbor:"6,keyasint,omitempty"`
 	FormerVoterCount int              `cbor:"7,keyasint,omitempty"`
 	Epoch            cluster.Epoch    `cbor:"8,keyasint,omitzero"`
+
+	CallFenceUnixMilli int64 `cbor:"100,keyasint,omitempty"`
 }
 
 func getHeader(m *cluster.Map) header {
-	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards), m.FormerVoterCount, m.Epoch}
+	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards), m.FormerVoterCount, m.Epoch, m.CallFenceUnixMilli}
 }
 
 // delta holds the final value of each record that changed between two map versions. A nil record is a deletion.
@@ -98,6 +100,7 @@ func (d *delta) applyTo(base *cluster.Map) *cluster.Map {
 	}
 	next.Version, next.ClusterID, next.ChunkSize = d.Header.Version, d.Header.ClusterID, d.Header.ChunkSize
 	next.Settings, next.ClusterVersion, next.FormerVoterCount = d.Header.Settings, d.Header.ClusterVersion, d.Header.FormerVoterCount
+	next.CallFenceUnixMilli = d.Header.CallFenceUnixMilli
 	next.Nodes = applyRecords(next.Nodes, d.Nodes)
 	next.Buckets = applyRecords(next.Buckets, d.Buckets)
 	next.AccessKeys = applyRecords(next.AccessKeys, d.AccessKeys)

@@ -200,11 +200,6 @@ func (i *initializer) buildFirstMap(nodes map[cluster.NodeID]*cluster.Node) *clu
 		Version: 1, ClusterID: cluster.ID(rand.Uint64N(math.MaxUint64) + 1), ChunkSize: i.chunkSize,
 		Settings: getDefaultSettings(), Nodes: nodes, ClusterVersion: getCommonVersion(nodes),
 	}
-	if first.ClusterVersion < cluster.Version2 {
-		for _, node := range nodes {
-			node.CapacityBytes = 0
-		}
-	}
 	first.Control, first.Shards = placement.BuildInitial(nodes, i.shardCount)
 	return first
 }

@@ -80,8 +80,16 @@ func (b *Bootstrap) runReadmissions() {
 
 func (b *Bootstrap) repeatOffer(ctx context.Context, address string) {
 	logTime := time.Now()
-	for delay := offerRetryDelay; ; {
-		if err := b.offer(ctx, address); err == nil {
+	for delay, isChecked := offerRetryDelay, false; ; {
+		var err error
+		if !isChecked {
+			err = b.checkSeed(ctx, address)
+		}
+		if err == nil {
+			err = b.offer(ctx, address)
+		}
+		// After an error, another process may serve the address.
+		if isChecked = err == nil; isChecked {
 			delay = offerRetryDelay
 		} else if delay = min(2*delay, maxRetryDelay); time.Since(logTime) >= offerLogInterval && ctx.Err() == nil {
 			logTime = time.Now()
@@ -170,7 +178,7 @@ func (b *Bootstrap) waitWithCandidate(ctx context.Context, node *cluster.Node) b
 func (b *Bootstrap) handleInspect(context.Context, cluster.NodeID, *peer.Empty) (*inspection, error) {
 	response := &inspection{Node: b.self, JoinAddresses: b.config.JoinAddresses}
 	if m := b.GetMap(); m != nil {
-		response.ClusterID = m.ClusterID
+		response.ClusterID, response.HasServingVersion = m.ClusterID, !m.IsObsolete()
 	} else if b.services.FindUsedDirectory != nil {
 		response.UsedDirectory = b.services.FindUsedDirectory()
 	}
@@ -214,7 +222,8 @@ func (b *Bootstrap) updateRegistration() {
 		if err == nil && !b.isRegistered(m) {
 			err = b.client.execute(b.ctx, &command{Register: &registration{Node: b.self, HasJoined: true}})
 		}
-		if err == nil || b.failIfFinal(err) {
+		// While the map is obsolete, raiseObsoleteVersion may overwrite the record.
+		if err == nil && !m.IsObsolete() || b.failIfFinal(err) {
 			return
 		}
 	}

@@ -21,11 +21,7 @@ func (c *Client) CreateAccessKey(ctx context.Context, template cluster.AccessKey
 	template.ID = cmp.Or(template.ID, ("KV" + rand.Text())[:accessKeyIDLength])
 	template.Secret = cmp.Or(template.Secret, (rand.Text() + rand.Text())[:secretLength])
 	template.CreatedUnixMilli = time.Now().UnixMilli()
-	change := &command{CreateAccessKey: &template}
-	if template.IsDeleteDenied || template.CanPublish || template.CanConfigure {
-		change.RequiredVersion = cluster.Version2
-	}
-	if err := c.executeAndConfirm(ctx, change); err != nil {
+	if err := c.executeAndConfirm(ctx, &command{CreateAccessKey: &template}); err != nil {
 		return nil, err
 	}
 	return &template, nil

@@ -119,6 +119,8 @@ type inspection struct {
 	Candidates    []cluster.Node `cbor:"4,keyasint,omitempty"`
 	// UsedDirectory is the result of Services.FindUsedDirectory.
 	UsedDirectory string `cbor:"5,keyasint,omitempty"`
+	// HasServingVersion means that the node has a map that is not obsolete. Earlier releases ignore it.
+	HasServingVersion bool `cbor:"100,keyasint,omitempty"`
 }
 
 // voteRequest is a Paxos prepare request if Proposal is nil, and otherwise an accept request.

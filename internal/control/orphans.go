@@ -14,7 +14,7 @@ type orphanDeletionChange struct {
 // SetOrphanDeletion sets Placement.IsOrphanDeletionSuspended of shard.
 func (c *Client) SetOrphanDeletion(ctx context.Context, shard cluster.GroupID, isSuspended bool) error {
 	change := &orphanDeletionChange{Shard: shard, IsSuspended: isSuspended}
-	return c.execute(ctx, &command{RequiredVersion: cluster.Version2, SetOrphanDeletion: change})
+	return c.execute(ctx, &command{SetOrphanDeletion: change})
 }
 
 func (u *update) setOrphanDeletion(change *orphanDeletionChange) *refusal {

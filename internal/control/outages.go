@@ -90,7 +90,7 @@ func (l *leader) handleOutages(context.Context, cluster.NodeID, *peer.Empty) (*[
 
 // adoptPeerOutages asks some peers once per term, because this process may have started after an outage.
 func (r *reconciler) adoptPeerOutages(ctx context.Context, m *cluster.Map) {
-	if r.hasPeerOutages = r.hasPeerOutages || len(r.outages.listAges()) == 0; r.hasPeerOutages || m.ClusterVersion < cluster.Version3 {
+	if r.hasPeerOutages = r.hasPeerOutages || len(r.outages.listAges()) == 0; r.hasPeerOutages {
 		return
 	}
 	peers := slices.DeleteFunc(listNodes(m, isStorageNodeUp), func(id cluster.NodeID) bool {

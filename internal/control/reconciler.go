@@ -116,6 +116,9 @@ func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
 		// The node's map is newer than the first only if a command is committed, and then this one does nothing.
 		return propose(ctx, r.group, command{Initialize: r.GetMap()})
 	}
+	if m.IsObsolete() {
+		return r.raiseObsoleteVersion(ctx, m)
+	}
 	r.outages.observeMap(m)
 	if err := r.moveReplicas(ctx, m); err != nil {
 		return err
@@ -166,7 +169,7 @@ func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 	}
 	if capacities := r.refreshUsages(ctx, m); len(capacities) > 0 {
 		r.config.Logger.Info("recording capacities", "node_count", len(capacities))
-		return propose(ctx, r.group, command{SetCapacities: capacities, RequiredVersion: cluster.Version2})
+		return propose(ctx, r.group, command{SetCapacities: capacities})
 	}
 	options.Usages = r.usages
 	return r.startMoves(ctx, placement.Plan(m, options))

@@ -31,30 +31,22 @@ func (c *testCluster) splitByLeadership() (leader *testNode, followers []*testNo
 }
 
 func TestCallThroughARemovedRelayDoesNotStopTheCaller(t *testing.T) {
-	for name, version := range map[string]uint32{"current map": cluster.Version3, "map before the upgrade": cluster.Version2} {
-		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
-				leader, followers, caller := c.splitByLeadership()
-				// The relay keeps running, as a node does whose disk hangs.
-				require.NoError(t, leader.RemoveNode(t.Context(), followers[0].config.Name, true))
-				time.Sleep(5 * time.Second)
-				c.network.Partition([]string{caller.hostName}, []string{leader.hostName, followers[1].hostName})
-				time.Sleep(10 * time.Second)
-				m := *leader.GetMap()
-				m.ClusterVersion = version
-				caller.history.publish(&m, nil)
-				caller.client.mu.Lock()
-				caller.client.leaderHint = followers[0].config.Node
-				caller.client.mu.Unlock()
+	runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, followers, caller := c.splitByLeadership()
+		// The relay keeps running, as a node does whose disk hangs.
+		require.NoError(t, leader.RemoveNode(t.Context(), followers[0].config.Name, true))
+		time.Sleep(5 * time.Second)
+		c.network.Partition([]string{caller.hostName}, []string{leader.hostName, followers[1].hostName})
+		time.Sleep(10 * time.Second)
+		caller.history.publish(leader.GetMap(), nil)
+		caller.client.mu.Lock()
+		caller.client.leaderHint = followers[0].config.Node
+		caller.client.mu.Unlock()
 
-				_, err := caller.SyncMap(t.Context())
-				require.False(t, caller.IsRemoved())
-				if version == cluster.Version3 {
-					require.NoError(t, err)
-				}
-			})
-		})
-	}
+		_, err := caller.SyncMap(t.Context())
+		require.False(t, caller.IsRemoved())
+		require.NoError(t, err)
+	})
 }
 
 func TestRelayedCallOfARemovedNodeDoesNotStopTheControlGroup(t *testing.T) {

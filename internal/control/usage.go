@@ -35,9 +35,6 @@ func isStorageNodeUp(node *cluster.Node) bool { return !node.IsGatewayOnly && !n
 
 // fetchUsages returns the usage of each storage node that answers within timeout.
 func (n *localNode) fetchUsages(ctx context.Context, m *cluster.Map, timeout time.Duration) map[cluster.NodeID]*placement.Usage {
-	if m.ClusterVersion < cluster.Version2 {
-		return nil
-	}
 	nodes := slices.DeleteFunc(listNodes(m, isStorageNodeUp), n.services.Endpoint.IsSuspected)
 	usages := map[cluster.NodeID]*placement.Usage{}
 	for index, usage := range async.Map(nodes, func(node cluster.NodeID) *placement.Usage {
@@ -57,7 +54,7 @@ func (c *Client) requestUsageRounds() {
 	for async.WaitForTick(c.ctx, usageCheckInterval) {
 		m, usage := c.GetMap(), c.services.GetUsage(false)
 		record := m.Nodes[c.self.ID]
-		if m.ClusterVersion < cluster.Version2 || record.IsDown || !usage.IsShortOfSpace() && !usage.IsMetadataCritical && !usage.IsCapacityOutdated(record) {
+		if record.IsDown || !usage.IsShortOfSpace() && !usage.IsMetadataCritical && !usage.IsCapacityOutdated(record) {
 			continue
 		}
 		if _, err := c.tryControlNodes(c.ctx, leaderRequest{NeedsUsageRound: true}); err != nil {
@@ -80,8 +77,8 @@ func (u *update) setCapacities(capacities map[cluster.NodeID]int64) *refusal {
 // needsUsages reports whether a group is moving, a capacity is missing or a node has asked for a round.
 func (r *reconciler) needsUsages(m *cluster.Map) bool {
 	lacksCapacity := func(node *cluster.Node) bool { return isStorageNodeUp(node) && node.CapacityBytes == 0 }
-	return m.ClusterVersion >= cluster.Version2 && (r.isUsageRoundRequested.Load() || len(listNodes(m, lacksCapacity)) > 0 ||
-		!m.Control.IsSettled() || slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() }))
+	return r.isUsageRoundRequested.Load() || len(listNodes(m, lacksCapacity)) > 0 ||
+		!m.Control.IsSettled() || slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() })
 }
 
 // refreshUsages asks every node unless the last round is recent. It returns the capacities to record.

@@ -102,7 +102,7 @@ func newNode(config Config, environment Environment) *Node {
 }
 
 func (n *Node) start() error {
-	for _, step := range []func() error{n.installSalvagedMetadata, n.openMetadata, n.openTransport, n.openStorage, n.startServices, n.startServers} {
+	for _, step := range []func() error{n.installSalvagedMetadata, n.openMetadata, n.openTransport, n.checkPeers, n.openStorage, n.startServices, n.startServers} {
 		if err := step(); err != nil {
 			if n.Metadata != nil && n.Metadata.IsCorrupt() {
 				err = errors.Join(metastore.ErrCorrupt, err)
@@ -181,6 +181,9 @@ func (n *Node) openTransport() error {
 	n.Endpoint = peer.NewEndpoint(peers)
 	return nil
 }
+
+// checkPeers precedes every write to the replicas and the body disks, so that a refused node can return to its release.
+func (n *Node) checkPeers() error { return n.Control.CheckObsoletePeers(n.Endpoint) }
 
 func (n *Node) openStorage() (err error) {
 	config := n.config

@@ -13,8 +13,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/base/async"
-	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -130,19 +128,6 @@ func TestLowerAttemptNumberWithALaterSigningTimeStartsANewCall(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Replicas of the release of cluster version 2 do not compare signing times.
-func TestSigningTimesStartNoNewCallAtVersion2(t *testing.T) {
-	limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = cluster.Version2 }
-	runScenario(t, simcluster.Config{ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
-		call := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", "aws-sdk-cpp/1.11.833")
-		call.requireAttempt(2, http.StatusOK)
-		f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
-		time.Sleep(5 * time.Second)
-		call.requireAttempt(1, http.StatusOK)
-		require.Equal(t, "other", f.fetchText("/bucket/key"))
-	})
 }
 
 func TestProxyReplayOfANewCallWithALowerAttemptNumberHasNoEffect(t *testing.T) {
@@ -434,8 +419,8 @@ func TestNewCallWithALowerAttemptNumberTakesEffectDespiteOneWrongNodeClock(t *te
 	}
 }
 
-func TestACLOfAnAbsentObjectHasOneResultForAllAttemptsAtVersion1(t *testing.T) {
-	runScenarioAtVersion1(t, func(t *testing.T, f *fixture) {
+func TestACLOfAnAbsentObjectHasOneResultForAllAttempts(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		newCall := func() *sdkCall {
 			return f.newCall(http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "bucket-owner-read")
 		}
@@ -450,8 +435,8 @@ func TestACLOfAnAbsentObjectHasOneResultForAllAttemptsAtVersion1(t *testing.T) {
 	})
 }
 
-func TestACLOfADeleteMarkerSetsItsHeaderOnlyOnA404AtVersion1(t *testing.T) {
-	runScenarioAtVersion1(t, func(t *testing.T, f *fixture) {
+func TestACLOfADeleteMarkerSetsItsHeaderOnlyOnA404(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		newCall := func() *sdkCall {
 			return f.newCall(http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "bucket-owner-read")
 		}

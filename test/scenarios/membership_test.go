@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"syscall"
@@ -244,16 +243,8 @@ func TestNodeWithoutTheSecretOrFromAnotherClusterIsRefused(t *testing.T) {
 	})
 }
 
-// Only from version 3 on does a node also poll unknown nodes while it has an upstream.
 func TestNodeThatKnowsNoPresentMemberLearnsTheMapFromThoseThatContactIt(t *testing.T) {
-	for _, version := range []uint32{cluster.Version2, cluster.Version3} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) { checkMapFromUnknownNodes(t, version) })
-	}
-}
-
-func checkMapFromUnknownNodes(t *testing.T, version uint32) {
-	limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = version }
-	runScenario(t, simcluster.Config{ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		original := f.ListMachines()
 		isolated := original[0]
 		f.putObjects(isolated, 3)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -289,9 +288,8 @@ func TestMoveSpreadsNoStateThatTheVotersContradict(t *testing.T) {
 	})
 }
 
-func TestReplicaThatWasRebuiltAtVersion2DecidesALaterMismatch(t *testing.T) {
-	limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = cluster.Version2 }
-	runScenario(t, simcluster.Config{ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+func TestReplicaThatWasRebuiltDecidesALaterMismatch(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, rebuilt, wrong := f.getShardMachines()
 		f.putObjects(leader, 3)
 		rebuilt.Wipe()

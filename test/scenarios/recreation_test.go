@@ -19,7 +19,6 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -194,29 +193,21 @@ func TestReplayOfAFormKeepsItsResultAcrossBucketCreationAndDeletion(t *testing.T
 }
 
 func TestLateAttemptChangesNothingInABucketWithAnotherRouting(t *testing.T) {
-	for name, prefixDepths := range map[string][]int{"from version 2": {0, 0}, "other depth": {0, 2}, "two predecessors": {0, 1, 2}} {
+	for name, prefixDepths := range map[string][]int{"other depth": {0, 2}, "two predecessors": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
-			isVersionLimited := name == "from version 2"
-			limitVersion := func(_ *machine, config *node.Config) {
-				if config.MaxClusterVersion = cluster.SupportedVersion; isVersionLimited {
-					config.MaxClusterVersion = cluster.Version2
-				}
-			}
-			runScenario(t, simcluster.Config{ShardCount: 16, ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+			runScenario(t, simcluster.Config{ShardCount: 16}, func(t *testing.T, f *fixture) {
 				f.createOtherBucket(prefixDepths[0])
 				batch := f.newCall(http.MethodPost, "/other?delete", "<Delete><Object><Key>a/b/key</Key></Object><Object><Key>a/b/c</Key></Object></Delete>")
 				calls := append(f.listWriteCalls(), batch)
 				for _, call := range calls {
 					require.Contains(t, []int{http.StatusOK, http.StatusNoContent}, call.sendAttempt(2).Status)
 				}
-				isVersionLimited = false
 				for _, m := range f.ListMachines() {
 					m.Stop()
 					f.startMachines(m)
 					f.requireHealed()
 				}
 				time.Sleep(5 * time.Second)
-				require.EqualValues(t, cluster.SupportedVersion, f.GetMap().ClusterVersion)
 				for _, prefixDepth := range prefixDepths[1:] {
 					f.newCall(http.MethodDelete, "/other", "").requireAttempt(1, http.StatusNoContent)
 					f.createOtherBucket(prefixDepth)

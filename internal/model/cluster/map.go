@@ -25,6 +25,10 @@ type Map struct {
 	// FormerVoterCount is the most voters that a shard had settled on before a move, up to the normal count. It tells
 	// a cluster that has lost nodes from one that was always small.
 	FormerVoterCount int `cbor:"11,keyasint,omitempty"`
+	// CallFenceUnixMilli, unless zero, is when the cluster left an obsolete version. The calls that were signed earlier
+	// may have taken effect without a record that this release finds.
+	CallFenceUnixMilli int64 `cbor:"100,keyasint,omitempty"`
+
 	// Epoch is the last of Epochs, which are keyed by their first versions. Like Changes, they need Version3.
 	Epoch  Epoch             `cbor:"20,keyasint,omitzero"`
 	Epochs map[uint64]*Epoch `cbor:"21,keyasint,omitempty"`

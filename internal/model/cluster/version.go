@@ -14,3 +14,6 @@ const (
 	// SupportedVersion is the highest version that this release implements.
 	SupportedVersion = Version4
 )
+
+// IsObsolete reports whether m, which may be nil, has a version at which no client is served.
+func (m *Map) IsObsolete() bool { return m != nil && m.ClusterVersion < MinServingVersion }

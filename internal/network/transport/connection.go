@@ -32,12 +32,11 @@ type connection struct {
 	cancel    context.CancelFunc
 	socket    socket
 
-	// node, stream, acceptsRawBodies and the class of an inbound connection are valid once isEstablished is set.
-	class            Class
-	node             cluster.NodeID
-	stream           *tls.Conn
-	acceptsRawBodies bool
-	isEstablished    atomic.Bool
+	// node, stream and the class of an inbound connection are valid once isEstablished is set.
+	class         Class
+	node          cluster.NodeID
+	stream        *tls.Conn
+	isEstablished atomic.Bool
 	// process is the Holder.Process of the admitted peer, or zero.
 	process atomic.Uint64
 	// established is closed after a successful handshake.

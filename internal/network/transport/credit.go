@@ -20,7 +20,7 @@ const (
 )
 
 // SetRepairWindow bounds the bytes of ClassRepair responses that node has written and this node has not read.
-// It takes effect at the next read. There is no bound before the first call, or if node has cluster version 1.
+// It takes effect at the next read. There is no bound before the first call.
 func (t *Transport) SetRepairWindow(node cluster.NodeID, windowBytes int64) {
 	t.getRemoteNode(node).repairWindowBytes.Store(max(windowBytes, minWindowBytes))
 }
@@ -36,7 +36,7 @@ type creditState struct {
 
 // grantCredit follows each read. An acceptor that waits has written up to grantedOffset, so reading that far grants more.
 func (c *connection) grantCredit() {
-	if c.remote == nil || c.class != ClassRepair || !c.isEstablished.Load() || !c.acceptsRawBodies {
+	if c.remote == nil || c.class != ClassRepair || !c.isEstablished.Load() {
 		return
 	}
 	state, windowBytes := &c.socket.credit, c.remote.repairWindowBytes.Load()

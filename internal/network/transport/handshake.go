@@ -65,8 +65,12 @@ func readHello(source io.Reader, clusterMap *cluster.Map) (*hello, error) {
 		return nil, fmt.Errorf("%w: node %q belongs to cluster %016x, expected cluster %016x",
 			ErrIncompatible, h.Name, uint64(h.ClusterID), uint64(clusterID))
 	}
+	supported := max(h.SupportedVersion, cluster.Version1)
+	if supported < cluster.MinServingVersion {
+		return nil, fmt.Errorf("%w: that of node %q supports cluster version %d, expected at least %d", ErrObsoleteRelease, h.Name, supported, cluster.MinServingVersion)
+	}
 	// A node without a cluster may connect, so that the refusal of its offer tells it the reason.
-	if supported := max(h.SupportedVersion, cluster.Version1); h.ClusterID != 0 && supported < clusterMap.ClusterVersion {
+	if h.ClusterID != 0 && supported < clusterMap.ClusterVersion {
 		return nil, fmt.Errorf("%w: the release of node %q supports cluster version %d, expected at least %d",
 			ErrIncompatible, h.Name, supported, clusterMap.ClusterVersion)
 	}
@@ -154,7 +158,7 @@ func (c *connection) accept() error {
 // recordHello notes that the sender of h is reachable at its advertised address. An unspecified host in that address
 // stands for the host at the other end of this connection. It fails unless both sides admit each other's process.
 func (c *connection) recordHello(h *hello) error {
-	c.node, c.acceptsRawBodies = h.Node, h.SupportedVersion >= cluster.Version2
+	c.node = h.Node
 	address := h.Address
 	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())

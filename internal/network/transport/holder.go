@@ -136,8 +136,8 @@ func (c *connection) admitHolder(node cluster.NodeID, claim Holder) error {
 		}
 		return nil
 	}
-	// An earlier release sends no claim, so a record is complete only from cluster.Version3 on.
-	previous, isAdmitted := t.holders.admit(c, node, claim, t.getMap().ClusterVersion >= cluster.Version3, t.getRemoteNode(node).isSuspected.Load())
+	// The records are complete only in a map that is not obsolete.
+	previous, isAdmitted := t.holders.admit(c, node, claim, !t.getMap().IsObsolete(), t.getRemoteNode(node).isSuspected.Load())
 	if !isAdmitted {
 		t.getRemoteNode(node).probe()
 		return fmt.Errorf("%w: node %s is at %s, not at %s", errSuperseded, node, previous.Address, claim.Address)

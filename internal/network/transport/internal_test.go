@@ -64,11 +64,19 @@ func FuzzReadHello(f *testing.F) {
 }
 
 func TestMemberOfAnEarlierReleaseIsIncompatibleOnceTheVersionRises(t *testing.T) {
-	encoded := (&hello{ClusterID: 1, Node: 1}).encode()
-	_, err := readHello(bytes.NewReader(encoded), &cluster.Map{ClusterID: 1, ClusterVersion: cluster.Version1})
+	encoded := (&hello{ClusterID: 1, Node: 1, SupportedVersion: cluster.Version3}).encode()
+	_, err := readHello(bytes.NewReader(encoded), &cluster.Map{ClusterID: 1, ClusterVersion: cluster.Version3})
 	require.NoError(t, err)
-	_, err = readHello(bytes.NewReader(encoded), &cluster.Map{ClusterID: 1, ClusterVersion: cluster.Version2})
+	_, err = readHello(bytes.NewReader(encoded), &cluster.Map{ClusterID: 1, ClusterVersion: cluster.Version4})
 	require.ErrorIs(t, err, ErrIncompatible)
+}
+
+func TestObsoleteReleaseIsIncompatibleAtItsOwnVersion(t *testing.T) {
+	for _, version := range []uint32{0, cluster.Version2} {
+		encoded := (&hello{ClusterID: 1, Node: 1, SupportedVersion: version}).encode()
+		_, err := readHello(bytes.NewReader(encoded), &cluster.Map{ClusterID: 1, ClusterVersion: version})
+		require.ErrorIs(t, err, ErrObsoleteRelease)
+	}
 }
 
 func TestOtherWireVersionIsIncompatible(t *testing.T) {

@@ -42,6 +42,8 @@ var (
 	ErrReplaced = fmt.Errorf("%w: node was replaced", ErrUnreachable)
 	// ErrIncompatible means that the node has another cluster ID or wire format version. It wraps ErrUnreachable.
 	ErrIncompatible = fmt.Errorf("%w: node is incompatible", ErrUnreachable)
+	// ErrObsoleteRelease means that the node's release does not support cluster.MinServingVersion. It wraps ErrIncompatible.
+	ErrObsoleteRelease = fmt.Errorf("%w: its release is obsolete", ErrIncompatible)
 )
 
 // Network creates sockets.

@@ -43,7 +43,7 @@ func (c *connection) enqueueLocked(f *frame) {
 	defer c.scheduleCheck()
 	batch := c.queue
 	size := -len(batch.bytes)
-	f.allowsRawBodies = c.isEstablished.Load() && c.acceptsRawBodies
+	f.allowsRawBodies = c.isEstablished.Load()
 	batch.bytes = f.appendTo(batch.bytes)
 	for _, body := range f.Bodies {
 		switch {
