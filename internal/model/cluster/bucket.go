@@ -143,7 +143,22 @@ type LifecycleRule struct {
 	HasLegacyPrefix bool `cbor:"13,keyasint,omitempty"`
 	// IsEmptyFilterConfirmed means that the client asked for the whole bucket. It needs Version3.
 	IsEmptyFilterConfirmed bool `cbor:"30,keyasint,omitempty"`
+	// Form needs Version4.
+	Form LifecycleRuleForm `cbor:"180,keyasint,omitempty" since:"4"`
 }
+
+// LifecycleRuleForm has a bit for each input without effect that came with a rule. A client that compares
+// the stored configuration with its own expects them back.
+type LifecycleRuleForm uint8
+
+// Bits of a LifecycleRuleForm.
+const (
+	FormPrefixElement LifecycleRuleForm = 1 << iota
+	FormAndElement
+	FormDeleteMarkerElement
+	// FormVariableTransitionMinimum stands for a header of the configuration. All of its rules have the same bit.
+	FormVariableTransitionMinimum
+)
 
 // NeedsConfirmation reports whether the rule is enabled with an empty filter that may be a mistyped one,
 // which the release of Version1 stored as empty.

@@ -67,6 +67,7 @@ type headerState struct {
 	// lineEndCount is the number of line feeds since the last text. Those before the request line do not count.
 	lineEndCount        int
 	hasText, isComplete bool
+	fields              fieldScanner
 }
 
 // RecordState is an http.Server.ConnState for the connections of NewListener.
@@ -86,6 +87,7 @@ func RecordState(connection net.Conn, state http.ConnState) {
 
 func (h *headerState) scanBytes(data []byte) {
 	for index := 0; index < len(data) && !h.isComplete; index++ {
+		h.fields.scanByte(data[index])
 		switch h.memoryBytes++; data[index] {
 		case '\n':
 			h.memoryBytes += fieldBytes

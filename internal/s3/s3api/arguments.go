@@ -13,6 +13,8 @@ import (
 type headerRule struct {
 	// acceptsRoute is nil if the header suits every operation.
 	acceptsRoute func(*route) bool
+	// ignoresRoute, unless nil, selects the operations of which the header asks nothing.
+	ignoresRoute func(*route) bool
 	// isList allows several fields, whose values are joined.
 	isList      bool
 	allowsEmpty bool
@@ -45,48 +47,62 @@ func buildHeaderRules() map[string]headerRule {
 	hasChecksum := func(o *route) bool {
 		return (o.method == http.MethodPut || o.method == http.MethodPost) && !copiesObject(o) && o.name != "CreateMultipartUpload" && o.name != "PostObject"
 	}
+	// The CRT client repeats the headers of a PutObject or CopyObject in each request of the multipart upload that it derives.
+	storesPart := matchOperations("UploadPart", "UploadPartCopy")
+	leavesObjectUnchanged := matchOperations("UploadPart", "UploadPartCopy", "ListParts", "AbortMultipartUpload")
+	hasNoSource := matchOperations("CreateMultipartUpload", "UploadPart", "CompleteMultipartUpload", "ListParts", "AbortMultipartUpload")
+	// checkRepeatedAttributes compares those of a part or a completion with the attributes of the upload.
+	takesAttributes := func(o *route) bool { return createsVersion(o) || storesPart(o) }
+	storesNothing := func(o *route) bool { return o.isRead() || o.method == http.MethodDelete }
 
 	// These describe the message or the client, or offer something.
 	add(headerRule{allowsEmpty: true}, "Authorization", "Content-Md5", "Content-Type", "Content-Disposition", "Expires", "X-Amz-Date",
 		sigv4.PayloadHashHeader, "X-Amz-Api-Version", "X-Amz-Te", "X-Amz-Request-Payer")
 	add(headerRule{allowsEmpty: true, isList: true}, "X-Amz-User-Agent", "X-Amz-Cf-Id", "X-Amz-Optional-Object-Attributes")
 	add(headerRule{}, decodedLengthHeader, trailerHeader, sdkAlgorithmHeader, algorithmHeader)
+	// These confirm or permit something that needs no confirmation here. s3cmd copies the last two from a response.
+	add(headerRule{allowsEmpty: true}, "X-Amz-Bucket-Object-Lock-Token", "X-Amz-Confirm-Remove-Self-Bucket-Access", "X-Amz-Tagging-Count", "X-Amz-Expiration")
+	add(headerRule{checkValue: checkBoolean}, "X-Amz-Bypass-Governance-Retention")
 	// No object has annotations and no rule has transitions, so every value holds.
-	add(headerRule{allowsEmpty: true}, "X-Amz-Object-Annotation-Directive", "X-Amz-Transition-Default-Minimum-Object-Size")
+	add(headerRule{allowsEmpty: true}, "X-Amz-Object-Annotation-Directive")
+	add(headerRule{checkValue: requireImplementedValue(defaultTransitionMinimum, variableTransitionMinimum)}, transitionMinimumHeader)
+	// These values select the default, or turn off what is not implemented.
+	add(headerRule{checkValue: requireImplementedValue("global")}, "X-Amz-Bucket-Namespace")
+	add(headerRule{checkValue: requireImplementedValue("false")}, "X-Amz-Server-Side-Encryption-Bucket-Key-Enabled")
+	add(headerRule{allowsEmpty: true, checkValue: requireEmptyValue}, "X-Amz-Server-Side-Encryption", "X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id",
+		"X-Amz-Website-Redirect-Location", "X-Amz-Grant-Full-Control", "X-Amz-Grant-Read", "X-Amz-Grant-Read-Acp", "X-Amz-Grant-Write", "X-Amz-Grant-Write-Acp")
 	add(headerRule{allowsEmpty: true, checkValue: checkSessionToken}, "X-Amz-Security-Token")
 	add(headerRule{checkValue: checkExpectedOwner}, "X-Amz-Expected-Bucket-Owner", "X-Amz-Source-Expected-Bucket-Owner")
-	add(headerRule{checkValue: requireImplementedValue("BucketOwnerEnforced", "BucketOwnerPreferred")}, "X-Amz-Object-Ownership")
-	add(headerRule{checkValue: requireImplementedValue(storageClass)}, storageClassHeader)
+	add(headerRule{checkValue: requireImplementedValue("BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter")}, "X-Amz-Object-Ownership")
+	add(headerRule{ignoresRoute: storesNothing, allowsEmpty: true, checkValue: requireImplementedValue(storageClass)}, storageClassHeader)
 
-	add(headerRule{acceptsRoute: hasConditions, isList: true}, "If-Match", "If-None-Match")
+	add(headerRule{acceptsRoute: hasConditions, ignoresRoute: leavesObjectUnchanged, isList: true}, "If-Match", "If-None-Match")
 	add(headerRule{acceptsRoute: readsObject, allowsEmpty: true}, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Range")
 	add(headerRule{acceptsRoute: matchOperations()}, "Content-Range")
 	add(headerRule{acceptsRoute: matchOperations("DeleteObject")}, "X-Amz-If-Match-Size", "X-Amz-If-Match-Last-Modified-Time")
 
 	add(headerRule{acceptsRoute: copiesObject}, copySourceHeader)
-	add(headerRule{acceptsRoute: copiesObject, isList: true}, copySourceHeader+"-If-Match", copySourceHeader+"-If-None-Match")
-	add(headerRule{acceptsRoute: copiesObject, checkValue: checkHTTPDate}, copySourceHeader+"-If-Modified-Since", copySourceHeader+"-If-Unmodified-Since")
+	add(headerRule{acceptsRoute: copiesObject, ignoresRoute: hasNoSource, isList: true}, copySourceHeader+"-If-Match", copySourceHeader+"-If-None-Match")
+	add(headerRule{acceptsRoute: copiesObject, ignoresRoute: hasNoSource, checkValue: checkHTTPDate},
+		copySourceHeader+"-If-Modified-Since", copySourceHeader+"-If-Unmodified-Since")
 	add(headerRule{acceptsRoute: copiesObject}, copySourceHeader+"-Range")
-	// Clients send the directives with the requests of a multipart copy too, whose creation has the attributes that result.
-	add(headerRule{acceptsRoute: matchOperations("CopyObject", "UploadPartCopy", "CreateMultipartUpload")}, "X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive")
+	// A request without a copy source has no attributes but its own, whatever the directive.
+	add(headerRule{}, "X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive")
 
-	add(headerRule{acceptsRoute: createsVersion, isList: true, allowsEmpty: true}, userMetadataPrefix)
-	add(headerRule{acceptsRoute: createsVersion, allowsEmpty: true}, taggingHeader)
-	// s3cmd copies these from a response. They ask for nothing.
-	add(headerRule{acceptsRoute: matchOperations("CopyObject", "CreateMultipartUpload")}, "X-Amz-Tagging-Count", "X-Amz-Expiration")
-	add(headerRule{acceptsRoute: createsVersion}, lockModeHeader, retainUntilHeader, legalHoldHeader)
+	add(headerRule{acceptsRoute: takesAttributes, ignoresRoute: storesNothing, isList: true, allowsEmpty: true}, userMetadataPrefix)
+	add(headerRule{acceptsRoute: takesAttributes, ignoresRoute: storesNothing, allowsEmpty: true}, taggingHeader)
+	add(headerRule{acceptsRoute: takesAttributes, ignoresRoute: storesNothing}, lockModeHeader, retainUntilHeader, legalHoldHeader)
+	setsACL := matchOperations("PutObjectAcl", "CreateBucket", "PutBucketAcl")
 	add(headerRule{
-		acceptsRoute: matchOperations("PutObject", "CopyObject", "CreateMultipartUpload", "CompleteMultipartUpload", "PutObjectAcl", "CreateBucket", "PutBucketAcl"),
-		checkValue:   func(_, value string) error { return checkCannedACL(value) },
+		acceptsRoute: func(o *route) bool { return takesAttributes(o) || setsACL(o) }, ignoresRoute: storesNothing,
+		checkValue: func(_, value string) error { return checkCannedACL(value) },
 	}, aclHeader)
-	add(headerRule{acceptsRoute: matchOperations("DeleteObject", "DeleteObjects", "PutObjectRetention"), checkValue: checkBoolean},
-		"X-Amz-Bypass-Governance-Retention")
 	add(headerRule{acceptsRoute: matchOperations("CreateBucket"), checkValue: checkBoolean}, "X-Amz-Bucket-Object-Lock-Enabled")
 	add(headerRule{acceptsRoute: matchOperations("CreateBucket")}, prefixDepthHeader)
 
 	for _, algorithm := range object.ListChecksumAlgorithms() {
 		// parseChecksumHeader refuses an empty or repeated checksum with the code that clients expect.
-		add(headerRule{acceptsRoute: hasChecksum, isList: true, allowsEmpty: true}, getChecksumHeader(algorithm))
+		add(headerRule{acceptsRoute: hasChecksum, ignoresRoute: storesNothing, isList: true, allowsEmpty: true}, getChecksumHeader(algorithm))
 	}
 	add(headerRule{checkValue: requireImplementedValue("ENABLED", "DISABLED")}, checksumModeHeader)
 	add(headerRule{checkValue: requireImplementedValue(fullObjectChecksum, compositeChecksum)}, checksumTypeHeader)
@@ -106,7 +122,7 @@ func checkHeadersSupported(header http.Header, operation *route) error {
 		switch rule, hasRule := headerRules[ruleName]; {
 		case !hasRule && strings.HasPrefix(name, amzPrefix):
 			return errNotImplemented.WithMessage("Header %s is not implemented.", strings.ToLower(name))
-		case !hasRule || isOptionalOnRead(name, operation):
+		case !hasRule || isOptionalOnRead(name, operation) || rule.ignoresRoute != nil && rule.ignoresRoute(operation):
 		case rule.acceptsRoute != nil && !rule.acceptsRoute(operation):
 			return errNotImplemented.WithMessage("Header %s is not implemented for %s.", strings.ToLower(name), operation.name)
 		case len(values) > 1 && !rule.isList:
@@ -124,14 +140,15 @@ func checkHeadersSupported(header http.Header, operation *route) error {
 
 // isOptionalOnRead reports whether HTTP lets operation answer the header with the whole, current response.
 func isOptionalOnRead(name string, operation *route) bool {
-	return (operation.method == http.MethodGet || operation.method == http.MethodHead) &&
-		(name == "If-None-Match" || name == "If-Modified-Since" || name == "If-Range" || name == "Range")
+	return operation.isRead() && (name == "If-None-Match" || name == "If-Modified-Since" || name == "If-Range" || name == "Range")
 }
 
-// requireImplementedValue accepts each of values in any case.
+func (o *route) isRead() bool { return o.method == http.MethodGet || o.method == http.MethodHead }
+
+// requireImplementedValue accepts each of values in any case, and an empty value, which asks for none.
 func requireImplementedValue(values ...string) func(name, value string) error {
 	return func(name, value string) error {
-		if !slices.ContainsFunc(values, func(implemented string) bool { return strings.EqualFold(value, implemented) }) {
+		if value != "" && !slices.ContainsFunc(values, func(implemented string) bool { return strings.EqualFold(value, implemented) }) {
 			return errNotImplemented.WithMessage("Header %s is implemented only with the value %s.", name, strings.Join(values, " or "))
 		}
 		return nil
@@ -148,6 +165,13 @@ func checkBoolean(name, value string) error {
 func checkHTTPDate(name, value string) error {
 	if _, err := sigv4.ParseHTTPDate(value); err != nil {
 		return object.ErrInvalidArgument.WithMessage("Value %q of %s is not an HTTP date.", value, name)
+	}
+	return nil
+}
+
+func requireEmptyValue(name, value string) error {
+	if value != "" {
+		return errNotImplemented.WithMessage("Header %s is not implemented.", name)
 	}
 	return nil
 }

@@ -55,34 +55,38 @@ func (f *fixture) sendRouteWithHeader(entry route, name string, values ...string
 func TestHeaderIsRefusedIfEmptyRepeatedOrOnAnotherOperation(t *testing.T) {
 	const (
 		newVersion = "PutObject CopyObject CreateMultipartUpload CompleteMultipartUpload"
+		parts      = "UploadPart UploadPartCopy"
+		attributes = newVersion + " " + parts
 		reads      = "GetObject HeadObject"
 		copies     = "CopyObject UploadPartCopy"
+		// A list of operations that ignore a header may name methods too.
+		storeNothing = "GET HEAD DELETE"
+		noSource     = "CreateMultipartUpload UploadPart CompleteMultipartUpload ListParts AbortMultipartUpload"
 	)
 	f := newFixture(t)
+	// This object keeps DeleteBucket from succeeding.
+	f.requireSuccess("PUT", "/photos/kept", "data")
 	for _, testCase := range []struct {
-		name, value, operations string
-		isList, allowsEmpty     bool
+		name, value, operations, ignoredBy string
+		isList, allowsEmpty                bool
 	}{
 		{name: "If-Match", value: "*", isList: true, operations: newVersion + " " + reads + " PostObject DeleteObject" +
-			" PutObjectAcl PutObjectTagging DeleteObjectTagging PutObjectRetention PutObjectLegalHold"},
+			" PutObjectAcl PutObjectTagging DeleteObjectTagging PutObjectRetention PutObjectLegalHold", ignoredBy: parts + " ListParts AbortMultipartUpload"},
 		{name: "If-Unmodified-Since", value: sampleHTTPDate, allowsEmpty: true, operations: reads},
 		{name: "Content-Range", value: "bytes 0-3/8"},
 		{name: "x-amz-if-match-size", value: "1", operations: "DeleteObject"},
 		{name: "x-amz-if-match-last-modified-time", value: sampleHTTPDate, operations: "DeleteObject"},
-		{name: "x-amz-copy-source-if-match", value: "*", isList: true, operations: copies},
-		{name: "x-amz-copy-source-if-none-match", value: "*", isList: true, operations: copies},
-		{name: "x-amz-copy-source-if-modified-since", value: sampleHTTPDate, operations: copies},
-		{name: "x-amz-copy-source-if-unmodified-since", value: sampleHTTPDate, operations: copies},
+		{name: "x-amz-copy-source-if-match", value: "*", isList: true, operations: copies, ignoredBy: noSource},
+		{name: "x-amz-copy-source-if-none-match", value: "*", isList: true, operations: copies, ignoredBy: noSource},
+		{name: "x-amz-copy-source-if-modified-since", value: sampleHTTPDate, operations: copies, ignoredBy: noSource},
+		{name: "x-amz-copy-source-if-unmodified-since", value: sampleHTTPDate, operations: copies, ignoredBy: noSource},
 		{name: "x-amz-copy-source-range", value: "bytes=0-1", operations: copies},
-		{name: "x-amz-metadata-directive", value: "COPY", operations: copies + " CreateMultipartUpload"},
-		{name: "x-amz-tagging-directive", value: "COPY", operations: copies + " CreateMultipartUpload"},
-		{name: "x-amz-meta-a", value: "1", isList: true, allowsEmpty: true, operations: newVersion},
-		{name: "x-amz-tagging", value: "a=b", allowsEmpty: true, operations: newVersion},
-		{name: lockModeHeader, value: "COMPLIANCE", operations: newVersion},
-		{name: retainUntilHeader, value: "2100-01-01T00:00:00Z", operations: newVersion},
-		{name: legalHoldHeader, value: "ON", operations: newVersion},
-		{name: aclHeader, value: privateACL, operations: newVersion + " PutObjectAcl CreateBucket PutBucketAcl"},
-		{name: "x-amz-bypass-governance-retention", value: "true", operations: "DeleteObject DeleteObjects PutObjectRetention"},
+		{name: "x-amz-meta-a", value: "1", isList: true, allowsEmpty: true, operations: attributes, ignoredBy: storeNothing},
+		{name: "x-amz-tagging", value: "a=b", allowsEmpty: true, operations: attributes, ignoredBy: storeNothing},
+		{name: lockModeHeader, value: "COMPLIANCE", operations: attributes, ignoredBy: storeNothing},
+		{name: retainUntilHeader, value: "2100-01-01T00:00:00Z", operations: attributes, ignoredBy: storeNothing},
+		{name: legalHoldHeader, value: "ON", operations: attributes, ignoredBy: storeNothing},
+		{name: aclHeader, value: privateACL, operations: attributes + " PutObjectAcl CreateBucket PutBucketAcl", ignoredBy: storeNothing},
 		{name: "x-amz-bucket-object-lock-enabled", value: "true", operations: "CreateBucket"},
 		{name: prefixDepthHeader, value: "1", operations: "CreateBucket"},
 		{name: "x-amz-mp-object-size", value: "1", operations: "CompleteMultipartUpload"},
@@ -95,6 +99,10 @@ func TestHeaderIsRefusedIfEmptyRepeatedOrOnAnotherOperation(t *testing.T) {
 				callCount := f.backend.callCount.Load()
 				require.Equal(t, expectedStatus, f.sendRouteWithHeader(entry, testCase.name, values...).status, "%s with %s: %q", entry.name, testCase.name, values)
 				require.Equal(t, callCount, f.backend.callCount.Load())
+			}
+			if names := strings.Fields(testCase.ignoredBy); slices.Contains(names, entry.name) || slices.Contains(names, entry.method) {
+				require.NotEqual(t, http.StatusNotImplemented, f.sendRouteWithHeader(entry, testCase.name, testCase.value).status, "%s with %s", entry.name, testCase.name)
+				continue
 			}
 			if !slices.Contains(strings.Fields(testCase.operations), entry.name) {
 				requireRefusal(http.StatusNotImplemented, testCase.value)

@@ -34,10 +34,6 @@ func (r *request) authenticate() error {
 		if r.authorization = authorization; !authorization.IsPresigned {
 			r.signedTime = authorization.GetSignedTime()
 		}
-		// Package http adds this Cache-Control to "Pragma: no-cache". A client that signs Pragma would have signed it too.
-		if slices.Equal(r.http.Header["Cache-Control"], []string{"no-cache"}) && authorization.HasSignedHeader("pragma") && !authorization.HasSignedHeader("cache-control") {
-			r.http.Header.Del("Cache-Control")
-		}
 		if err == nil && r.isMutation() {
 			// The JavaScript SDK v2 signs this header only as a parameter.
 			err = r.hoistAbsentHeaders("Content-Type")

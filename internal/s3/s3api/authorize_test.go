@@ -126,7 +126,11 @@ func TestUnknownSubresourceOrHeaderHasNoEffect(t *testing.T) {
 	callCount := f.backend.callCount.Load()
 	for _, entry := range listRoutes() {
 		if entry.name != "Preflight" {
-			for _, query := range []string{"&website", "&torrent=1", "&future"} {
+			queries := []string{"&website", "&torrent=1", "&encryption", "&x-amz-future"}
+			if !entry.isRead() {
+				queries = append(queries, "&future", "&v=2")
+			}
+			for _, query := range queries {
 				require.Equal(t, http.StatusNotImplemented, f.sendRoute(entry, query).status, "%s%s", entry.name, query)
 			}
 		}

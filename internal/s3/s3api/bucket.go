@@ -22,6 +22,7 @@ const (
 
 type createBucketConfiguration struct {
 	LocationConstraint string
+	Tags               tagSet
 }
 
 func (*createBucketConfiguration) listRootNames() []string {
@@ -111,7 +112,7 @@ func createBucket(r *request) error {
 		return err
 	}
 	if existing.PrefixDepth != template.PrefixDepth || existing.IsPublicRead != template.IsPublicRead ||
-		existing.ObjectLock.IsEnabled != template.ObjectLock.IsEnabled {
+		existing.ObjectLock.IsEnabled != template.ObjectLock.IsEnabled || len(template.Tags) > 0 && !slices.Equal(existing.Tags, template.Tags) {
 		return conflict
 	}
 	r.setHeader("Location", "/"+r.bucketName)
@@ -125,6 +126,9 @@ func (r *request) authorizeCreation(template *cluster.Bucket) (denial error) {
 	}
 	if template.ObjectLock.IsEnabled {
 		denial = cmp.Or(denial, r.requireRight(policy.PutBucketObjectLockConfiguration))
+	}
+	if len(template.Tags) > 0 {
+		denial = cmp.Or(denial, r.requireRight(policy.PutBucketTagging))
 	}
 	return cmp.Or(denial, r.requireRight(policy.CreateBucket))
 }
@@ -143,7 +147,12 @@ func (r *request) parseBucketTemplate() (*cluster.Bucket, error) {
 		return template, err
 	}
 	// A cluster has one location, which answers to every name.
-	return template, decodeXML(data, &createBucketConfiguration{})
+	var document createBucketConfiguration
+	if err := decodeXML(data, &document); err != nil {
+		return nil, err
+	}
+	template.Tags, err = parseTags(document.Tags.Tags, maxBucketTagCount)
+	return template, err
 }
 
 func headBucket(r *request) error {

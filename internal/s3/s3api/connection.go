@@ -24,6 +24,8 @@ const (
 	discardTimeout  = 10 * time.Second
 	// deadlineRefreshInterval lets most reads skip updating the deadline.
 	deadlineRefreshInterval = time.Second
+	// defaultDisconnectTimeout lets a write outlast an election.
+	defaultDisconnectTimeout = 10 * time.Second
 )
 
 // connectionReader reads the raw request body under stallTimeout and turns transport failures into S3 errors.
@@ -104,12 +106,46 @@ type announcer interface{ AnnounceBytes(size int) }
 // connectionKey is the context key of a request's connection, below TLS.
 type connectionKey struct{}
 
+// headerLimitKey is the context key of a request's *headerlimit.Connection.
+type headerLimitKey struct{}
+
 func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	ctx = context.WithValue(ctx, headerLimitKey{}, connection)
 	connection = connection.(*headerlimit.Connection).Conn
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}
 	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// removeImpliedCacheControl keeps "Pragma: no-cache" from becoming an object's metadata.
+func (r *request) removeImpliedCacheControl() {
+	if r.http.Header["Pragma"] != nil {
+		if connection, isLimited := r.ctx.Value(headerLimitKey{}).(*headerlimit.Connection); isLimited {
+			connection.RemoveImpliedCacheControl(r.http.Header)
+		}
+	}
+}
+
+// delayCancellation makes r.ctx end disconnectTimeout after the client's end of stream, at a shutdown, or with release.
+// net/http cancels it at once, but a client may close its connection, or only its sending side, after a complete write.
+// An incomplete body still fails its next read.
+func (r *request) delayCancellation() (release func()) {
+	server, parent := r.server, r.ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	stop := context.AfterFunc(parent, func() {
+		defer cancel()
+		select {
+		case <-ctx.Done():
+		case <-server.requestsCanceled:
+		case <-time.After(server.disconnectTimeout):
+		}
+	})
+	r.ctx = ctx
+	return func() {
+		stop()
+		cancel()
+	}
 }
 
 // response writes the response under stallTimeout.

@@ -19,16 +19,8 @@ const (
 	requestMethodHeader = "Access-Control-Request-Method"
 )
 
-// originPattern matches what can equal an Origin header, which is ASCII. A wildcard can stand for the scheme,
-// or follow it. A scheme starts with a letter, and can be a reversed domain name.
-var originPattern = regexp.MustCompile(
-	`^((?i:null|file://)|[\w+.*-]+://[\w.*:\[\]-]+|([A-Za-z][\w+-]*((\.[\w+-]+)+\.?)?)?\*[\w.:\[\]-]*)$`)
-
-// isOriginPatternValid also refuses "localhost*", whose prefix has the form of a scheme but is a host.
-func isOriginPatternValid(pattern string) bool {
-	prefix, _, _ := strings.Cut(pattern, "*")
-	return originPattern.MatchString(pattern) && !strings.EqualFold(prefix, "localhost")
-}
+// originPattern matches what can equal an Origin header, which is ASCII and has no path. Only a browser always sends a scheme.
+var originPattern = regexp.MustCompile(`^((?i:file://)|([\w+.*-]+://)?[\w+.*:\[\]-]+)$`)
 
 type corsConfiguration struct {
 	Rules []corsRule `xml:"CORSRule"`
@@ -64,8 +56,8 @@ func (c *corsConfiguration) parse() (rules []cluster.CORSRule, err error) {
 			}
 		}
 		for _, origin := range rule.AllowedOrigins {
-			if !isOriginPatternValid(trimPattern(origin)) {
-				return nil, object.ErrInvalidRequest.WithMessage("AllowedOrigin %q is not one SCHEME://HOST[:PORT] without a path.", origin)
+			if !originPattern.MatchString(trimPattern(origin)) {
+				return nil, object.ErrInvalidRequest.WithMessage("AllowedOrigin %q is not one [SCHEME://]HOST[:PORT] without a path.", origin)
 			}
 		}
 		// A list in ExposeHeader has its effect, because the response joins the names with commas.

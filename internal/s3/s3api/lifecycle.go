@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -16,6 +17,10 @@ const (
 	maxRuleIDLength       = 255
 	// maxLifecycleDays keeps day arithmetic far from overflow.
 	maxLifecycleDays = 36500
+
+	transitionMinimumHeader   = "X-Amz-Transition-Default-Minimum-Object-Size"
+	defaultTransitionMinimum  = "all_storage_classes_128K"
+	variableTransitionMinimum = "varies_by_storage_class"
 )
 
 type lifecycleConfiguration struct {
@@ -103,7 +108,12 @@ func (l *lifecycleRule) parseFilter(rule *cluster.LifecycleRule) (err error) {
 	if (l.Filter != nil && l.Prefix != nil) || (filter.And != nil && (filter.countPredicates() > 1 || filter.And.And != nil)) {
 		return errMalformedXML.WithMessage("Rule %q mixes Prefix with Filter, or And with other predicates.", rule.ID)
 	}
-	filter, rule.HasLegacyPrefix = cmp.Or(filter.And, filter), l.Prefix != nil
+	if filter.And != nil {
+		filter, rule.Form = filter.And, rule.Form|cluster.FormAndElement
+	}
+	if rule.HasLegacyPrefix = l.Prefix != nil; filter.Prefix != nil {
+		rule.Form |= cluster.FormPrefixElement
+	}
 	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = getOrZero(filter.Prefix), filter.ObjectSizeGreaterThan, getOrZero(filter.ObjectSizeLessThan)
 	if minimum := getOrZero(rule.SizeGreaterThan); minimum < 0 || filter.ObjectSizeLessThan != nil && rule.SizeLessThan <= minimum {
 		return object.ErrInvalidArgument.WithMessage("The size filter of rule %q matches no size.", rule.ID)
@@ -124,7 +134,9 @@ func (l *lifecycleRule) parseExpiration(rule *cluster.LifecycleRule) error {
 	if action == nil {
 		return nil
 	}
-	rule.ExpiresDeleteMarkers = getOrZero(action.ExpiredObjectDeleteMarker)
+	if action.ExpiredObjectDeleteMarker != nil {
+		rule.ExpiresDeleteMarkers, rule.Form = *action.ExpiredObjectDeleteMarker, rule.Form|cluster.FormDeleteMarkerElement
+	}
 	switch count := countTrue(action.Days != nil, action.Date != nil, rule.ExpiresDeleteMarkers); {
 	case count > 1 || count == 0 && action.ExpiredObjectDeleteMarker == nil:
 		return errMalformedXML.WithMessage("Expiration needs one of Days, Date and ExpiredObjectDeleteMarker.")
@@ -171,9 +183,12 @@ func describeLifecycleRule(rule cluster.LifecycleRule) lifecycleRule {
 	if rule.IsActive() {
 		element.Status = "Enabled"
 	}
+	if rule.Form&cluster.FormPrefixElement != 0 {
+		element.Filter.Prefix = &rule.Prefix
+	}
 	if rule.HasLegacyPrefix {
 		element.Prefix, element.Filter = &rule.Prefix, nil
-	} else if element.Filter.countPredicates() > 1 {
+	} else if element.Filter.countPredicates() > 1 || rule.Form&cluster.FormAndElement != 0 {
 		element.Filter = &lifecycleFilter{And: element.Filter}
 	}
 	switch {
@@ -183,6 +198,10 @@ func describeLifecycleRule(rule cluster.LifecycleRule) lifecycleRule {
 		element.Expiration = &expirationAction{Date: new(formatISOTime(rule.ExpirationUnixMilli))}
 	case rule.ExpiresDeleteMarkers || rule.NoncurrentDays == 0 && rule.AbortUploadDays == 0:
 		element.Expiration = &expirationAction{ExpiredObjectDeleteMarker: &rule.ExpiresDeleteMarkers}
+	}
+	if rule.Form&cluster.FormDeleteMarkerElement != 0 {
+		element.Expiration = cmp.Or(element.Expiration, &expirationAction{})
+		element.Expiration.ExpiredObjectDeleteMarker = &rule.ExpiresDeleteMarkers
 	}
 	if rule.NoncurrentDays > 0 {
 		element.NoncurrentVersionExpiration = &noncurrentAction{NoncurrentDays: rule.NoncurrentDays, NewerNoncurrentVersions: rule.NewerNoncurrentVersions}
@@ -208,7 +227,16 @@ func getBucketLifecycle(r *request) error {
 	for _, rule := range r.bucket.LifecycleRules {
 		document.Rules = append(document.Rules, describeLifecycleRule(rule))
 	}
+	r.setTransitionMinimumHeader(r.bucket.LifecycleRules[0].Form)
 	return r.writeXML("LifecycleConfiguration", document)
+}
+
+func (r *request) setTransitionMinimumHeader(form cluster.LifecycleRuleForm) {
+	if form&cluster.FormVariableTransitionMinimum != 0 {
+		r.setHeader(transitionMinimumHeader, variableTransitionMinimum)
+	} else {
+		r.setHeader(transitionMinimumHeader, defaultTransitionMinimum)
+	}
 }
 
 func putBucketLifecycle(r *request) error {
@@ -220,6 +248,15 @@ func putBucketLifecycle(r *request) error {
 	if err != nil {
 		return err
 	}
+	hasForms := r.hasClusterVersion(cluster.Version4)
+	for index := range rules {
+		if !hasForms {
+			rules[index].Form = 0
+		} else if strings.EqualFold(r.getHeader(transitionMinimumHeader), variableTransitionMinimum) {
+			rules[index].Form |= cluster.FormVariableTransitionMinimum
+		}
+	}
+	r.setTransitionMinimumHeader(rules[0].Form)
 	return r.setLifecycleRules(http.StatusOK, rules)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
@@ -17,10 +18,7 @@ func TestCORSRuleThatMatchesNoRequestIsRefused(t *testing.T) {
 		return "<CORSConfiguration><CORSRule><AllowedMethod>PUT</AllowedMethod><AllowedOrigin>" + origin +
 			"</AllowedOrigin><AllowedHeader>" + header + "</AllowedHeader></CORSRule></CORSConfiguration>"
 	}
-	for _, origin := range []string{
-		"app.example", "localhost", "localhost:3000", "localhost:*", "app.*", "https://", "“*”", "https://bücher.example",
-		"intranet", "localhost*", "LocalHost*:3000", "192.168.*", "10*",
-	} {
+	for _, origin := range []string{"", "https://", "“*”", "https://bücher.example", "app.example/gallery", "a.example b.example"} {
 		f.requireCode("InvalidRequest", "PUT", "/photos?cors", formatRule(origin, "*"))
 	}
 	for _, header := range []string{"Content-Type, Authorization", "Content-Type Range", "Content–Type"} {
@@ -64,18 +62,35 @@ func TestPragmaIsNotStoredAsCacheControl(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, getOrZero(expected), f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
 	}
-	// The fixture signs neither header.
-	f.requireSuccess("PUT", "/photos/a", "data", "Pragma", "no-cache", "Cache-Control", "no-cache")
-	require.Equal(t, "no-cache", f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+	// These requests share a connection, and the fixture signs neither header.
+	for _, expected := range []string{"no-cache", "", "no-cache", "max-age=60", ""} {
+		header := []string{"Pragma", "no-cache"}
+		if expected != "" {
+			header = append(header, "Cache-Control", expected)
+		}
+		f.requireSuccess("PUT", "/photos/a", "\r\nCache-Control: no-cache\r\n", header...)
+		require.Equal(t, expected, f.requireSuccess("GET", "/photos/a", "").header.Get("Cache-Control"))
+	}
 }
 
-func TestFormKeepsTheBackslashOfAFileName(t *testing.T) {
-	for encoded, expected := range map[string]string{
-		`a\(1).txt`: `a\(1).txt`, `a\\(1).txt`: `a\(1).txt`, `a\b`: `a\b`, `a\"b`: `a"b`, `a\`: `a\`, `a\\`: `a\`, `a\"`: `a"`,
-	} {
-		upload, err := readForm("multipart/form-data; boundary=b",
-			strings.NewReader("--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\""+encoded+"\"\r\n\r\ndata\r\n--b--\r\n"))
+func TestFileNameWithABackslashReplacesNoVariable(t *testing.T) {
+	expandKey := func(key, encodedName string) (string, error) {
+		upload, err := readForm("multipart/form-data; boundary=b", strings.NewReader("--b\r\nContent-Disposition: form-data; name=\"key\"\r\n\r\n"+
+			key+"\r\n--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\""+encodedName+"\"\r\n\r\ndata\r\n--b--\r\n"))
 		require.NoError(t, err)
-		require.Equal(t, expected, upload.file.FileName())
+		err = upload.expandFileName()
+		return upload.fields.Get("Key"), err
+	}
+	for _, encodedName := range []string{`C:\Users\anna\a.jpg`, `a\\b`, `a\(1).txt`, `a\\(1).txt`, `a\b`, `a\`, `a\\`, `a\%22b`} {
+		_, err := expandKey("inbox/${filename}", encodedName)
+		require.ErrorIs(t, err, object.ErrInvalidArgument, encodedName)
+		key, err := expandKey("inbox/1", encodedName)
+		require.NoError(t, err)
+		require.Equal(t, "inbox/1", key)
+	}
+	for encodedName, expected := range map[string]string{`a\"b`: `a"b`, `a\"`: `a"`, `a\b/c`: "c"} {
+		key, err := expandKey("${filename}", encodedName)
+		require.NoError(t, err)
+		require.Equal(t, expected, key)
 	}
 }

@@ -118,6 +118,9 @@ func (r *request) parsePutPart() (*object.PutPart, error) {
 		return nil, err
 	}
 	uploadID, err := r.getUploadID()
+	if err == nil {
+		err = r.checkRepeatedAttributes(uploadID)
+	}
 	return &object.PutPart{UploadID: uploadID, Number: number, RequiredOwnerKeyID: r.getRequiredUploadOwner(policy.ChangeForeignUpload)}, err
 }
 
@@ -190,7 +193,7 @@ func completeMultipartUpload(r *request) error {
 	}{r.getObjectURL(), r.bucketName, r.getXMLKey(), quoteETag(result.ETag), newObjectChecksum(result.Checksum)})
 }
 
-// checkRepeatedAttributes refuses a completion that names other attributes than its upload has.
+// checkRepeatedAttributes refuses a part or a completion that names other attributes than its upload has.
 // Applications of minio-go pass the options of the creation to the completion too.
 func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 	metadata, metadataErr := parseMetadata(r.http.Header)
@@ -216,7 +219,7 @@ func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 		isEqual = isEqual && stored.Metadata.User[name] == value
 	}
 	if !isEqual {
-		return errNotImplemented.WithMessage("CompleteMultipartUpload cannot change the metadata, tags, ACL or lock that CreateMultipartUpload set.")
+		return errNotImplemented.WithMessage("%s cannot change the metadata, tags, ACL or lock that CreateMultipartUpload set.", r.route.name)
 	}
 	return nil
 }

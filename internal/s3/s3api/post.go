@@ -82,6 +82,10 @@ func (f *form) expandFileName() error {
 	const variable = "${filename}"
 	fileName, addedBytes := f.file.FileName(), 0
 	for _, values := range f.fields {
+		// A backslash may be part of the name, an escape, or the separator of a Windows path.
+		if strings.Contains(values[0], variable) && strings.Contains(fileName, `\`) {
+			return object.ErrInvalidArgument.WithMessage("File name %.200q has a backslash, so it cannot replace ${filename}. Rename the file.", fileName)
+		}
 		if addedBytes += strings.Count(values[0], variable) * len(fileName); addedBytes > maxFormFieldBytes {
 			return errMalformedForm
 		}

@@ -73,6 +73,11 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	r.writer, r.responseHeader, r.transfers = writer, writer.Header(), &s.transfers
 	defer r.logPanic()
 	defer r.releaseDocumentMemory()
+	if r.isMutation() {
+		release := r.delayCancellation()
+		defer release()
+	}
+	r.removeImpliedCacheControl()
 	r.body.initialize(writer, httpRequest, &s.transfers)
 	r.setHeader("X-Amz-Request-Id", r.id)
 	if s.isKeepAliveDisabled.Load() || r.requiresNewConnections() {
@@ -173,15 +178,6 @@ func (r *request) parseAddress() error {
 	r.query, err = sigv4.ParseQuery(r.queryBuffer[:0], r.http.URL.RawQuery)
 	if err != nil || !isAbsolute || !utf8.ValidString(path) || (r.bucketName == "" && path != "") {
 		return errInvalidURI
-	}
-	for index, parameter := range r.query {
-		if !utf8.ValidString(parameter.Value) {
-			return errInvalidURI
-		}
-		// A signature does not cover the order of parameters, so the choice between two values would be unsigned.
-		if value, isRepeated := r.query[:index].Lookup(parameter.Name); isRepeated && value != parameter.Value {
-			return object.ErrInvalidArgument.WithMessage("Query parameter %q has more than one value.", parameter.Name)
-		}
 	}
 	if len(r.key) > object.MaxKeyLength {
 		return errKeyTooLong

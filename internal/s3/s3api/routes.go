@@ -2,12 +2,9 @@ package s3api
 
 import (
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/policy"
-	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
 
 type resourceKind uint8
@@ -126,8 +123,7 @@ func newRouter() router {
 	return result
 }
 
-// findRoute refuses a request with any parameter that its operation does not understand,
-// so an unknown subresource never runs the default operation.
+// findRoute returns the operation of r, unless checkParameters refuses its query.
 func (routes *router) findRoute(r *request) (*route, error) {
 	resource := serviceResource
 	if r.key != "" {
@@ -144,41 +140,10 @@ func (routes *router) findRoute(r *request) (*route, error) {
 		if hasCopySource != (candidate.flags&isCopy != 0) || candidate.selector != "" && !r.query.Has(candidate.selector) {
 			continue
 		}
-		for _, parameter := range r.query {
-			switch {
-			case candidate.acceptsParameter(parameter):
-			case !isRepeatedHeader(parameter.Name):
-				return nil, errNotImplemented.WithMessage("Query parameter %q is not implemented for this request.", parameter.Name)
-			case !slices.Equal(r.http.Header.Values(parameter.Name), []string{parameter.Value}):
-				return nil, object.ErrInvalidArgument.WithMessage("Query parameter %q needs a header with the same name and value.", parameter.Name)
-			}
+		if err := r.checkParameters(candidate); err != nil {
+			return nil, err
 		}
 		return candidate, nil
 	}
 	return nil, errNotImplemented
-}
-
-// isRepeatedHeader reports whether the JavaScript SDK v2 repeats the header name in the query of a presigned URL.
-func isRepeatedHeader(name string) bool {
-	switch name {
-	case "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-MD5", "Content-Type":
-		return true
-	}
-	return false
-}
-
-func (o *route) acceptsParameter(parameter sigv4.Parameter) bool {
-	name := parameter.Name
-	// Names with "x-" are hoisted headers, which are checked as headers, or annotations such as x-id.
-	if name == o.selector || slices.Contains(o.parameters, name) || hasPrefixFold(name, "x-") ||
-		isSigV2Parameter(name) || o.method == http.MethodOptions {
-		return true
-	}
-	// Web pages add parameters such as "v=2" to defeat caches. A subresource has no value, or a known name.
-	isMisspelled := slices.ContainsFunc(o.parameters, func(known string) bool { return strings.EqualFold(name, known) })
-	return o.action == policy.GetObject && parameter.Value != "" && !isSubresource(name) && !isMisspelled
-}
-
-func hasPrefixFold(text, prefix string) bool {
-	return len(text) >= len(prefix) && strings.EqualFold(text[:len(prefix)], prefix)
 }

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/kavrel/kavrel/internal/model/object"
 )
@@ -20,6 +21,8 @@ const (
 	// maxEqualSignCount bounds the attributes of a tag, which encoding/xml allocates at once. Its text may be a key.
 	maxEqualSignCount = 2 * object.MaxKeyLength
 	byteOrderMark     = "\uFEFF"
+
+	schemaInstanceNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 )
 
 // requestDocument is a pointer to a struct whose fields are the complete schema of an XML body.
@@ -37,10 +40,10 @@ func decodeXML(data []byte, document requestDocument) error {
 			return errMalformedXML.WithMessage("An element has more than %d attributes or equal signs.", maxEqualSignCount)
 		}
 	}
-	decoder := xml.NewTokenDecoder(&schemaValidator{
-		source:   xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark)))),
-		document: document,
-	})
+	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+	source := xml.NewDecoder(bytes.NewReader(data))
+	source.CharsetReader = func(name string, input io.Reader) (io.Reader, error) { return input, checkEncoding(name, data) }
+	decoder := xml.NewTokenDecoder(&schemaValidator{source: source, document: document})
 	err := decoder.Decode(document)
 	if errors.Is(err, io.EOF) {
 		return errMalformedXML.WithMessage("The body has no XML element, expected <%s>.", document.listRootNames()[0])
@@ -54,6 +57,14 @@ func decodeXML(data []byte, document requestDocument) error {
 		return err
 	}
 	return errMalformedXML.WithMessage("The XML body is malformed: %.200s.", err)
+}
+
+// checkEncoding fails if the declared encoding gives data another meaning than UTF-8 does. An ASCII text has only one.
+func checkEncoding(name string, data []byte) error {
+	if !strings.EqualFold(name, "utf8") && slices.ContainsFunc(data, func(value byte) bool { return value >= utf8.RuneSelf }) {
+		return errors.New("a document with bytes beyond ASCII must be in UTF-8")
+	}
+	return nil
 }
 
 // schemaValidator passes on the tokens of source, and fails at the first one that encoding/xml would ignore.
@@ -175,7 +186,7 @@ func (e *openElement) checkAttributes(attributes []xml.Attr) error {
 	var names []string
 	for _, attribute := range attributes {
 		name := attribute.Name.Local
-		if cmp.Or(attribute.Name.Space, name) == "xmlns" {
+		if cmp.Or(attribute.Name.Space, name) == "xmlns" || attribute.Name == (xml.Name{Space: schemaInstanceNamespace, Local: "schemaLocation"}) {
 			continue
 		}
 		if findFieldType(e.valueType, name, "attr") == nil || slices.Contains(names, name) {

@@ -81,6 +81,7 @@ type Server struct {
 	domains           []string
 	maxConnections    int64
 	keepAliveInterval time.Duration
+	disconnectTimeout time.Duration
 	logger            *slog.Logger
 	logLimiter        *rate.Limiter
 	metrics           *metrics
@@ -89,13 +90,14 @@ type Server struct {
 	documents         partialDocuments
 	documentMemory    documentMemory
 
-	httpServer      *http.Server
-	usesTLS         bool
-	getCertificate  func(*tls.ClientHelloInfo) (*tls.Certificate, error)
-	cancelRequests  context.CancelFunc
-	connectionCount atomic.Int64
-	connections     connectionTracker
-	transfers       transferTracker
+	httpServer       *http.Server
+	usesTLS          bool
+	getCertificate   func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+	cancelRequests   context.CancelFunc
+	requestsCanceled <-chan struct{}
+	connectionCount  atomic.Int64
+	connections      connectionTracker
+	transfers        transferTracker
 
 	isKeepAliveDisabled atomic.Bool
 
@@ -121,6 +123,7 @@ func NewServer(config Config) (*Server, error) {
 		rootKeys:          slices.Clone(config.RootKeys),
 		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		keepAliveInterval: defaultKeepAliveInterval,
+		disconnectTimeout: defaultDisconnectTimeout,
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		logLimiter:        rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 		router:            newRouter(),
@@ -160,7 +163,7 @@ func NewServer(config Config) (*Server, error) {
 	server.metrics = newMetrics(config.Registerer, &server.connectionCount)
 	baseContext, cancel := context.WithCancel(context.Background())
 	server.httpServer.BaseContext = func(net.Listener) context.Context { return baseContext }
-	server.cancelRequests = cancel
+	server.cancelRequests, server.requestsCanceled = cancel, baseContext.Done()
 	return server, nil
 }
 

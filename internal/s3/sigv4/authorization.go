@@ -182,9 +182,6 @@ func (a *Authorization) validate() (err error) {
 	return nil
 }
 
-// HasSignedHeader reports whether the signature covers the named header.
-func (a *Authorization) HasSignedHeader(name string) bool { return a.isHeaderSigned(name) }
-
 func (a *Authorization) isHeaderSigned(name string) bool {
 	for signedName := range strings.SplitSeq(a.signedHeaders, ";") {
 		if len(signedName) == len(name) && strings.EqualFold(signedName, name) {

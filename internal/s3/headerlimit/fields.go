@@ -1,0 +1,52 @@
+package headerlimit
+
+import (
+	"net/http"
+	"unicode"
+)
+
+// The first byte of these patterns occurs nowhere else in them, so a failed match needs no backtracking.
+const (
+	protocolPattern     = " http/1."
+	cacheControlPattern = "\ncache-control:"
+)
+
+// fieldScanner records whether a header has a Cache-Control field.
+type fieldScanner struct {
+	// These count the bytes of each pattern that have matched. A complete match is final.
+	protocolLength, cacheControlLength int
+	hasText, isPastFirstLine           bool
+}
+
+func (s *fieldScanner) scanByte(value byte) {
+	value = byte(unicode.ToLower(rune(value)))
+	s.isPastFirstLine = s.isPastFirstLine || s.hasText && value == '\n'
+	s.hasText = s.hasText || value > ' '
+	if s.isPastFirstLine {
+		s.cacheControlLength = advanceMatch(cacheControlPattern, s.cacheControlLength, value)
+	} else {
+		s.protocolLength = advanceMatch(protocolPattern, s.protocolLength, value)
+	}
+}
+
+func advanceMatch(pattern string, length int, value byte) int {
+	switch {
+	case length == len(pattern):
+		return length
+	case value == pattern[length]:
+		return length + 1
+	case value == pattern[0]:
+		return 1
+	}
+	return 0
+}
+
+// RemoveImpliedCacheControl removes the Cache-Control that net/http adds to a request with "Pragma: no-cache". header is
+// that of the connection's current request. It stays unchanged if net/http has read its start ahead, with an earlier request.
+func (c *Connection) RemoveImpliedCacheControl(header http.Header) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if fields := c.header.fields; fields.protocolLength == len(protocolPattern) && fields.cacheControlLength < len(cacheControlPattern) {
+		delete(header, "Cache-Control")
+	}
+}
