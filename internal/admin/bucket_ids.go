@@ -10,10 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 )
+
+const maxConcurrentQueries = 16
 
 // renewBucketIDs gives a new ID to each of buckets, which m lacks, unless the shards have its objects or uploads.
 // A shard keeps the seal, the revision and the versioning mode of a deleted bucket under its ID.
@@ -22,7 +25,7 @@ func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map
 	var shards []*health.Group
 	// Only a recovery removes a bucket that is not empty.
 	if len(buckets) > 0 && control.IsRecovered(m) {
-		o, err := s.observe(ctx, reportTimeout)
+		o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 		if err != nil {
 			return err
 		}
@@ -50,7 +53,7 @@ func (s *Server) inspectLostBucket(ctx context.Context, m *cluster.Map, shards [
 	states := make([]*object.BucketState, len(shards))
 	var isFound atomic.Bool
 	var queries errgroup.Group
-	queries.SetLimit(maxConcurrentGroups)
+	queries.SetLimit(maxConcurrentQueries)
 	for index, shard := range shards {
 		queries.Go(func() error {
 			for _, kind := range []object.ListKind{object.ListVersions, object.ListUploads} {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -26,7 +27,7 @@ func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest
 	if request.Limit < 1 || request.Limit > maxDamageLimit {
 		return nil, newBadRequest("limit is %d, expected 1 to %d", request.Limit, maxDamageLimit)
 	}
-	o, err := s.observe(ctx, reportTimeout)
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 	if err != nil {
 		return nil, err
 	}

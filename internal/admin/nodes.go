@@ -8,6 +8,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/control/placement"
@@ -23,7 +24,7 @@ func (s *Server) PreviewDrain(ctx context.Context, request *adminapi.NodeRequest
 	if err != nil {
 		return nil, err
 	}
-	o, err := s.observe(ctx, reportTimeout)
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func (s *Server) GetDrainProgress(ctx context.Context, request *adminapi.NodeReq
 		IsSafeToRemove: progress.IsSafeToRemove(),
 	}
 	if result.IsSafeToRemove {
-		o, err := s.observe(ctx, reportTimeout)
+		o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +97,7 @@ func (s *Server) RemoveNode(ctx context.Context, request *adminapi.RemoveRequest
 // checkRemoval repeats health.Observation.CheckRemoval for electionTimeout, because the node may have just stopped.
 func (s *Server) checkRemoval(ctx context.Context, name string) error {
 	for deadline := time.Now().Add(electionTimeout); ; {
-		o, err := s.observe(ctx, reportTimeout)
+		o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 		if err != nil {
 			return err
 		}
@@ -115,7 +116,7 @@ func (s *Server) checkRemoval(ctx context.Context, name string) error {
 
 // SkipNode ends the wait for an absent node in every start-up check. It does not need the control group.
 func (s *Server) SkipNode(ctx context.Context, request *adminapi.NodeRequest) (*adminapi.SkipResult, error) {
-	o, err := s.observe(ctx, reportTimeout)
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -126,9 +127,9 @@ func (s *Server) SkipNode(ctx context.Context, request *adminapi.NodeRequest) (*
 	if o.Reports[node.ID] != nil {
 		return nil, newError(http.StatusConflict, "%s answers, so skipping it would risk data for nothing; check its connections to the waiting nodes", node.Name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, observer.ReportTimeout)
 	defer cancel()
-	results, _ := callNodes(ctx, s, o.Map, listPresentNodes(o.Map), func(target cluster.NodeID) (*adminapi.SkipResult, error) {
+	results, _ := observer.CallNodes(ctx, s.observer, o.Map, observer.ListPresentNodes(o.Map), func(target cluster.NodeID) (*adminapi.SkipResult, error) {
 		return skipMethod.Call(ctx, s.config.Endpoint, target, &skipRequest{Node: node.ID})
 	})
 	total := &adminapi.SkipResult{}
@@ -140,7 +141,7 @@ func (s *Server) SkipNode(ctx context.Context, request *adminapi.NodeRequest) (*
 
 // DrainDisk returns once the bodies of a directory are on the other disks of its node, or cancels that.
 func (s *Server) DrainDisk(ctx context.Context, request *adminapi.DiskRequest) (*adminapi.Empty, error) {
-	m, _, err := s.getNewestMap(ctx)
+	m, _, err := s.observer.GetNewestMap(ctx)
 	if err != nil {
 		return nil, err
 	}

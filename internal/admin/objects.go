@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
@@ -26,7 +27,7 @@ type keyShard struct {
 }
 
 func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*keyShard, error) {
-	m, _, err := s.getNewestMap(ctx)
+	m, _, err := s.observer.GetNewestMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +35,7 @@ func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*
 	if err != nil {
 		return nil, err
 	}
-	return &keyShard{s.observeGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket}, nil
+	return &keyShard{s.observer.ObserveGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket}, nil
 }
 
 func (k *keyShard) newNoLeaderError() error {
@@ -63,7 +64,7 @@ func (k *keyShard) runQuery(ctx context.Context, query *object.Query) (*object.Q
 func (k *keyShard) checkCopies(ctx context.Context, nodes []cluster.NodeID, ids []chunk.ID) [][]adminapi.CopyState {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	answers, _ := callNodes(ctx, k.server, k.clusterMap, slices.DeleteFunc(slices.Clone(nodes), k.clusterMap.IsGone),
+	answers, _ := observer.CallNodes(ctx, k.server.observer, k.clusterMap, slices.DeleteFunc(slices.Clone(nodes), k.clusterMap.IsGone),
 		func(node cluster.NodeID) (*[]adminapi.CopyState, error) {
 			return checkCopiesMethod.Call(ctx, k.server.config.Endpoint, node, &checkRequest{Shard: k.ID, Chunks: ids, AcceptsUnreadable: true})
 		})

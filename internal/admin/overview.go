@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
@@ -60,9 +61,9 @@ func (s *Server) buildOverview(ctx context.Context) *overview {
 		return result
 	}
 	result.Keys = describeRecords(m.AccessKeys, describeKey)
-	callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, observer.ReportTimeout)
 	defer cancel()
-	counters, _ := callNodes(callCtx, s, m, listPresentNodes(m), func(node cluster.NodeID) (*traffic, error) {
+	counters, _ := observer.CallNodes(callCtx, s.observer, m, observer.ListPresentNodes(m), func(node cluster.NodeID) (*traffic, error) {
 		return trafficMethod.Call(callCtx, s.config.Endpoint, node, &peer.Empty{})
 	})
 	for node, nodeCounters := range counters {

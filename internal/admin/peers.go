@@ -3,14 +3,13 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
-	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -22,39 +21,16 @@ import (
 
 // The parts of operations that run on the node concerned.
 var (
-	reportMethod      = peer.Method[reportRequest, health.NodeReport]{Name: "admin.report", Class: transport.ClassMetadata}
 	trafficMethod     = peer.Method[peer.Empty, traffic]{Name: "admin.traffic", Class: transport.ClassMetadata}
 	skipMethod        = peer.Method[skipRequest, adminapi.SkipResult]{Name: "admin.skip", Class: transport.ClassMetadata}
-	markSourceMethod  = peer.Method[forceRequest, peer.Empty]{Name: "admin.mark-source", Class: transport.ClassMetadata}
-	forceMethod       = peer.Method[forceRequest, peer.Empty]{Name: "admin.force", Class: transport.ClassMetadata}
-	recreateMethod    = peer.Method[forceRequest, peer.Empty]{Name: "admin.recreate", Class: transport.ClassMetadata}
 	drainDiskMethod   = peer.Method[adminapi.DiskRequest, peer.Empty]{Name: "admin.drain-disk", Class: transport.ClassMetadata}
 	checkCopiesMethod = peer.Method[checkRequest, []adminapi.CopyState]{Name: "admin.check-copies", Class: transport.ClassMetadata}
-
-	recoverControlMethod = peer.Method[controlRecoveryRequest, peer.Empty]{Name: "admin.recover-control", Class: transport.ClassMetadata}
 )
 
 var errStoresNothing = errors.New("node is gateway-only and stores nothing")
 
 type skipRequest struct {
 	Node cluster.NodeID `cbor:"1,keyasint,omitempty"`
-}
-
-type forceRequest struct {
-	Group cluster.GroupID   `cbor:"1,keyasint,omitempty"`
-	Voter cluster.ReplicaID `cbor:"2,keyasint,omitempty"`
-	// Survivors are the members that Voter was chosen from.
-	Survivors []cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
-	// Source, if not nil, supplies the log of a forced voter, or the log and the state of a recreated one.
-	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
-	// Floor is for a forced voter. Earlier releases skip it.
-	Floor multiraft.RecoveryFloor `cbor:"5,keyasint,omitzero"`
-}
-
-type controlRecoveryRequest struct {
-	Recovery control.Recovery `cbor:"1,keyasint"`
-	// LogSource, if not nil, supplies the entries that the node's replica has not applied.
-	LogSource *multiraft.QuarantinedReplica `cbor:"2,keyasint,omitempty"`
 }
 
 type checkRequest struct {
@@ -66,16 +42,10 @@ type checkRequest struct {
 
 func (s *Server) registerPeerMethods() {
 	endpoint := s.config.Endpoint
-	reportMethod.Handle(endpoint, s.handleReport)
+	observer.ReportMethod.Handle(endpoint, s.handleReport)
 	trafficMethod.Handle(endpoint, s.handleTraffic)
 	usageMethod.Handle(endpoint, s.handleUsage)
 	skipMethod.Handle(endpoint, s.handleSkip)
-	markSourceMethod.Handle(endpoint, s.handleMarkSource)
-	forceMethod.Handle(endpoint, s.handleForce)
-	recreateMethod.Handle(endpoint, s.handleRecreate)
-	recoverControlMethod.Handle(endpoint, s.handleRecoverControl)
-	listQuarantinedMethod.Handle(endpoint, s.handleListQuarantined)
-	quarantineMethod.Handle(endpoint, s.handleQuarantine)
 	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)
 	checkCopiesMethod.Handle(endpoint, s.handleCheckCopies)
 }
@@ -87,7 +57,7 @@ func (s *Server) listLocalGroups() []*multiraft.Group {
 	return s.config.Host.ListGroups()
 }
 
-func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *reportRequest) (*health.NodeReport, error) {
+func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *observer.ReportRequest) (*health.NodeReport, error) {
 	report := &health.NodeReport{Release: s.release, SlowNodes: s.config.Endpoint.ListSlowNodes(), Duplicates: s.config.Endpoint.ListDuplicates()}
 	defer func() { report.ClockUnixMilli = s.config.Clock.Now().UnixMilli() }()
 	if m := s.config.Control.GetMap(); m != nil {
@@ -136,30 +106,6 @@ func (s *Server) handleSkip(_ context.Context, _ cluster.NodeID, request *skipRe
 		}
 	}
 	return result, nil
-}
-
-func (s *Server) handleForce(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
-	if err := s.checkShardRecovery(request); err != nil {
-		return nil, err
-	}
-	group, err := s.getLocalGroup(request.Group)
-	if err != nil {
-		return nil, err
-	}
-	// An earlier release chooses the survivor of each group by its term, and so mixes two histories.
-	if status := group.GetStatus(); status.State.IsDiverged() && !status.State.IsRecoverySource() {
-		return nil, fmt.Errorf("group %s has diverged, and the recovery has not selected its history; repeat `cluster recover --dry-run` on %s",
-			request.Group, s.config.Name)
-	}
-	if request.Source != nil {
-		if err := group.AdoptQuarantinedLog(ctx, request.Source); err != nil {
-			return nil, err
-		}
-	}
-	if err := group.ForceMembership(ctx, request.Survivors, request.Floor); err != nil {
-		return nil, err
-	}
-	return &peer.Empty{}, nil
 }
 
 func (s *Server) handleDrainDisk(ctx context.Context, _ cluster.NodeID, request *adminapi.DiskRequest) (*peer.Empty, error) {

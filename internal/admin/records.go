@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -32,7 +33,7 @@ func (s *Server) ListBuckets(ctx context.Context, _ *adminapi.Empty) (*[]adminap
 	if _, err := s.config.Control.SyncMap(ctx); err != nil {
 		return nil, err
 	}
-	o, err := s.observe(ctx, reportTimeout)
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +93,7 @@ func describeSettings(settings cluster.Settings) *adminapi.Settings {
 
 // Export returns the cluster map. While the control group is unavailable, it returns this node's copy.
 func (s *Server) Export(ctx context.Context, _ *adminapi.Empty) (*adminapi.Backup, error) {
-	m, isCurrent, err := s.getNewestMap(ctx)
+	m, isCurrent, err := s.observer.GetNewestMap(ctx)
 	if err != nil {
 		return nil, err
 	}

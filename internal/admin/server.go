@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kavrel/kavrel/internal/admin/console"
+	"github.com/kavrel/kavrel/internal/admin/observer"
+	"github.com/kavrel/kavrel/internal/admin/recovery"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -55,6 +57,8 @@ type Config struct {
 // Server implements the admin operations and is the http.Handler of the admin address.
 type Server struct {
 	config    Config
+	observer  *observer.Observer
+	recovery  *recovery.Service
 	release   string
 	handler   http.Handler
 	console   *console.Console
@@ -73,6 +77,11 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, release: GetRelease()}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.observer = &observer.Observer{Endpoint: config.Endpoint, Control: config.Control, Clock: config.Clock}
+	s.recovery = recovery.New(recovery.Config{
+		Name: config.Name, Endpoint: config.Endpoint, Control: config.Control, Clock: config.Clock, Host: config.Host, Logger: config.Logger,
+		WaitForFormerReplicas: config.WaitForFormerReplicas, ResumeBucketOperation: config.ResumeBucketOperation, CountObjects: s.countObjects,
+	})
 	s.handler = s.buildRoutes()
 	s.registerPeerMethods()
 	config.Registry.MustRegister(newCollector(s), newUsageCollector(s))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -19,7 +20,7 @@ const (
 	stopBackfillTimeout = 15 * time.Second
 )
 
-// GetStatus asks every node and describes the cluster. It gives each reportTimeout to answer, and never fails.
+// GetStatus asks every node and describes the cluster. It gives each observer.ReportTimeout to answer, and never fails.
 func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.Status, error) {
 	status, _ := s.buildStatusWithUsage(ctx)
 	return status, nil
@@ -36,8 +37,8 @@ func (s *Server) buildStatusWithUsage(ctx context.Context) (status *adminapi.Sta
 }
 
 // buildStatus returns a nil observation if this node has no map.
-func (s *Server) buildStatus(ctx context.Context, requests reportRequests) (*adminapi.Status, *health.Observation) {
-	o, err := s.observeWithRequests(ctx, reportTimeout, requests)
+func (s *Server) buildStatus(ctx context.Context, requests observer.ReportRequests) (*adminapi.Status, *health.Observation) {
+	o, err := s.observer.ObserveWithRequests(ctx, observer.ReportTimeout, requests)
 	if err != nil {
 		return health.BuildUninitializedStatus(s.config.Name), nil
 	}
@@ -84,7 +85,7 @@ func hasMapOnAnsweringNodes(o *health.Observation) bool {
 
 // CheckStop says whether the named nodes can stop together without leaving a group short of complete voters.
 func (s *Server) CheckStop(ctx context.Context, request *adminapi.StopRequest) (*adminapi.StopResult, error) {
-	o, err := s.observe(ctx, reportTimeout)
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func (s *Server) CheckStop(ctx context.Context, request *adminapi.StopRequest) (
 		if result.IsSafe || !o.HasQuorumsWithout(nodes) || time.Now().After(deadline) || !async.Sleep(ctx, pageRetryDelay) {
 			return result, nil
 		}
-		if o, err = s.observeWithRequests(ctx, reportTimeout, buildRepeatedRequests(o)); err != nil {
+		if o, err = s.observer.ObserveWithRequests(ctx, observer.ReportTimeout, observer.BuildRepeatedRequests(o)); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
@@ -64,8 +65,8 @@ func (s *Server) collectUsage(ctx context.Context, o *health.Observation) (total
 			shardsByNode[source.ID.Node()] = append(shardsByNode[source.ID.Node()], group.ID)
 		}
 	}
-	answers, _ := callNodes(ctx, s, o.Map, slices.Collect(maps.Keys(shardsByNode)),
-		limitCalls(ctx, reportTimeout, func(ctx context.Context, node cluster.NodeID) (*usageTotals, error) {
+	answers, _ := observer.CallNodes(ctx, s.observer, o.Map, slices.Collect(maps.Keys(shardsByNode)),
+		observer.LimitCalls(ctx, observer.ReportTimeout, func(ctx context.Context, node cluster.NodeID) (*usageTotals, error) {
 			return usageMethod.Call(ctx, s.config.Endpoint, node, &usageRequest{Shards: shardsByNode[node]})
 		}))
 	totals.Buckets = map[cluster.BucketID]shard.Usage{}
@@ -112,4 +113,14 @@ func (s *Server) sumOrphanedUsage(o *health.Observation, totals usageTotals) (su
 		sum = sum.Add(usage)
 	}
 	return sum
+}
+
+// countObjects implements recovery.Config.CountObjects.
+func (s *Server) countObjects(ctx context.Context, o *health.Observation) (map[cluster.BucketID]int64, bool) {
+	totals, isPartial := s.collectUsage(ctx, o)
+	counts := map[cluster.BucketID]int64{}
+	for bucket, usage := range totals.Buckets {
+		counts[bucket] = usage.ObjectCount
+	}
+	return counts, isPartial
 }

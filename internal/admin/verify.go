@@ -10,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -45,7 +46,7 @@ func (s *Server) Verify(ctx context.Context, request *adminapi.VerifyRequest) (*
 // Learners of planned moves and retiring members are excluded, because they are not expected to be complete.
 // The outgoing voter of a joint configuration is retiring too, and may be removed at any time.
 func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyRequest) (*adminapi.Verification, error) {
-	o, err := s.observe(ctx, reportTimeout)
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func listCursors(m *cluster.Map, shard *health.Group) (cursors []adminapi.Verify
 // followMoves replaces each failed cursor whose replica has moved with cursors on the shard's new nodes.
 // If its node is still listed in a later membership, the replica may have left and returned, so it is read again from the start.
 func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
-	o, err := s.observe(ctx, reportTimeout)
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 	if err != nil {
 		return // The cursors stay failed.
 	}
@@ -127,7 +128,7 @@ func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
 
 // ContinueVerify advances the pending replicas for a few seconds, on all their nodes concurrently. It modifies v.
 func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (*adminapi.Verification, error) {
-	m, _, err := s.getNewestMap(ctx)
+	m, _, err := s.observer.GetNewestMap(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -84,7 +84,7 @@ func (s *Server) compareOnLeader(ctx context.Context, group cluster.GroupID, sta
 			return page, err
 		}
 		// This updates the map that GetMap returns.
-		if _, _, err := s.getNewestMap(ctx); err != nil {
+		if _, _, err := s.observer.GetNewestMap(ctx); err != nil {
 			return nil, err
 		}
 	}

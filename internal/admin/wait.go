@@ -10,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 )
@@ -30,7 +31,7 @@ func getRoundInterval(status *adminapi.Status) time.Duration {
 // Between rounds it polls only groups with a defect, so it sends few requests and returns promptly.
 // A replica needs the bodies of the writes that preceded the wait or, if that is later, its own return to a leader.
 func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) (*adminapi.WaitResult, error) {
-	var requests reportRequests
+	var requests observer.ReportRequests
 	if len(request.ContinuationToken) > 0 {
 		if err := codec.Unmarshal(request.ContinuationToken, &requests); err != nil {
 			return nil, newBadRequest("continuation_token is not from a result of this operation: %v", err)
@@ -41,7 +42,7 @@ func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) 
 	status, o := s.buildStatus(ctx, requests)
 	rounds := rate.NewLimiter(rate.Every(getRoundInterval(status)), 1)
 	for !request.IsSatisfiedBy(&status.Summary) {
-		if requests = buildRepeatedRequests(o); o != nil {
+		if requests = observer.BuildRepeatedRequests(o); o != nil {
 			s.waitForGroups(waitCtx, o.ListGroups(), requests)
 		}
 		if waitCtx.Err() != nil || !async.Sleep(waitCtx, rounds.Reserve().Delay()) {
@@ -54,9 +55,9 @@ func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) 
 
 // waitForGroups returns when ctx ends, or when those of groups with the largest backlogs have no defect.
 // It polls the slowest one, and asks the others again each time that one has healed.
-func (s *Server) waitForGroups(ctx context.Context, groups []*health.Group, requests reportRequests) {
+func (s *Server) waitForGroups(ctx context.Context, groups []*health.Group, requests observer.ReportRequests) {
 	refreshGroup := func(group *health.Group) *health.Group {
-		return s.observeGroup(ctx, s.config.Control.GetMap(), group.ID, requests)
+		return s.observer.ObserveGroup(ctx, s.config.Control.GetMap(), group.ID, requests)
 	}
 	isHealed := func(group *health.Group) bool { return group.FindDefect() == "" }
 	for ctx.Err() == nil {

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -25,11 +26,11 @@ var (
 )
 
 // fetchQuarantinedReplicas asks the nodes that answered in o.
-func (s *Server) fetchQuarantinedReplicas(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
+func (s *Service) fetchQuarantinedReplicas(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
 	nodes := slices.DeleteFunc(slices.Collect(maps.Keys(o.Reports)), func(node cluster.NodeID) bool {
 		return o.Map.Nodes[node] != nil && o.Map.Nodes[node].SupportedVersion < cluster.Version2
 	})
-	lists, failures := callNodes(ctx, s, o.Map, nodes, limitCalls(ctx, recoveryReportTimeout,
+	lists, failures := observer.CallNodes(ctx, s.observer, o.Map, nodes, observer.LimitCalls(ctx, recoveryReportTimeout,
 		func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
 			return listQuarantinedMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
 		}))
@@ -53,11 +54,11 @@ func newQuarantineListError(m *cluster.Map, node cluster.NodeID, cause error) er
 
 // fetchReplicasOfSuccessors asks the new incarnations that cannot join before the control group is recovered, and
 // so cannot supply that group. It omits an address that does not answer.
-func (s *Server) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
-	silentNodes := slices.DeleteFunc(listPresentNodes(o.Map), func(node cluster.NodeID) bool {
+func (s *Service) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
+	silentNodes := slices.DeleteFunc(observer.ListPresentNodes(o.Map), func(node cluster.NodeID) bool {
 		return o.Reports[node] != nil || o.Map.Nodes[node].SupportedVersion < cluster.Version2
 	})
-	fetchList := limitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
+	fetchList := observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
 		return listQuarantinedMethod.CallAddress(ctx, s.config.Endpoint, o.Map.Nodes[node].PeerAddress, &peer.Empty{})
 	})
 	type answer struct {
@@ -80,7 +81,7 @@ func (s *Server) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observ
 }
 
 // waitForSources returns once every answering node knows the nodes of recovery.Sources, which planned may lack.
-func (s *Server) waitForSources(ctx context.Context, planned *cluster.Map, recovery *health.Recovery) error {
+func (s *Service) waitForSources(ctx context.Context, planned *cluster.Map, recovery *health.Recovery) error {
 	var nodes []cluster.NodeID
 	var names []string
 	for _, source := range recovery.Sources {
@@ -91,7 +92,7 @@ func (s *Server) waitForSources(ctx context.Context, planned *cluster.Map, recov
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	for joinedVersion := uint64(0); len(nodes) > 0; {
-		o, err := s.observe(ctx, reportTimeout)
+		o, err := s.observer.Observe(ctx, observer.ReportTimeout)
 		if err == nil && !slices.ContainsFunc(nodes, func(node cluster.NodeID) bool { return o.Reports[node] == nil }) {
 			joinedVersion = cmp.Or(joinedVersion, o.Map.Version)
 			if !slices.ContainsFunc(slices.Collect(maps.Values(o.Reports)), func(report *health.NodeReport) bool { return report.MapVersion < joinedVersion }) {
@@ -105,7 +106,7 @@ func (s *Server) waitForSources(ctx context.Context, planned *cluster.Map, recov
 	return nil
 }
 
-func (s *Server) handleListQuarantined(ctx context.Context, _ cluster.NodeID, _ *peer.Empty) (*[]multiraft.QuarantinedReplica, error) {
+func (s *Service) handleListQuarantined(ctx context.Context, _ cluster.NodeID, _ *peer.Empty) (*[]multiraft.QuarantinedReplica, error) {
 	if s.config.Host == nil {
 		return &[]multiraft.QuarantinedReplica{}, nil
 	}
@@ -119,7 +120,7 @@ func (s *Server) handleListQuarantined(ctx context.Context, _ cluster.NodeID, _ 
 	return &replicas, err
 }
 
-func (s *Server) handleQuarantine(_ context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
+func (s *Service) handleQuarantine(_ context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
 	if s.config.Host == nil {
 		return nil, errStoresNothing
 	}
@@ -127,7 +128,7 @@ func (s *Server) handleQuarantine(_ context.Context, _ cluster.NodeID, request *
 }
 
 // restoreQuarantinedReplica starts a group from request.Source, with membership.
-func (s *Server) restoreQuarantinedReplica(ctx context.Context, request *forceRequest, membership cluster.Membership) error {
+func (s *Service) restoreQuarantinedReplica(ctx context.Context, request *forceRequest, membership cluster.Membership) error {
 	repairState := func(*metastore.Store, cluster.GroupID) error { return nil }
 	if request.Group != cluster.ControlGroup {
 		// A missing row makes a live body look like an orphan.
@@ -146,7 +147,7 @@ func (s *Server) restoreQuarantinedReplica(ctx context.Context, request *forceRe
 }
 
 // ResumeOrphanDeletion lets the shards delete bodies without a reference again, after Recover has suspended that.
-func (s *Server) ResumeOrphanDeletion(ctx context.Context, request *adminapi.ShardsRequest) (*adminapi.Empty, error) {
+func (s *Service) ResumeOrphanDeletion(ctx context.Context, request *adminapi.ShardsRequest) (*adminapi.Empty, error) {
 	m, err := s.config.Control.SyncMap(ctx)
 	if err != nil {
 		return nil, err

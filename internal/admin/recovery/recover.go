@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -36,7 +36,7 @@ const (
 // A quarantined replica is used if its log is ahead of every survivor's.
 // The control group comes first, because it records the removals. A group stays in the plan until its last step, which
 // is atomic, so Recover can be interrupted and repeated.
-func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
+func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
 	proposal, err := s.proposeRecovery(ctx, request)
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (s *Server) Recover(ctx context.Context, request *adminapi.RecoverRequest) 
 	return &recovery.RecoveryPlan, err
 }
 
-func (s *Server) planRecovery(ctx context.Context, o *health.Observation, request *adminapi.RecoverRequest) (_ *health.Recovery, err error) {
+func (s *Service) planRecovery(ctx context.Context, o *health.Observation, request *adminapi.RecoverRequest) (_ *health.Recovery, err error) {
 	var quarantined []multiraft.QuarantinedReplica
 	if !request.ShouldIgnoreQuarantined {
 		if quarantined, err = s.fetchQuarantinedReplicas(ctx, o); err != nil {
@@ -115,7 +115,7 @@ func findHistoryNodes(o *health.Observation, names []string) (nodes []cluster.No
 
 // reconcileBuckets undoes the canceled deletions with which a recovery of the control group marks the buckets.
 // The control leader finishes those that remain after an error or operationTimeout.
-func (s *Server) reconcileBuckets(ctx context.Context) {
+func (s *Service) reconcileBuckets(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	for _, bucket := range s.config.Control.GetMap().Buckets {
@@ -160,7 +160,7 @@ func checkRestoreSupport(m *cluster.Map, recovery *health.Recovery) error {
 
 // markRecoverySources records the selected history on the survivor of each diverged group. A repeated recovery cannot
 // derive it again, because the groups that are recovered by then no longer show their two histories.
-func (s *Server) markRecoverySources(ctx context.Context, o *health.Observation, recovery *health.Recovery) error {
+func (s *Service) markRecoverySources(ctx context.Context, o *health.Observation, recovery *health.Recovery) error {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentGroups)
 	for group, survivor := range recovery.Survivors {
@@ -179,7 +179,7 @@ func (s *Server) markRecoverySources(ctx context.Context, o *health.Observation,
 	return calls.Wait()
 }
 
-func (s *Server) handleMarkSource(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
+func (s *Service) handleMarkSource(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
 	group, err := s.getLocalGroup(request.Group)
 	if err != nil {
 		return nil, err
@@ -187,7 +187,7 @@ func (s *Server) handleMarkSource(ctx context.Context, _ cluster.NodeID, request
 	return &peer.Empty{}, group.MarkRecoverySource(ctx)
 }
 
-func (s *Server) getLocalGroup(id cluster.GroupID) (*multiraft.Group, error) {
+func (s *Service) getLocalGroup(id cluster.GroupID) (*multiraft.Group, error) {
 	if s.config.Host == nil {
 		return nil, errStoresNothing
 	}
@@ -197,7 +197,7 @@ func (s *Server) getLocalGroup(id cluster.GroupID) (*multiraft.Group, error) {
 	return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, id)
 }
 
-func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recovery, branches control.Recovery) error {
+func (s *Service) recoverControlGroup(ctx context.Context, recovery *health.Recovery, branches control.Recovery) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	request := &controlRecoveryRequest{Recovery: branches}
@@ -219,7 +219,7 @@ func (s *Server) recoverControlGroup(ctx context.Context, recovery *health.Recov
 	return err
 }
 
-func (s *Server) handleRecoverControl(ctx context.Context, from cluster.NodeID, request *controlRecoveryRequest) (*peer.Empty, error) {
+func (s *Service) handleRecoverControl(ctx context.Context, from cluster.NodeID, request *controlRecoveryRequest) (*peer.Empty, error) {
 	if s.config.Host == nil {
 		return nil, errStoresNothing
 	}
@@ -236,7 +236,7 @@ func (s *Server) handleRecoverControl(ctx context.Context, from cluster.NodeID, 
 }
 
 // checkShardRecovery refuses the steps with which earlier releases recover the control group from an old map.
-func (s *Server) checkShardRecovery(request *forceRequest) error {
+func (s *Service) checkShardRecovery(request *forceRequest) error {
 	if s.config.Host == nil {
 		return errStoresNothing
 	}
@@ -248,7 +248,7 @@ func (s *Server) checkShardRecovery(request *forceRequest) error {
 
 // recoverGroup does nothing for a shard that recovery does not name. The placement is reset first, because a shard
 // that has a leader again is in no later plan.
-func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, group cluster.GroupID) error {
+func (s *Service) recoverGroup(ctx context.Context, recovery *health.Recovery, group cluster.GroupID) error {
 	request := &forceRequest{Group: group, Survivors: recovery.AnsweringMembers[group], Source: recovery.Sources[group]}
 	timeout := operationTimeout
 	if request.Source != nil {
@@ -274,7 +274,7 @@ func (s *Server) recoverGroup(ctx context.Context, recovery *health.Recovery, gr
 }
 
 // handleRecreate starts a shard, empty or from request.Source, with this node as its only voter.
-func (s *Server) handleRecreate(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
+func (s *Service) handleRecreate(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
 	if err := s.checkShardRecovery(request); err != nil {
 		return nil, err
 	}
@@ -305,7 +305,7 @@ func (s *Server) handleRecreate(ctx context.Context, _ cluster.NodeID, request *
 	return &peer.Empty{}, nil
 }
 
-func (s *Server) resetPlacement(ctx context.Context, group cluster.GroupID, voter cluster.NodeID) error {
+func (s *Service) resetPlacement(ctx context.Context, group cluster.GroupID, voter cluster.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	for {
@@ -320,7 +320,7 @@ func (s *Server) resetPlacement(ctx context.Context, group cluster.GroupID, vote
 }
 
 // removeLostNode does nothing if a later incarnation has taken the name since the plan was made.
-func (s *Server) removeLostNode(ctx context.Context, node cluster.NodeID) error {
+func (s *Service) removeLostNode(ctx context.Context, node cluster.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	m, err := s.config.Control.SyncMap(ctx)
@@ -328,4 +328,28 @@ func (s *Server) removeLostNode(ctx context.Context, node cluster.NodeID) error 
 		return err
 	}
 	return s.config.Control.RemoveNode(ctx, m.Nodes[node].Name, true)
+}
+
+func (s *Service) handleForce(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {
+	if err := s.checkShardRecovery(request); err != nil {
+		return nil, err
+	}
+	group, err := s.getLocalGroup(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	// An earlier release chooses the survivor of each group by its term, and so mixes two histories.
+	if status := group.GetStatus(); status.State.IsDiverged() && !status.State.IsRecoverySource() {
+		return nil, fmt.Errorf("group %s has diverged, and the recovery has not selected its history; repeat `cluster recover --dry-run` on %s",
+			request.Group, s.config.Name)
+	}
+	if request.Source != nil {
+		if err := group.AdoptQuarantinedLog(ctx, request.Source); err != nil {
+			return nil, err
+		}
+	}
+	if err := group.ForceMembership(ctx, request.Survivors, request.Floor); err != nil {
+		return nil, err
+	}
+	return &peer.Empty{}, nil
 }

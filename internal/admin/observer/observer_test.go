@@ -1,4 +1,4 @@
-package admin
+package observer
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 func TestLimitedCallsDoNotTimeOutWhileTheyWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var runningCount atomic.Int64
-		call := limitCalls(t.Context(), reportTimeout, func(ctx context.Context, _ cluster.NodeID) (bool, error) {
+		call := LimitCalls(t.Context(), ReportTimeout, func(ctx context.Context, _ cluster.NodeID) (bool, error) {
 			assert.LessOrEqual(t, runningCount.Add(1), int64(maxParallelReportCount))
 			defer runningCount.Add(-1)
 			return async.Sleep(ctx, time.Second), ctx.Err()

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -22,8 +23,8 @@ type recoveryProposal struct {
 }
 
 // proposeRecovery plans from the newest map of the answering nodes, or from the merge of its branches.
-func (s *Server) proposeRecovery(ctx context.Context, request *adminapi.RecoverRequest) (*recoveryProposal, error) {
-	if _, isCurrent, _ := s.getNewestMap(ctx); !isCurrent {
+func (s *Service) proposeRecovery(ctx context.Context, request *adminapi.RecoverRequest) (*recoveryProposal, error) {
+	if _, isCurrent, _ := s.observer.GetNewestMap(ctx); !isCurrent {
 		branches := s.config.Control.FetchNewestMap(ctx)
 		if !branches.IsComplete() {
 			return nil, errors.New("a node has a map of another history and did not send it in time; repeat the command")
@@ -34,7 +35,7 @@ func (s *Server) proposeRecovery(ctx context.Context, request *adminapi.RecoverR
 			}
 		}
 	}
-	o, err := s.observe(ctx, recoveryReportTimeout)
+	o, err := s.observer.Observe(ctx, recoveryReportTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +44,7 @@ func (s *Server) proposeRecovery(ctx context.Context, request *adminapi.RecoverR
 }
 
 // proposeMerge plans with the nodes of all branches. It sets no Base unless the plan recovers the control group.
-func (s *Server) proposeMerge(ctx context.Context, request *adminapi.RecoverRequest, branches *control.Branches) (*recoveryProposal, error) {
+func (s *Service) proposeMerge(ctx context.Context, request *adminapi.RecoverRequest, branches *control.Branches) (*recoveryProposal, error) {
 	base := branches.SelectHead(0)
 	proposal, err := s.planFromBase(ctx, request, base, branches.Heads)
 	if err != nil {
@@ -77,23 +78,23 @@ func (s *Server) proposeMerge(ctx context.Context, request *adminapi.RecoverRequ
 	return proposal, nil
 }
 
-func (s *Server) planFromBase(ctx context.Context, request *adminapi.RecoverRequest, base *cluster.Map, heads []*cluster.Map) (*recoveryProposal, error) {
+func (s *Service) planFromBase(ctx context.Context, request *adminapi.RecoverRequest, base *cluster.Map, heads []*cluster.Map) (*recoveryProposal, error) {
 	o := &health.Observation{Time: s.config.Clock.Now(), Map: control.MergeBranches(base, heads, nil).Map}
-	o.Reports, o.Errors = callNodes(ctx, s, o.Map, listPresentNodes(o.Map),
-		limitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
-			return reportMethod.Call(ctx, s.config.Endpoint, node, &reportRequest{})
+	o.Reports, o.Errors = observer.CallNodes(ctx, s.observer, o.Map, observer.ListPresentNodes(o.Map),
+		observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
+			return observer.ReportMethod.Call(ctx, s.config.Endpoint, node, &observer.ReportRequest{})
 		}))
 	recovery, err := s.planRecovery(ctx, o, request)
 	return &recoveryProposal{observation: o, recovery: recovery}, err
 }
 
 // listUsedBuckets returns the buckets of heads that have objects, or all of them unless every shard answers.
-func (s *Server) listUsedBuckets(ctx context.Context, o *health.Observation, heads []*cluster.Map) []cluster.BucketID {
-	totals, isPartial := s.collectUsage(ctx, o)
+func (s *Service) listUsedBuckets(ctx context.Context, o *health.Observation, heads []*cluster.Map) []cluster.BucketID {
+	counts, isPartial := s.config.CountObjects(ctx, o)
 	isUsed := map[cluster.BucketID]bool{}
 	for _, head := range heads {
 		for _, bucket := range head.Buckets {
-			if isPartial || totals.Buckets[bucket.ID].ObjectCount > 0 {
+			if isPartial || counts[bucket.ID] > 0 {
 				isUsed[bucket.ID] = true
 			}
 		}
