@@ -19,16 +19,14 @@ const maxDeliveryCount = 8
 
 // CreateBucket creates a bucket like template. It implements s3api.Backend.
 func (g *Gateway) CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error {
-	call = g.getRecordableCall(call)
 	_, err := g.control.CreateBucket(ctx, call, *template)
 	return g.finishBucketCall(ctx, call, err)
 }
 
 // UpdateBucket changes a bucket's record and delivers it to every shard. It implements s3api.Backend.
 func (g *Gateway) UpdateBucket(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error {
-	call = g.getRecordableCall(call)
 	_, err := g.control.UpdateBucket(ctx, call, name, func(bucket *cluster.Bucket) error {
-		bucket.HasPendingSettings = g.GetMap().ClusterVersion >= cluster.Version2
+		bucket.HasPendingSettings = true
 		return update(bucket)
 	})
 	err = g.finishBucketCall(ctx, call, err)
@@ -93,7 +91,7 @@ func (g *Gateway) undoDeletion(ctx context.Context, bucket *cluster.Bucket) erro
 // if a shard has applied it. A shard cannot return to cluster.VersioningOff.
 func (g *Gateway) adoptShardVersioning(ctx context.Context, bucket *cluster.Bucket) error {
 	clusterMap := g.GetMap()
-	if clusterMap.ClusterVersion < cluster.Version3 || !control.IsRecovered(clusterMap) || bucket.GetTargetVersioning() != cluster.VersioningOff {
+	if !control.IsRecovered(clusterMap) || bucket.GetTargetVersioning() != cluster.VersioningOff {
 		return nil
 	}
 	query := &object.Query{Bucket: bucket.ID, IncludesBucketState: true, List: &object.ListQuery{Kind: object.ListUploads, Limit: 1}}

@@ -108,6 +108,7 @@ func TestVersioningChangeReachesEveryShard(t *testing.T) {
 		for index := range 100 {
 			require.NoError(t, c.putObject(fmt.Sprint(index/2), nil))
 		}
+		c.bucket = c.gateway.GetMap().Buckets[c.bucket.Name]
 		require.Equal(t, 100, c.getVersionCount())
 	})
 }

@@ -7,21 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 )
 
 // slowUploadMinutes outlasts a call record several times.
 const slowUploadMinutes = 200
-
-func runClusterWithCalls(t *testing.T, test func(t *testing.T, c *fakeCluster)) {
-	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-		clusterMap := *c.Maps.GetMap()
-		clusterMap.ClusterVersion = cluster.Version2
-		c.Maps.SetMap(&clusterMap)
-		test(t, c)
-	})
-}
 
 // uploadAttempt uploads "old" to key as an attempt of a call, and runs pause before the body arrives.
 func (c *fakeCluster) uploadAttempt(key string, number uint32, pause func()) error {
@@ -38,7 +28,7 @@ func (c *fakeCluster) advanceEpochAt(now time.Time) {
 }
 
 func TestSlowUploadOutlastsTheFenceAndIsStillRecognized(t *testing.T) {
-	runClusterWithCalls(t, func(t *testing.T, c *fakeCluster) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		waitForBody := func() {
 			for range slowUploadMinutes {
 				time.Sleep(time.Minute)
@@ -56,7 +46,7 @@ func TestSlowUploadOutlastsTheFenceAndIsStillRecognized(t *testing.T) {
 
 // The shard's epochs pass between two renewals, as they do while a gateway is paused.
 func TestAttemptInAPausedGatewayIsFenced(t *testing.T) {
-	runClusterWithCalls(t, func(t *testing.T, c *fakeCluster) {
+	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.ErrorIs(t, c.uploadAttempt("key", 1, func() {
 			time.Sleep(callRenewalInterval + time.Second)
 			require.NoError(t, c.uploadAttempt("key", 2, func() {}))

@@ -20,7 +20,6 @@ const maxDeletionStepCount = 32
 
 // DeleteBucket deletes an empty bucket. It implements s3api.Backend.
 func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name string) error {
-	call = g.getRecordableCall(call)
 	var step control.CallResult
 	for range maxDeletionStepCount {
 		bucket, err := g.findDeletionTarget(ctx, call, name, &step)
@@ -67,7 +66,7 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 		}
 	}
 	offer := control.CallResult{Bucket: bucket.ID}
-	if call != nil && clusterMap.ClusterVersion >= cluster.Version3 {
+	if call != nil {
 		offer.DeletionAttempt = control.SelectDeletionAttempt(bucket)
 	}
 	switch *step, err = g.recordBucketCall(ctx, call, offer, refusal); {

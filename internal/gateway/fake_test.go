@@ -98,6 +98,7 @@ func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *
 			bucket: &cluster.Bucket{ID: 7, Name: "photos", Revision: 1}, spoolVolume: disktest.New(),
 		}
 		clusterMap := *c.Maps.GetMap()
+		clusterMap.ClusterVersion = cluster.SupportedVersion
 		clusterMap.ChunkSize, clusterMap.Buckets = chunkSize, map[string]*cluster.Bucket{c.bucket.Name: c.bucket}
 		for index := range shardCount {
 			nodes := []cluster.NodeID{cluster.NodeID(index%3 + 1), cluster.NodeID((index+1)%3 + 1), cluster.NodeID((index+2)%3 + 1)}

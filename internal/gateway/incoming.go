@@ -11,7 +11,6 @@ import (
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/gateway/spool"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/storage/disk"
@@ -39,8 +38,7 @@ type incomingChunk struct {
 	shard *shardRouter
 	// maxSize bounds the size of the body.
 	maxSize int
-	// sealer is nil in cluster version 1.
-	sealer *chunk.Sealer
+	sealer  *chunk.Sealer
 
 	// lock guards the remaining fields against checkRate. It is a channel because it is held across disk operations.
 	lock chan struct{}
@@ -62,12 +60,10 @@ type incomingChunk struct {
 }
 
 func newIncomingChunk(shard *shardRouter, maxContentSize int) *incomingChunk {
-	g := shard.gateway
-	c := &incomingChunk{shard: shard, maxSize: maxContentSize, lock: make(chan struct{}, 1), memory: g.writes.Memory.NewReservation()}
-	if g.GetMap().ClusterVersion >= cluster.Version2 {
-		c.sealer, c.maxSize = chunk.NewSealer(), chunk.GetSealedSize(maxContentSize)
+	return &incomingChunk{
+		shard: shard, maxSize: chunk.GetSealedSize(maxContentSize), sealer: chunk.NewSealer(),
+		lock: make(chan struct{}, 1), memory: shard.gateway.writes.Memory.NewReservation(),
 	}
-	return c
 }
 
 func (c *incomingChunk) acquireLock() { c.lock <- struct{}{} }
@@ -122,14 +118,10 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 	}
 	c.appendToBody(piece)
 	c.sealPrefix(c.length)
-	if c.sealer == nil {
-		c.reference = chunk.NewReference(chunk.ID{}, c.body.Bytes()[:c.length])
-	} else {
-		var trailer []byte
-		c.reference, trailer = c.sealer.Finish(chunk.ID{})
-		copy(c.body.Bytes()[c.length:], trailer)
-		c.body.MarkCiphertext()
-	}
+	var trailer []byte
+	c.reference, trailer = c.sealer.Finish(chunk.ID{})
+	copy(c.body.Bytes()[c.length:], trailer)
+	c.body.MarkCiphertext()
 	c.body.Truncate(int(c.reference.Size))
 	c.body.SetHash(c.reference.Hash)
 	return nil
@@ -169,22 +161,19 @@ func (c *incomingChunk) startStore(ctx context.Context) *bodyStore {
 // appendToBody seals all whole blocks. It copies only the plaintext of blocks that piece has a part of.
 func (c *incomingChunk) appendToBody(piece []byte) {
 	body := c.body.Bytes()
-	if c.sealer != nil {
-		headSize := copy(body[c.length:], piece[:min(len(piece), -c.length&(chunk.BlockSize-1))])
-		c.length, piece = c.length+headSize, piece[headSize:]
-		c.sealPrefix(c.length &^ (chunk.BlockSize - 1))
-		blocksSize := len(piece) &^ (chunk.BlockSize - 1)
-		c.sealer.SealBlocks(body[c.length:], piece[:blocksSize])
-		c.length, c.sealedLength, piece = c.length+blocksSize, c.sealedLength+blocksSize, piece[blocksSize:]
-	}
+	headSize := copy(body[c.length:], piece[:min(len(piece), -c.length&(chunk.BlockSize-1))])
+	c.length, piece = c.length+headSize, piece[headSize:]
+	c.sealPrefix(c.length &^ (chunk.BlockSize - 1))
+	blocksSize := len(piece) &^ (chunk.BlockSize - 1)
+	c.sealer.SealBlocks(body[c.length:], piece[:blocksSize])
+	c.length, c.sealedLength, piece = c.length+blocksSize, c.sealedLength+blocksSize, piece[blocksSize:]
 	c.length += copy(body[c.length:], piece)
 }
 
 func (c *incomingChunk) sealPrefix(length int) {
-	if blocks := c.body.Bytes()[c.sealedLength:length]; c.sealer != nil {
-		c.sealer.SealBlocks(blocks, blocks)
-		c.sealedLength = length
-	}
+	blocks := c.body.Bytes()[c.sealedLength:length]
+	c.sealer.SealBlocks(blocks, blocks)
+	c.sealedLength = length
 }
 
 func (c *incomingChunk) allocateBody(ctx context.Context) error {
@@ -204,7 +193,7 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 			return err
 		}
 	case !isSlow && c.waitForBodyMemory(ctx):
-		if c.sealer != nil && g.storingChunkCount.Load() <= maxStoringChunkCount {
+		if g.storingChunkCount.Load() <= maxStoringChunkCount {
 			c.forwarder = g.startForwarder(c.shard, c.maxSize)
 		}
 	default:

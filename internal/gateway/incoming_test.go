@@ -15,7 +15,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
@@ -25,12 +24,6 @@ import (
 
 // forwardedChunkSize is within the forwarding limit of testMemoryBytes, and is not aligned.
 const forwardedChunkSize = 3*shardrpc.FragmentSize + 1000
-
-func (c *fakeCluster) setClusterVersion(version uint32) {
-	clusterMap := *c.Maps.GetMap()
-	clusterMap.ClusterVersion = version
-	c.Maps.SetMap(&clusterMap)
-}
 
 func newRateLimitedReader(data []byte, bytesPerSecond int) io.Reader {
 	source := bytes.NewReader(data)
@@ -62,8 +55,8 @@ func (c *fakeCluster) applyMemoryPressure() {
 func TestUploadsOfAnySizeAndRateAreExact(t *testing.T) {
 	for seed := range uint64(4) {
 		runCluster(t, 1, forwardedChunkSize, func(t *testing.T, c *fakeCluster) {
-			version, hasPressure, random := uint32(1+seed%2), seed >= 2, rand.New(rand.NewPCG(seed, 0))
-			if c.setClusterVersion(version); hasPressure {
+			hasPressure, random := seed >= 2, rand.New(rand.NewPCG(seed, 0))
+			if hasPressure {
 				c.applyMemoryPressure()
 			}
 			source, chunkCount := generateData(3*forwardedChunkSize+1), 0
@@ -85,11 +78,9 @@ func TestUploadsOfAnySizeAndRateAreExact(t *testing.T) {
 			require.Equal(t, chunkCount, c.getBodyCount(3))
 			require.Equal(t, hasPressure, getCounterValue(t, c.gateway.metrics.spooledChunks) > 0)
 			require.Zero(t, getCounterValue(t, c.gateway.metrics.resentBodies))
-			hasPlaintext := false
 			for _, body := range c.nodes[1].bodies {
-				hasPlaintext = hasPlaintext || bytes.HasPrefix(body, source[:32])
+				require.False(t, bytes.HasPrefix(body, source[:32]), "a body is not sealed")
 			}
-			require.Equal(t, version < cluster.Version2, hasPlaintext)
 		})
 	}
 }
@@ -98,7 +89,6 @@ func TestUploadsOfAnySizeAndRateAreExact(t *testing.T) {
 func TestSlowUploadsAllSucceedAndDelayNoFastOne(t *testing.T) {
 	const clientCount, size, burstSize = admission.MaxActiveRequestCount + 100, admission.MaxSmallBytes + 1, 32 << 10
 	runCluster(t, 1, forwardedChunkSize, func(t *testing.T, c *fakeCluster) {
-		c.setClusterVersion(cluster.Version2)
 		c.modify(func() {
 			c.afterApply = func(*object.Command) error {
 				for _, node := range c.nodes {
@@ -150,7 +140,6 @@ func TestDelayedSpoolRefusesNoRequest(t *testing.T) {
 
 func TestSpooledChunkOutlastsItsEpoch(t *testing.T) {
 	runCluster(t, 1, forwardedChunkSize, func(t *testing.T, c *fakeCluster) {
-		c.setClusterVersion(cluster.Version2)
 		c.applyMemoryPressure()
 		data := generateData(forwardedChunkSize)
 		require.NoError(t, c.uploadStream("key", newPausingReader(data, len(data)/2, func() {
@@ -197,7 +186,6 @@ func TestWithoutSpoolSpaceStalledUploadsFailOnlyForWaitingOnes(t *testing.T) {
 
 func TestOnlyTheEndOfAChunkIsSentAfterItsLastByte(t *testing.T) {
 	runCluster(t, 1, forwardedChunkSize, func(t *testing.T, c *fakeCluster) {
-		c.setClusterVersion(cluster.Version2)
 		data := generateData(forwardedChunkSize)
 		require.NoError(t, c.uploadStream("key", newRateLimitedReader(data, 125e6), len(data)))
 		synctest.Wait()
@@ -224,7 +212,6 @@ func TestFaultDuringForwardingCostsNoTimeout(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, forwardedChunkSize, func(t *testing.T, c *fakeCluster) {
-				c.setClusterVersion(cluster.Version2)
 				data := generateData(2 * forwardedChunkSize)
 				require.Less(t, measureTime(func() {
 					require.NoError(t, c.uploadStream("key", newPausingReader(data, shardrpc.FragmentSize+1, func() {

@@ -26,32 +26,18 @@ type mutation struct {
 	command *object.Command
 	// hasUnknownOutcome means that a proposal may have been, or may still be, applied.
 	hasUnknownOutcome bool
-	// unmarkedCall is the call that command.RequestID was derived from, until separateNewCall has run.
-	unmarkedCall *object.Call
 }
 
-func (g *Gateway) newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
-	m := &mutation{shard: shard, bucket: bucket, command: command}
+func newMutation(shard *shardRouter, bucket *cluster.Bucket, command *object.Command) *mutation {
 	command.SetBucket(bucket)
-	if call := g.getRecordableCall(command.Call); call != nil {
-		command.Call = call
-	} else if command.Call != nil {
-		m.unmarkedCall = command.Call
-		deriveRequestID(command)
-	}
-	if !command.IsRequestIDDerived {
-		rand.Read(command.RequestID[:])
-	}
-	return m
+	rand.Read(command.RequestID[:])
+	return &mutation{shard: shard, bucket: bucket, command: command}
 }
 
 // commit returns the result of the command, which all attempts of its call share if it is final.
 func (m *mutation) commit(ctx context.Context) (*object.Result, error) {
-	if err := m.separateNewCall(ctx); err != nil {
-		return nil, err
-	}
 	result, err := m.proposeUntilDecided(ctx)
-	if refusal := m.shard.gateway.findUnrecordedRefusal(m.command.Call, result, err); refusal != nil && m.command.FailCall == nil {
+	if refusal := findUnrecordedRefusal(m.command.Call, result, err); refusal != nil && m.command.FailCall == nil {
 		return m.shard.recordRefusal(ctx, m.command, refusal)
 	}
 	return result, err
@@ -161,13 +147,10 @@ func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *o
 	if result, err := g.findPredecessorResult(ctx, bucket, command, nil); result != nil || err != nil {
 		return result, err
 	}
-	if command.RenewCall != nil || command.FailCall != nil {
-		return g.commitCallCommand(ctx, g.locateKey(bucket, command.Key), bucket, command)
-	}
 	if command.Delete != nil {
 		return g.deleteItems(ctx, bucket, command)
 	}
-	return g.newMutation(g.locateKey(bucket, command.Key), bucket, command).commit(ctx)
+	return newMutation(g.locateKey(bucket, command.Key), bucket, command).commit(ctx)
 }
 
 // deleteItems commits one command per shard. If any of them has an unknown outcome, so does the request.
@@ -187,7 +170,7 @@ func (g *Gateway) deleteItems(ctx context.Context, bucket *cluster.Bucket, comma
 		for _, index := range indexes {
 			share.Delete.Items = append(share.Delete.Items, items[index])
 		}
-		result, err := g.newMutation(shard, bucket, &share).commit(ctx)
+		result, err := newMutation(shard, bucket, &share).commit(ctx)
 		if err := getResultError(result, err); err != nil {
 			refusal, isCoded := errors.AsType[*object.Error](err)
 			if !isCoded || refusal.IsRetryable() || int(refusalCount.Add(1)) == len(indexesByShard) {

@@ -43,7 +43,7 @@ func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Buc
 	var found, absence atomic.Pointer[object.Result]
 	err := g.runOnShards(ctx, slices.Values(g.listPredecessorShards(bucket, command.Call, items)), func(ctx context.Context, shard *shardRouter) error {
 		lookup := &object.Command{Key: command.Key, Call: renewals.makeShardCall(shard, *command.Call), Caller: command.Caller, RenewCall: &object.RenewCall{}}
-		result, err := g.newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
+		result, err := newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
 		if err != nil || !result.IsFromOtherAttempt {
 			return getResultError(result, err)
 		}

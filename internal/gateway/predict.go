@@ -58,17 +58,13 @@ func (e *epochSamples) predictEpoch(now time.Duration) (epoch chunk.Epoch, isKno
 // selectEpoch returns the epoch for a write. isPredicted means that the route is unknown or outdated.
 func (s *shardRouter) selectEpoch(ctx context.Context) (epoch chunk.Epoch, isPredicted bool, err error) {
 	g, route := s.gateway, s.getRoute()
-	switch {
-	case g.GetMap().ClusterVersion < cluster.Version2:
-		// A replica may ignore StoreRequest.IsPredicted.
-	case route.Membership.Generation != 0:
+	if route.Membership.Generation != 0 {
 		sample := epochSample{route.Epoch, time.Duration(s.updateTime.Load())}
 		now := g.getUptime()
 		return sample.extrapolateEpoch(now), now-sample.uptime >= maxRouteAge || s.hasUnknownHost(route.Membership), nil
-	default:
-		if epoch, isKnown := g.epochSamples.predictEpoch(g.getUptime()); isKnown {
-			return epoch, true, nil
-		}
+	}
+	if epoch, isKnown := g.epochSamples.predictEpoch(g.getUptime()); isKnown {
+		return epoch, true, nil
 	}
 	if route, err = s.getFreshRoute(ctx); err != nil {
 		return 0, false, err

@@ -26,7 +26,6 @@ func (c *fakeCluster) advanceAllEpochs(count int) {
 
 func TestUnusedAndStaleShardsNeedNoRouteRequest(t *testing.T) {
 	runCluster(t, 8, testChunkSize, func(t *testing.T, c *fakeCluster) {
-		c.setClusterVersion(cluster.Version2)
 		c.advanceAllEpochs(100)
 		for index := range 30 {
 			require.NoError(t, c.putObject(fmt.Sprint("key", index), []byte("x")))
@@ -43,7 +42,6 @@ func TestWronglyPredictedEpochIsCorrectedBeforeTheProposal(t *testing.T) {
 	for name, epochCount := range map[string]int{"future": 0, "closed": 30} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-				c.setClusterVersion(cluster.Version2)
 				require.NoError(t, c.putObject("first", []byte("x")))
 				time.Sleep(10 * time.Minute)
 				c.advanceAllEpochs(epochCount)
@@ -61,7 +59,6 @@ func TestWronglyPredictedEpochIsCorrectedBeforeTheProposal(t *testing.T) {
 func TestRequestOnAStaleRouteTakesEffectOnceDespiteALostResponse(t *testing.T) {
 	for epochCount := range 20 {
 		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-			c.setClusterVersion(cluster.Version2)
 			c.bucket = &cluster.Bucket{ID: 8, Versioning: cluster.VersioningEnabled}
 			require.NoError(t, c.putObject("key", []byte("x")))
 			time.Sleep(10 * time.Minute)
@@ -87,7 +84,6 @@ func TestRequestOnAStaleRouteTakesEffectOnceDespiteALostResponse(t *testing.T) {
 func TestPredictedTargetsAreCorrectedByTheReplicas(t *testing.T) {
 	for _, isMapCurrent := range []bool{false, true} {
 		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-			c.setClusterVersion(cluster.Version2)
 			require.NoError(t, c.putObject("first", []byte("x")))
 			synctest.Wait()
 			voters := []cluster.ReplicaID{cluster.NewReplicaID(1, 1), cluster.NewReplicaID(2, 1), cluster.NewReplicaID(4, 2)}
@@ -110,7 +106,6 @@ func TestPredictedTargetsAreCorrectedByTheReplicas(t *testing.T) {
 
 func TestNewLeaderCostsNoRouteRequest(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-		c.setClusterVersion(cluster.Version2)
 		require.NoError(t, c.putObject("key", []byte("x")))
 		countQueries := func(leader cluster.NodeID) int {
 			c.modify(func() { c.shards[0].leader, c.callCounts = leader, map[string]int{} })

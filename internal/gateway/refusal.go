@@ -13,8 +13,8 @@ import (
 
 // findUnrecordedRefusal returns the error of an attempt of call if the client takes it as final although no shard has
 // compared it with the call's other attempts. A first attempt needs no record: a client that gets its answer sends no other.
-func (g *Gateway) findUnrecordedRefusal(call *object.Call, result *object.Result, err error) *object.Error {
-	if err == nil && result.IsRepeated || !g.getRecordableCall(call).IsPossibleRetry() {
+func findUnrecordedRefusal(call *object.Call, result *object.Result, err error) *object.Error {
+	if err == nil && result.IsRepeated || !call.IsPossibleRetry() {
 		return nil
 	}
 	refusal, _ := errors.AsType[*object.Error](getResultError(result, err))
@@ -26,7 +26,7 @@ func (g *Gateway) findUnrecordedRefusal(call *object.Call, result *object.Result
 
 // recordRefusal makes refusal the result of the call of command in shard, or returns the result of another attempt.
 func (s *shardRouter) recordRefusal(ctx context.Context, command *object.Command, refusal *object.Error) (*object.Result, error) {
-	failure := &object.Command{Bucket: command.Bucket, Key: command.Key, Call: s.gateway.getRecordableCall(command.Call), FailCall: refusal}
+	failure := &object.Command{Bucket: command.Bucket, Key: command.Key, Call: command.Call, FailCall: refusal}
 	rand.Read(failure.RequestID[:])
 	return (&mutation{shard: s, command: failure}).proposeUntilDecided(ctx)
 }

@@ -23,7 +23,7 @@ func (c *fakeCluster) setDisksFull(isFull bool) {
 
 func TestAttemptsOfACallAgreeWhenDisksFillOrEmpty(t *testing.T) {
 	for _, size := range []int{1, 5*testChunkSize + 1} {
-		runClusterWithCalls(t, func(t *testing.T, c *fakeCluster) {
+		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 			sendAttempt := func(id byte, number uint32) error {
 				call := &object.Call{Key: object.CallKey{ID: [16]byte{id}}, AttemptNumber: number, SignedUnixMilli: time.Now().UnixMilli()}
 				body := object.Body{Reader: plainReader{bytes.NewReader(generateData(size))}, Size: int64(size)}
@@ -42,7 +42,7 @@ func TestAttemptsOfACallAgreeWhenDisksFillOrEmpty(t *testing.T) {
 
 func TestRefusalByTheLeaderIsNotFinalAfterAnUnansweredProposal(t *testing.T) {
 	for _, refusal := range []*object.Error{object.ErrInvalidAccessKeyID, object.ErrInsufficientStorage} {
-		runClusterWithCalls(t, func(t *testing.T, c *fakeCluster) {
+		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 			c.modify(func() {
 				c.afterApply = func(*object.Command) error {
 					c.shards[0].refusal = refusal

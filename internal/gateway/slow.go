@@ -25,7 +25,7 @@ func (g *Gateway) needsRelay(leader cluster.NodeID) bool {
 // follow it, the fault may be in the link to it, and relay is one of those voters. It is a random one, because it may not reach the leader either.
 func (s *shardRouter) selectPath() (leader, relay cluster.NodeID) {
 	g, route := s.gateway, s.getRoute()
-	if leader = route.Leader.Node(); g.needsRelay(leader) && g.GetMap().ClusterVersion >= cluster.Version2 {
+	if leader = route.Leader.Node(); g.needsRelay(leader) {
 		for _, index := range rand.Perm(len(route.Membership.Voters)) {
 			if node := route.Membership.Voters[index].Node(); node != leader && node != g.endpoint.Node() && !g.isAvoided(node) {
 				return leader, node

@@ -49,7 +49,7 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 	}
 	result, err := u.run(ctx, source)
 	// A copy need not be read to its end. Its caller records the refusal.
-	if refusal := g.findUnrecordedRefusal(command.Call, result, err); refusal != nil && err != nil && !body.IsCopy {
+	if refusal := findUnrecordedRefusal(command.Call, result, err); refusal != nil && err != nil && !body.IsCopy {
 		result, err = u.recordRefusal(ctx, source, refusal)
 	}
 	if u.content.Attempt != 0 && (getResultError(result, err) != nil || result.IsFromOtherAttempt) {
@@ -70,8 +70,7 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	defer last.release()
 	receivedTime := time.Now()
 	// Last-Modified has whole seconds, so a shorter transfer keeps the date of its commit.
-	if duration := receivedTime.Sub(startTime); duration >= time.Second && u.command.Put != nil && !source.body.IsCopy &&
-		u.gateway.GetMap().ClusterVersion >= cluster.Version3 {
+	if duration := receivedTime.Sub(startTime); duration >= time.Second && u.command.Put != nil && !source.body.IsCopy {
 		u.command.Put.TransferMillis = duration.Milliseconds()
 	}
 	store := &bodyStore{}
@@ -101,7 +100,7 @@ func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object
 	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command, &u.renewals); result != nil || err != nil {
 		return result, err
 	}
-	return u.commitContent(ctx, u.gateway.newMutation(u.shard, u.bucket, u.command), store.body)
+	return u.commitContent(ctx, newMutation(u.shard, u.bucket, u.command), store.body)
 }
 
 // pendingChunk is a chunk in flight from the reader to the committer.
@@ -183,7 +182,7 @@ func (u *upload) finishChunk(ctx context.Context, store *bodyStore) error {
 }
 
 func (u *upload) appendChunks(ctx context.Context) error {
-	request := u.gateway.newMutation(u.shard, u.bucket, &object.Command{Key: u.command.Key, AppendChunks: &object.Content{}})
+	request := newMutation(u.shard, u.bucket, &object.Command{Key: u.command.Key, AppendChunks: &object.Content{}})
 	result, err := u.commitContent(ctx, request, nil)
 	if err := getResultError(result, err); err != nil {
 		return err

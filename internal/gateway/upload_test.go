@@ -154,20 +154,6 @@ func TestDerivedRequestIDCoversContent(t *testing.T) {
 	})
 }
 
-func TestRetryWithAnotherReservedIDGetsThatID(t *testing.T) {
-	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-		c.bucket = &cluster.Bucket{ID: 8, Versioning: cluster.VersioningEnabled}
-		for range 2 {
-			reservation, err := c.gateway.Mutate(t.Context(), c.bucket, &object.Command{Key: "key", ReserveVersion: &object.ReserveVersion{}})
-			require.NoError(t, err)
-			command := &object.Command{Key: "key", Put: &object.Put{ReservedID: reservation.VersionID}, Call: &object.Call{}}
-			result, err := c.gateway.Upload(t.Context(), c.bucket, command, object.Body{Reader: plainReader{bytes.NewReader([]byte("one"))}, Size: 3})
-			require.NoError(t, getResultError(result, err))
-			require.Equal(t, reservation.VersionID, result.VersionID)
-		}
-	})
-}
-
 func TestFailoverIsOnlyADelay(t *testing.T) {
 	faults := map[string]func(*fakeCluster){
 		"crash":   func(c *fakeCluster) { c.Hosts[0].Crash() },
@@ -280,12 +266,12 @@ func TestStaleRouteIsFetchedFromTheLeaderAlone(t *testing.T) {
 		require.NoError(t, c.putObject("first", []byte("x")))
 		time.Sleep(maxRouteAge)
 		previousCount := c.getCallCount(shardrpc.GetRoute.Name)
-		require.NoError(t, c.putObject("second", []byte("x")))
+		require.NoError(t, c.putObject("second", nil))
 		require.Equal(t, previousCount+1, c.getCallCount(shardrpc.GetRoute.Name))
 
 		time.Sleep(maxRouteAge)
 		c.Network.Isolate(transporttest.GetHostName(0))
 		c.modify(func() { c.shards[0].leader = 2 })
-		require.NoError(t, c.putObject("third", []byte("x")))
+		require.NoError(t, c.putObject("third", nil))
 	})
 }

@@ -28,8 +28,7 @@ func planWindowRead(window chunk.Window, opener *chunk.Opener) *windowRead {
 
 // openBodies verifies a replica's answer, which it borrows and overwrites, and returns the content of the window.
 func (r *windowRead) openBodies(bodies []*buffer.Buffer) (result readResult, err error) {
-	// A replica that supports only cluster version 1 ignores ranges.
-	if r.ranges == nil || !r.Reference.IsSealed() && bodies[0].Len() == int(r.Reference.Size) {
+	if r.ranges == nil {
 		return r.splitWholeBody(bodies[0])
 	}
 	if !slices.EqualFunc(bodies, r.ranges, func(body *buffer.Buffer, expected chunk.Range) bool {

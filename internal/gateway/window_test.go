@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -23,14 +22,11 @@ import (
 
 const largeChunkSize = 4 << 20
 
-// runForEachFormat runs test at cluster version 2. install commits an object in the format under test.
+// runForEachFormat runs test for each body format. install commits an object in the format under test.
 func runForEachFormat(t *testing.T, test func(t *testing.T, c *fakeCluster, isSealed bool, install func(key string, data []byte))) {
 	for _, isSealed := range []bool{false, true} {
 		t.Run(fmt.Sprint("sealed=", isSealed), func(t *testing.T) {
 			runCluster(t, 1, largeChunkSize, func(t *testing.T, c *fakeCluster) {
-				clusterMap := *c.Maps.GetMap()
-				clusterMap.ClusterVersion = cluster.Version2
-				c.Maps.SetMap(&clusterMap)
 				test(t, c, isSealed, func(key string, data []byte) { c.modify(func() { c.installObject(key, data, isSealed) }) })
 			})
 		})
@@ -52,7 +48,7 @@ func (c *fakeCluster) installObject(key string, data []byte, isSealed bool) {
 		}
 		put.Content.Chunks = append(put.Content.Chunks, chunk.Stored{Reference: reference, Receipts: voters})
 	}
-	require.Nil(c.t, c.apply(0, &object.Command{Version: cluster.Version2, Bucket: object.NewBucketState(c.bucket), Key: key, Put: put}).Error)
+	require.Nil(c.t, c.apply(0, &object.Command{Version: cluster.SupportedVersion, Bucket: object.NewBucketState(c.bucket), Key: key, Put: put}).Error)
 }
 
 // downloadAndCompare reads the bytes of data from start to end, and calls onWrite with the size of each write.
@@ -183,17 +179,6 @@ func TestBadBlockIsReportedAndReadElsewhereDuringADownload(t *testing.T) {
 		require.ErrorIs(t, err, object.ErrServiceUnavailable)
 		require.Equal(t, 10*chunk.BlockSize, sentBytes)
 	})
-}
-
-func TestWholeBodyIsAcceptedInPlaceOfRangesOfFormat1(t *testing.T) {
-	data := generateData(3 * chunk.BlockSize)
-	reference := chunk.NewReference(chunk.ID{}, data)
-	opener, err := chunk.NewOpenerFromBody(reference, data)
-	require.NoError(t, err)
-	read := planWindowRead(chunk.NewWindow(reference, 2*chunk.BlockSize, len(data)), opener)
-	result, err := read.openBodies([]*buffer.Buffer{buffer.Copy(data)})
-	require.NoError(t, err)
-	require.Equal(t, data[2*chunk.BlockSize:], result.pieces[0].Bytes())
 }
 
 func TestStreamsThatWaitForAReplicaDoNotGetNewRequestsRefused(t *testing.T) {

@@ -25,7 +25,7 @@ func listSettingGuards() []guard {
 			"internal/shard/operation.go", "command.Bucket.Revision < t.bucket.DeliveredRevision", "false",
 			namePackageTest("shard", "TestDeliveredRevisionRefusesOlderCommandsButKeepsTheirResults")},
 		{"P1", "a change of settings is delivered to every shard",
-			"internal/gateway/buckets.go", "g.GetMap().ClusterVersion >= cluster.Version2", "false",
+			"internal/gateway/buckets.go", "bucket.HasPendingSettings = true", "",
 			nameScenario("TestExpiryThatWasPlannedUnderADeletedRuleIsRefused")},
 		{"P2", "a shard refuses a query with stale bucket settings",
 			"internal/shard/query.go", "query.BucketRevision < bucket.DeliveredRevision", "bucket.DeliveredRevision < 0",

@@ -23,8 +23,5 @@ func listUploadGuards() []guard {
 		{"I10", "a request with an unknown outcome keeps its epoch",
 			"internal/gateway/mutation.go", "if m.hasUnknownOutcome {", "if m.hasUnknownOutcome = false; m.hasUnknownOutcome {",
 			namePackageTest("gateway", "TestLostResponseIsAppliedOnce")},
-		{"I11", "cluster version 1 stores no sealed body",
-			"internal/gateway/incoming.go", "ClusterVersion >= cluster.Version2", "ClusterVersion <= cluster.Version2",
-			namePackageTest("gateway", "TestUploadsOfAnySizeAndRateAreExact")},
 	}
 }

@@ -39,9 +39,6 @@ type Call struct {
 	// ProxyID, unless zero, is a digest of Key.ID and the ID that a proxy gave this attempt. It is equal in the proxy's
 	// replays of the attempt, and nowhere else. It needs cluster.Version3.
 	ProxyID [16]byte `cbor:"5,keyasint,omitzero"`
-	// Version1RequestID is the request ID that the release of cluster.Version1 derives for the call. It is zero without an
-	// invocation ID. The gateway leaves it out of every proposal.
-	Version1RequestID RequestID `cbor:"6,keyasint,omitzero"`
 	// ReceivedUnixMilli, unless zero, is the time of the attempt by the nodes' clocks. It is set if the client repeats
 	// invocation IDs and signs each attempt itself, so that SignedUnixMilli can tell its calls apart. It needs cluster.Version3.
 	ReceivedUnixMilli int64 `cbor:"7,keyasint,omitempty"`

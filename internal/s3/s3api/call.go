@@ -51,7 +51,6 @@ func (r *request) newCall() *object.Call {
 	if call.AttemptNumber > 0 && strings.Contains(r.getHeader("User-Agent"), "aws-sdk-cpp") && r.getHeader("Authorization") != "" {
 		call.ReceivedUnixMilli = r.startTime.Add(-r.clockLead).UnixMilli()
 	}
-	call.Version1RequestID = r.computeVersion1RequestID(accessKeyID, invocationID)
 	if proxyID != "" {
 		call.ProxyID = computeCallID(appendFields(seed, proxyID))
 	}
@@ -74,16 +73,6 @@ func (r *request) getAttemptNumber() uint32 {
 func (r *request) requiresNewConnections() bool {
 	userAgent := r.getHeader("User-Agent")
 	return strings.Contains(userAgent, "aws-sdk-cpp") && !strings.Contains(userAgent, "CRTS3NativeClient/")
-}
-
-// computeVersion1RequestID must match the release of cluster version 1, whose nodes may serve another attempt of the call.
-func (r *request) computeVersion1RequestID(accessKeyID, invocationID string) object.RequestID {
-	if r.bucket == nil {
-		return object.RequestID{}
-	}
-	seed := appendStrings(binary.AppendUvarint(make([]byte, 0, 256), uint64(r.bucket.ID)), accessKeyID, r.route.name, r.key, invocationID,
-		r.query.Get("versionId"), r.query.Get("uploadId"), r.query.Get("partNumber"))
-	return computeCallID(append(seed, r.documentMD5[:]...))
 }
 
 func computeCallID(seed []byte) [16]byte {
@@ -143,10 +132,7 @@ func (r *request) refuseAttempt(failure *object.Error) *object.Error {
 }
 
 func appendFields(seed []byte, fields ...string) []byte {
-	return appendStrings(binary.AppendUvarint(seed, uint64(len(fields))), fields...)
-}
-
-func appendStrings(seed []byte, fields ...string) []byte {
+	seed = binary.AppendUvarint(seed, uint64(len(fields)))
 	for _, field := range fields {
 		seed = append(binary.AppendUvarint(seed, uint64(len(field))), field...)
 	}
