@@ -64,8 +64,6 @@ func TestHeaderIsRefusedIfEmptyRepeatedOrOnAnotherOperation(t *testing.T) {
 		noSource     = "CreateMultipartUpload UploadPart CompleteMultipartUpload ListParts AbortMultipartUpload"
 	)
 	f := newFixture(t)
-	// This object keeps DeleteBucket from succeeding.
-	f.requireSuccess("PUT", "/photos/kept", "data")
 	for _, testCase := range []struct {
 		name, value, operations, ignoredBy string
 		isList, allowsEmpty                bool
@@ -102,6 +100,8 @@ func TestHeaderIsRefusedIfEmptyRepeatedOrOnAnotherOperation(t *testing.T) {
 			}
 			if names := strings.Fields(testCase.ignoredBy); slices.Contains(names, entry.name) || slices.Contains(names, entry.method) {
 				require.NotEqual(t, http.StatusNotImplemented, f.sendRouteWithHeader(entry, testCase.name, testCase.value).status, "%s with %s", entry.name, testCase.name)
+				// The operation may have been DeleteBucket.
+				f.requireSuccess("PUT", "/photos", "")
 				continue
 			}
 			if !slices.Contains(strings.Fields(testCase.operations), entry.name) {
