@@ -10,12 +10,12 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/admin/observer"
+	"github.com/kavrel/kavrel/internal/intents"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair"
-	"github.com/kavrel/kavrel/internal/replica"
 )
 
 // keyShard is the shard of one object key.
@@ -152,7 +152,7 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 	if err != nil {
 		return nil, err
 	}
-	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}, SparesDownloads: shard.clusterMap.ClusterVersion >= cluster.Version3}
+	result := &adminapi.WriteOffResult{VersionIDs: []string{}, UploadIDs: []string{}, SparesDownloads: true}
 	if result.HasInterruptedWrite, err = shard.writeOffIntent(ctx, request); err != nil {
 		return nil, err
 	} else if result.HasInterruptedWrite {
@@ -182,16 +182,13 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 
 // writeOffIntent reports whether request.Key has an intent without any copy, and aborts it unless request.IsDryRun is set.
 func (k *keyShard) writeOffIntent(ctx context.Context, request *adminapi.WriteOffRequest) (bool, error) {
-	if k.clusterMap.ClusterVersion < cluster.Version2 {
-		return false, nil
-	}
 	if k.GetLeader() == 0 {
 		return false, k.newNoLeaderError()
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	response, err := replica.WriteOffIntent.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(),
-		&replica.WriteOffRequest{Shard: k.ID, Bucket: k.bucket.ID, Key: request.Key, IsDryRun: request.IsDryRun})
+	response, err := intents.WriteOff.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(),
+		&intents.WriteOffRequest{Shard: k.ID, Bucket: k.bucket.ID, Key: request.Key, IsDryRun: request.IsDryRun})
 	switch {
 	case err != nil:
 		return false, fmt.Errorf("write off the interrupted write of %q in shard %s: %w", request.Key, k.ID, err)

@@ -16,6 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/gateway"
 	"github.com/kavrel/kavrel/internal/gateway/spool"
+	"github.com/kavrel/kavrel/internal/intents"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
@@ -238,6 +239,7 @@ func (n *Node) openStorage() (err error) {
 		RowCacheBytes: n.getMemoryShare(rowCacheMemoryPercent),
 	})
 	n.deferClose(n.Replicas.Close)
+	n.deferClose(intents.Start(intents.Config{Endpoint: n.Endpoint, Host: n.Host, Bodies: n.Bodies, Maps: n.Control, Logger: config.Logger}).Close)
 	n.deferClose(scrub.Start(scrub.Config{Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Maps: n.Control, Logger: config.Logger}).Close)
 	return nil
 }

@@ -46,7 +46,7 @@ func (s *Service) handleGetRoute(ctx context.Context, _ cluster.NodeID, request 
 		return &shardrpc.RouteResponse{Refusal: shardrpc.RefusalNoReplica}, nil
 	}
 	waitForElection(ctx, group, maxElectionWait)
-	return &shardrpc.RouteResponse{Route: buildRoute(group), ByteCount: getShardState(group).ChunkBytes}, nil
+	return &shardrpc.RouteResponse{Route: buildRoute(group)}, nil
 }
 
 func (s *Service) handleGetTerm(_ context.Context, _ cluster.NodeID, request *shardrpc.RouteRequest) (*shardrpc.TermResponse, error) {
@@ -76,7 +76,7 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	case s.config.Space.LacksSpace():
 		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalDiskFull}, nil, nil
 	}
-	err := s.storeBody(ctx, from, chunkstore.ClassClient, request, bodies)
+	err := s.storeBody(ctx, from, request, bodies)
 	if errors.Is(err, ErrNotStaged) {
 		return &shardrpc.StoreResponse{Refusal: shardrpc.RefusalNotStaged}, nil, nil
 	}
@@ -90,12 +90,12 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 }
 
 // storeBody makes the one element of bodies durable if it matches the reference of request.
-func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, class chunkstore.Class, request *shardrpc.StoreRequest, bodies []*buffer.Buffer) error {
+func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, request *shardrpc.StoreRequest, bodies []*buffer.Buffer) error {
 	if len(bodies) != 1 || bodies[0] == nil {
 		return fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
 	return s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
-		return s.config.Bodies.Put(ctx, class, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: body})
+		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: body})
 	})
 }
 
@@ -180,7 +180,7 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *sh
 	} else if err != nil {
 		return nil, err
 	}
-	result, err := s.runQuery(ctx, group, request.Query)
+	result, err := s.runQuery(group, request.Query)
 	if errors.Is(err, multiraft.ErrNotLeader) {
 		return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {

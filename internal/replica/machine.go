@@ -1,10 +1,9 @@
 package replica
 
 import (
-	"sync/atomic"
-
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/intents"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -21,16 +20,14 @@ type stateMachine struct {
 	shard   cluster.GroupID
 	repair  *repair.Service
 	bodies  *chunkstore.Store
-	intents *intentTable
-	// decisionIndex is that of the latest entry with decisions.
-	decisionIndex atomic.Uint64
+	intents *intents.Table
 	// changes are those of the current batch.
 	changes shard.ChunkChanges
 }
 
 // NewStateMachine returns the state machine of the node's replica of a shard.
 func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *chunkstore.Store) multiraft.StateMachine {
-	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies, intents: newIntentTable()}
+	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies, intents: intents.NewTable()}
 }
 
 // Load wakes repair, because a snapshot brings references without their bodies.
@@ -56,13 +53,14 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 		return nil, err
 	}
 	m.changes.Added, m.changes.Removed = append(m.changes.Added, changes.Added...), append(m.changes.Removed, changes.Removed...)
-	if len(command.Decisions) > 0 {
-		m.decisionIndex.Store(entry.Index)
-	}
+	m.intents.RecordEntry(entry.Index, command)
 	return result, m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
 }
 
-func (m *stateMachine) publishIntents() { m.intents.publishOpenIntents(m.ListOpenIntents()) }
+func (m *stateMachine) publishIntents() { m.intents.Publish(m.ListOpenIntents()) }
+
+// GetIntentTable serves intents.GetTable.
+func (m *stateMachine) GetIntentTable() *intents.Table { return m.intents }
 
 // NotifyCommitted hints that bodies are garbage. The reference scan deletes those whose hint is dropped.
 func (m *stateMachine) NotifyCommitted() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/intents"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
@@ -31,7 +32,7 @@ var (
 type ReportRequest struct {
 	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	// RequiredIndex is zero, or that of an earlier Report. A caller that waits for IsComplete repeats it, because under
-	// write load a replica may always lack the newest body. A release without cluster.Version3 ignores it.
+	// write load a replica may always lack the newest body.
 	RequiredIndex uint64 `cbor:"2,keyasint,omitempty"`
 }
 
@@ -49,7 +50,7 @@ type Report struct {
 	// IsComplete means that the replica is current, lacks no body up to RequiredIndex and requires no scan.
 	IsComplete bool `cbor:"8,keyasint,omitempty"`
 	// RequiredIndex is that of the request, or else covers every write that was acknowledged before the request.
-	// It is zero unless the replica is current, for the control group, and on a release without cluster.Version3.
+	// It is zero unless the replica is current, and for the control group.
 	RequiredIndex uint64 `cbor:"80,keyasint,omitempty"`
 	// AwaitedNodes are the voters without whose answer the start-up check cannot finish.
 	AwaitedNodes []cluster.NodeID `cbor:"9,keyasint,omitempty"`
@@ -69,13 +70,13 @@ type Report struct {
 	IsOutdated bool `cbor:"28,keyasint,omitempty"`
 	// HasMismatch means that the replica's state differs from another voter's. The replica is then not complete.
 	HasMismatch bool `cbor:"21,keyasint,omitempty"`
-	// LogOutline is empty if LastEntry is zero, and on a release without cluster.Version3.
+	// LogOutline is empty if LastEntry is zero.
 	LogOutline multiraft.LogOutline `cbor:"70,keyasint,omitempty"`
-	// IsStopping and IsLogStalled describe the node. A release without cluster.Version3 sets neither.
+	// IsStopping and IsLogStalled describe the node.
 	IsStopping   bool `cbor:"71,keyasint,omitempty"`
 	IsLogStalled bool `cbor:"72,keyasint,omitempty"`
-	// Undecided, unless nil, is an intent that this leader has failed to recover.
-	Undecided *UndecidedWrite `cbor:"40,keyasint,omitzero"`
+	// Undecided, unless nil, is an intent that this leader has failed to decide.
+	Undecided *intents.UndecidedWrite `cbor:"40,keyasint,omitzero"`
 }
 
 // GetReplicaReports reports on every replica of this node. It takes at most reportTimeout.
@@ -127,7 +128,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 	}
 	if group.ID() != cluster.ControlGroup {
 		if err == nil {
-			readIndex, err = s.extendReadIndex(ctx, group, readIndex)
+			readIndex, err = intents.GetTable(group).ExtendReadIndex(ctx, readIndex)
 		}
 		if err == nil {
 			report.RequiredIndex = readIndex
@@ -137,14 +138,10 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 			}
 		}
 		report.IsComplete = err == nil && s.config.Repair.HasAllBodies(ctx, group, report.RequiredIndex)
-		if write := getIntentTable(group).undecided.Load(); write != nil && err != nil && group.GetStatus().IsLeader {
+		if write := intents.GetTable(group).GetUndecided(); write != nil && err != nil && group.GetStatus().IsLeader {
 			report.Undecided = write
 		}
 		report.Backlog = s.config.Repair.GetBacklog(group)
-		if report.Backlog.HasUnverifiedBodies && s.config.Endpoint.GetClusterVersion() < cluster.Version3 {
-			// Peers do not get HasUnverifiedBodies, and must not take BodyCount for exact.
-			report.Backlog.IsScanRequired = true
-		}
 	}
 	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group, s.config.Control.GetMap())
 	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)
@@ -203,7 +200,7 @@ func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, requ
 	readCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	// Without a quorum, the local references can still be inspected.
 	if readIndex, err := group.ReadIndex(readCtx); err == nil {
-		_, _ = s.extendReadIndex(readCtx, group, readIndex)
+		_, _ = intents.GetTable(group).ExtendReadIndex(readCtx, readIndex)
 	}
 	cancel()
 	initial := group.GetStatus()

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
@@ -52,8 +50,6 @@ type Service struct {
 	stager *Stager
 	rows   rowCache
 
-	recoveryBodies *semaphore.Weighted
-
 	spaceReports spaceReports
 	medianEpoch  medianEpochCache
 	// isStopping makes the node transfer its leaderships and decline new ones.
@@ -65,12 +61,6 @@ func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, cancel: cancel, rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
 	s.clocks = newPeerClocks(config.Endpoint, config.Control, config.Clock)
-	s.recoveryBodies = semaphore.NewWeighted(maxRecoveryBodies)
-	proposeIntent.Handle(config.Endpoint, refuseIntent)
-	closeIntents.Handle(config.Endpoint, s.handleCloseIntents)
-	WriteOffIntent.Handle(config.Endpoint, s.handleWriteOffIntent)
-	fenceIntent.Handle(config.Endpoint, s.handleFenceIntent)
-	storeIntentBody.HandleWithBodies(config.Endpoint, s.handleStoreIntentBody)
 	shardrpc.GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	shardrpc.GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
 	shardrpc.StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
@@ -89,7 +79,6 @@ func Start(config Config) *Service {
 	s.tasks.Go(func() { s.runClockSampler(ctx) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runReconciler) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runMaintenance) })
-	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runDecisions) })
 	return s
 }
 

@@ -3,7 +3,7 @@ package main
 func listIntentGuards() []guard {
 	prediction := namePackageTest("shard", "TestIntentHasItsPredictedEffectWhateverPrecedesItsDecision")
 	receipts := namePackageTest("shard", "TestIntentTakesEffectOnlyWithReceiptsFromTheCurrentVoters")
-	recovery := namePackageTest("replica", "TestRecoveryAbortsNoAcknowledgedIntentOfWhichACopyIsLeft")
+	decision := namePackageTest("intents", "TestIntentIsExecutedWithAQuorumOfCopiesAndLostOnlyWithoutAny")
 	missingBody := nameScenario("TestMissingBodyDoesNotAbortAnAcknowledgedIntent")
 	lostBody := nameScenario("TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff")
 	return []guard{
@@ -23,24 +23,15 @@ func listIntentGuards() []guard {
 			"internal/shard/intent.go", "nested.lastSequence = intent.LastSequence", "", prediction},
 		{"I9", "open intents are bounded",
 			"internal/shard/intent.go", "len(t.intents) >= MaxOpenIntents || ", "", namePackageTest("shard", "TestOpenIntentsAreBounded")},
-		{"P2", "a query waits for an inherited intent",
-			"internal/replica/intents.go", "return intent.IsVisibleTo(query)", "return false", nameScenario("TestAcknowledgedIntentIsVisibleToEveryRequest")},
+		{"P2", "no query passes an open intent",
+			"internal/intents/table.go", "return intent.IsVisibleTo(query)", "return false", nameScenario("TestAcknowledgedIntentIsVisibleToEveryRequest")},
 		{"I7", "a complete replica has the bodies of acknowledged intents",
-			"internal/replica/intents.go", "len(getIntentTable(group).listOpenIntents()) > 0", "false",
-			nameScenario("TestClusterIsNotHealedWhileAnAcknowledgedIntentLacksACopy")},
-		{"P1", "a restarted replica promises nothing for its earlier ledger",
-			"internal/replica/evidence.go", " && answer.Witness.LedgerID == witness.LedgerID", "", missingBody},
-		{"P1", "a ledger that has witnessed a receipt promises nothing",
-			"internal/replica/evidence.go", " && !answer.HasWitnessed", "", recovery},
-		{"P1", "a silent witness may have the body",
-			"internal/replica/evidence.go", "e.answers[host] == nil || ", "e.answers[host] != nil && ", recovery},
+			"internal/intents/table.go", "len(t.listOpen()) > 0", "false", nameScenario("TestClusterIsNotHealedWhileAnAcknowledgedIntentLacksACopy")},
+		{"P1", "a silent node may have the body",
+			"internal/intents/evidence.go", "return answer != nil && (answer.Body == bodyStored ||", "return answer == nil || (answer.Body == bodyStored ||", decision},
 		{"P1", "a disk that is out of service may have the body",
-			"internal/replica/recovery.go", "!bodies.MayHaveIntactCopy(ctx, request.Shard, id)", "true", missingBody},
-		{"P2", "a body that is absent from other disks than the intent names may have had a receipt",
-			"internal/replica/evidence.go", " || answer.Witness.DiskSetID != witness.DiskSetID", "", lostBody},
-		{"P2", "a wiped or removed witness may have given a receipt",
-			"internal/replica/evidence.go", "(answer == nil || answer.HasWitnessed", "answer != nil && (answer.HasWitnessed", lostBody},
+			"internal/intents/resolver.go", "!bodies.MayHaveIntactCopy(ctx, ", "true || !bodies.MayHaveIntactCopy(ctx, ", missingBody},
 		{"P1", "an intent is not written off while a node may have its body",
-			"internal/replica/evidence.go", " && len(e.listAwaitedNodes()) == 0", "", lostBody},
+			"internal/intents/evidence.go", " && len(e.listAwaitedNodes()) == 0", "", lostBody},
 	}
 }

@@ -14,9 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
-	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
@@ -25,7 +23,7 @@ import (
 
 // These scenarios append the entries that the release of cluster.Version2 leaves in a log.
 
-// buildIntent returns an intent for key whose witnesses are all voters with their present disks. It stores the body on
+// buildIntent returns an intent for key whose witnesses are all voters. It stores the body on
 // holders, and expects it as the key's content if there are any.
 func (f *fixture) buildIntent(key string, holders ...*machine) *object.Command {
 	n := f.waitForLeader(onlyShard).GetNode()
@@ -43,8 +41,7 @@ func (f *fixture) buildIntent(key string, holders ...*machine) *object.Command {
 	}
 	command.SetBucket(f.GetMap().Buckets[bucketName])
 	for _, voter := range response.Route.Membership.Voters {
-		diskSetID := f.findMachine(voter).GetNode().Bodies.GetDiskSetID()
-		command.Intent.Witnesses = append(command.Intent.Witnesses, object.Witness{Replica: voter, LedgerID: 1, DiskSetID: diskSetID})
+		command.Intent.Witnesses = append(command.Intent.Witnesses, object.Witness{Replica: voter, LedgerID: 1})
 	}
 	for _, holder := range holders {
 		stored, _, err := shardrpc.StoreBody.CallWithBodies(f.t.Context(), n.Endpoint, holder.GetNode().Endpoint.Node(), &shardrpc.StoreRequest{Shard: onlyShard, Reference: reference}, body)
@@ -67,18 +64,6 @@ func (f *fixture) putWithoutDecision(holder *machine, key string) {
 	command := f.buildIntent(key, holder)
 	time.AfterFunc(time.Second, f.stallSegments(disktest.OpWrite, excludeMachines(f.ListMachines(), holder)...).release)
 	f.commitIntent(command)
-}
-
-func TestLeaderRefusesTheIntentOfAnEarlierGateway(t *testing.T) {
-	runCommitScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
-		proposeIntent := peer.Method[shardrpc.ProposeRequest, shardrpc.ProposeResponse]{Name: "shard.intent", Class: transport.ClassMetadata}
-		command := f.buildIntent(commitKey)
-		command.Intent = nil
-		response, err := proposeIntent.Call(t.Context(), first.GetNode().Endpoint, leader.GetNode().Endpoint.Node(), &shardrpc.ProposeRequest{Shard: onlyShard, Command: command})
-		require.NoError(t, err)
-		require.Equal(t, &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNoIntent}, response)
-		f.requireObjects(second)
-	})
 }
 
 func TestAcknowledgedIntentIsVisibleToEveryRequest(t *testing.T) {
@@ -110,16 +95,6 @@ func TestNewLeaderCopiesTheBodyOfAnAcknowledgedIntent(t *testing.T) {
 		f.commitIntent(intent)
 		f.requireObjects(first, second)
 		f.startMachines(leader)
-		f.requireHealed()
-	})
-}
-
-func TestIntentWithoutABodyIsAbortedAfterTheLossOfOneDisk(t *testing.T) {
-	runCommitScenario(t, func(_ *testing.T, f *fixture, _, first, _ *machine) {
-		intent := f.buildIntent(commitKey)
-		first.WipeBodies()
-		f.startMachines(first)
-		f.commitIntent(intent)
 		f.requireHealed()
 	})
 }
@@ -170,7 +145,34 @@ func TestUndecidedIntentIsNamedAndDelaysNoRebuild(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, findProblem(t, status, "write_undecided").Message, `key "key" in shard 0 waits for `+leader.Name)
 		requireAdminCall(t, first, adminapi.RemoveNode, adminapi.RemoveRequest{Node: leader.Name})
-		f.requireHealed()
+		f.writeOffLostIntent(first)
+	})
+}
+
+// writeOffLostIntent requires that commitKey is refused and reported as lost, and that its write-off heals the cluster.
+func (f *fixture) writeOffLostIntent(gateway *machine) {
+	f.requireStatus(http.StatusServiceUnavailable, gateway, http.MethodGet, commitKey, nil)
+	status, err := f.GetStatus(f.t.Context())
+	require.NoError(f.t, err)
+	require.Contains(f.t, findProblem(f.t, status, "write_lost").Message, `key "key" in bucket `+bucketName)
+	requireAdminCall(f.t, gateway, adminapi.WriteOff, adminapi.WriteOffRequest{Bucket: bucketName, Key: commitKey})
+	f.requireHealed()
+}
+
+func TestIntentDoesNotRevertAfterAllBodyDisksReturnToOldImages(t *testing.T) {
+	runCommitScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+		images, previousBody := map[*machine]simcluster.Disks{}, f.objects[commitKey]
+		for _, m := range f.ListMachines() {
+			images[m] = simcluster.Disks{Bodies: m.CaptureImage().Bodies}
+		}
+		intent := f.buildIntent(commitKey, leader, first)
+		for m, image := range images {
+			m.RestoreImage(image)
+		}
+		f.startMachines(f.ListMachines()...)
+		f.commitIntent(intent)
+		f.objects[commitKey] = previousBody
+		f.writeOffLostIntent(second)
 	})
 }
 

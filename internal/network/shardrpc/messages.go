@@ -56,8 +56,6 @@ const (
 	RefusalNotStaged
 	// RefusalWrongEpoch means that the predicted epoch of the chunk is not open.
 	RefusalWrongEpoch
-	// RefusalNoIntent answers proposeIntent. The command needs a Propose with its receipts.
-	RefusalNoIntent
 )
 
 // Route is one replica's view of its shard. It is a hint: apply checks receipts and epochs again.
@@ -83,8 +81,7 @@ type RouteRequest struct {
 type RouteResponse struct {
 	Refusal Refusal `cbor:"1,keyasint,omitempty"`
 	Route   *Route  `cbor:"2,keyasint,omitempty"`
-	// ByteCount is the total size of the shard's chunks. Only a release of cluster.Version1 reads it.
-	ByteCount int64 `cbor:"3,keyasint,omitempty"`
+	// Key 3 is reserved.
 }
 
 // TermResponse is the result of GetTerm. Term is that of multiraft.TermView, or zero without a replica.
@@ -115,7 +112,7 @@ type StoreRequest struct {
 	Staged *StagingPosition `cbor:"3,keyasint,omitempty"`
 	// IsPredicted means that the caller has guessed the epoch and needs the route.
 	IsPredicted bool `cbor:"10,keyasint,omitempty"`
-	// The release of cluster.Version2 uses key 20.
+	// Key 20 is reserved.
 }
 
 // StoreResponse is the result of StoreBody. Route is set with RefusalNotTarget or StoreRequest.IsPredicted.
@@ -124,7 +121,7 @@ type StoreResponse struct {
 	Route   *Route  `cbor:"2,keyasint,omitempty"`
 	// Receipt is the replica that now has a durable copy.
 	Receipt cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
-	// The release of cluster.Version2 uses keys 20 and 21.
+	// Keys 20 and 21 are reserved.
 }
 
 // ReadRequest is the argument of ReadBody.

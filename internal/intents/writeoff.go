@@ -1,4 +1,4 @@
-package replica
+package intents
 
 import (
 	"context"
@@ -10,11 +10,10 @@ import (
 	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
-// WriteOffIntent is served by the leader, from cluster version 2 on. It aborts the inherited intent of a key if recovery
-// cannot decide it and every node confirms that it has no copy.
-var WriteOffIntent = peer.Method[WriteOffRequest, WriteOffResponse]{Name: "shard.write-off-intent", Class: transport.ClassMetadata}
+// WriteOff is served by the leader. It aborts the open intent of a key if every node confirms that it has no copy.
+var WriteOff = peer.Method[WriteOffRequest, WriteOffResponse]{Name: "shard.write-off-intent", Class: transport.ClassMetadata}
 
-// WriteOffRequest is the argument of WriteOffIntent.
+// WriteOffRequest is the argument of WriteOff.
 type WriteOffRequest struct {
 	Shard    cluster.GroupID  `cbor:"1,keyasint,omitempty"`
 	Bucket   cluster.BucketID `cbor:"2,keyasint,omitempty"`
@@ -22,7 +21,7 @@ type WriteOffRequest struct {
 	IsDryRun bool             `cbor:"4,keyasint,omitempty"`
 }
 
-// WriteOffResponse is the result of WriteOffIntent. It is zero if the key has no undecidable intent.
+// WriteOffResponse is the result of WriteOff. It is zero if the key has no undecidable intent.
 type WriteOffResponse struct {
 	// IsLost means that the intent is aborted, or would be without IsDryRun.
 	IsLost bool `cbor:"1,keyasint,omitempty"`
@@ -30,26 +29,26 @@ type WriteOffResponse struct {
 	AwaitedNodes []cluster.NodeID `cbor:"2,keyasint,omitempty"`
 }
 
-func (s *Service) handleWriteOffIntent(ctx context.Context, _ cluster.NodeID, request *WriteOffRequest) (*WriteOffResponse, error) {
-	group, status := s.getShard(request.Shard)
-	if group == nil || !status.IsLeader {
+func (r *Resolver) handleWriteOff(ctx context.Context, _ cluster.NodeID, request *WriteOffRequest) (*WriteOffResponse, error) {
+	group := r.getShard(request.Shard)
+	if group == nil || !group.GetStatus().IsLeader {
 		return nil, multiraft.ErrNotLeader
 	}
-	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	for _, intent := range getIntentTable(group).listOpenIntents() {
+	for _, intent := range GetTable(group).listOpen() {
 		if intent.Command.Bucket.ID != request.Bucket || intent.Command.Key != request.Key {
 			continue
 		}
-		evidence, err := s.collectEvidence(ctx, group, intent)
-		if evidence == nil || err == nil {
+		found, err := r.collectEvidence(ctx, group, intent)
+		if found == nil || err == nil {
 			return &WriteOffResponse{}, err
 		}
-		response := &WriteOffResponse{evidence.isLost(), evidence.listAwaitedNodes()}
+		response := &WriteOffResponse{found.isLost(), found.listAwaitedNodes()}
 		if !response.IsLost || request.IsDryRun {
 			return response, nil
 		}
-		return response, s.commitDecisions(ctx, group, object.Decision{Intent: intent.GetID()})
+		return response, commitDecision(ctx, group, object.Decision{Intent: intent.GetID()})
 	}
 	return &WriteOffResponse{}, nil
 }
