@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // newBenchmarkFixture uses an in-memory file system, so the benchmarks measure CPU time and not a disk.
@@ -33,16 +34,17 @@ func (f *fixture) newBenchmarkPut(key string) *object.Command {
 // applyInBatches applies count commands, four in each Pebble batch, and returns the size of the batches.
 func (f *fixture) applyInBatches(count int, getCommand func(index int) *object.Command) (byteCount int) {
 	for index := 0; index < count; {
-		batch := f.store.NewIndexedBatch()
+		batch := f.beginBatch()
 		for end := min(index+4, count); index < end; index++ {
 			f.index++
 			if result, _, err := f.machine.Apply(batch, f.index, f.membership, getCommand(index)); err != nil || result.Error != nil {
 				require.FailNow(f.t, "apply failed", "error %v, result %+v", err, result)
 			}
 		}
+		// This row has the size of the one in which a replica stores its digest.
+		require.NoError(f.t, batch.Set(metastore.SpaceGroup.MakeGroupKey(testShard, 'v'), codec.Marshal(&f.digest), nil))
 		byteCount += batch.Len()
-		require.NoError(f.t, batch.Commit(pebble.NoSync))
-		require.NoError(f.t, batch.Close())
+		f.commitBatch(batch)
 	}
 	return byteCount
 }

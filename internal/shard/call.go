@@ -84,7 +84,7 @@ func (v *view) makeCallPrefix(generation uint64, key object.CallKey) []byte {
 func (t *transaction) getCall(key object.CallKey, row *callRow) bool {
 	for _, generation := range t.state.Calls.ListGenerations() {
 		rowKey := appendNumbers(t.makeCallPrefix(generation, key), key.Content)
-		if t.callFilters[generation].mayContain(rowKey) && t.get(rowKey, row) {
+		if t.getFiltered(t.callFilters[generation], rowKey, row) {
 			return true
 		}
 	}

@@ -79,7 +79,16 @@ func (v *view) loadFilters(state State) epochFilters {
 
 // getInEpoch is get for a request or chunk row of an open epoch.
 func (t *transaction) getInEpoch(epoch chunk.Epoch, key []byte, row any) bool {
-	return t.filters[epoch].mayContain(key) && t.get(key, row)
+	return t.getFiltered(t.filters[epoch], key, row)
+}
+
+// getFiltered is get for a row that filter covers.
+func (t *transaction) getFiltered(filter *keyFilter, key []byte, row any) bool {
+	if !filter.mayContain(key) {
+		t.tracker.RecordAbsence(key)
+		return false
+	}
+	return t.get(key, row)
 }
 
 // setInEpoch writes a request or chunk row of an open epoch.

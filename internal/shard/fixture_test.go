@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 const testShard cluster.GroupID = 7
@@ -39,6 +41,8 @@ type fixture struct {
 	counter    uint64
 	// version is that of every entry. A test of an earlier version sets it before the first one.
 	version uint32
+	// digest is maintained as a replica does.
+	digest rowdigest.Digest
 	// onApply, if not nil, observes every entry.
 	onApply func(*object.Command, *object.Result, ChunkChanges)
 }
@@ -103,15 +107,34 @@ func (f *fixture) newPut(key string, sizes ...int) *object.Command {
 	return f.newCommand(key, object.Command{Put: &object.Put{Content: f.newContent(sizes...), ETag: f.newETag()}})
 }
 
+func (f *fixture) beginBatch() *pebble.Batch {
+	batch := f.store.NewIndexedBatch()
+	f.machine.GetTracker().BeginBatch(batch)
+	return batch
+}
+
+func (f *fixture) commitBatch(batch *pebble.Batch) {
+	_, err := f.machine.GetTracker().FinishBatch(f.store, &f.digest)
+	require.NoError(f.t, errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()))
+}
+
+func (f *fixture) requireCorrectDigest() {
+	var expected rowdigest.Digest
+	for key, value := range f.dumpRows(metastore.SpaceState.MakeGroupKey(testShard)) {
+		expected.AddRow(nil, []byte(key), []byte(value))
+	}
+	require.Equal(f.t, expected.GetSum(), f.digest.GetSum())
+	require.LessOrEqual(f.t, len(f.digest.Subtotals), 1+OpenEpochCount+len(f.machine.state.Calls.ListGenerations()))
+}
+
 func (f *fixture) applyWithChanges(command *object.Command) (*object.Result, ChunkChanges) {
 	f.t.Helper()
 	f.index++
 	command.Version = f.version
-	batch := f.store.NewIndexedBatch()
+	batch := f.beginBatch()
 	result, changes, err := f.machine.Apply(batch, f.index, f.membership, command)
 	require.NoError(f.t, err)
-	require.NoError(f.t, batch.Commit(pebble.NoSync))
-	require.NoError(f.t, batch.Close())
+	f.commitBatch(batch)
 	if f.onApply != nil {
 		f.onApply(command, result, changes)
 	}
@@ -265,6 +288,7 @@ func selectExtents(references []chunk.Reference, offset, length int64) (extents 
 // and that the counters agree with the rows.
 func (f *fixture) requireConsistentRows() {
 	f.t.Helper()
+	f.requireCorrectDigest()
 	v := &view{reader: f.store, shard: testShard}
 	expected, err := ReadState(f.store, testShard)
 	require.NoError(f.t, err)

@@ -18,6 +18,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 // sequenceBits is the width of the counter below the log index in a sequence.
@@ -37,7 +38,8 @@ type ChunkChanges struct {
 
 // Machine applies the log of one shard. Calls of Load and Apply must not overlap.
 type Machine struct {
-	shard cluster.GroupID
+	shard   cluster.GroupID
+	tracker *rowdigest.Tracker
 	// buckets and usage each cache up to maxCachedBuckets rows, of tableBucket and tableUsage.
 	buckets     map[cluster.BucketID]bucketRow
 	usage       map[cluster.BucketID]Usage
@@ -53,8 +55,14 @@ type Machine struct {
 
 // NewMachine returns the machine of an empty shard.
 func NewMachine(shard cluster.GroupID) *Machine {
-	return &Machine{shard: shard, buckets: map[cluster.BucketID]bucketRow{}, usage: map[cluster.BucketID]Usage{}, filters: epochFilters{}, callFilters: callFilters{}}
+	return &Machine{
+		shard: shard, tracker: rowdigest.NewTracker(shard, getSectionLength),
+		buckets: map[cluster.BucketID]bucketRow{}, usage: map[cluster.BucketID]Usage{}, filters: epochFilters{}, callFilters: callFilters{},
+	}
 }
+
+// GetTracker returns the tracker to which Apply reports its reads.
+func (m *Machine) GetTracker() *rowdigest.Tracker { return m.tracker }
 
 // Load replaces what the machine has cached with the state in reader, at start and after a snapshot.
 func (m *Machine) Load(reader pebble.Reader) error {
@@ -119,7 +127,7 @@ func (m *Machine) Apply(
 // newTransaction returns a transaction without a command and without a batch.
 func (m *Machine) newTransaction(reader pebble.Reader, membership cluster.Membership) *transaction {
 	return &transaction{
-		view: view{reader: reader, shard: m.shard}, membership: membership, state: m.state, intents: m.intents,
+		view: view{reader: reader, shard: m.shard, tracker: m.tracker}, membership: membership, state: m.state, intents: m.intents,
 		buckets: m.buckets, usage: m.usage, filters: m.filters, callFilters: m.callFilters,
 	}
 }

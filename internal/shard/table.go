@@ -20,6 +20,9 @@ type tableDescriptor struct {
 	hasVersions bool
 	// isRecounted means that a salvage empties the table, and the leader's maintenance fills it again.
 	isRecounted bool
+	// hasSections means that the rows with the same first number in their keys are deleted together, by deletePrefix.
+	// The digest has a subtotal for each such number. This is part of the format.
+	hasSections bool
 }
 
 // tableDescriptors has one element for each table.
@@ -36,12 +39,20 @@ var tableDescriptors = map[table]tableDescriptor{
 	tableNull:       {description: "null versions", hasNames: true},
 	tableObject:     {description: "objects", hasNames: true, hasVersions: true},
 	tablePart:       {description: "parts"},
-	tableRequest:    {description: "request results"},
+	tableRequest:    {description: "request results", hasSections: true},
 	tableState:      {description: "counters"},
 	tableIntent:     {description: "undecided writes"},
 	tableUpload:     {description: "uploads", hasNames: true},
-	tableCall:       {description: "call records"},
+	tableCall:       {description: "call records", hasSections: true},
 	tableUsage:      {description: "bucket usage", isRecounted: true},
+}
+
+// getSectionLength is the rowdigest.Layout of a shard.
+func getSectionLength(key []byte) int {
+	if len(key) > numberSize && tableDescriptors[table(key[0])].hasSections {
+		return 1 + numberSize
+	}
+	return 0
 }
 
 // listTables returns, in key order, the tables whose descriptors satisfy isSelected.

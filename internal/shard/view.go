@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 // view reads the rows of one shard. A row that cannot be read or decoded looks absent and sets err,
@@ -20,7 +21,9 @@ type view struct {
 	// frozen, if not nil, serves every read from the state at its creation. Unlike a Pebble snapshot,
 	// an iterator keeps its rows when the installation of a Raft snapshot excises them.
 	frozen *pebble.Iterator
-	err    error
+	// tracker, if not nil, receives the rows that are read, so that the digest need not read them again.
+	tracker *rowdigest.Tracker
+	err     error
 }
 
 // readConsistently calls read with a view that concurrent writes do not change.
@@ -62,12 +65,13 @@ func (v *view) read(key []byte, parse func(value []byte)) bool {
 		return v.err == nil
 	}
 	value, closer, err := v.reader.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			v.check(fmt.Errorf("read key %x: %w", key, err))
-		}
+	if errors.Is(err, pebble.ErrNotFound) {
+		v.tracker.RecordAbsence(key)
 		return false
+	} else if err != nil {
+		return v.check(fmt.Errorf("read key %x: %w", key, err))
 	}
+	v.tracker.RecordValue(key, value)
 	parse(value)
 	return v.check(closer.Close()) && v.err == nil
 }
@@ -96,8 +100,11 @@ func (v *view) scan(prefix, start []byte) iter.Seq2[[]byte, []byte] {
 		if iterator == nil {
 			return
 		}
-		for isValid := iterator.SeekGE(start); isValid && v.err == nil && yield(iterator.Key(), iterator.Value()); {
-			isValid = iterator.Next()
+		for isValid := iterator.SeekGE(start); isValid && v.err == nil; isValid = iterator.Next() {
+			v.tracker.RecordValue(iterator.Key(), iterator.Value())
+			if !yield(iterator.Key(), iterator.Value()) {
+				break
+			}
 		}
 		v.check(iterator.Close())
 	}
