@@ -67,14 +67,15 @@ type keyCommands struct {
 
 type keyCreateCommand struct {
 	adminFlags
-	Name      string    `arg:"" optional:"" help:"Label that says who uses the key."`
-	Bucket    nameList  `help:"Limit the key to these buckets."`
-	Prefix    []string  `sep:"none" help:"Limit the key to object keys with this prefix. Repeat it for more."`
-	ReadOnly  bool      `help:"Allow only reads and listings."`
-	NoDelete  bool      `help:"Forbid deletes, and overwrites that versioning would not keep."`
-	Publish   bool      `help:"Allow public-read objects in a private bucket."`
-	Configure bool      `help:"Allow deleting a bucket and changing its settings, including public access and expiry. Implies --publish."`
-	ExpiresIn *duration `help:"Lifetime, such as 12h or 90d. Default: unlimited."`
+	Name           string    `arg:"" optional:"" help:"Label that says who uses the key."`
+	Bucket         nameList  `help:"Limit the key to these buckets."`
+	Prefix         []string  `sep:"none" help:"Limit the key to object keys with this prefix. Repeat it for more."`
+	ReadOnly       bool      `help:"Allow only reads and listings."`
+	NoDelete       bool      `help:"Forbid deletes, and overwrites that versioning would not keep."`
+	Publish        bool      `help:"Allow the object ACL public-read."`
+	Configure      bool      `help:"Allow deleting a bucket and changing its settings, including public access and expiry. Implies --publish."`
+	AmbiguousSigV2 bool      `name:"ambiguous-sigv2" env:"KAVREL_AMBIGUOUS_SIGV2" help:"Accept SigV2 URLs that their holder could use for another request: with metadata or tags, or for a bucket with object lock."`
+	ExpiresIn      *duration `help:"Lifetime, such as 12h or 90d. Default: unlimited."`
 }
 
 func (*keyCreateCommand) Help() string {
@@ -85,7 +86,7 @@ func (*keyCreateCommand) Help() string {
 func (c *keyCreateCommand) Run(ctx context.Context, t *terminal) error {
 	request := adminapi.Key{
 		Name: c.Name, Buckets: c.Bucket, Prefixes: c.Prefix,
-		IsReadOnly: c.ReadOnly, IsDeleteDenied: c.NoDelete, CanPublish: c.Publish, CanConfigure: c.Configure,
+		IsReadOnly: c.ReadOnly, IsDeleteDenied: c.NoDelete, CanPublish: c.Publish, CanConfigure: c.Configure, AllowsAmbiguousSigV2: c.AmbiguousSigV2,
 	}
 	// An unset shell variable must not turn a scoped key into one for all buckets.
 	if c.Bucket != nil && len(c.Bucket) == 0 {
@@ -123,6 +124,9 @@ func describeAccess(key adminapi.Key) string {
 	}
 	if key.CanConfigure {
 		access += ",configure"
+	}
+	if key.AllowsAmbiguousSigV2 {
+		access += ",ambiguous-sigv2"
 	}
 	return access
 }

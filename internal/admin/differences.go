@@ -41,7 +41,9 @@ func listDifferentSettings(first, second *cluster.Bucket) (names []string) {
 		{"lifecycle rules", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{LifecycleRules: b.LifecycleRules} }},
 		{"CORS rules", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{CORSRules: b.CORSRules} }},
 		{"tags", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Tags: b.Tags} }},
-		{"ACL", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{IsPublicRead: b.IsPublicRead} }},
+		{"ACL", func(b *cluster.Bucket) cluster.Bucket {
+			return cluster.Bucket{IsPublicList: b.IsPublicList, IsPublicRead: b.IsPublicRead}
+		}},
 		{"policy", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Policy: b.Policy} }},
 	} {
 		if !bytes.Equal(codec.Marshal(new(setting.extract(first))), codec.Marshal(new(setting.extract(second)))) {

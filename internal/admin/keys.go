@@ -19,6 +19,7 @@ func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminap
 	key, err := s.config.Control.CreateAccessKey(ctx, cluster.AccessKey{
 		Name: request.Name, Buckets: request.Buckets, Prefixes: request.Prefixes, ExpiresUnixMilli: request.ExpiresUnixMilli,
 		IsReadOnly: request.IsReadOnly, IsDeleteDenied: request.IsDeleteDenied, CanPublish: request.CanPublish, CanConfigure: request.CanConfigure,
+		AllowsAmbiguousSigV2: request.AllowsAmbiguousSigV2,
 	})
 	if err != nil {
 		return nil, err
@@ -81,6 +82,6 @@ func describeKey(key *cluster.AccessKey) adminapi.Key {
 	return adminapi.Key{
 		AccessKey: key.ID, Name: key.Name, Buckets: key.Buckets, Prefixes: key.Prefixes,
 		IsReadOnly: key.IsReadOnly, IsDeleteDenied: key.IsDeleteDenied, CanPublish: key.CanPublish, CanConfigure: key.CanConfigure,
-		CreatedUnixMilli: key.CreatedUnixMilli, ExpiresUnixMilli: key.ExpiresUnixMilli,
+		AllowsAmbiguousSigV2: key.AllowsAmbiguousSigV2, CreatedUnixMilli: key.CreatedUnixMilli, ExpiresUnixMilli: key.ExpiresUnixMilli,
 	}
 }

@@ -137,7 +137,7 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	// A bucket may have become private since the export, and objects that are copied back lack the ACL private.
 	for _, bucket := range exported.Buckets {
 		if bucket != nil {
-			bucket.IsPublicRead, bucket.Policy, bucket.PublicPrefixes = false, "", nil
+			bucket.RevokePublicAccess()
 			bucket.Predecessors = nil
 		}
 	}

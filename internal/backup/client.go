@@ -108,11 +108,11 @@ func (b *Bucket) getDocument(ctx context.Context, key, subresource string) (stri
 
 // putAccess gives a private bucket its ACL and policy atomically.
 func (b *Bucket) putAccess(ctx context.Context, access bucketAccess) error {
-	query := aclQuery + publicReadACL
+	query := aclQuery + access.getACL()
 	switch {
 	case access == bucketAccess{}:
 		return nil
-	case !access.IsPublicRead:
+	case access.getACL() == privateACL:
 		query = "policy"
 	case access.Policy != "":
 		query += "&x-kavrel-policy"
@@ -122,12 +122,14 @@ func (b *Bucket) putAccess(ctx context.Context, access bucketAccess) error {
 }
 
 func (b *Bucket) getAccess(ctx context.Context) (bucketAccess, error) {
-	acl, err := b.getDocument(ctx, "", "acl")
+	header, acl, err := b.sendRequest(ctx, http.MethodGet, "", "acl", "")
 	if err != nil {
 		return bucketAccess{}, err
 	}
-	policy, err := b.getDocument(ctx, "", "policy")
-	return bucketAccess{strings.Contains(acl, "/groups/global/AllUsers"), policy}, err
+	access := bucketAccess{IsPublicList: header.Get("X-Kavrel-Acl") == publicListACL}
+	access.IsPublicRead = !access.IsPublicList && strings.Contains(acl, "/groups/global/AllUsers")
+	access.Policy, err = b.getDocument(ctx, "", "policy")
+	return access, err
 }
 
 // getPage decodes the response to a listing request into page.

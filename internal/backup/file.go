@@ -16,6 +16,7 @@ const (
 	fileFormat    = 2
 	privateACL    = "private"
 	publicReadACL = "public-read"
+	publicListACL = "public-list"
 	// inheritedACL is that of an object that follows its bucket.
 	inheritedACL = "none"
 )
@@ -33,8 +34,21 @@ type fileHeader struct {
 
 // bucketAccess is zero for a private bucket.
 type bucketAccess struct {
+	// IsPublicRead and IsPublicList are those of cluster.Bucket. Files from before cluster version 4 have only the first.
 	IsPublicRead bool   `json:"public_read"`
+	IsPublicList bool   `json:"public_list,omitempty"`
 	Policy       string `json:"policy,omitempty"`
+}
+
+// getACL returns the canned ACL that gives a bucket exactly this access, at any cluster version.
+func (a bucketAccess) getACL() string {
+	switch {
+	case a.IsPublicRead:
+		return "public-read-objects"
+	case a.IsPublicList:
+		return publicListACL
+	}
+	return privateACL
 }
 
 type record struct {

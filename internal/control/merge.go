@@ -155,7 +155,7 @@ func (s *mergeStep) mergeBucketSettings(own, other *cluster.Bucket) *cluster.Buc
 		merged = *other
 	default:
 		s.addConflict("Both histories changed bucket %q. The settings of the other history are discarded.", own.Name)
-		if own.IsPublicRead && !other.IsPublicRead || own.Policy != "" && own.Policy != other.Policy {
+		if own.IsPublicRead && !other.IsPublicRead || own.IsListable() && !other.IsListable() || own.Policy != "" && own.Policy != other.Policy {
 			merged = *makeBucketPrivate(merged)
 			s.addConflict("Bucket %q becomes private, because the histories disagree on its public access.", own.Name)
 		}
@@ -172,7 +172,7 @@ func encodeBucketSettings(bucket cluster.Bucket) []byte {
 }
 
 func makeBucketPrivate(bucket cluster.Bucket) *cluster.Bucket {
-	bucket.IsPublicRead, bucket.Policy, bucket.PublicPrefixes = false, "", nil
+	bucket.RevokePublicAccess()
 	return &bucket
 }
 

@@ -80,7 +80,7 @@ func TestOnlyAskedForKeysChangeSettingsAndEveryChangeIsVisible(t *testing.T) {
 	camera.requireStatus(403, "DELETE", "/a", "")
 	require.Contains(t, s.runCommands("kavrel status"), "Public   photos")
 	administrator.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read", "")
-	require.Contains(t, s.runCommands("kavrel bucket list"), "read and list *, read public-read objects")
+	require.Contains(t, s.runCommands("kavrel bucket list"), "  list *, read public-read objects")
 	require.Contains(t, s.runCommands("kavrel key list"), "no-delete,publish")
 	s.requireStatus(200, "PUT", "2", "")
 	s.runCommands("kavrel cluster export map", "kavrel config set pause-rebalance true",
@@ -89,7 +89,7 @@ func TestOnlyAskedForKeysChangeSettingsAndEveryChangeIsVisible(t *testing.T) {
 	log, err := os.ReadFile(s.node.LogPath)
 	require.NoError(t, err)
 	for _, fields := range [][]string{
-		{"bucket changed", "PutBucketAcl", "photos", administrator.AccessKey, "read and list"},
+		{"bucket changed", "PutBucketAcl", "photos", administrator.AccessKey, `list \*`},
 		{"bucket changed", "PutObject", "photos", camera.AccessKey, "public-read objects"},
 		{"bucket changed", "CreateBucket", "photos2", s.AccessKey},
 		{"admin request", "create", s.AccessKey, camera.AccessKey, "no_delete..:true"},

@@ -33,8 +33,9 @@ func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
 		publish    func(site)
 		publicKeys []string
 	}{
-		"private": {func(site) {}, keys[:1]},
-		"ACL":     {func(s site) { s.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read", "") }, keys[:3]},
+		"private":          {func(site) {}, keys[:1]},
+		"ACL":              {func(s site) { s.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read", "") }, keys[:1]},
+		"ACL of version 3": {func(s site) { s.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read-objects", "") }, keys[:3]},
 		"policy": {func(s site) {
 			s.requireStatus(204, "PUT", "?policy", `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::photos/shared/*"}}`)
 		}, []string{"marked", "shared/plain"}},
@@ -88,7 +89,7 @@ func TestIncompleteRestoreLeavesTheBucketPrivate(t *testing.T) {
 	t.Parallel()
 	const restoreLine = "kavrel bucket restore-attributes photos "
 	s, keys := startSite(t, t.TempDir()), []string{"0", "private"}
-	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read-objects", "")
 	// The private object is on the second page of the listing.
 	for index := range 1000 {
 		s.requireStatus(200, "PUT", fmt.Sprint("/", index), "")
@@ -119,7 +120,7 @@ func TestIncompleteRestoreLeavesTheBucketPrivate(t *testing.T) {
 func TestSaveFailsIfANodeOmitsTheACL(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, t.TempDir())
-	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read-objects", "")
 	s.requireStatus(200, "PUT", "/private?x-amz-acl=private", "data")
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
@@ -152,7 +153,7 @@ func TestRestorePublishesAMultipartObjectOnlyWithItsSavedData(t *testing.T) {
 		func(key, suffix string) { s.storeParts(key, prefix, suffix) },
 		func(key, suffix string) { s.storeParts(key, prefix+suffix, "") },
 	}
-	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read-objects", "")
 	var keys, expectedKeys []string
 	for index, store := range layouts {
 		keys, expectedKeys = append(keys, fmt.Sprint("public", index), fmt.Sprint("secret", index)), append(expectedKeys, fmt.Sprint("public", index))

@@ -81,7 +81,7 @@ func TestInterruptedRestoreStaysPrivateAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	const policy = `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::photos/shared/*"}}`
 	s, keys := startSite(t, t.TempDir()), []string{"plain", "shared/plain", "shared/private"}
-	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read-objects", "")
 	s.requireStatus(204, "PUT", "?policy", policy)
 	for _, path := range []string{"/plain?x-amz-tagging=a%3Db", "/shared/plain", "/shared/private?x-amz-acl=private"} {
 		s.requireStatus(200, "PUT", path, "data")
@@ -223,7 +223,7 @@ func TestRestoreLeavesNoPublicVersionOfAPrivateObject(t *testing.T) {
 	t.Parallel()
 	source := startSite(t, t.TempDir())
 	source.runCommands("kavrel bucket create photos")
-	source.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read", "")
+	source.requireStatus(200, "PUT", "?acl&x-amz-acl=public-read-objects", "")
 	source.requireStatus(200, "PUT", "/secret?x-amz-acl=private&x-amz-meta-caption=a", "data")
 	source.runCommands(saveCommand)
 
@@ -243,7 +243,7 @@ func TestDocumentedCopyBackReplacesNoObject(t *testing.T) {
 	t.Parallel()
 	backupLines, _, copyBackLines := readBackupCommands(t)
 	s, keys := startSite(t, t.TempDir()), []string{"edited", "deleted"}
-	s.requireStatus(200, "PUT", "?x-amz-acl=public-read", "")
+	s.requireStatus(200, "PUT", "?x-amz-acl=public-read-objects", "")
 	for _, key := range keys {
 		s.requireStatus(200, "PUT", "/"+key, "original")
 	}

@@ -15,8 +15,12 @@ func listAccessGuards() []guard {
 		{"S3", "a bucket's settings need their own right",
 			"internal/s3/policy/compile.go", "if !key.CanConfigure {", "if false {", nameS3Test("TestEveryOperationRefusesCallersOutsideTheirScope")},
 		{"S3", "one public object publishes no other",
-			"internal/s3/policy/compile.go", "acl == UnreadACL && bucket.HasPublicObjects", "followsBucket && bucket.HasPublicObjects", nameS3Test("TestPublicObjectInPrivateBucket")},
+			"internal/s3/policy/compile.go", "isUnread && bucket.HasPublicObjects", "followsBucket && bucket.HasPublicObjects", nameS3Test("TestPublicObjectInPrivateBucket")},
 		{"S3", "a write is authorized again under new bucket settings",
 			"internal/s3/s3api/store.go", "command.SetAuthorizer(r)", "", nameS3Test("TestWriteIsAuthorizedAgainUnderNewSettings")},
+		{"S3", "a bucket's ACL publishes no object", "internal/s3/policy/compile.go",
+			"followsBucket && bucket.IsPublicRead", "followsBucket && bucket.IsListable()", nameS3Test("TestBucketACLAllowsOnlyListing")},
+		{"I11", "an ACL that allows only listing waits for version 4", "internal/s3/s3api/acl.go",
+			" || !r.hasClusterVersion(cluster.Version4)", "", nameS3Test("TestPublicBucketOfVersion3KeepsItsGrantUntilItsACLIsReplaced")},
 	}
 }

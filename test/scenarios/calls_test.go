@@ -379,7 +379,7 @@ func TestRetryThroughAGatewayThatMissedABucketDeletionGetsNoUnrecordedRefusal(t 
 					calls["completion"].requireAttempt(1, http.StatusOK)
 					calls["ACL"] = f.newCall(http.MethodPut, "/other/key?acl",
 						"<AccessControlPolicy><AccessControlList><Grant><Grantee><ID>kavrel</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant>"+
-							"<Grant><Grantee><ID>inherited-private</ID></Grantee><Permission>READ</Permission></Grant></AccessControlList></AccessControlPolicy>")
+							"</AccessControlList></AccessControlPolicy>")
 					calls["ACL"].requireAttempt(1, http.StatusOK)
 
 					time.Sleep(time.Minute)

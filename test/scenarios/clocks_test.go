@@ -316,6 +316,6 @@ func TestKeyThatExpiresDuringABucketCallIsRefusedByASlowGateway(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, http.StatusForbidden, response.Status, "%s", response.Body)
-		require.False(t, f.GetMap().Buckets[bucketName].IsPublicRead)
+		require.False(t, f.GetMap().Buckets[bucketName].IsListable())
 	})
 }

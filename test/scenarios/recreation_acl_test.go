@@ -28,10 +28,12 @@ func startPacedPut(t *testing.T, f *fixture, target string, header http.Header, 
 	request.Header = header.Clone()
 	request.Header.Set("Amz-Sdk-Request", "attempt=1; max=5")
 	signer := sigv4.Signer{AccessKeyID: simcluster.AccessKey, Secret: simcluster.SecretKey}
-	require.NoError(t, signer.Sign(request, sigv4.HashPayload(body), time.Now()))
+	if isPresigned := request.URL.Query().Has("Signature"); !isPresigned {
+		require.NoError(t, signer.Sign(request, sigv4.HashPayload(body), time.Now()))
+	}
 	var encoded bytes.Buffer
 	require.NoError(t, request.Write(&encoded))
-	connection, err := f.Network.StartHost("uploader-"+path.Base(target)).Dial(t.Context(), address)
+	connection, err := f.Network.StartHost("uploader-"+path.Base(request.URL.Path)).Dial(t.Context(), address)
 	require.NoError(t, err)
 	for remainingCount := len(body) - 1; remainingCount > 0; remainingCount-- {
 		_, err = io.CopyN(connection, &encoded, int64(encoded.Len()-remainingCount))

@@ -123,11 +123,13 @@ func TestGatewayThatMissedARecreationServesTheNewBucket(t *testing.T) {
 
 func TestRetryGetsNoFinalRefusalByAChangedBucketSetting(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		f.setBucketACL(f.GetMachine(0), "public-read")
-		call := f.newCall(http.MethodPut, "/bucket/key", "content", "X-Amz-Acl", "public-read")
-		call.request.Key = requireAdminCall(t, f.GetMachine(0), adminapi.CreateKey, adminapi.Key{})
+		const tag = "<Tag><Key>state</Key><Value>trash</Value></Tag>"
+		f.putObject(f.GetMachine(0), "key", objectSize)
+		call := f.newCall(http.MethodPut, "/bucket/key?tagging", "<Tagging><TagSet>"+tag+"</TagSet></Tagging>")
+		call.request.Key = requireAdminCall(t, f.GetMachine(0), adminapi.CreateKey, adminapi.Key{IsDeleteDenied: true})
 		call.requireAttempt(1, http.StatusOK)
-		f.setBucketACL(f.GetMachine(0), "private")
+		f.configureBucket(f.GetMachine(0), "lifecycle",
+			"<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>"+tag+"</Filter><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
 		require.Contains(t, string(call.requireAttempt(2, http.StatusServiceUnavailable).Body), "AccessDenied")
 		call.requireAttempt(1, http.StatusForbidden)
 	})

@@ -52,7 +52,7 @@ func TestEndedKeyHasNoEffectThroughAGatewayThatAcceptedIt(t *testing.T) {
 			require.Subset(t, []int{http.StatusForbidden, http.StatusServiceUnavailable}, statuses)
 			require.Contains(t, statuses, http.StatusForbidden)
 			f.requireObjects(leader)
-			require.False(t, f.GetMap().Buckets[bucketName].IsPublicRead)
+			require.False(t, f.GetMap().Buckets[bucketName].IsListable())
 		})
 	}
 }

@@ -79,7 +79,7 @@ func checkAccessSettingWithAStaleMap(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, gateway, _ := f.getShardMachines()
 		f.putObject(leader, "key", objectSize)
-		f.setBucketACL(leader, "public-read")
+		f.setBucketACL(leader, "public-read-objects")
 		requireAnonymousStatus := func(acl string, expected ...int) {
 			responses := f.sendWithStaleMap(gateway, func() { f.setBucketACL(leader, acl) },
 				simcluster.Request{Method: http.MethodGet, Target: "key", IsAnonymous: true},
@@ -93,7 +93,7 @@ func checkAccessSettingWithAStaleMap(t *testing.T) {
 			require.Contains(t, string(responses[3].Body), "<Key>key</Key>")
 		}
 		requireAnonymousStatus("private", http.StatusForbidden)
-		requireAnonymousStatus("public-read", http.StatusOK)
+		requireAnonymousStatus("public-read-objects", http.StatusOK)
 	})
 }
 
@@ -109,7 +109,7 @@ func TestGatewayThatMissedAChangeDeniesNoPublicRead(t *testing.T) {
 		requireAnonymousStatus(http.StatusForbidden, gateway)
 		f.Partition(gateway)
 		time.Sleep(time.Minute)
-		f.setBucketACL(leader, "public-read")
+		f.setBucketACL(leader, "public-read-objects")
 		requireAnonymousStatus(http.StatusOK, leader)
 		requireAnonymousStatus(http.StatusServiceUnavailable, gateway)
 	})

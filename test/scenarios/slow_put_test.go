@@ -1,7 +1,11 @@
 package scenarios
 
 import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -23,20 +27,34 @@ func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 	})
 }
 
-func TestPublicReadPutIsRefusedIfItsBucketBecomesPrivate(t *testing.T) {
+func TestPublicReadPutKeepsItsACLIfItsBucketBecomesPrivate(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		f.newCall(http.MethodPut, "/other", "", "X-Amz-Acl", "public-read").requireAttempt(1, http.StatusOK)
+		f.newCall(http.MethodPut, "/other", "", "X-Amz-Acl", "public-read-objects").requireAttempt(1, http.StatusOK)
 		put := f.newCall(http.MethodPut, "/other/key", "content", "X-Amz-Acl", "public-read")
 		finishPut := startIncompletePut(t, f, put.request.Target, put.request.Header, put.request.Body)
 		finishPlainPut := startIncompletePut(t, f, "/other/plain", http.Header{}, []byte("content"))
 		time.Sleep(time.Second)
 		f.newCall(http.MethodPut, "/other?acl", "", "X-Amz-Acl", "private").requireAttempt(1, http.StatusOK)
 		require.Equal(t, http.StatusOK, finishPlainPut())
-		require.Equal(t, http.StatusServiceUnavailable, finishPut())
+		require.Equal(t, http.StatusOK, finishPut())
 
-		put.requireAttempt(2, http.StatusOK)
 		read := f.newCall(http.MethodGet, "/other/key", "")
 		read.request.IsAnonymous = true
 		read.requireAttempt(1, http.StatusOK)
+	})
+}
+
+func TestSlowSigV2PutIsRefusedIfItsBucketGetsObjectLock(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		const expiry, target = "4102444800", "/" + bucketName + "/key"
+		digest := hmac.New(sha1.New, []byte(simcluster.SecretKey))
+		digest.Write([]byte("PUT\n\n\n" + expiry + "\n" + target))
+		query := url.Values{"AWSAccessKeyId": {simcluster.AccessKey}, "Expires": {expiry}, "Signature": {base64.StdEncoding.EncodeToString(digest.Sum(nil))}}
+		f.configureBucket(f.GetMachine(0), "versioning", enabledVersioningDocument)
+		finishPut := startIncompletePut(t, f, target+"?"+query.Encode(), http.Header{}, []byte("content"))
+		time.Sleep(time.Second)
+		f.configureBucket(f.GetMachine(0), "object-lock", defaultRetentionDocument)
+		require.Equal(t, http.StatusServiceUnavailable, finishPut())
+		f.requireStatus(http.StatusNotFound, f.GetMachine(0), http.MethodGet, "key", nil)
 	})
 }

@@ -17,14 +17,15 @@ type Key struct {
 	SecretKey string `json:"secret_key,omitempty"`
 	Name      string `json:"name"`
 	// Buckets and Prefixes limit the key's scope unless they are empty.
-	Buckets          []string `json:"buckets,omitempty"`
-	Prefixes         []string `json:"prefixes,omitempty"`
-	IsReadOnly       bool     `json:"read_only"`
-	IsDeleteDenied   bool     `json:"no_delete"`
-	CanPublish       bool     `json:"publish"`
-	CanConfigure     bool     `json:"configure"`
-	CreatedUnixMilli int64    `json:"created_unix_milli"`
-	ExpiresUnixMilli int64    `json:"expires_unix_milli,omitempty"`
+	Buckets              []string `json:"buckets,omitempty"`
+	Prefixes             []string `json:"prefixes,omitempty"`
+	IsReadOnly           bool     `json:"read_only"`
+	IsDeleteDenied       bool     `json:"no_delete"`
+	CanPublish           bool     `json:"publish"`
+	CanConfigure         bool     `json:"configure"`
+	AllowsAmbiguousSigV2 bool     `json:"ambiguous_sigv2"`
+	CreatedUnixMilli     int64    `json:"created_unix_milli"`
+	ExpiresUnixMilli     int64    `json:"expires_unix_milli,omitempty"`
 	// Notices name the parts of the scope that may be mistakes.
 	Notices []string `json:"notices,omitempty"`
 }

@@ -1,10 +1,5 @@
 package cluster
 
-import (
-	"slices"
-	"strings"
-)
-
 // BucketID identifies one bucket. It is never reused, so a recreated bucket starts empty.
 type BucketID uint64
 
@@ -37,7 +32,9 @@ type Bucket struct {
 	LifecycleRules     []LifecycleRule `cbor:"11,keyasint,omitempty"`
 	CORSRules          []CORSRule      `cbor:"12,keyasint,omitempty"`
 	Tags               []Tag           `cbor:"13,keyasint,omitempty"`
-	// IsPublicRead allows reads and listings without a signature.
+	// IsPublicList is the ACL public-read, which allows listings without a signature. It needs Version4.
+	IsPublicList bool `cbor:"120,keyasint,omitempty"`
+	// IsPublicRead is that ACL with a grant to read the objects too, as it was before Version4. It excludes IsPublicList.
 	IsPublicRead bool `cbor:"14,keyasint,omitempty"`
 	// Policy is the bucket policy as the client sent it. PublicPrefixes is its meaning: objects with one of these
 	// prefixes can be read, but not listed, without a signature.
@@ -60,15 +57,20 @@ func (b *Bucket) GetTargetVersioning() Versioning {
 	return b.Versioning
 }
 
-// IsKeyPublic reports whether the bucket's ACL or policy lets everyone read the object with this key.
-func (b *Bucket) IsKeyPublic(key string) bool {
-	return b.IsPublicRead || hasAnyPrefix(key, b.PublicPrefixes)
+// IsListable reports whether the bucket's ACL lets everyone list it.
+func (b *Bucket) IsListable() bool { return b.IsPublicList || b.IsPublicRead }
+
+// RevokePublicAccess removes what the bucket's ACL and policy allow everyone. Objects keep their own ACLs.
+func (b *Bucket) RevokePublicAccess() {
+	b.IsPublicList, b.IsPublicRead, b.Policy, b.PublicPrefixes = false, false, "", nil
 }
 
 // ListPublicAccess describes each kind of access that needs no key. It is empty for a private bucket.
 func (b *Bucket) ListPublicAccess() (descriptions []string) {
 	if b.IsPublicRead {
 		descriptions = append(descriptions, "read and list *")
+	} else if b.IsPublicList {
+		descriptions = append(descriptions, "list *")
 	}
 	for _, prefix := range b.PublicPrefixes {
 		descriptions = append(descriptions, "read "+prefix+"*")
@@ -77,10 +79,6 @@ func (b *Bucket) ListPublicAccess() (descriptions []string) {
 		descriptions = append(descriptions, "read public-read objects")
 	}
 	return descriptions
-}
-
-func hasAnyPrefix(key string, prefixes []string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // Versioning is a bucket's versioning mode. A bucket never returns to VersioningOff.
@@ -194,13 +192,10 @@ type AccessKey struct {
 	ExpiresUnixMilli int64 `cbor:"8,keyasint,omitempty"`
 	// IsDeleteDenied forbids deleting an object or version, and replacing one that versioning would not keep.
 	IsDeleteDenied bool `cbor:"9,keyasint,omitempty"`
-	// CanPublish allows the ACL public-read on an object that its bucket does not make public.
+	// CanPublish allows the ACL public-read on an object.
 	CanPublish bool `cbor:"10,keyasint,omitempty"`
 	// CanConfigure allows changing a bucket's settings and deleting the bucket. It implies CanPublish.
 	CanConfigure bool `cbor:"11,keyasint,omitempty"`
-}
-
-// CoversObjectKey reports whether Prefixes admits an object key or a listing's prefix.
-func (k *AccessKey) CoversObjectKey(key string) bool {
-	return len(k.Prefixes) == 0 || hasAnyPrefix(key, k.Prefixes)
+	// AllowsAmbiguousSigV2 accepts the SigV2 URLs that could have been signed for another request. It needs Version4.
+	AllowsAmbiguousSigV2 bool `cbor:"120,keyasint,omitempty"`
 }

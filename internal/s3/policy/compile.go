@@ -60,14 +60,14 @@ func appendKeyStatements(statements []statement, key *cluster.AccessKey) []state
 
 // appendPublicStatements appends what bucket and the ACL of an object allow everyone.
 func appendPublicStatements(statements []statement, bucket *cluster.Bucket, acl ObjectACL) []statement {
-	if bucket.IsPublicRead {
+	if bucket.IsListable() {
 		statements = append(statements, statement{actions: listActions})
 	}
-	followsBucket := acl == NoACL || acl == UnreadACL
-	switch {
-	case acl == PublicACL, acl == UnreadACL && bucket.HasPublicObjects, followsBucket && bucket.IsPublicRead:
+	isUnread := acl == UnreadACL
+	switch followsBucket := isUnread || acl == NoACL; {
+	case acl == PublicACL, isUnread && bucket.HasPublicObjects, followsBucket && bucket.IsPublicRead:
 		statements = append(statements, statement{actions: readActions})
-	case (acl == AbsentObject || acl == UnreadACL) && bucket.IsPublicRead:
+	case (isUnread || acl == AbsentObject) && bucket.IsListable():
 		// Only a caller who may list the bucket can tell an absent object from a private one.
 		statements = append(statements, statement{actions: readActions})
 	case followsBucket && len(bucket.PublicPrefixes) > 0:

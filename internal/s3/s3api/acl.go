@@ -17,33 +17,26 @@ const (
 	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
 	// policyWithACLParameter makes PutBucketAcl set the policy in its body too.
 	policyWithACLParameter = "x-kavrel-policy"
-	// These grantees mark the ACL of an object that has none of its own. They differ, so that a client which adds or
-	// removes the grant to all users can be told from one that writes the document back.
-	inheritedPublicID  = "inherited-public"
-	inheritedPrivateID = "inherited-private"
+	// inheritedPublicID marks the ACL of an object that has none of its own and is public by its bucket.
+	inheritedPublicID = "inherited-public"
 )
 
-// aclReaders says who, besides the owner, an ACL lets read.
-type aclReaders uint8
-
+// These canned ACLs are extensions for buckets. Each names one of the two states that public-read can stand for.
 const (
-	noReaders aclReaders = iota
-	// inheritedPublicReaders is the ACL of an object that has none of its own and is public by its bucket. A client
-	// that writes it back, or onto a copy, thus neither hides nor publishes anything.
-	inheritedPublicReaders
-	// inheritedPrivateReaders is the ACL of any other object that has none of its own. It changes only a public object.
-	inheritedPrivateReaders
-	// bucketReaders stands for the bucket-owner-* ACLs, which restrict nothing that the bucket allows.
-	bucketReaders
-	allReaders
+	// publicListACL is cluster.Bucket.IsPublicList.
+	publicListACL = "public-list"
+	// publicObjectsACL is cluster.Bucket.IsPublicRead.
+	publicObjectsACL = "public-read-objects"
 )
 
-func getACLReaders(isPublicRead bool) aclReaders {
-	if isPublicRead {
-		return allReaders
-	}
-	return noReaders
-}
+// These stand for the ACL documents that equal no canned ACL.
+const (
+	// ownerDocument grants nothing to others. Clients write it back for any object that is not public, so unlike the
+	// canned ACL private it must not exclude such an object from a later policy.
+	ownerDocument = "owner document"
+	// inheritedDocument has inheritedPublicID beside the grant to all users. Written back, or onto a copy, it changes nothing.
+	inheritedDocument = "inherited document"
+)
 
 type owner struct{ ID, DisplayName string }
 
@@ -79,7 +72,7 @@ func (*aclRequest) listRootNames() []string { return []string{"AccessControlPoli
 // checkCannedACL refuses an x-amz-acl value that does not grant exactly what the store can.
 func checkCannedACL(value string) error {
 	switch value {
-	case privateACL, publicReadACL, "bucket-owner-read", "bucket-owner-full-control":
+	case privateACL, publicReadACL, publicListACL, publicObjectsACL, "bucket-owner-read", "bucket-owner-full-control":
 		return nil
 	case "public-read-write", "authenticated-read", "aws-exec-read", "log-delivery-write":
 		return errNotImplemented.WithMessage("Canned ACL %q is not implemented.", value)
@@ -87,16 +80,25 @@ func checkCannedACL(value string) error {
 	return object.ErrInvalidArgument.WithMessage("Canned ACL %q is unknown.", value)
 }
 
-func (r *request) writeACL(readers aclReaders) error {
+// checkObjectACL refuses a value of x-amz-acl that passes checkCannedACL and applies only to buckets.
+func checkObjectACL(value string) error {
+	if value == publicListACL || value == publicObjectsACL {
+		return object.ErrInvalidArgument.WithMessage("Canned ACL %q applies only to buckets.", value)
+	}
+	return nil
+}
+
+// writeACL responds with the document of ownerDocument, inheritedDocument or publicReadACL.
+func (r *request) writeACL(acl string) error {
 	const schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 	var grants []grant
-	if readers == allReaders || readers == inheritedPublicReaders {
+	if acl != ownerDocument {
 		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, allUsersURI}, "READ"})
 	}
 	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
 	// This grant is last, so that the others have the indexes that clients expect.
-	if id := map[aclReaders]string{inheritedPublicReaders: inheritedPublicID, inheritedPrivateReaders: inheritedPrivateID}[readers]; id != "" {
-		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{id, id}, ""}, "READ"})
+	if acl == inheritedDocument {
+		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{inheritedPublicID, inheritedPublicID}, ""}, "READ"})
 	}
 	return r.writeXML("AccessControlPolicy", struct {
 		Owner  *owner
@@ -104,29 +106,27 @@ func (r *request) writeACL(readers aclReaders) error {
 	}{newOwner(), grants})
 }
 
-// readACL returns the readers that the request names, in x-amz-acl or as the equivalent grants.
-func (r *request) readACL() (aclReaders, error) {
+// readACL returns the request's x-amz-acl, or the result of parseGrants.
+func (r *request) readACL() (string, error) {
 	data, err := r.readBody(maxConfigurationBytes, r.http.Header)
 	switch cannedACL := r.getHeader(aclHeader); {
 	case err != nil:
-		return noReaders, err
+		return "", err
 	case cannedACL == "":
 		return parseGrants(data)
 	case len(data) > 0:
-		return noReaders, object.ErrInvalidRequest.WithMessage("The request has both x-amz-acl and a body.")
-	case cannedACL == privateACL || cannedACL == publicReadACL:
-		return getACLReaders(cannedACL == publicReadACL), nil
+		return "", object.ErrInvalidRequest.WithMessage("The request has both x-amz-acl and a body.")
 	default:
-		return bucketReaders, nil
+		return cannedACL, nil
 	}
 }
 
-// parseGrants accepts only the documents that writeACL produces, with their grants in any order.
-func parseGrants(data []byte) (aclReaders, error) {
-	var isPublicRead, wasPublic, wasPrivate bool
+// parseGrants is the inverse of writeACL. It accepts the grants in any order.
+func parseGrants(data []byte) (acl string, err error) {
+	var isPublicRead, isInherited bool
 	var document aclRequest
 	if err := decodeXML(data, &document); err != nil {
-		return noReaders, err
+		return "", err
 	}
 	hasOwnerGrant, isSupported := false, cmp.Or(document.Owner.ID, ownerID) == ownerID
 	for _, g := range document.AccessControlList.Grants {
@@ -139,83 +139,102 @@ func parseGrants(data []byte) (aclReaders, error) {
 		case matches("Group", "", allUsersURI, "READ"):
 			isPublicRead = true
 		case matches("CanonicalUser", inheritedPublicID, "", "READ"):
-			wasPublic = true
-		case matches("CanonicalUser", inheritedPrivateID, "", "READ"):
-			wasPrivate = true
+			isInherited = true
 		default:
 			isSupported = false
 		}
 	}
 	if !isSupported || !hasOwnerGrant {
-		return noReaders, errNotImplemented.WithMessage("Only the owner %q and the grants of the canned ACLs private and public-read are implemented.", ownerID)
+		return "", errNotImplemented.WithMessage("Only the owner %q and the grants of the canned ACLs private and public-read are implemented.", ownerID)
 	}
 	switch {
-	case isPublicRead && wasPublic:
-		return inheritedPublicReaders, nil
-	case !isPublicRead && wasPrivate:
-		return inheritedPrivateReaders, nil
+	case !isPublicRead:
+		return ownerDocument, nil
+	case isInherited:
+		return inheritedDocument, nil
 	}
-	return getACLReaders(isPublicRead), nil
+	return publicReadACL, nil
 }
 
-func getBucketACL(r *request) error { return r.writeACL(getACLReaders(r.bucket.IsPublicRead)) }
+func getBucketACL(r *request) error {
+	switch {
+	case r.bucket.IsPublicRead:
+		r.setHeader(storedACLHeader, publicObjectsACL)
+	case r.bucket.IsPublicList:
+		r.setHeader(storedACLHeader, publicListACL)
+	default:
+		r.setHeader(storedACLHeader, privateACL)
+		return r.writeACL(ownerDocument)
+	}
+	return r.writeACL(publicReadACL)
+}
 
 func putBucketACL(r *request) error {
 	if r.query.Has(policyWithACLParameter) {
 		return putBucketPolicy(r)
 	}
-	readers, err := r.readACL()
+	acl, err := r.readACL()
 	if err != nil {
 		return err
 	}
-	if readers == inheritedPublicReaders {
+	return r.updateBucket(http.StatusOK, func(bucket *cluster.Bucket) error { return r.setBucketACL(bucket, acl) })
+}
+
+// setBucketACL stores a result of readACL in bucket.
+func (r *request) setBucketACL(bucket *cluster.Bucket, acl string) error {
+	switch acl {
+	case inheritedDocument:
 		return errNotImplemented.WithMessage("Grantee %q applies only to objects.", inheritedPublicID)
+	case publicListACL:
+		if err := r.checkClusterVersion(cluster.Version4, "The ACL public-list"); err != nil {
+			return err
+		}
+	case publicReadACL:
+		// A tool that applies the bucket's ACL again must hide nothing, and nodes of version 3 know only IsPublicRead.
+		if acl = publicListACL; bucket.IsPublicRead || !r.hasClusterVersion(cluster.Version4) {
+			acl = publicObjectsACL
+		}
 	}
-	return r.updateBucket(http.StatusOK, func(bucket *cluster.Bucket) error {
-		bucket.IsPublicRead = readers == allReaders
-		return nil
-	})
+	bucket.IsPublicList, bucket.IsPublicRead = acl == publicListACL, acl == publicObjectsACL
+	return nil
 }
 
 func getObjectACL(r *request) error {
 	version, err := r.getVersion()
-	if err != nil {
-		return err
-	}
 	switch {
-	case version.Attributes.IsPrivate:
-		return r.writeACL(noReaders)
+	case err != nil:
+		return err
 	case version.Attributes.IsPublic:
-		return r.writeACL(allReaders)
-	case r.bucket.IsKeyPublic(r.key):
-		return r.writeACL(inheritedPublicReaders)
+		return r.writeACL(publicReadACL)
+	case r.isPublic(version):
+		// s3cmd makes an object private only by removing the grant to all users.
+		return r.writeACL(inheritedDocument)
 	}
-	return r.writeACL(inheritedPrivateReaders)
+	return r.writeACL(ownerDocument)
 }
 
 func putObjectACL(r *request) error {
-	readers, err := r.readACL()
-	if err != nil {
+	acl, err := r.readACL()
+	if err = cmp.Or(err, checkObjectACL(acl)); err != nil {
 		return err
 	}
-	update := &object.UpdateVersion{IsPrivate: new(readers != allReaders)}
-	if readers != noReaders && readers != allReaders {
-		version, err := r.getVersion()
-		switch {
+	update := &object.UpdateVersion{IsPrivate: new(acl != publicReadACL), IsPublic: acl == publicReadACL}
+	switch acl {
+	case privateACL:
+	case publicReadACL:
+		if err := r.preparePublicRead(); err != nil {
+			return err
+		}
+	default:
+		// The others can only end public access. The bucket-owner-* ACLs restrict nothing that the bucket allows.
+		switch version, err := r.getVersion(); {
 		case err != nil:
 			return r.failVersionUpdate(err)
-		case readers == inheritedPublicReaders && (version.Attributes.IsPrivate || version.Attributes.IsPublic):
+		case acl == inheritedDocument && (version.Attributes.IsPrivate || version.Attributes.IsPublic):
 			// s3cmd continues after this code, so its copy keeps the ACL that the user named.
 			return r.failVersionUpdate(errNotImplemented.WithMessage("Grantee %q cannot replace the object's own ACL. Use private or public-read.", inheritedPublicID))
-		case version.Attributes.IsPublic, readers == inheritedPrivateReaders && r.bucket.IsKeyPublic(r.key):
-			// The request has no grant to all users, so the object becomes private.
-		default:
+		case !version.Attributes.IsPublic && (acl != ownerDocument || !r.isPublic(version)):
 			update.IsPrivate = nil
-		}
-	}
-	if readers == allReaders {
-		if update.IsPublic, err = r.preparePublicRead(); err != nil {
-			return err
 		}
 	}
 	return r.updateVersion(http.StatusOK, update)

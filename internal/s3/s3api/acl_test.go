@@ -12,7 +12,7 @@ import (
 func TestPrivateObjectInPublicBucketNeedsItsKey(t *testing.T) {
 	root := newFixture(t)
 	anonymous, bob := root.withKey(nil), root.withKey(&cluster.AccessKey{Prefixes: []string{"bob/"}})
-	root.requireSuccess("PUT", "/photos?acl", "", aclHeader, "public-read")
+	root.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
 	requirePrivate := func() {
 		root.requireContents("a", "data")
 		require.NotContains(t, root.requireSuccess("GET", "/photos/a?acl", "").body, allUsersURI)
@@ -42,13 +42,7 @@ func TestOnlyGrantsOfCannedACLsAreAccepted(t *testing.T) {
 	for _, document := range []string{publicDocument, privateDocument} {
 		for _, target := range []string{"/photos/a?acl", "/photos?acl"} {
 			f.requireSuccess("PUT", target, document)
-			expected := document
-			if document == publicDocument && target == "/photos/a?acl" {
-				// The bucket is public, so the object stores no ACL.
-				expected = strings.Replace(document, "</AccessControlList>", `<Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">`+
-					"<ID>inherited-public</ID><DisplayName>inherited-public</DisplayName></Grantee><Permission>READ</Permission></Grant></AccessControlList>", 1)
-			}
-			require.Equal(t, expected, f.requireSuccess("GET", target, "").body)
+			require.Equal(t, document, f.requireSuccess("GET", target, "").body)
 		}
 	}
 	for _, replacement := range [][2]string{{"READ", "WRITE"}, {"AllUsers", "AuthenticatedUsers"}, {ownerID, "other"}, {"<Owner><ID>", "<Owner><ID>other"}, {"Group", "CanonicalUser"}} {
@@ -56,4 +50,70 @@ func TestOnlyGrantsOfCannedACLsAreAccepted(t *testing.T) {
 	}
 	f.requireCode("InvalidArgument", "PUT", "/photos?acl", "", aclHeader, "public-ready")
 	f.requireCode("InvalidRequest", "PUT", "/photos?acl", privateDocument, aclHeader, "public-read")
+}
+
+func (f *fixture) requireBucketACL(expected string) {
+	f.t.Helper()
+	require.Equal(f.t, expected, f.requireSuccess("GET", "/photos?acl", "").header.Get(storedACLHeader))
+}
+
+func TestBucketACLAllowsOnlyListing(t *testing.T) {
+	f := newFixture(t)
+	anonymous := f.withKey(nil)
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+	f.requireBucketACL(publicListACL)
+	f.requireSuccess("PUT", "/photos/plain", "data")
+	require.Contains(t, anonymous.requireSuccess("GET", "/photos", "").body, "<Key>plain</Key>")
+	f.requirePublic("plain", false)
+	anonymous.requireCode("NoSuchKey", "GET", "/photos/absent", "")
+
+	f.requireSuccess("PUT", "/videos", "", aclHeader, publicReadACL)
+	f.requireSuccess("PUT", "/videos", "", aclHeader, publicReadACL)
+	f.requireCode("BucketAlreadyOwnedByYou", "PUT", "/videos", "")
+	f.requireSuccess("PUT", "/videos/plain", "data")
+	anonymous.requireSuccess("GET", "/videos", "")
+	anonymous.requireCode("AccessDenied", "GET", "/videos/plain", "")
+}
+
+func TestObjectACLIsStoredInAnyBucketAndNeedsItsRight(t *testing.T) {
+	for _, bucketACL := range []string{publicListACL, publicObjectsACL} {
+		f := newFixture(t)
+		writer, publisher := f.withKey(&cluster.AccessKey{}), f.withKey(&cluster.AccessKey{CanPublish: true})
+		f.requireSuccess("PUT", "/photos?acl&x-kavrel-policy", samplePolicy, aclHeader, bucketACL)
+		writer.requireSuccess("PUT", "/photos/public/b", "data")
+		for _, target := range []string{"/photos/public/a", "/photos/public/b?acl"} {
+			require.Contains(t, writer.requireCode("AccessDenied", "PUT", target, "", aclHeader, publicReadACL).body, "--publish")
+			publisher.requireCode("InvalidArgument", "PUT", target, "", aclHeader, bucketACL)
+			publisher.requireSuccess("PUT", target, "", aclHeader, publicReadACL)
+		}
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, privateACL)
+		f.requireSuccess("DELETE", "/photos?policy", "")
+		f.requirePublic("public/a", true)
+		f.requirePublic("public/b", true)
+	}
+}
+
+func TestPublicBucketOfVersion3KeepsItsGrantUntilItsACLIsReplaced(t *testing.T) {
+	for _, replacement := range []string{privateACL, publicListACL} {
+		f := newFixture(t)
+		f.setClusterVersion(cluster.Version3)
+		f.requireCode("NotImplemented", "PUT", "/photos?acl", "", aclHeader, publicListACL)
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+		require.False(t, f.backend.GetMap().Buckets[bucketName].IsPublicList)
+		f.requireSuccess("PUT", "/photos/plain", "data")
+		f.requireSuccess("PUT", "/photos/secret", "data", aclHeader, privateACL)
+
+		f.setClusterVersion(cluster.Version4)
+		f.requireSuccess("PUT", "/photos", "", aclHeader, publicReadACL)
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+		f.requireSuccess("DELETE", "/photos?policy", "")
+		f.requireBucketACL(publicObjectsACL)
+		f.requirePublic("plain", true)
+		f.requirePublic("secret", false)
+
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, replacement)
+		f.requireBucketACL(replacement)
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+		f.requirePublic("plain", false)
+	}
 }

@@ -39,7 +39,7 @@ func newDenial(action policy.Action) *object.Error {
 	case action.ConfiguresBucket():
 		return object.ErrAccessDenied.WithMessage("Configuring or deleting a bucket needs the root key, or a key for that bucket created with --configure.")
 	case action == policy.PublishObject:
-		return object.ErrAccessDenied.WithMessage("A public-read object in a private bucket needs the root key, or a key created with --publish.")
+		return object.ErrAccessDenied.WithMessage("The object ACL public-read needs the root key, or a key created with --publish.")
 	case action == policy.EndLegalHold:
 		return object.ErrAccessDenied.WithMessage("A key that cannot delete cannot end a legal hold.")
 	}

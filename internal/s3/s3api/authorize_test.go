@@ -55,7 +55,7 @@ func TestEveryOperationRefusesCallersOutsideTheirScope(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			root := newFixture(t)
 			if testCase.isPublicRead {
-				root.requireSuccess("PUT", "/photos?acl", "", aclHeader, "public-read")
+				root.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
 			}
 			caller := root.withKey(testCase.key)
 			for _, entry := range listRoutes() {
@@ -112,8 +112,8 @@ func TestPrefixKeyIsConfinedToItsPrefix(t *testing.T) {
 func TestPublicReadExcludesVersionsAndOverrides(t *testing.T) {
 	root := newFixture(t)
 	anonymous := root.withKey(nil)
-	root.requireSuccess("PUT", "/photos?acl", "", aclHeader, "public-read")
-	root.requireSuccess("PUT", "/photos/a", "data", aclHeader, "public-read")
+	root.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
+	root.requireSuccess("PUT", "/photos/a", "data")
 	require.Equal(t, "data", anonymous.requireSuccess("GET", "/photos/a?v=2", "").body)
 	anonymous.requireCode("AccessDenied", "GET", "/photos/a?versionId=null", "")
 	anonymous.requireCode("InvalidRequest", "GET", "/photos/a?response-content-type=text/html", "")

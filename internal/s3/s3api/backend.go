@@ -19,7 +19,7 @@ type Backend interface {
 	// each unknown bucket or access key, even for anonymous callers, so concurrent calls should share their work.
 	SyncMap(ctx context.Context) (*cluster.Map, error)
 
-	// CreateBucket creates a bucket with the Name, PrefixDepth, Versioning, ObjectLock and IsPublicRead of template,
+	// CreateBucket creates a bucket with the Name, PrefixDepth, Versioning, ObjectLock and the ACL of template,
 	// or returns object.ErrBucketAlreadyOwnedByYou. Like UpdateBucket and DeleteBucket, it returns once GetMap
 	// shows the change, and a duplicate of call, which may be nil, gets the outcome of the first attempt.
 	CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error

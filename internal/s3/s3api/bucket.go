@@ -111,7 +111,7 @@ func createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
-	if existing.PrefixDepth != template.PrefixDepth || existing.IsPublicRead != template.IsPublicRead ||
+	if existing.PrefixDepth != template.PrefixDepth || existing.IsListable() != template.IsListable() ||
 		existing.ObjectLock.IsEnabled != template.ObjectLock.IsEnabled || len(template.Tags) > 0 && !slices.Equal(existing.Tags, template.Tags) {
 		return conflict
 	}
@@ -121,7 +121,7 @@ func createBucket(r *request) error {
 
 // authorizeCreation returns the refusal of a caller who may not create a bucket with the settings of template.
 func (r *request) authorizeCreation(template *cluster.Bucket) (denial error) {
-	if template.IsPublicRead {
+	if template.IsListable() {
 		denial = r.requireRight(policy.PutBucketACL)
 	}
 	if template.ObjectLock.IsEnabled {
@@ -138,7 +138,10 @@ func (r *request) parseBucketTemplate() (*cluster.Bucket, error) {
 	if err = cmp.Or(err, object.ValidateNewBucket(r.bucketName, depth)); err != nil {
 		return nil, err
 	}
-	template := &cluster.Bucket{Name: r.bucketName, PrefixDepth: depth, IsPublicRead: r.getHeader(aclHeader) == publicReadACL}
+	template := &cluster.Bucket{Name: r.bucketName, PrefixDepth: depth}
+	if err := r.setBucketACL(template, r.getHeader(aclHeader)); err != nil {
+		return nil, err
+	}
 	if strings.EqualFold(r.getHeader("X-Amz-Bucket-Object-Lock-Enabled"), "true") {
 		template.ObjectLock.IsEnabled, template.Versioning = true, cluster.VersioningEnabled
 	}

@@ -67,7 +67,7 @@ func parseStatement(statement json.RawMessage) (resources []json.RawMessage, err
 	}
 	if !isOnlyValue(members["Effect"], "Allow") || !isOnlyValue(principal, "*") || !isOnlyValue(members["Action"], "s3:GetObject") {
 		return nil, errNotImplemented.WithMessage(
-			"Only statements with Effect Allow, Principal * and Action s3:GetObject are implemented. The bucket ACL public-read also allows listing.")
+			"Only statements with Effect Allow, Principal * and Action s3:GetObject are implemented. The bucket ACL public-read allows listing.")
 	}
 	return resources, nil
 }
@@ -154,7 +154,7 @@ func (r *request) setPolicy(policy string, prefixes []string) error {
 		bucket.Policy, bucket.PublicPrefixes = policy, prefixes
 		// Only PutBucketAcl with x-kavrel-policy has both.
 		if cannedACL := r.getHeader(aclHeader); cannedACL != "" {
-			bucket.IsPublicRead = cannedACL == publicReadACL
+			return r.setBucketACL(bucket, cannedACL)
 		}
 		return nil
 	})

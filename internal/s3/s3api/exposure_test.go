@@ -18,7 +18,7 @@ const enabledVersioning = "<VersioningConfiguration><Status>Enabled</Status></Ve
 func TestCopyOfAPrivateObjectIsPrivateUnlessItIsPublished(t *testing.T) {
 	for _, hasVersions := range []bool{false, true} {
 		f := newFixture(t)
-		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
 		if hasVersions {
 			f.requireSuccess("PUT", "/photos?versioning", enabledVersioning)
 		}
@@ -72,7 +72,7 @@ func TestMetadataUpdateKeepsAConcurrentPrivateACL(t *testing.T) {
 		f := newInterruptedFixture(t, func(backend Backend) {
 			_, _ = backend.Mutate(t.Context(), backend.GetMap().Buckets[bucketName], &object.Command{Key: "a", UpdateVersion: &object.UpdateVersion{IsPrivate: new(true)}})
 		})
-		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
 		if hasVersions {
 			f.requireSuccess("PUT", "/photos?versioning", enabledVersioning)
 		}
@@ -106,7 +106,7 @@ func TestACLThatIsWrittenBackNeitherHidesNorPublishes(t *testing.T) {
 	// A client makes an object private by removing the grant to all users, if it finds one.
 	revokedDocument := regexp.MustCompile(`<Grant><Grantee[^>]*><URI>.*?</Grant>`).ReplaceAllString(followingDocument, "")
 	for _, document := range []string{revokedDocument, privateDocument} {
-		writer.requireSuccess("PUT", "/photos/public/a?acl", "", aclHeader, publicReadACL)
+		writer.requireSuccess("PUT", "/photos/public/a", "data")
 		f.requirePublic("public/a", true)
 		writer.requireSuccess("PUT", "/photos/public/a?acl", document)
 		f.requirePublic("public/a", false)
@@ -117,7 +117,7 @@ func TestACLThatIsWrittenBackNeitherHidesNorPublishes(t *testing.T) {
 func TestPublicAccessRevealsNoTagsAndNoPrivateKeys(t *testing.T) {
 	f := newFixture(t)
 	bob := f.withKey(&cluster.AccessKey{Prefixes: []string{"bob/"}})
-	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
 	f.requireSuccess("PUT", "/photos/mixed/b", "data", taggingHeader, "owner=alice")
 	for _, key := range []string{"a-secret", "mixed/a-secret", "secret/a"} {
 		f.requireSuccess("PUT", "/photos/"+key, "data", aclHeader, privateACL)

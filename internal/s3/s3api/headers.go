@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"net/http"
@@ -111,10 +112,11 @@ func (r *request) parseAttributes(header http.Header) (attributes object.Attribu
 		return attributes, err
 	}
 	// The bucket-owner-* ACLs are what AWS accepts in a bucket whose policy alone decides, so they restrict nothing.
-	attributes.IsPrivate = getFirstValue(header, aclHeader) == privateACL
+	acl := getFirstValue(header, aclHeader)
+	attributes.IsPrivate, attributes.IsPublic = acl == privateACL, acl == publicReadACL
 	attributes.Lock, err = r.parseLockHeaders(header)
-	if err == nil && getFirstValue(header, aclHeader) == publicReadACL {
-		attributes.IsPublic, err = r.preparePublicRead()
+	if err = cmp.Or(err, checkObjectACL(acl)); err == nil && attributes.IsPublic {
+		err = r.preparePublicRead()
 	}
 	return attributes, err
 }

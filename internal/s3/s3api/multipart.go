@@ -201,7 +201,7 @@ func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 	lock, lockErr := r.parseLockHeaders(r.http.Header)
 	acl := r.getHeader(aclHeader)
 	hasAttributes := len(metadata.User)+len(tags) > 0 || acl != "" || lock != object.Lock{}
-	if err := cmp.Or(metadataErr, tagErr, lockErr); err != nil || !hasAttributes {
+	if err := cmp.Or(metadataErr, tagErr, lockErr, checkObjectACL(acl)); err != nil || !hasAttributes {
 		return err
 	}
 	result, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: id, IncludesAttributes: true}})
@@ -212,9 +212,8 @@ func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 		return err
 	}
 	stored := &result.Version.Attributes
-	isPublic := !stored.IsPrivate && (stored.IsPublic || r.bucket.IsKeyPublic(r.key))
 	isEqual := (len(tags) == 0 || slices.Equal(tags, stored.Tags)) && (lock == object.Lock{} || lock == stored.Lock) &&
-		(acl != privateACL || stored.IsPrivate) && (acl != publicReadACL || isPublic)
+		(acl != privateACL || stored.IsPrivate) && (acl != publicReadACL || stored.IsPublic)
 	for name, value := range metadata.User {
 		isEqual = isEqual && stored.Metadata.User[name] == value
 	}

@@ -15,26 +15,25 @@ var errBucketUnchanged = newError("OperationAborted", http.StatusConflict, "The 
 // inheritsPrivate reports whether data that the request copies from a private object makes its target private.
 func (r *request) inheritsPrivate() bool { return r.getHeader(aclHeader) != publicReadACL }
 
-// preparePublicRead authorizes the ACL public-read for r.key, and returns Attributes.IsPublic. An object that its
-// bucket already makes public only follows the bucket, so that it becomes private when the bucket does.
-func (r *request) preparePublicRead() (isPublic bool, err error) {
+// isPublic reports whether everyone may read version while it is the current one of r.key.
+func (r *request) isPublic(version *object.Version) bool {
+	resource := r.newResource(r.key)
+	resource.ACL = policy.GetVersionACL(version)
+	return policy.Authorize(policy.Principal{}, policy.GetObject, resource) != policy.Denied
+}
+
+// preparePublicRead authorizes the ACL public-read for r.key, and sets the bucket's HasPublicObjects.
+func (r *request) preparePublicRead() error {
 	switch {
-	case r.bucket.IsKeyPublic(r.key):
-		return false, r.requireOfBucket(func(bucket *cluster.Bucket) error {
-			if !bucket.IsKeyPublic(r.key) {
-				return object.ErrAccessDenied.WithMessage("The bucket stopped making the key public during this public-read request.")
-			}
-			return nil
-		})
 	case !r.hasRight(policy.PublishObject):
-		return false, r.refuseAttempt(newDenial(policy.PublishObject))
+		return r.refuseAttempt(newDenial(policy.PublishObject))
 	case r.bucket.HasPublicObjects:
-		return true, nil
+		return nil
 	}
 	if err := r.confirmAccessKey(); err != nil {
-		return false, err
+		return err
 	}
-	err = r.server.backend.UpdateBucket(r.ctx, nil, r.bucketName, func(bucket *cluster.Bucket) error {
+	err := r.server.backend.UpdateBucket(r.ctx, nil, r.bucketName, func(bucket *cluster.Bucket) error {
 		if bucket.HasPublicObjects {
 			return errBucketUnchanged
 		}
@@ -42,10 +41,10 @@ func (r *request) preparePublicRead() (isPublic bool, err error) {
 		return nil
 	})
 	if r.logBucketChange(err); err != nil && !errors.Is(err, errBucketUnchanged) {
-		return false, err
+		return err
 	}
 	r.bucket, err = r.findBucket(r.bucketName)
-	return true, err
+	return err
 }
 
 // checkClusterVersion refuses a feature whose records a node of an earlier release would drop.

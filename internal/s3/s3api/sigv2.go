@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 )
@@ -100,7 +101,33 @@ func (r *request) checkSigV2URL() error {
 			return newSigV2Error(strings.ToLower(name) + " in a URL")
 		}
 	}
-	return nil
+	if r.accessKey.AllowsAmbiguousSigV2 {
+		return nil
+	}
+	for name := range r.http.Header {
+		if name == taggingHeader || strings.HasPrefix(name, userMetadataPrefix) {
+			return newAmbiguityError("metadata or tags in a URL")
+		}
+	}
+	// An ampersand in an override that the signer took from a user adds a version ID.
+	isOverride := func(parameter sigv4.Parameter) bool { return strings.HasPrefix(parameter.Name, "response-") }
+	if r.query.Has("versionId") && slices.ContainsFunc(r.query, isOverride) {
+		return newAmbiguityError("a response-* parameter beside versionId")
+	}
+	return r.requireOfBucket(func(bucket *cluster.Bucket) error {
+		if clusterMap := r.server.backend.GetMap(); bucket == nil && clusterMap != nil {
+			bucket = clusterMap.Buckets[r.bucketName]
+		}
+		// boto3 leaves ?legal-hold and ?retention out of the signature, which is then that of a PutObject or GetObject.
+		if bucket != nil && bucket.ID != 0 && bucket.ObjectLock.IsEnabled {
+			return r.refuseAttempt(newAmbiguityError("a URL for a bucket with object lock"))
+		}
+		return nil
+	})
+}
+
+func newAmbiguityError(subject string) *object.Error {
+	return object.ErrAccessDenied.WithMessage("SigV2 cannot safely sign %s. Sign the request with SigV4, or use a key created with --ambiguous-sigv2.", subject)
 }
 
 func newSigV2Error(subject string) error {

@@ -16,15 +16,21 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const lateExpiry = "4102444800"
 
 // buildSigV2Target returns target with query and the root key's signature of stringToSign.
 func buildSigV2Target(path string, query url.Values, stringToSign string) string {
-	digest := hmac.New(sha1.New, []byte(rootSecret))
+	return signSigV2Target(&cluster.AccessKey{ID: rootKeyID, Secret: rootSecret}, path, query, stringToSign)
+}
+
+func signSigV2Target(key *cluster.AccessKey, path string, query url.Values, stringToSign string) string {
+	digest := hmac.New(sha1.New, []byte(key.Secret))
 	digest.Write([]byte(stringToSign))
-	signed := url.Values{sigV2KeyParameter: {rootKeyID}, "Expires": {lateExpiry}, "Signature": {base64.StdEncoding.EncodeToString(digest.Sum(nil))}}
+	signed := url.Values{sigV2KeyParameter: {key.ID}, "Expires": {lateExpiry}, "Signature": {base64.StdEncoding.EncodeToString(digest.Sum(nil))}}
 	maps.Copy(signed, query)
 	return path + "?" + signed.Encode()
 }
@@ -68,6 +74,47 @@ func TestSigV2URLIsRefusedWhereItsSignatureIsAmbiguous(t *testing.T) {
 	} {
 		require.Equal(t, "AccessDenied", response.code, "request %d", index)
 		require.Contains(t, response.body, "SigV4", "request %d", index)
+	}
+}
+
+func TestAmbiguousSigV2URLNeedsTheOptionOfItsKey(t *testing.T) {
+	root := newFixture(t)
+	anonymous, plainKey, legacyKey := root.withKey(nil), &cluster.AccessKey{}, &cluster.AccessKey{AllowsAmbiguousSigV2: true}
+	root.withKey(plainKey)
+	root.withKey(legacyKey)
+	root.requireSuccess("PUT", "/vault", "", "x-amz-bucket-object-lock-enabled", "true")
+	root.requireSuccess("PUT", "/photos/a", "data")
+	root.requireSuccess("PUT", "/vault/a", "data")
+	for _, testCase := range []struct {
+		method, path, query, signedHeaders, signedQuery string
+		isAmbiguous                                     bool
+	}{
+		{"GET", "/photos/a", "", "", "", false},
+		{"GET", "/photos/a", "versionId=null", "", "?versionId=null", false},
+		{"GET", "/photos/a", "response-content-type=a", "", "?response-content-type=a", false},
+		{"PUT", "/photos/b", "", "", "", false},
+		{"PUT", "/photos/b", "x-amz-acl=private", "x-amz-acl:private\n", "", false},
+		// The signer's caption was "cat\nx-amz-meta-reviewed:yes".
+		{"PUT", "/photos/c", "x-amz-meta-caption=cat&x-amz-meta-reviewed=yes", "x-amz-meta-caption:cat\nx-amz-meta-reviewed:yes\n", "", true},
+		{"PUT", "/photos/c", "x-amz-tagging=a", "x-amz-tagging:a\n", "", true},
+		{"POST", "/photos/c", "uploads&x-amz-meta-a=b", "x-amz-meta-a:b\n", "?uploads", true},
+		{"GET", "/photos/a", "response-content-type=a&versionId=null", "", "?response-content-type=a&versionId=null", true},
+		{"GET", "/vault/a", "", "", "", true},
+		{"PUT", "/vault/a", "", "", "", true},
+		{"HEAD", "/vault", "", "", "", true},
+	} {
+		query, err := url.ParseQuery(testCase.query)
+		require.NoError(t, err)
+		stringToSign := testCase.method + "\n\n\n" + lateExpiry + "\n" + testCase.signedHeaders + testCase.path + testCase.signedQuery
+		for _, key := range []*cluster.AccessKey{{ID: rootKeyID, Secret: rootSecret}, plainKey, legacyKey} {
+			response := anonymous.send(testCase.method, signSigV2Target(key, testCase.path, query, stringToSign), "")
+			if !testCase.isAmbiguous || key == legacyKey {
+				require.Equal(t, http.StatusOK, response.status, "%v: %s", testCase, response.body)
+				continue
+			}
+			require.Equal(t, http.StatusForbidden, response.status, testCase)
+			require.True(t, testCase.method == "HEAD" || strings.Contains(response.body, "SigV4"), response.body)
+		}
 	}
 }
 
@@ -122,7 +169,9 @@ func TestChangedPresignedUploadIsRefusedOrHasTheSignedEffect(t *testing.T) {
 	newRequest := func() http.Request {
 		return *anonymous.newRequest("PUT", "/photos/a", "", "Content-Type", "image/jpeg", "X-Amz-Meta-A", "1")
 	}
-	sigV2URL, err := url.Parse(buildSigV2Target("/photos/a", url.Values{"x-amz-meta-a": {"1"}}, "PUT\n\nimage/jpeg\n"+lateExpiry+"\nx-amz-meta-a:1\n/photos/a"))
+	legacyKey := &cluster.AccessKey{AllowsAmbiguousSigV2: true}
+	root.withKey(legacyKey)
+	sigV2URL, err := url.Parse(signSigV2Target(legacyKey, "/photos/a", url.Values{"x-amz-meta-a": {"1"}}, "PUT\n\nimage/jpeg\n"+lateExpiry+"\nx-amz-meta-a:1\n/photos/a"))
 	require.NoError(t, err)
 	sigV4URL := signer.PreSignV4(newRequest(), rootKeyID, rootSecret, "", region, 3600).URL
 	random := rand.New(rand.NewPCG(1, 2))

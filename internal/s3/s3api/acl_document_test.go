@@ -12,14 +12,14 @@ import (
 func TestInheritedACLOfAPublicBucketEndsWithIt(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess("PUT", "/photos/a", "data")
-	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
 	document := f.requireSuccess("GET", "/photos/a?acl", "").body
 	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, privateACL)
 	f.requireSuccess("PUT", "/photos/a?acl", document)
 	f.requirePublic("a", false)
 }
 
-func TestInheritedACLOfAPrivateBucketEndsWithIt(t *testing.T) {
+func TestOwnerDocumentEndsPublicAccessAndExcludesNoOtherObject(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess("PUT", "/photos/a", "data")
 	f.requireSuccess("PUT", "/photos/b", "data")
@@ -31,7 +31,7 @@ func TestInheritedACLOfAPrivateBucketEndsWithIt(t *testing.T) {
 	f.requirePublic("b", true)
 	f.requireSuccess("PUT", "/photos/b?acl", document)
 
-	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicReadACL)
+	f.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
 	f.requirePublic("a", true)
 	f.requirePublic("b", false)
 }
@@ -48,11 +48,13 @@ func TestBucketOwnerACLOnlyEndsAnObjectsOwnPublicAccess(t *testing.T) {
 	}
 }
 
-// Clients index the grants, so the owner's has the same index as without an inherited-* grant.
+// Clients index the grants, so the owner's has the same index as without the grant to inheritedPublicID.
 func TestInheritedGrantIsLast(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess("PUT", "/photos/a", "data")
-	for bucketACL, expected := range map[string][]string{privateACL: {ownerID, inheritedPrivateID}, publicReadACL: {allUsersURI, ownerID, inheritedPublicID}} {
+	for bucketACL, expected := range map[string][]string{
+		privateACL: {ownerID}, publicListACL: {ownerID}, publicObjectsACL: {allUsersURI, ownerID, inheritedPublicID},
+	} {
 		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, bucketACL)
 		output, err := f.client.GetObjectAcl(t.Context(), &s3.GetObjectAclInput{Bucket: new(bucketName), Key: new("a")})
 		require.NoError(t, err)
