@@ -83,16 +83,20 @@ func (l *connectionLimiter) wrapHandler(handler http.HandlerFunc) http.HandlerFu
 		} else {
 			request.Body = notifyingBody{r.Body, markActive}
 		}
-		handler(notifyingWriter{w, markIdle}, &request)
+		handler(&notifyingWriter{w, markIdle}, &request)
 	}
 }
 
+// notifyingWriter is passed by pointer, because runtime/trace compares its writer with ==, which panics on a function.
 type notifyingWriter struct {
 	http.ResponseWriter
 	beforeWrite func()
 }
 
-func (w notifyingWriter) Write(data []byte) (int, error) {
+// Unwrap lets a handler set the deadlines of its connection.
+func (w *notifyingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *notifyingWriter) Write(data []byte) (int, error) {
 	w.beforeWrite()
 	return w.ResponseWriter.Write(data)
 }

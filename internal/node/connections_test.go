@@ -5,8 +5,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/pprof"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -38,4 +40,20 @@ func TestNewConnectionReplacesOneThatReadsNoResponse(t *testing.T) {
 		require.Zero(t, limiter.activeCount)
 		require.ErrorIs(t, <-writeResult, io.ErrClosedPipe)
 	})
+}
+
+func TestLimitedServerReturnsAnExecutionTrace(t *testing.T) {
+	limiter := &connectionLimiter{maxCount: 1}
+	server := httptest.NewUnstartedServer(limiter.wrapHandler(pprof.Trace))
+	server.Config.ConnContext = limiter.admitConnection
+	server.Start()
+	client := &http.Client{Timeout: time.Minute}
+	response, err := client.Get(server.URL + "?seconds=0.1")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	trace, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(trace[:16]), " trace")
+	// Close would wait for a handler that hangs.
+	server.Close()
 }
