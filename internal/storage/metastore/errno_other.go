@@ -4,5 +4,5 @@ package metastore
 
 import "syscall"
 
-// errStructureCorrupt has no value of its own outside Linux.
-const errStructureCorrupt = syscall.EIO
+// mediaErrnos are the errors that can concern one sector, inode or extent.
+var mediaErrnos = []syscall.Errno{syscall.EIO, syscall.EBADMSG}

@@ -33,9 +33,9 @@ func withMediaErrorCheck(config Config) Config {
 	return config
 }
 
-// isMediaError includes the errors with which ext4 and XFS report a damaged inode or extent.
 func isMediaError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errStructureCorrupt)
+	errno, hasErrno := errors.AsType[syscall.Errno](err)
+	return hasErrno && slices.Contains(mediaErrnos, errno)
 }
 
 // confirmError repeats operation, which has returned err for path, and returns its last error.
