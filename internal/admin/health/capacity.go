@@ -74,13 +74,42 @@ func lacksMetadataSpace(report *NodeReport) bool {
 	return report.MetadataVolume != nil && report.MetadataVolume.Level != freespace.LevelNormal.String()
 }
 
-// isFull reports whether the node of report would refuse an upload of one whole chunk.
+func hasDiskInService(report *NodeReport) bool {
+	return slices.ContainsFunc(report.Disks, func(disk adminapi.DiskStatus) bool { return disk.IsInService })
+}
+
+// isFull reports whether the node of report would refuse an upload of one whole chunk for lack of space.
 func (o *Observation) isFull(report *NodeReport) bool {
-	if len(report.Disks) == 0 {
+	if !hasDiskInService(report) {
 		return false
 	}
 	return lacksMetadataSpace(report) ||
 		!slices.ContainsFunc(report.Disks, func(disk adminapi.DiskStatus) bool { return getAvailableBytes(disk) > int64(o.Map.ChunkSize) })
+}
+
+// addDisklessShards adds the problem of the shards whose quorum needs a node without a body disk in service.
+func (o *Observation) addDisklessShards(list *problemList, nodes []adminapi.NodeStatus, shards []*Group) {
+	isDiskless := func(report *NodeReport) bool { return len(report.Disks) > 0 && !hasDiskInService(report) }
+	var nodeNames, shardNames []string
+	for _, node := range nodes {
+		if isDiskless(&NodeReport{Disks: node.Disks}) {
+			nodeNames = append(nodeNames, node.Name)
+		}
+	}
+	if len(nodeNames) == 0 {
+		return
+	}
+	hasDisk := func(report *replica.Report) bool { return !isDiskless(o.Reports[report.ID.Node()]) }
+	for _, shard := range shards {
+		if shard.hasAnsweringMajority() && !shard.Membership.HasQuorum(shard.listMembers(hasDisk)) {
+			shardNames = append(shardNames, shard.ID.String())
+		}
+	}
+	if len(shardNames) > 0 {
+		list.add(adminapi.SeverityCritical, "no_body_disk",
+			fmt.Sprintf("Uploads get status 503 in %s, and so can reads, because no body disk is in service on %s.", describeShards(shardNames), summarizeNames(nodeNames)),
+			"Mount those disks writable. That needs no restart.")
+	}
 }
 
 // addSpace sets status.Space and adds the problem of the shards whose quorum needs a full node.
@@ -94,7 +123,7 @@ func (o *Observation) addSpace(list *problemList, status *adminapi.Status, shard
 			fullNodes = append(fullNodes, node.Name)
 		}
 	}
-	if len(fullNodes) == 0 {
+	if o.addDisklessShards(list, status.Nodes, shards); len(fullNodes) == 0 {
 		return
 	}
 	hasSpace := func(report *replica.Report) bool { return !o.isFull(o.Reports[report.ID.Node()]) }

@@ -36,6 +36,16 @@ func TestUploadsAreRefusedOnceAQuorumNeedsAFullNode(t *testing.T) {
 	require.Equal(t, adminapi.SpaceSummary{CapacityBytes: 2000, FreeBytes: 840, AvailableBytes: 240, UploadBytes: 40, FullShardCount: 1, IsPartial: true}, f.BuildStatus("").Space)
 }
 
+func TestUnmountedDisksAreNotReportedAsFull(t *testing.T) {
+	f := newFixture(7, 1)
+	f.Reports[1].Disks = []adminapi.DiskStatus{{}}
+	require.NotContains(t, listCodes(f.BuildStatus("")), "no_body_disk")
+	f.Reports[2].Disks = []adminapi.DiskStatus{{}, {}}
+	require.Contains(t, f.getMessage(t, "no_body_disk"), "in 1 shard (0), and so can reads, because no body disk is in service on node1, node2.")
+	require.NotContains(t, listCodes(f.BuildStatus("")), "uploads_refused")
+	require.False(t, f.BuildStatus("").Nodes[0].IsFull)
+}
+
 func TestSpaceCountsEachFileSystemOnce(t *testing.T) {
 	f := newFixture(7, 1)
 	for index, disk := range []struct{ fileSystemID, state string }{{"1", "active"}, {"1", "active"}, {"1", "draining"}, {"2", "active"}} {
