@@ -97,6 +97,25 @@ func TestUsageIsShownInCommandsMetricsAndConsole(t *testing.T) {
 	})
 }
 
+func TestConsolePlotsNothingAcrossATimeWithoutData(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 1, nil)
+	// The expression counts the pixels that a line adds to the middle of a plot of one minute.
+	const countPixels = `(async (intervalMillis) => {
+		const [{ drawPlot }, { computeSample }] = await Promise.all([import("./assets/plot.js"), import("./assets/traffic.js")]);
+		const status = { repair: { missing_bodies: 0 }, redundancy: { absent_bodies: 0 } };
+		const [first, last] = [0, 60000].map((time) => ({ unix_milli: time, status, commit_bounds: [], traffic: {} }));
+		const canvas = document.querySelector("#backlog-plot");
+		const [empty, drawn] = ["absent", "missing"].map((property) => {
+			drawPlot(canvas, [computeSample(undefined, first), computeSample(first, last, intervalMillis)], { label: property }, String);
+			return canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2, 1, canvas.height / 2).data;
+		});
+		return drawn.filter((value, index) => value !== empty[index]).length;
+	})`
+	f.waitFor("(" + countPixels + "(6000).then((count) => window.gapCount = count), window.gapCount === 0)")
+	f.waitFor("(" + countPixels + "(60000).then((count) => window.lineCount = count), window.lineCount > 0)")
+}
+
 func TestConsoleShowsRefusedUploadsInRed(t *testing.T) {
 	t.Parallel()
 	f := startConsoleFixture(t, 3, 6, nil)

@@ -67,7 +67,8 @@ async function pollOverview() {
       if (!response.ok) throw new Error(await response.text());
       const current = await response.json();
       if (current.unix_milli !== overview?.unix_milli) {
-        samples = [...samples.filter((sample) => sample.time > current.unix_milli - plotWindowMillis), computeSample(overview, current)];
+        const sample = computeSample(overview, current, pollIntervalMillis + staleAfterMillis);
+        samples = [...samples.filter((sample) => sample.time > current.unix_milli - plotWindowMillis), sample];
       }
       [overview, receivedTime] = [current, Date.now()];
       pollIntervalMillis = Math.max(pollIntervalMillis, 10 * current.status.node_count);

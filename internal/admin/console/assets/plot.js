@@ -3,6 +3,17 @@ import { getColor, prepareCanvas } from "./format.js";
 
 export const plotWindowMillis = 5 * 60 * 1000;
 
+// splitAtGaps returns the runs of samples that have property, and no time without data between them.
+function splitAtGaps(samples, property) {
+  const runs = [];
+  samples.forEach((sample, index) => {
+    if (sample[property] === undefined) return;
+    if (sample.followsGap || samples[index - 1]?.[property] === undefined) runs.push([]);
+    runs.at(-1).push(sample);
+  });
+  return runs;
+}
+
 // drawPlot draws one line for each entry of series, which maps a label to a property of the samples.
 export function drawPlot(canvas, samples, series, formatValue) {
   const [left, top, bottom] = [68, 24, 124];
@@ -31,9 +42,14 @@ export function drawPlot(canvas, samples, series, formatValue) {
   const legends = Object.entries(series).map(([label, property], index) => {
     context.strokeStyle = context.fillStyle = getColor(`series-${index}`);
     context.beginPath();
-    for (const sample of samples.filter((sample) => sample[property] !== undefined)) {
-      const x = right - ((latest.time - sample.time) / spanMillis) * (right - left);
-      context.lineTo(x, bottom - (sample[property] / (maximum || 1)) * (bottom - top));
+    for (const run of splitAtGaps(samples, property)) {
+      const points = run.map((sample) => [
+        right - ((latest.time - sample.time) / spanMillis) * (right - left),
+        bottom - (sample[property] / (maximum || 1)) * (bottom - top),
+      ]);
+      // The offset makes a single sample visible.
+      context.moveTo(points[0][0] - 1, points[0][1]);
+      for (const point of points) context.lineTo(...point);
     }
     context.stroke();
     const legend = `${label} ${latest[property] === undefined ? "–" : formatValue(latest[property])}`;

@@ -1,10 +1,11 @@
 // Turns the cumulative counters of two overviews into one sample of rates and latency quantiles.
 
 // computeSample compares each node with itself, so a node that restarts or stops answering causes no spike.
-export function computeSample(previous, current) {
+// Overviews that are over maxIntervalMillis apart give no rates.
+export function computeSample(previous, current, maxIntervalMillis) {
   const { repair, redundancy } = current.status;
   const sample = { time: current.unix_milli, missing: repair.missing_bodies + redundancy.absent_bodies, repairBytes: repair.bytes_per_second };
-  if (!previous) return sample;
+  if (!previous || current.unix_milli - previous.unix_milli > maxIntervalMillis) return { ...sample, followsGap: true };
   const seconds = (current.unix_milli - previous.unix_milli) / 1000;
   const counts = current.commit_bounds.map(() => 0);
   let commitCount = 0;
