@@ -19,8 +19,10 @@ import (
 // It then moves past every term in which it may have voted. Until its log has caught up, it supports
 // no candidate behind the best answer, and no other candidate at all if it is known to have been rolled back.
 type startupCheck struct {
-	state      StartupState
-	isAnswered bool
+	state StartupState
+	// isTentative means that a copy only asks who answers, and does not yet claim its node ID or a lineage.
+	isTentative bool
+	isAnswered  bool
 	// answers and term are valid once isAnswered is true.
 	answers surveyResult
 	term    uint64
@@ -80,7 +82,7 @@ func (g *Group) loadCheck(check *checkRow, lineage *lineageRow) {
 		state.lineageRow = state.makeSuccessor()
 	}
 	if startupState.IsChecking() {
-		g.setCheck(&startupCheck{state: startupState})
+		g.setCheck(&startupCheck{state: startupState, isTentative: startupState == StateCopied || startupState == StateRolledBack && g.hasCopiedLog()})
 	}
 	g.lineage.Store(state)
 }
@@ -99,7 +101,7 @@ func (g *Group) resumeCheck() {
 func (g *Group) startSurvey(minimumTerm uint64) {
 	ctx, cancel := context.WithCancel(g.ctx)
 	check, survey := g.check, g.newSurvey(g.storage.membership)
-	check.cancel = cancel
+	check.cancel, survey.isCopied = cancel, check.state == StateCopied
 	g.tasks.Go(func() {
 		survey.run(ctx, func(result surveyResult) {
 			result.term = max(result.term, minimumTerm)
@@ -115,6 +117,7 @@ func (g *Group) setCheck(check *startupCheck) {
 		g.check.cancel()
 	}
 	g.check = check
+	g.isTentative.Store(check != nil && check.isTentative)
 	g.updateStatus(func(status *Status) { status.AwaitedNodes, status.State = nil, g.getState() })
 }
 
@@ -136,6 +139,8 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 	g.publishCheckStatus(result)
 	switch {
 	case result.hasPendingVoter && !check.isAnswered:
+	case check.isTentative:
+		g.endTentativeCheck(result)
 	case check.state == StateUnconfirmed && result.isConfirmed:
 		g.committedEntry = result.committed
 		g.confirmLineage()

@@ -70,8 +70,10 @@ type Group struct {
 	pendingWriteCount atomic.Int32
 	lineage           atomic.Pointer[lineageState]
 	plannedToken      atomic.Pointer[token]
-	refusedEntry      atomic.Pointer[refusedEntry]
-	comparisonWait    atomic.Pointer[comparisonWait]
+	// isTentative mirrors startupCheck.isTentative.
+	isTentative    atomic.Bool
+	refusedEntry   atomic.Pointer[refusedEntry]
+	comparisonWait atomic.Pointer[comparisonWait]
 	// isComparingHistory means that the goroutine of startHistoryComparison runs.
 	isComparingHistory atomic.Bool
 	// unansweredHeartbeatCount is the number of other members minus the heartbeat responses since the leader's last tick.
@@ -97,6 +99,8 @@ type Group struct {
 	proposals proposalTable
 	reads     readQueue
 	notices   commitNotices
+	// copiedLog is the value of rowCopiedLog, or nil.
+	copiedLog *EntryID
 	// committedEntry is the latest one that a voter had applied when this replica's lineage was confirmed.
 	committedEntry EntryID
 	// restartedVoters have begun a new lineage while this replica led in its term, and have not answered it since.
@@ -145,7 +149,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 	for _, row := range []namedRow{
 		{rowReplica, &g.replica}, {rowHardState, &g.storage.state}, {rowApplied, &g.storage.applied},
 		{rowTruncated, &g.storage.truncated}, {rowMembership, &g.storage.membership}, {rowCheck, &check}, {rowLineage, &lineage},
-		{rowTerms, &g.storage.terms},
+		{rowTerms, &g.storage.terms}, {rowCopiedLog, &g.copiedLog},
 	} {
 		if _, err := metastore.GetRow(host.config.Metadata, makeRowKey(id, row.name), row.value); err != nil {
 			return nil, fmt.Errorf("load group %s: %w", id, err)

@@ -81,6 +81,8 @@ type Config struct {
 	RuntimeFileSystem vfs.FS
 	RuntimeDirectory  string
 	BootID            string
+	// IsCopy means that the metadata was copied since its last use. Open records that durably.
+	IsCopy bool
 	// RetainedEntryCount is the number of applied entries that truncation keeps, if they are small. Zero selects the default.
 	RetainedEntryCount uint64
 	// IsTruncationSuspended, unless nil, reports whether group must keep its whole log.

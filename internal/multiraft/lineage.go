@@ -43,9 +43,13 @@ type lineageState struct {
 	saved chan struct{}
 }
 
+func (g *Group) mayHaveLaterLineage() bool {
+	return g.getState() == StateUnconfirmed || g.isTentative.Load()
+}
+
 // setLineage publishes row and queues its write.
 func (g *Group) setLineage(row lineageRow) {
-	state := &lineageState{lineageRow: row, isUnconfirmed: g.getState() == StateUnconfirmed, saved: make(chan struct{})}
+	state := &lineageState{lineageRow: row, isUnconfirmed: g.mayHaveLaterLineage(), saved: make(chan struct{})}
 	g.lineage.Store(state)
 	g.host.writer.submit(logWrite{group: g, lineage: state})
 }
@@ -72,6 +76,9 @@ func (g *Group) recordLineage(node cluster.NodeID, expected, lineage uint64) {
 // probeWithLineage probes node, after which each of the two replicas has recorded the lineage of the other.
 // The lineage of an unconfirmed replica replaces no record other than its token.
 func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fenceTerm uint64) (*probeAnswer, error) {
+	if g.isTentative.Load() {
+		return g.host.probe(ctx, node, probeRequest{Group: g.id})
+	}
 	var observedRecord uint64
 	// The first probe reads the record, and the second replaces it.
 	for range 2 {
@@ -103,7 +110,7 @@ func (g *Group) probeWithLineage(ctx context.Context, node cluster.NodeID, fence
 // registerWithMembers exchanges lineages with every other member in the background, so that any of them can confirm
 // this replica after a crash. It also drops the records of former members.
 func (g *Group) registerWithMembers() {
-	if g.getState() == StateUnconfirmed {
+	if g.mayHaveLaterLineage() {
 		return
 	}
 	membership, state := g.storage.membership, g.lineage.Load()

@@ -108,7 +108,13 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 			return err
 		}
 	}
+	state := max(check.decode(), StateChecking)
 	switch {
+	case config.IsCopy:
+		if err := recordCopiedLog(config.Metadata, batch, group); err != nil {
+			return err
+		}
+		state = max(state, StateCopied)
 	case check != nil || isRolledBack:
 	case lineage != nil && (isMatched || lineage.Token.IsSealed):
 		if lineage.ID == 0 || !isMatched {
@@ -116,7 +122,6 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 		}
 		return setRow(batch, group, rowLineage, lineage)
 	}
-	state := max(check.decode(), StateChecking)
 	if isRolledBack {
 		state = max(state, StateRolledBack)
 	}

@@ -35,7 +35,7 @@ type probeAnswer struct {
 	Term       uint64             `cbor:"1,keyasint,omitempty"`
 	Last       EntryID            `cbor:"2,keyasint"`
 	Membership cluster.Membership `cbor:"3,keyasint"`
-	// IsRolledBack means that the replica is known to have forgotten writes and has not caught up.
+	// IsRolledBack means that the replica has forgotten writes and has not caught up, or is in StateCopied.
 	IsRolledBack bool `cbor:"4,keyasint,omitempty"`
 	// IsFenced means that the replica accepts no further entry from a leader of a term below the request's FenceTerm.
 	IsFenced bool `cbor:"5,keyasint,omitempty"`
@@ -53,6 +53,8 @@ type probeAnswer struct {
 	Applied EntryID `cbor:"11,keyasint"`
 	// History is the replica's if the request has one.
 	History *appliedHistory `cbor:"12,keyasint,omitempty"`
+	// IsCopy means that the replica was copied, and that its log has not changed since.
+	IsCopy bool `cbor:"160,keyasint,omitempty" since:"4"`
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
@@ -115,9 +117,9 @@ func (h *Host) handleProbe(ctx context.Context, from cluster.NodeID, request *pr
 		isFenced := request.FenceTerm != 0 && group.advanceTerm(request.FenceTerm)
 		return &probeAnswer{
 			Term: group.storage.state.Term, Last: group.storage.state.Last, Membership: group.storage.membership,
-			IsRolledBack: group.getState().IsRolledBack(), IsFenced: isFenced, IsStopping: h.isStopping.Load(),
+			IsRolledBack: group.getState() >= StateCopied, IsFenced: isFenced, IsStopping: h.isStopping.Load(),
 			RemovedGeneration: group.replica.Generation() - 1, Placement: h.getPlacement(request.Group), Applied: group.storage.applied,
-			History: history,
+			History: history, IsCopy: group.hasCopiedLog(),
 		}
 	})
 	if err != nil || lineage == nil {

@@ -23,6 +23,7 @@ const (
 	rowInstall    = 'i' // installRow; present between the two steps of a snapshot's installation
 	rowLineage    = 'l' // lineageRow
 	rowMembership = 'm' // cluster.Membership at the applied index
+	rowCopiedLog  = 'o' // EntryID at the end of the log when a start last found a copied directory
 	rowReplica    = 'r' // cluster.ReplicaID; present exactly while the replica exists
 	rowSnapshot   = 's' // index of the latest installed snapshot
 	rowTruncated  = 't' // EntryID of the entry before the first one in the log

@@ -10,6 +10,9 @@ const (
 	StateUnconfirmed
 	// StateChecking means that the replica runs the full check.
 	StateChecking
+	// StateCopied means that the data directory is a copy. The replica continues in StateChecking if every other voter
+	// answers as a copy too, and in StateRolledBack otherwise.
+	StateCopied
 	// StateRolledBack means that the replica has forgotten synced writes, and grants no vote until a leader has caught it up.
 	StateRolledBack
 	// StateQuarantined means that the replica has lost its writes to corrupt metadata, and must be replaced.
@@ -45,12 +48,13 @@ type checkRow struct {
 	IsDiverged       bool `cbor:"3,keyasint,omitempty"`
 	IsRecoverySource bool `cbor:"4,keyasint,omitempty"`
 	IsOutdated       bool `cbor:"5,keyasint,omitempty"`
+	IsCopied         bool `cbor:"160,keyasint,omitempty"`
 }
 
 func (s StartupState) encode() checkRow {
 	return checkRow{
 		IsRolledBack: s.IsRolledBack(), IsQuarantined: s == StateQuarantined, IsDiverged: s.IsDiverged(),
-		IsRecoverySource: s.IsRecoverySource(), IsOutdated: s.IsOutdated(),
+		IsRecoverySource: s.IsRecoverySource(), IsOutdated: s.IsOutdated(), IsCopied: s == StateCopied,
 	}
 }
 
@@ -71,6 +75,8 @@ func (r *checkRow) decode() StartupState {
 		return StateQuarantined
 	case r.IsRolledBack:
 		return StateRolledBack
+	case r.IsCopied:
+		return StateCopied
 	}
 	return StateChecking
 }

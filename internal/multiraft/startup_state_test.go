@@ -11,7 +11,7 @@ import (
 
 func TestStartupStatesKeepTheirStoredForm(t *testing.T) {
 	for state, expected := range map[StartupState]string{
-		StateChecking: "a0", StateRolledBack: "a101f5", StateQuarantined: "a201f502f5", StateDiverged: "a201f503f5",
+		StateChecking: "a0", StateCopied: "a118a0f5", StateRolledBack: "a101f5", StateQuarantined: "a201f502f5", StateDiverged: "a201f503f5",
 		StateOutdated: "a301f503f505f5", StateDivergedSource: "a301f503f504f5", StateOutdatedSource: "a401f503f504f505f5",
 	} {
 		row := state.encode()

@@ -31,6 +31,8 @@ type surveyResult struct {
 	isFenceRequired bool
 	// isMembershipObsolete means that the group has removed a voter of the newest membership that any answer names.
 	isMembershipObsolete bool
+	// hasOriginalVoter means that a voter of a replica in StateCopied is no copy, or was wiped.
+	hasOriginalVoter bool
 	// isVoter is whether this replica votes in the newest membership.
 	isVoter bool
 	term    uint64
@@ -59,6 +61,8 @@ type survey struct {
 	hasFailed map[cluster.NodeID]bool
 	// fenceTerm is zero until a round of probes ends with isFenceRequired.
 	fenceTerm uint64
+	// isCopied means that the replica is in StateCopied.
+	isCopied bool
 }
 
 func (g *Group) newSurvey(membership cluster.Membership) *survey {
@@ -204,6 +208,9 @@ func (s *survey) summarize() surveyResult {
 		s.checkVoterSet(voters, &result)
 	}
 	s.checkMembership(&result)
+	if s.isCopied {
+		s.checkCopies(&result)
+	}
 	result.hasPendingVoter = result.isVoter && slices.ContainsFunc(slices.Concat(s.membership.Voters, s.membership.OutgoingVoters), s.isPending)
 	slices.Sort(result.awaitedNodes)
 	result.awaitedNodes = slices.Compact(result.awaitedNodes)

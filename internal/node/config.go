@@ -54,6 +54,8 @@ type Environment struct {
 	Network, ServerNetwork                transport.Network
 	MetadataFileSystem, RuntimeFileSystem vfs.FS
 	BodyFileSystem                        disk.FileSystem
+	// ReadBirthTime returns the creation time of a file of MetadataFileSystem, or errors.ErrUnsupported.
+	ReadBirthTime func(path string) (time.Time, error)
 	// BootID changes whenever the machine restarts.
 	BootID string
 	// OnFatalError is called when the metadata disk fails. It must not return.

@@ -223,7 +223,7 @@ func (n *Node) openStorage() (err error) {
 		OnEntriesAccepted:      n.Space.RecordEntries,
 		LacksSpace:             n.Space.LacksSpace,
 		DelaysSnapshots:        func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
-		RuntimeFileSystem:      n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory,
+		RuntimeFileSystem:      n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory, IsCopy: n.isMetadataCopied(),
 		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount, IsTruncationSuspended: n.isTruncationSuspended,
 		Logger: config.Logger, OnFatalError: n.environment.OnFatalError,
 	})
@@ -231,6 +231,7 @@ func (n *Node) openStorage() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.Host.Close)
+	n.startOriginRenewals()
 	n.Repair.Start(n.Host)
 	n.deferClose(n.Repair.Close)
 	n.Replicas = replica.Start(replica.Config{

@@ -5,6 +5,7 @@ func listStartupGuards() []guard {
 		lineagePath    = "internal/multiraft/lineage.go"
 		divergencePath = "internal/multiraft/divergence.go"
 		markerPath     = "internal/multiraft/marker.go"
+		copyPath       = "internal/multiraft/copy.go"
 		surveyPath     = "internal/multiraft/survey.go"
 	)
 	oldMarker := nameScenario("TestOldMarkerDoesNotValidateAnOldDisk")
@@ -37,7 +38,7 @@ func listStartupGuards() []guard {
 			namePackageTest("multiraft", "TestGroupStopsWhenAVoterHasEntriesThatItsLeaderLacks/6")},
 		{"I6", "a candidate's term is durable before it asks for votes", "internal/multiraft/ready.go", "message.GetType() == raftpb.MsgVote", "false",
 			namePackageTest("multiraft", "TestCandidateRequestsNoVoteBeforeItsTermIsDurable")},
-		{"I6", "a peer admits one process of a node", "internal/network/transport/holder.go", "if isEnforced && (", "if false && (",
+		{"I6", "a peer admits one process of a node", "internal/network/transport/holder.go", "if isEnforced && ", "if false && ",
 			nameScenario("TestOldCopyOfAMovedNodeIsRefused")},
 		{"I6", "the record of a holder is durable", "internal/multiraft/holder.go", "h.config.Endpoint.RestoreHolder(node, holder)", "",
 			nameScenario("TestReplacedProcessElectsNoLeaderAfterItsPeerRestarts")},
@@ -45,6 +46,12 @@ func listStartupGuards() []guard {
 			namePackageTest("network/transport", "TestSuccessorEndsTheCallsOfThePreviousHolder")},
 		{"I6", "no gateway confirms a read with a replaced process", "internal/multiraft/term.go", " && len(g.restartedVoters) == 0", "",
 			namePackageTest("multiraft", "TestLeaderConfirmsItsOwnReadsAfterAVoterChangesItsLineage")},
+		{"I6", "a copy is rolled back beside an original", copyPath, " && !result.hasOriginalVoter", "",
+			nameScenario("TestMajorityOfCopiesBesideAnOriginalNeedsARecovery/intact")},
+		{"P5", "copies of all voters need no recovery", "internal/multiraft/probe.go", "IsCopy: group.hasCopiedLog()", "IsCopy: group.getState() == StateCopied",
+			nameScenario("TestClusterThatIsMovedByCopyingServes")},
+		{"P5", "a copy claims its node ID only with enough answers", lineagePath, "if g.isTentative.Load() {", "if false {",
+			nameScenario("TestCopyDoesNotEvictANodeThatOneMemberCannotReach")},
 		{"I6", "a start consumes its token", markerPath, "drawLineageID()", "lineage.Token.Lineage",
 			nameScenario("TestCopyOfACleanlyStoppedDiskStartsOnlyOnce")},
 		{"I6", "a marker does not bypass a token", markerPath, "if lineage.ID == 0 || !isMatched {",

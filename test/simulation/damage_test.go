@@ -98,7 +98,7 @@ func (f *fault) restoreVolumes(image simcluster.Disks) {
 	if f.random.IntN(2) == 0 {
 		f.target.CutPower(0)
 	}
-	f.target.RestoreImage(image)
+	f.target.RestoreImage(choose(f.random, image, image.CopyFiles()))
 }
 
 func (f *fault) wipeDisks() {
@@ -163,7 +163,8 @@ func (f *fault) damageMetadataFile(pattern *regexp.Regexp) {
 		return
 	}
 	f.drawCrash()(f.target)
-	image := simcluster.Disks{Metadata: f.target.CaptureImage().Metadata}
+	image := f.target.CaptureImage()
+	image.Bodies = nil
 	paths := listMetadataFiles(image.Metadata, pattern)
 	if len(paths) == 0 {
 		return

@@ -34,7 +34,8 @@ func (f *fault) runCopyOfNode() {
 	}
 	f.overrides.nodeNames.Store(copied, original.Name)
 	f.cluster.Logf("%s is a copy of %s", copied, original)
-	copied.RestoreImage(original.CaptureImage())
+	image := original.CaptureImage()
+	copied.RestoreImage(choose(f.random, image, image.CopyFiles()))
 	// A failed start is also the exit error.
 	_ = copied.Start()
 	f.sleepHalfOfRemainingTime()

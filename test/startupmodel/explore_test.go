@@ -25,6 +25,10 @@ type faults struct {
 	isRestoredTogether bool
 	// hasMarkerCopies and hasMemoryImages also restore the marker that belongs to the copy.
 	hasMarkerCopies, hasMemoryImages bool
+	// hasFileCopies restores from files, and lets a restored pair have the only copies of the latest write.
+	hasFileCopies bool
+	// isMoved begins with a copy of every voter's files on another machine.
+	isMoved bool
 	// isLastVoterReachable sets model.areAllReachable.
 	isLastVoterReachable bool
 	// The remaining fields apply to restoredVoters. A live copy is a snapshot of a running voter's disk.
@@ -79,7 +83,7 @@ func (e *explorer) addProcessActions(index uint8) {
 		return !e.isRestoredTogether && isStopped() && v.image != disk{} && (e.isRestored[index] || countTrue(e.isRestored) == 0)
 	}, func() {
 		v.disk, v.image, e.isRestored[index] = v.image, v.disk, true
-		e.restoreMarkers(v)
+		e.finishRestore(v)
 	})
 	if e.hasSecondRuntimeDirectory {
 		e.addAction(fmt.Sprintf("%d changes its runtime directory", index), isStopped, func() { v.markers[0], v.markers[1] = v.markers[1], v.markers[0] })
@@ -91,8 +95,9 @@ func (e *explorer) addProcessActions(index uint8) {
 	}
 }
 
-func (e *explorer) restoreMarkers(voters ...*voter) {
+func (e *explorer) finishRestore(voters ...*voter) {
 	for _, v := range voters {
+		v.disk.isUndetectedCopy = v.disk.isUndetectedCopy || e.hasFileCopies
 		if e.hasMarkerCopies || e.hasMemoryImages {
 			e.restoreMarker(v, e.hasMemoryImages)
 		}
@@ -110,12 +115,13 @@ func newExplorer(bounds faults, removedRule rule) *explorer {
 	e.addAction("the delayed probe arrives", func() bool { return e.delayedRequest.lineage != 0 }, e.deliverDelayedRequest)
 	first, second := &e.voters[0], &e.voters[1]
 	e.addAction("0 and 1 are restored", func() bool {
-		return e.isRestoredTogether && e.remainingStops > 0 && first.image != disk{} && second.image != disk{} && e.voters[2].disk.hasLatestWrite
+		return e.isRestoredTogether && e.remainingStops > 0 && first.image != disk{} && second.image != disk{} &&
+			(e.voters[2].disk.hasLatestWrite || e.hasFileCopies)
 	}, func() {
 		e.stopVoter(0, true)
 		e.stopVoter(1, true)
 		first.disk, second.disk, first.image, second.image, e.remainingStops = first.image, second.image, disk{}, disk{}, 0
-		e.restoreMarkers(first, second)
+		e.finishRestore(first, second)
 	})
 	return e
 }
@@ -124,6 +130,7 @@ func newExplorer(bounds faults, removedRule rule) *explorer {
 const (
 	violationLostWrite   = "an acknowledged write is lost"
 	violationDeadlock    = "with every voter running, the group neither heals nor is offered a recovery"
+	violationMoveStops   = "a group whose voters were all moved needs a recovery"
 	violationCrashWaits  = "a crashed process waits for the absent voter"
 	violationPairWaits   = "two voters that stopped together wait for the absent voter"
 	violationRebootWaits = "a clean reboot waits for the absent voter"
@@ -131,7 +138,7 @@ const (
 
 // runWithoutFaults starts the voters at indexes and lets them exchange probes. It reports whether all become active.
 func runWithoutFaults(m *model, indexes ...uint8) bool {
-	// A voter may need one round each for a failed confirmation, for its full check and for a leader.
+	// A voter may need one round each for a failed confirmation or the detection of originals, for its full check and for a leader.
 	const roundCount = 3
 	for _, index := range indexes {
 		if !m.voters[index].isRunning {
@@ -151,12 +158,14 @@ func runWithoutFaults(m *model, indexes ...uint8) bool {
 	return !slices.ContainsFunc(indexes, func(index uint8) bool { return !m.voters[index].isActive() })
 }
 
-func findViolation(m *model) string {
+func findViolation(m *model, isMoved bool) string {
 	if m.isWriteLost {
 		return violationLostWrite
 	}
 	trial := *m
-	if !runWithoutFaults(&trial, 0, 1, 2) && !trial.isRecoveryPlanned() {
+	if isHealed := runWithoutFaults(&trial, 0, 1, 2); !isHealed && isMoved {
+		return violationMoveStops
+	} else if !isHealed && !trial.isRecoveryPlanned() {
 		return violationDeadlock
 	}
 	// The remaining properties need voter 2 to be absent.
@@ -192,11 +201,16 @@ func exploreStates(bounds faults, removedRule rule) (stateCount int, violation, 
 	}
 	e := newExplorer(bounds, removedRule)
 	visits := []visit{{state: makeInitialState(bounds.stopCount)}}
+	for index := 0; bounds.isMoved && index < voterCount; index++ {
+		moved := &visits[0].voters[index]
+		*moved = voter{disk: moved.disk}
+		moved.disk.isUndetectedCopy = true
+	}
 	isSeen := map[state]bool{visits[0].state: true}
 	for index := int32(0); int(index) < len(visits); index++ {
 		current := visits[index].state
 		e.state = current
-		if violation = findViolation(&e.model); violation != "" {
+		if violation = findViolation(&e.model, bounds.isMoved); violation != "" {
 			var names []string
 			for ; index > 0; index = visits[index].parentIndex {
 				names = append(names, e.actions[visits[index].actionIndex].name)
@@ -234,6 +248,9 @@ var (
 	restoredPair    = faults{stopCount: 3, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true}
 	markerCopies    = faults{stopCount: 2, stoppedVoters: allVoters, restoredVoters: firstVoter, hasLiveCopies: true, hasMarkerCopies: true}
 	pairWithMarkers = faults{stopCount: 2, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true, hasLiveCopies: true, hasMarkerCopies: true}
+	fileCopies      = faults{stopCount: 2, stoppedVoters: twoVoters, restoredVoters: firstVoter, hasLiveCopies: true, hasFileCopies: true, hasUnmarkedSyncs: true}
+	pairFromFiles   = faults{stopCount: 2, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true, hasLiveCopies: true, hasFileCopies: true}
+	movedVoters     = faults{stopCount: 1, stoppedVoters: allVoters, isMoved: true}
 	pairInMemory    = faults{
 		stopCount: 1, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true, hasLiveCopies: true, hasMemoryImages: true,
 		hasOnlyCrashes: true, isLastVoterReachable: true,
@@ -245,6 +262,7 @@ func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
 		"old markers": oldMarkers, "unmarked syncs": unmarkedSyncs, "delayed requests": delayedRequests,
 		"restores in turn": restoresInTurn, "restored pair": restoredPair, "crash loop": crashLoop,
 		"marker copies": markerCopies, "pair with markers": pairWithMarkers, "pair of memory images": pairInMemory,
+		"file copies": fileCopies, "pair from files": pairFromFiles, "moved voters": movedVoters,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bounds.stopCount += uint8(*extraStopCount)
@@ -277,6 +295,9 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		ruleAwaitBothPeers:    {oldMarkers, violationLostWrite},
 		ruleTokenEndsMarker:   {oldMarkers, violationLostWrite},
 		ruleRecoverRolledBack: {restoredPair, violationDeadlock},
+		ruleCopyIsRolledBack:  {pairFromFiles, violationLostWrite},
+		ruleCopiesSuffice:     {movedVoters, violationMoveStops},
+		ruleCopyUntilAppend:   {movedVoters, violationMoveStops},
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			stateCount, violation, trace := exploreStates(expected.bounds, removedRule)

@@ -7,7 +7,8 @@ import (
 )
 
 // This model has two processes with copies of one voter's disk, each in its full check, and that voter's two peers.
-// The processes have any epochs, and a peer may crash at any time.
+// The processes have any epochs, and a peer may crash at any time. Its return to the pinned process, once a later
+// holder without a pin has ended, is the same step.
 
 const (
 	ruleRisingEpoch   rule = "a holder yields only to a higher epoch"

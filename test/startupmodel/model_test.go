@@ -26,6 +26,9 @@ const (
 	ruleAwaitBothPeers    rule = "a full check awaits both peers"
 	ruleTokenEndsMarker   rule = "a marker does not bypass a token"
 	ruleRecoverRolledBack rule = "recovery does not count rolled-back voters"
+	ruleCopyIsRolledBack  rule = "a copy is rolled back beside an original"
+	ruleCopiesSuffice     rule = "the full check suffices if all voters are copies"
+	ruleCopyUntilAppend   rule = "a voter answers as a copy until its log changes"
 )
 
 // position is a sync position. The zero value is an absent marker.
@@ -44,6 +47,10 @@ type disk struct {
 	// isChecking means that the full check is scheduled or running.
 	isChecking, isRolledBack bool
 	hasLatestWrite           bool
+	// isUndetectedCopy means that the origin file does not match. isCopied is StateCopied.
+	isUndetectedCopy, isCopied bool
+	// hasCopiedLog means that the log has not changed since a start found a copy.
+	hasCopiedLog bool
 }
 
 // process is the state that a crash discards.
@@ -51,6 +58,7 @@ type process struct {
 	isRunning, isUnconfirmed bool
 	isAnswered               [voterCount]bool
 	hasConfirmation          bool
+	hasSeenOriginal          bool
 	// hasSeenLatestWrite means that an answer has named the latest write. It outlasts a confirmation.
 	hasSeenLatestWrite bool
 	plannedToken       token
@@ -128,6 +136,11 @@ func (m *model) startVoter(index uint8, isMarked bool) {
 		v.markers[0] = d.position
 	}
 	v.process = process{isRunning: true, isUnconfirmed: m.hasRule(ruleConfirmMarker) || d.token.lineage != 0}
+	if d.isUndetectedCopy && m.hasRule(ruleCopyIsRolledBack) {
+		d.isChecking, d.isCopied, d.hasCopiedLog = true, true, true
+	}
+	// The origin file is replaced after the sync of this start.
+	d.isUndetectedCopy = d.isUndetectedCopy && !isMarked
 	switch {
 	case d.isChecking || d.isRolledBack || !isMatched && !d.token.isSealed:
 		m.beginFullCheck(v)
@@ -176,10 +189,15 @@ func (m *model) deliverDelayedRequest() {
 // probeVoter corresponds to probeWithLineage and survey.record.
 func (m *model) probeVoter(from, to uint8) {
 	sender, receiver := &m.voters[from], &m.voters[to]
+	if sender.disk.isCopied {
+		isCopy := receiver.disk.isCopied || receiver.disk.hasCopiedLog && m.hasRule(ruleCopyUntilAppend)
+		sender.isAnswered[to], sender.hasSeenOriginal = true, sender.hasSeenOriginal || !isCopy
+		return
+	}
 	if !sender.disk.isChecking || m.hasRule(ruleRegisterInCheck) {
 		m.recordLineage(m.makeRequest(from, to))
 	}
-	if !receiver.isUnconfirmed {
+	if !receiver.isUnconfirmed && !receiver.disk.isCopied {
 		m.recordLineage(m.makeRequest(to, from))
 	}
 	sender.isAnswered[to] = !sender.isActive()
@@ -213,11 +231,16 @@ func (m *model) advanceCheck(index uint8) {
 		v.disk.token, v.process = token{}, process{isRunning: true, hasSeenLatestWrite: v.hasSeenLatestWrite}
 		v.syncDisk(true)
 	case !v.hasAllAnswers() && (m.hasRule(ruleAwaitBothPeers) || countTrue(v.isAnswered) == 0):
+	case v.disk.isCopied:
+		v.disk.isCopied, v.disk.isRolledBack = false, v.disk.isRolledBack || v.hasSeenOriginal || !m.hasRule(ruleCopiesSuffice)
+		m.beginFullCheck(v)
+		v.syncDisk(true)
 	case v.isUnconfirmed:
 		m.beginFullCheck(v)
 		v.syncDisk(true)
 	case !v.disk.isRolledBack || m.countVoters((*voter).isActive) == voterCount-1:
 		v.disk.hasLatestWrite = v.disk.hasLatestWrite || v.hasSeenLatestWrite
+		v.disk.hasCopiedLog = v.disk.hasCopiedLog && !v.disk.isRolledBack
 		v.disk.isChecking, v.disk.isRolledBack, v.process = false, false, process{isRunning: true}
 		v.syncDisk(true)
 	}
@@ -260,6 +283,7 @@ func (m *model) commitWrite(first, second uint8) {
 		v := &m.voters[index]
 		v.image.hasLatestWrite, v.hasSeenLatestWrite = false, false
 		if v.disk.hasLatestWrite = index == first || index == second; v.disk.hasLatestWrite {
+			v.disk.hasCopiedLog = false
 			v.syncDisk(true)
 		}
 	}

@@ -55,8 +55,12 @@ type refusedProcess struct {
 	isHolderAnswering bool
 }
 
-// isStopRequired reports whether r gets a Refusal. A holder that is not pinned stops only a process that started after it.
+// isStopRequired reports whether r gets a Refusal. A holder that is not pinned stops only a process that started after it,
+// and never the pinned one.
 func (r *refusedProcess) isStopRequired(holder, pinned Holder) bool {
+	if r.Process == pinned.Process {
+		return false
+	}
 	return holder == pinned || !r.canReplace(pinned, true) || r.isHolderAnswering && r.Epoch > holder.Epoch
 }
 
@@ -158,7 +162,9 @@ func (h *holderTable) admit(c *connection, node cluster.NodeID, claim Holder, is
 	if previous = h.holders[node]; previous.Process != claim.Process {
 		// A holder that is not pinned may itself be an outdated copy, so it excludes a process only while it answers.
 		hasHolderEnded := previous.Process == 0 || isUnreachable || claim.Address == previous.Address
-		if isEnforced && (!hasHolderEnded || !claim.canReplace(h.pinned[node], true)) {
+		// No start-up check has counted on a holder that was never pinned.
+		isPinnedAgain := isUnreachable && claim.Process == h.pinned[node].Process
+		if isEnforced && !isPinnedAgain && (!hasHolderEnded || !claim.canReplace(h.pinned[node], true)) {
 			if refused := h.refused[node]; refused == nil || refused.Process != claim.Process {
 				h.refused[node] = &refusedProcess{Holder: claim, refusalTime: time.Now()}
 			}

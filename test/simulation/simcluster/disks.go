@@ -3,6 +3,7 @@ package simcluster
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +24,14 @@ type Disks struct {
 	// Metadata holds DataDirectory, and Bodies every body directory.
 	Metadata *vfs.MemFS
 	Bodies   *disktest.FileSystem
+	// birthTime is that of every file of Metadata.
+	birthTime time.Time
+}
+
+// CopyFiles returns d as a tool such as cp or tar restores it. Without it, an image is a snapshot of the volumes.
+func (d Disks) CopyFiles() Disks {
+	d.birthTime = time.Unix(0, rand.Int64())
+	return d
 }
 
 // NewDisks returns empty disks.
@@ -30,15 +39,16 @@ func NewDisks() Disks { return Disks{Metadata: vfs.NewCrashableMem(), Bodies: di
 
 // clone returns a durable copy of everything that was written.
 func (d Disks) clone() Disks {
-	return Disks{Metadata: cloneFileSystem(d.Metadata), Bodies: d.Bodies.Clone()}
+	return Disks{Metadata: cloneFileSystem(d.Metadata), Bodies: d.Bodies.Clone(), birthTime: d.birthTime}
 }
 
 // cloneAfterPowerLoss returns a copy in which each unsynced block and directory entry survives with
 // probability unsyncedPercent/100.
 func (d Disks) cloneAfterPowerLoss(seed uint64, unsyncedPercent int) Disks {
 	return Disks{
-		Metadata: d.Metadata.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))}),
-		Bodies:   d.Bodies.CrashClone(seed, unsyncedPercent),
+		Metadata:  d.Metadata.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))}),
+		Bodies:    d.Bodies.CrashClone(seed, unsyncedPercent),
+		birthTime: d.birthTime,
 	}
 }
 

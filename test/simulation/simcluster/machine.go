@@ -178,7 +178,7 @@ func (m *Machine) RestoreImage(image Disks) {
 	m.killLocked()
 	m.cluster.Logf("replace disks of %s: metadata %t, bodies %t", m, image.Metadata != nil, image.Bodies != nil)
 	if image.Metadata != nil {
-		m.disks.Metadata = cloneFileSystem(image.Metadata)
+		m.disks.Metadata, m.disks.birthTime = cloneFileSystem(image.Metadata), image.birthTime
 	}
 	if image.Bodies != nil {
 		m.disks.Bodies = image.Bodies.Clone()

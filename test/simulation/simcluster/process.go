@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -38,10 +39,12 @@ func newProcessLocked(m *Machine) *process {
 	p := &process{machine: m, done: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	m.disks.Bodies.SetInjector(func(operation disktest.Operation, path string) error { return p.inject(VolumeBodies, operation, path) })
+	birthTime := m.disks.birthTime
 	p.environment = node.Environment{
 		Network: m.host, ServerNetwork: m.host, BodyFileSystem: m.disks.Bodies, BootID: strconv.Itoa(m.Index) + "-" + strconv.Itoa(m.bootCount),
 		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, metadataVolume{m.disks.Metadata, p}),
 		RuntimeFileSystem:  p.wrapFileSystem(VolumeRuntime, m.runtime),
+		ReadBirthTime:      func(string) (time.Time, error) { return birthTime, nil },
 		ExitProcess:        func(err error) { m.recordExit(p, err) },
 		OnFatalError: func(err error) {
 			m.recordExit(p, err)

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
+)
+
+// The origin file in the metadata directory names its own birth time, which no copy of it has. It is replaced regularly,
+// because a restore may write into the existing file, or skip one that has not changed.
+const (
+	originFileName      = "origin"
+	originFormat        = "kavrel-origin-1 %d\n"
+	originRenewalPeriod = time.Minute
+	maxOriginFileBytes  = 64
+)
+
+// originFile is the origin file of one metadata directory.
+type originFile struct {
+	fileSystem    vfs.FS
+	directory     string
+	readBirthTime func(path string) (time.Time, error)
+}
+
+func (n *Node) getOriginFile(directoryName string) originFile {
+	return originFile{n.environment.MetadataFileSystem, n.getDataPath(directoryName), n.environment.ReadBirthTime}
+}
+
+func (o originFile) getPath() string { return o.fileSystem.PathJoin(o.directory, originFileName) }
+
+// isCopy is false without evidence, as for an absent or unreadable file.
+func (o originFile) isCopy() bool {
+	file, err := o.fileSystem.Open(o.getPath())
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var recordedUnixNano int64
+	_, scanErr := fmt.Fscanf(io.LimitReader(file, maxOriginFileBytes), originFormat, &recordedUnixNano)
+	birthTime, err := o.readBirthTime(o.getPath())
+	return scanErr == nil && err == nil && birthTime.UnixNano() != recordedUnixNano
+}
+
+// renew replaces the file atomically, so a crash leaves one that matches. Without birth times, the new one is empty.
+func (o originFile) renew() error {
+	temporaryPath := o.getPath() + ".new"
+	file, err := o.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	birthTime, err := o.readBirthTime(temporaryPath)
+	if err == nil {
+		_, err = fmt.Fprintf(file, originFormat, birthTime.UnixNano())
+	} else if errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(o.fileSystem.Rename(temporaryPath, o.getPath()), metastore.SyncDirectory(o.fileSystem, o.directory))
+}
+
+// isMetadataCopied reports whether the metadata directory was copied since the node last ran.
+func (n *Node) isMetadataCopied() bool {
+	isCopy := n.getOriginFile(metadataDirectoryName).isCopy()
+	if isCopy {
+		n.config.Logger.Warn("the data directory is a copy; beside voters that are not, its replicas will not vote until they have caught up")
+	}
+	return isCopy
+}
+
+// startOriginRenewals follows multiraft.Open, which has recorded the result of isMetadataCopied.
+func (n *Node) startOriginRenewals() {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	n.deferClose(func() {
+		cancel()
+		<-ended
+	})
+	mapChanged := n.renewOriginFile()
+	go func() {
+		defer close(ended)
+		for ; ; mapChanged = n.renewOriginFile() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-mapChanged:
+			case <-time.After(originRenewalPeriod):
+			}
+		}
+	}()
+}
+
+// renewOriginFile only logs a failure, because the node can run without the file. Below cluster.Version4 it writes
+// none, and returns the channel of the map's next change.
+func (n *Node) renewOriginFile() <-chan struct{} {
+	if clusterMap, changed := n.Control.WatchMap(); clusterMap == nil || clusterMap.ClusterVersion < cluster.Version4 {
+		return changed
+	}
+	if err := n.getOriginFile(metadataDirectoryName).renew(); err != nil {
+		n.config.Logger.Warn("could not replace the file that detects a copy of the data directory", "error", err)
+	}
+	return nil
+}
