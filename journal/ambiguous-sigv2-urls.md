@@ -1,0 +1,31 @@
+# Ambiguous SigV2 URLs need a key option
+
+## Problem
+
+Three kinds of SigV2 URL have the same signature as another request, so no server can tell which one was meant:
+
+- A line feed in a signed metadata or tag value equals a further header.
+- `&versionId=` in a signed `response-*` value equals that parameter.
+- boto3 leaves `?legal-hold` and `?retention` out of the signature. Without the parameter, a URL for `put_object_legal_hold` overwrites the object.
+
+`bug-sigv2-url-reaches-other-objects.md` concluded that no fix exists. That holds only while those URLs are accepted.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse SigV2 unless a key enables it | boto3's default presigned GET and PUT, the commonest use, get 403. |
+| The same, but enable it for existing keys | The keys in use stay exposed. |
+| **Refuse the forms that a forgery must take** | A forged request has metadata or tags, has an override beside a version, or addresses a bucket with object lock. Plain GET and PUT keep working. |
+
+An honest URL of those forms is refused too, with a message that names SigV4. `key create --ambiguous-sigv2` accepts them for an application that cannot change.
+The root key has no such option. The refusal does not wait for cluster version 4, since it stores nothing; the option does.
+
+Object lock can be enabled while an upload's body arrives, so that check is repeated before the commit.
+
+An `&` in one override can still add a second override, which changes only the headers of the holder's own download. Refusing two overrides would break
+the usual pair of a type and a file name.
+
+## Tests
+
+`s3api.TestAmbiguousSigV2URLNeedsTheOptionOfItsKey`, `clients.TestBoto3PresignsAmbiguousRequestsOnlyWithSigV4OrTheKeyOption`, `scenarios.TestSlowSigV2PutIsRefusedIfItsBucketGetsObjectLock`.
