@@ -1,105 +1,65 @@
 package shard
 
 import (
-	"iter"
-	"math"
-	"math/bits"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const (
-	// dateCandidateCount is the number of bits in dateCandidates.usedSecondMask.
-	dateCandidateCount = 64
-	// maxTrackedUploadCount bounds the open uploads of a key that a write of that key reads and updates.
-	maxTrackedUploadCount = 16
+	// deletionSlotCount bounds the rows of tableDeletion.
+	deletionSlotCount = 4096
+	// maxRecordedAge is the age up to which a deleted version is recorded in tableDeletion.
+	maxRecordedAge = 7 * 24 * time.Hour
 )
 
-// dateCandidates holds the seconds, from the start of an upload, that can become the Last-Modified of its version.
-// Sync tools need the earliest, since they upload a file again only if it is newer than its object. Date conditions
-// need one that no other version of the key has had.
-type dateCandidates struct {
-	startUnixMilli int64
-	// usedSecondMask has bit i set if another version may have been dated i seconds after the start.
-	usedSecondMask uint64
+// deletionRow has the latest commit of a deleted version for the keys of one slot.
+type deletionRow struct {
+	_ struct{} `cbor:",toarray"`
+	// UnixMilli is for the key with KeyHash, which had the last deletion, and OtherUnixMilli for all other keys.
+	KeyHash                   uint64
+	UnixMilli, OtherUnixMilli int64
 }
 
-func (u *uploadRow) getDateCandidates() *dateCandidates {
-	return &dateCandidates{u.InitiatedUnixMilli, u.UsedSecondMask}
-}
-
-// newDateCandidates excludes every second that current, which may be nil, or an earlier version of its key can have had.
-func (t *transaction) newDateCandidates(startUnixMilli int64, current *versionRow) *dateCandidates {
-	latestUnixMilli := t.state.DeletedUnixMilli
-	if current != nil {
-		latestUnixMilli = max(latestUnixMilli, current.GetCommitUnixMilli())
+// findDeletionRow returns the row of the slot of n as if n had had its last deletion.
+func (t *transaction) findDeletionRow(n name) (key []byte, row deletionRow) {
+	keyHash := xxhash.Sum64String(n.key) ^ uint64(n.bucket)
+	key = tableDeletion.makeKey(t.shard, keyHash%deletionSlotCount)
+	if t.get(key, &row); row.KeyHash != keyHash {
+		row = deletionRow{KeyHash: keyHash, UnixMilli: row.OtherUnixMilli, OtherUnixMilli: max(row.UnixMilli, row.OtherUnixMilli)}
 	}
-	usedCount := max(latestUnixMilli/1000-startUnixMilli/1000+1, 0)
-	return &dateCandidates{startUnixMilli, 1<<usedCount - 1}
+	return key, row
 }
 
-// getSecondMask returns the bit of the date of row, or zero if row is nil, has no data or is dated outside the candidates.
-func (c *dateCandidates) getSecondMask(row *versionRow) uint64 {
-	if row == nil || row.IsDeleteMarker || row.ModifiedUnixMilli/1000 < c.startUnixMilli/1000 {
-		return 0
-	}
-	return 1 << (row.ModifiedUnixMilli/1000 - c.startUnixMilli/1000)
-}
-
-// selectDate returns the first unused time for a version that replaces current, or math.MaxInt64 if there is none.
-func (c *dateCandidates) selectDate(current *versionRow) (unixMilli int64) {
-	offset := bits.TrailingZeros64(^(c.usedSecondMask | c.getSecondMask(current)))
-	if offset == dateCandidateCount {
-		return math.MaxInt64
-	}
-	return max(c.startUnixMilli, (c.startUnixMilli/1000+int64(offset))*1000)
-}
-
-// getUploadDateCandidates returns the candidates for the version that upload makes in place of current, which may be nil.
-func (t *transaction) getUploadDateCandidates(upload *uploadRow, current *versionRow) *dateCandidates {
-	if !upload.IsTracked {
-		return t.newDateCandidates(upload.InitiatedUnixMilli, current)
-	}
-	return upload.getDateCandidates()
-}
-
-// scanNewestUploads yields at most maxTrackedUploadCount open uploads of n, newest first. They include every tracked one.
-func (t *transaction) scanNewestUploads(n name) iter.Seq2[int, *uploadRow] {
-	return func(yield func(index int, upload *uploadRow) bool) {
-		iterator := t.newIterator(tableUpload.makeNameKey(t.shard, n))
-		if iterator == nil {
-			return
-		}
-		for index, isValid := 0, iterator.Last(); isValid && index < maxTrackedUploadCount; index, isValid = index+1, iterator.Prev() {
-			if upload := new(uploadRow); !t.decode(iterator.Value(), upload) || !yield(index, upload) {
-				break
-			}
-		}
-		t.check(iterator.Close())
+// recordDeletion keeps a version of n that is being uploaded from being taken for version, which is being removed.
+func (t *transaction) recordDeletion(n name, version *versionRow) {
+	commitUnixMilli := version.GetCommitUnixMilli()
+	t.state.DeletedUnixMilli = max(t.state.DeletedUnixMilli, commitUnixMilli)
+	if t.state.Version >= cluster.Version4 && !version.IsDeleteMarker && t.command.UnixMilli-commitUnixMilli <= maxRecordedAge.Milliseconds() {
+		key, row := t.findDeletionRow(n)
+		row.UnixMilli = max(row.UnixMilli, commitUnixMilli)
+		t.set(key, &row)
 	}
 }
 
-// startDateTracking prepares upload, which is not stored yet, and ends the tracking of the upload that it displaces.
-func (t *transaction) startDateTracking(upload *uploadRow) {
-	upload.IsTracked = true
-	upload.UsedSecondMask = t.newDateCandidates(upload.InitiatedUnixMilli, t.findCurrent(t.name)).usedSecondMask
-	for index, older := range t.scanNewestUploads(t.name) {
-		if index == maxTrackedUploadCount-1 && older.IsTracked {
-			older.IsTracked = false
-			t.updateUpload(t.name, older)
-		}
+// dateAtUploadStart moves the date of row, which is that of its commit, to the start of its upload. Sync tools need that,
+// since they upload a file again only if it is newer than its object. Date conditions need a second that no other version
+// of the key has had, so the date is weak if a write of the key has overlapped the upload.
+func (t *transaction) dateAtUploadStart(write versionWrite, row *versionRow) {
+	unixMilli, usedUnixMilli := write.dates.startUnixMilli, t.state.DeletedUnixMilli
+	if usedUnixMilli/1000 >= unixMilli/1000 && t.command.UnixMilli-unixMilli/1000*1000 <= maxRecordedAge.Milliseconds() {
+		_, deletion := t.findDeletionRow(write.name)
+		usedUnixMilli = min(usedUnixMilli, deletion.UnixMilli)
 	}
-}
-
-// excludeDateFromUploads records the date of row, which is being replaced or removed, in the tracked uploads of n.
-func (t *transaction) excludeDateFromUploads(n name, row *versionRow) {
-	if t.state.Version < cluster.Version3 {
-		return
+	if write.current != nil {
+		usedUnixMilli = max(usedUnixMilli, write.current.GetCommitUnixMilli())
 	}
-	for _, upload := range t.scanNewestUploads(n) {
-		if mask := upload.getDateCandidates().getSecondMask(row); upload.IsTracked && mask&^upload.UsedSecondMask != 0 {
-			upload.UsedSecondMask |= mask
-			t.updateUpload(n, upload)
-		}
+	if usedUnixMilli/1000 == unixMilli/1000 {
+		unixMilli = (unixMilli/1000 + 1) * 1000
+	}
+	if unixMilli < row.ModifiedUnixMilli {
+		row.ModifiedUnixMilli, row.CompletedUnixMilli, row.IsDateWeak = unixMilli, row.ModifiedUnixMilli, usedUnixMilli/1000 >= unixMilli/1000
 	}
 }

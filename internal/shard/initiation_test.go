@@ -39,10 +39,11 @@ func TestMultipartVersionKeepsItsDateOverALaterWrite(t *testing.T) {
 	require.Equal(t, expected, f.completeAfterDelay("video", id).ModifiedUnixMilli)
 }
 
-func TestSlowPutIsDatedAtItsStartButAfterEveryEarlierVersion(t *testing.T) {
+func TestSlowPutOfVersion3IsDatedAfterEveryEarlierVersion(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
 		for transferSeconds, expectedOffset := range map[int64]int64{7: 3, 20: 1} {
 			f := newFixture(t)
+			f.version = cluster.Version3
 			expected := f.put("photo", 10).ModifiedUnixMilli/1000 + expectedOffset
 			if isDeleted {
 				f.delete("photo", 0)
@@ -58,7 +59,7 @@ func TestSlowPutIsDatedAtItsStartButAfterEveryEarlierVersion(t *testing.T) {
 	}
 }
 
-func TestMultipartVersionGetsTheFirstSecondThatNoOtherVersionHad(t *testing.T) {
+func TestMultipartVersionOfVersion3GetsTheFirstSecondThatNoOtherVersionHad(t *testing.T) {
 	for steps, expectedOffset := range map[string]int64{
 		"create put":                                1,
 		"create put delete":                         1,
@@ -73,6 +74,7 @@ func TestMultipartVersionGetsTheFirstSecondThatNoOtherVersionHad(t *testing.T) {
 	} {
 		for _, versioning := range []cluster.Versioning{cluster.VersioningOff, cluster.VersioningEnabled} {
 			f := newFixture(t)
+			f.version = cluster.Version3
 			f.setVersioning(versioning)
 			expected := f.now.Unix() + expectedOffset
 			var ids []object.UploadID
@@ -111,9 +113,10 @@ func TestRetentionAndExpiryCountFromTheCompletion(t *testing.T) {
 	}
 }
 
-func TestOverwriteUpdatesABoundedNumberOfUploads(t *testing.T) {
+func TestOverwriteOfVersion3UpdatesABoundedNumberOfUploads(t *testing.T) {
 	countChangedRows := func(uploadCount int) (changedCount int) {
 		f := newFixture(t)
+		f.version = cluster.Version3
 		for range uploadCount {
 			f.createUpload("video")
 		}

@@ -16,6 +16,8 @@ type table byte
 // Tables, with the fields of their keys. A name is a bucket ID followed by an escaped object key.
 // Each table has an element of tableDescriptors.
 const (
+	// tableDeletion maps (slot) to a deletionRow. It needs cluster.Version4.
+	tableDeletion table = 'T'
 	// tableAttempt maps (attempt ID) to an attemptRow.
 	tableAttempt table = 'a'
 	// tableBucket maps (bucket ID) to a bucketRow.

@@ -27,6 +27,7 @@ type tableDescriptor struct {
 
 // tableDescriptors has one element for each table.
 var tableDescriptors = map[table]tableDescriptor{
+	tableDeletion:   {description: "dates of deleted versions"},
 	tableAttempt:    {description: "pending writes"},
 	tableBucket:     {description: "bucket settings"},
 	tableChunk:      {description: "chunks"},

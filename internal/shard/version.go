@@ -129,7 +129,7 @@ func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epo
 func (t *transaction) removeVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
 	t.discardVersion(n, row, dueEpoch)
 	t.excludeDateFromUploads(n, row)
-	t.state.DeletedUnixMilli = max(t.state.DeletedUnixMilli, row.GetCommitUnixMilli())
+	t.recordDeletion(n, row)
 	if row.IsNoncurrent && row.HasVersionID {
 		return
 	}
@@ -194,14 +194,16 @@ func (t *transaction) completeVersion(write versionWrite, row *versionRow) *obje
 		row.Sequence = object.Sequence(t.allocateSequence())
 	}
 	row.HasVersionID = t.bucket.Versioning == cluster.VersioningEnabled
-	row.ModifiedUnixMilli, row.CompletedUnixMilli = max(t.command.UnixMilli, t.state.DeletedUnixMilli), 0
+	row.ModifiedUnixMilli, row.CompletedUnixMilli, row.IsDateWeak = max(t.command.UnixMilli, t.state.DeletedUnixMilli), 0, false
 	if t.state.Version >= cluster.Version2 && !row.IsDeleteMarker {
 		row.Attributes.Lock = row.Attributes.Lock.WithDefaultRetention(t.command.ObjectLock, time.UnixMilli(t.command.UnixMilli))
 	}
 	if write.current != nil {
 		row.ModifiedUnixMilli = max(row.ModifiedUnixMilli, write.current.GetCommitUnixMilli())
 	}
-	if write.dates != nil && t.state.Version >= cluster.Version3 {
+	if write.dates != nil && t.state.Version >= cluster.Version4 {
+		t.dateAtUploadStart(write, row)
+	} else if write.dates != nil && t.state.Version == cluster.Version3 {
 		if unixMilli := write.dates.selectDate(write.current); unixMilli < row.ModifiedUnixMilli {
 			row.ModifiedUnixMilli, row.CompletedUnixMilli = unixMilli, row.ModifiedUnixMilli
 		}

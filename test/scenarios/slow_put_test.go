@@ -14,6 +14,31 @@ import (
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
+func TestOverlappedSlowPutIsDatedAtItsStartAndMatchesNoOlderDate(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.createOtherBucket(0)
+		time.Sleep(time.Until(time.Now().Add(time.Second).Truncate(time.Second)))
+		finishPut := startIncompletePut(t, f, "/other/key", http.Header{}, []byte("content"))
+		readDate := func() string {
+			return f.newCall(http.MethodGet, "/other/key", "").requireAttempt(1, http.StatusOK).Header.Get("Last-Modified")
+		}
+		f.newCall(http.MethodPut, "/other/key", "first").requireAttempt(1, http.StatusOK)
+		dates := []string{readDate()}
+		time.Sleep(3 * time.Second)
+		f.newCall(http.MethodPut, "/other/key", "second").requireAttempt(1, http.StatusOK)
+		dates = append(dates, readDate())
+		time.Sleep(3 * time.Second)
+		require.Equal(t, http.StatusOK, finishPut())
+		require.Equal(t, dates[0], readDate())
+		for _, date := range dates {
+			f.newCall(http.MethodGet, "/other/key", "", "If-Modified-Since", date).requireAttempt(1, http.StatusOK)
+			f.newCall(http.MethodGet, "/other/key", "", "If-Unmodified-Since", date).requireAttempt(1, http.StatusPreconditionFailed)
+			f.newCall(http.MethodGet, "/other/key", "", "If-Range", date, "Range", "bytes=1-").requireAttempt(1, http.StatusOK)
+			f.newCall(http.MethodDelete, "/other/key", "", "X-Amz-If-Match-Last-Modified-Time", date).requireAttempt(1, http.StatusPreconditionFailed)
+		}
+	})
+}
+
 func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		f.createOtherBucket(0)

@@ -19,7 +19,7 @@ func (c *Conditions) Match(version *Summary) bool {
 	return (c.IfMatch == "" || MatchETag(c.IfMatch, version.ETag)) &&
 		(c.IfNoneMatch == "" || !MatchETag(c.IfNoneMatch, version.ETag)) &&
 		(c.IfMatchSize == nil || *c.IfMatchSize == version.Size) &&
-		(c.IfMatchModifiedUnixSecond == nil || *c.IfMatchModifiedUnixSecond == version.ModifiedUnixMilli/1000)
+		(c.IfMatchModifiedUnixSecond == nil || version.IsIdentifiedByDate(*c.IfMatchModifiedUnixSecond))
 }
 
 // MatchETag reports whether header, which is "*" or a comma-separated list of ETags with or without quotes,

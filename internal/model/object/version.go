@@ -103,6 +103,13 @@ type Summary struct {
 	// IsNoncurrent is false for the latest version of a key.
 	IsNoncurrent bool     `cbor:"7,keyasint,omitempty"`
 	Checksum     Checksum `cbor:"8,keyasint,omitempty"`
+	// IsDateWeak means that an earlier version of the key may have had the same second. It needs cluster.Version4.
+	IsDateWeak bool `cbor:"170,keyasint,omitempty"`
+}
+
+// IsIdentifiedByDate reports whether a client that has seen the Last-Modified unixSecond has seen this version.
+func (s *Summary) IsIdentifiedByDate(unixSecond int64) bool {
+	return !s.IsDateWeak && unixSecond == s.ModifiedUnixMilli/1000
 }
 
 // GetVersionID returns the ID by which clients name the version.

@@ -39,14 +39,14 @@ func (c *readConditions) evaluate(version *object.Version) int {
 	return http.StatusOK
 }
 
-// compareModifiedTime returns the whole seconds from the HTTP date to the modification of version. For any date but its
-// own Last-Modified, a version that was uploaded in parts counts as modified when it became visible.
+// compareModifiedTime returns the whole seconds from the HTTP date to the modification of version. Unless the date identifies
+// it, a version that is dated at the start of its upload counts as modified when it became visible.
 func compareModifiedTime(version *object.Version, date string) (difference int64, isValid bool) {
 	if date == "" {
 		return 0, false
 	}
 	parsed, err := sigv4.ParseHTTPDate(date)
-	if parsed.Unix() == version.ModifiedUnixMilli/1000 {
+	if version.IsIdentifiedByDate(parsed.Unix()) {
 		return 0, err == nil
 	}
 	return version.GetCommitUnixMilli()/1000 - parsed.Unix(), err == nil
@@ -55,7 +55,7 @@ func compareModifiedTime(version *object.Version, date string) (difference int64
 // matchIfRange reports whether the If-Range value, a strong ETag or a date, names version.
 func matchIfRange(value string, version *object.Version) bool {
 	date, err := sigv4.ParseHTTPDate(value)
-	return err == nil && date.Unix() == version.ModifiedUnixMilli/1000 || value == quoteETag(version.ETag)
+	return err == nil && version.IsIdentifiedByDate(date.Unix()) || value == quoteETag(version.ETag)
 }
 
 // parseRange returns nil unless text is one valid byte range. HTTP then requires the whole object.
