@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/intents"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
@@ -43,13 +44,14 @@ func (s *Server) readUsage(shards []cluster.GroupID) (*usageTotals, error) {
 		if group.ID() == cluster.ControlGroup || group.Context().Err() != nil || !slices.Contains(shards, group.ID()) {
 			continue
 		}
+		hasOpenIntents := intents.GetTable(group).HasOpenIntents()
 		state, err := shard.AddUsage(s.config.Metadata, group.ID(), totals.Buckets)
 		if err != nil {
 			return nil, err
 		}
 		totals.UnreleasedBytes += state.ChunkBytes - state.ObjectBytes
 		// The rows of a replica that has stopped meanwhile may have been deleted.
-		if state.IsUsageExact() && group.Context().Err() == nil {
+		if state.IsUsageExact() && !hasOpenIntents && group.Context().Err() == nil {
 			totals.ExactShardCount++
 		}
 	}

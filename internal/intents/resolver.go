@@ -198,6 +198,7 @@ func (r *Resolver) decideIntent(ctx context.Context, group *multiraft.Group, int
 	defer cancel()
 	found, err := r.collectEvidence(ctx, group, intent)
 	if err == nil {
+		r.config.Logger.Info("executing an interrupted write of an earlier release", "shard", group.ID().String(), "key", intent.Command.Key)
 		return commitDecision(ctx, group, *found.findDecision())
 	}
 	if found != nil {

@@ -64,6 +64,9 @@ func (t *Table) listOpen() []*shard.OpenIntent {
 	return nil
 }
 
+// HasOpenIntents reports whether the replica's rows may lack an acknowledged write.
+func (t *Table) HasOpenIntents() bool { return t.open.Load() != nil }
+
 // BlocksQuery reports whether the decision of an open intent may change the result of query. Call it before the query runs.
 func (t *Table) BlocksQuery(query *object.Query) bool {
 	return slices.ContainsFunc(t.listOpen(), func(intent *shard.OpenIntent) bool { return intent.IsVisibleTo(query) })

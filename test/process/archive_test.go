@@ -27,6 +27,9 @@ import (
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
+// addedHeaders are the response headers that this build sends and some release does not.
+var addedHeaders = []string{"X-Kavrel-Acl", "X-Amz-Transition-Default-Minimum-Object-Size"}
+
 // archive stores every kind of data, and remembers the response to each read of it. After the first error,
 // its requests do nothing.
 type archive struct {
@@ -261,9 +264,9 @@ func (a *archive) check(node *localcluster.Node) error {
 		}
 		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(actual.header)), maps.Keys(read.expected.header)) {
 			expected := read.expected.header[name]
-			// The release omits Vary from some responses, and tells anonymous readers the number of tags.
+			// Releases omit Vary from some responses, and tell anonymous readers the number of tags.
 			mayDiffer := name == "Date" || name == "X-Amz-Request-Id" || name == "Vary" && expected == nil ||
-				name == "X-Amz-Tagging-Count" && !read.credentials.HasKeys() && (expected == nil || actual.header[name] == nil)
+				(slices.Contains(addedHeaders, name) || name == "X-Amz-Tagging-Count" && !read.credentials.HasKeys()) && (expected == nil || actual.header[name] == nil)
 			if !mayDiffer && !slices.Equal(actual.header[name], expected) {
 				return fmt.Errorf("GET %s on %s: header %s is %q, expected %q", read.target, node.Name, name, actual.header[name], expected)
 			}

@@ -212,9 +212,15 @@ func TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff(t *testing.
 
 func TestBackupAndUsageIncludeAnAcknowledgedIntent(t *testing.T) {
 	runCommitScenario(t, func(t *testing.T, f *fixture, leader, _, second *machine) {
-		f.putWithoutDecision(leader, "counted")
-		buckets := *requireAdminCall(t, second, adminapi.ListBuckets, adminapi.Empty{})
-		require.Equal(t, &adminapi.BucketUsage{ObjectCount: 2, Bytes: 2 * objectSize}, buckets[0].Usage)
+		getUsage := func() *adminapi.BucketUsage {
+			return (*requireAdminCall(t, second, adminapi.ListBuckets, adminapi.Empty{}))[0].Usage
+		}
+		intent := f.buildIntent("counted", leader)
+		stall := f.stallSegments(disktest.OpWrite, excludeMachines(f.ListMachines(), leader)...)
+		f.commitIntent(intent)
+		require.Equal(t, &adminapi.BucketUsage{ObjectCount: 1, Bytes: objectSize, IsPartial: true}, getUsage())
+		time.AfterFunc(100*time.Millisecond, stall.release)
+		require.Equal(t, &adminapi.BucketUsage{ObjectCount: 2, Bytes: 2 * objectSize}, getUsage())
 
 		f.putWithoutDecision(leader, "saved")
 		bucket := backup.Bucket{

@@ -149,7 +149,7 @@ func (r *request) dispatch() error {
 func (r *request) checkMap() error {
 	if r.server.checkMap != nil {
 		if err := r.server.checkMap(); err != nil {
-			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node's cluster map conflicts with that of the control group."), err)
+			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node's cluster map is of an earlier release, or conflicts with that of the control group."), err)
 		}
 	}
 	return nil
@@ -160,7 +160,7 @@ func (r *request) runRoute() error {
 	if err := r.authorizeRoute(); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkHeadersSupported(r.http.Header, r.route), r.checkSigV2URL()); err != nil {
+	if err := cmp.Or(r.checkCallFence(), checkHeadersSupported(r.http.Header, r.route), r.checkSigV2URL()); err != nil {
 		return err
 	}
 	return r.route.handle(r)
