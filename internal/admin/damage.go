@@ -11,6 +11,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/repair/inspection"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
@@ -116,15 +118,15 @@ func hasExactMissingSet(report *replica.Report) bool {
 
 // missingChunk is a chunk and the number of nodes that are known to have no intact copy of it.
 type missingChunk struct {
-	repair.Damage
+	inventory.Damage
 	nodeCount int
 }
 
 // missingSetReader pages through the missing set of one replica.
 type missingSetReader struct {
 	node     cluster.NodeID
-	request  repair.InspectRequest
-	buffered []repair.Damage
+	request  inspection.Request
+	buffered []inventory.Damage
 	isDone   bool
 }
 
@@ -144,11 +146,11 @@ func (r *missingSetReader) fillBuffer(ctx context.Context, s *Server) error {
 func (s *Server) joinMissingSets(ctx context.Context, shard cluster.GroupID, bucket cluster.BucketID, nodes []cluster.NodeID) iter.Seq2[missingChunk, error] {
 	readers := make([]*missingSetReader, len(nodes))
 	for index, node := range nodes {
-		readers[index] = &missingSetReader{node: node, request: repair.InspectRequest{Shard: shard, Bucket: bucket}}
+		readers[index] = &missingSetReader{node: node, request: inspection.Request{Shard: shard, Bucket: bucket}}
 	}
 	return func(yield func(missingChunk, error) bool) {
 		for {
-			var lowest *repair.Damage
+			var lowest *inventory.Damage
 			for _, reader := range readers {
 				if err := reader.fillBuffer(ctx, s); err != nil {
 					yield(missingChunk{}, err)

@@ -74,8 +74,10 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
 	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx, request.RequiredIndexes), s.config.Repair.GetStatus()
-	if shards, err := s.config.Bodies.ListShards(); err == nil {
-		report.BodyShards = shards
+	if spaces, err := s.config.Bodies.ListSpaces(); err == nil {
+		for _, space := range spaces {
+			report.BodyShards = append(report.BodyShards, space.GetShard())
+		}
 	}
 	if names, err := s.config.Host.ListQuarantineFiles(); err == nil {
 		report.QuarantineFileCount = len(names)
@@ -124,7 +126,7 @@ func (s *Server) handleCheckCopies(ctx context.Context, _ cluster.NodeID, reques
 	}
 	states := make([]adminapi.CopyState, len(request.Chunks))
 	for index, id := range request.Chunks {
-		switch err := s.config.Bodies.Verify(ctx, request.Shard, id); {
+		switch err := s.config.Bodies.Verify(ctx, chunkstore.GetShardSpace(request.Shard), id); {
 		case err == nil:
 			states[index] = adminapi.CopyGood
 		case errors.Is(err, chunk.ErrUnreadable) && request.AcceptsUnreadable:

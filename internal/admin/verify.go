@@ -14,7 +14,8 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/repair/inspection"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/scrub"
 )
@@ -227,7 +228,7 @@ func (step *verifyStep) advanceCursor(ctx context.Context, cursor *adminapi.Veri
 }
 
 func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.VerifyCursor) (isDone bool, err error) {
-	request := &repair.InspectRequest{Shard: cluster.GroupID(cursor.Shard), Bucket: step.bucket, IsRehash: true}
+	request := &inspection.Request{Shard: cluster.GroupID(cursor.Shard), Bucket: step.bucket, IsRehash: true}
 	copy(request.After[:], cursor.After)
 	if len(cursor.After) == 0 {
 		cursor.IsUnconfirmed = !step.server.waitUntilCurrent(ctx, cluster.NodeID(cursor.NodeID), request.Shard)
@@ -236,7 +237,7 @@ func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.Verif
 	if err != nil {
 		return false, err
 	}
-	hasBadBody := slices.ContainsFunc(page.Damaged, func(damage repair.Damage) bool { return damage.IsCorrupt || damage.IsUnreadable })
+	hasBadBody := slices.ContainsFunc(page.Damaged, func(damage inventory.Damage) bool { return damage.IsCorrupt || damage.IsUnreadable })
 	if cursor.IsVoter && page.IsNonVoter && len(page.Damaged) > 0 && !hasBadBody {
 		// A learner or a retiring member may lack bodies. The cursor stays failed unless followMoves replaces it.
 		return false, errNonVoter
@@ -283,8 +284,8 @@ func (s *Server) waitUntilCurrent(ctx context.Context, node cluster.NodeID, shar
 	}
 }
 
-func (s *Server) inspectPage(ctx context.Context, node cluster.NodeID, request *repair.InspectRequest) (*repair.InspectResult, error) {
-	return retryPage(ctx, func(ctx context.Context) (*repair.InspectResult, error) {
+func (s *Server) inspectPage(ctx context.Context, node cluster.NodeID, request *inspection.Request) (*inspection.Result, error) {
+	return retryPage(ctx, func(ctx context.Context) (*inspection.Result, error) {
 		return replica.VerifyChunks.Call(ctx, s.config.Endpoint, node, request)
 	})
 }
@@ -311,7 +312,7 @@ func newChunkNamer(m *cluster.Map) chunkNamer {
 	return namer
 }
 
-func (n chunkNamer) nameChunk(shard cluster.GroupID, damage repair.Damage) adminapi.ChunkName {
+func (n chunkNamer) nameChunk(shard cluster.GroupID, damage inventory.Damage) adminapi.ChunkName {
 	bucket, isKnown := n[damage.Bucket]
 	if !isKnown {
 		bucket = fmt.Sprintf("(deleted bucket %x)", uint64(damage.Bucket))

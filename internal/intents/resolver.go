@@ -111,10 +111,10 @@ func (r *Resolver) handleInspectBody(ctx context.Context, _ cluster.NodeID, requ
 	if group := r.getShard(request.Shard); group != nil {
 		response.Witness.Replica = group.GetStatus().ID
 	}
-	isStored, err := bodies.HasCountedBody(request.Shard, id)
+	isStored, err := bodies.HasCountedBody(chunkstore.GetShardSpace(request.Shard), id)
 	if isStored {
 		response.Body = bodyStored
-	} else if !bodies.MayHaveIntactCopy(ctx, request.Shard, id) {
+	} else if !bodies.MayHaveIntactCopy(ctx, chunkstore.GetShardSpace(request.Shard), id) {
 		response.Body = bodyAbsent
 	}
 	return response, err
@@ -127,7 +127,7 @@ func (r *Resolver) handleStoreBody(ctx context.Context, from cluster.NodeID, req
 	if err := request.Reference.VerifyBuffer(bodies[0]); err != nil {
 		return nil, nil, err
 	}
-	if err := r.config.Bodies.Put(ctx, chunkstore.ClassUrgentRepair, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: bodies[0]}); err != nil {
+	if err := r.config.Bodies.Put(ctx, chunkstore.ClassUrgentRepair, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: bodies[0]}); err != nil {
 		return nil, nil, err
 	}
 	response, err := r.handleInspectBody(ctx, from, request)

@@ -195,7 +195,7 @@ func (n *Node) openStorage() (err error) {
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control,
 		UploadLimiter: n.repairLimiter, UploadBytesPerSecond: config.RepairBytesPerSecond,
 		MemoryBytes: n.getMemoryShare(repairMemoryPercent), Logger: config.Logger, Registerer: n.Registry,
-		IsReplicaComplete: func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool {
+		IsCompleteVoter: func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool {
 			return replica.IsCompleteVoter(ctx, n.Endpoint, node, shard)
 		},
 	})
@@ -255,7 +255,7 @@ func (n *Node) newStateMachine(group cluster.GroupID) multiraft.StateMachine {
 	if group == cluster.ControlGroup {
 		return n.Control.NewStateMachine()
 	}
-	return replica.NewStateMachine(group, n.Repair, n.Bodies)
+	return replica.NewStateMachine(group, n.Repair)
 }
 
 func (n *Node) startServices() error {

@@ -4,10 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/repair/load"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 )
-
-const probeTimeout = 5 * time.Second
 
 // dispatcher gives the node's scheduler its events and its clock, and performs its actions.
 type dispatcher struct {
@@ -61,8 +60,8 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	s := d.service
 	conditions := schedule.Conditions{
 		BacklogBytes: s.missingBytes.Load(), RepairBytesPerSecond: s.getUploadLimit(),
-		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: time.Duration(s.load.ambientRoundTrip.Load()),
-		CommitSlowdown: s.load.getCommitSlowdown(),
+		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
+		CommitSlowdown: s.GetCommitSlowdown(),
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -86,9 +85,9 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 }
 
 func (d *dispatcher) sendProbe(probe schedule.Probe) {
-	d.service.load.recordProbe()
+	d.service.RecordProbe()
 	// The link's fetches report a source that does not answer.
-	response, roundTrip := measureCall(d.service, probeMethod, probe.Source, &probe.Pace)
+	response, roundTrip := load.MeasureCall(d.service.ctx, d.service.config.Endpoint, probeMethod, probe.Source, &probe.Pace)
 	if response != nil {
 		d.service.metrics.probeDuration.Observe(roundTrip.Seconds())
 	}

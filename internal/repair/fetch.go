@@ -13,8 +13,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
-	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
@@ -26,13 +26,13 @@ const (
 
 // batch obtains some bodies of one shard, from the sources that the scheduler names.
 type batch struct {
-	service *Service
-	shard   cluster.GroupID
-	job     *schedule.Job
+	service   *Service
+	inventory inventory.Inventory
+	job       *schedule.Job
 	// isUnlocated means that no peer said it has the chunks.
 	isUnlocated bool
 	// chunks are those that no source has supplied yet.
-	chunks []shard.ChunkRow
+	chunks []inventory.Body
 	// readFailures has the chunks that a source may have but could not read.
 	readFailures             map[chunk.ID]*ReadFailure
 	storedCount, storedBytes int64
@@ -51,13 +51,13 @@ func (w *worker) newBatch(list peerList, location chunkLocation) *batch {
 		}
 	}
 	job.Fallbacks = append(job.Fallbacks, list.lastResorts...)
-	return &batch{service: w.service, shard: w.group.ID(), job: job, isUnlocated: location.holders == 0, readFailures: map[chunk.ID]*ReadFailure{}}
+	return &batch{service: w.service, inventory: w.inventory, job: job, isUnlocated: location.holders == 0, readFailures: map[chunk.ID]*ReadFailure{}}
 }
 
 // getMemoryBytes returns the size of the body's buffer, which is aligned however small the body is.
-func getMemoryBytes(row shard.ChunkRow) int64 { return int64(buffer.AlignUp(int(row.Size))) }
+func getMemoryBytes(row inventory.Body) int64 { return int64(buffer.AlignUp(int(row.Size))) }
 
-func (b *batch) addChunk(row shard.ChunkRow) {
+func (b *batch) addChunk(row inventory.Body) {
 	b.chunks = append(b.chunks, row)
 	b.job.MemoryBytes += getMemoryBytes(row)
 	b.job.BodyCount, b.job.ByteCount = b.job.BodyCount+1, b.job.ByteCount+int64(row.Size)
@@ -100,7 +100,7 @@ func (b *batch) run(ctx context.Context, onStart func()) {
 			}
 			chunks := slices.Clone(b.chunks)
 			calls.Go(func() {
-				result := s.fetchBodies(fetchCtx, fetch, b.shard, chunks)
+				result := s.fetchBodies(fetchCtx, fetch, b.inventory, chunks)
 				select {
 				case results <- result:
 				case <-fetchCtx.Done():
@@ -121,7 +121,7 @@ func (b *batch) run(ctx context.Context, onStart func()) {
 
 // dropStoredChunks removes the chunks whose bodies have arrived while the batch was queued.
 func (b *batch) dropStoredChunks() error {
-	hasBody, err := b.service.bodies.HasCountedBodies(b.shard, listIDs(b.chunks))
+	hasBody, err := b.inventory.Bodies.HasCountedBodies(b.inventory.Space, inventory.ListIDs(b.chunks))
 	if err != nil {
 		return err
 	}
@@ -165,14 +165,14 @@ func (b *batch) acceptResult(result fetchResult) (bodies []chunkstore.Body) {
 	return bodies
 }
 
-func compareRowID(row shard.ChunkRow, id chunk.ID) int { return row.ID.Compare(id) }
+func compareRowID(row inventory.Body, id chunk.ID) int { return row.ID.Compare(id) }
 
 func (b *batch) storeBodies(ctx context.Context, bodies []chunkstore.Body) error {
 	if len(bodies) == 0 {
 		return nil
 	}
 	s := b.service
-	if err := s.bodies.Put(ctx, getDiskClass(b.job.Priority), bodies...); err != nil {
+	if err := s.store.Bodies.Put(ctx, getDiskClass(b.job.Priority), bodies...); err != nil {
 		return fmt.Errorf("store fetched bodies: %w", err)
 	}
 	ids, byteCount := make([]chunk.ID, len(bodies)), int64(0)
@@ -185,7 +185,7 @@ func (b *batch) storeBodies(ctx context.Context, bodies []chunkstore.Body) error
 	if b.job.Priority == schedule.PriorityOneCopy {
 		s.metrics.oneCopyBodies.Add(float64(len(bodies)))
 	}
-	return s.clearMissing(b.shard, ids)
+	return b.inventory.ClearMissing(ids)
 }
 
 // shouldAbortPass reports whether further batches would fail too, because no source answers or no disk takes bodies.
@@ -193,11 +193,11 @@ func (b *batch) shouldAbortPass() bool {
 	return b.storeError != nil || len(b.chunks) > 0 && !b.hasAnswer && b.hasSilentSource && !errors.Is(b.fetchError, transport.ErrOverloaded)
 }
 
-func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, shardID cluster.GroupID, chunks []shard.ChunkRow) fetchResult {
+func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, target inventory.Inventory, chunks []inventory.Body) fetchResult {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	request := &fetchRequest{Shard: shardID, IDs: listIDs(chunks), Priority: fetch.Job.Priority, Pace: fetch.Pace}
-	request.IsCiphertext = !slices.ContainsFunc(chunks, func(row shard.ChunkRow) bool { return !row.IsCiphertext })
+	request := &fetchRequest{Shard: target.Group, IDs: inventory.ListIDs(chunks), Priority: fetch.Job.Priority, Pace: fetch.Pace}
+	request.IsCiphertext = !slices.ContainsFunc(chunks, func(row inventory.Body) bool { return !row.IsCiphertext })
 	response, bodies, err := fetchMethod.CallWithBodies(ctx, s.config.Endpoint, fetch.Source, request)
 	defer buffer.ReleaseAll(bodies)
 	if err == nil && len(bodies) != len(chunks) {
@@ -210,9 +210,9 @@ func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, shardID
 			continue
 		}
 		if err := row.Verify(body.Bytes()); err != nil {
-			s.reportBadBody(fetch.Source, shardrpc.BodyRequest{Shard: shardID, ID: row.ID}, err)
+			s.reportBadBody(fetch.Source, shardrpc.BodyRequest{Shard: target.Group, ID: row.ID}, err)
 		} else {
-			result.verified = append(result.verified, chunkstore.Body{Shard: shardID, Reference: row.Reference, Data: body.Retain()})
+			result.verified = append(result.verified, chunkstore.Body{Space: target.Space, Reference: row.Reference, Data: body.Retain()})
 		}
 	}
 	return result
@@ -225,14 +225,4 @@ func (s *Service) reportBadBody(holder cluster.NodeID, body shardrpc.BodyRequest
 	ctx, cancel := context.WithTimeout(s.ctx, recheckTimeout)
 	defer cancel()
 	_, _ = shardrpc.ReportBadBody.Call(ctx, s.config.Endpoint, holder, &body)
-}
-
-// findMissingChunk returns the reference of id and reports whether it exists and has no body.
-func (s *Service) findMissingChunk(shardID cluster.GroupID, id chunk.ID) (shard.ChunkRow, bool, error) {
-	row, isReferenced, err := shard.GetChunk(s.config.Metadata, shardID, id)
-	if err != nil || !isReferenced {
-		return row, false, err
-	}
-	hasBody, err := s.bodies.HasCountedBody(shardID, id)
-	return row, !hasBody && err == nil, err
 }

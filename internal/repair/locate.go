@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
-	"github.com/kavrel/kavrel/internal/shard"
 )
 
 const (
@@ -64,9 +65,9 @@ type chunkLocation struct {
 }
 
 // planBatches asks the peers which of chunks they have, and groups the chunks by their risk and their holders.
-func (w *worker) planBatches(ctx context.Context, chunks []shard.ChunkRow) (batches []*batch) {
+func (w *worker) planBatches(ctx context.Context, chunks []inventory.Body) (batches []*batch) {
 	s, list := w.service, w.listPeers()
-	request := &locateRequest{Shard: w.group.ID(), IDs: listIDs(chunks)}
+	request := &locateRequest{Shard: w.group.ID(), IDs: inventory.ListIDs(chunks)}
 	responses, hasAnswer := locateBodies(ctx, s.config.Endpoint, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
 	// A node whose peers are all silent is probably cut off, and would only dial the whole cluster.
 	if hasAnswer || len(list.peers) == 0 {
@@ -140,7 +141,7 @@ func ListPossibleFormerHolders(clusterMap *cluster.Map, excluded []cluster.NodeI
 // CountCopies returns, for each of ids, the number of nodes that answer and have its body in their index.
 // ids must be in ascending order.
 func CountCopies(ctx context.Context, endpoint *peer.Endpoint, nodes []cluster.NodeID, shardID cluster.GroupID, ids []chunk.ID) (counts []int) {
-	for page := range slices.Chunk(ids, missingPageSize) {
+	for page := range slices.Chunk(ids, inventory.PageSize) {
 		responses, _ := locateBodies(ctx, endpoint, nodes, &locateRequest{Shard: shardID, IDs: page})
 		for index := range page {
 			count := 0
@@ -181,10 +182,12 @@ func (l peerList) locateChunk(self cluster.NodeID, id chunk.ID, index int, respo
 	return location
 }
 
-func listIDs(chunks []shard.ChunkRow) []chunk.ID {
-	ids := make([]chunk.ID, len(chunks))
-	for index, row := range chunks {
-		ids[index] = row.ID
+// drawPeer returns a random peer of a random replica.
+func (s *Service) drawPeer() (node cluster.NodeID, isFound bool) {
+	if workers := s.listWorkers(); len(workers) > 0 {
+		if peers := workers[rand.N(len(workers))].listPeers().peers; len(peers) > 0 {
+			return peers[rand.N(len(peers))], true
+		}
 	}
-	return ids
+	return 0, false
 }

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	fetchedBodies, fetchedBytes, oneCopyBodies, rejectedBodies, lostBodies, orphans, scrubbedBytes prometheus.Counter
-	probeDuration                                                                                  prometheus.Histogram
+	fetchedBodies, fetchedBytes, oneCopyBodies, rejectedBodies, lostBodies prometheus.Counter
+	probeDuration                                                          prometheus.Histogram
 }
 
 func newMetrics(s *Service) *metrics {
@@ -30,7 +30,5 @@ func newMetrics(s *Service) *metrics {
 		oneCopyBodies:  newCounter("one_copy_bodies", "Fetched bodies that had priority because their chunk had one copy."),
 		rejectedBodies: newCounter("rejected_bodies", "Fetched bodies that did not match their reference."),
 		lostBodies:     newCounter("corrupt_bodies", "Local copies that failed verification."),
-		orphans:        newCounter("orphan_bodies", "Unreferenced bodies that the reference scan deleted."),
-		scrubbedBytes:  newCounter("scrubbed_bytes", "Size of the bodies that the scrub rehashed."),
 	}
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
-	"github.com/kavrel/kavrel/internal/shard"
 )
 
 type passResult uint8
@@ -36,23 +36,23 @@ type pass struct {
 	failures Backlog
 }
 
-func (w *worker) countMissing(indexes logRange) (bodyCount, byteCount int64, err error) {
-	err = w.service.walkMissing(w.ctx, w.group.ID(), indexes, func(chunks []shard.ChunkRow) error {
-		bodyCount, byteCount = bodyCount+int64(len(chunks)), byteCount+sumSizes(chunks)
+func (w *worker) countMissing(indexes inventory.LogRange) (bodyCount, byteCount int64, err error) {
+	err = w.inventory.WalkMissing(w.ctx, indexes, func(chunks []inventory.Body) error {
+		bodyCount, byteCount = bodyCount+int64(len(chunks)), byteCount+inventory.SumSizes(chunks)
 		return nil
 	})
 	return bodyCount, byteCount, err
 }
 
 func (w *worker) runPass() (passResult, error) {
-	indexes := logRange{last: w.settledIndex.Load()}
+	indexes := inventory.LogRange{Last: w.settledIndex.Load()}
 	bodyCount, byteCount, err := w.countMissing(indexes)
 	if err != nil {
 		return passStalled, err
 	}
 	w.setBacklog(bodyCount, byteCount)
 	p := &pass{worker: w, bodyCount: bodyCount}
-	if bodyCount > missingPageSize {
+	if bodyCount > inventory.PageSize {
 		err = p.fetchByRisk(indexes)
 	} else if bodyCount > 0 {
 		err = p.fetchMissing(indexes, func(*batch) bool { return true })
@@ -77,7 +77,7 @@ func (w *worker) runPass() (passResult, error) {
 }
 
 // fetchByRisk gives the chunks with one copy a walk of their own, which finds them however far behind the others they are.
-func (p *pass) fetchByRisk(indexes logRange) error {
+func (p *pass) fetchByRisk(indexes inventory.LogRange) error {
 	var walks errgroup.Group
 	walks.Go(func() error {
 		defer p.hasOneCopyWalkEnded.Store(true)
@@ -89,7 +89,7 @@ func (p *pass) fetchByRisk(indexes logRange) error {
 
 // fetchOneCopyChunks walks indexes. At doubling intervals and at the end, it adds the references that were applied since.
 // The peers leave this replica its part of those too, so they wait neither for the next pass nor for a grace period.
-func (p *pass) fetchOneCopyChunks(indexes logRange) (err error) {
+func (p *pass) fetchOneCopyChunks(indexes inventory.LogRange) (err error) {
 	walkCtx, cancel := context.WithCancel(p.worker.ctx)
 	var walk errgroup.Group
 	walk.Go(func() error {
@@ -99,7 +99,7 @@ func (p *pass) fetchOneCopyChunks(indexes logRange) (err error) {
 	added := indexes
 	for delay, isWalking := inFlightGracePeriod, true; isWalking && err == nil; delay *= 2 {
 		isWalking = async.Sleep(walkCtx, delay)
-		if added = (logRange{added.last + 1, p.worker.group.GetStatus().AppliedIndex}); added.first <= added.last && !p.isAborted.Load() {
+		if added = (inventory.LogRange{First: added.Last + 1, Last: p.worker.group.GetStatus().AppliedIndex}); added.First <= added.Last && !p.isAborted.Load() {
 			err = p.addReferences(added)
 		}
 	}
@@ -107,7 +107,7 @@ func (p *pass) fetchOneCopyChunks(indexes logRange) (err error) {
 }
 
 // addReferences adds the missing bodies of indexes to the backlog, and fetches those of chunks with one copy.
-func (p *pass) addReferences(indexes logRange) error {
+func (p *pass) addReferences(indexes inventory.LogRange) error {
 	bodyCount, byteCount, err := p.worker.countMissing(indexes)
 	if err != nil || bodyCount == 0 {
 		return err
@@ -120,18 +120,18 @@ func (p *pass) addReferences(indexes logRange) error {
 func (b *batch) hasOneCopy() bool { return b.job.Priority == schedule.PriorityOneCopy }
 
 // fetchMissing walks the missing set and runs the selected batches.
-func (p *pass) fetchMissing(indexes logRange, isSelected func(*batch) bool) error {
+func (p *pass) fetchMissing(indexes inventory.LogRange, isSelected func(*batch) bool) error {
 	w := p.worker
 	var batches sync.WaitGroup
 	defer batches.Wait()
 	queued := make(chan struct{}, maxQueuedBatchCount)
-	return w.service.walkMissing(w.ctx, w.group.ID(), indexes, func(chunks []shard.ChunkRow) error {
+	return w.inventory.WalkMissing(w.ctx, indexes, func(chunks []inventory.Body) error {
 		for _, b := range w.planBatches(w.ctx, chunks) {
 			if !isSelected(b) {
 				continue
 			}
 			if queued <- struct{}{}; p.isAborted.Load() {
-				return errStopWalk
+				return inventory.ErrStopWalk
 			}
 			batches.Go(func() {
 				dequeue := sync.OnceFunc(func() { <-queued })
@@ -145,7 +145,7 @@ func (p *pass) fetchMissing(indexes logRange, isSelected func(*batch) bool) erro
 
 func (p *pass) runBatch(b *batch, onStart func()) {
 	w := p.worker
-	bodyCount, byteCount := len(b.chunks), sumSizes(b.chunks)
+	bodyCount, byteCount := len(b.chunks), inventory.SumSizes(b.chunks)
 	b.run(w.ctx, onStart)
 	if b.storedCount > 0 {
 		w.mutex.Lock()
@@ -162,14 +162,14 @@ func (p *pass) runBatch(b *batch, onStart func()) {
 		p.isAborted.Store(true)
 	}
 	// A source that has applied more of the log may have collected a chunk that this replica has dropped since.
-	b.chunks = slices.DeleteFunc(b.chunks, func(row shard.ChunkRow) bool {
-		_, isMissing, err := w.service.findMissingChunk(b.shard, row.ID)
+	b.chunks = slices.DeleteFunc(b.chunks, func(row inventory.Body) bool {
+		_, isMissing, err := w.inventory.FindMissing(row.ID)
 		return !isMissing && err == nil
 	})
 	if b.storeError != nil {
 		w.addBacklog(-b.storedCount, -b.storedBytes)
 	} else {
-		w.addBacklog(int64(len(b.chunks)-bodyCount), sumSizes(b.chunks)-byteCount)
+		w.addBacklog(int64(len(b.chunks)-bodyCount), inventory.SumSizes(b.chunks)-byteCount)
 	}
 	if b.storeError != nil || len(b.chunks) > 0 {
 		p.recordFailure(b)
@@ -186,7 +186,7 @@ func (p *pass) recordFailure(b *batch) {
 	p.failures.HasSilentSource = p.failures.HasSilentSource || b.hasSilentSource
 	p.failures.UnavailableCount += int64(len(b.chunks))
 	for _, row := range b.chunks {
-		damage := describeDamage(row, chunk.ErrMissing)
+		damage := row.DescribeDamage(chunk.ErrMissing)
 		if failure := b.readFailures[row.ID]; failure != nil {
 			damage.IsUnreadable, p.failures.ReadFailure = true, failure
 			p.failures.UnreadableCount++
@@ -194,20 +194,5 @@ func (p *pass) recordFailure(b *batch) {
 		if len(p.failures.Unavailable) < maxSampleCount {
 			p.failures.Unavailable = append(p.failures.Unavailable, damage)
 		}
-	}
-}
-
-func sumSizes(chunks []shard.ChunkRow) (byteCount int64) {
-	for _, row := range chunks {
-		byteCount += int64(row.Size)
-	}
-	return byteCount
-}
-
-// describeDamage takes the error of a read of the chunk.
-func describeDamage(row shard.ChunkRow, cause error) Damage {
-	return Damage{
-		ID: row.ID, Bucket: row.Bucket, Key: row.Key,
-		IsCorrupt: errors.Is(cause, chunk.ErrCorrupt), IsUnreadable: errors.Is(cause, chunk.ErrUnreadable),
 	}
 }

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,10 +9,9 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
-	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
-	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
@@ -30,7 +28,7 @@ var (
 	probeMethod  = peer.Method[schedule.Pace, schedule.ProbeResponse]{Name: "repair.probe", Class: transport.ClassMetadata}
 )
 
-// Field 3 of fetchRequest and fields 1 and 2 of fetchResponse are reserved: cluster version 1 sends latencies in them.
+// Field 3 of fetchRequest and fields 1 and 2 of fetchResponse are retired.
 type fetchRequest struct {
 	Shard    cluster.GroupID   `cbor:"1,keyasint,omitempty"`
 	IDs      []chunk.ID        `cbor:"2,keyasint,omitempty"`
@@ -73,22 +71,22 @@ func getDiskClass(priority schedule.Priority) chunkstore.Class {
 }
 
 func (s *Service) handleLocate(_ context.Context, _ cluster.NodeID, request *locateRequest) (*locateResponse, error) {
-	if len(request.IDs) > missingPageSize {
-		return nil, fmt.Errorf("locate request of %d bodies exceeds the limit of %d", len(request.IDs), missingPageSize)
+	if len(request.IDs) > inventory.PageSize {
+		return nil, fmt.Errorf("locate request of %d bodies exceeds the limit of %d", len(request.IDs), inventory.PageSize)
 	}
-	hasBody, err := s.bodies.HasCountedBodies(request.Shard, request.IDs)
+	hasBody, err := s.store.Bodies.HasCountedBodies(chunkstore.GetShardSpace(request.Shard), request.IDs)
 	w := s.getWorker(request.Shard)
 	return &locateResponse{HasBody: hasBody, CanFetch: w != nil && w.canFetch()}, err
 }
 
 func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, pace *schedule.Pace) (*schedule.ProbeResponse, error) {
-	s.load.recordProbe()
+	s.RecordProbe()
 	pacer := s.config.Endpoint.GetRepairPacer(receiver)
 	bytesPerSecond, share := s.applyPace(receiver, *pace)
 	return &schedule.ProbeResponse{
 		Share: share, SentBytes: pacer.TakeSentBytes(), HasWaited: pacer.TakeHasWaited() && bytesPerSecond == pace.BytesPerSecond,
-		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: time.Duration(s.load.ambientRoundTrip.Load()),
-		CommitSlowdown: s.load.getCommitSlowdown(),
+		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
+		CommitSlowdown: s.GetCommitSlowdown(),
 		ClockUnixNano:  s.dispatcher.mergeClock(pace.ClockUnixNano),
 	}, nil
 }
@@ -126,7 +124,7 @@ func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fet
 	defer s.reads[class].Release(1)
 	ctx, cancel := context.WithTimeout(ctx, sourceReadTimeout)
 	defer cancel()
-	bodies, errs := s.bodies.GetMany(ctx, class, request.Shard, request.IDs)
+	bodies, errs := s.store.Bodies.GetMany(ctx, class, chunkstore.GetShardSpace(request.Shard), request.IDs)
 	if err := ctx.Err(); err != nil {
 		buffer.ReleaseAll(bodies)
 		return nil, nil, err
@@ -140,19 +138,4 @@ func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fet
 		}
 	}
 	return response, bodies, nil
-}
-
-// handleRecheck trusts only its own verification, against its committed reference if it has one.
-func (s *Service) handleRecheck(ctx context.Context, _ cluster.NodeID, request *shardrpc.BodyRequest) (*peer.Empty, error) {
-	row, isReferenced, err := shard.GetChunk(s.config.Metadata, request.Shard, request.ID)
-	if isReferenced && err == nil {
-		err = s.rehashBody(ctx, request.Shard, row.Reference)
-	} else if err == nil {
-		err = s.bodies.Verify(ctx, request.Shard, request.ID)
-	}
-	if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrMissing) {
-		s.Prioritize(request.Shard, request.ID)
-		err = nil
-	}
-	return &peer.Empty{}, err
 }

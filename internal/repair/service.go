@@ -1,7 +1,6 @@
-// Package repair finds the bodies that a replica lacks and fetches them from its peers.
+// Package repair fetches the bodies that a replica lacks from its peers, and serves their fetches. It never writes a reference.
 //
-// Missing work is durable: it is the difference between a shard's chunk table and the node's body index.
-// The missing set caches that difference, and the reference scan recomputes it. Repair never writes a reference.
+// It also starts the other work on a node's bodies, which is in its subpackages.
 package repair
 
 import (
@@ -9,7 +8,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -21,6 +19,12 @@ import (
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/repair/background"
+	"github.com/kavrel/kavrel/internal/repair/bodyscrub"
+	"github.com/kavrel/kavrel/internal/repair/deletion"
+	"github.com/kavrel/kavrel/internal/repair/inspection"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/repair/load"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -46,24 +50,28 @@ type Config struct {
 	UploadBytesPerSecond int64
 	// MemoryBytes bounds the bodies that are being fetched.
 	MemoryBytes int64
-	// IsReplicaComplete asks node whether it is a voter of the shard that has every body. No answer counts as false.
-	IsReplicaComplete func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// IsCompleteVoter is that of deletion.Config.
+	IsCompleteVoter func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
-// Service runs backfill, the reference scan and the scrub for the replicas of one node.
+// Service runs backfill and the reference scan for the replicas of one node.
 type Service struct {
+	*load.Monitor
+	Deleter   *deletion.Deleter
+	Inspector *inspection.Inspector
+
 	config  Config
 	host    *multiraft.Host
-	bodies  *chunkstore.Store
+	store   *inventory.Store
 	metrics *metrics
 	ctx     context.Context
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
 
 	dispatcher *dispatcher
-	scrubber   *scrubber
+	scrubber   *bodyscrub.Scrubber
 	// scans bounds the required scans that run, and reads the fetches of each class that are being served.
 	scans  *semaphore.Weighted
 	reads  map[chunkstore.Class]*semaphore.Weighted
@@ -72,7 +80,6 @@ type Service struct {
 	workers sync.Map
 	// missingBodies and missingBytes are the sums over the workers.
 	missingBodies, missingBytes atomic.Int64
-	load                        *loadMonitor
 
 	uploadMutex sync.Mutex
 	uploads     schedule.UploadAllocator
@@ -82,11 +89,19 @@ type Service struct {
 func New(config Config) *Service {
 	config.MemoryBytes = max(config.MemoryBytes, maxBatchBytes)
 	s := &Service{
-		config: config, load: &loadMonitor{startTime: time.Now(), clientLoadBegan: make(chan struct{}, 1)},
+		config: config, Monitor: load.NewMonitor(config.Endpoint),
 		scans: semaphore.NewWeighted(maxScanCount), urgent: make(chan shardrpc.BodyRequest, urgentQueueLength),
 	}
 	s.dispatcher = newDispatcher(s)
-	s.scrubber = newScrubber(s)
+	s.store = &inventory.Store{Metadata: config.Metadata, GetTable: inventory.GetChunkTable, OnMissing: s.Wake}
+	s.Deleter = deletion.New(deletion.Config{
+		Node: config.Endpoint.Node(), Store: s.store, Maps: config.Maps, IsCompleteVoter: config.IsCompleteVoter,
+		Logger: config.Logger, Registerer: config.Registerer,
+	})
+	s.Inspector = &inspection.Inspector{Store: s.store, Deleter: s.Deleter, Backfill: s}
+	s.scrubber = bodyscrub.New(bodyscrub.Config{
+		Store: s.store, Maps: config.Maps, HasClientLoad: s.HasClientLoad, Logger: config.Logger, Registerer: config.Registerer,
+	})
 	s.metrics = newMetrics(s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.applyUploadLimit()
@@ -95,7 +110,7 @@ func New(config Config) *Service {
 
 // SetBodies must precede the first call of RecordReferences.
 func (s *Service) SetBodies(bodies *chunkstore.Store) {
-	s.bodies, s.reads = bodies, map[chunkstore.Class]*semaphore.Weighted{}
+	s.store.Bodies, s.reads = bodies, map[chunkstore.Class]*semaphore.Weighted{}
 	for _, class := range []chunkstore.Class{chunkstore.ClassUrgentRepair, chunkstore.ClassRepair, chunkstore.ClassMove} {
 		s.reads[class] = semaphore.NewWeighted(int64(readsPerDisk * len(bodies.ListDisks())))
 	}
@@ -104,21 +119,23 @@ func (s *Service) SetBodies(bodies *chunkstore.Store) {
 // Start registers the peer methods and starts the background work.
 func (s *Service) Start(host *multiraft.Host) {
 	s.host = host
-	fetchMethod.HandleWithBodies(s.config.Endpoint, s.handleFetch)
-	locateMethod.Handle(s.config.Endpoint, s.handleLocate)
-	probeMethod.Handle(s.config.Endpoint, s.handleProbe)
-	pingMethod.Handle(s.config.Endpoint, s.handlePing)
-	shardrpc.ReportBadBody.Handle(s.config.Endpoint, s.handleRecheck)
+	s.registerPeerMethods()
 	s.tasks.Go(func() { host.RunForEachGroup(s.ctx, s.runWorker) })
 	s.tasks.Go(s.runPeriodicScans)
-	s.tasks.Go(s.runAmbientMeter)
+	s.tasks.Go(func() { s.RunAmbientMeter(s.ctx, s.drawPeer) })
 	s.tasks.Go(s.followSettings)
-	s.tasks.Go(s.runShardCleanup)
-	s.tasks.Go(func() { s.scrubber.runPeriodicPasses(s.ctx) })
-	s.tasks.Go(func() { s.scrubber.runFastPasses(s.ctx) })
+	s.tasks.Go(func() { s.Deleter.Run(s.ctx, host) })
+	s.tasks.Go(func() { s.scrubber.Run(s.ctx) })
 	for range urgentWorkerCount {
 		s.tasks.Go(s.runUrgentFetches)
 	}
+}
+
+func (s *Service) registerPeerMethods() {
+	fetchMethod.HandleWithBodies(s.config.Endpoint, s.handleFetch)
+	locateMethod.Handle(s.config.Endpoint, s.handleLocate)
+	probeMethod.Handle(s.config.Endpoint, s.handleProbe)
+	shardrpc.ReportBadBody.Handle(s.config.Endpoint, s.Inspector.HandleBadBodyReport)
 }
 
 // Close stops the background work.
@@ -139,6 +156,14 @@ func (s *Service) Wake(shard cluster.GroupID) {
 	}
 }
 
+// GetSettledIndex implements inspection.Backfill.
+func (s *Service) GetSettledIndex(shard cluster.GroupID) (uint64, bool) {
+	if w := s.getWorker(shard); w != nil {
+		return w.settledIndex.Load(), true
+	}
+	return 0, false
+}
+
 // GetStatus returns the node's repair activity.
 func (s *Service) GetStatus() Status {
 	progress := s.dispatcher.getProgress()
@@ -146,7 +171,7 @@ func (s *Service) GetStatus() Status {
 		BytesPerSecond: progress.BytesPerSecond, BodiesPerSecond: progress.BodiesPerSecond, IsThrottled: progress.IsThrottled,
 		MeasuredBytesPerSecond: progress.MeasuredBytesPerSecond, UploadLimitBytesPerSecond: s.getUploadLimit(),
 	}
-	status.LastScrubUnixMilli, status.ScrubPassDuration = s.scrubber.getProgress()
+	status.LastScrubUnixMilli, status.ScrubPassDuration = s.scrubber.GetProgress()
 	return status
 }
 
@@ -204,12 +229,6 @@ func (s *Service) followSettings() {
 	}
 }
 
-// logError reports a failed background step, which is retried later.
 func (s *Service) logError(operation string, err error) {
-	if err != nil && s.ctx.Err() == nil && !isCancellation(err) {
-		s.config.Logger.Error("repair could not "+operation, "error", err)
-	}
+	background.LogError(s.ctx, s.config.Logger, operation, err)
 }
-
-// yieldAfter sleeps for as long as the work since start took, which halves a background loop's use of its core.
-func yieldAfter(start time.Time) { time.Sleep(min(time.Since(start), 50*time.Millisecond)) }

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 )
 
@@ -29,8 +30,9 @@ const (
 
 // worker backfills one replica. Each pass walks the missing set, so it keeps no queue. It sleeps until it is woken.
 type worker struct {
-	service *Service
-	group   *multiraft.Group
+	service   *Service
+	group     *multiraft.Group
+	inventory inventory.Inventory
 	// ctx ends with the replica.
 	ctx context.Context
 	// wakeup asks for a pass. referenced tells runGraceTimer that pendingIndex has risen.
@@ -51,7 +53,10 @@ func (s *Service) runWorker(ctx context.Context, group *multiraft.Group) {
 	if group.ID() == cluster.ControlGroup {
 		return
 	}
-	w := &worker{service: s, group: group, ctx: ctx, wakeup: make(chan struct{}, 1), referenced: make(chan struct{}, 1), adopted: make(chan struct{}, 1)}
+	w := &worker{
+		service: s, group: group, inventory: s.store.GetShard(group.ID()), ctx: ctx,
+		wakeup: make(chan struct{}, 1), referenced: make(chan struct{}, 1), adopted: make(chan struct{}, 1),
+	}
 	s.workers.Store(group.ID(), w)
 	defer s.workers.CompareAndDelete(group.ID(), w)
 	defer w.setBacklog(0, 0)
@@ -94,8 +99,12 @@ func (w *worker) backfill() passResult {
 		return passFinished
 	}
 	// The loss hooks wake the worker before their batch is committed.
-	w.service.bodies.WaitForIndexUpdate(w.ctx)
-	result, err := passStalled, w.adoptStoredBodies()
+	w.inventory.Bodies.WaitForIndexUpdate(w.ctx)
+	isAdopted, err := w.inventory.AdoptStoredBodies(w.ctx, w.group.GetStatus().ID)
+	if isAdopted {
+		async.Signal(w.adopted)
+	}
+	result := passStalled
 	if err == nil {
 		err = w.scanIfRequired()
 	}
@@ -104,6 +113,24 @@ func (w *worker) backfill() passResult {
 	}
 	w.service.logError("backfill shard "+w.group.ID().String(), err)
 	return result
+}
+
+// runVerifier empties the unverified set. It runs beside backfill, which is more urgent.
+func (w *worker) runVerifier() {
+	for w.ctx.Err() == nil {
+		var retry <-chan time.Time
+		// The hook signals before its batch is committed.
+		w.inventory.Bodies.WaitForIndexUpdate(w.ctx)
+		if w.inventory.HasUnverifiedBodies() {
+			w.service.logError("verify the adopted bodies of shard "+w.group.ID().String(), w.service.scrubber.VerifyAdoptedBodies(w.ctx, w.inventory))
+			retry = time.After(maxRetryDelay)
+		}
+		select {
+		case <-w.ctx.Done():
+		case <-w.adopted:
+		case <-retry:
+		}
+	}
 }
 
 // runGraceTimer passes each reference without a body to backfill, one to two grace periods after it was applied.
@@ -156,7 +183,7 @@ func (w *worker) isBodyTarget() bool {
 
 // canFetch reports whether the replica can be expected to obtain the bodies that it lacks.
 func (w *worker) canFetch() bool {
-	return w.isBodyTarget() && w.service.bodies.IsUsable() && w.getFailures().StallReason == ""
+	return w.isBodyTarget() && w.inventory.Bodies.IsUsable() && w.getFailures().StallReason == ""
 }
 
 func (w *worker) getFailures() Backlog {
@@ -179,7 +206,7 @@ func (w *worker) addBacklog(bodyCount, byteCount int64) {
 
 // fetchOne fetches a body ahead of the backlog, unless it is stored or not referenced.
 func (w *worker) fetchOne(id chunk.ID) error {
-	row, isMissing, err := w.service.findMissingChunk(w.group.ID(), id)
+	row, isMissing, err := w.inventory.FindMissing(id)
 	if err != nil || !isMissing || !w.isBodyTarget() {
 		return err
 	}
@@ -192,7 +219,7 @@ func (w *worker) fetchOne(id chunk.ID) error {
 	}
 	list := w.listPeers()
 	if b := fetchFrom(list); len(b.chunks) > 0 && b.hasAnswer && b.storeError == nil {
-		if holders := w.service.findFormerHolders(w.ctx, list, &locateRequest{Shard: b.shard, IDs: []chunk.ID{id}}, nil); len(holders) > 0 {
+		if holders := w.service.findFormerHolders(w.ctx, list, &locateRequest{Shard: w.group.ID(), IDs: []chunk.ID{id}}, nil); len(holders) > 0 {
 			fetchFrom(peerList{peers: holders})
 		}
 	}

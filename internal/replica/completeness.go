@@ -1,6 +1,41 @@
 package replica
 
-import "github.com/kavrel/kavrel/internal/model/cluster"
+import (
+	"context"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/scrub"
+)
+
+// A replica is complete up to a log index if its state is trusted (checkState), its backlog is exact
+// (repair.Backlog.IsExact), and it lacks no body that was referenced up to that index. Report.IsComplete is that for
+// a fresh ReadIndex, and Report.HasAllKnownBodies for what backfill has last counted.
+
+// checkState clears report.IsComplete unless the state of group is trusted. It must follow the reads that set it.
+func (s *Service) checkState(group *multiraft.Group, report *Report) {
+	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group, s.config.Control.GetMap())
+	hasMismatch, err := scrub.HasMismatch(s.config.Metadata, group)
+	// A refuted replica stops before its mismatch is cleared.
+	report.IsUntrusted = hasMismatch || err != nil || !isTrusted || s.config.Metadata.IsCorrupt() || group.Context().Err() != nil
+	report.HasMismatch, report.IsComplete = hasMismatch, report.IsComplete && !report.IsUntrusted
+}
+
+// HasAllKnownBodies is IsComplete without the bodies in flight and the entries that the replica has not applied.
+// It needs no quorum.
+func (r *Report) HasAllKnownBodies() bool {
+	// Below cluster.Version4, IsUntrusted is not sent.
+	return r.IsComplete || !r.IsUntrusted && !r.HasMismatch && r.Backlog.IsExact() && r.Backlog.BodyCount == 0
+}
+
+// IsCompleteVoter asks node whether it has a complete voter of the shard. No answer counts as false.
+func IsCompleteVoter(ctx context.Context, endpoint *peer.Endpoint, node cluster.NodeID, shard cluster.GroupID) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+	defer cancel()
+	report, err := GetReport.Call(ctx, endpoint, node, &ReportRequest{Shard: shard})
+	return err == nil && report.IsComplete && report.Membership.IsVoter(report.ID)
+}
 
 // completenessCheck holds the log indexes up to which a leader requires bodies for its next membership step.
 //

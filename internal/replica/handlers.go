@@ -95,7 +95,7 @@ func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, request *s
 		return fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
 	return s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
-		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Shard: request.Shard, Reference: request.Reference, Data: body})
+		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: body})
 	})
 }
 
@@ -112,10 +112,10 @@ func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request 
 // readBody returns the body or its ranges, or none and an error. It moves a missing body to the front of the backfill.
 func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (bodies []*buffer.Buffer, err error) {
 	if len(request.Ranges) > 0 {
-		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, request.Shard, request.ID, request.Ranges)
+		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, chunkstore.GetShardSpace(request.Shard), request.ID, request.Ranges)
 	} else {
 		bodies = make([]*buffer.Buffer, 1)
-		bodies[0], err = s.config.Bodies.Get(ctx, chunkstore.ClassClient, request.Shard, request.ID)
+		bodies[0], err = s.config.Bodies.Get(ctx, chunkstore.ClassClient, chunkstore.GetShardSpace(request.Shard), request.ID)
 	}
 	if err != nil {
 		s.config.Repair.Prioritize(request.Shard, request.ID)

@@ -9,7 +9,6 @@ import (
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/shard"
-	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
@@ -19,15 +18,14 @@ type stateMachine struct {
 	writes  *writeTracker
 	shard   cluster.GroupID
 	repair  *repair.Service
-	bodies  *chunkstore.Store
 	intents *intents.Table
 	// changes are those of the current batch.
 	changes shard.ChunkChanges
 }
 
 // NewStateMachine returns the state machine of the node's replica of a shard.
-func NewStateMachine(id cluster.GroupID, repairService *repair.Service, bodies *chunkstore.Store) multiraft.StateMachine {
-	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, bodies: bodies, intents: intents.NewTable()}
+func NewStateMachine(id cluster.GroupID, repairService *repair.Service) multiraft.StateMachine {
+	return &stateMachine{Machine: shard.NewMachine(id), writes: &writeTracker{}, shard: id, repair: repairService, intents: intents.NewTable()}
 }
 
 // Load wakes repair, because a snapshot brings references without their bodies.
@@ -67,7 +65,7 @@ func (m *stateMachine) NotifyCommitted() {
 	m.writes.finishBatch()
 	m.publishIntents()
 	if len(m.changes.Removed) > 0 {
-		m.bodies.Delete(m.shard, m.changes.Removed...)
+		m.repair.Deleter.QueueReleased(m.shard, m.changes.Removed)
 	}
 	m.changes = shard.ChunkChanges{}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair"
-	"github.com/kavrel/kavrel/internal/scrub"
+	"github.com/kavrel/kavrel/internal/repair/inspection"
 )
 
 // reportTimeout bounds the ReadIndex and the wait for bodies in flight of one report.
@@ -25,7 +25,7 @@ var (
 	// GetReport reports on the node's replica of one group. Report.ID is zero if there is none.
 	GetReport = peer.Method[ReportRequest, Report]{Name: "replica.report", Class: transport.ClassMetadata}
 	// VerifyChunks inspects one page of a replica's chunks after ReadIndex; without a leader, of its local state.
-	VerifyChunks = peer.Method[repair.InspectRequest, repair.InspectResult]{Name: "replica.verify", Class: transport.ClassMetadata}
+	VerifyChunks = peer.Method[inspection.Request, inspection.Result]{Name: "replica.verify", Class: transport.ClassMetadata}
 )
 
 // ReportRequest is the argument of GetReport.
@@ -47,7 +47,7 @@ type Report struct {
 	AppliedIndex uint64            `cbor:"6,keyasint,omitempty"`
 	// IsCurrent means that the replica has applied past a fresh ReadIndex, so its group has a quorum.
 	IsCurrent bool `cbor:"7,keyasint,omitempty"`
-	// IsComplete means that the replica is current, lacks no body up to RequiredIndex and requires no scan.
+	// IsComplete means that the replica is current, has a trusted state, and has every body up to RequiredIndex. See completeness.go.
 	IsComplete bool `cbor:"8,keyasint,omitempty"`
 	// RequiredIndex is that of the request, or else covers every write that was acknowledged before the request.
 	// It is zero unless the replica is current, and for the control group.
@@ -62,6 +62,8 @@ type Report struct {
 	CanLead bool `cbor:"14,keyasint,omitempty"`
 	// IsRolledBack means that the replica has forgotten writes, and grants no vote until a leader has caught it up.
 	IsRolledBack bool `cbor:"20,keyasint,omitempty"`
+	// IsUntrusted means that the replica's rows may be wrong, or that it has stopped. Its backlog then proves nothing.
+	IsUntrusted bool `cbor:"130,keyasint,omitempty" since:"4"`
 	// IsDiverged means that the group has stopped, because its members have different histories.
 	IsDiverged bool `cbor:"22,keyasint,omitempty"`
 	// IsRecoverySource means that an unfinished recovery has selected the history of this diverged replica.
@@ -143,10 +145,7 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 		}
 		report.Backlog = s.config.Repair.GetBacklog(group)
 	}
-	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group, s.config.Control.GetMap())
-	report.HasMismatch, err = scrub.HasMismatch(s.config.Metadata, group)
-	// A refuted replica stops before its mismatch is cleared.
-	report.IsComplete = report.IsComplete && !report.HasMismatch && err == nil && isTrusted && !s.config.Metadata.IsCorrupt() && group.Context().Err() == nil
+	s.checkState(group, &report)
 	report.IsStopping, report.IsLogStalled = s.isStopping.Load(), s.config.Host.IsDiskStalled()
 	status, state := group.GetStatus(), getShardState(group)
 	report.ID, report.Leader, report.Membership = status.ID, status.Leader, status.Membership
@@ -184,15 +183,7 @@ func (s *Service) fetchReports(ctx context.Context, group cluster.GroupID, repli
 	})
 }
 
-// IsCompleteVoter asks node whether it is a voter of the shard that has every body. No answer counts as false.
-func IsCompleteVoter(ctx context.Context, endpoint *peer.Endpoint, node cluster.NodeID, shard cluster.GroupID) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
-	defer cancel()
-	report, err := GetReport.Call(ctx, endpoint, node, &ReportRequest{Shard: shard})
-	return err == nil && report.IsComplete && report.Membership.IsVoter(report.ID)
-}
-
-func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, request *repair.InspectRequest) (*repair.InspectResult, error) {
+func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, request *inspection.Request) (*inspection.Result, error) {
 	group, _ := s.getShard(request.Shard)
 	if group == nil {
 		return nil, fmt.Errorf("node has no initialized replica of shard %s", request.Shard)
@@ -204,7 +195,7 @@ func (s *Service) handleVerifyChunks(ctx context.Context, _ cluster.NodeID, requ
 	}
 	cancel()
 	initial := group.GetStatus()
-	result, err := s.config.Repair.Inspect(ctx, request)
+	result, err := s.config.Repair.Inspector.Inspect(ctx, request)
 	if err == nil {
 		result.IsNonVoter = !initial.Membership.IsVoter(initial.ID) || !group.GetStatus().Membership.IsVoter(initial.ID)
 	}

@@ -1,7 +1,7 @@
 package main
 
 func listQuarantineGuards() []guard {
-	const cleanupPath = "internal/repair/cleanup.go"
+	const decisionPath = "internal/repair/deletion/decide.go"
 	suspension := nameScenario("TestOrphanDeletionStaysSuspendedOnLaterReplicasUntilItIsResumed")
 	return []guard{
 		{"P1", "a recreated group outranks older quarantined logs",
@@ -20,11 +20,12 @@ func listQuarantineGuards() []guard {
 			"internal/node/salvage.go", "unreadable.OverlapsSpace(metastore.SpaceBodyIndex, metastore.SpaceDisk)", "false",
 			nameScenario("TestBadBlockInAnyKeySpaceKeepsTheNodeAndItsBodies/b")},
 		{"I5", "a shard that was restored from quarantine keeps its orphans",
-			cleanupPath, "placement != nil && !placement.IsOrphanDeletionSuspended", "placement != nil", suspension},
+			decisionPath, "placement != nil && !placement.IsOrphanDeletionSuspended", "placement != nil", suspension},
 		{"I5", "a map that may predate a suspension deletes no orphan",
-			cleanupPath, "placement.Version >= group.GetStatus().Membership.PlacementVersion", "true",
+			decisionPath, "placement.Version >= s.Replica.PlacementVersion", "true",
 			nameScenario("TestOrphanIsKeptWhileTheMapIsOlderThanTheMembership")},
 		{"I5", "such a shard also keeps the orphans on its former nodes",
-			cleanupPath, "placement.IsSettled() && !placement.IsOrphanDeletionSuspended", "placement.IsSettled()", suspension},
+			decisionPath, "s.getCollectablePlacement()\n\treturn placement != nil && s.Replica == nil",
+			"s.Map.GetPlacement(s.ID)\n\treturn placement != nil && s.Replica == nil", suspension},
 	}
 }

@@ -80,7 +80,7 @@ func TestQuarantinedOrphanIsFreed(t *testing.T) {
 			require.True(t, holder.GetDisks().Bodies.CorruptByte(path, offset))
 		}
 		bodies := holder.GetNode().Bodies
-		require.ErrorIs(t, bodies.Verify(t.Context(), onlyShard, f.listBodies(holder)[0]), chunk.ErrCorrupt)
+		require.ErrorIs(t, bodies.Verify(t.Context(), onlySpace, f.listBodies(holder)[0]), chunk.ErrCorrupt)
 		f.closeOpenEpochs()
 		f.waitUntil("the quarantine is empty", healTimeout, func() bool {
 			chunks, err := bodies.ListQuarantinedChunks(1)
@@ -105,7 +105,7 @@ func TestRemovalDoesNotCountUnverifiedBodies(t *testing.T) {
 		})
 		batch := adopting.GetNode().Metadata.NewBatch()
 		for _, id := range f.listBodies(adopting) {
-			adopting.GetNode().Repair.RecordAdoptedBody(batch, onlyShard, id)
+			adopting.GetNode().Repair.RecordAdoptedBody(batch, onlySpace, id)
 		}
 		require.NoError(t, batch.Commit(nil))
 		f.startMachines(wiped)

@@ -46,7 +46,7 @@ func TestChunksWithOneCopyAreFetchedFirst(t *testing.T) {
 		f.client.Close()
 		// The newest chunks are the last in the order of the missing set.
 		newest := f.listBodies(damaged)[backfillChunkCount*9/10:]
-		require.NoError(t, damaged.GetNode().Bodies.DeleteNow(t.Context(), onlyShard, newest...))
+		require.NoError(t, damaged.GetNode().Bodies.DeleteNow(t.Context(), onlySpace, newest...))
 		batch := damaged.GetNode().Metadata.NewBatch()
 		damaged.GetNode().Repair.RecordLostBodies(batch)
 		require.NoError(t, batch.Commit(nil))
@@ -99,7 +99,7 @@ func TestChunksThatLoseACopyDuringAPassOvertakeTheOthers(t *testing.T) {
 		reads := f.stallSegments(disktest.OpRead, excludeMachines(f.ListMachines(), wiped)...)
 		f.startMachines(wiped)
 		time.Sleep(2 * time.Second)
-		require.NoError(t, damaged.GetNode().Bodies.DeleteNow(t.Context(), onlyShard, atRisk...))
+		require.NoError(t, damaged.GetNode().Bodies.DeleteNow(t.Context(), onlySpace, atRisk...))
 		reads.release()
 		f.waitUntil("a chunk with one copy is fetched", time.Minute, func() bool { return f.getMetric(wiped, "kavrel_repair_one_copy_bodies_total") > 0 })
 		// A pass that left them to the next one would have fetched three quarters first.
@@ -115,7 +115,7 @@ func TestLostBodyIsFetchedWithoutWaitingForATimer(t *testing.T) {
 		f.requireHealed()
 		for _, row := range f.listChunks(target) {
 			f.rotBody(target, f.objects[row.Key])
-			require.ErrorIs(t, target.GetNode().Bodies.Verify(t.Context(), onlyShard, row.ID), chunk.ErrCorrupt)
+			require.ErrorIs(t, target.GetNode().Bodies.Verify(t.Context(), onlySpace, row.ID), chunk.ErrCorrupt)
 			f.waitUntil("the body is back", 100*time.Millisecond, func() bool { return slices.Contains(f.listBodies(target), row.ID) })
 		}
 	})

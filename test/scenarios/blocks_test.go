@@ -26,7 +26,7 @@ func runWithLargeChunk(t *testing.T, scenario func(f *fixture, holder *machine, 
 		result, err := shard.Query(holder.GetNode().Metadata, onlyShard, query)
 		require.NoError(t, err)
 		reference := result.Extents[0].Reference
-		body, err := holder.GetNode().Bodies.Get(t.Context(), chunkstore.ClassClient, onlyShard, reference.ID)
+		body, err := holder.GetNode().Bodies.Get(t.Context(), chunkstore.ClassClient, onlySpace, reference.ID)
 		require.NoError(t, err)
 		scenario(f, holder, reference, body.Bytes())
 	})

@@ -80,8 +80,8 @@ func (f *fixture) rotBody(m *machine, content []byte) {
 func (f *fixture) replaceBody(m *machine, id chunk.ID, content []byte) {
 	store, data := m.GetNode().Bodies, buffer.Copy(content)
 	defer data.Release()
-	require.NoError(f.t, store.DeleteNow(f.t.Context(), onlyShard, id))
-	require.NoError(f.t, store.Put(f.t.Context(), chunkstore.ClassClient, chunkstore.Body{Shard: onlyShard, Reference: chunk.NewReference(id, content), Data: data}))
+	require.NoError(f.t, store.DeleteNow(f.t.Context(), onlySpace, id))
+	require.NoError(f.t, store.Put(f.t.Context(), chunkstore.ClassClient, chunkstore.Body{Space: onlySpace, Reference: chunk.NewReference(id, content), Data: data}))
 }
 
 func deleteSegments(m *machine) {

@@ -32,6 +32,7 @@ const (
 	bucketName = "bucket"
 	// onlyShard is the shard of every key, unless a scenario asks for more shards.
 	onlyShard cluster.GroupID = 0
+	onlySpace                 = chunkstore.SpaceID(onlyShard)
 	// objectSize fits in one chunk.
 	objectSize     = 6000
 	requestTimeout = time.Minute
@@ -244,7 +245,7 @@ func (f *fixture) listBodies(m *machine) (ids []chunk.ID) {
 // countBadCopies counts the references on m whose body is absent or wrong. The node learns nothing from it.
 func (f *fixture) countBadCopies(m *machine) (count int) {
 	for _, row := range f.listChunks(m) {
-		body, err := m.GetNode().Bodies.Get(f.t.Context(), chunkstore.ClassRepair, onlyShard, row.ID)
+		body, err := m.GetNode().Bodies.Get(f.t.Context(), chunkstore.ClassRepair, onlySpace, row.ID)
 		if err != nil || row.Verify(body.Bytes()) != nil {
 			count++
 		}

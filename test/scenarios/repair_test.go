@@ -148,7 +148,7 @@ func TestPeriodicScanFindsBodiesThatTheMissingSetLost(t *testing.T) {
 		f.putObjects(leader, 10)
 		f.requireHealed()
 		n, prefix := target.GetNode(), metastore.SpaceMissing.MakeGroupKey(onlyShard)
-		require.NoError(t, n.Bodies.DeleteNow(t.Context(), onlyShard, f.listBodies(target)...))
+		require.NoError(t, n.Bodies.DeleteNow(t.Context(), onlySpace, f.listBodies(target)...))
 		require.NoError(t, n.Metadata.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), pebble.Sync))
 		require.False(t, n.Repair.GetBacklog(n.Host.GetGroup(onlyShard)).IsScanRequired)
 		f.waitUntil("the bodies are back", 2*time.Minute, func() bool { return len(f.listBodies(target)) == 10 })

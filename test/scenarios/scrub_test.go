@@ -13,7 +13,7 @@ func TestReportedBodyDamageIsRepairedAfterAPowerLoss(t *testing.T) {
 	for name, reportDamage := range map[string]func(f *fixture, target *machine, id chunk.ID){
 		"rot found by the scrub": func(f *fixture, target *machine, id chunk.ID) {
 			f.rotBody(target, f.objects[formatKey(0)])
-			require.ErrorIs(f.t, target.GetNode().Bodies.Verify(f.t.Context(), onlyShard, id), chunk.ErrCorrupt)
+			require.ErrorIs(f.t, target.GetNode().Bodies.Verify(f.t.Context(), onlySpace, id), chunk.ErrCorrupt)
 		},
 		"wrong body found by verify": func(f *fixture, target *machine, id chunk.ID) {
 			f.replaceBody(target, id, makeBody(objectSize))

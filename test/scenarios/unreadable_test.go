@@ -93,7 +93,7 @@ func TestUnreadableOnlyCopyIsNotLostAndCannotBeWrittenOff(t *testing.T) {
 				f.keepOnlyCopyOn(holder)
 				impair(f, holder)
 				for _, m := range excludeMachines(f.ListMachines(), holder) {
-					require.ErrorIs(t, m.GetNode().Bodies.Verify(t.Context(), onlyShard, f.listChunks(m)[0].ID), chunk.ErrCorrupt)
+					require.ErrorIs(t, m.GetNode().Bodies.Verify(t.Context(), onlySpace, f.listChunks(m)[0].ID), chunk.ErrCorrupt)
 				}
 				status := f.requireNotLost(leader, time.Minute)
 				require.Equal(t, adminapi.HealthUnavailable, status.Health)

@@ -168,7 +168,7 @@ func (c *invariantChecker) checkCopies(replicas []replicaSample) error {
 		err := metastore.ScanPrefix(replicas[index].node.Metadata, shard.MakeChunkTablePrefix(group), func(key, _ []byte) error {
 			id, copyCount := metastore.ParseChunkID(key), assumedCount
 			for _, n := range nodes {
-				hasBody, err := chunkstore.HasBody(n.Metadata, group, id)
+				hasBody, err := chunkstore.HasBody(n.Metadata, chunkstore.GetShardSpace(group), id)
 				if hasBody {
 					copyCount++
 				}

@@ -106,7 +106,7 @@ func (o *Observation) CheckRemoval(node cluster.NodeID) error {
 // CheckLastCopies returns an error if node, as a member or a former one, may have bodies of a shard whose other voters all lack some.
 func (o *Observation) CheckLastCopies(node cluster.NodeID) error {
 	lacksNoBody := func(report *replica.Report) bool {
-		return report.ID.Node() != node && isInitialized(report) && (report.IsComplete || report.Backlog.BodyCount == 0 && !report.Backlog.IsScanRequired && !report.Backlog.HasUnverifiedBodies)
+		return report.ID.Node() != node && isInitialized(report) && report.HasAllKnownBodies()
 	}
 	for _, group := range o.ListGroups() {
 		isHolder := group.Membership.FindMember(node) != 0 || group.ID != cluster.ControlGroup && o.mayHaveBodies(node, group.ID)

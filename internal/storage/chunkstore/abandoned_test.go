@@ -18,7 +18,7 @@ func TestHungDiskHoldsFewAbandonedReads(t *testing.T) {
 		defer release()
 		for range 50 {
 			ctx, cancel := context.WithTimeout(f.t.Context(), 200*time.Millisecond)
-			_, err := f.Get(ctx, ClassClient, testShard, body.Reference.ID)
+			_, err := f.Get(ctx, ClassClient, testSpace, body.Reference.ID)
 			cancel()
 			require.ErrorIs(f.t, err, context.DeadlineExceeded)
 		}

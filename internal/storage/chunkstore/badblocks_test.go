@@ -90,7 +90,7 @@ func TestBadSectorAnywhereInASegmentCostsAtMostOneRecord(t *testing.T) {
 					require.False(f.t, f.HasUnresolvedDamage())
 					lostCount := 0
 					for _, body := range bodies {
-						if f.Verify(f.t.Context(), testShard, body.Reference.ID) != nil {
+						if f.Verify(f.t.Context(), testSpace, body.Reference.ID) != nil {
 							lostCount++
 						}
 					}

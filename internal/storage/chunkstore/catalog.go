@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/codec"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
@@ -20,7 +19,7 @@ type catalog struct {
 	// They are channels because they are held across Pebble calls.
 	transactionLock, dropLock chan struct{}
 	// newestIDs and quarantinedCount are guarded by transactionLock.
-	newestIDs        map[cluster.GroupID]newestIDs
+	newestIDs        map[SpaceID]newestIDs
 	quarantinedCount int64
 	isDirty          atomic.Bool
 	wakeup           chan struct{}
@@ -39,7 +38,7 @@ type diskTotals struct{ segmentCount, bodyCount, liveBytes, occupiedBytes, quara
 func newCatalog(environment *environment) *catalog {
 	return &catalog{
 		environment: environment, transactionLock: make(chan struct{}, 1), dropLock: make(chan struct{}, 1),
-		newestIDs: map[cluster.GroupID]newestIDs{}, wakeup: make(chan struct{}, 1),
+		newestIDs: map[SpaceID]newestIDs{}, wakeup: make(chan struct{}, 1),
 		segments: map[segmentID]*segment{}, totals: map[DiskID]diskTotals{}, owners: map[DiskID]*volume{},
 	}
 }

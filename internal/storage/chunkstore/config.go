@@ -48,7 +48,7 @@ const (
 
 // Body is a verified body to be stored.
 type Body struct {
-	Shard     cluster.GroupID
+	Space     SpaceID
 	Reference chunk.Reference
 	Data      *buffer.Buffer
 }
@@ -72,10 +72,10 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// OnBodyLost is called in the batch that drops the index row of one bad body.
 	// The hooks may be nil, may run inside Open, and must not call the Store.
-	OnBodyLost func(batch *pebble.Batch, shard cluster.GroupID, id chunk.ID)
+	OnBodyLost func(batch *pebble.Batch, space SpaceID, id chunk.ID)
 	// OnBodiesLost is called in every batch that drops index rows of a lost disk or a damaged segment,
 	// and after a disk has left service.
 	OnBodiesLost func(batch *pebble.Batch)
 	// OnBodyAdopted is called in the batch that indexes a body from a footer, possibly without hashing it.
-	OnBodyAdopted func(batch *pebble.Batch, shard cluster.GroupID, id chunk.ID)
+	OnBodyAdopted func(batch *pebble.Batch, space SpaceID, id chunk.ID)
 }

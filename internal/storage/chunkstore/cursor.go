@@ -7,19 +7,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
-// BodyCursor lists the indexed bodies of one shard in ID order.
+// BodyCursor lists the indexed bodies of one space in ID order.
 type BodyCursor struct {
 	*metastore.ChunkCursor
 	store *Store
 }
 
 // OpenCursor returns a cursor at the first body after the given ID. reader is the metadata or a snapshot of it.
-func (s *Store) OpenCursor(reader pebble.Reader, shard cluster.GroupID, after chunk.ID) *BodyCursor {
-	return &BodyCursor{metastore.OpenChunkCursor(reader, metastore.SpaceBodyIndex.MakeGroupKey(shard), after), s}
+func (s *Store) OpenCursor(reader pebble.Reader, space SpaceID, after chunk.ID) *BodyCursor {
+	return &BodyCursor{metastore.OpenChunkCursor(reader, tableIndex.makeSpacePrefix(space), after), s}
 }
 
 // IsCounted reports whether the current body is on a disk that is in service.
@@ -32,34 +31,39 @@ func (c *BodyCursor) IsCounted() bool {
 }
 
 // HasCountedBodies returns the results of HasCountedBody for ids, which are in ascending order.
-func (s *Store) HasCountedBodies(shard cluster.GroupID, ids []chunk.ID) ([]bool, error) {
-	cursor, hasBody := s.OpenCursor(s.config.Metadata, shard, chunk.ID{}), make([]bool, len(ids))
+func (s *Store) HasCountedBodies(space SpaceID, ids []chunk.ID) ([]bool, error) {
+	cursor, hasBody := s.OpenCursor(s.config.Metadata, space, chunk.ID{}), make([]bool, len(ids))
 	for index, id := range ids {
 		hasBody[index] = cursor.AdvanceTo(id) && cursor.IsCounted()
 	}
 	return hasBody, cursor.Close()
 }
 
-// ListShards returns the shards that have an indexed body.
-func (s *Store) ListShards() ([]cluster.GroupID, error) {
-	return metastore.SpaceBodyIndex.ListGroups(s.config.Metadata)
+// ListSpaces returns the spaces that have an indexed body.
+func (s *Store) ListSpaces() ([]SpaceID, error) {
+	ids, err := metastore.SpaceBodyIndex.ListGroups(s.config.Metadata)
+	spaces := make([]SpaceID, len(ids))
+	for index, id := range ids {
+		spaces[index] = SpaceID(id)
+	}
+	return spaces, err
 }
 
 // IndexedBody is one result of ListBodies.
 type IndexedBody struct {
-	Shard cluster.GroupID
+	Space SpaceID
 	ID    chunk.ID
 	IndexEntry
 }
 
-// ListBodies returns at most limit bodies of any shard, which follow the position after. Nil is the start.
+// ListBodies returns at most limit bodies of any space, which follow the position after. Nil is the start.
 // The returned position is that of the last body, or nil if no body follows it.
 func (s *Store) ListBodies(after []byte, limit int) (bodies []IndexedBody, position []byte, err error) {
 	var last bodyKey
 	next, err := tableIndex.scan(s.config.Metadata, append(slices.Clip(after), 0), func(key, value []byte) (bool, error) {
 		entry, err := ParseIndexValue(value)
 		last = tableIndex.parseBodyKey(key)
-		bodies = append(bodies, IndexedBody{last.shard, last.id, entry})
+		bodies = append(bodies, IndexedBody{last.space, last.id, entry})
 		return len(bodies) < limit, err
 	})
 	if next != nil {
@@ -69,8 +73,8 @@ func (s *Store) ListBodies(after []byte, limit int) (bodies []IndexedBody, posit
 }
 
 // GetIndexEntry returns chunk.ErrMissing if the index in reader does not name the body. The loss hooks may call it.
-func GetIndexEntry(reader pebble.Reader, shard cluster.GroupID, id chunk.ID) (IndexEntry, error) {
-	entry, isFound, err := tableIndex.getEntry(reader, bodyKey{shard, id})
+func GetIndexEntry(reader pebble.Reader, space SpaceID, id chunk.ID) (IndexEntry, error) {
+	entry, isFound, err := tableIndex.getEntry(reader, bodyKey{space, id})
 	if err == nil && !isFound {
 		err = chunk.ErrMissing
 	}

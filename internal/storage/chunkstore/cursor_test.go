@@ -12,14 +12,14 @@ import (
 func TestOrderedIndexReadsMatchSingleLookups(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
 		bodies := f.putBodies(50, 10)
-		shard, storedIDs := bodies[0].Shard, slices.SortedFunc(slices.Values(listIDs(bodies)), chunk.ID.Compare)
+		space, storedIDs := bodies[0].Space, slices.SortedFunc(slices.Values(listIDs(bodies)), chunk.ID.Compare)
 		for range 50 {
 			bodies = append(bodies, f.makeBody(10))
 		}
 		for density := range 10 {
 			ids := slices.DeleteFunc(listIDs(bodies), func(chunk.ID) bool { return f.random.IntN(10) > density })
 			slices.SortFunc(ids, chunk.ID.Compare)
-			hasBody, err := f.HasCountedBodies(shard, ids)
+			hasBody, err := f.HasCountedBodies(space, ids)
 			require.NoError(f.t, err)
 			for index, id := range ids {
 				require.Equal(f.t, slices.Contains(storedIDs, id), hasBody[index])

@@ -6,37 +6,36 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-// maxPendingDeleteCount bounds the queue of Delete, which drops the excess.
+// maxPendingDeleteCount bounds the queue of DeleteLater, which drops the excess.
 const maxPendingDeleteCount = 1 << 17
 
-// Delete queues bodies for deletion and never blocks. It is a hint: a full queue or a restart drops it.
-func (s *Store) Delete(shard cluster.GroupID, ids ...chunk.ID) { s.catalog.queueDeletes(shard, ids) }
+// DeleteLater queues bodies for deletion and never blocks. It is a hint: a full queue or a restart drops it.
+func (s *Store) DeleteLater(space SpaceID, ids ...chunk.ID) { s.catalog.queueDeletes(space, ids) }
 
 // DeleteNow removes bodies from the index before it returns. Their space is freed in the background.
 // The removal is durable with the next metadata sync.
-func (s *Store) DeleteNow(ctx context.Context, shard cluster.GroupID, ids ...chunk.ID) error {
+func (s *Store) DeleteNow(ctx context.Context, space SpaceID, ids ...chunk.ID) error {
 	if err := s.beginTask(); err != nil {
 		return err
 	}
 	defer s.tasks.Done()
-	return s.catalog.deleteBodies(ctx, appendBodyKeys(nil, shard, ids))
+	return s.catalog.deleteBodies(ctx, appendBodyKeys(nil, space, ids))
 }
 
-func appendBodyKeys(keys []bodyKey, shard cluster.GroupID, ids []chunk.ID) []bodyKey {
+func appendBodyKeys(keys []bodyKey, space SpaceID, ids []chunk.ID) []bodyKey {
 	for _, id := range ids {
-		keys = append(keys, bodyKey{shard, id})
+		keys = append(keys, bodyKey{space, id})
 	}
 	return keys
 }
 
-func (c *catalog) queueDeletes(shard cluster.GroupID, ids []chunk.ID) {
+func (c *catalog) queueDeletes(space SpaceID, ids []chunk.ID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	acceptedCount := min(len(ids), maxPendingDeleteCount-len(c.pendingDeletes))
-	c.pendingDeletes = appendBodyKeys(c.pendingDeletes, shard, ids[:acceptedCount])
+	c.pendingDeletes = appendBodyKeys(c.pendingDeletes, space, ids[:acceptedCount])
 	c.metrics.droppedDeletes.Add(float64(len(ids) - acceptedCount))
 	if acceptedCount > 0 {
 		async.Signal(c.wakeup)

@@ -164,7 +164,7 @@ func (s *Store) moveBodies(ctx context.Context, v *volume, rows []indexRow) (err
 			row := rows[0]
 			data, readErr := s.readVerified(ctx, ClassMove, row.key)
 			if readErr == nil {
-				bodies = append(bodies, Body{row.key.shard, row.entry.getReference(row.key.id), data})
+				bodies = append(bodies, Body{row.key.space, row.entry.getReference(row.key.id), data})
 				sources, size = append(sources, row.entry), size+data.Len()
 			} else if !errors.Is(readErr, chunk.ErrMissing) && !errors.Is(readErr, chunk.ErrCorrupt) {
 				err = readErr

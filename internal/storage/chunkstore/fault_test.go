@@ -20,8 +20,8 @@ func TestBadCopyIsQuarantinedUntilReplaced(t *testing.T) {
 		body := f.putBodies(1, 5000)[0]
 		path, entry := f.locate(body)
 		f.corrupt(body)
-		require.ErrorIs(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID), chunk.ErrCorrupt)
-		require.ErrorIs(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID), chunk.ErrCorrupt)
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID), chunk.ErrCorrupt)
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID), chunk.ErrCorrupt)
 		f.requireAbsent(body)
 		require.EqualValues(f.t, 1, f.bodyLossCount.Load())
 		f.restart()
@@ -38,7 +38,7 @@ func TestCopyReturnsAfterTransientReadErrors(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
 		bodies := f.putBodies(2, 5000)
 		f.bodyFiles.SetInjector(disktest.FailOperations("/a", disktest.OpRead))
-		_, err := f.Get(f.t.Context(), ClassClient, testShard, bodies[0].Reference.ID)
+		_, err := f.Get(f.t.Context(), ClassClient, testSpace, bodies[0].Reference.ID)
 		require.ErrorIs(f.t, err, chunk.ErrUnreadable)
 		f.requireUnreadable(bodies...)
 		f.requireAbsent(bodies...)
@@ -76,7 +76,7 @@ func TestDamagedFilesLoseExactlyTheirBodies(t *testing.T) {
 			err := f.Put(f.t.Context(), ClassClient, body)
 			waitForMaintenance()
 			if err == nil {
-				require.NoError(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID))
+				require.NoError(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID))
 			}
 		},
 	}
@@ -116,7 +116,7 @@ func TestVerifyNoticesDeletedFileThatIsOpen(t *testing.T) {
 		f.requireStored(body)
 		path, _ := f.locate(body)
 		f.bodyFiles.DeleteAll(path)
-		require.ErrorIs(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID), chunk.ErrCorrupt)
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID), chunk.ErrCorrupt)
 	})
 }
 
@@ -198,7 +198,7 @@ func TestRecoveryReadsPastBadHeaderAndIgnoresEmbeddedSegment(t *testing.T) {
 		copied := buffer.Get(2 * blockSize)
 		require.NoError(f.t, file.ReadAt(0, copied.Bytes()))
 		require.NoError(f.t, file.Close())
-		container := Body{testShard, chunk.NewReference(chunk.ID{1}, copied.Bytes()), copied}
+		container := Body{testSpace, chunk.NewReference(chunk.ID{1}, copied.Bytes()), copied}
 		require.NoError(f.t, f.Put(f.t.Context(), ClassClient, container))
 		last := f.putBodies(1, 100)[0]
 		f.deleteBodies(deleted)

@@ -16,14 +16,13 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 const (
-	testShard = cluster.GroupID(7)
+	testSpace = SpaceID(7)
 	// testCapacity gives segments of 1 MiB.
 	testCapacity = 128 << 20
 )
@@ -48,7 +47,7 @@ func runWithStore(t *testing.T, directories []string, test func(*fixture)) {
 		f.bodyFiles.SetCapacity(testCapacity)
 		f.config = Config{
 			Directories: directories, Node: 1, NodeName: "first", Maps: newTestMaps(testCluster), Logger: slog.New(slog.DiscardHandler),
-			OnBodyLost:   func(*pebble.Batch, cluster.GroupID, chunk.ID) { f.bodyLossCount.Add(1) },
+			OnBodyLost:   func(*pebble.Batch, SpaceID, chunk.ID) { f.bodyLossCount.Add(1) },
 			OnBodiesLost: func(*pebble.Batch) { f.bulkLossCount.Add(1) },
 		}
 		require.NoError(t, f.open())
@@ -109,7 +108,7 @@ func waitForMaintenance() {
 func (f *fixture) makeBody(size int) Body {
 	data := buffer.Get(size)
 	_, _ = rand.NewChaCha8([32]byte{byte(f.random.Uint64()), byte(f.random.Uint64())}).Read(data.Bytes())
-	return Body{testShard, chunk.NewReference(chunk.NewID(1, f.random.Uint64(), 0), data.Bytes()), data}
+	return Body{testSpace, chunk.NewReference(chunk.NewID(1, f.random.Uint64(), 0), data.Bytes()), data}
 }
 
 // putBodies stores each body in a record of its own.
@@ -133,7 +132,7 @@ func (f *fixture) putSealedSegments(count int) (bodies []Body) {
 }
 
 func (f *fixture) deleteBodies(bodies ...Body) {
-	require.NoError(f.t, f.DeleteNow(f.t.Context(), testShard, listIDs(bodies)...))
+	require.NoError(f.t, f.DeleteNow(f.t.Context(), testSpace, listIDs(bodies)...))
 }
 
 func listIDs(bodies []Body) (ids []chunk.ID) {
@@ -144,7 +143,7 @@ func listIDs(bodies []Body) (ids []chunk.ID) {
 }
 
 func (f *fixture) hasBody(body Body) bool {
-	isFound, err := f.HasCountedBody(body.Shard, body.Reference.ID)
+	isFound, err := f.HasCountedBody(body.Space, body.Reference.ID)
 	require.NoError(f.t, err)
 	return isFound
 }
@@ -160,7 +159,7 @@ func (f *fixture) requireStored(bodies ...Body) {
 func (f *fixture) requireReadable(bodies ...Body) {
 	f.t.Helper()
 	for _, body := range bodies {
-		data, err := f.Get(context.Background(), ClassClient, body.Shard, body.Reference.ID)
+		data, err := f.Get(context.Background(), ClassClient, body.Space, body.Reference.ID)
 		require.NoError(f.t, err)
 		require.NoError(f.t, body.Reference.Verify(data.Bytes()))
 		data.Release()
@@ -175,7 +174,7 @@ func (f *fixture) requireAbsent(bodies ...Body) {
 }
 
 func (f *fixture) locate(body Body) (path string, entry IndexEntry) {
-	located, err := f.locateAnyCopy(bodyKey{body.Shard, body.Reference.ID})
+	located, err := f.locateAnyCopy(bodyKey{body.Space, body.Reference.ID})
 	require.NoError(f.t, err)
 	return located.volume.device.getPath(formatSegmentName(located.entry.segment)), located.entry
 }
@@ -194,7 +193,7 @@ func (f *fixture) getUsedBytes() int64 {
 // requireNoLeak deletes every indexed body and expects all segments to go.
 func (f *fixture) requireNoLeak() {
 	_, err := tableIndex.scan(f.config.Metadata, nil, func(key, _ []byte) (bool, error) {
-		f.Delete(testShard, metastore.ParseChunkID(key))
+		f.DeleteLater(testSpace, metastore.ParseChunkID(key))
 		return true, nil
 	})
 	require.NoError(f.t, err)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // docs/storage.md describes the layout of a segment.
@@ -33,7 +32,7 @@ type segmentID uint64
 
 // blockEntry describes one body in a segment.
 type blockEntry struct {
-	shard     cluster.GroupID
+	space     SpaceID
 	reference chunk.Reference
 	offset    int64
 }
@@ -66,7 +65,7 @@ func (b indexBlock) encode(block []byte) {
 	binary.BigEndian.PutUint32(block[24:], uint32(b.link/blockSize))
 	for index, entry := range b.entries {
 		field := block[blockPrefixSize+index*blockEntrySize:]
-		binary.BigEndian.PutUint32(field, uint32(entry.shard))
+		binary.BigEndian.PutUint32(field, uint32(entry.space))
 		copy(field[4:], entry.reference.ID[:])
 		binary.BigEndian.PutUint32(field[24:], entry.reference.Size)
 		binary.BigEndian.PutUint32(field[28:], uint32(entry.offset/blockSize))
@@ -96,7 +95,7 @@ func parseIndexBlock(block []byte, kind blockKind, segment segmentID, offset int
 	for index := range entryCount {
 		field := block[blockPrefixSize+index*blockEntrySize:]
 		entry := blockEntry{
-			shard: cluster.GroupID(binary.BigEndian.Uint32(field)),
+			space: SpaceID(binary.BigEndian.Uint32(field)),
 			reference: chunk.Reference{
 				ID: chunk.ID(field[4:24]), Size: binary.BigEndian.Uint32(field[24:]), Hash: chunk.Hash(field[32:64]),
 			},

@@ -12,7 +12,7 @@ import (
 func makeEntries(count int) (entries []blockEntry) {
 	for index := range count {
 		reference := chunk.Reference{ID: chunk.ID{byte(index)}, Size: 100, Hash: chunk.Hash{9}}
-		entries = append(entries, blockEntry{testShard, reference, int64(index+1) * blockSize})
+		entries = append(entries, blockEntry{testSpace, reference, int64(index+1) * blockSize})
 	}
 	return entries
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
@@ -19,9 +18,9 @@ const indexValueSize = 56
 type table string
 
 const (
-	// tableIndex maps (shard, chunk ID) to an IndexEntry.
+	// tableIndex maps (space, chunk ID) to an IndexEntry.
 	tableIndex = table(metastore.SpaceBodyIndex)
-	// tableQuarantine maps (shard, chunk ID) to the IndexEntry of a copy that failed verification.
+	// tableQuarantine maps (space, chunk ID) to the IndexEntry of a copy that failed verification.
 	tableQuarantine = table(metastore.SpaceDisk) + "q"
 	// tableSegment maps a segment ID to a segmentRow.
 	tableSegment = table(metastore.SpaceDisk) + "s"
@@ -34,17 +33,21 @@ const (
 
 // bodyKey identifies a body.
 type bodyKey struct {
-	shard cluster.GroupID
+	space SpaceID
 	id    chunk.ID
 }
 
+// makeSpacePrefix leaves capacity for a chunk ID.
+func (t table) makeSpacePrefix(space SpaceID) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, len(t)+4+len(chunk.ID{})), t...), uint32(space))
+}
+
 func (t table) makeBodyKey(key bodyKey) []byte {
-	encoded := append(make([]byte, 0, len(t)+4+len(key.id)), t...)
-	return append(binary.BigEndian.AppendUint32(encoded, uint32(key.shard)), key.id[:]...)
+	return append(t.makeSpacePrefix(key.space), key.id[:]...)
 }
 
 func (t table) parseBodyKey(encoded []byte) bodyKey {
-	return bodyKey{cluster.GroupID(binary.BigEndian.Uint32(encoded[len(t):])), metastore.ParseChunkID(encoded)}
+	return bodyKey{SpaceID(binary.BigEndian.Uint32(encoded[len(t):])), metastore.ParseChunkID(encoded)}
 }
 
 func (t table) makeNumericKey(fields ...uint64) []byte {
@@ -123,8 +126,8 @@ func ParseIndexValue(value []byte) (IndexEntry, error) {
 }
 
 // HasBody reports whether the index in reader names a body.
-func HasBody(reader pebble.Reader, shard cluster.GroupID, id chunk.ID) (bool, error) {
-	return metastore.GetRow(reader, tableIndex.makeBodyKey(bodyKey{shard, id}), nil)
+func HasBody(reader pebble.Reader, space SpaceID, id chunk.ID) (bool, error) {
+	return metastore.GetRow(reader, tableIndex.makeBodyKey(bodyKey{space, id}), nil)
 }
 
 func (t table) getEntry(reader pebble.Reader, key bodyKey) (entry IndexEntry, isFound bool, err error) {
@@ -133,7 +136,7 @@ func (t table) getEntry(reader pebble.Reader, key bodyKey) (entry IndexEntry, is
 		return IndexEntry{}, false, nil
 	}
 	if err != nil {
-		return IndexEntry{}, false, fmt.Errorf("look up chunk %s of shard %s: %w", key.id, key.shard, err)
+		return IndexEntry{}, false, fmt.Errorf("look up chunk %s of body space %s: %w", key.id, key.space, err)
 	}
 	defer closer.Close()
 	entry, err = ParseIndexValue(value)

@@ -17,7 +17,7 @@ func TestOnlyAnAbsentSegmentWithBodiesIsLoggedAsLost(t *testing.T) {
 			if isDeleted {
 				// The transaction omits the garbage row, so that maintenance leaves the unlink to the test.
 				require.NoError(t, f.catalog.update(func(change *transaction) {
-					change.removeRow(tableIndex, indexRow{bodyKey{body.Shard, body.Reference.ID}, entry})
+					change.removeRow(tableIndex, indexRow{bodyKey{body.Space, body.Reference.ID}, entry})
 				}))
 			}
 			require.NoError(t, f.config.Metadata.Sync())

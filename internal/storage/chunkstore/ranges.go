@@ -8,12 +8,11 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // GetRanges is Get for parts of a body, and returns one buffer per range. ranges are in ascending order, are not empty,
 // and start at multiples of buffer.Alignment. Adjacent ranges take one disk operation. A range is cut at the body's end.
-func (s *Store) GetRanges(ctx context.Context, class Class, shard cluster.GroupID, id chunk.ID, ranges []chunk.Range) ([]*buffer.Buffer, error) {
+func (s *Store) GetRanges(ctx context.Context, class Class, space SpaceID, id chunk.ID, ranges []chunk.Range) ([]*buffer.Buffer, error) {
 	end := 0
 	for _, r := range ranges {
 		if r.Start < end || r.Start%buffer.Alignment != 0 || r.End <= r.Start {
@@ -27,7 +26,7 @@ func (s *Store) GetRanges(ctx context.Context, class Class, shard cluster.GroupI
 	}
 	defer s.tasks.Done()
 	// readVerified reports why the body was not located or not read.
-	if located, _ := s.locateCopy(tableIndex, bodyKey{shard, id}); located != nil && end <= int(located.entry.Size) {
+	if located, _ := s.locateCopy(tableIndex, bodyKey{space, id}); located != nil && end <= int(located.entry.Size) {
 		if parts, err := located.readRanges(ctx, class, ranges); err == nil {
 			return parts, nil
 		}
@@ -35,7 +34,7 @@ func (s *Store) GetRanges(ctx context.Context, class Class, shard cluster.GroupI
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	body, err := s.readVerified(ctx, class, bodyKey{shard, id})
+	body, err := s.readVerified(ctx, class, bodyKey{space, id})
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/iosched"
 )
 
@@ -44,8 +43,8 @@ func (s *Store) locateCopy(table table, key bodyKey) (*locatedCopy, error) {
 
 // Get returns a body, which the caller releases, or an error as Verify does. It does not hash:
 // the bytes are wrong if the copy has rotted or is deleted during the call. A failed read is handled as by Verify.
-func (s *Store) Get(ctx context.Context, class Class, shard cluster.GroupID, id chunk.ID) (*buffer.Buffer, error) {
-	bodies, errs := s.GetMany(ctx, class, shard, []chunk.ID{id})
+func (s *Store) Get(ctx context.Context, class Class, space SpaceID, id chunk.ID) (*buffer.Buffer, error) {
+	bodies, errs := s.GetMany(ctx, class, space, []chunk.ID{id})
 	return bodies[0], errs[0]
 }
 
@@ -56,7 +55,7 @@ func trimPadding(body *buffer.Buffer) *buffer.Buffer {
 }
 
 // GetMany returns the results of Get for ids, in the same order. It reads in disk order and merges nearby bodies.
-func (s *Store) GetMany(ctx context.Context, class Class, shard cluster.GroupID, ids []chunk.ID) ([]*buffer.Buffer, []error) {
+func (s *Store) GetMany(ctx context.Context, class Class, space SpaceID, ids []chunk.ID) ([]*buffer.Buffer, []error) {
 	bodies := make([]*buffer.Buffer, len(ids))
 	if err := s.beginTask(); err != nil {
 		return bodies, slices.Repeat([]error{err}, len(ids))
@@ -65,7 +64,7 @@ func (s *Store) GetMany(ctx context.Context, class Class, shard cluster.GroupID,
 	reads := make([]plannedRead, 0, len(ids))
 	for index, id := range ids {
 		// readVerified reports why a body was not located or not read.
-		if located, _ := s.locateCopy(tableIndex, bodyKey{shard, id}); located != nil {
+		if located, _ := s.locateCopy(tableIndex, bodyKey{space, id}); located != nil {
 			reads = append(reads, plannedRead{located, &bodies[index]})
 		}
 	}
@@ -83,7 +82,7 @@ func (s *Store) GetMany(ctx context.Context, class Class, shard cluster.GroupID,
 			continue
 		}
 		if errs[index] = ctx.Err(); errs[index] == nil {
-			bodies[index], errs[index] = s.readVerified(ctx, class, bodyKey{shard, id})
+			bodies[index], errs[index] = s.readVerified(ctx, class, bodyKey{space, id})
 		}
 	}
 	return bodies, errs

@@ -192,7 +192,7 @@ func (v *volume) indexEntries(
 			case states[index] == copyGood:
 				t.putBody(row)
 				if hook := v.config.OnBodyAdopted; isFromFooter && hook != nil {
-					hook(t.batch, row.key.shard, row.key.id)
+					hook(t.batch, row.key.space, row.key.id)
 				}
 			case states[index] == copyBad && !isIndexed:
 				t.quarantine(row)
@@ -224,7 +224,7 @@ func (v *volume) examineCopy(file *deviceFile, row indexRow, isFromFooter bool) 
 	}
 	hasHole := hole < row.entry.getEnd()
 	if isFromFooter && !hasHole {
-		if isIndexed, err := HasBody(v.config.Metadata, row.key.shard, row.key.id); err != nil || !isIndexed {
+		if isIndexed, err := HasBody(v.config.Metadata, row.key.space, row.key.id); err != nil || !isIndexed {
 			return copyGood, err
 		}
 	}

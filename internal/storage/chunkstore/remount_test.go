@@ -32,7 +32,7 @@ func TestExchangedDisksReturnToService(t *testing.T) {
 		f.moveDisk("/b", "/a")
 		f.moveDisk("/c", "/b")
 		for _, id := range listIDs(bodies) {
-			require.NotErrorIs(f.t, f.Verify(f.t.Context(), testShard, id), chunk.ErrCorrupt)
+			require.NotErrorIs(f.t, f.Verify(f.t.Context(), testSpace, id), chunk.ErrCorrupt)
 		}
 		waitForMaintenance()
 		for _, status := range f.ListDisks() {
@@ -71,7 +71,7 @@ func TestDrainFailsWhileAQuarantinedCopyIsUnreadable(t *testing.T) {
 		path, entry := f.locate(bodies[0])
 		f.setBadSector(path, entry.offset)
 		f.restart()
-		require.ErrorIs(f.t, f.Verify(f.t.Context(), testShard, bodies[0].Reference.ID), chunk.ErrUnreadable)
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), testSpace, bodies[0].Reference.ID), chunk.ErrUnreadable)
 		require.EqualValues(f.t, 1, f.ListDisks()[0].QuarantinedCount)
 		require.ErrorIs(f.t, f.DrainDisk(f.t.Context(), "/a"), chunk.ErrUnreadable)
 

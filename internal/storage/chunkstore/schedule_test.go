@@ -83,7 +83,7 @@ func TestBackgroundTransfersAreSplitBesideClients(t *testing.T) {
 		recorder.takeSizes()
 		body := f.makeBody(4_000_000)
 		require.NoError(f.t, f.Put(f.t.Context(), ClassRepair, body))
-		require.NoError(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID))
+		require.NoError(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID))
 		sizes := recorder.takeSizes()
 		for _, operation := range []disktest.Operation{disktest.OpRead, disktest.OpWrite} {
 			pieces := slices.DeleteFunc(sizes[operation], func(size int64) bool { return size <= blockSize })
@@ -179,7 +179,7 @@ func TestLimitsThatAreDeclaredLaterPreventPauses(t *testing.T) {
 		f.bodyFiles.SetRateLimits(disk.RateLimits{Read: limit, Write: limit})
 		time.Sleep(2 * checkInterval)
 		for _, body := range f.putBodies(500, 100) {
-			require.NoError(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID))
+			require.NoError(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID))
 		}
 		require.Equal(f.t, iosched.Estimates{IOPSLimit: 400, BytesPerSecondLimit: 200 << 20}, f.volumes[0].device.admission.getEstimates())
 	})

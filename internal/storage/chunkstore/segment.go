@@ -76,7 +76,7 @@ func parseSegmentName(name string) (segmentID, bool) {
 }
 
 func (s *segment) makeIndexRow(entry blockEntry) indexRow {
-	return indexRow{bodyKey{entry.shard, entry.reference.ID}, IndexEntry{
+	return indexRow{bodyKey{entry.space, entry.reference.ID}, IndexEntry{
 		DiskID: s.disk, Size: entry.reference.Size, Hash: entry.reference.Hash, segment: s.id, offset: entry.offset,
 	}}
 }

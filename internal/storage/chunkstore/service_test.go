@@ -42,10 +42,10 @@ func (f *fixture) fillBothDisks() (first, second []Body) {
 // requireUnreadable requires that no way of reading bodies succeeds or claims that they are lost.
 func (f *fixture) requireUnreadable(bodies ...Body) {
 	f.t.Helper()
-	_, errs := f.GetMany(f.t.Context(), ClassRepair, testShard, listIDs(bodies))
+	_, errs := f.GetMany(f.t.Context(), ClassRepair, testSpace, listIDs(bodies))
 	for _, id := range listIDs(bodies) {
-		errs = append(errs, f.Verify(f.t.Context(), testShard, id))
-		require.True(f.t, f.MayHaveIntactCopy(f.t.Context(), testShard, id))
+		errs = append(errs, f.Verify(f.t.Context(), testSpace, id))
+		require.True(f.t, f.MayHaveIntactCopy(f.t.Context(), testSpace, id))
 	}
 	for _, err := range errs {
 		require.ErrorIs(f.t, err, chunk.ErrUnreadable)
@@ -98,7 +98,7 @@ func TestReadOnlyDiskServesItsBodiesAndReturnsWhenWritable(t *testing.T) {
 				require.Positive(f.t, f.bulkLossCount.Load())
 				f.requireAbsent(bodies...)
 				f.requireReadable(bodies...)
-				require.NoError(f.t, f.Verify(f.t.Context(), testShard, bodies[0].Reference.ID))
+				require.NoError(f.t, f.Verify(f.t.Context(), testSpace, bodies[0].Reference.ID))
 				require.NoError(f.t, f.Put(f.t.Context(), ClassRepair, bodies[0]))
 				f.requireStored(bodies[0])
 
@@ -164,7 +164,7 @@ func TestBodiesOfAnUnmountedDiskAreAbsentOnceItIsReplaced(t *testing.T) {
 		waitForMaintenance()
 		f.requireFirstDiskState(DiskActive)
 		for _, id := range listIDs(bodies) {
-			require.False(f.t, f.MayHaveIntactCopy(f.t.Context(), testShard, id))
+			require.False(f.t, f.MayHaveIntactCopy(f.t.Context(), testSpace, id))
 		}
 		f.requireNoLeak()
 		require.Empty(f.t, f.catalog.listDisks(func(DiskID) bool { return true }))
@@ -192,7 +192,7 @@ func TestCopyThatCannotBeVerifiedIsNotServedFromAnOpenFile(t *testing.T) {
 		f.requireStored(body)
 		f.corrupt(body)
 		f.bodyFiles.DeleteAll("/a")
-		require.ErrorIs(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID), chunk.ErrUnreadable)
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID), chunk.ErrUnreadable)
 		f.requireUnreadable(body)
 	})
 }
@@ -228,7 +228,7 @@ func TestHungDiskIsAvoidedThenLeavesServiceAndReturns(t *testing.T) {
 				usedBytes := func() int64 { return f.ListDisks()[1].UsedBytes }
 				waitForMaintenance()
 				previousBytes := usedBytes()
-				f.Delete(testShard, listIDs(others)...)
+				f.DeleteLater(testSpace, listIDs(others)...)
 				waitForMaintenance()
 				require.LessOrEqual(f.t, usedBytes(), previousBytes-int64(len(others))*100_000, "the other disk is maintained")
 
@@ -264,7 +264,7 @@ func TestOverloadedDiskStaysInService(t *testing.T) {
 			return nil
 		})
 		for _, err := range async.Map(slices.Repeat([]Body{body}, 50), func(body Body) error {
-			_, err := f.Get(f.t.Context(), ClassClient, testShard, body.Reference.ID)
+			_, err := f.Get(f.t.Context(), ClassClient, testSpace, body.Reference.ID)
 			return err
 		}) {
 			require.NoError(f.t, err)
@@ -283,7 +283,7 @@ func TestHungDiskBlocksNeitherReadersNorCloseNorOpen(t *testing.T) {
 		others = append(others, f.putBodies(30, 100_000)...)
 		ctx, cancel := context.WithTimeout(f.t.Context(), 2*checkInterval)
 		defer cancel()
-		_, err := f.Get(ctx, ClassClient, testShard, bodies[0].Reference.ID)
+		_, err := f.Get(ctx, ClassClient, testSpace, bodies[0].Reference.ID)
 		require.ErrorIs(f.t, err, context.DeadlineExceeded)
 
 		startTime := time.Now()

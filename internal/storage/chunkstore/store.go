@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // environment is what the parts of one Store share.
@@ -117,8 +116,8 @@ func (s *Store) IsUsable() bool { return slices.ContainsFunc(s.volumes, (*volume
 func (s *Store) IsDiskInService(id DiskID) bool { return s.catalog.isDiskInService(id) }
 
 // HasCountedBody reports whether the index names a body on a disk that is in service.
-func (s *Store) HasCountedBody(shard cluster.GroupID, id chunk.ID) (bool, error) {
-	entry, isFound, err := tableIndex.getEntry(s.config.Metadata, bodyKey{shard, id})
+func (s *Store) HasCountedBody(space SpaceID, id chunk.ID) (bool, error) {
+	entry, isFound, err := tableIndex.getEntry(s.config.Metadata, bodyKey{space, id})
 	return isFound && s.IsDiskInService(entry.DiskID), err
 }
 

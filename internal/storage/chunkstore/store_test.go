@@ -55,7 +55,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				}
 			}
 			f.requireStored(live...)
-			results, errs := f.GetMany(f.t.Context(), ClassRepair, testShard, listIDs(slices.Concat(live, deleted)))
+			results, errs := f.GetMany(f.t.Context(), ClassRepair, testSpace, listIDs(slices.Concat(live, deleted)))
 			for index, data := range results {
 				if index < len(live) {
 					require.NoError(f.t, live[index].Reference.Verify(data.Bytes()))
@@ -198,7 +198,7 @@ func TestFullDiskKeepsReserveAndRecovers(t *testing.T) {
 		require.Equal(f.t, DiskFull, f.ListDisks()[0].State)
 		require.Greater(f.t, f.ListDisks()[0].FreeBytes, int64(512<<10))
 		for index := 0; index < len(bodies); index += 2 {
-			f.Delete(testShard, bodies[index].Reference.ID)
+			f.DeleteLater(testSpace, bodies[index].Reference.ID)
 		}
 		waitForMaintenance()
 		require.Greater(f.t, len(fill(ClassClient)), 100)
@@ -217,7 +217,7 @@ func TestVerifyRacingReplacementKeepsGoodCopy(t *testing.T) {
 			}
 			return nil
 		})
-		require.NoError(f.t, f.Verify(f.t.Context(), testShard, body.Reference.ID))
+		require.NoError(f.t, f.Verify(f.t.Context(), testSpace, body.Reference.ID))
 		require.Zero(f.t, f.bodyLossCount.Load())
 	})
 }
@@ -255,11 +255,11 @@ func TestQuarantinedChunksAreListedUntilDeleted(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
 		body := f.putBodies(2, 100)[0]
 		f.corrupt(body)
-		require.ErrorIs(f.t, f.Verify(f.t.Context(), body.Shard, body.Reference.ID), chunk.ErrCorrupt)
+		require.ErrorIs(f.t, f.Verify(f.t.Context(), body.Space, body.Reference.ID), chunk.ErrCorrupt)
 		chunks, err := f.ListQuarantinedChunks(10)
 		require.NoError(f.t, err)
-		require.Equal(f.t, []chunk.ID{body.Reference.ID}, chunks[body.Shard])
-		require.NoError(f.t, f.DeleteNow(f.t.Context(), body.Shard, chunks[body.Shard]...))
+		require.Equal(f.t, []chunk.ID{body.Reference.ID}, chunks[body.Space])
+		require.NoError(f.t, f.DeleteNow(f.t.Context(), body.Space, chunks[body.Space]...))
 		require.Zero(f.t, f.ListDisks()[0].QuarantinedCount)
 	})
 }

@@ -95,7 +95,7 @@ func (t *transaction) count(table table, entry IndexEntry, delta int64) {
 }
 
 func (t *transaction) getEntry(table table, key bodyKey) (IndexEntry, bool) {
-	if table == tableIndex && !t.getNewestIDs(key.shard).mayContain(key.id) {
+	if table == tableIndex && !t.getNewestIDs(key.space).mayContain(key.id) {
 		return IndexEntry{}, false
 	}
 	entry, isFound, err := table.getEntry(t.batch, key)
@@ -169,7 +169,7 @@ func (t *transaction) restoreBody(row indexRow) {
 
 func (t *transaction) notifyBodyLost(key bodyKey) {
 	if hook := t.catalog.config.OnBodyLost; hook != nil {
-		hook(t.batch, key.shard, key.id)
+		hook(t.batch, key.space, key.id)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // maxVerifyAttemptCount bounds how often Verify follows a body that is being replaced.
@@ -25,22 +24,22 @@ const maxVerifyAttemptCount = 8
 //
 // A copy that is corrupt or gives an I/O error is quarantined: it leaves the index, and its bytes are kept
 // until a good copy is stored. It returns to the index when it passes verification.
-func (s *Store) Verify(ctx context.Context, shard cluster.GroupID, id chunk.ID) error {
+func (s *Store) Verify(ctx context.Context, space SpaceID, id chunk.ID) error {
 	if err := s.beginTask(); err != nil {
 		return err
 	}
 	defer s.tasks.Done()
-	body, err := s.readVerified(ctx, ClassScrub, bodyKey{shard, id})
+	body, err := s.readVerified(ctx, ClassScrub, bodyKey{space, id})
 	body.Release()
 	return err
 }
 
 // MayHaveIntactCopy reports whether Verify could succeed once all disks are readable. It reads only a quarantined copy.
-func (s *Store) MayHaveIntactCopy(ctx context.Context, shard cluster.GroupID, id chunk.ID) bool {
-	if located, err := s.locateCopy(tableIndex, bodyKey{shard, id}); located != nil || err != nil {
+func (s *Store) MayHaveIntactCopy(ctx context.Context, space SpaceID, id chunk.ID) bool {
+	if located, err := s.locateCopy(tableIndex, bodyKey{space, id}); located != nil || err != nil {
 		return true
 	}
-	return !IsAbsentOrCorrupt(s.Verify(ctx, shard, id))
+	return !IsAbsentOrCorrupt(s.Verify(ctx, space, id))
 }
 
 // IsAbsentOrCorrupt reports whether err, the result of reading a body, proves that the node has no intact copy.
@@ -48,12 +47,12 @@ func IsAbsentOrCorrupt(err error) bool {
 	return (errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt)) && !errors.Is(err, chunk.ErrUnreadable)
 }
 
-// ListQuarantinedChunks returns up to maxCount chunks of each shard whose copy here is quarantined.
-func (s *Store) ListQuarantinedChunks(maxCount int) (map[cluster.GroupID][]chunk.ID, error) {
-	chunks := map[cluster.GroupID][]chunk.ID{}
+// ListQuarantinedChunks returns up to maxCount chunks of each space whose copy here is quarantined.
+func (s *Store) ListQuarantinedChunks(maxCount int) (map[SpaceID][]chunk.ID, error) {
+	chunks := map[SpaceID][]chunk.ID{}
 	_, err := tableQuarantine.scan(s.config.Metadata, nil, func(encoded, _ []byte) (bool, error) {
-		if key := tableQuarantine.parseBodyKey(encoded); len(chunks[key.shard]) < maxCount {
-			chunks[key.shard] = append(chunks[key.shard], key.id)
+		if key := tableQuarantine.parseBodyKey(encoded); len(chunks[key.space]) < maxCount {
+			chunks[key.space] = append(chunks[key.space], key.id)
 		}
 		return true, nil
 	})
@@ -71,8 +70,8 @@ func (s *Store) readVerified(ctx context.Context, class Class, key bodyKey) (*bu
 			return body, err
 		}
 	}
-	return nil, fmt.Errorf("verify chunk %s of shard %s: replaced %d times during the read",
-		key.id, key.shard, maxVerifyAttemptCount)
+	return nil, fmt.Errorf("verify chunk %s of body space %s: replaced %d times during the read",
+		key.id, key.space, maxVerifyAttemptCount)
 }
 
 // locateAnyCopy returns the indexed or quarantined copy of key, or an error as described at Verify.
@@ -84,7 +83,7 @@ func (s *Store) locateAnyCopy(key bodyKey) (*locatedCopy, error) {
 			return located, err
 		}
 	}
-	err := fmt.Errorf("chunk %s of shard %s: %w", key.id, key.shard, chunk.ErrMissing)
+	err := fmt.Errorf("chunk %s of body space %s: %w", key.id, key.space, chunk.ErrMissing)
 	if unindexed >= 0 {
 		err = fmt.Errorf("%w, or %w in %s", err, chunk.ErrUnreadable, s.config.Directories[unindexed])
 	}
@@ -127,7 +126,7 @@ func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row i
 // handleBadCopy reports a quarantined copy, and has its whole segment checked if the file is gone or short.
 func (v *volume) handleBadCopy(row indexRow, cause error) {
 	v.metrics.lostBodies.Inc()
-	v.config.Logger.Warn("body failed verification", "shard", row.key.shard, "disk", row.entry.DiskID, "error", cause)
+	v.config.Logger.Warn("body failed verification", "shard", row.key.space.GetShard(), "disk", row.entry.DiskID, "error", cause)
 	if segment := v.catalog.getSegment(row.entry.segment); segment != nil && isFileDamage(cause) {
 		v.reportDamage(segment)
 	}

@@ -228,7 +228,7 @@ func (w *writer) writeRecords() (entries []blockEntry, newestRecord int64, err e
 		offset += blockSize
 		vectors = append(vectors, unusedHeaders[:blockSize])
 		for _, body := range bodies {
-			entries = append(entries, blockEntry{body.Shard, body.Reference, offset})
+			entries = append(entries, blockEntry{body.Space, body.Reference, offset})
 			vectors, owners = append(vectors, body.Data.AlignedBytes()), append(owners, body.Data)
 			offset += getStoredSize(body.Reference.Size)
 		}

@@ -1,13 +1,17 @@
-package repair
+// Package bodyscrub rehashes stored bodies, which finds rot that no reader meets.
+package bodyscrub
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -15,6 +19,8 @@ import (
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/repair/background"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -38,10 +44,20 @@ type scrubProgress struct {
 
 func makeScrubProgressKey() []byte { return metastore.SpaceNode.MakeNamedKey("scrub") }
 
-// scrubber rehashes the stored bodies, which finds rot that no reader meets.
-type scrubber struct {
-	service *Service
-	wakeup  chan struct{}
+// Config configures New.
+type Config struct {
+	Store         *inventory.Store
+	Maps          cluster.MapSource
+	HasClientLoad func() bool
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Scrubber rehashes the bodies of one node.
+type Scrubber struct {
+	config        Config
+	scrubbedBytes prometheus.Counter
+	wakeup        chan struct{}
 	// adoptedReads bounds the adopted bodies that are being hashed.
 	adoptedReads *semaphore.Weighted
 
@@ -49,56 +65,69 @@ type scrubber struct {
 	suspectDisks map[chunkstore.DiskID]bool
 }
 
-func newScrubber(service *Service) *scrubber {
-	return &scrubber{
-		service: service, wakeup: make(chan struct{}, 1), suspectDisks: map[chunkstore.DiskID]bool{},
+// New returns a scrubber. Run starts its passes.
+func New(config Config) *Scrubber {
+	return &Scrubber{
+		config: config, wakeup: make(chan struct{}, 1), suspectDisks: map[chunkstore.DiskID]bool{},
 		adoptedReads: semaphore.NewWeighted(maxAdoptedReadCount),
+		scrubbedBytes: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "kavrel_repair_scrubbed_bytes_total", Help: "Size of the bodies that the scrub rehashed.",
+		}),
 	}
 }
 
+// Run runs the periodic passes, and the fast ones over suspect disks, until ctx ends.
+func (s *Scrubber) Run(ctx context.Context) {
+	var fastPasses sync.WaitGroup
+	defer fastPasses.Wait()
+	fastPasses.Go(func() { s.runFastPasses(ctx) })
+	s.runPeriodicPasses(ctx)
+}
+
 // getRate returns the bytes per second for each disk. Zero pauses the scrub.
-func (c *scrubber) getRate() int64 {
-	if clusterMap := c.service.config.Maps.GetMap(); clusterMap != nil {
+func (s *Scrubber) getRate() int64 {
+	if clusterMap := s.config.Maps.GetMap(); clusterMap != nil {
 		return clusterMap.Settings.ScrubBytesPerSecond
 	}
 	return 0
 }
 
-func (c *scrubber) getMinBodyCost() int64 {
-	if c.service.HasClientLoad() {
+func (s *Scrubber) getMinBodyCost() int64 {
+	if s.config.HasClientLoad() {
 		return minLoadedScrubCost
 	}
 	return minIdleScrubCost
 }
 
-func (c *scrubber) getProgress() (lastPassUnixMilli int64, passDuration time.Duration) {
+// GetProgress returns when the latest pass ended, and an estimate of the duration of one.
+func (s *Scrubber) GetProgress() (lastPassUnixMilli int64, passDuration time.Duration) {
 	var progress scrubProgress
-	_, err := metastore.GetRow(c.service.config.Metadata, makeScrubProgressKey(), &progress)
-	c.service.logError("read the scrub position", err)
-	if bytesPerSecond := c.getRate(); bytesPerSecond > 0 {
-		for _, disk := range c.service.bodies.ListDisks() {
-			cost := max(disk.LiveBytes, disk.BodyCount*c.getMinBodyCost())
+	_, err := metastore.GetRow(s.config.Store.Metadata, makeScrubProgressKey(), &progress)
+	background.LogError(context.Background(), s.config.Logger, "read the scrub position", err)
+	if bytesPerSecond := s.getRate(); bytesPerSecond > 0 {
+		for _, disk := range s.config.Store.Bodies.ListDisks() {
+			cost := max(disk.LiveBytes, disk.BodyCount*s.getMinBodyCost())
 			passDuration = max(passDuration, time.Duration(cost/bytesPerSecond)*time.Second)
 		}
 	}
 	return progress.LastPassUnixMilli, passDuration
 }
 
-func (c *scrubber) runPeriodicPasses(ctx context.Context) {
+func (s *Scrubber) runPeriodicPasses(ctx context.Context) {
 	for delay := scrubStartDelay; async.Sleep(ctx, delay); {
 		start := time.Now()
-		c.service.logError("scrub", c.runPeriodicPass(ctx))
+		background.LogError(ctx, s.config.Logger, "scrub", s.runPeriodicPass(ctx))
 		delay = max(minScrubInterval-time.Since(start), time.Second)
 	}
 }
 
-func (c *scrubber) runPeriodicPass(ctx context.Context) error {
-	store := c.service.config.Metadata
+func (s *Scrubber) runPeriodicPass(ctx context.Context) error {
+	store := s.config.Store.Metadata
 	var progress scrubProgress
 	if _, err := metastore.GetRow(store, makeScrubProgressKey(), &progress); err != nil {
 		return err
 	}
-	pass := scrubPass{scrubber: c, after: progress.After, rateFactor: 1}
+	pass := scrubPass{scrubber: s, after: progress.After, rateFactor: 1}
 	for {
 		isDone, err := pass.scrubPage(ctx)
 		if err != nil {
@@ -113,44 +142,44 @@ func (c *scrubber) runPeriodicPass(ctx context.Context) error {
 	}
 }
 
-// suspectDiskOf schedules a fast pass over the disk that holds a body, whose index row still exists.
-func (c *scrubber) suspectDiskOf(shard cluster.GroupID, id chunk.ID) error {
-	entry, err := chunkstore.GetIndexEntry(c.service.config.Metadata, shard, id)
+// SuspectDiskOf schedules a fast pass over the disk that holds a body, whose index row still exists.
+func (s *Scrubber) SuspectDiskOf(space chunkstore.SpaceID, id chunk.ID) error {
+	entry, err := chunkstore.GetIndexEntry(s.config.Store.Metadata, space, id)
 	if err != nil {
 		return err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.suspectDisks[entry.DiskID] = true
-	async.Signal(c.wakeup)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.suspectDisks[entry.DiskID] = true
+	async.Signal(s.wakeup)
 	return nil
 }
 
-func (c *scrubber) runFastPasses(ctx context.Context) {
+func (s *Scrubber) runFastPasses(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.wakeup:
+		case <-s.wakeup:
 		}
-		c.mutex.Lock()
-		pass := scrubPass{scrubber: c, disks: maps.Clone(c.suspectDisks), rateFactor: fastScrubFactor}
-		c.mutex.Unlock()
+		s.mutex.Lock()
+		pass := scrubPass{scrubber: s, disks: maps.Clone(s.suspectDisks), rateFactor: fastScrubFactor}
+		s.mutex.Unlock()
 		var err error
 		for isDone := len(pass.disks) == 0; !isDone && err == nil; {
 			isDone, err = pass.scrubPage(ctx)
 		}
-		c.service.logError("scrub a suspect disk", err)
+		background.LogError(ctx, s.config.Logger, "scrub a suspect disk", err)
 		// The bad bodies that this pass found start no other.
-		c.mutex.Lock()
-		maps.DeleteFunc(c.suspectDisks, func(disk chunkstore.DiskID, _ bool) bool { return pass.disks[disk] })
-		c.mutex.Unlock()
+		s.mutex.Lock()
+		maps.DeleteFunc(s.suspectDisks, func(disk chunkstore.DiskID, _ bool) bool { return pass.disks[disk] })
+		s.mutex.Unlock()
 	}
 }
 
 // scrubPass is one walk over the body index.
 type scrubPass struct {
-	scrubber *scrubber
+	scrubber *Scrubber
 	after    []byte
 	// disks limits the pass to some disks. Nil selects all.
 	disks      map[chunkstore.DiskID]bool
@@ -186,7 +215,7 @@ func (p *scrubPass) scrubPage(ctx context.Context) (isDone bool, err error) {
 }
 
 func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bodies []chunkstore.IndexedBody) {
-	s := p.scrubber.service
+	s := p.scrubber
 	for _, body := range bodies {
 		if bytesPerSecond := p.scrubber.getRate(); bytesPerSecond > 0 {
 			limiter.SetLimit(rate.Limit(bytesPerSecond * p.rateFactor))
@@ -195,15 +224,15 @@ func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bod
 			return
 		}
 		// The chunk store drops a bad copy and records it as missing. It reports an unreadable disk in its status.
-		if err := s.bodies.Verify(ctx, body.Shard, body.ID); !chunkstore.IsAbsentOrCorrupt(err) && !errors.Is(err, chunk.ErrUnreadable) {
-			s.logError("scrub a body", err)
+		if err := s.config.Store.Bodies.Verify(ctx, body.Space, body.ID); !chunkstore.IsAbsentOrCorrupt(err) && !errors.Is(err, chunk.ErrUnreadable) {
+			background.LogError(ctx, s.config.Logger, "scrub a body", err)
 		}
-		s.metrics.scrubbedBytes.Add(float64(body.Size))
+		s.scrubbedBytes.Add(float64(body.Size))
 	}
 }
 
 func (p *scrubPass) readPage() (bodiesByDisk map[chunkstore.DiskID][]chunkstore.IndexedBody, isDone bool, err error) {
-	bodies, position, err := p.scrubber.service.bodies.ListBodies(p.after, scrubPageSize)
+	bodies, position, err := p.scrubber.config.Store.Bodies.ListBodies(p.after, scrubPageSize)
 	if err != nil {
 		return nil, false, err
 	}

@@ -1,0 +1,89 @@
+package bodyscrub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/repair/inventory/inventorytest"
+)
+
+type fixture struct {
+	*inventorytest.Fixture
+	*Scrubber
+	maps *transporttest.MapSource
+}
+
+func runWithScrubber(t *testing.T, settings cluster.Settings, test func(*testing.T, fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture{Fixture: inventorytest.New(t, "/a"), maps: &transporttest.MapSource{}}
+		f.maps.SetMap(&cluster.Map{Settings: settings})
+		f.Scrubber = New(Config{Store: f.Store, Maps: f.maps, HasClientLoad: func() bool { return false }, Logger: slog.New(slog.DiscardHandler)})
+		test(t, f)
+	})
+}
+
+func TestPassFindsRotAtTheConfiguredRate(t *testing.T) {
+	runWithScrubber(t, cluster.Settings{ScrubBytesPerSecond: minIdleScrubCost}, func(t *testing.T, f fixture) {
+		bodies := f.AddBodies(scrubPageSize+44, 10)
+		_, estimate := f.GetProgress()
+		require.Equal(t, 300*time.Second, estimate)
+		f.Corrupt(bodies[299])
+		startTime := time.Now()
+		require.NoError(t, f.runPeriodicPass(t.Context()))
+		require.InDelta(t, 300, time.Since(startTime).Seconds(), 1)
+		require.Equal(t, bodies[299:], f.ListMissing())
+		lastPassUnixMilli, _ := f.GetProgress()
+		require.Equal(t, time.Now().UnixMilli(), lastPassUnixMilli)
+	})
+}
+
+func TestInterruptedPassResumesBehindItsLastPage(t *testing.T) {
+	runWithScrubber(t, cluster.Settings{ScrubBytesPerSecond: minIdleScrubCost}, func(t *testing.T, f fixture) {
+		bodies := f.AddBodies(scrubPageSize+44, 10)
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc((scrubPageSize+10)*time.Second, cancel)
+		require.ErrorIs(t, f.runPeriodicPass(ctx), context.Canceled)
+		f.Corrupt(bodies[scrubPageSize-1])
+		f.Corrupt(bodies[scrubPageSize])
+		require.NoError(t, f.runPeriodicPass(t.Context()))
+		require.Equal(t, bodies[scrubPageSize:scrubPageSize+1], f.ListMissing())
+	})
+}
+
+func TestPausedScrubReadsOnlyAdoptedBodies(t *testing.T) {
+	runWithScrubber(t, cluster.Settings{}, func(t *testing.T, f fixture) {
+		bodies := f.AddBodies(2, 10)
+		f.Corrupt(bodies[1])
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		f.Run(ctx)
+		require.Empty(t, f.ListMissing())
+		_, err := f.AdoptStoredBodies(t.Context(), 1)
+		require.NoError(t, errors.Join(err, f.VerifyAdoptedBodies(t.Context(), f.Inventory)))
+		require.Equal(t, bodies[1:], f.ListMissing())
+		require.False(t, f.HasUnverifiedBodies())
+	})
+}
+
+func TestAdoptedBodyOutOfServiceStaysUnverifiedUnlessItIsAnOrphan(t *testing.T) {
+	runWithScrubber(t, cluster.Settings{}, func(t *testing.T, f fixture) {
+		referenced := f.AddBodies(1, 10)
+		f.Put(f.MakeBody(0, 10))
+		f.MakeReadOnly("/a")
+		_, err := f.AdoptStoredBodies(t.Context(), 1)
+		require.NoError(t, errors.Join(err, f.VerifyAdoptedBodies(t.Context(), f.Inventory)))
+		ids, err := f.ListUnverified(chunk.ID{}, 10)
+		require.NoError(t, err)
+		require.Equal(t, inventory.ListIDs(referenced), ids)
+	})
+}

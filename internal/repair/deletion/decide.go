@@ -1,0 +1,101 @@
+// Package deletion is the only one that deletes bodies. Decide has every rule, and Deleter collects its inputs.
+// No clock takes part: only a log makes a body garbage (I5), and no move reduces a chunk's redundancy (I7).
+package deletion
+
+import (
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
+)
+
+// Verdict says whether a body is deleted, and why.
+type Verdict uint8
+
+// Verdicts.
+const (
+	Keep Verdict = iota
+	// DeleteReleased follows an applied entry that has removed the body's reference.
+	DeleteReleased
+	// DeleteMismatched is for a body that is not the one that its committed reference describes.
+	DeleteMismatched
+	// DeleteOrphan is for a body that has no reference and cannot get one.
+	DeleteOrphan
+	// DeleteMoved is for a body of a shard that is complete on other nodes.
+	DeleteMoved
+)
+
+// Body is what the node knows about one of its bodies. The zero value is no evidence against it.
+type Body struct {
+	// ReferenceState was read from the rows of Shard.Replica, before that replica was observed.
+	inventory.ReferenceState
+	// IsReleased means that the local replica has applied and committed the removal of the reference.
+	IsReleased bool
+	// IsMismatched means that the body has another size or hash than the local replica's reference.
+	IsMismatched bool
+}
+
+// Shard is what the node knows about the shard of a body. The zero value permits no deletion of its own.
+type Shard struct {
+	ID   cluster.GroupID
+	Self cluster.NodeID
+	// Map is nil before the node has joined.
+	Map *cluster.Map
+	// Replica is nil if the node has none.
+	Replica *Replica
+	// HasCompleteVoter means that one of the shard's placed nodes has just reported a complete voter.
+	HasCompleteVoter bool
+}
+
+// Replica describes the node's replica of a shard.
+type Replica struct {
+	// IsTrusted means that it still runs, and that its state is neither unchecked nor known to differ from a peer's.
+	IsTrusted bool
+	// IsBodyTarget is false for a retiring or removed replica.
+	IsBodyTarget bool
+	// PlacementVersion is that of its membership.
+	PlacementVersion uint64
+}
+
+// Decide returns the verdict on one body.
+func Decide(shard Shard, body Body) Verdict {
+	switch {
+	case body.IsReleased:
+		return DeleteReleased
+	case body.IsMismatched:
+		return DeleteMismatched
+	case body.IsOrphan() && shard.canProveOrphans():
+		return DeleteOrphan
+	case shard.isSettledElsewhere() && shard.HasCompleteVoter:
+		return DeleteMoved
+	}
+	return Keep
+}
+
+// getCollectablePlacement returns nil while the shard's unreferenced bodies are kept. A move copies none of them,
+// so that also applies on the shard's former nodes.
+func (s Shard) getCollectablePlacement() *cluster.Placement {
+	if s.Map == nil {
+		return nil
+	}
+	if placement := s.Map.GetPlacement(s.ID); placement != nil && !placement.IsOrphanDeletionSuspended {
+		return placement
+	}
+	return nil
+}
+
+// canProveOrphans requires a map that is not older than the replica's membership, or it could predate a suspension.
+func (s Shard) canProveOrphans() bool {
+	placement := s.getCollectablePlacement()
+	return placement != nil && s.Replica != nil && s.Replica.IsTrusted && s.Replica.IsBodyTarget && placement.Version >= s.Replica.PlacementVersion
+}
+
+// isSettledElsewhere reports whether the control log has recorded the shard as settled on other nodes that are all in service.
+func (s Shard) isSettledElsewhere() bool {
+	placement := s.getCollectablePlacement()
+	return placement != nil && s.Replica == nil && s.Map.Nodes[s.Self] != nil && placement.IsSettled() &&
+		!slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool {
+			record := s.Map.Nodes[node]
+			return node == s.Self || record == nil || record.IsDown || record.State == cluster.NodeLost || record.State == cluster.NodeGone
+		})
+}

@@ -1,0 +1,216 @@
+package deletion
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/repair/background"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/scrub"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
+)
+
+const (
+	cleanupInterval = 20 * time.Second
+	// maxQuarantinedCount bounds the bad copies of each shard that one round examines.
+	maxQuarantinedCount = 1024
+)
+
+// Config configures New.
+type Config struct {
+	Node  cluster.NodeID
+	Store *inventory.Store
+	Maps  cluster.MapSource
+	// IsCompleteVoter asks node whether it has a complete voter of the shard. No answer counts as false.
+	IsCompleteVoter func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+}
+
+// Deleter deletes the bodies of one node.
+type Deleter struct {
+	config  Config
+	orphans prometheus.Counter
+}
+
+// New returns a deleter. Run starts its background work.
+func New(config Config) *Deleter {
+	return &Deleter{config, promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "kavrel_repair_orphan_bodies_total", Help: "Unreferenced bodies that the reference scan deleted.",
+	})}
+}
+
+// selectDeletable returns the IDs of the bodies that Decide does not keep.
+func (d *Deleter) selectDeletable(shard Shard, bodies []Body) (ids []chunk.ID) {
+	for _, body := range bodies {
+		if Decide(shard, body) != Keep {
+			ids = append(ids, body.ID)
+		}
+	}
+	return ids
+}
+
+// deleteNow deletes the bodies that Decide does not keep, and returns their number.
+func (d *Deleter) deleteNow(ctx context.Context, shard Shard, bodies []Body) (int, error) {
+	ids := d.selectDeletable(shard, bodies)
+	return len(ids), d.config.Store.Bodies.DeleteNow(ctx, chunkstore.GetShardSpace(shard.ID), ids...)
+}
+
+// describeBodies returns a copy of facts for each of ids.
+func describeBodies(ids []chunk.ID, facts Body) []Body {
+	bodies := make([]Body, len(ids))
+	for index, id := range ids {
+		facts.ID = id
+		bodies[index] = facts
+	}
+	return bodies
+}
+
+// QueueReleased takes the chunks whose references a committed batch of apply has removed. It never blocks.
+// It is a hint: the reference scan finds the bodies whose hint is dropped.
+func (d *Deleter) QueueReleased(shardID cluster.GroupID, ids []chunk.ID) {
+	ids = d.selectDeletable(Shard{ID: shardID}, describeBodies(ids, Body{IsReleased: true}))
+	d.config.Store.Bodies.DeleteLater(chunkstore.GetShardSpace(shardID), ids...)
+}
+
+// DeleteIfMismatched compares a stored body with its committed reference. If they differ, it deletes the body,
+// records it as missing, and returns an error that wraps chunk.ErrCorrupt.
+func (d *Deleter) DeleteIfMismatched(ctx context.Context, bodies inventory.Inventory, reference chunk.Reference) error {
+	entry, err := chunkstore.GetIndexEntry(bodies.Metadata, bodies.Space, reference.ID)
+	if err != nil || entry.Size == reference.Size && entry.Hash == reference.Hash {
+		return err
+	}
+	_, err = d.deleteNow(ctx, Shard{ID: bodies.Group}, describeBodies([]chunk.ID{reference.ID}, Body{IsMismatched: true}))
+	return errors.Join(chunk.ErrCorrupt, err, bodies.RecordMissing(reference.ID))
+}
+
+// DeleteOrphans takes states that were read from the rows of group.
+func (d *Deleter) DeleteOrphans(ctx context.Context, group *multiraft.Group, states []inventory.ReferenceState) error {
+	if len(states) == 0 {
+		return nil
+	}
+	bodies := make([]Body, len(states))
+	for index, state := range states {
+		bodies[index].ReferenceState = state
+	}
+	count, err := d.deleteNow(ctx, d.observeShard(ctx, group.ID(), group), bodies)
+	d.orphans.Add(float64(count))
+	return err
+}
+
+// observeShard takes the node's replica, or nil. It asks peers only if their answer can change a verdict.
+func (d *Deleter) observeShard(ctx context.Context, id cluster.GroupID, group *multiraft.Group) Shard {
+	shard := Shard{ID: id, Self: d.config.Node, Map: d.config.Maps.GetMap()}
+	if group != nil {
+		// A refuted replica stops before its mismatch is cleared.
+		isTrusted := scrub.IsStateTrusted(d.config.Store.Metadata, group, shard.Map) && group.Context().Err() == nil
+		status := group.GetStatus()
+		shard.Replica = &Replica{
+			IsTrusted: isTrusted, IsBodyTarget: slices.Contains(status.Membership.ListBodyTargets(), status.ID),
+			PlacementVersion: status.Membership.PlacementVersion,
+		}
+	}
+	shard.HasCompleteVoter = shard.isSettledElsewhere() && slices.ContainsFunc(shard.Map.GetPlacement(id).Nodes, func(node cluster.NodeID) bool {
+		return d.config.IsCompleteVoter(ctx, node, id)
+	})
+	return shard
+}
+
+// Run deletes the bodies of the shards that have moved away from this node, and the bad copies of orphans, until ctx ends.
+func (d *Deleter) Run(ctx context.Context, host *multiraft.Host) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	replicaStopped := make(chan struct{}, 1)
+	watcher.Go(func() {
+		host.RunForEachGroup(ctx, func(_ context.Context, group *multiraft.Group) {
+			context.AfterFunc(group.Context(), func() { async.Signal(replicaStopped) })
+		})
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-replicaStopped:
+		case <-time.After(cleanupInterval):
+		}
+		shards, err := d.listShardsWithRows()
+		for _, id := range shards {
+			err = errors.Join(err, d.deleteMovedShard(ctx, host, id))
+		}
+		background.LogError(ctx, d.config.Logger, "delete the bodies of a moved shard", errors.Join(err, d.deleteQuarantined(ctx, host)))
+	}
+}
+
+func (d *Deleter) listShardsWithRows() ([]cluster.GroupID, error) {
+	shards, err := d.config.Store.ListGroups()
+	spaces, spacesErr := d.config.Store.Bodies.ListSpaces()
+	for _, space := range spaces {
+		shards = append(shards, space.GetShard())
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards), errors.Join(err, spacesErr)
+}
+
+// runIfMoved runs action if the shard is complete on other nodes. The node gets no replica of it meanwhile.
+func (d *Deleter) runIfMoved(ctx context.Context, host *multiraft.Host, id cluster.GroupID, action func(Shard) error) error {
+	shard := d.observeShard(ctx, id, host.GetGroup(id))
+	if Decide(shard, Body{}) != DeleteMoved {
+		return nil
+	}
+	return host.RunWithoutReplica(id, func() error { return action(shard) })
+}
+
+// deleteMovedShard deletes a page at a time, and stops if the shard returns to this node.
+func (d *Deleter) deleteMovedShard(ctx context.Context, host *multiraft.Host, id cluster.GroupID) (err error) {
+	bodies, after := d.config.Store.GetShard(id), chunk.ID{}
+	for hasMore := true; hasMore && err == nil; {
+		var startTime time.Time
+		hasMore = false
+		err = d.runIfMoved(ctx, host, id, func(shard Shard) error {
+			startTime = time.Now()
+			ids, err := bodies.ListStored(after)
+			if err != nil {
+				return err
+			}
+			if hasMore = len(ids) > 0; !hasMore {
+				return bodies.DeleteRows()
+			}
+			after = ids[len(ids)-1]
+			_, err = d.deleteNow(ctx, shard, describeBodies(ids, Body{}))
+			return err
+		})
+		if hasMore {
+			background.YieldAfter(startTime)
+		}
+	}
+	return err
+}
+
+// deleteQuarantined frees the bad copies of moved shards and of orphans, which the body index does not list.
+func (d *Deleter) deleteQuarantined(ctx context.Context, host *multiraft.Host) error {
+	store := d.config.Store
+	chunks, err := store.Bodies.ListQuarantinedChunks(maxQuarantinedCount)
+	for space, ids := range chunks {
+		if group := host.GetGroup(space.GetShard()); group != nil {
+			states, readErr := store.GetShard(group.ID()).ReadReferenceStates(ids)
+			err = errors.Join(err, readErr, d.DeleteOrphans(ctx, group, states))
+		} else {
+			err = errors.Join(err, d.runIfMoved(ctx, host, space.GetShard(), func(shard Shard) error {
+				_, err := d.deleteNow(ctx, shard, describeBodies(ids, Body{}))
+				return err
+			}))
+		}
+	}
+	return err
+}
