@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
@@ -14,8 +13,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // keyShard is the shard of one object key.
@@ -46,18 +45,11 @@ func (k *keyShard) runQuery(ctx context.Context, query *object.Query) (*object.Q
 	if k.GetLeader() == 0 {
 		return nil, k.newNoLeaderError()
 	}
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	response, err := shardrpc.Query.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &shardrpc.QueryRequest{Shard: k.ID, Query: query})
-	switch {
-	case err != nil:
+	result, err := k.server.config.Shards.Query(ctx, shardclient.SelectShard(k.ID), query)
+	if err != nil {
 		return nil, fmt.Errorf("query shard %s: %w", k.ID, err)
-	case response.Refusal != shardrpc.RefusalNone:
-		return nil, k.newNoLeaderError()
-	case response.Result.Error != nil:
-		return nil, response.Result.Error
 	}
-	return response.Result, nil
+	return result, result.Error.AsError()
 }
 
 // checkCopies rehashes the chunks on each of nodes, and returns the states by chunk and then by node.
@@ -269,17 +261,12 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 }
 
 func (k *keyShard) proposeWriteOff(ctx context.Context, owner object.ChunkOwner) error {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	command := &object.Command{UnixMilli: time.Now().UnixMilli(), WriteOff: &owner}
-	response, err := shardrpc.Propose.Call(ctx, k.server.config.Endpoint, k.GetLeader().Node(), &shardrpc.ProposeRequest{Shard: k.ID, Command: command})
-	switch {
-	case err != nil:
+	result, err := k.server.config.Shards.ProposeCommand(ctx, k.ID, &object.Command{WriteOff: &owner})
+	if err != nil {
 		return fmt.Errorf("write off %q in shard %s: %w", owner.Key, k.ID, err)
-	case response.Refusal != shardrpc.RefusalNone:
-		return k.newNoLeaderError()
-	case response.Result.Error != nil:
-		return response.Result.Error
+	}
+	if result.Error != nil {
+		return result.Error
 	}
 	k.server.config.Logger.Warn("wrote off an object", "bucket", k.bucket.Name, "key", owner.Key, "version", owner.VersionID.String())
 	return nil

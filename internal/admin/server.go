@@ -22,6 +22,7 @@ import (
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
+	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -36,6 +37,7 @@ type Config struct {
 	Endpoint *peer.Endpoint
 	Metadata *metastore.Store
 	Control  *control.Agent
+	Shards   *shardclient.Client
 	Clock    cluster.Clock
 	Space    *freespace.Guard
 	// Host, Replicas, Repair and Bodies may be nil on a gateway-only node.

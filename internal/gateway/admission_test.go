@@ -18,6 +18,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // watchMemory fails the test if a exceeds its budget by more than one chunk before the test ends.
@@ -90,19 +91,19 @@ func TestRequestsThatWaitForASilentLeaderRaiseTheLimitByABoundedCount(t *testing
 		require.NoError(t, c.putObject("key", nil))
 		c.setDelay(shardrpc.Propose.Name, 5*time.Second, 1)
 		admitted := make(chan error)
-		c.gateway.leaderWaits.maxCount = 100
+		c.gateway.maxLeaderWaitCount = 100
 		counts := []int{admission.MaxActiveRequestCount, 100}
 		for _, count := range counts {
 			for range count {
 				go func() { admitted <- c.putObject("other", nil) }()
 			}
-			time.Sleep(2 * watchInterval)
+			time.Sleep(2 * shardclient.WatchInterval)
 		}
 		require.ErrorIs(t, c.putObject("refused", nil), object.ErrSlowDown)
 		for range counts[0] + counts[1] {
 			require.NoError(t, <-admitted)
 		}
-		require.Zero(t, c.gateway.leaderWaits.count.Load())
+		require.Zero(t, c.gateway.shards.GetWaitingCallCount())
 	})
 }
 

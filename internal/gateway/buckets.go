@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // maxDeliveryCount bounds how often concurrent changes of a bucket restart the delivery of its settings.
@@ -95,19 +96,19 @@ func (g *Gateway) adoptShardVersioning(ctx context.Context, bucket *cluster.Buck
 		return nil
 	}
 	query := &object.Query{Bucket: bucket.ID, IncludesBucketState: true, List: &object.ListQuery{Kind: object.ListUploads, Limit: 1}}
-	queries := make([]shardQuery, len(clusterMap.Shards))
+	queries := make([]shardclient.ShardQuery, len(clusterMap.Shards))
 	for index := range queries {
-		queries[index] = shardQuery{shard: cluster.GroupID(index), query: query}
+		queries[index] = shardclient.ShardQuery{Shard: cluster.GroupID(index), Query: query}
 	}
-	if err := g.queryShards(ctx, queries); err != nil {
+	if err := g.shards.QueryShards(ctx, queries); err != nil {
 		return err
 	}
 	var states []*object.BucketState
 	for _, answered := range queries {
-		if answered.result.Error != nil {
-			return answered.result.Error
+		if answered.Result.Error != nil {
+			return answered.Result.Error
 		}
-		states = append(states, answered.result.Bucket)
+		states = append(states, answered.Result.Bucket)
 	}
 	mode := object.FindNewestVersioning(states)
 	if mode == cluster.VersioningOff {
@@ -150,7 +151,7 @@ func (g *Gateway) deliverSettings(ctx context.Context, bucket *cluster.Bucket) e
 func (g *Gateway) broadcastCommand(ctx context.Context, bucket *cluster.Bucket, template object.Command) error {
 	template.Bucket = object.NewBucketState(bucket)
 	var group errgroup.Group
-	group.SetLimit(maxParallelShardCount)
+	group.SetLimit(shardclient.MaxParallelShardCount)
 	var isAborted atomic.Bool
 	for shard := range cluster.GroupID(len(g.GetMap().Shards)) {
 		if isAborted.Load() {
@@ -158,7 +159,7 @@ func (g *Gateway) broadcastCommand(ctx context.Context, bucket *cluster.Bucket, 
 		}
 		group.Go(func() error {
 			command := template
-			if err := getResultError(g.ProposeCommand(ctx, shard, &command)); err != nil {
+			if err := getResultError(g.shards.ProposeCommand(ctx, shard, &command)); err != nil {
 				isAborted.Store(template.UnsealBucket == nil)
 				return fmt.Errorf("update bucket %q in shard %s: %w", bucket.Name, shard, err)
 			}

@@ -73,7 +73,7 @@ func TestResumedDeletionOfNonEmptyBucketIsUndone(t *testing.T) {
 		require.NoError(t, err)
 		for shard := range cluster.GroupID(8) {
 			seal := &object.Command{Bucket: object.NewBucketState(pending), SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}
-			_, err := c.gateway.ProposeCommand(t.Context(), shard, seal)
+			_, err := c.gateway.shards.ProposeCommand(t.Context(), shard, seal)
 			require.NoError(t, err)
 		}
 		const writeCount = 20

@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // callRenewalInterval gives an upload two chances to renew its call before the signing time can be too old.
@@ -17,14 +18,14 @@ const callRenewalInterval = 2 * time.Minute
 
 // callRenewals has the results of the latest renewals of one attempt.
 type callRenewals struct {
-	// expiryGenerations maps a *shardRouter to the uint64 that it granted, which is valid only there.
+	// expiryGenerations maps a shardclient.Target to the uint64 that it granted, which is valid only there.
 	expiryGenerations sync.Map
 }
 
-// makeShardCall returns call with the ExpiryGeneration that shard has granted, or zero. r may be nil.
-func (r *callRenewals) makeShardCall(shard *shardRouter, call object.Call) *object.Call {
+// makeShardCall returns call with the ExpiryGeneration that target has granted, or zero. r may be nil.
+func (r *callRenewals) makeShardCall(target shardclient.Target, call object.Call) *object.Call {
 	if call.ExpiryGeneration = 0; r != nil {
-		generation, _ := r.expiryGenerations.Load(shard)
+		generation, _ := r.expiryGenerations.Load(target)
 		call.ExpiryGeneration, _ = generation.(uint64)
 	}
 	return &call
@@ -37,18 +38,18 @@ func (u *upload) startCallRenewal(ctx context.Context) (stop func()) {
 	}
 	call, bucket, key := *u.command.Call, u.bucket, u.command.Key
 	ctx, cancel := context.WithCancel(ctx)
-	renew := func(shard *shardRouter) {
+	renew := func(target shardclient.Target) {
 		for isRunning := true; isRunning; isRunning = async.Sleep(ctx, callRenewalInterval) {
-			command := &object.Command{Key: key, Call: u.renewals.makeShardCall(shard, call), RenewCall: &object.RenewCall{}}
+			command := &object.Command{Key: key, Call: u.renewals.makeShardCall(target, call), RenewCall: &object.RenewCall{}}
 			// After a failure, the next renewal or the commit tells whether the call has expired.
-			if result, err := newMutation(shard, bucket, command).commit(ctx); err == nil && result.CallExpiryGeneration != 0 {
-				u.renewals.expiryGenerations.Store(shard, result.CallExpiryGeneration)
+			if result, err := u.gateway.newMutation(target, bucket, command).commit(ctx); err == nil && result.CallExpiryGeneration != 0 {
+				u.renewals.expiryGenerations.Store(target, result.CallExpiryGeneration)
 			}
 		}
 	}
 	timer := time.AfterFunc(callRenewalInterval, func() {
-		for _, shard := range append(u.gateway.listPredecessorShards(bucket, &call, []object.DeleteItem{{Key: key}}), u.shard) {
-			u.gateway.tasks.start(func() { renew(shard) })
+		for _, target := range append(u.gateway.listPredecessorShards(bucket, &call, []object.DeleteItem{{Key: key}}), u.target) {
+			u.gateway.tasks.Go(func() { renew(target) })
 		}
 	})
 	return func() {
@@ -63,7 +64,7 @@ func (u *upload) completeCall(contentMD5 []byte, isCopy bool) {
 	if u.command.Call == nil {
 		return
 	}
-	call := u.renewals.makeShardCall(u.shard, *u.command.Call)
+	call := u.renewals.makeShardCall(u.target, *u.command.Call)
 	if !isCopy {
 		call.Key.Content = binary.BigEndian.Uint64(contentMD5)
 	}

@@ -12,12 +12,14 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // chunker splits the body of an upload into chunks and computes its MD5. It reads pieces into a transfer buffer, so
 // that a blocked read pins no chunk in memory.
 type chunker struct {
-	shard     *shardRouter
+	gateway   *Gateway
+	target    shardclient.Target
 	body      object.Body
 	chunkSize int
 	offset    int64
@@ -37,7 +39,7 @@ func (c *chunker) readChunk(ctx context.Context) (*incomingChunk, error) {
 	if c.body.Size != object.UnknownSize {
 		size = int(min(int64(size), c.body.Size-c.offset))
 	}
-	incoming, startTime := newIncomingChunk(c.shard, size), time.Now()
+	incoming, startTime := c.gateway.newIncomingChunk(c.target, size), time.Now()
 	if err := c.fillChunk(ctx, incoming, size); err != nil {
 		incoming.release()
 		return nil, fmt.Errorf("read upload at offset %d: %w", c.offset, err)
@@ -76,7 +78,7 @@ func (c *chunker) hashRemainder() error {
 
 // readPiece sets c.piece to at most maxSize bytes.
 func (c *chunker) readPiece(maxSize int) error {
-	c.reservedBytes = c.shard.gateway.transferMemory.Reserve(maxSize)
+	c.reservedBytes = c.gateway.transferMemory.Reserve(maxSize)
 	c.piece = buffer.Get(c.reservedBytes)
 	count, err := c.readFull(c.piece.Bytes())
 	if err != nil {
@@ -101,7 +103,7 @@ func (c *chunker) verifySize() error {
 
 // readFull differs from io.ReadFull in that it drops no error and keeps io.EOF apart from io.ErrUnexpectedEOF.
 func (c *chunker) readFull(destination []byte) (int, error) {
-	return c.shard.gateway.writes.WaitForClient(func() (length int, err error) {
+	return c.gateway.writes.WaitForClient(func() (length int, err error) {
 		for length < len(destination) && err == nil {
 			var count int
 			count, err = c.body.Reader.Read(destination[length:])
@@ -125,7 +127,7 @@ func (c *chunker) startHashing() {
 	}
 	c.piece = nil
 	c.hashing.Add(1)
-	c.shard.gateway.tasks.start(func() {
+	c.gateway.tasks.Go(func() {
 		defer c.hashing.Done()
 		c.hashPiece(piece, reservedBytes)
 	})
@@ -142,5 +144,5 @@ func (c *chunker) finishHashing() {
 func (c *chunker) hashPiece(piece *buffer.Buffer, reservedBytes int) {
 	c.digest.Write(piece.Bytes())
 	piece.Release()
-	c.shard.gateway.transferMemory.Release(reservedBytes)
+	c.gateway.transferMemory.Release(reservedBytes)
 }

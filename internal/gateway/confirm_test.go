@@ -8,6 +8,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 func TestReadFallsBackToReadIndexWithoutConfirmation(t *testing.T) {
@@ -34,7 +35,7 @@ func TestReadFallsBackToReadIndexWithoutConfirmation(t *testing.T) {
 				startTime := time.Now()
 				c.requireObject("key", []byte("value"))
 				require.Equal(t, test.expectedRoundCount, c.getCallCount(readIndexName))
-				require.LessOrEqual(t, time.Since(startTime), 2*minWitnessTimeout)
+				require.LessOrEqual(t, time.Since(startTime), 2*shardclient.MinWitnessTimeout)
 			})
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // download sends the selected bytes of one pinned version.
 type download struct {
 	gateway            *Gateway
-	shard              *shardRouter
+	target             shardclient.Target
 	writer             io.Writer
 	start, offset, end int64
 	// isAdmitted means that the download counts as an active read.
@@ -51,14 +52,14 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 	if err := g.reads.AdmitRequest(); err != nil {
 		return err
 	}
-	d := &download{gateway: g, shard: g.locateKey(bucket, query.Key), isAdmitted: true}
+	d := &download{gateway: g, target: shardclient.SelectKey(bucket, query.Key), isAdmitted: true}
 	defer d.endAdmission()
 	defer d.releaseWindows()
 	query.BucketRevision = bucket.Revision
-	startTime := g.getUptime()
-	result, err := g.lookUpVersion(ctx, d.shard, query, d)
+	startTime := g.shards.GetUptime()
+	result, err := g.lookUpVersion(ctx, d.target, query, d)
 	if err == nil && len(d.windows) == 0 {
-		g.streams.lookupLatency.addSample(g.getUptime() - startTime)
+		g.streams.lookupLatency.AddSample(g.shards.GetUptime() - startTime)
 	}
 	if result, err = g.checkBucketState(ctx, bucket, result, err); err != nil {
 		return err
@@ -76,7 +77,7 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 		if d.offset == d.end {
 			return nil
 		}
-		page, err := g.QueryShard(ctx, d.shard.id, &object.Query{
+		page, err := g.shards.Query(ctx, d.target, &object.Query{
 			Bucket: query.Bucket, Key: query.Key,
 			Extents: &object.ExtentsQuery{Pin: result.Pin, Offset: d.offset, Length: d.end - d.offset},
 		})
@@ -193,7 +194,7 @@ func (d *download) loadWindow(ctx context.Context, extent *object.Extent) error 
 	}
 	isReserved := g.windowMemory.reserveWindow(&window, d.getMaxWindowSize(read))
 	w := d.addWindow(extent, &window, isReserved)
-	w.readResult, err = g.fetchWindow(ctx, d.shard, window, isReserved, d.getLatestRead(window.Reference.ID))
+	w.readResult, err = g.fetchWindow(ctx, d.target, window, isReserved, d.getLatestRead(window.Reference.ID))
 	if err == nil && !isReserved {
 		// The download takes the remainder of the block from the cache, or reads it again.
 		w.keepRange(d.offset, d.offset+unreservedBytes)
@@ -240,7 +241,7 @@ func (d *download) startPrefetches(ctx context.Context, extents []object.Extent)
 		w.done = make(chan struct{})
 		go func() {
 			defer close(w.done)
-			w.readResult, w.err = g.fetchWindow(ctx, d.shard, window, true, latestRead)
+			w.readResult, w.err = g.fetchWindow(ctx, d.target, window, true, latestRead)
 		}()
 	}
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -111,8 +112,10 @@ func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *
 		for _, endpoint := range c.Endpoints[:storageNodeCount] {
 			c.serveNode(endpoint)
 		}
+		shards := shardclient.New(shardclient.Config{Endpoint: c.Endpoints[storageNodeCount], Maps: c.Maps, Registerer: prometheus.NewRegistry()})
+		t.Cleanup(shards.Close)
 		c.gateway = New(Config{
-			Endpoint: c.Endpoints[storageNodeCount], Control: &fakeControl{maps: c.Maps},
+			Shards: shards, Endpoint: c.Endpoints[storageNodeCount], Control: &fakeControl{maps: c.Maps},
 			Spool:       spool.Open(spool.Config{FileSystem: c.spoolVolume, Directory: "/spool", Logger: logger}),
 			MemoryBytes: testMemoryBytes, Logger: logger, Registerer: prometheus.NewRegistry(),
 		})

@@ -5,6 +5,9 @@ import (
 	"iter"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // memoryPerShardCall is the part of Config.MemoryBytes that allows one of Gateway.shardCalls. A call uses about a tenth of it.
@@ -12,9 +15,9 @@ const memoryPerShardCall = 128 << 10
 
 // runOnShards calls run for each of shards and returns the first error, which cancels the other calls.
 // While other requests hold all of g.shardCalls, it makes one call at a time, so no request waits for another's shard.
-func (g *Gateway) runOnShards(ctx context.Context, shards iter.Seq[*shardRouter], run func(context.Context, *shardRouter) error) error {
+func runOnShards[Shard any](ctx context.Context, g *Gateway, shards iter.Seq[Shard], run func(context.Context, Shard) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelShardCount)
+	group.SetLimit(shardclient.MaxParallelShardCount)
 	for shard := range shards {
 		isParallel, done := g.shardCalls.TryAcquire(1), make(chan struct{})
 		group.Go(func() error {
@@ -29,4 +32,12 @@ func (g *Gateway) runOnShards(ctx context.Context, shards iter.Seq[*shardRouter]
 		}
 	}
 	return group.Wait()
+}
+
+// targetSet has one target for each of a set of shards.
+type targetSet map[*shardclient.Router]shardclient.Target
+
+func (s targetSet) addKey(g *Gateway, bucket *cluster.Bucket, key string) {
+	target := shardclient.SelectKey(bucket, key)
+	s[g.shards.Resolve(target)] = target
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
@@ -14,10 +12,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
-
-// roundTripResolution is the difference in round-trip time below which sources count as equally near.
-const roundTripResolution = 5 * time.Millisecond
 
 // bodyRead describes a read from any replica.
 type bodyRead struct {
@@ -47,9 +43,9 @@ type readResult struct {
 	source cluster.NodeID
 }
 
-// fetchBody returns the verified, stored bytes of reference from any host of shard or any of holders.
-func (g *Gateway) fetchBody(ctx context.Context, shard *shardRouter, reference chunk.Reference, holders []cluster.ReplicaID) (*buffer.Buffer, error) {
-	result, err := g.fetchVerified(ctx, shard, &bodyRead{reference: reference, holders: holders, verify: func(bodies []*buffer.Buffer) (readResult, error) {
+// fetchBody returns the verified, stored bytes of reference from any host of target or any of holders.
+func (g *Gateway) fetchBody(ctx context.Context, target shardclient.Target, reference chunk.Reference, holders []cluster.ReplicaID) (*buffer.Buffer, error) {
+	result, err := g.fetchVerified(ctx, target, &bodyRead{reference: reference, holders: holders, verify: func(bodies []*buffer.Buffer) (readResult, error) {
 		if err := reference.Verify(bodies[0].Bytes()); err != nil {
 			return readResult{}, err
 		}
@@ -62,10 +58,11 @@ func (g *Gateway) fetchBody(ctx context.Context, shard *shardRouter, reference c
 }
 
 // fetchVerified returns the first answer to read that passes its verification.
-func (g *Gateway) fetchVerified(ctx context.Context, shard *shardRouter, read *bodyRead) (readResult, error) {
-	retry, reference := shard.newRetry(), &read.reference
+func (g *Gateway) fetchVerified(ctx context.Context, target shardclient.Target, read *bodyRead) (readResult, error) {
+	retry, reference := g.shards.NewRetry(target), &read.reference
 	for isRouteRefreshed := false; ; isRouteRefreshed = true {
-		result, err := g.fetchFromSources(ctx, shard.id, read, g.rankSources(shard, read.holders, read.preferredSource), retry.startTime+retryTimeout)
+		router := g.shards.Resolve(target)
+		result, err := g.fetchFromSources(ctx, router, read, router.RankSources(read.holders, read.preferredSource), retry.GetStartTime()+shardclient.RetryTimeout)
 		if err == nil {
 			return result, nil
 		}
@@ -75,11 +72,11 @@ func (g *Gateway) fetchVerified(ctx context.Context, shard *shardRouter, read *b
 		if isRouteRefreshed && isBodyRefusal(err) {
 			g.metrics.unreadableChunks.Inc()
 			if errors.Is(err, chunk.ErrUnreadable) {
-				return readResult{}, object.ErrServiceUnavailable.WithMessage("The remaining copies of chunk %s of shard %s cannot be read now.", reference.ID, shard.id)
+				return readResult{}, object.ErrServiceUnavailable.WithMessage("The remaining copies of chunk %s of shard %s cannot be read now.", reference.ID, router.GetShard())
 			}
-			return readResult{}, object.ErrServiceUnavailable.WithMessage("No replica of shard %s has a good copy of chunk %s.", shard.id, reference.ID)
+			return readResult{}, object.ErrServiceUnavailable.WithMessage("No replica of shard %s has a good copy of chunk %s.", router.GetShard(), reference.ID)
 		}
-		if err := retry.prepareAttempt(ctx, err); err != nil {
+		if err := retry.PrepareAttempt(ctx, err); err != nil {
 			return readResult{}, err
 		}
 	}
@@ -90,34 +87,10 @@ func isBodyRefusal(err error) bool {
 	return errors.Is(err, chunk.ErrMissing) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrUnreadable)
 }
 
-// rankSources orders the hosts: this node, voters by distance, other hosts, avoided nodes. preferredSource
-// wins a tie, and other ties are random.
-func (g *Gateway) rankSources(shard *shardRouter, holders []cluster.ReplicaID, preferredSource cluster.NodeID) []cluster.NodeID {
-	membership := shard.getLikelyMembership()
-	getRank := func(node cluster.NodeID) time.Duration {
-		switch member := membership.FindMember(node); {
-		case member != 0 && node == g.endpoint.Node():
-			return -1
-		case g.isAvoided(node):
-			return 2 * retryTimeout
-		case !membership.IsVoter(member):
-			return retryTimeout
-		}
-		return g.endpoint.GetRoundTripTime(node).Truncate(roundTripResolution)
-	}
-	sources := shard.listHosts(holders)
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	if index := slices.Index(sources, preferredSource); index > 0 {
-		sources[0], sources[index] = sources[index], sources[0]
-	}
-	slices.SortStableFunc(sources, func(a, b cluster.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
-	return sources
-}
-
 // fetchFromSources asks the sources in order, continuing with the next when one fails or is slow. Its error satisfies isBodyRefusal
 // only if that of every source does, and is then chunk.ErrUnreadable if any of them is.
 func (g *Gateway) fetchFromSources(
-	ctx context.Context, shard cluster.GroupID, read *bodyRead, sources []cluster.NodeID, deadline time.Duration,
+	ctx context.Context, router *shardclient.Router, read *bodyRead, sources []cluster.NodeID, deadline time.Duration,
 ) (readResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -140,9 +113,9 @@ func (g *Gateway) fetchFromSources(
 			if !g.endpoint.IsConnected(node, shardrpc.ReadBody.Class) {
 				sourceTimeout += hedgeHandshakeDelay
 			}
-			g.tasks.start(func() {
+			g.tasks.Go(func() {
 				startTime := time.Now()
-				result, err := g.readBody(ctx, shard, node, read)
+				result, err := g.readBody(ctx, router.GetShard(), node, read)
 				select {
 				case outcomes <- outcome{result, err, time.Since(startTime)}:
 				case <-ctx.Done():
@@ -153,7 +126,7 @@ func (g *Gateway) fetchFromSources(
 		if len(sources) > 0 {
 			timer.Reset(sourceTimeout)
 		} else {
-			timer.Reset(max(deadline-g.getUptime(), hedgeDelay))
+			timer.Reset(max(deadline-g.shards.GetUptime(), hedgeDelay))
 		}
 		select {
 		case result := <-outcomes:
@@ -169,7 +142,7 @@ func (g *Gateway) fetchFromSources(
 				return readResult{}, fmt.Errorf("read chunk %s: %w", read.reference.ID, context.DeadlineExceeded)
 			}
 			g.metrics.hedges.Inc()
-			g.getRouter(shard).examineNode(lastSource)
+			router.ExamineNode(lastSource)
 		case <-ctx.Done():
 			return readResult{}, ctx.Err()
 		}
@@ -203,8 +176,8 @@ func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node clus
 // reportBadBody tells node in the background that its copy has failed verification with cause.
 func (g *Gateway) reportBadBody(shard cluster.GroupID, node cluster.NodeID, id chunk.ID, cause error) {
 	g.metrics.badBodies.Inc()
-	g.tasks.start(func() {
-		ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
+	g.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(g.tasks.Context(), shardclient.RetryTimeout)
 		defer cancel()
 		_, err := shardrpc.ReportBadBody.Call(ctx, g.endpoint, node, &shardrpc.BodyRequest{Shard: shard, ID: id})
 		g.logger.Warn("replica sent a bad body", "shard", shard, "holder", node, "error", errors.Join(cause, err))

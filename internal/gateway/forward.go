@@ -8,6 +8,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // forwarder stages a sealed body at the other nodes of its shard while the client still sends it, so that StoreBody
@@ -31,15 +32,15 @@ type fragmentStream struct {
 
 // startForwarder returns nil if too many bodies are being forwarded. That keeps the staging memory of the replicas
 // from overflowing.
-func (g *Gateway) startForwarder(shard *shardRouter, maxSize int) *forwarder {
+func (g *Gateway) startForwarder(target shardclient.Target, maxSize int) *forwarder {
 	if !g.forwardedBytes.TryAcquire(int64(maxSize)) {
 		return nil
 	}
 	f := &forwarder{g, shardrpc.StagingPosition{StreamID: rand.Uint64(), MaxSize: uint32(maxSize)}, map[cluster.NodeID]*fragmentStream{}}
-	for _, target := range shard.getLikelyMembership().ListBodyTargets() {
-		if node := target.Node(); node != g.endpoint.Node() && g.isResponsive(node) && !g.isAvoided(node) {
+	for _, member := range g.shards.Resolve(target).GetLikelyMembership().ListBodyTargets() {
+		if node := member.Node(); node != g.endpoint.Node() && g.isResponsive(node) && !g.shards.IsAvoided(node) {
 			stream := &fragmentStream{}
-			stream.ctx, stream.cancel = context.WithCancel(g.tasks.ctx)
+			stream.ctx, stream.cancel = context.WithCancel(g.tasks.Context())
 			f.streams[node] = stream
 		}
 	}
@@ -59,7 +60,7 @@ func (f *forwarder) sendFragments(prefix []byte) {
 		position, fragment := f.position, copyCiphertext(prefix[f.position.Offset:][:shardrpc.FragmentSize])
 		for node, stream := range f.streams {
 			fragment.Retain()
-			g.tasks.start(func() {
+			g.tasks.Go(func() {
 				defer fragment.Release()
 				if _, _, err := shardrpc.StageFragment.CallWithBodies(stream.ctx, g.endpoint, node, &position, fragment); err != nil {
 					stream.cancel()

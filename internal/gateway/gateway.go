@@ -1,24 +1,27 @@
-// Package gateway turns S3 operations into requests to shards: it routes, retries, splits uploads into replicated
+// Package gateway turns S3 operations into requests to shards: it splits uploads into replicated
 // chunks, verifies downloads and merges listings. It keeps no durable state.
 package gateway
 
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/gateway/spool"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
+
+// leaderWaitBytes estimates the memory of a waiting request's connection and goroutines, with a margin.
+const leaderWaitBytes = 128 << 10
 
 // Control is the part of *control.Agent that a gateway uses.
 type Control interface {
@@ -39,7 +42,7 @@ type Config struct {
 	Endpoint *peer.Endpoint
 	Control  Control
 	Spool    *spool.Spool
-	Clock    cluster.Clock
+	Shards   *shardclient.Client
 	// MemoryBytes is divided among uploads (3/8), downloads and their cache (7/16), listings (1/16) and
 	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
 	MemoryBytes int64
@@ -49,47 +52,40 @@ type Config struct {
 
 // Gateway implements s3api.Backend. Its methods are safe for concurrent use.
 type Gateway struct {
-	endpoint  *peer.Endpoint
-	control   Control
-	clock     cluster.Clock
-	logger    *slog.Logger
-	metrics   *metrics
-	tasks     *taskGroup
-	startTime time.Time
+	endpoint *peer.Endpoint
+	control  Control
+	shards   *shardclient.Client
+	logger   *slog.Logger
+	metrics  *metrics
+	tasks    *async.TaskGroup
 
-	reads, writes     *admission.Limiter
-	leaderWaits       leaderWaits
-	transferMemory    *admission.TransferBudget
-	spool             *spool.Spool
-	forwardedBytes    *semaphore.Weighted
-	shardCalls        *semaphore.Weighted
-	slowChunks        admission.Smoother
-	storingChunkCount atomic.Int64
-	backlog           *admission.Backlog
-	windowMemory      *windowMemory
-	streams           *streamQueue
-	cache             *chunkCache
-	hints             *lookupHints
-	hedges            hedgePolicy
-
-	// routers maps a cluster.GroupID to its *shardRouter.
-	routers      sync.Map
-	epochSamples epochSamples
-	routeFetches *coalescer[cluster.GroupID, struct{}]
-	lookups      *coalescer[lookupKey, *object.QueryResult]
+	reads, writes      *admission.Limiter
+	maxLeaderWaitCount int64
+	transferMemory     *admission.TransferBudget
+	spool              *spool.Spool
+	forwardedBytes     *semaphore.Weighted
+	shardCalls         *semaphore.Weighted
+	slowChunks         admission.Smoother
+	storingChunkCount  atomic.Int64
+	backlog            *admission.Backlog
+	windowMemory       *windowMemory
+	streams            *streamQueue
+	cache              *chunkCache
+	hints              *lookupHints
+	hedges             hedgePolicy
+	lookups            *async.Coalescer[lookupKey, *object.QueryResult]
 }
 
 // New returns a gateway. It starts no goroutine and needs no map until the first request.
 func New(config Config) *Gateway {
-	metrics, tasks, eighth := newMetrics(config.Registerer), newTaskGroup(), config.MemoryBytes/8
+	metrics, tasks, eighth := newMetrics(config.Registerer), async.NewTaskGroup(), config.MemoryBytes/8
 	g := &Gateway{
 		endpoint:       config.Endpoint,
 		control:        config.Control,
-		clock:          config.Clock,
+		shards:         config.Shards,
 		logger:         config.Logger,
 		metrics:        metrics,
 		tasks:          tasks,
-		startTime:      time.Now(),
 		transferMemory: admission.NewTransferBudget(3 * eighth / 2),
 		spool:          config.Spool,
 		forwardedBytes: semaphore.NewWeighted(eighth / 4),
@@ -98,12 +94,11 @@ func New(config Config) *Gateway {
 		windowMemory:   newWindowMemory(4*eighth - eighth/2),
 		streams:        newStreamQueue(),
 		hints:          newLookupHints(),
-		routeFetches:   newCoalescer[cluster.GroupID, struct{}](tasks),
-		lookups:        newCoalescer[lookupKey, *object.QueryResult](tasks),
+		lookups:        async.NewCoalescer[lookupKey, *object.QueryResult](tasks),
 	}
 	g.cache = g.windowMemory.cache
 	metrics.registerGauge("kavrel_gateway_download_window_bytes", "Content that downloads hold for their clients.", nil, g.windowMemory.usedBytes.Load)
-	g.leaderWaits.maxCount = config.MemoryBytes / leaderWaitBytes
+	g.maxLeaderWaitCount = config.MemoryBytes / leaderWaitBytes
 	g.reads, g.writes = g.newLimiter("read", eighth/2), g.newLimiter("write", 3*eighth/2)
 	metrics.registerGauge("kavrel_gateway_transfer_buffer_bytes", "Memory into which uploads read from their clients.", nil, g.transferMemory.GetUsedBytes)
 	metrics.registerGauge("kavrel_gateway_spool_bytes", "Size of the files that hold the incomplete chunks of slow uploads.", nil, g.spool.GetFileBytes)
@@ -113,13 +108,19 @@ func New(config Config) *Gateway {
 }
 
 func (g *Gateway) newLimiter(direction string, memoryBytes int64) *admission.Limiter {
-	limiter := admission.NewLimiter(memoryBytes, g.leaderWaits.getExemptCount, g.metrics.rejections.WithLabelValues(direction))
+	limiter := admission.NewLimiter(memoryBytes, g.getExemptRequestCount, g.metrics.rejections.WithLabelValues(direction))
 	g.metrics.registerAdmission(direction, limiter)
 	return limiter
 }
 
+// getExemptRequestCount returns how many requests do not count as active, because they wait for a silent leader to be
+// replaced. An overloaded shard keeps answering, so overload is still refused at the limit.
+func (g *Gateway) getExemptRequestCount() int64 {
+	return min(g.shards.GetWaitingCallCount(), g.maxLeaderWaitCount)
+}
+
 // Close drops the background copies and waits for all background work. Requests should have ended before.
-func (g *Gateway) Close() { g.tasks.close() }
+func (g *Gateway) Close() { g.tasks.Close() }
 
 // GetMap returns the node's copy of the map, or nil before the node has joined a cluster.
 func (g *Gateway) GetMap() *cluster.Map { return g.control.GetMap() }
@@ -129,6 +130,3 @@ func (g *Gateway) SyncMap(ctx context.Context) (*cluster.Map, error) {
 	clusterMap, err := g.control.SyncMap(ctx)
 	return clusterMap, convertControlError(err)
 }
-
-// getUptime is a monotonic clock that fits in an atomic integer.
-func (g *Gateway) getUptime() time.Duration { return time.Since(g.startTime) }

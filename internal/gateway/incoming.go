@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
@@ -35,7 +36,8 @@ func isSlowTransfer(size int, duration time.Duration) bool {
 // incomingChunk collects one chunk of an upload. In memory it is sealed and forwarded as it arrives. While memory is
 // under pressure, the chunk of a slow client is in the spool until it is complete.
 type incomingChunk struct {
-	shard *shardRouter
+	gateway *Gateway
+	target  shardclient.Target
 	// maxSize bounds the size of the body.
 	maxSize int
 	sealer  *chunk.Sealer
@@ -59,10 +61,10 @@ type incomingChunk struct {
 	isStoring bool
 }
 
-func newIncomingChunk(shard *shardRouter, maxContentSize int) *incomingChunk {
+func (g *Gateway) newIncomingChunk(target shardclient.Target, maxContentSize int) *incomingChunk {
 	return &incomingChunk{
-		shard: shard, maxSize: chunk.GetSealedSize(maxContentSize), sealer: chunk.NewSealer(),
-		lock: make(chan struct{}, 1), memory: shard.gateway.writes.Memory.NewReservation(),
+		gateway: g, target: target, maxSize: chunk.GetSealedSize(maxContentSize), sealer: chunk.NewSealer(),
+		lock: make(chan struct{}, 1), memory: g.writes.Memory.NewReservation(),
 	}
 }
 
@@ -77,7 +79,7 @@ func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration 
 	defer c.releaseLock()
 	isSlow := isSlowTransfer(len(piece), duration)
 	if isSlow {
-		c.shard.gateway.slowChunks.RecordArrival(len(piece))
+		c.gateway.slowChunks.RecordArrival(len(piece))
 	}
 	if c.length == 0 {
 		c.err = c.allocateStorage(ctx, isSlow)
@@ -133,14 +135,14 @@ func (c *incomingChunk) forwardPaced(ctx context.Context) {
 	if c.sealedLength <= shardrpc.FragmentSize || c.forwarder != nil {
 		return
 	}
-	g := c.shard.gateway
+	g := c.gateway
 	start, duration := g.slowChunks.ScheduleDeparture(c.sealedLength)
 	waitForOffset := func(offset int) bool {
 		delay := time.Until(start.Add(duration * time.Duration(offset) / time.Duration(c.sealedLength)))
 		return delay <= 0 || g.writes.Memory.HasWaiters() || async.Sleep(ctx, delay)
 	}
 	if waitForOffset(0) {
-		c.forwarder = g.startForwarder(c.shard, c.body.Len())
+		c.forwarder = g.startForwarder(c.target, c.body.Len())
 	}
 	for end := shardrpc.FragmentSize; c.forwarder != nil && end < c.sealedLength; end += shardrpc.FragmentSize {
 		c.forwarder.sendFragments(c.body.Bytes()[:end])
@@ -153,9 +155,9 @@ func (c *incomingChunk) forwardPaced(ctx context.Context) {
 // startStore starts the copies of a complete chunk that is not empty.
 func (c *incomingChunk) startStore(ctx context.Context) *bodyStore {
 	if c.isStoring = c.maxSize > admission.MaxSmallBytes; c.isStoring {
-		c.shard.gateway.storingChunkCount.Add(1)
+		c.gateway.storingChunkCount.Add(1)
 	}
-	return c.shard.gateway.startStore(ctx, c.shard, c.body, c.reference, c.forwarder)
+	return c.gateway.startStore(ctx, c.target, c.body, c.reference, c.forwarder)
 }
 
 // appendToBody seals all whole blocks. It copies only the plaintext of blocks that piece has a part of.
@@ -186,7 +188,7 @@ func (c *incomingChunk) allocateBody(ctx context.Context) error {
 
 // allocateStorage sets c.body or c.spooled.
 func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error {
-	g := c.shard.gateway
+	g := c.gateway
 	switch {
 	case c.maxSize <= admission.MaxSmallBytes || isSlow && c.memory.TryReserve(buffer.AlignUp(c.maxSize)):
 		if err := c.allocateBody(ctx); err != nil {
@@ -194,7 +196,7 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 		}
 	case !isSlow && c.waitForBodyMemory(ctx):
 		if g.storingChunkCount.Load() <= maxStoringChunkCount {
-			c.forwarder = g.startForwarder(c.shard, c.maxSize)
+			c.forwarder = g.startForwarder(c.target, c.maxSize)
 		}
 	default:
 		return c.runInactive(func() error { return c.moveToSpool(ctx) })
@@ -206,7 +208,7 @@ func (c *incomingChunk) allocateStorage(ctx context.Context, isSlow bool) error 
 // runInactive runs wait while the request does not count as active. Thousands of slow clients wait together after a
 // burst or a short delay of the spool, which is no overload of the cluster.
 func (c *incomingChunk) runInactive(wait func() error) error {
-	_, err := c.shard.gateway.writes.WaitForClient(func() (int, error) { return 0, wait() })
+	_, err := c.gateway.writes.WaitForClient(func() (int, error) { return 0, wait() })
 	return err
 }
 
@@ -224,7 +226,7 @@ func (c *incomingChunk) checkRate(ctx context.Context) {
 	if c.rateTimer == nil {
 		return
 	}
-	if budget := c.shard.gateway.writes.Memory; isSlowTransfer(c.length-c.checkedLength, rateInterval) {
+	if budget := c.gateway.writes.Memory; isSlowTransfer(c.length-c.checkedLength, rateInterval) {
 		c.stopForwarding()
 		if budget.IsUnderPressure() {
 			// Without a spool, the upload fails only for a request that cannot proceed otherwise.
@@ -241,7 +243,7 @@ func (c *incomingChunk) checkRate(ctx context.Context) {
 
 // moveToSpool sets c.spooled to an entry with the bytes that have arrived.
 func (c *incomingChunk) moveToSpool(ctx context.Context) error {
-	g := c.shard.gateway
+	g := c.gateway
 	entry, err := g.spool.NewEntry(ctx, c.maxSize)
 	if err == nil && c.length > 0 {
 		err = entry.Append(ctx, c.body.Bytes()[:c.length])
@@ -292,6 +294,6 @@ func (c *incomingChunk) release() {
 	c.releaseMemory()
 	c.spooled.Release()
 	if c.isStoring {
-		c.shard.gateway.storingChunkCount.Add(-1)
+		c.gateway.storingChunkCount.Add(-1)
 	}
 }

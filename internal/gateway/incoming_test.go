@@ -19,6 +19,7 @@ import (
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 )
 
@@ -218,7 +219,7 @@ func TestFaultDuringForwardingCostsNoTimeout(t *testing.T) {
 						synctest.Wait()
 						injectFault(c)
 					}), len(data)))
-				}), watchInterval)
+				}), shardclient.WatchInterval)
 				c.requireObject("key", data)
 			})
 		})

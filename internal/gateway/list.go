@@ -10,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 const (
@@ -132,7 +133,7 @@ func (l *listing) refillCursors(ctx context.Context) error {
 	lastKey, isLastKeyKnown := l.getLastCandidate()
 	pageSizeLimit := min(l.getMissingCount(), max(maxBufferedEntryCount/len(l.cursors), minPageSizeLimit))
 	var cursors []*listCursor
-	var queries []shardQuery
+	var queries []shardclient.ShardQuery
 	bufferedCount := l.query.Limit
 	for _, cursor := range l.cursors {
 		bufferedCount += len(cursor.entries)
@@ -149,21 +150,21 @@ func (l *listing) refillCursors(ctx context.Context) error {
 		bufferedCount += page.Limit
 		cursors = append(cursors, cursor)
 		query := &object.Query{Bucket: l.bucket.ID, BucketRevision: l.bucket.Revision, Caller: l.caller, List: &page}
-		queries = append(queries, shardQuery{shard: cursor.shard, query: query})
+		queries = append(queries, shardclient.ShardQuery{Shard: cursor.shard, Query: query})
 	}
 	if err := l.memory.Grow(ctx, bufferedCount*listEntryBytes); err != nil {
 		return err
 	}
-	if err := l.gateway.queryShards(ctx, queries); err != nil {
+	if err := l.gateway.shards.QueryShards(ctx, queries); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(queries, func(q shardQuery) bool { return q.result.IsBucketSealed }) {
+	if slices.ContainsFunc(queries, func(q shardclient.ShardQuery) bool { return q.Result.IsBucketSealed }) {
 		if err := l.gateway.checkBucketExists(ctx, l.bucket); err != nil {
 			return err
 		}
 	}
 	for index, cursor := range cursors {
-		page := queries[index].result
+		page := queries[index].Result
 		if page.Error != nil {
 			_, err := l.gateway.checkBucketState(ctx, l.bucket, page, nil)
 			return cmp.Or(err, page.Error.AsError())

@@ -9,8 +9,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/network/peer"
-	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 const hintSlotCount = 32 << 10
@@ -71,41 +70,39 @@ func (h *lookupHints) recordWindow(slot *atomic.Pointer[contentPosition], window
 
 // lookUpVersion runs a Get query. d, unless nil, may receive the result's first window.
 // Concurrent equal queries share one that starts after they arrived.
-func (g *Gateway) lookUpVersion(ctx context.Context, shard *shardRouter, query *object.Query, d *download) (*object.QueryResult, error) {
+func (g *Gateway) lookUpVersion(ctx context.Context, target shardclient.Target, query *object.Query, d *download) (*object.QueryResult, error) {
 	key := newLookupKey(query)
 	slot := g.hints.getSlot(key)
 	key.caller = query.Caller
-	return g.lookups.call(ctx, key, func(ctx context.Context, isShared bool) (*object.QueryResult, error) {
-		method, request := shardrpc.Query, &shardrpc.QueryRequest{Shard: shard.id, Query: query}
-		expectedSize := int(g.hints.readSize.Load())
-		if !isShared && d != nil && !key.isHead && expectedSize > 0 &&
-			shard.getLikelyMembership().FindMember(g.endpoint.Node()) == 0 && g.windowMemory.tryReserve(expectedSize, prefetchLimit) {
+	return g.lookups.Call(ctx, key, func(ctx context.Context, isShared bool) (*object.QueryResult, error) {
+		var answer shardclient.QueryAnswer
+		var err error
+		if expectedSize := int(g.hints.readSize.Load()); !isShared && d != nil && !key.isHead && expectedSize > 0 &&
+			g.shards.Resolve(target).GetLikelyMembership().FindMember(g.endpoint.Node()) == 0 && g.windowMemory.tryReserve(expectedSize, prefetchLimit) {
 			defer g.windowMemory.release(expectedSize)
-			method = shardrpc.QueryWithBody
-			if position := slot.Load(); position != nil && g.cache.hasBlock(*position) {
-				request.CachedChunk = &position.id
-			}
+			answer, err = g.queryWithOptionalBody(ctx, target, query, slot.Load())
+		} else {
+			answer.Result, err = g.shards.Query(ctx, target, query)
 		}
-		answer, err := shard.queryLeaderOrOmitBody(ctx, method, request)
-		defer buffer.ReleaseAll(answer.bodies)
-		if err != nil || len(answer.result.Extents) == 0 {
-			return answer.result, err
+		defer buffer.ReleaseAll(answer.Bodies)
+		if err != nil || len(answer.Result.Extents) == 0 {
+			return answer.Result, err
 		}
-		window := answer.result.GetFirstWindow()
+		window := answer.Result.GetFirstWindow()
 		g.hints.recordWindow(slot, &window)
-		if len(answer.bodies) > 0 && window.CanAccompanyQuery() {
+		if len(answer.Bodies) > 0 && window.CanAccompanyQuery() {
 			d.acceptFirstWindow(&answer, &window)
 		}
-		return answer.result, nil
+		return answer.Result, nil
 	})
 }
 
 // acceptFirstWindow verifies the bodies that came with a lookup. If they are bad, the download reads them elsewhere.
-func (d *download) acceptFirstWindow(answer *queryAnswer, window *chunk.Window) {
+func (d *download) acceptFirstWindow(answer *shardclient.QueryAnswer, window *chunk.Window) {
 	g := d.gateway
-	result, err := planWindowRead(*window, nil).openBodies(answer.bodies)
+	result, err := planWindowRead(*window, nil).openBodies(answer.Bodies)
 	if err != nil {
-		g.reportBadBody(d.shard.id, answer.node, window.Reference.ID, err)
+		g.reportBadBody(answer.Shard, answer.Node, window.Reference.ID, err)
 		return
 	}
 	g.cache.addWindow(window, result)
@@ -114,21 +111,22 @@ func (d *download) acceptFirstWindow(answer *queryAnswer, window *chunk.Window) 
 		return
 	}
 	g.metrics.cacheMisses.Inc()
-	result.source = answer.node
-	d.addWindow(&answer.result.Extents[0], window, true).readResult = result
+	result.source = answer.Node
+	d.addWindow(&answer.Result.Extents[0], window, true).readResult = result
 }
 
-// queryLeaderOrOmitBody repeats a slow QueryWithBody as a Query, so that another replica can supply the body.
-func (s *shardRouter) queryLeaderOrOmitBody(
-	ctx context.Context, method peer.Method[shardrpc.QueryRequest, shardrpc.QueryResponse], request *shardrpc.QueryRequest,
-) (queryAnswer, error) {
-	if method == shardrpc.QueryWithBody {
-		g := s.gateway
-		bodyContext, cancel := context.WithTimeout(ctx, g.hedges.getDelay(int(g.hints.readSize.Load()))+hedgeFactor*g.leaderWaits.latency.getValue())
-		defer cancel()
-		if answer, err := s.queryLeader(bodyContext, method, request); err == nil || bodyContext.Err() == nil {
-			return answer, err
-		}
+// queryWithOptionalBody repeats a slow QueryWithBody as a Query, so that another replica can supply the body.
+// hint, unless nil, is the predicted start of the result.
+func (g *Gateway) queryWithOptionalBody(ctx context.Context, target shardclient.Target, query *object.Query, hint *contentPosition) (shardclient.QueryAnswer, error) {
+	var cachedChunk *chunk.ID
+	if hint != nil && g.cache.hasBlock(*hint) {
+		cachedChunk = &hint.id
 	}
-	return s.queryLeader(ctx, shardrpc.Query, request)
+	bodyContext, cancel := context.WithTimeout(ctx, g.hedges.getDelay(int(g.hints.readSize.Load()))+hedgeFactor*g.shards.GetLeaderLatency())
+	defer cancel()
+	if answer, err := g.shards.QueryWithBody(bodyContext, target, query, cachedChunk); err == nil || bodyContext.Err() == nil {
+		return answer, err
+	}
+	result, err := g.shards.Query(ctx, target, query)
+	return shardclient.QueryAnswer{Result: result}, err
 }

@@ -12,9 +12,9 @@ type metrics struct {
 	commitDuration                      prometheus.Histogram
 	spooledChunks, resentBodies         prometheus.Counter
 	rejections                          *prometheus.CounterVec
-	retries, timeouts, restores         prometheus.Counter
+	restores                            prometheus.Counter
 	droppedCopies, delayedWrites        prometheus.Counter
-	unconfirmedReads, wrongEpochs       prometheus.Counter
+	wrongEpochs                         prometheus.Counter
 	cacheHits, cacheMisses              prometheus.Counter
 	hedges, badBodies, unreadableChunks prometheus.Counter
 }
@@ -37,13 +37,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		spooledChunks:    newCounter("kavrel_gateway_spooled_chunks_total", "Chunks of slow uploads that waited in the spool."),
 		resentBodies:     newCounter("kavrel_gateway_resent_bodies_total", "Copies sent whole because a replica had not staged their fragments."),
 		rejections:       newDirectionCounter("kavrel_gateway_rejected_requests_total", "Requests refused because too many were in progress."),
-		retries:          newCounter("kavrel_gateway_retries_total", "Shard requests repeated after a failure or a refusal."),
-		timeouts:         newCounter("kavrel_gateway_shard_timeouts_total", "Shard requests that failed after their retries."),
 		restores:         newCounter("kavrel_gateway_restored_commits_total", "Commits whose chunks were stored again for new voters or a new epoch."),
 		wrongEpochs:      newCounter("kavrel_gateway_wrong_epochs_total", "Chunks sent again because their predicted epoch was not open."),
 		droppedCopies:    newCounter("kavrel_gateway_dropped_copies_total", "Copies beyond the quorum that were left to backfill."),
 		delayedWrites:    newCounter("kavrel_gateway_delayed_writes_total", "Chunks that waited for a lagging replica after their quorum."),
-		unconfirmedReads: newCounter("kavrel_gateway_unconfirmed_reads_total", "Queries repeated with ReadIndex because a voter did not confirm the leader in time."),
 		cacheHits:        newCounter("kavrel_gateway_cache_hits_total", "Chunk reads served from the cache."),
 		cacheMisses:      newCounter("kavrel_gateway_cache_misses_total", "Chunk reads not served from the cache."),
 		hedges:           newCounter("kavrel_gateway_hedged_reads_total", "Chunk reads sent to another replica because the first was slow."),

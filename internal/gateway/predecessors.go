@@ -10,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // predecessorCheckPeriod is how long after a bucket's deletion an attempt of one of its calls may be signed.
@@ -18,19 +19,19 @@ const predecessorCheckPeriod = time.Hour
 
 // listPredecessorShards returns the shards in which one of bucket.Predecessors may have recorded call, which is on items.
 // For a single item, it omits the current shard.
-func (g *Gateway) listPredecessorShards(bucket *cluster.Bucket, call *object.Call, items []object.DeleteItem) []*shardRouter {
-	shards := map[*shardRouter]bool{}
+func (g *Gateway) listPredecessorShards(bucket *cluster.Bucket, call *object.Call, items []object.DeleteItem) []shardclient.Target {
+	shards := targetSet{}
 	for _, predecessor := range bucket.Predecessors {
 		if call.SignedUnixMilli < predecessor.DeletedUnixMilli+predecessorCheckPeriod.Milliseconds() {
 			for _, item := range items {
-				shards[g.locateKey(predecessor.MakeBucket(bucket.Name), item.Key)] = true
+				shards.addKey(g, predecessor.MakeBucket(bucket.Name), item.Key)
 			}
 		}
 	}
 	if len(items) == 1 {
-		delete(shards, g.locateKey(bucket, items[0].Key))
+		delete(shards, g.shards.Resolve(shardclient.SelectKey(bucket, items[0].Key)))
 	}
-	return slices.Collect(maps.Keys(shards))
+	return slices.Collect(maps.Values(shards))
 }
 
 // findPredecessorResult returns the result that another attempt of the call of command got from one of
@@ -41,9 +42,9 @@ func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Buc
 	}
 	items := listCommandItems(command)
 	var found, absence atomic.Pointer[object.Result]
-	err := g.runOnShards(ctx, slices.Values(g.listPredecessorShards(bucket, command.Call, items)), func(ctx context.Context, shard *shardRouter) error {
-		lookup := &object.Command{Key: command.Key, Call: renewals.makeShardCall(shard, *command.Call), Caller: command.Caller, RenewCall: &object.RenewCall{}}
-		result, err := newMutation(shard, bucket, lookup).proposeUntilDecided(ctx)
+	err := runOnShards(ctx, g, slices.Values(g.listPredecessorShards(bucket, command.Call, items)), func(ctx context.Context, target shardclient.Target) error {
+		lookup := &object.Command{Key: command.Key, Call: renewals.makeShardCall(target, *command.Call), Caller: command.Caller, RenewCall: &object.RenewCall{}}
+		result, err := g.newMutation(target, bucket, lookup).proposeUntilDecided(ctx)
 		if err != nil || !result.IsFromOtherAttempt {
 			return getResultError(result, err)
 		}
@@ -62,7 +63,7 @@ func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Buc
 		// A record does not name the keys of its shard.
 		return nil, object.ErrServiceUnavailable.WithMessage("Another attempt of the request may have taken effect before bucket %q was created again.", bucket.Name)
 	case found.Load() == nil && absence.Load() != nil:
-		return g.locateKey(bucket, items[0].Key).recordRefusal(ctx, command, object.ErrNoSuchBucket)
+		return g.recordRefusal(ctx, shardclient.SelectKey(bucket, items[0].Key), command, object.ErrNoSuchBucket)
 	}
 	return found.Load(), nil
 }

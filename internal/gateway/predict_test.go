@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 func (c *fakeCluster) advanceAllEpochs(count int) {
@@ -93,7 +94,7 @@ func TestPredictedTargetsAreCorrectedByTheReplicas(t *testing.T) {
 			if isMapCurrent {
 				*c.gateway.GetMap().Shards[0] = cluster.Placement{Version: 1, Nodes: []cluster.NodeID{1, 2, 4}}
 			} else {
-				time.Sleep(maxRouteAge)
+				time.Sleep(shardclient.MaxRouteAge)
 			}
 			require.NoError(t, c.putObject("second", []byte("x")))
 			synctest.Wait()
@@ -124,4 +125,32 @@ func TestNewLeaderCostsNoRouteRequest(t *testing.T) {
 		c.Maps.SetMap(&m)
 		require.Equal(t, 1, countQueries(3), "the map names the leader")
 	})
+}
+
+// movePositions makes shard 1, whose replicas have the same IDs as those of shard 0, serve the positions of every test key.
+func (c *fakeCluster) movePositions() {
+	m := *c.Maps.GetMap()
+	m.Shards = []*cluster.Placement{m.Shards[0], {Nodes: m.Shards[1].Nodes, StartPosition: 1}}
+	c.Maps.SetMap(&m)
+}
+
+func TestRequestFollowsItsPositionToAnotherShard(t *testing.T) {
+	for name, prepare := range map[string]func(*fakeCluster){
+		"during the copies":   func(c *fakeCluster) { c.setDelay(shardrpc.StoreBody.Name, 2*time.Second, 1, 2, 3) },
+		"during the proposal": func(c *fakeCluster) { c.modify(func() { c.shards[0].leader = 0 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, testChunkSize, func(t *testing.T, c *fakeCluster) {
+				key := "key"
+				for c.Maps.GetMap().LocateKey(c.bucket, key) != 0 {
+					key += "x"
+				}
+				prepare(c)
+				time.AfterFunc(time.Second, c.movePositions)
+				require.NoError(t, c.putObject(key, []byte("value")))
+				c.requireObject(key, []byte("value"))
+				require.Equal(t, 2*3, c.getCallCount(shardrpc.StoreBody.Name), "the receipts of shard 0 do not count in shard 1")
+			})
+		})
+	}
 }

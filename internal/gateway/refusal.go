@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"maps"
 	"sync/atomic"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // findUnrecordedRefusal returns the error of an attempt of call if the client takes it as final although no shard has
@@ -24,14 +24,13 @@ func findUnrecordedRefusal(call *object.Call, result *object.Result, err error) 
 	return nil
 }
 
-// recordRefusal makes refusal the result of the call of command in shard, or returns the result of another attempt.
-func (s *shardRouter) recordRefusal(ctx context.Context, command *object.Command, refusal *object.Error) (*object.Result, error) {
+// recordRefusal makes refusal the result of the call of command in target, or returns the result of another attempt.
+func (g *Gateway) recordRefusal(ctx context.Context, target shardclient.Target, command *object.Command, refusal *object.Error) (*object.Result, error) {
 	failure := &object.Command{Bucket: command.Bucket, Key: command.Key, Call: command.Call, FailCall: refusal}
-	rand.Read(failure.RequestID[:])
-	return (&mutation{shard: s, command: failure}).proposeUntilDecided(ctx)
+	return g.newMutation(target, nil, failure).proposeUntilDecided(ctx)
 }
 
-// recordRefusal is shardRouter.recordRefusal for an upload that has failed before its commit. The key of its call covers
+// recordRefusal is Gateway.recordRefusal for an upload that has failed before its commit. The key of its call covers
 // the content, so it reads the rest of source.
 func (u *upload) recordRefusal(ctx context.Context, source *chunker, refusal *object.Error) (*object.Result, error) {
 	if err := source.hashRemainder(); err != nil {
@@ -47,21 +46,21 @@ func (u *upload) recordRefusal(ctx context.Context, source *chunker, refusal *ob
 		return result, err
 	}
 	u.command.SetBucket(u.bucket)
-	return u.shard.recordRefusal(ctx, u.command, refusal)
+	return u.gateway.recordRefusal(ctx, u.target, u.command, refusal)
 }
 
 // refuseAbsentBucket records object.ErrNoSuchBucket as the result of the call of command, in each shard that a bucket with
 // name may have used or may use for its keys. It returns the result of another attempt if that has succeeded.
 func (g *Gateway) refuseAbsentBucket(ctx context.Context, name string, command *object.Command) (*object.Result, error) {
-	items, shards := listCommandItems(command), map[*shardRouter]bool{}
+	items, shards := listCommandItems(command), targetSet{}
 	for _, item := range items {
 		for depth := range object.MaxPrefixDepth + 1 {
-			shards[g.locateKey(&cluster.Bucket{Name: name, IsRoutedByName: true, PrefixDepth: depth}, item.Key)] = true
+			shards.addKey(g, &cluster.Bucket{Name: name, IsRoutedByName: true, PrefixDepth: depth}, item.Key)
 		}
 	}
 	var success atomic.Pointer[object.Result]
-	err := g.runOnShards(ctx, maps.Keys(shards), func(ctx context.Context, shard *shardRouter) error {
-		result, err := shard.recordRefusal(ctx, command, object.ErrNoSuchBucket)
+	err := runOnShards(ctx, g, maps.Values(shards), func(ctx context.Context, target shardclient.Target) error {
+		result, err := g.recordRefusal(ctx, target, command, object.ErrNoSuchBucket)
 		if err != nil || result.Error != nil && result.Error.IsRetryable() {
 			return getResultError(result, err)
 		}

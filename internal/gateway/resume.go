@@ -20,13 +20,13 @@ type Leadership interface{ IsLeader() bool }
 // StartResumer makes the gateway of the control leader finish the bucket operations that other gateways abandon,
 // until Close.
 func (g *Gateway) StartResumer(leadership Leadership) {
-	g.tasks.start(func() { g.resumeBucketOperations(leadership) })
+	g.tasks.Go(func() { g.resumeBucketOperations(leadership) })
 }
 
 // resumeBucketOperations resumes the operations that stay pending between two rounds.
 func (g *Gateway) resumeBucketOperations(leadership Leadership) {
 	var pendingRevisions map[cluster.BucketID]uint64
-	for async.Sleep(g.tasks.ctx, resumeAfter) {
+	for async.Sleep(g.tasks.Context(), resumeAfter) {
 		previousRevisions := pendingRevisions
 		pendingRevisions = map[cluster.BucketID]uint64{}
 		if g.GetMap() == nil || !leadership.IsLeader() {
@@ -45,9 +45,9 @@ func (g *Gateway) resumeBucketOperations(leadership Leadership) {
 }
 
 func (g *Gateway) resumeWithTimeout(bucket *cluster.Bucket) {
-	ctx, cancel := context.WithTimeout(g.tasks.ctx, resumeTimeout)
+	ctx, cancel := context.WithTimeout(g.tasks.Context(), resumeTimeout)
 	defer cancel()
-	if err := g.ResumeBucketOperation(ctx, bucket); err != nil && g.tasks.ctx.Err() == nil {
+	if err := g.ResumeBucketOperation(ctx, bucket); err != nil && g.tasks.Context().Err() == nil {
 		g.logger.Warn("resume a bucket operation", "bucket", bucket.Name, "error", err)
 	}
 }

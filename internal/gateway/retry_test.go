@@ -8,13 +8,14 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 func TestSlowCopiesDoNotProlongAnOutage(t *testing.T) {
-	const uploadInterval, outageUploadCount = outageRetryTimeout / 2, 30
+	const uploadInterval, outageUploadCount = shardclient.OutageRetryTimeout / 2, 30
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		c.modify(func() { c.shards[0].leader = 0 })
-		time.AfterFunc(retryTimeout, func() { c.setDelay(shardrpc.StoreBody.Name, 2*outageRetryTimeout, 1, 2, 3) })
+		time.AfterFunc(shardclient.RetryTimeout, func() { c.setDelay(shardrpc.StoreBody.Name, 2*shardclient.OutageRetryTimeout, 1, 2, 3) })
 		time.AfterFunc(outageUploadCount*uploadInterval, func() { c.modify(func() { c.shards[0].leader = 1 }) })
 		errs := runConcurrently(2*outageUploadCount, func(index int) error {
 			time.Sleep(time.Duration(index) * uploadInterval)

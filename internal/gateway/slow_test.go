@@ -10,11 +10,12 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // runHedgedRead asks source, which must answer late, and then node 3 for a chunk that does not exist.
 func (c *fakeCluster) runHedgedRead(source cluster.NodeID) {
-	_, err := c.gateway.fetchFromSources(c.t.Context(), 0, &bodyRead{}, []cluster.NodeID{source, 3}, time.Hour)
+	_, err := c.gateway.fetchFromSources(c.t.Context(), c.getRouter(0), &bodyRead{}, []cluster.NodeID{source, 3}, time.Hour)
 	require.ErrorIs(c.t, err, chunk.ErrMissing)
 	require.Equal(c.t, 1, getCounterValue(c.t, c.gateway.metrics.hedges))
 }
@@ -41,7 +42,7 @@ func TestHedgedReadDoesNotSuppressTheExaminationOfTheLeader(t *testing.T) {
 		c.Network.SetConditions(transporttest.Conditions{Delay: 100 * time.Millisecond}, transporttest.GetHostName(0))
 		c.setDelay(shardrpc.ReadBody.Name, 20*time.Millisecond, 2)
 		c.runHedgedRead(2)
-		c.gateway.getRouter(0).examineNode(1)
+		c.getRouter(0).ExamineNode(1)
 		c.requireSlowVerdicts(1)
 	})
 }
@@ -50,11 +51,15 @@ func TestHandshakeWithAHealthySourceCausesNoHedge(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		c.Network.SetConditions(transporttest.Conditions{Delay: 800 * time.Microsecond})
 		require.False(t, c.gateway.endpoint.IsConnected(2, shardrpc.ReadBody.Class))
-		_, err := c.gateway.fetchFromSources(t.Context(), 0, &bodyRead{}, []cluster.NodeID{2, 3}, time.Hour)
+		_, err := c.gateway.fetchFromSources(t.Context(), c.getRouter(0), &bodyRead{}, []cluster.NodeID{2, 3}, time.Hour)
 		require.ErrorIs(t, err, chunk.ErrMissing)
 		require.Zero(t, getCounterValue(t, c.gateway.metrics.hedges))
 
 		c.setDelay(shardrpc.ReadBody.Name, minHedgeDelay, 2)
 		c.runHedgedRead(2)
 	})
+}
+
+func (c *fakeCluster) getRouter(shard cluster.GroupID) *shardclient.Router {
+	return c.gateway.shards.Resolve(shardclient.SelectShard(shard))
 }

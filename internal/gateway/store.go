@@ -15,6 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 const (
@@ -26,14 +27,31 @@ const (
 
 var errNoQuorum = errors.New("too few replicas have stored the chunk")
 
+// storedChunk is a chunk with receipts from the replicas of shard.
+type storedChunk struct {
+	chunk.Stored
+	shard *shardclient.Router
+}
+
+// listReceipts returns the receipts that count in shard. The replicas of two shards can have equal IDs.
+func (c *storedChunk) listReceipts(shard cluster.GroupID) []cluster.ReplicaID {
+	if shard != c.shard.GetShard() {
+		return nil
+	}
+	return c.Receipts
+}
+
 // bodyStore sends one chunk to the replicas of its shard. Exactly one of waitForQuorum and abandon must be called.
 type bodyStore struct {
-	shard *shardRouter
+	gateway *Gateway
+	target  shardclient.Target
+	// shard is the one that the copies go to, and that the receipts are from.
+	shard *shardclient.Router
 	// body and forwarder are borrowed until the store ends. Each copy has a reference of its own to body.
 	body      *buffer.Buffer
 	forwarder *forwarder
 	stored    chunk.Stored
-	retry     retry
+	retry     shardclient.Retry
 	// isPredicted holds until a replica has reported its route. The epoch and the targets are a prediction until then.
 	isPredicted bool
 	// copies are those whose outcome has not been collected. finished signals that one has an outcome.
@@ -65,16 +83,17 @@ type bodyCopy struct {
 }
 
 // startStore gives reference a new ID and starts its copies. A failure is reported by waitForQuorum.
-func (g *Gateway) startStore(ctx context.Context, shard *shardRouter, body *buffer.Buffer, reference chunk.Reference, forwarded *forwarder) *bodyStore {
-	epoch, isPredicted, err := shard.selectEpoch(ctx)
+func (g *Gateway) startStore(ctx context.Context, target shardclient.Target, body *buffer.Buffer, reference chunk.Reference, forwarded *forwarder) *bodyStore {
+	shard := g.shards.Resolve(target)
+	epoch, isPredicted, err := shard.SelectEpoch(ctx)
 	if err != nil {
 		return &bodyStore{body: body, err: err}
 	}
-	if leader := shard.getLeader(); isPredicted && leader != 0 {
+	if leader := shard.GetLeader(); isPredicted && leader != 0 {
 		g.endpoint.PrepareConnection(leader, shardrpc.Propose.Class)
 	}
 	reference.ID = newChunkID(epoch)
-	return g.resumeStore(shard, body, chunk.Stored{Reference: reference}, forwarded, isPredicted)
+	return g.resumeStore(target, body, storedChunk{chunk.Stored{Reference: reference}, shard}, forwarded, isPredicted)
 }
 
 func newChunkID(epoch chunk.Epoch) chunk.ID {
@@ -82,39 +101,42 @@ func newChunkID(epoch chunk.Epoch) chunk.ID {
 }
 
 // resumeStore starts the copies that stored has no receipt for. forwarded may be nil.
-func (g *Gateway) resumeStore(shard *shardRouter, body *buffer.Buffer, stored chunk.Stored, forwarded *forwarder, isPredicted bool) *bodyStore {
-	stored.Receipts = append(make([]cluster.ReplicaID, 0, 4), stored.Receipts...)
-	s := &bodyStore{shard: shard, body: body, forwarder: forwarded, stored: stored, retry: shard.newRetry(), finished: make(chan struct{}, 1), err: errNoQuorum}
-	s.isPredicted = isPredicted
+func (g *Gateway) resumeStore(target shardclient.Target, body *buffer.Buffer, stored storedChunk, forwarded *forwarder, isPredicted bool) *bodyStore {
+	shard := g.shards.Resolve(target)
+	stored.Receipts = append(make([]cluster.ReplicaID, 0, 4), stored.listReceipts(shard.GetShard())...)
+	s := &bodyStore{
+		gateway: g, target: target, shard: shard, body: body, forwarder: forwarded, stored: stored.Stored, isPredicted: isPredicted,
+		retry: g.shards.NewRetry(target), finished: make(chan struct{}, 1), err: errNoQuorum,
+	}
 	s.startCopies(g.isResponsive)
 	return s
 }
 
 func (s *bodyStore) getMembership() cluster.Membership {
 	if s.isPredicted {
-		return s.shard.predictMembership()
+		return s.shard.PredictMembership()
 	}
-	return s.shard.getRoute().Membership
+	return s.shard.GetRoute().Membership
 }
 
 // correctPrediction starts the copies that the prediction missed, once a route has arrived. After a wrong epoch those
 // are all of them.
 func (s *bodyStore) correctPrediction() {
-	if !s.isPredicted || s.shard.isRouteStale() || time.Duration(s.shard.updateTime.Load()) < s.retry.startTime {
+	if !s.isPredicted || !s.shard.HasRouteSince(s.retry.GetStartTime()) {
 		return
 	}
 	s.isPredicted = false
-	if route := s.shard.getRoute(); !route.IsEpochOpen(s.stored.Reference.ID.Epoch()) {
-		s.shard.gateway.metrics.wrongEpochs.Inc()
+	if route := s.shard.GetRoute(); !route.IsEpochOpen(s.stored.Reference.ID.Epoch()) {
+		s.gateway.metrics.wrongEpochs.Inc()
 		s.abandon()
 		s.copies, s.stored.Receipts, s.stored.Reference.ID = nil, nil, newChunkID(route.Epoch)
 	}
-	s.startCopies(func(node cluster.NodeID) bool { return s.hasSpace(node) && s.shard.gateway.isResponsive(node) })
+	s.startCopies(func(node cluster.NodeID) bool { return s.hasSpace(node) && s.gateway.isResponsive(node) })
 }
 
 // isResponsive reports whether node gets a copy before the quorum turns out to need it.
 func (g *Gateway) isResponsive(node cluster.NodeID) bool {
-	return !g.isSuspected(node) && !g.endpoint.IsCongested(node) && !g.backlog.IsSaturated(node)
+	return !g.shards.IsSuspected(node) && !g.endpoint.IsCongested(node) && !g.backlog.IsSaturated(node)
 }
 
 // startCopies sends the body to each target that isEligible accepts and that neither has it nor is receiving it.
@@ -128,22 +150,22 @@ func (s *bodyStore) startCopies(isEligible func(cluster.NodeID) bool) {
 }
 
 func (s *bodyStore) startCopy(node cluster.NodeID) {
-	g, body := s.shard.gateway, s.body.Retain()
-	ctx, cancel := context.WithTimeout(g.tasks.ctx, retryTimeout)
+	g, shard, body := s.gateway, s.shard, s.body.Retain()
+	ctx, cancel := context.WithTimeout(g.tasks.Context(), shardclient.RetryTimeout)
 	c := &bodyCopy{node: node, cancel: cancel}
 	s.copies = append(s.copies, c)
-	request := &shardrpc.StoreRequest{Shard: s.shard.id, Reference: s.stored.Reference.RemoveSeal(), IsPredicted: s.isPredicted}
+	request := &shardrpc.StoreRequest{Shard: shard.GetShard(), Reference: s.stored.Reference.RemoveSeal(), IsPredicted: s.isPredicted}
 	stream := s.forwarder.takeStream(node)
-	g.tasks.start(func() {
+	g.tasks.Go(func() {
 		defer cancel()
 		defer body.Release()
 		c.response, c.err = g.sendBody(ctx, node, request, body, stream)
 		if c.err == nil {
-			s.shard.updateRoute(node, c.response.Route)
+			shard.UpdateRoute(node, c.response.Route)
 		}
 		isStored := c.err == nil && c.response.Refusal == shardrpc.RefusalNone
 		isDetached := c.state.Swap(copyFinished) == copyDetached
-		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.getUptime() <= dueTime) {
+		if dueTime := time.Duration(c.dueTime.Load()); isStored && (dueTime == 0 || g.shards.GetUptime() <= dueTime) {
 			g.backlog.RecordTimelyCopy(node)
 		}
 		if isDetached {
@@ -187,11 +209,11 @@ func (s *bodyStore) listExpectedReceipts(membership cluster.Membership) []cluste
 }
 
 // waitForQuorum returns the chunk with the receipts of a quorum. Further copies continue in the background.
-func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
+func (s *bodyStore) waitForQuorum(ctx context.Context) (storedChunk, error) {
 	if s.shard == nil {
-		return chunk.Stored{}, s.err
+		return storedChunk{}, s.err
 	}
-	interval := max(watchInterval, s.shard.gateway.getLateThreshold())
+	interval := max(shardclient.WatchInterval, s.gateway.shards.GetLateThreshold())
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for isRetryScheduled := false; ; {
@@ -200,11 +222,11 @@ func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
 		membership := s.getMembership()
 		if membership.HasQuorum(s.stored.Receipts) {
 			s.detachCopies(ctx, timer, len(membership.ListBodyTargets()))
-			return s.stored, nil
+			return storedChunk{s.stored, s.shard}, nil
 		}
 		if !isRetryScheduled && !membership.HasQuorum(s.listExpectedReceipts(membership)) {
 			isRetryScheduled = true
-			timer.Reset(s.retry.advanceBackoff())
+			timer.Reset(s.retry.AdvanceBackoff())
 		}
 		select {
 		case <-s.finished:
@@ -214,7 +236,7 @@ func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
 		}
 		if err := s.restartCopies(ctx); err != nil {
 			s.abandon()
-			return chunk.Stored{}, err
+			return storedChunk{}, err
 		}
 		isRetryScheduled = false
 		timer.Reset(interval)
@@ -223,8 +245,12 @@ func (s *bodyStore) waitForQuorum(ctx context.Context) (chunk.Stored, error) {
 
 // restartCopies turns to every target of a refreshed route, including those that were skipped as slow.
 func (s *bodyStore) restartCopies(ctx context.Context) error {
-	if s.shard.getRouteAge() >= maxBackoff {
-		s.shard.refreshRoute(ctx)
+	if shard := s.gateway.shards.Resolve(s.target); shard != s.shard {
+		s.abandon()
+		s.shard, s.copies, s.stored.Receipts, s.fullNodes = shard, nil, nil, nil
+	}
+	if s.shard.GetRouteAge() >= shardclient.MaxBackoff {
+		s.shard.RefreshRoute(ctx)
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -236,10 +262,10 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 	}
 	// Copies that are merely slow are no outage, which would shorten the timeout of the shard's later requests.
 	isAwaited := membership.HasQuorum(slices.DeleteFunc(s.listExpectedReceipts(membership), func(target cluster.ReplicaID) bool {
-		return s.shard.gateway.isSuspected(target.Node())
+		return s.gateway.shards.IsSuspected(target.Node())
 	}))
-	if !isAwaited || s.shard.gateway.getUptime()-s.retry.startTime >= retryTimeout {
-		if err := s.retry.recordFailure(s.err); err != nil {
+	if !isAwaited || s.gateway.shards.GetUptime()-s.retry.GetStartTime() >= shardclient.RetryTimeout {
+		if err := s.retry.RecordFailure(s.err); err != nil {
 			return err
 		}
 	}
@@ -250,16 +276,16 @@ func (s *bodyStore) restartCopies(ctx context.Context) error {
 // detachCopies moves the running copies to the backlog. While that is full it waits briefly for a peer that has
 // kept up so far, because a dropped copy costs more as repair. It drops the copies of a peer that keeps lagging.
 func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetCount int) {
-	g, shard := s.shard.gateway, s.shard
+	g, shard := s.gateway, s.shard
 	g.metrics.droppedCopies.Add(float64(max(targetCount-len(s.stored.Receipts)-len(s.copies), 0)))
-	quorumTime := g.getUptime()
-	allowedLag := max(2*(quorumTime-s.retry.startTime), minCopyLag)
+	quorumTime := g.shards.GetUptime()
+	allowedLag := max(2*(quorumTime-s.retry.GetStartTime()), minCopyLag)
 	for _, c := range s.copies {
 		c.dueTime.Store(int64(quorumTime + allowedLag))
 		// The examination must start while the copy is late. When it finishes, a node with periodic pauses is running.
-		time.AfterFunc(allowedLag+g.getLateThreshold(), func() {
+		time.AfterFunc(allowedLag+g.shards.GetLateThreshold(), func() {
 			if c.state.Load() != copyFinished {
-				shard.examineNode(c.node)
+				shard.ExamineNode(c.node)
 			}
 		})
 	}
@@ -273,7 +299,7 @@ func (s *bodyStore) detachCopies(ctx context.Context, timer *time.Timer, targetC
 
 // detachCopy reports whether c has finished or has entered the backlog.
 func (s *bodyStore) detachCopy(ctx context.Context, c *bodyCopy, timer *time.Timer, deadline time.Duration) bool {
-	g, node := s.shard.gateway, c.node
+	g, node := s.gateway, c.node
 	for isDelayed := false; c.state.Load() != copyFinished; isDelayed = true {
 		if g.backlog.TryAddCopy(node, s.body.Cap()) {
 			if !c.state.CompareAndSwap(copyRunning, copyDetached) {
@@ -281,7 +307,7 @@ func (s *bodyStore) detachCopy(ctx context.Context, c *bodyCopy, timer *time.Tim
 			}
 			return true
 		}
-		if g.backlog.IsSaturated(node) || g.getUptime() >= deadline || ctx.Err() != nil {
+		if g.backlog.IsSaturated(node) || g.shards.GetUptime() >= deadline || ctx.Err() != nil {
 			return false
 		}
 		if !isDelayed {

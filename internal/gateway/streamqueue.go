@@ -5,6 +5,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // These bound the reads of streams that any other request can queue behind. journal/large-body-cost.md has the
@@ -20,7 +21,7 @@ const (
 // streamQueue admits the reads that continue large downloads, in order of arrival.
 type streamQueue struct {
 	reads, recentReads *admission.LeasePool
-	lookupLatency      smoothedDuration
+	lookupLatency      shardclient.SmoothedDuration
 }
 
 func newStreamQueue() *streamQueue {
@@ -37,7 +38,7 @@ func (d *download) admitRead(ctx context.Context) (read streamRead, err error) {
 	}
 	queue, lateDelay := d.gateway.streams, d.gateway.hedges.getDelay(0)
 	if read.lease, err = queue.reads.AcquireLease(ctx, lateDelay); err == nil {
-		read.recentLease, err = queue.recentReads.AcquireLease(ctx, min(hedgeFactor*queue.lookupLatency.getValue(), lateDelay))
+		read.recentLease, err = queue.recentReads.AcquireLease(ctx, min(hedgeFactor*queue.lookupLatency.GetValue(), lateDelay))
 	}
 	return read, err
 }

@@ -26,7 +26,7 @@ func TestStreamReadsAreBoundedAndDelayNoSmallDownload(t *testing.T) {
 		g.windowMemory = newWindowMemory(4 * streamCount * chunk.MaxPieceSize)
 		g.windowMemory.downloadCount.Add(100 * streamCount)
 		g.hedges.margin.Store(int64(2 * time.Second))
-		g.streams.lookupLatency.nanoseconds.Store(int64(time.Hour))
+		g.streams.lookupLatency.AddSample(16 * time.Hour)
 		resume := startStalledClients(streamCount, func(index int, stall func()) error {
 			return c.downloadAndCompare(fmt.Sprint(index), data, 0, len(data), func(int) { stall() })
 		})
@@ -54,7 +54,7 @@ func TestSlowStreamReadsDoNotStopOtherStreams(t *testing.T) {
 	const lookupLatency = 100 * time.Microsecond
 	runCluster(t, 1, largeChunkSize, func(t *testing.T, c *fakeCluster) {
 		d, startTime := &download{gateway: c.gateway, offset: 1, end: largeChunkSize}, time.Now()
-		c.gateway.streams.lookupLatency.nanoseconds.Store(int64(lookupLatency))
+		c.gateway.streams.lookupLatency.AddSample(16 * lookupLatency)
 		for index := range maxStreamReadCount + 1 {
 			read, err := d.admitRead(t.Context())
 			defer read.release()

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 const (
@@ -28,9 +29,10 @@ type upload struct {
 	gateway *Gateway
 	bucket  *cluster.Bucket
 	command *object.Command
-	shard   *shardRouter
-	// content holds the chunks that have a quorum but no committed reference.
+	target  shardclient.Target
+	// content lacks its chunks, which are those that have a quorum but no committed reference.
 	content  object.Content
+	chunks   []storedChunk
 	renewals callRenewals
 }
 
@@ -40,8 +42,8 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 		return nil, err
 	}
 	defer g.writes.FinishRequest()
-	u := &upload{gateway: g, bucket: bucket, command: command, shard: g.locateKey(bucket, command.Key)}
-	source := &chunker{shard: u.shard, body: body, chunkSize: g.GetMap().ChunkSize, digest: md5.New()}
+	u := &upload{gateway: g, bucket: bucket, command: command, target: shardclient.SelectKey(bucket, command.Key)}
+	source := &chunker{gateway: g, target: u.target, body: body, chunkSize: g.GetMap().ChunkSize, digest: md5.New()}
 	defer source.finishHashing()
 	defer u.startCallRenewal(ctx)()
 	if bucket.ID == 0 {
@@ -100,7 +102,7 @@ func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object
 	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command, &u.renewals); result != nil || err != nil {
 		return result, err
 	}
-	return u.commitContent(ctx, newMutation(u.shard, u.bucket, u.command), store.body)
+	return u.commitContent(ctx, u.gateway.newMutation(u.target, u.bucket, u.command), store.body)
 }
 
 // pendingChunk is a chunk in flight from the reader to the committer.
@@ -143,7 +145,7 @@ func (u *upload) streamChunks(ctx context.Context, source *chunker, first *incom
 	return incoming, nil
 }
 
-// commitBatches consumes pending until it is closed. It leaves capacity in u.content for the last chunk.
+// commitBatches consumes pending until it is closed. It leaves capacity in u.chunks for the last chunk.
 func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk) error {
 	var batchDue <-chan time.Time
 	for {
@@ -160,7 +162,7 @@ func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk)
 			if batchDue == nil {
 				batchDue = time.After(maxBatchDelay)
 			}
-			if len(u.content.Chunks) < object.MaxChunksPerCommand {
+			if len(u.chunks) < object.MaxChunksPerCommand {
 				continue
 			}
 		case <-batchDue:
@@ -172,26 +174,26 @@ func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk)
 	}
 }
 
-// finishChunk waits for the quorum of store and adds its chunk to u.content.
+// finishChunk waits for the quorum of store and adds its chunk to u.chunks.
 func (u *upload) finishChunk(ctx context.Context, store *bodyStore) error {
 	stored, err := store.waitForQuorum(ctx)
 	if err == nil {
-		u.content.Chunks = append(u.content.Chunks, stored)
+		u.chunks = append(u.chunks, stored)
 	}
 	return err
 }
 
 func (u *upload) appendChunks(ctx context.Context) error {
-	request := newMutation(u.shard, u.bucket, &object.Command{Key: u.command.Key, AppendChunks: &object.Content{}})
+	request := u.gateway.newMutation(u.target, u.bucket, &object.Command{Key: u.command.Key, AppendChunks: &object.Content{}})
 	result, err := u.commitContent(ctx, request, nil)
 	if err := getResultError(result, err); err != nil {
 		return err
 	}
 	offset := u.content.Offset
-	for _, stored := range u.content.Chunks {
+	for _, stored := range u.chunks {
 		offset += int64(stored.Reference.GetContentSize())
 	}
-	u.content = object.Content{Attempt: result.Attempt, Offset: offset}
+	u.content, u.chunks = object.Content{Attempt: result.Attempt, Offset: offset}, nil
 	return nil
 }
 
@@ -209,11 +211,21 @@ func (u *upload) setDigests(body object.Body, sum []byte) error {
 	return nil
 }
 
-// commitContent commits request with u.content, and stores the chunks again if the shard refuses their receipts
+// makeContent returns u.content with u.chunks, for a proposal to shard.
+func (u *upload) makeContent(shard cluster.GroupID) object.Content {
+	content := u.content
+	content.Chunks = make([]chunk.Stored, len(u.chunks))
+	for index := range u.chunks {
+		content.Chunks[index] = chunk.Stored{Reference: u.chunks[index].Reference, Receipts: u.chunks[index].listReceipts(shard)}
+	}
+	return content
+}
+
+// commitContent commits request with u.chunks, and stores the chunks again if the shard refuses their receipts
 // or IDs. lastBody, unless nil, is that of the final chunk; the other bodies are fetched from their holders.
 func (u *upload) commitContent(ctx context.Context, request *mutation, lastBody *buffer.Buffer) (*object.Result, error) {
+	request.PrepareAttempt = func(shard cluster.GroupID) { *request.Command.GetContent() = u.makeContent(shard) }
 	for restoreCount := 0; ; restoreCount++ {
-		*request.command.GetContent() = u.content
 		result, err := request.commit(ctx)
 		if err != nil {
 			return nil, err
@@ -224,8 +236,8 @@ func (u *upload) commitContent(ctx context.Context, request *mutation, lastBody 
 			return result, nil
 		}
 		u.gateway.metrics.restores.Inc()
-		restored := make([]chunk.Stored, len(u.content.Chunks))
-		for index, stored := range u.content.Chunks {
+		restored := make([]storedChunk, len(u.chunks))
+		for index, stored := range u.chunks {
 			var body *buffer.Buffer
 			if index == len(restored)-1 {
 				body = lastBody
@@ -234,13 +246,13 @@ func (u *upload) commitContent(ctx context.Context, request *mutation, lastBody 
 				return nil, err
 			}
 		}
-		u.content.Chunks = restored
+		u.chunks = restored
 	}
 }
 
 // restoreChunk sends the same sealed bytes again, so no nonce is used for other content.
-func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, body *buffer.Buffer, needsNewID bool) (chunk.Stored, error) {
-	if !needsNewID && u.shard.getRoute().Membership.HasQuorum(stored.Receipts) {
+func (u *upload) restoreChunk(ctx context.Context, stored storedChunk, body *buffer.Buffer, needsNewID bool) (storedChunk, error) {
+	if shard := u.gateway.shards.Resolve(u.target); !needsNewID && shard.GetRoute().Membership.HasQuorum(stored.listReceipts(shard.GetShard())) {
 		return stored, nil
 	}
 	if body == nil {
@@ -249,17 +261,17 @@ func (u *upload) restoreChunk(ctx context.Context, stored chunk.Stored, body *bu
 		defer memory.Release()
 		err := memory.Grow(ctx, int(stored.Reference.Size))
 		if err == nil {
-			body, err = u.gateway.fetchBody(ctx, u.shard, stored.Reference, stored.Receipts)
+			body, err = u.gateway.fetchBody(ctx, u.target, stored.Reference, stored.Receipts)
 		}
 		if err != nil {
-			return chunk.Stored{}, err
+			return storedChunk{}, err
 		}
 		defer body.Release()
 	}
 	if needsNewID {
-		return u.gateway.startStore(ctx, u.shard, body, stored.Reference, nil).waitForQuorum(ctx)
+		return u.gateway.startStore(ctx, u.target, body, stored.Reference, nil).waitForQuorum(ctx)
 	}
-	return u.gateway.resumeStore(u.shard, body, stored, nil, false).waitForQuorum(ctx)
+	return u.gateway.resumeStore(u.target, body, stored, nil, false).waitForQuorum(ctx)
 }
 
 // abortAttempt releases the committed chunks of a failed upload in the background. If it fails, they expire.
@@ -269,9 +281,9 @@ func (u *upload) abortAttempt() {
 		Bucket: object.NewBucketState(u.bucket), Key: u.command.Key,
 		AbortAttempt: &object.AbortAttempt{Attempt: u.content.Attempt},
 	}
-	g.tasks.start(func() {
-		if _, err := g.ProposeCommand(g.tasks.ctx, u.shard.id, command); err != nil {
-			g.logger.Debug("abort of upload attempt failed", "shard", u.shard.id, "attempt", command.AbortAttempt.Attempt, "error", err)
+	g.tasks.Go(func() {
+		if _, err := g.shards.Propose(g.tasks.Context(), &shardclient.Proposal{Target: u.target, Command: command}); err != nil {
+			g.logger.Debug("abort of upload attempt failed", "key", command.Key, "attempt", command.AbortAttempt.Attempt, "error", err)
 		}
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 func TestUploadRoundTrip(t *testing.T) {
@@ -65,7 +66,7 @@ func TestDisconnectedClientProposesNothing(t *testing.T) {
 		_, err := c.gateway.Upload(ctx, c.bucket, &object.Command{Key: "key", Put: &object.Put{}}, body)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		c.modify(func() { c.shards[0].leader = 1 })
-		time.Sleep(retryTimeout)
+		time.Sleep(shardclient.RetryTimeout)
 		require.Zero(t, c.getVersionCount())
 	})
 }
@@ -172,7 +173,7 @@ func TestFailoverIsOnlyADelay(t *testing.T) {
 					injectFault(c)
 					time.AfterFunc(electionTime, func() { c.modify(func() { c.shards[0].leader = 2 }) })
 					elapsed := measureTime(func() { require.NoError(t, c.putObject("key", []byte("new"))) })
-					require.LessOrEqual(t, elapsed, electionTime+watchInterval)
+					require.LessOrEqual(t, elapsed, electionTime+shardclient.WatchInterval)
 					require.Zero(t, measureTime(func() { require.NoError(t, c.putObject("other", []byte("x"))) }))
 					c.requireObject("key", []byte("new"))
 				})
@@ -186,8 +187,8 @@ func TestShardWithoutQuorumRefusesWrites(t *testing.T) {
 		c.Hosts[1].Crash()
 		c.Hosts[2].Crash()
 		putKey := func() { require.ErrorIs(t, c.putObject("key", []byte("data")), object.ErrServiceUnavailable) }
-		require.InDelta(t, retryTimeout, measureTime(putKey), float64(watchInterval))
-		require.InDelta(t, outageRetryTimeout, measureTime(putKey), float64(watchInterval))
+		require.InDelta(t, shardclient.RetryTimeout, measureTime(putKey), float64(shardclient.WatchInterval))
+		require.InDelta(t, shardclient.OutageRetryTimeout, measureTime(putKey), float64(shardclient.WatchInterval))
 		require.Zero(t, c.getCallCount(shardrpc.Propose.Name))
 	})
 }
@@ -197,7 +198,7 @@ func TestFullDisks(t *testing.T) {
 		c.modify(func() { c.nodes[1].isFull = true })
 		require.NoError(t, c.putObject("key", []byte("data")))
 		c.modify(func() { c.nodes[2].isFull = true })
-		require.Equal(t, minBackoff, measureTime(func() { require.ErrorIs(t, c.putObject("key", []byte("more")), object.ErrInsufficientStorage) }))
+		require.Equal(t, time.Millisecond, measureTime(func() { require.ErrorIs(t, c.putObject("key", []byte("more")), object.ErrInsufficientStorage) }))
 	})
 }
 
@@ -251,25 +252,25 @@ func TestThirdReplica(t *testing.T) {
 
 func TestRouteNeverGoesBack(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-		router := c.gateway.getRouter(0)
+		router := c.getRouter(0)
 		leader, formerLeader := cluster.NewReplicaID(2, 1), cluster.NewReplicaID(1, 1)
 		expected := shardrpc.Route{Membership: cluster.Membership{Generation: 2}, Leader: leader, Epoch: 9}
-		router.updateRoute(2, &expected)
-		router.updateRoute(1, &shardrpc.Route{Membership: cluster.Membership{Generation: 1}, Leader: formerLeader, Epoch: 9})
-		router.updateRoute(3, &shardrpc.Route{Membership: expected.Membership, Leader: formerLeader, Epoch: 8})
-		require.Equal(t, expected, *router.getRoute())
+		router.UpdateRoute(2, &expected)
+		router.UpdateRoute(1, &shardrpc.Route{Membership: cluster.Membership{Generation: 1}, Leader: formerLeader, Epoch: 9})
+		router.UpdateRoute(3, &shardrpc.Route{Membership: expected.Membership, Leader: formerLeader, Epoch: 8})
+		require.Equal(t, expected, *router.GetRoute())
 	})
 }
 
 func TestStaleRouteIsFetchedFromTheLeaderAlone(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putObject("first", []byte("x")))
-		time.Sleep(maxRouteAge)
+		time.Sleep(shardclient.MaxRouteAge)
 		previousCount := c.getCallCount(shardrpc.GetRoute.Name)
 		require.NoError(t, c.putObject("second", nil))
 		require.Equal(t, previousCount+1, c.getCallCount(shardrpc.GetRoute.Name))
 
-		time.Sleep(maxRouteAge)
+		time.Sleep(shardclient.MaxRouteAge)
 		c.Network.Isolate(transporttest.GetHostName(0))
 		c.modify(func() { c.shards[0].leader = 2 })
 		require.NoError(t, c.putObject("third", nil))

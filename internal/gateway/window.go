@@ -7,6 +7,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 // windowRead is the plan for reading and verifying one window.
@@ -76,7 +77,7 @@ func (r *windowRead) splitWholeBody(body *buffer.Buffer) (result readResult, err
 
 // fetchWindow returns the verified content of window and offers it to the cache. previous is the result of the
 // download's latest read of the same chunk, or zero. What the caller has not reserved is counted during the read.
-func (g *Gateway) fetchWindow(ctx context.Context, shard *shardRouter, window chunk.Window, isReserved bool, previous readResult) (readResult, error) {
+func (g *Gateway) fetchWindow(ctx context.Context, target shardclient.Target, window chunk.Window, isReserved bool, previous readResult) (readResult, error) {
 	opener := previous.opener
 	if opener == nil {
 		opener = g.cache.getOpener(window.Reference.ID)
@@ -99,7 +100,7 @@ func (g *Gateway) fetchWindow(ctx context.Context, shard *shardRouter, window ch
 			return readResult{}, err
 		}
 	}
-	result, err := g.fetchVerified(ctx, shard, &bodyRead{
+	result, err := g.fetchVerified(ctx, target, &bodyRead{
 		reference: window.Reference, ranges: read.ranges, preferredSource: previous.source, verify: read.openBodies,
 	})
 	if err == nil {

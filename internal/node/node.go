@@ -25,6 +25,7 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/s3/s3api"
 	"github.com/kavrel/kavrel/internal/scrub"
+	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -37,6 +38,7 @@ type Node struct {
 	Metadata *metastore.Store
 	Endpoint *peer.Endpoint
 	Control  *control.Agent
+	Shards   *shardclient.Client
 	Gateway  *gateway.Gateway
 	Admin    *admin.Server
 	Bodies   *chunkstore.Store
@@ -263,8 +265,10 @@ func (n *Node) startServices() error {
 		FileSystem: n.environment.BodyFileSystem, Directory: n.getDataPath(spool.DirectoryName), Reserve: n.config.Reserve, Logger: n.config.Logger,
 	})
 	n.deferClose(uploadSpool.Close)
+	n.Shards = shardclient.New(shardclient.Config{Endpoint: n.Endpoint, Maps: n.Control, Clock: n.config.Clock, Registerer: n.Registry})
+	n.deferClose(n.Shards.Close)
 	gatewayConfig := gateway.Config{
-		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent), Clock: n.config.Clock,
+		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent), Shards: n.Shards,
 		Spool: uploadSpool, Logger: n.config.Logger, Registerer: n.Registry,
 	}
 	n.Gateway = gateway.New(gatewayConfig)
@@ -285,7 +289,7 @@ func (n *Node) startServices() error {
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
 		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
-		ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
+		Shards: n.Shards, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

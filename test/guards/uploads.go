@@ -21,7 +21,7 @@ func listUploadGuards() []guard {
 			"internal/storage/chunkstore/devicefile.go", "if err := f.file.Sync(); err != nil {", "if isOverwrite {\n} else if err := f.file.Sync(); err != nil {",
 			namePackageTest("storage/chunkstore", "TestCrashAtEachOperation")},
 		{"I10", "a request with an unknown outcome keeps its epoch",
-			"internal/gateway/mutation.go", "if m.hasUnknownOutcome {", "if m.hasUnknownOutcome = false; m.hasUnknownOutcome {",
+			"internal/shardclient/proposal.go", "case p.hasUnknownOutcome:", "case func() bool { p.hasUnknownOutcome = false; return false }():",
 			namePackageTest("gateway", "TestLostResponseIsAppliedOnce")},
 	}
 }

@@ -42,7 +42,7 @@ func (f *fixture) getShardState() shard.State {
 func (f *fixture) closeOpenEpochs() {
 	for range shard.OpenEpochCount {
 		command := &object.Command{UnixMilli: time.Now().UnixMilli(), AdvanceEpoch: &object.AdvanceEpoch{From: f.getShardState().Epoch}}
-		_, err := f.waitForLeader(onlyShard).GetNode().Gateway.ProposeCommand(f.t.Context(), onlyShard, command)
+		_, err := f.waitForLeader(onlyShard).GetNode().Shards.ProposeCommand(f.t.Context(), onlyShard, command)
 		require.NoError(f.t, err)
 	}
 }
@@ -65,7 +65,7 @@ func (f *fixture) storeBody(key string, content []byte, holders ...*machine) *ob
 }
 
 func (f *fixture) commitCommand(m *machine, command *object.Command) error {
-	result, err := m.GetNode().Gateway.ProposeCommand(f.t.Context(), onlyShard, command)
+	result, err := m.GetNode().Shards.ProposeCommand(f.t.Context(), onlyShard, command)
 	require.NoError(f.t, err)
 	return result.Error.AsError()
 }

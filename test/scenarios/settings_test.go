@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -127,7 +128,7 @@ func TestExpiryThatWasPlannedUnderADeletedRuleIsRefused(t *testing.T) {
 		require.Len(t, expiry.Expire.Versions, 1)
 
 		f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, "?lifecycle", nil)
-		result, err := leader.GetNode().Gateway.ProposeCommand(t.Context(), onlyShard, expiry)
+		result, err := leader.GetNode().Shards.ProposeCommand(t.Context(), onlyShard, expiry)
 		require.NoError(t, err)
 		f.requireObjects(leader)
 		require.ErrorIs(t, result.Error, object.ErrStaleCommand)
@@ -146,7 +147,7 @@ func TestSettingIsAcknowledgedOnlyByEveryShardAndOutlivesItsGateway(t *testing.T
 		f.startMachines(first, second)
 		f.waitUntil("the control leader has delivered the setting", time.Minute, func() bool { return !f.GetMap().Buckets[bucketName].HasPendingSettings })
 		query := &object.Query{Bucket: f.GetMap().Buckets[bucketName].ID, BucketRevision: 1, List: &object.ListQuery{}}
-		result, err := leader.GetNode().Gateway.QueryShard(t.Context(), onlyShard, query)
+		result, err := leader.GetNode().Shards.Query(t.Context(), shardclient.SelectShard(onlyShard), query)
 		require.NoError(t, err)
 		require.ErrorIs(t, result.Error, object.ErrStaleBucket)
 	})

@@ -17,7 +17,7 @@ const (
 
 // LocateKey returns the shard that holds key. The map must have at least one shard.
 func (m *Map) LocateKey(bucket *Bucket, key string) GroupID {
-	return m.locatePosition(bucket.computePosition(key))
+	return m.LocatePosition(bucket.ComputePosition(key))
 }
 
 // ListShardsForPrefix returns, in ascending order, the shards that can hold a key which starts with prefix.
@@ -33,18 +33,19 @@ func (m *Map) ListShardsForPrefix(bucket *Bucket, prefix string) []GroupID {
 	shards := make([]GroupID, prefixSpread)
 	base := bucket.computeHash(routingPrefix)
 	for index := range shards {
-		shards[index] = m.locatePosition(base + uint64(index)*prefixStride)
+		shards[index] = m.LocatePosition(base + uint64(index)*prefixStride)
 	}
 	slices.Sort(shards)
 	return slices.Compact(shards)
 }
 
-func (m *Map) locatePosition(position uint64) GroupID {
+// LocatePosition returns the shard whose range has position. The map must have at least one shard.
+func (m *Map) LocatePosition(position uint64) GroupID {
 	return GroupID(sort.Search(len(m.Shards)-1, func(index int) bool { return m.Shards[index+1].StartPosition > position }))
 }
 
-// computePosition returns the position of key. Stored objects depend on it, so it must never change.
-func (b *Bucket) computePosition(key string) uint64 {
+// ComputePosition returns the position of key. Stored objects depend on it, so it must never change.
+func (b *Bucket) ComputePosition(key string) uint64 {
 	keyHash := b.computeHash(key)
 	routingPrefix, isComplete := b.cutRoutingPrefix(key)
 	if b.PrefixDepth == 0 || !isComplete {

@@ -30,7 +30,7 @@ func TestPositionsAreFixed(t *testing.T) {
 		{Bucket{ID: 1, PrefixDepth: 2}, "photos/2027/a.jpg", 0x565839750a547b1b},
 		{Bucket{ID: 1, PrefixDepth: 3}, "photos/2027/a.jpg", 0xceb90043b6809f57},
 	} {
-		require.Equal(t, test.expected, test.bucket.computePosition(test.key))
+		require.Equal(t, test.expected, test.bucket.ComputePosition(test.key))
 	}
 }
 
@@ -38,7 +38,7 @@ func TestShardOwnsItsStartPosition(t *testing.T) {
 	clusterMap := newRoutingMap(3)
 	start := clusterMap.Shards[1].StartPosition
 	for position, expected := range map[uint64]GroupID{0: 0, start - 1: 0, start: 1, math.MaxUint64: 2} {
-		require.Equal(t, expected, clusterMap.locatePosition(position))
+		require.Equal(t, expected, clusterMap.LocatePosition(position))
 	}
 }
 

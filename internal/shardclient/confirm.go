@@ -1,4 +1,4 @@
-package gateway
+package shardclient
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
-// A witness that takes longer than minWitnessTimeout plus hedgeFactor round trips is not waited for.
-const minWitnessTimeout = 10 * time.Millisecond
+// A witness that takes longer than MinWitnessTimeout plus LatencyFactor round trips is not waited for.
+const MinWitnessTimeout = 10 * time.Millisecond
 
 var errWitnessTimeout = errors.New("witness timed out")
 
@@ -29,10 +29,10 @@ type confirmation struct {
 
 // startConfirmation asks the nearest voters that make a quorum with leader. It returns nil if there are too few.
 // The caller runs abandonCalls.
-func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.NodeID) *confirmation {
-	g, membership := s.gateway, s.getLikelyMembership()
+func (s *Router) startConfirmation(ctx context.Context, leader cluster.NodeID) *confirmation {
+	c, membership := s.client, s.GetLikelyMembership()
 	quorum := append(make([]cluster.ReplicaID, 0, 4), membership.FindMember(leader))
-	for _, node := range g.rankSources(s, nil, 0) {
+	for _, node := range s.RankSources(nil, 0) {
 		member := membership.FindMember(node)
 		if node != leader && membership.IsVoter(member) && !membership.HasQuorum(quorum) {
 			quorum = append(quorum, member)
@@ -41,16 +41,16 @@ func (s *shardRouter) startConfirmation(ctx context.Context, leader cluster.Node
 	if !membership.HasQuorum(quorum) {
 		return nil
 	}
-	c, request := &confirmation{endpoint: g.endpoint}, &shardrpc.RouteRequest{Shard: s.id}
+	started, request := &confirmation{endpoint: c.endpoint}, &shardrpc.RouteRequest{Shard: s.id}
 	for _, witness := range quorum[1:] {
-		if node := witness.Node(); node != g.endpoint.Node() {
-			c.timeout = max(c.timeout, minWitnessTimeout+hedgeFactor*g.endpoint.GetRoundTripTime(node))
-			c.calls = append(c.calls, shardrpc.GetTerm.StartCall(ctx, g.endpoint, node, request))
-		} else if answer, err := shardrpc.GetTerm.Call(ctx, g.endpoint, node, request); err == nil {
-			c.localAnswer = *answer
+		if node := witness.Node(); node != c.endpoint.Node() {
+			started.timeout = max(started.timeout, MinWitnessTimeout+LatencyFactor*c.endpoint.GetRoundTripTime(node))
+			started.calls = append(started.calls, shardrpc.GetTerm.StartCall(ctx, c.endpoint, node, request))
+		} else if answer, err := shardrpc.GetTerm.Call(ctx, c.endpoint, node, request); err == nil {
+			started.localAnswer = *answer
 		}
 	}
-	return c
+	return started
 }
 
 // abandonCalls ends the calls that isConfirmed has not waited for. c may be nil.

@@ -1,4 +1,4 @@
-package gateway
+package async
 
 import (
 	"context"
@@ -8,10 +8,10 @@ import (
 
 const coalescerStripeCount = 64
 
-// coalescer lets concurrent requests for one key share a call. Unlike singleflight, a request never joins a call
+// Coalescer lets concurrent requests for one key share a call. Unlike singleflight, a request never joins a call
 // that has already started, because that call's answer could predate a write that the requester has seen.
-type coalescer[Key comparable, Value any] struct {
-	tasks   *taskGroup
+type Coalescer[Key comparable, Value any] struct {
+	tasks   *TaskGroup
 	seed    maphash.Seed
 	stripes [coalescerStripeCount]coalescerStripe[Key, Value]
 }
@@ -29,17 +29,18 @@ type sharedCall[Value any] struct {
 	err      error
 }
 
-func newCoalescer[Key comparable, Value any](tasks *taskGroup) *coalescer[Key, Value] {
-	c := &coalescer[Key, Value]{tasks: tasks, seed: maphash.MakeSeed()}
+// NewCoalescer returns a Coalescer that runs its shared calls in tasks.
+func NewCoalescer[Key comparable, Value any](tasks *TaskGroup) *Coalescer[Key, Value] {
+	c := &Coalescer[Key, Value]{tasks: tasks, seed: maphash.MakeSeed()}
 	for index := range c.stripes {
 		c.stripes[index].nextCalls = map[Key]*sharedCall[Value]{}
 	}
 	return c
 }
 
-// call returns the result of a call of function that started after call did. If isShared is set, several
+// Call returns the result of a call of function that started after Call did. If isShared is set, several
 // requests may receive the value, and the call outlives any one of them.
-func (c *coalescer[Key, Value]) call(
+func (c *Coalescer[Key, Value]) Call(
 	ctx context.Context, key Key, function func(ctx context.Context, isShared bool) (Value, error),
 ) (value Value, err error) {
 	stripe := &c.stripes[maphash.Comparable(c.seed, key)%coalescerStripeCount]
@@ -63,7 +64,7 @@ func (c *coalescer[Key, Value]) call(
 	}
 }
 
-func (c *coalescer[Key, Value]) startNextCall(stripe *coalescerStripe[Key, Value], key Key) {
+func (c *Coalescer[Key, Value]) startNextCall(stripe *coalescerStripe[Key, Value], key Key) {
 	stripe.mu.Lock()
 	next := stripe.nextCalls[key]
 	if next == nil {
@@ -73,8 +74,8 @@ func (c *coalescer[Key, Value]) startNextCall(stripe *coalescerStripe[Key, Value
 	}
 	stripe.nextCalls[key] = nil
 	stripe.mu.Unlock()
-	c.tasks.start(func() {
-		next.value, next.err = next.function(c.tasks.ctx, true)
+	c.tasks.Go(func() {
+		next.value, next.err = next.function(c.tasks.Context(), true)
 		close(next.done)
 		c.startNextCall(stripe, key)
 	})

@@ -1,4 +1,4 @@
-package gateway
+package shardclient
 
 import (
 	"context"
@@ -11,13 +11,13 @@ import (
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
-// In a large cluster nearly every request meets a shard that its gateway has not used for minutes. The gateway then
+// In a large cluster nearly every request meets a shard that its node has not used for minutes. The client then
 // predicts the members and the leader from the map, and the epoch from its monotonic clock. Replicas check all three.
 
 // epochSampleCount is the number of shards whose median predicts the epoch of an unused shard.
 const epochSampleCount = 9
 
-// epochSample is an epoch that was current at an uptime of the gateway.
+// epochSample is an epoch that was current at an uptime of the client.
 type epochSample struct {
 	epoch  chunk.Epoch
 	uptime time.Duration
@@ -28,7 +28,7 @@ func (s epochSample) extrapolateEpoch(now time.Duration) chunk.Epoch {
 	return s.epoch + chunk.Epoch(max(now-s.uptime-shard.EpochDuration/2, 0)/shard.EpochDuration)
 }
 
-// epochSamples holds the first epochs that the gateway learned of the shards that it last began to use.
+// epochSamples holds the first epochs that the client learned of the shards that it last began to use.
 type epochSamples struct {
 	mutex   sync.Mutex
 	samples []epochSample
@@ -55,15 +55,15 @@ func (e *epochSamples) predictEpoch(now time.Duration) (epoch chunk.Epoch, isKno
 	return max(epochs[len(epochs)/2], 1) - 1, true
 }
 
-// selectEpoch returns the epoch for a write. isPredicted means that the route is unknown or outdated.
-func (s *shardRouter) selectEpoch(ctx context.Context) (epoch chunk.Epoch, isPredicted bool, err error) {
-	g, route := s.gateway, s.getRoute()
+// SelectEpoch returns the epoch for a write. isPredicted means that the route is unknown or outdated.
+func (s *Router) SelectEpoch(ctx context.Context) (epoch chunk.Epoch, isPredicted bool, err error) {
+	c, route := s.client, s.GetRoute()
 	if route.Membership.Generation != 0 {
 		sample := epochSample{route.Epoch, time.Duration(s.updateTime.Load())}
-		now := g.getUptime()
-		return sample.extrapolateEpoch(now), now-sample.uptime >= maxRouteAge || s.hasUnknownHost(route.Membership), nil
+		now := c.GetUptime()
+		return sample.extrapolateEpoch(now), now-sample.uptime >= MaxRouteAge || s.hasUnknownHost(route.Membership), nil
 	}
-	if epoch, isKnown := g.epochSamples.predictEpoch(g.getUptime()); isKnown {
+	if epoch, isKnown := c.epochSamples.predictEpoch(c.GetUptime()); isKnown {
 		return epoch, true, nil
 	}
 	if route, err = s.getFreshRoute(ctx); err != nil {
@@ -72,41 +72,31 @@ func (s *shardRouter) selectEpoch(ctx context.Context) (epoch chunk.Epoch, isPre
 	return route.Epoch, false, nil
 }
 
-// selectRequestEpoch returns the epoch for a proposal. It predicts none: after a proposal without an answer, the request
-// can change to no other epoch. The receipts of an upload have already refreshed the route.
-func (s *shardRouter) selectRequestEpoch(ctx context.Context) (chunk.Epoch, error) {
-	route, err := s.getFreshRoute(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return route.Epoch, nil
-}
-
 // hasUnknownHost reports whether a placement that is newer than membership names a node outside it.
-func (s *shardRouter) hasUnknownHost(membership cluster.Membership) bool {
-	placement := s.gateway.GetMap().GetPlacement(s.id)
+func (s *Router) hasUnknownHost(membership cluster.Membership) bool {
+	placement := s.client.maps.GetMap().GetPlacement(s.id)
 	return placement.Version > membership.PlacementVersion &&
 		slices.ContainsFunc(placement.Nodes, func(node cluster.NodeID) bool { return membership.FindMember(node) == 0 })
 }
 
-// predictMembership returns a voter on each host of the placement. Only the nodes of its replica IDs are meaningful.
-func (s *shardRouter) predictMembership() cluster.Membership {
-	clusterMap := s.gateway.GetMap()
+// PredictMembership returns a voter on each host of the placement. Only the nodes of its replica IDs are meaningful.
+func (s *Router) PredictMembership() cluster.Membership {
+	clusterMap := s.client.maps.GetMap()
 	return cluster.NewMembership(slices.DeleteFunc(clusterMap.GetPlacement(s.id).ListHosts(), clusterMap.IsGone))
 }
 
-// getLikelyMembership returns the membership of a recent route, or else a prediction.
-func (s *shardRouter) getLikelyMembership() cluster.Membership {
+// GetLikelyMembership returns the membership of a recent route, or else a prediction.
+func (s *Router) GetLikelyMembership() cluster.Membership {
 	if s.isRouteStale() {
-		return s.predictMembership()
+		return s.PredictMembership()
 	}
-	return s.getRoute().Membership
+	return s.GetRoute().Membership
 }
 
 // predictLeader returns the leader of a stale route, which named formerLeader. Leadership returns to the preferred
 // node of a settled placement within seconds, and a rebuild names a surviving voter as the next one.
-func (s *shardRouter) predictLeader(formerLeader cluster.NodeID) cluster.NodeID {
-	clusterMap := s.gateway.GetMap()
+func (s *Router) predictLeader(formerLeader cluster.NodeID) cluster.NodeID {
+	clusterMap := s.client.maps.GetMap()
 	placement := clusterMap.GetPlacement(s.id)
 	for _, node := range [...]cluster.NodeID{placement.GetSettledNodes()[0], formerLeader, placement.Nodes[0]} {
 		if record := clusterMap.Nodes[node]; node != 0 && (record == nil || !record.IsDown && record.State != cluster.NodeGone) {
