@@ -192,10 +192,17 @@ func (a Action) SelectVersion(hasVersionID bool) Action {
 // IsListing reports whether Resource.Key is the prefix of a listing.
 func (a Action) IsListing() bool { return actions[a].resource == listingResource }
 
+func (a Action) isOnObjects() bool {
+	return actions[a].resource == objectResource || actions[a].resource == batchResource
+}
+
+// readsObject reports whether the action reveals an object's data or attributes.
+func (a Action) readsObject() bool { return a.isOnObjects() && actions[a].right == readObjects }
+
 // ConfiguresBucket reports whether the action changes a bucket's settings or deletes the bucket.
 func (a Action) ConfiguresBucket() bool { return actions[a].right == configureBucket }
 
-// CanBePublic reports whether a bucket or object can allow the action without an access key.
+// CanBePublic reports whether a cluster.Bucket or an object's ACL can allow the action without an access key.
 func (a Action) CanBePublic() bool { return a == GetObject || listActions.contains(a) }
 
 // actionSet has one bit for each Action.

@@ -1,6 +1,7 @@
 // Package policy decides whether a principal may perform an action on a resource. It does no I/O.
 //
-// The flags of an access key and the public access of a bucket compile to statements, which one function evaluates.
+// The flags of an access key and the public access of a bucket compile to statements, and a Document is parsed
+// to statements. One function evaluates them all, by the rules that AWS has for a single account.
 package policy
 
 import (
@@ -10,8 +11,17 @@ import (
 
 // Principal is the sender of a request. The zero value is an anonymous caller.
 type Principal struct {
-	// Key has signed the request and is valid.
-	Key *cluster.AccessKey
+	// AccessKey has signed the request, or is the parent of the session that has. It is valid.
+	AccessKey *cluster.AccessKey
+	IsRoot    bool
+	// Subject is the value of aws:username, unless it is empty.
+	Subject string
+	// KeyPolicy, unless nil, narrows the rights that the flags of AccessKey give.
+	KeyPolicy *Document
+	// SessionPolicy, unless nil, narrows all rights of AccessKey, including those that a bucket policy gives it.
+	SessionPolicy *Document
+	// Request is required if the principal or the resource has a Document.
+	Request *Request
 }
 
 // Resource is what an action applies to.
@@ -20,9 +30,11 @@ type Resource struct {
 	BucketName string
 	// Key is an object's key or the prefix of a listing.
 	Key string
-	// Bucket is the record of BucketName. If it is nil, nothing is public.
+	// Bucket is the record of BucketName. If it is nil, no ACL is public.
 	Bucket *cluster.Bucket
-	// ACL matters only to GetObject.
+	// Policy, unless nil, is the bucket's policy.
+	Policy *Document
+	// ACL matters only to actions that read an object.
 	ACL ObjectACL
 }
 
@@ -67,19 +79,44 @@ const (
 	AllowedToPrincipal
 )
 
-// Authorize decides whether principal may perform action on resource.
+// Authorize decides whether principal may perform action on resource. A Deny overrides every Allow. A flag that
+// withholds a right from an access key is a Deny.
 func Authorize(principal Principal, action Action, resource Resource) Decision {
 	var buffer [maxCompiledStatementCount]statement
-	if principal.Key != nil {
-		switch evaluate(appendKeyStatements(buffer[:0], principal.Key), action, &resource) {
-		case allow:
-			return AllowedToPrincipal
-		case explicitDeny:
-			return Denied
-		}
+	var flags effects
+	if principal.AccessKey != nil {
+		flags = evaluate(appendKeyStatements(buffer[:0], principal.AccessKey), action, &resource, nil)
 	}
-	if resource.Bucket != nil && evaluate(appendPublicStatements(buffer[:0], resource.Bucket, resource.ACL), action, &resource) == allow {
+	keyPolicy := principal.KeyPolicy.evaluate(&principal, action, &resource, allows)
+	sessionPolicy := principal.SessionPolicy.evaluate(&principal, action, &resource, allows)
+	bucketPolicy := resource.Policy.evaluate(&principal, action, &resource, 0)
+	if principal.IsRoot && policyActions.contains(action) {
+		bucketPolicy = 0
+	}
+	switch {
+	case (flags|keyPolicy|sessionPolicy|bucketPolicy)&denies != 0:
+		return Denied
+	case (flags&keyPolicy&allows != 0 || bucketPolicy&allowsKey != 0) && sessionPolicy&allows != 0:
+		return AllowedToPrincipal
+	case bucketPolicy&allows != 0 && (!action.readsObject() || resource.ACL != PrivateACL && resource.ACL != AbsentObject):
+		return AllowedToEveryone
+	case resource.Bucket != nil && evaluate(appendPublicStatements(buffer[:0], resource.Bucket, resource.ACL), action, &resource, nil) == allows:
+		return AllowedToEveryone
+	case action == GetObject && (resource.ACL == AbsentObject || resource.ACL == UnreadACL) && Authorize(Principal{Request: principal.Request}, HeadBucket, resource) != Denied:
+		// Only a caller who may list the bucket can tell an absent object from a private one.
 		return AllowedToEveryone
 	}
 	return Denied
+}
+
+// evaluate returns the effects of the document, or absentEffects if it is nil.
+func (d *Document) evaluate(principal *Principal, action Action, resource *Resource, absentEffects effects) effects {
+	if d == nil {
+		return absentEffects
+	}
+	q := &query{Principal: *principal, action: action, resourceName: resource.BucketName}
+	if action.isOnObjects() {
+		q.resourceName += "/" + resource.Key
+	}
+	return evaluate(d.statements, action, resource, q)
 }

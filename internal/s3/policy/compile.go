@@ -26,6 +26,8 @@ var (
 	// listActions are those that the bucket ACL public-read allows.
 	listActions = newActionSet(ListBucket, HeadBucket, GetBucketLocation)
 	readActions = newActionSet(GetObject)
+	// policyActions cannot be denied to the root key, so that no policy is permanent.
+	policyActions = newActionSet(GetBucketPolicy, PutBucketPolicy, DeleteBucketPolicy)
 )
 
 func selectRights(rights ...right) actionSet {
@@ -66,9 +68,6 @@ func appendPublicStatements(statements []statement, bucket *cluster.Bucket, acl 
 	isUnread := acl == UnreadACL
 	switch followsBucket := isUnread || acl == NoACL; {
 	case acl == PublicACL, isUnread && bucket.HasPublicObjects, followsBucket && bucket.IsPublicRead:
-		statements = append(statements, statement{actions: readActions})
-	case (isUnread || acl == AbsentObject) && bucket.IsListable():
-		// Only a caller who may list the bucket can tell an absent object from a private one.
 		statements = append(statements, statement{actions: readActions})
 	case followsBucket && len(bucket.PublicPrefixes) > 0:
 		statements = append(statements, statement{actions: readActions, prefixes: bucket.PublicPrefixes})

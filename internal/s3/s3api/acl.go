@@ -6,11 +6,12 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 const (
 	// ownerID names the one account that owns every bucket and object.
-	ownerID         = "kavrel"
+	ownerID         = policy.AccountID
 	privateACL      = "private"
 	publicReadACL   = "public-read"
 	storedACLHeader = "X-Kavrel-Acl"

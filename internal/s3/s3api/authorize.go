@@ -12,7 +12,7 @@ import (
 
 // authorize decides whether the caller may perform action on resource. Every check of a right calls it.
 func (r *request) authorize(action policy.Action, resource policy.Resource) policy.Decision {
-	return policy.Authorize(policy.Principal{Key: r.accessKey}, action, resource)
+	return policy.Authorize(policy.Principal{AccessKey: r.accessKey}, action, resource)
 }
 
 // newResource returns an object key or listing prefix in the request's bucket.

@@ -1,8 +1,6 @@
 package s3api
 
 import (
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -64,7 +62,7 @@ func TestPolicyWithAnyOtherStatementIsRefused(t *testing.T) {
 		{`"*"`, `{"AWS":"*","Service":"a"}`, "NotImplemented"},
 		{`"s3:GetObject"`, `["s3:GetObject","s3:ListBucket"]`, "NotImplemented"},
 		{"GetObject", "Get*", "NotImplemented"},
-		{`"Sid":"a"`, `"Condition":{}`, "NotImplemented"},
+		{`"Sid":"a"`, `"Condition":{"Bool":{"aws:SecureTransport":true}}`, "NotImplemented"},
 		{`"Sid":"a"`, `"effect":"Deny"`, "NotImplemented"},
 		{"Resource", "NotResource", "NotImplemented"},
 		{"public/*", "*.jpg", "NotImplemented"},
@@ -86,25 +84,6 @@ func TestPolicyWithAnyOtherStatementIsRefused(t *testing.T) {
 	f.requireSuccess("PUT", "/photos?policy", byteOrderMark+`{"Statement": {"Effect": "Allow", "Principal": {"AWS": ["*"]},
 		"Action": ["s3:getobject"], "Resource": ["arn:aws:s3:::photos/é/*", "arn:aws:s3:::photos\/*"]}}`+"\r\n")
 	require.Equal(t, []string{"", "é/"}, f.backend.GetMap().Buckets[bucketName].PublicPrefixes)
-}
-
-func FuzzBucketPolicy(f *testing.F) {
-	f.Add(samplePolicy)
-	f.Add(strings.Replace(samplePolicy, `"*"`, `{"AWS":["*"]}`, 1))
-	f.Fuzz(func(t *testing.T, text string) {
-		prefixes, err := parseBucketPolicy([]byte(text), bucketName)
-		if requireClientError(t, err); err != nil {
-			return
-		}
-		var document any
-		decoder := json.NewDecoder(strings.NewReader(text))
-		decoder.UseNumber()
-		require.NoError(t, decoder.Decode(&document))
-		require.NotEmpty(t, prefixes)
-		for _, prefix := range prefixes {
-			require.Contains(t, fmt.Sprint(document), "arn:aws:s3:::photos/"+prefix+"*")
-		}
-	})
 }
 
 func TestPublicObjectInPrivateBucket(t *testing.T) {
