@@ -11,8 +11,9 @@ FROM scratch
 COPY --from=build /out/kavrel /usr/local/bin/kavrel
 COPY --from=build --chown=65532:65532 /out/data /data
 USER 65532:65532
-ENV PATH=/usr/local/bin KAVREL_DATA_DIR=/data KAVREL_ADMIN_ADDR=:13000
+# Commands run inside the container: docker exec NAME kavrel status
+ENV PATH=/usr/local/bin KAVREL_DATA_DIR=/data KAVREL_METRICS_ADDR=:13001
 VOLUME /data
-EXPOSE 9000 11000 13000
+EXPOSE 9000 11000 13001
 ENTRYPOINT ["kavrel"]
 CMD ["server"]

@@ -2,6 +2,7 @@
 #   --from-literal=secret-key=$(openssl rand -hex 20) --from-literal=cluster-secret=$(openssl rand -hex 32)
 # kubectl apply -f kubernetes.yaml
 # kubectl exec kavrel-0 -- kavrel cluster init --nodes 3 --shards 48
+# The console: kubectl port-forward kavrel-0 13000
 apiVersion: v1
 kind: Service
 metadata:
@@ -13,7 +14,7 @@ spec:
   selector: {app: kavrel}
   ports:
     - {name: peer, port: 11000}
-    - {name: admin, port: 13000}
+    - {name: metrics, port: 13001}
 ---
 apiVersion: v1
 kind: Service
@@ -50,7 +51,7 @@ spec:
       labels: {app: kavrel}
       annotations:
         prometheus.io/scrape: "true"
-        prometheus.io/port: "13000"
+        prometheus.io/port: "13001"
     spec:
       # Service links would define KAVREL_* variables.
       enableServiceLinks: false
@@ -81,6 +82,7 @@ spec:
                 fieldRef: {fieldPath: spec.nodeName}
             - {name: KAVREL_ADVERTISE_ADDR, value: "$(KAVREL_NAME).kavrel-peers:11000"}
             - {name: KAVREL_JOIN, value: "kavrel-0.kavrel-peers:11000,kavrel-1.kavrel-peers:11000,kavrel-2.kavrel-peers:11000"}
+            - {name: KAVREL_METRICS_ADDR, value: ":13001"}
             - {name: KAVREL_MEMORY, value: 3GiB}
             # The Service still routes to a pod for a moment after its SIGTERM.
             - {name: KAVREL_STOP_DELAY, value: 5s}
@@ -91,17 +93,17 @@ spec:
           ports:
             - {name: s3, containerPort: 9000}
             - {name: peer, containerPort: 11000}
-            - {name: admin, containerPort: 13000}
+            - {name: metrics, containerPort: 13001}
           startupProbe:
-            httpGet: {path: /healthz, port: admin}
+            httpGet: {path: /healthz, port: metrics}
             periodSeconds: 2
             failureThreshold: 300
           livenessProbe:
-            httpGet: {path: /healthz, port: admin}
+            httpGet: {path: /healthz, port: metrics}
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: {path: /readyz, port: admin}
+            httpGet: {path: /readyz, port: metrics}
             periodSeconds: 2
           resources:
             requests: {cpu: "1", memory: 4Gi}

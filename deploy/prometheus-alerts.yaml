@@ -1,4 +1,4 @@
-# Alert rules for a Prometheus job named "kavrel" that scrapes the admin address of every node of one cluster.
+# Alert rules for a Prometheus job named "kavrel" that scrapes the --metrics-addr or --admin-addr of every node of one cluster.
 groups:
   - name: kavrel
     rules:

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -163,6 +164,42 @@ func TestServerRefusesInvalidFlags(t *testing.T) {
 	t.Setenv("KAVREL_SECRET_KEY", "")
 	_, err := parseServerConfig(t)
 	require.ErrorContains(t, err, "KAVREL_SECRET_KEY is not set")
+}
+
+func TestAdminAddressBeyondLoopbackNeedsTLSOrItsFlag(t *testing.T) {
+	setSecrets(t)
+	for address, isLoopback := range map[string]bool{
+		"127.0.0.2:1": true, "[::1]:1": true, "localhost:1": true, ":1": false, "0.0.0.0:1": false, "[::]:1": false, "192.0.2.1:1": false, "node1:1": false,
+	} {
+		if _, err := parseServerConfig(t, "--admin-addr", address); isLoopback {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "--admin-insecure", address)
+		}
+	}
+	_, err := parseServerConfig(t, "--admin-addr", ":1", "--tls-cert", "a", "--tls-key", "b")
+	require.NoError(t, err)
+	t.Setenv("KAVREL_ADMIN_INSECURE", "true")
+	_, err = parseServerConfig(t, "--admin-addr", ":1")
+	require.NoError(t, err)
+}
+
+func TestDeploymentFilesExposeProbesButNotTheAdminAddress(t *testing.T) {
+	setting := regexp.MustCompile(`(KAVREL_(?:ADMIN|METRICS)_\w+)(?:=|, value: ")([^\s"]+)`)
+	for _, name := range []string{"Dockerfile", "kubernetes.yaml", "kavrel.env"} {
+		t.Run(name, func(t *testing.T) {
+			setSecrets(t)
+			text, err := os.ReadFile("../../deploy/" + name)
+			require.NoError(t, err)
+			for _, match := range setting.FindAllStringSubmatch(string(text), -1) {
+				t.Setenv(match[1], match[2])
+			}
+			config, err := parseServerConfig(t)
+			require.NoError(t, err)
+			require.Equal(t, "127.0.0.1:13000", config.AdminAddress)
+			require.Regexp(t, ":13001$", config.MetricsAddress)
+		})
+	}
 }
 
 func TestTableEscapesControlCharacters(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/storage/disk"
@@ -32,25 +33,28 @@ const (
 )
 
 type serverCommand struct {
-	DataDir       string      `required:"" placeholder:"DIR" help:"Directory for the metadata. Put it on an SSD."`
-	BodyDir       []string    `placeholder:"DIR" help:"Directory for bodies, once per disk. An unmounted disk stays out of service. Default: DIR/bodies under --data-dir."`
-	RuntimeDir    string      `placeholder:"DIR" help:"Directory for the marker that reveals a restored disk. It must be outside --data-dir. Default: under /dev/shm."`
-	Name          string      `help:"Unique name of the node, which it keeps after a wipe. Default: the host name."`
-	Zone          string      `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`
-	GatewayOnly   bool        `help:"Serve S3 and store nothing."`
-	Memory        byteSize    `default:"2GiB" help:"Memory budget for caches, buffers and the heap; at least 128MiB."`
-	RepairRate    byteSize    `default:"400MiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
-	Reserve       reserveFlag `placeholder:"SIZE" help:"Free space that repair leaves on each volume, as a size or a percentage such as 5%. Uploads leave twice that. Default: 1/32 of the volume, at most 4GiB."`
-	StopDelay     duration    `default:"0s" help:"Time for which a stopping node still accepts requests while /readyz fails, so that a load balancer can notice."`
-	LogLevel      string      `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`
-	PeerAddr      string      `default:":11000" group:"Network" help:"Address to listen on for other nodes."`
-	AdvertiseAddr string      `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr. If that names no host: the local IP that reaches the first --join address, if that is an IP, or else the host name."`
-	S3Addr        string      `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
-	AdminAddr     string      `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on."`
-	Join          nameList    `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
-	S3Domain      nameList    `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
-	TLSCert       string      `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS on the S3 and admin addresses. It is reread when it changes."`
-	TLSKey        string      `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
+	DataDir            string      `required:"" placeholder:"DIR" help:"Directory for the metadata. Put it on an SSD."`
+	BodyDir            []string    `placeholder:"DIR" help:"Directory for bodies, once per disk. An unmounted disk stays out of service. Default: DIR/bodies under --data-dir."`
+	RuntimeDir         string      `placeholder:"DIR" help:"Directory for the marker that reveals a restored disk. It must be outside --data-dir. Default: under /dev/shm."`
+	Name               string      `help:"Unique name of the node, which it keeps after a wipe. Default: the host name."`
+	Zone               string      `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`
+	GatewayOnly        bool        `help:"Serve S3 and store nothing."`
+	Memory             byteSize    `default:"2GiB" help:"Memory budget for caches, buffers and the heap; at least 128MiB."`
+	RepairRate         byteSize    `default:"400MiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
+	Reserve            reserveFlag `placeholder:"SIZE" help:"Free space that repair leaves on each volume, as a size or a percentage such as 5%. Uploads leave twice that. Default: 1/32 of the volume, at most 4GiB."`
+	StopDelay          duration    `default:"0s" help:"Time for which a stopping node still accepts requests while /readyz fails, so that a load balancer can notice."`
+	LogLevel           string      `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`
+	PeerAddr           string      `default:":11000" group:"Network" help:"Address to listen on for other nodes."`
+	AdvertiseAddr      string      `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr. If that names no host: the local IP that reaches the first --join address, if that is an IP, or else the host name."`
+	S3Addr             string      `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
+	AdminAddr          string      `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on. Beyond loopback it needs --tls-cert or --admin-insecure."`
+	AdminInsecure      bool        `group:"Network" help:"Let other hosts use --admin-addr without TLS. An observer of the network can then read answers and copy a console login."`
+	MetricsAddr        string      `placeholder:"HOST:PORT" group:"Network" help:"Further address that serves only /metrics, /healthz and /readyz, over plain HTTP."`
+	MetricsBucketNames bool        `group:"Network" help:"Name buckets in the usage metrics even if other hosts can read them."`
+	Join               nameList    `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
+	S3Domain           nameList    `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
+	TLSCert            string      `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS on the S3 and admin addresses. It is reread when it changes."`
+	TLSKey             string      `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
 
 	ClusterSecretFile string `placeholder:"FILE" group:"Secrets" help:"File with the secret that all nodes share, at least 32 characters. Overrides KAVREL_CLUSTER_SECRET."`
 	rootKeyFlags
@@ -121,14 +125,18 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 	config := node.Config{
 		Name: cmp.Or(c.Name, hostName), Zone: cmp.Or(c.Zone, hostName), IsGatewayOnly: c.GatewayOnly,
 		PeerAddress: c.PeerAddr, S3Address: c.S3Addr, AdminAddress: c.AdminAddr, JoinAddresses: c.Join,
+		IsAdminInsecure: c.AdminInsecure, MetricsAddress: c.MetricsAddr, PublishesBucketNames: c.MetricsBucketNames,
 		S3Domains: c.S3Domain, TLSCertificateFile: c.TLSCert, TLSKeyFile: c.TLSKey,
 		MemoryBytes: int64(c.Memory), RepairBytesPerSecond: int64(c.RepairRate),
 		Reserve: disk.Reserve(c.Reserve), StopDelay: time.Duration(c.StopDelay),
 	}
 	problems := []error{
 		checkName("--name", config.Name), checkName("--zone", config.Zone), checkMemory(c.Memory), checkRate("--repair-rate", c.RepairRate),
-		checkAddress("--peer-addr", c.PeerAddr), checkAddress("--s3-addr", c.S3Addr), checkAddress("--admin-addr", c.AdminAddr),
+		checkAddress("--peer-addr", c.PeerAddr), checkAddress("--s3-addr", c.S3Addr), c.checkAdminAddress(),
 		c.resolveDirectories(&config), c.readSecrets(&config),
+	}
+	if c.MetricsAddr != "" {
+		problems = append(problems, checkAddress("--metrics-addr", c.MetricsAddr))
 	}
 	for _, address := range c.Join {
 		problems = append(problems, checkAddress("--join", address))
@@ -145,6 +153,14 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 		problems = append(problems, errors.New("--gateway-only needs --join"))
 	}
 	return config, errors.Join(problems...)
+}
+
+func (c *serverCommand) checkAdminAddress() error {
+	if err := checkAddress("--admin-addr", c.AdminAddr); err != nil || admin.IsLoopback(c.AdminAddr) || c.TLSCert != "" || c.AdminInsecure {
+		return err
+	}
+	return fmt.Errorf("--admin-addr is %q, which other hosts can reach, and the node has no TLS; pass --tls-cert and --tls-key, "+
+		"or keep it on 127.0.0.1 and give probes and scrapers --metrics-addr, or pass --admin-insecure on a trusted network", c.AdminAddr)
 }
 
 // resolveAdvertiseAddress addresses this node the way that --join addresses the others. Where they are

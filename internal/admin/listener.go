@@ -4,20 +4,52 @@ import (
 	"bufio"
 	"crypto/tls"
 	"net"
+	"net/http"
+	"net/netip"
 	"sync"
 )
 
 // tlsHandshakeRecordType is the first byte of a TLS connection. No HTTP method starts with it.
 const tlsHandshakeRecordType = 0x16
 
-// AcceptTLS returns a listener that serves both HTTPS and plain HTTP on the port of listener. Operators can then
-// encrypt commands and console logins, while probes, scrapers and scripts that name only HOST:PORT keep working.
+// AcceptTLS returns a listener that serves both HTTPS and plain HTTP on the port of listener. Probes, scrapers
+// and local commands then need not trust the certificate.
 // If getCertificate is nil, AcceptTLS returns listener.
 func AcceptTLS(listener net.Listener, getCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)) net.Listener {
 	if getCertificate == nil {
 		return listener
 	}
 	return &dualListener{Listener: listener, config: &tls.Config{GetCertificate: getCertificate}}
+}
+
+// SkipsTLS reports whether connection, from a listener of AcceptTLS, is plain HTTP from another host although the
+// node has a certificate. It must be called after the first Read.
+func SkipsTLS(connection net.Conn) bool {
+	dual, hasCertificate := connection.(*dualConn)
+	if !hasCertificate {
+		return false
+	}
+	_, isEncrypted := dual.getStream().(*tls.Conn)
+	return !isEncrypted && !IsLoopback(connection.RemoteAddr().String())
+}
+
+// IsLoopback reports whether only this host can reach address, which is HOST:PORT.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip, _ := netip.ParseAddr(host)
+	return host == "localhost" || ip.IsLoopback()
+}
+
+// RestrictToOpenPaths returns a handler that passes only the probes and the metrics to handler, and refuses the rest with advice.
+func RestrictToOpenPaths(handler http.HandlerFunc, advice string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/healthz", "/readyz", "/metrics":
+			handler(w, r)
+		default:
+			writeError(w, newError(http.StatusForbidden, "this connection serves only /healthz, /readyz and /metrics; %s", advice))
+		}
+	}
 }
 
 type dualListener struct {

@@ -53,7 +53,9 @@ type Config struct {
 	RootKeys []cluster.AccessKey
 	// Registry is served at /metrics.
 	Registry *prometheus.Registry
-	Logger   *slog.Logger
+	// LabelsBuckets gives the usage metrics the names of buckets.
+	LabelsBuckets bool
+	Logger        *slog.Logger
 }
 
 // Server implements the admin operations and is the http.Handler of the admin address.

@@ -68,7 +68,7 @@ func (c *usageCollector) Collect(samples chan<- prometheus.Metric) {
 		return cmp.Or(cmp.Compare(a.CreatedUnixMilli, b.CreatedUnixMilli), cmp.Compare(a.Name, b.Name))
 	}) {
 		label := otherBucketsLabel
-		if index < maxLabeledBucketCount {
+		if index < maxLabeledBucketCount && c.server.config.LabelsBuckets {
 			label = bucket.Name
 		}
 		usageByLabel[label] = usageByLabel[label].Add(totals.Buckets[bucket.ID])

@@ -25,6 +25,12 @@ type Config struct {
 	// AdvertiseAddress defaults to PeerAddress.
 	PeerAddress, AdvertiseAddress, S3Address, AdminAddress string
 	JoinAddresses                                          []string
+	// MetricsAddress, unless empty, serves the probes and the metrics without the rest of AdminAddress.
+	MetricsAddress string
+	// IsAdminInsecure lets other hosts use AdminAddress without TLS although the node has a certificate.
+	IsAdminInsecure bool
+	// PublishesBucketNames labels metrics with bucket names even if other hosts can read them.
+	PublishesBucketNames bool
 	// S3Domains are the base domains of virtual-host addressing.
 	S3Domains                      []string
 	TLSCertificateFile, TLSKeyFile string

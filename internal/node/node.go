@@ -92,7 +92,7 @@ func IsRestartRequired(err error) bool {
 func newNode(config Config, environment Environment) *Node {
 	n := &Node{
 		Registry: prometheus.NewRegistry(), config: config, environment: environment,
-		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 2), formerSaveLock: make(chan struct{}, 1),
+		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 3), formerSaveLock: make(chan struct{}, 1),
 	}
 	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Space = freespace.NewGuard(freespace.Config{
@@ -289,7 +289,7 @@ func (n *Node) startServices() error {
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
 		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
-		Shards: n.Shards, ResumeBucketOperation: n.Gateway.ResumeBucketOperation,
+		Shards: n.Shards, ResumeBucketOperation: n.Gateway.ResumeBucketOperation, LabelsBuckets: n.config.canLabelBuckets(),
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

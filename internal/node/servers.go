@@ -26,7 +26,7 @@ func (n *Node) startServers() error {
 	if err := n.startS3Server(); err != nil {
 		return err
 	}
-	return n.startAdminServer()
+	return n.startAdminServers()
 }
 
 func (n *Node) startS3Server() (err error) {
@@ -55,14 +55,34 @@ func (n *Node) startS3Server() (err error) {
 	return nil
 }
 
-func (n *Node) startAdminServer() error {
-	listener, err := n.environment.ServerNetwork.Listen(n.config.AdminAddress)
+// startAdminServers serves the admin address and any metrics address, which share one limit of connections.
+func (n *Node) startAdminServers() error {
+	network, connections := n.environment.ServerNetwork, &connectionLimiter{maxCount: maxAdminConnections}
+	listener, err := network.Listen(n.config.AdminAddress)
 	if err != nil {
 		return fmt.Errorf("listen on --admin-addr: %w", err)
 	}
-	connections := &connectionLimiter{maxCount: maxAdminConnections}
+	servePlainRequest := admin.RestrictToOpenPaths(n.serveAdminRequest, "use https://, because the node has a certificate")
+	n.startAdminServer(admin.AcceptTLS(listener, n.s3.GetCertificateSource()), connections, func(w http.ResponseWriter, r *http.Request) {
+		if connection := r.Context().Value(connectionKey{}).(*headerlimit.Connection); admin.SkipsTLS(connection.Conn) && !n.config.IsAdminInsecure {
+			servePlainRequest(w, r)
+		} else {
+			n.serveAdminRequest(w, r)
+		}
+	})
+	if n.config.MetricsAddress == "" {
+		return nil
+	}
+	if listener, err = network.Listen(n.config.MetricsAddress); err != nil {
+		return fmt.Errorf("listen on --metrics-addr: %w", err)
+	}
+	n.startAdminServer(listener, connections, admin.RestrictToOpenPaths(n.serveAdminRequest, "commands and the console need the node's --admin-addr"))
+	return nil
+}
+
+func (n *Node) startAdminServer(listener net.Listener, connections *connectionLimiter, handler http.HandlerFunc) {
 	server := &http.Server{
-		Handler: connections.wrapHandler(n.serveAdminRequest), ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
+		Handler: connections.wrapHandler(handler), ReadHeaderTimeout: adminIdleTimeout, IdleTimeout: adminIdleTimeout,
 		MaxHeaderBytes: headerlimit.MaxHeaderBytes, ConnContext: connections.admitConnection,
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			headerlimit.RecordState(connection, state)
@@ -70,7 +90,6 @@ func (n *Node) startAdminServer() error {
 		},
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
-	listener = admin.AcceptTLS(listener, n.s3.GetCertificateSource())
 	go func() { n.serveErrors <- server.Serve(headerlimit.NewListener(listener)) }()
 	n.closers = append(n.closers, func() error {
 		if n.Control.IsRemoved() {
@@ -81,5 +100,9 @@ func (n *Node) startAdminServer() error {
 		}
 		return server.Close()
 	})
-	return nil
+}
+
+// canLabelBuckets reports whether metrics may name buckets. Whoever reaches them needs no key.
+func (c *Config) canLabelBuckets() bool {
+	return c.PublishesBucketNames || admin.IsLoopback(c.AdminAddress) && c.MetricsAddress == ""
 }
