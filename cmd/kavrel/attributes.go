@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -51,7 +53,8 @@ func (f *attributeFlags) openBucket(t *terminal) (*backup.Bucket, error) {
 
 type saveAttributesCommand struct {
 	attributeFlags
-	HasS3Remote bool `name:"s3-remote" env:"KAVREL_S3_REMOTE" help:"Accept keys with an empty path segment, such as a//b, because the objects are copied to an S3 bucket."`
+	HasS3Remote            bool `name:"s3-remote" env:"KAVREL_S3_REMOTE" help:"Accept keys with an empty path segment, such as a//b, because the objects are copied to an S3 bucket. Implies --case-sensitive-remote."`
+	HasCaseSensitiveRemote bool `name:"case-sensitive-remote" env:"KAVREL_CASE_SENSITIVE_REMOTE" help:"Accept keys that differ only in case or Unicode normal form, because the remote distinguishes both, as ext4 and XFS do."`
 }
 
 func (*saveAttributesCommand) Help() string {
@@ -64,11 +67,11 @@ func (c *saveAttributesCommand) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return err
 	}
-	bucket.HasS3Remote = c.HasS3Remote
+	options := backup.SaveOptions{HasS3Remote: c.HasS3Remote, HasCaseSensitiveRemote: c.HasCaseSensitiveRemote, TemporaryDirectory: filepath.Dir(c.File)}
 	var result *backup.SaveResult
 	if err := writeFileAtomically(c.File, func(file io.Writer) (err error) {
 		output := bufio.NewWriter(file)
-		result, err = bucket.Save(ctx, output)
+		result, err = bucket.Save(ctx, output, options)
 		return errors.Join(err, output.Flush())
 	}); err != nil {
 		return err
@@ -83,6 +86,40 @@ func (c *saveAttributesCommand) Run(ctx context.Context, t *terminal) error {
 		err = fmt.Errorf("%s is complete, but rclone cannot copy %s objects; rename them, or copy them with another client", c.File, formatCount(result.OmittedCount))
 	}
 	return err
+}
+
+type listSavedKeysCommand struct {
+	Name       string `arg:"" help:"Name of the bucket."`
+	File       string `arg:"" help:"File with the attributes."`
+	KeyFile    string `arg:"" help:"File to write for rclone's --files-from-raw."`
+	FilterFile string `arg:"" help:"File to write for rclone's --filter-from, with the keys that begin or end with a slash."`
+}
+
+func (*listSavedKeysCommand) Help() string {
+	return formatHelp("The copy of the objects keeps deleted ones too. These two files limit a restore to the saved keys. It needs no cluster.",
+		"kavrel bucket list-saved-keys photos photos.jsonl photos.keys photos.filter")
+}
+
+func (c *listSavedKeysCommand) Run(t *terminal) error {
+	if paths := map[string]bool{filepath.Clean(c.File): true, filepath.Clean(c.KeyFile): true, filepath.Clean(c.FilterFile): true}; len(paths) < 3 {
+		return fmt.Errorf("the files are %s, %s and %s, expected three different ones", c.File, c.KeyFile, c.FilterFile)
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var keyCount int
+	var listErr error
+	if err := writeFileAtomically(c.KeyFile, func(keys io.Writer) error {
+		return writeFileAtomically(c.FilterFile, func(rules io.Writer) error {
+			keyCount, listErr = backup.ListSavedKeys(newTextReader(file), c.Name, keys, rules)
+			return listErr
+		})
+	}); err != nil {
+		return fmt.Errorf("list the keys of %s: %w", c.File, cmp.Or(listErr, err))
+	}
+	return t.printMessage(map[string]int{"key_count": keyCount}, "Wrote %s keys to %s and %s.", formatCount(keyCount), c.KeyFile, c.FilterFile)
 }
 
 type restoreAttributesCommand struct {

@@ -15,6 +15,7 @@ type bucketCommands struct {
 	Create            bucketCreateCommand      `cmd:"" help:"Create a bucket."`
 	List              bucketListCommand        `cmd:"" help:"List the buckets with their usage and public access."`
 	SaveAttributes    saveAttributesCommand    `cmd:"" help:"Write a bucket's ACLs, policy, object tags and locks to a file."`
+	ListSavedKeys     listSavedKeysCommand     `cmd:"" help:"Write the keys in such a file for rclone, which then restores only those."`
 	RestoreAttributes restoreAttributesCommand `cmd:"" help:"Apply such a file to a restored bucket."`
 }
 

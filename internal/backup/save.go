@@ -15,6 +15,16 @@ import (
 	"time"
 )
 
+// SaveOptions describe the remote to which rclone copies the objects. The zero value suits every remote.
+type SaveOptions struct {
+	// HasS3Remote means an S3 bucket, which keeps empty path segments and is case-sensitive.
+	HasS3Remote bool
+	// HasCaseSensitiveRemote means that the remote distinguishes names that differ in case or Unicode normal form.
+	HasCaseSensitiveRemote bool
+	// TemporaryDirectory holds an index of all names while Save runs for any other remote.
+	TemporaryDirectory string
+}
+
 // SaveResult counts what Save has written, and what a backup omits.
 type SaveResult struct {
 	ObjectCount int `json:"object_count"`
@@ -24,8 +34,14 @@ type SaveResult struct {
 }
 
 // Save writes the bucket's public access and the attributes of its current versions to output.
-func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error) {
-	result, collisions := &SaveResult{}, &collisionFinder{bucket: b}
+func (b *Bucket) Save(ctx context.Context, output io.Writer, options SaveOptions) (_ *SaveResult, err error) {
+	result, omissions := &SaveResult{}, omissionFinder{hasS3Remote: options.HasS3Remote, collisions: collisionFinder{bucket: b}}
+	if !options.HasS3Remote && !options.HasCaseSensitiveRemote {
+		if omissions.foldedNames, err = newFoldedNameIndex(options.TemporaryDirectory); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, omissions.foldedNames.close()) }()
+	}
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	access, err := b.getAccess(ctx)
@@ -46,7 +62,7 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error
 		for _, saved := range records {
 			if err == nil && saved != nil {
 				var problem string
-				if problem, err = b.describeOmission(ctx, saved, collisions); problem != "" {
+				if problem, err = omissions.describeOmission(ctx, saved); problem != "" {
 					result.OmittedCount++
 					b.ReportProblem(saved.Key, problem)
 				}
@@ -71,9 +87,17 @@ func (b *Bucket) Save(ctx context.Context, output io.Writer) (*SaveResult, error
 	return result, encoder.Encode(record{IsEnd: true})
 }
 
+// omissionFinder checks the keys of a bucket in ascending order.
+type omissionFinder struct {
+	hasS3Remote bool
+	collisions  collisionFinder
+	// foldedNames is nil for a case-sensitive remote.
+	foldedNames *foldedNameIndex
+}
+
 // describeOmission returns why rclone omits data because of the key of saved, or "".
-func (b *Bucket) describeOmission(ctx context.Context, saved *record, collisions *collisionFinder) (string, error) {
-	switch other, err := collisions.findCollision(ctx, saved); {
+func (f *omissionFinder) describeOmission(ctx context.Context, saved *record) (string, error) {
+	switch other, err := f.collisions.findCollision(ctx, saved); {
 	case err != nil:
 		return "", err
 	case other != "":
@@ -82,10 +106,17 @@ func (b *Bucket) describeOmission(ctx context.Context, saved *record, collisions
 		return `has the path segment "." or "..", or only slashes, so rclone omits it`, nil
 	case strings.ContainsAny(saved.Key, "\x00\u201b"):
 		return "has the character U+0000 or U+201B, which rclone cannot represent in a name", nil
-	case !b.HasS3Remote && !saved.isOmittedByRclone() && slices.Contains(strings.Split(saved.Key, "/"), ""):
+	case !f.hasS3Remote && !saved.isOmittedByRclone() && slices.Contains(strings.Split(saved.Key, "/"), ""):
 		return "has an empty path segment, so a file system stores it under another key, which may replace that object; pass --s3-remote if the copy goes to an S3 bucket", nil
+	case f.foldedNames == nil || saved.isOmittedByRclone():
+		return "", nil
 	}
-	return "", nil
+	otherPath, err := f.foldedNames.addKey(saved.Key)
+	if otherPath == "" {
+		return "", err
+	}
+	return fmt.Sprintf("has a path that differs from %+q only in case or Unicode normal form, so a remote may merge them; "+
+		"pass --case-sensitive-remote if yours distinguishes both", otherPath), nil
 }
 
 func (b *Bucket) countNoncurrentVersions(ctx context.Context) (count int, err error) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,7 +69,8 @@ func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
 			}
 			restored.requireFailure(restoreLines[len(restoreLines)-1], `"shared/replaced" has other data`)
 			restored.runCommands(restoreLines[len(restoreLines)-1] + " --allow-missing")
-			require.Equal(t, testCase.publicKeys, restored.selectPublicKeys(keys))
+			require.Equal(t, testCase.publicKeys, restored.selectPublicKeys(slices.Concat(keys[:3], keys[4:])))
+			restored.requireStatus(404, "HEAD", "/shared/deleted", "")
 			for _, path := range []string{"?acl", "/plain", "/plain?tagging", "/plain?legal-hold", "/plain?retention", "/" + url.PathEscape(privateKey) + "?x-kavrel-acl"} {
 				expectedHeader, expected := source.requireStatus(200, "GET", path, "")
 				actualHeader, actual := restored.requireStatus(200, "GET", path, "")

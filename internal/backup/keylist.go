@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+)
+
+// ListSavedKeys writes the keys in the output of Save in the two forms that limit rclone to them, and returns their number.
+// keyOutput is for --files-from-raw, which trims slashes. So a key that begins or ends with one goes to
+// filterOutput instead, as a rule for --filter-from. Keys that rclone never copies are omitted.
+func ListSavedKeys(input io.Reader, bucketName string, keyOutput, filterOutput io.Writer) (keyCount int, err error) {
+	file, err := newFileReader(input, bucketName)
+	if err != nil {
+		return 0, err
+	}
+	keys, rules := bufio.NewWriter(keyOutput), bufio.NewWriter(filterOutput)
+	file.handleUnmatched = func(saved *record) (err error) {
+		if saved.isOmittedByRclone() {
+			return nil
+		}
+		keyCount++
+		if path := encodeRclonePath(saved.Key); strings.Trim(path, "/") == path {
+			_, err = fmt.Fprintln(keys, path)
+		} else {
+			_, err = fmt.Fprintf(rules, "+ /{{%s}}\n", quoteRcloneRegexp(path))
+		}
+		return err
+	}
+	if err := file.skipRemainder(); err != nil {
+		return 0, err
+	}
+	_, err = fmt.Fprintln(rules, "- **")
+	return keyCount, errors.Join(err, keys.Flush(), rules.Flush())
+}
+
+// encodeRclonePath returns rclone's name for key. That has the Unicode symbol in place of a control character,
+// and a quotation mark before such a symbol in key.
+func encodeRclonePath(key string) string {
+	const symbolOffset, deleteSymbol, quote = '\u2400', '\u2421', '\u201b'
+	var path strings.Builder
+	for _, character := range key {
+		switch {
+		case character < ' ':
+			character += symbolOffset
+		case character == '\x7f':
+			character = deleteSymbol
+		case character > symbolOffset && character < symbolOffset+' ' || character == deleteSymbol:
+			path.WriteRune(quote)
+		}
+		path.WriteRune(character)
+	}
+	return path.String()
+}
+
+// quoteRcloneRegexp is regexp.QuoteMeta without any character that rclone's own pattern syntax uses.
+func quoteRcloneRegexp(text string) string {
+	var pattern strings.Builder
+	for _, character := range text {
+		if character > unicode.MaxASCII || unicode.IsLetter(character) || unicode.IsDigit(character) {
+			pattern.WriteRune(character)
+		} else {
+			fmt.Fprintf(&pattern, `\x%02x`, character)
+		}
+	}
+	return pattern.String()
+}
