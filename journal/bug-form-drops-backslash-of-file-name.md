@@ -10,7 +10,8 @@ Go's MIME parser takes a backslash before punctuation for an escape, but browser
 
 Only a backslash before a quote or another backslash is an escape, as clients that follow MIME send them.
 Two backslashes from a browser therefore become one. No reading suits both: a client that follows MIME sends the same bytes for one backslash.
+So a name that still has a backslash is now [refused](bug-file-name-keeps-a-windows-path.md) where it would replace `${filename}`.
 
 ## Tests
 
-`s3api.TestFormKeepsTheBackslashOfAFileName`.
+`s3api.TestFileNameWithABackslashReplacesNoVariable`.

@@ -17,4 +17,4 @@ Refusing the marker for such a key would stop both clients for good, since any p
 
 ## Tests
 
-The README's known issues link the test that shows it.
+`clients.TestMovedNullVersionMarkerOmitsNoVersion`. The manual states the limit.

@@ -97,6 +97,7 @@ func TestLifecycleIsReadBackAsSent(t *testing.T) {
 	for _, filter := range []string{
 		"<Prefix></Prefix>", "<Filter></Filter>", "<Filter><Prefix></Prefix></Filter>", "<Filter><And><Prefix>a</Prefix></And></Filter>",
 		"<Filter><And><Prefix></Prefix>" + tag + "</And></Filter>", "<Filter>" + tag + "</Filter>", "<Filter><And>" + tag + "</And></Filter>",
+		"<Filter><And><Tag><Key>z</Key><Value></Value></Tag>" + tag + "</And></Filter>",
 	} {
 		for _, actions := range []string{
 			days, "<Expiration><Days>1</Days>" + keepsMarkers + "</Expiration>",

@@ -118,7 +118,11 @@ func (l *lifecycleRule) parseFilter(rule *cluster.LifecycleRule) (err error) {
 	if minimum := getOrZero(rule.SizeGreaterThan); minimum < 0 || filter.ObjectSizeLessThan != nil && rule.SizeLessThan <= minimum {
 		return object.ErrInvalidArgument.WithMessage("The size filter of rule %q matches no size.", rule.ID)
 	}
-	rule.Tags, err = parseTags(filter.Tags, maxObjectTagCount)
+	// The tags keep their order, which clients compare too.
+	for _, element := range filter.Tags {
+		rule.Tags = append(rule.Tags, cluster.Tag(element))
+	}
+	_, err = parseTags(filter.Tags, maxObjectTagCount)
 	return err
 }
 
