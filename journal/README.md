@@ -27,6 +27,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [request-identity](request-identity.md) | an SDK's call takes effect once |
 | | [object-rows](object-rows.md) | the layout of versions and parts |
 | | [s3-front-end](s3-front-end.md), [s3-compatibility](s3-compatibility.md) | wire forms, and what real clients found |
+| | [input-without-effect](input-without-effect.md) | which input is ignored, and writes whose client has left |
 | | [access-control](access-control.md) | strict XML, key rights, public objects and restores |
 | Storage | [segment-io](segment-io.md), [huge-pages](huge-pages.md) | direct I/O and group commit |
 | | [disk-scheduler](disk-scheduler.md) | learned costs, capped disks, writes per sync, start-up |
@@ -201,6 +202,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The procedure for a wrong data directory lost writes](bug-wrong-directory-procedure-loses-writes.md)
 - [The documented backup silently omitted keys that rclone confuses](bug-backup-omits-colliding-keys.md)
 - [A backup to a file system silently dropped keys with an empty path segment](bug-backup-to-file-system-drops-keys.md)
+- [The documented restore returned deleted objects, and a remote could merge keys](bug-restore-returns-deleted-objects.md)
 - [The list of lost objects waited for each shard](bug-list-of-lost-objects-times-out.md)
 - [The procedure for replicas that differ could wait for ever](bug-mismatch-procedure-never-ends.md)
 
