@@ -228,7 +228,7 @@ func TestBackupAndUsageIncludeAnAcknowledgedIntent(t *testing.T) {
 			Signer: &sigv4.Signer{AccessKeyID: simcluster.AccessKey, Secret: simcluster.SecretKey},
 		}
 		var output strings.Builder
-		_, err := bucket.Save(t.Context(), &output)
+		_, err := bucket.Save(t.Context(), &output, backup.SaveOptions{HasS3Remote: true})
 		require.NoError(t, err)
 		require.Contains(t, output.String(), `"key":"saved"`)
 	})
