@@ -55,6 +55,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [startup-check](startup-check.md) | lineages, tokens and a model of them |
 | | [metadata-scrub](metadata-scrub.md), [metadata-salvage](metadata-salvage.md) | finding and containing rot and divergence in metadata |
 | | [upgrades](upgrades.md) | how a cluster version starts |
+| | [obsolete-versions](obsolete-versions.md) | the data of versions 1 and 2 opens after a stop of all nodes, and nothing serves at them |
 | | [full-volumes](full-volumes.md), [restarts](restarts.md) | the ballast and who refuses; changed addresses, the lock and nginx |
 | | [usage-and-console](usage-and-console.md) | counting per bucket, logout, and what the status hid |
 

@@ -39,7 +39,7 @@ The pairs give 25, 75 and 52% at p50, where 28% was expected. Both builds became
 | Never abort after restarts | Every power loss during a PUT would need a write-off. |
 | The same, only for the intents of 1d27b62 | An ordinary crash before an upgrade would need write-offs, to cover the loss of every copy within the same 500 ms. |
 
-So an intent that 1d27b62 leaves open is decided as that release would, with [its limits](../docs/commit.md#recovery).
+So an intent that 1d27b62 leaves open is decided as that release would, with [its limits](../docs/upgrade.md#interrupted-writes).
 
 ## Tests
 

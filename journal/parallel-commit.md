@@ -3,7 +3,7 @@
 ## Problem
 
 Behind the gateway, a PUT took three round trips and two syncs in sequence: store, propose, replicate. The goals were two round
-trips, one sync, six messages instead of twelve, and 70% of the p50 of f128536. [The manual](../docs/commit.md) has the protocol.
+trips, one sync, six messages instead of twelve, and 70% of the p50 of f128536. [The manual](../docs/upgrade.md#interrupted-writes) has the protocol.
 
 ## Options
 

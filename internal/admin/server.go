@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"runtime/debug"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -117,12 +116,4 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.requests.Wait()
-}
-
-// GetRelease returns the module version of the running binary, which names its tag or commit.
-func GetRelease() string {
-	if info, isKnown := debug.ReadBuildInfo(); isKnown && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }
