@@ -22,5 +22,7 @@ func listAccessGuards() []guard {
 			"followsBucket && bucket.IsPublicRead", "followsBucket && bucket.IsListable()", nameS3Test("TestBucketACLAllowsOnlyListing")},
 		{"I11", "an ACL that allows only listing waits for version 4", "internal/s3/s3api/acl.go",
 			" || !r.hasClusterVersion(cluster.Version4)", "", nameS3Test("TestPublicBucketOfVersion3KeepsItsGrantUntilItsACLIsReplaced")},
+		{"S3", "another host needs TLS on the admin address", "internal/admin/listener.go", "return !isEncrypted && ", "return false && !isEncrypted && ",
+			testName{"test/scenarios", "TestOtherHostsNeedTLSOnTheAdminAddressOfANodeWithACertificate"}},
 	}
 }
