@@ -10,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -26,11 +27,16 @@ type nodeOverrides struct {
 	nodeNames sync.Map
 	// addressSource is set once a stable seed is retired. Every --join list then has the current addresses.
 	addressSource atomic.Pointer[simcluster.Cluster]
+	// hasPreviousRelease makes a node that starts support only cluster.MinServingVersion.
+	hasPreviousRelease atomic.Bool
 }
 
 func (o *nodeOverrides) configureNode(machine *simcluster.Machine, config *node.Config) {
 	if name, isCopy := o.nodeNames.Load(machine); isCopy {
 		config.Name, config.Zone = name.(string), name.(string)
+	}
+	if o.hasPreviousRelease.Load() {
+		config.MaxClusterVersion = cluster.MinServingVersion
 	}
 	if source := o.addressSource.Load(); source != nil {
 		for index := range config.JoinAddresses {

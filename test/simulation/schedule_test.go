@@ -92,6 +92,9 @@ func generateSchedule(seed uint64) *schedule {
 		}
 		s.steps, s.duration = append(s.steps, pause), max(s.duration, pause.start+pause.duration+time.Minute)
 	}
+	if hasUpgrade(seed) {
+		s.steps = append(s.steps, drawUpgrade(random, s.duration))
+	}
 	slices.SortFunc(s.steps, func(first, second step) int { return int(first.start - second.start) })
 	return s
 }

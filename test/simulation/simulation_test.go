@@ -39,6 +39,7 @@ func TestSchedules(t *testing.T) {
 		t.Log(s)
 		var operations history.History
 		overrides := &nodeOverrides{}
+		overrides.hasPreviousRelease.Store(hasUpgrade(*firstSeed))
 		s.cluster.ConfigureNode = overrides.configureNode
 		w := startWatchdog(t)
 		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) {
