@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 // maxInboxLength bounds a group's queued peer messages (dropped on overflow), proposals and reads (refused).
@@ -36,6 +37,8 @@ type Status struct {
 	// AwaitedNodes are the voters without whose answer or log the start-up check or a comparison of histories cannot finish.
 	AwaitedNodes []cluster.NodeID
 	State        StartupState
+	// HasWrongRows means that the replica has found its rows to differ from their digest. It then sends no snapshot.
+	HasWrongRows bool
 	// SentSnapshotCount counts the snapshots that this replica has delivered since its start.
 	SentSnapshotCount int
 	// Changed is closed when a field other than AppliedIndex and AwaitedNodes changes.
@@ -99,6 +102,7 @@ type Group struct {
 	proposals proposalTable
 	reads     readQueue
 	notices   commitNotices
+	digest    digestState
 	// copiedLog is the value of rowCopiedLog, or nil.
 	copiedLog *EntryID
 	// committedEntry is the latest one that a voter had applied when this replica's lineage was confirmed.
@@ -119,9 +123,10 @@ type Group struct {
 	memberPositions map[cluster.ReplicaID]memberPosition
 	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
 	receivedSnapshotPath string
-	// receivedTerms belongs to the same snapshot.
-	receivedTerms termHistory
-	scratch       []byte
+	// receivedTerms and receivedDigest belong to the same snapshot.
+	receivedTerms  termHistory
+	receivedDigest *rowdigest.Digest
+	scratch        []byte
 }
 
 func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
@@ -141,6 +146,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 		cancelRegistration: func() {},
 	}
 	g.incomingSnapshot <- nil
+	g.digest.tracker = newTracker(id, g.machine)
 	if err := finishInstall(host.config.Metadata, id); err != nil {
 		return nil, fmt.Errorf("install snapshot of group %s: %w", id, err)
 	}
@@ -164,6 +170,9 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 	g.ctx, g.cancel = context.WithCancel(host.ctx)
 	g.appliedIndex.Store(g.storage.applied.Index)
 	g.status.Store(&Status{ID: g.replica, Membership: g.storage.membership, Changed: make(chan struct{})})
+	if err := g.loadDigest(); err != nil {
+		return nil, fmt.Errorf("load digest of group %s: %w", id, err)
+	}
 	g.loadCheck(check, lineage)
 	return g, nil
 }
@@ -265,6 +274,7 @@ func (g *Group) run() {
 	defer g.notices.timer.Stop()
 	g.restartRaft()
 	g.resumeCheck()
+	g.startFirstSum()
 	var in inbox
 	for {
 		g.processReady()

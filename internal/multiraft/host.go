@@ -114,6 +114,8 @@ type Host struct {
 	snapshotSlots chan struct{}
 	// reservedSnapshotSlots maps a cluster.NodeID to a semaphore of one.
 	reservedSnapshotSlots sync.Map
+	// firstSumSlot, a semaphore of one, serializes the scans of startFirstSum.
+	firstSumSlot chan struct{}
 	// comparisons holds the nodes that await compareLeader. pendingComparisons has them until it has ended.
 	comparisons        chan cluster.NodeID
 	pendingComparisons sync.Map
@@ -139,6 +141,7 @@ func Open(config Config) (*Host, error) {
 		comparisons:   make(chan cluster.NodeID, 64),
 		lifecycle:     make(chan struct{}, 1),
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
+		firstSumSlot:  make(chan struct{}, 1),
 		holderWrite:   make(chan struct{}, 1),
 		groupAdded:    make(chan struct{}),
 		groups:        map[cluster.GroupID]*Group{},

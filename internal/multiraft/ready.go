@@ -102,9 +102,11 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 	batch := g.host.config.Metadata.NewIndexedBatch()
 	defer batch.Close()
 	previousGeneration := g.storage.membership.Generation
+	g.beginDigestBatch(batch)
 	for _, entry := range entries {
 		g.host.requireNoError(g.applyEntry(batch, entry))
 	}
+	g.host.requireNoError(g.finishDigestBatch(batch))
 	g.host.requireNoError(g.storage.recordWeights(entries))
 	g.host.requireNoError(g.recordTerms(batch, entries))
 	g.storage.applied = getEntryID(entries[len(entries)-1])

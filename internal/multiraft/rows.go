@@ -27,6 +27,7 @@ const (
 	rowReplica    = 'r' // cluster.ReplicaID; present exactly while the replica exists
 	rowSnapshot   = 's' // index of the latest installed snapshot
 	rowTruncated  = 't' // EntryID of the entry before the first one in the log
+	rowDigest     = 'v' // digestRow; absent before cluster.Version4, and until the replica's first sum has ended
 	rowTombstone  = 'x' // generation of the newest destroyed replica
 )
 

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 // installRow is ingested atomically with a snapshot's state, and stands for the group's other rows until
@@ -24,6 +25,8 @@ type installRow struct {
 	State      hardState          `cbor:"2,keyasint"`
 	Membership cluster.Membership `cbor:"3,keyasint"`
 	Terms      termHistory        `cbor:"4,keyasint,omitzero"`
+	// Digest is nil before cluster.Version4.
+	Digest *rowdigest.Digest `cbor:"140,keyasint,omitzero"`
 }
 
 // installSnapshot atomically replaces the state and the log. It returns false if the host closed first.
@@ -34,10 +37,12 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 	entry := EntryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 	var membership cluster.Membership
 	g.host.requireNoError(codec.Unmarshal(snapshot.GetData(), &membership))
-	g.host.requireNoError(g.ingestSnapshot(installRow{Entry: entry, State: g.storage.state, Membership: membership, Terms: g.receivedTerms}))
+	g.host.requireNoError(g.ingestSnapshot(installRow{Entry: entry, State: g.storage.state, Membership: membership, Terms: g.receivedTerms, Digest: g.receivedDigest}))
 	g.storage.applied, g.storage.truncated, g.storage.state.Last = entry, entry, entry
 	g.storage.membership, g.storage.terms, g.storage.cache, g.storage.weights = membership, g.receivedTerms, nil, nil
 	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
+	g.host.requireNoError(g.loadDigest())
+	g.startFirstSum()
 	g.appliedIndex.Store(entry.Index)
 	g.updateStatus(func(status *Status) { status.Membership = membership })
 	g.registerWithMembers()
@@ -79,7 +84,10 @@ func finishInstall(store *metastore.Store, group cluster.GroupID) error {
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
-	err := batch.Delete(makeRowKey(group, rowTerms), nil)
+	err := errors.Join(batch.Delete(makeRowKey(group, rowTerms), nil), batch.Delete(makeRowKey(group, rowDigest), nil))
+	if row.Digest != nil {
+		err = errors.Join(err, setRow(batch, group, rowDigest, digestRow{Digest: row.Digest}))
+	}
 	if row.Terms.BaseTerm != 0 {
 		err = errors.Join(err, setRow(batch, group, rowTerms, row.Terms))
 	}

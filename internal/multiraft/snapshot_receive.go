@@ -16,6 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 // incomingSnapshot is a table file that is being filled. A group has at most one; a new transfer replaces it.
@@ -27,6 +28,9 @@ type incomingSnapshot struct {
 	// limitBytes is the result of computeSnapshotLimit at startTime.
 	limitBytes uint64
 	startTime  time.Time
+	// digest covers the rows so far.
+	digest rowdigest.Digest
+	layout rowdigest.Layout
 }
 
 func (h *Host) getSnapshotDirectory() string {
@@ -104,7 +108,7 @@ func (g *Group) beginSnapshot(transferID uint64) (*incomingSnapshot, error) {
 	}
 	// The range deletion removes the previous state, but not the rows of its own table.
 	prefix := metastore.SpaceState.MakeGroupKey(g.id)
-	return &incomingSnapshot{transferID: transferID, path: path, writer: writer, limitBytes: limitBytes, startTime: time.Now()},
+	return &incomingSnapshot{transferID: transferID, path: path, writer: writer, limitBytes: limitBytes, startTime: time.Now(), layout: g.digest.tracker.GetLayout()},
 		writer.DeleteRange(prefix, metastore.GetPrefixEnd(prefix))
 }
 
@@ -120,6 +124,7 @@ func (s *incomingSnapshot) addPage(group cluster.GroupID, encoded []byte) (err e
 			return err
 		}
 		key = append(key[:metastore.GroupPrefixSize], suffix...)
+		s.digest.AddRow(s.layout, key, value)
 		if err := s.writer.Set(key, value); err != nil {
 			return fmt.Errorf("write snapshot row: %w", err)
 		}
@@ -127,8 +132,15 @@ func (s *incomingSnapshot) addPage(group cluster.GroupID, encoded []byte) (err e
 	return s.checkSize()
 }
 
-// finishSnapshot offers the complete file to Raft, which ignores it if the replica has caught up otherwise.
+// finishSnapshot refuses rows that differ from their sum. Otherwise it offers the complete file to Raft, which ignores it
+// if the replica has caught up meanwhile.
 func (g *Group) finishSnapshot(incoming *incomingSnapshot, page *snapshotPage) error {
+	digest := new(incoming.digest)
+	if page.Sum != nil && digest.GetSum() != *page.Sum {
+		return fmt.Errorf("the snapshot has the sum %016x, expected %016x: %w", digest.GetSum(), *page.Sum, ErrWrongRows)
+	} else if page.Sum == nil && g.host.config.Endpoint.GetClusterVersion() < cluster.Version4 {
+		digest = nil
+	}
 	writer := incoming.writer
 	incoming.writer = nil
 	if err := writer.Close(); err != nil {
@@ -138,13 +150,13 @@ func (g *Group) finishSnapshot(incoming *incomingSnapshot, page *snapshotPage) e
 	done := make(chan struct{})
 	g.post(func() {
 		defer close(done)
-		g.receivedSnapshotPath, g.receivedTerms = incoming.path, page.Terms
+		g.receivedSnapshotPath, g.receivedTerms, g.receivedDigest = incoming.path, page.Terms, digest
 		g.stepPeerMessage(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: new(uint64(page.From)), To: new(uint64(page.To)), Term: new(page.Term),
 			Snapshot: makeSnapshot(page.Entry, page.Membership),
 		})
 		g.processReady()
-		g.receivedSnapshotPath, g.receivedTerms = "", termHistory{}
+		g.receivedSnapshotPath, g.receivedTerms, g.receivedDigest = "", termHistory{}, nil
 	})
 	select {
 	case <-done:

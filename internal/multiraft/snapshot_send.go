@@ -20,6 +20,7 @@ import (
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 const (
@@ -47,6 +48,8 @@ type snapshotPage struct {
 	Sequence   uint64             `cbor:"8,keyasint,omitempty"`
 	IsLast     bool               `cbor:"9,keyasint,omitempty"`
 	Terms      termHistory        `cbor:"10,keyasint,omitzero"`
+	// Sum is that of the sender's digest at Entry, or nil if it has none.
+	Sum *uint64 `cbor:"140,keyasint,omitzero" since:"4"`
 }
 
 func makeSnapshot(entry EntryID, membership cluster.Membership) *raftpb.Snapshot {
@@ -113,11 +116,14 @@ func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tr
 		Group: g.id, From: g.replica, To: target, Term: raftStatus.GetTerm(),
 		Entry: g.storage.applied, Membership: g.storage.membership, Terms: g.storage.terms, TransferID: rand.Uint64(),
 	}
-	rows := g.host.config.Metadata.NewSnapshot()
+	if g.digest.isComplete() {
+		page.Sum = new(g.digest.Digest.GetSum())
+	}
+	rows, digest := g.host.config.Metadata.NewSnapshot(), g.digest.Digest
 	g.tasks.Go(func() {
 		defer close(done)
 		status := raft.SnapshotFinish
-		if err := errors.Join(g.sendSnapshot(rows, page), rows.Close()); err != nil {
+		if err := errors.Join(g.sendSnapshot(rows, page, digest), rows.Close()); err != nil {
 			g.logger.Debug("snapshot transfer failed", "target", target.String(), "error", err)
 			status = raft.SnapshotFailure
 		}
@@ -133,19 +139,25 @@ func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tr
 	})
 }
 
-func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage) (err error) {
+// sendSnapshot checks rows against page.Sum, which is that of digest, before it sends the last page.
+func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage, digest *rowdigest.Digest) (err error) {
+	if g.status.Load().HasWrongRows {
+		return ErrWrongRows
+	}
 	iterator, err := metastore.NewPrefixIterator(rows, metastore.SpaceState.MakeGroupKey(g.id))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var encoded []byte
+	var sent rowdigest.Digest
 	for iterator.First(); !page.IsLast; page.Sequence++ {
 		for encoded = encoded[:0]; iterator.Valid() && len(encoded) < snapshotPageSize; iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return err
 			}
+			sent.AddRow(nil, iterator.Key(), value)
 			encoded = appendField(appendField(encoded, iterator.Key()[metastore.GroupPrefixSize:]), value)
 		}
 		if err := iterator.Error(); err != nil {
@@ -154,7 +166,10 @@ func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage) (err error) 
 		if !g.status.Load().IsLeader {
 			return ErrNotLeader
 		}
-		page.IsLast = !iterator.Valid()
+		if page.IsLast = !iterator.Valid(); page.IsLast && page.Sum != nil && sent.GetSum() != *page.Sum {
+			g.post(func() { g.recordWrongRows(digest, sent.GetSum(), *page.Sum) })
+			return ErrWrongRows
+		}
 		if err := g.sendSnapshotPage(page, encoded); err != nil {
 			return fmt.Errorf("send page %d: %w", page.Sequence, err)
 		}

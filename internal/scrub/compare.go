@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 )
@@ -30,16 +28,25 @@ type compareRequest struct {
 	Start []byte          `cbor:"2,keyasint,omitempty"`
 	// Receiver, unless zero, is checking its snapshot, and needs no digests beyond those of isSufficient.
 	Receiver cluster.ReplicaID `cbor:"3,keyasint,omitempty"`
+	// ComparesSums asks for the sums that the voters maintain, in place of the hashes of a page.
+	ComparesSums bool `cbor:"140,keyasint,omitempty" since:"4"`
 }
 
-// Comparison has each voter's digest of one page, all at the same log index.
+func (r *compareRequest) getMethod() peer.Method[checkpointRequest, Digest] {
+	if r.ComparesSums {
+		return sumMethod
+	}
+	return pageMethod
+}
+
+// Comparison has each voter's digest of the same rows, all at the same log index.
 type Comparison []Digest
 
 // CanCompare reports whether every node of the cluster can apply a checkpoint.
 func CanCompare(m *cluster.Map) bool { return m != nil && m.ClusterVersion >= cluster.Version2 }
 
 // ComparePage has the leader among hosts compare the page of group that begins at the key start.
-// Every replica in ListSuspects of the result has recorded its mismatch durably.
+// Every replica in ListSuspects of the result has recorded its mismatch or its wrong rows.
 func ComparePage(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.NodeID, group cluster.GroupID, start []byte) (Comparison, error) {
 	return requestComparison(ctx, endpoint, hosts, &compareRequest{Group: group, Start: start})
 }
@@ -62,21 +69,10 @@ func requestComparison(ctx context.Context, endpoint *peer.Endpoint, hosts []clu
 	return <-results, nil
 }
 
-func (s *Service) askLeaderToCompare(ctx context.Context, group *multiraft.Group, start []byte, receiver cluster.ReplicaID) (Comparison, error) {
-	leader := group.GetStatus().Leader
-	if leader == 0 {
-		return nil, multiraft.ErrNotLeader
-	}
-	return requestComparison(ctx, s.config.Endpoint, []cluster.NodeID{leader.Node()}, &compareRequest{Group: group.ID(), Start: start, Receiver: receiver})
-}
-
 func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *compareRequest) (*Comparison, error) {
 	group := s.config.Host.GetGroup(request.Group)
 	if group == nil || !group.GetStatus().IsLeader {
 		return &Comparison{}, nil
-	}
-	if !CanCompare(s.config.Maps.GetMap()) {
-		return nil, fmt.Errorf("comparing replicas requires cluster version %d", cluster.Version2)
 	}
 	checkpoint, err := group.ProposeCheckpoint(ctx)
 	if err != nil {
@@ -90,7 +86,7 @@ func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *
 	var mutex sync.Mutex
 	var received Comparison
 	comparison := Comparison(async.Map(checkpoint.Membership.Voters, func(voter cluster.ReplicaID) Digest {
-		digest, err := digestMethod.Call(digestCtx, s.config.Endpoint, voter.Node(), makeRequest(voter))
+		digest, err := request.getMethod().Call(digestCtx, s.config.Endpoint, voter.Node(), makeRequest(voter))
 		if err != nil {
 			return Digest{Replica: voter, Error: err.Error()}
 		}
@@ -108,49 +104,6 @@ func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *
 	})...)
 }
 
-// isSufficient reports whether the digests so far are equal, and include a majority of witnesses and each voter among required.
-func (c Comparison) isSufficient(voters []cluster.ReplicaID, required ...cluster.ReplicaID) bool {
-	return c.countEqual(c[0]) == len(c) && len(c.filter(Digest.isWitness)) > len(voters)/2 &&
-		!slices.ContainsFunc(required, func(replica cluster.ReplicaID) bool {
-			return slices.Contains(voters, replica) && c.findDigest(replica) == nil
-		})
-}
-
-func (c Comparison) filter(predicate func(Digest) bool) Comparison {
-	return slices.DeleteFunc(slices.Clone(c), func(digest Digest) bool { return !predicate(digest) })
-}
-
-func (c Comparison) listAnswers() Comparison {
-	return c.filter(func(digest Digest) bool { return digest.Error == "" })
-}
-
-func (c Comparison) countEqual(digest Digest) int {
-	return len(c.listAnswers().filter(func(other Digest) bool { return other.Hash == digest.Hash }))
-}
-
-func (c Comparison) findDigest(replica cluster.ReplicaID) *Digest {
-	if index := slices.IndexFunc(c, func(digest Digest) bool { return digest.Replica == replica }); index >= 0 {
-		return &c[index]
-	}
-	return nil
-}
-
-// hasWitnessMajority reports whether the witnesses that equal digest are a majority of the voters.
-func (c Comparison) hasWitnessMajority(digest Digest) bool {
-	return c.filter(Digest.isWitness).countEqual(digest) > len(c)/2
-}
-
-// ListSuspects returns the voters that differ from another voter and equal no majority of witnesses.
-func (c Comparison) ListSuspects() (suspects []cluster.ReplicaID) {
-	answers := c.listAnswers()
-	for _, digest := range answers {
-		if c.countEqual(digest) < len(answers) && !c.hasWitnessMajority(digest) {
-			suspects = append(suspects, digest.Replica)
-		}
-	}
-	return suspects
-}
-
 // GetNext returns the start of the next page, which skips no row of any voter. It is empty after the last page.
 func (c Comparison) GetNext() (next []byte) {
 	for _, digest := range c {
@@ -159,12 +112,4 @@ func (c Comparison) GetNext() (next []byte) {
 		}
 	}
 	return next
-}
-
-// SumBytes returns the number of bytes that all voters hashed.
-func (c Comparison) SumBytes() (byteCount int64) {
-	for _, digest := range c {
-		byteCount += digest.ByteCount
-	}
-	return byteCount
 }

@@ -20,7 +20,12 @@ import (
 // pageSize is the number of row bytes after which a page ends. All replicas must use the same value.
 const pageSize = 4 << 20
 
-var digestMethod = peer.Method[checkpointRequest, Digest]{Name: "scrub.digest", Class: transport.ClassMetadata}
+var (
+	// sumMethod returns the sum that a replica maintains. It needs cluster.Version4, and reads no state row.
+	sumMethod = peer.Method[checkpointRequest, Digest]{Name: "scrub.sum", Class: transport.ClassMetadata}
+	// pageMethod hashes the stored rows of one page, which is a bounded step of a verification.
+	pageMethod = peer.Method[checkpointRequest, Digest]{Name: "scrub.digest", Class: transport.ClassMetadata}
+)
 
 // checkpointRequest names one replica's view of a checkpoint, and the start of a page in it.
 type checkpointRequest struct {
@@ -30,12 +35,12 @@ type checkpointRequest struct {
 	Start   []byte            `cbor:"4,keyasint,omitempty"`
 }
 
-// Digest describes one page of one voter's state at a checkpoint.
+// Digest describes one page, or the whole, of one voter's state at a checkpoint.
 type Digest struct {
 	Replica cluster.ReplicaID `cbor:"1,keyasint,omitempty"`
 	// Error says why the voter gave no digest. The fields below it are then zero.
 	Error string `cbor:"2,keyasint,omitempty"`
-	// Hash covers the rows of the page and Next.
+	// Hash covers the rows of the page and Next, or starts with the sum of the whole state.
 	Hash [sha256.Size]byte `cbor:"3,keyasint"`
 	// Next is the first key after the page, without the group's prefix. It is empty after the last row.
 	Next      []byte `cbor:"4,keyasint,omitempty"`
@@ -45,15 +50,15 @@ type Digest struct {
 	// MismatchIndex is the log index of the voter's first unresolved mismatch, or zero.
 	MismatchIndex uint64 `cbor:"7,keyasint,omitempty"`
 	// Index is that of the checkpoint. IsConfirmed means that other voters have confirmed the snapshot at SnapshotIndex.
-	// A release without cluster.Version3 sets neither.
 	Index       uint64 `cbor:"8,keyasint,omitempty"`
 	IsConfirmed bool   `cbor:"9,keyasint,omitempty"`
+	// HasWrongRows is that of the voter's multiraft.Status. IsLeaving means that it is about to quarantine itself.
+	HasWrongRows bool `cbor:"140,keyasint,omitempty" since:"4"`
+	IsLeaving    bool `cbor:"141,keyasint,omitempty" since:"4"`
 }
 
 // isWitness reports whether the voter's state is more than a repetition of another's.
-func (d Digest) isWitness() bool { return d.IsConfirmed || d.SnapshotIndex == bootstrapIndex }
-
-func (d Digest) hasMismatch() bool { return d.MismatchIndex != 0 }
+func (d Digest) isWitness() bool { return d.IsConfirmed }
 
 func (s *Service) getReplica(request *checkpointRequest) (*multiraft.Group, error) {
 	if group := s.config.Host.GetGroup(request.Group); group != nil && group.GetStatus().ID == request.Replica {
@@ -62,7 +67,21 @@ func (s *Service) getReplica(request *checkpointRequest) (*multiraft.Group, erro
 	return nil, fmt.Errorf("node has no replica %s of group %s", request.Replica, request.Group)
 }
 
-func (s *Service) handleDigest(ctx context.Context, _ cluster.NodeID, request *checkpointRequest) (*Digest, error) {
+func (s *Service) handleSum(ctx context.Context, _ cluster.NodeID, request *checkpointRequest) (*Digest, error) {
+	return s.readDigest(ctx, request, func(digest *Digest, rows pebble.Reader) error {
+		sum, err := multiraft.ReadSum(rows, request.Group)
+		binary.BigEndian.PutUint64(digest.Hash[:], sum)
+		return err
+	})
+}
+
+func (s *Service) handlePage(ctx context.Context, _ cluster.NodeID, request *checkpointRequest) (*Digest, error) {
+	return s.readDigest(ctx, request, func(digest *Digest, rows pebble.Reader) error {
+		return digest.hashPage(rows, request.Group, request.Start)
+	})
+}
+
+func (s *Service) readDigest(ctx context.Context, request *checkpointRequest, setHash func(*Digest, pebble.Reader) error) (*Digest, error) {
 	group, err := s.getReplica(request)
 	if err != nil {
 		return nil, err
@@ -72,11 +91,15 @@ func (s *Service) handleDigest(ctx context.Context, _ cluster.NodeID, request *c
 		return nil, err
 	}
 	digest := &Digest{Replica: request.Replica, Index: request.Index, MismatchIndex: mismatch.FirstIndex}
-	return digest, group.ReadCheckpoint(ctx, request.Index, func(rows pebble.Reader) error {
+	err = group.ReadCheckpoint(ctx, request.Index, func(rows pebble.Reader) error {
 		snapshot, err := readSnapshotRow(rows, group)
 		digest.SnapshotIndex, digest.IsConfirmed = snapshot.Index, snapshot.Status == snapshotConfirmed
-		return errors.Join(err, digest.hashPage(rows, request.Group, request.Start))
+		return errors.Join(err, setHash(digest, rows))
 	})
+	r := s.findResolver(group)
+	digest.HasWrongRows, digest.IsLeaving = group.GetStatus().HasWrongRows, r != nil && r.isLeaving.Load()
+	// A replica that has left clears isLeaving, but stops before that.
+	return digest, errors.Join(err, group.Context().Err())
 }
 
 // hashPage sets Hash, Next and ByteCount from the state rows of group, beginning at the key start.

@@ -3,6 +3,7 @@ package scrub
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,10 +37,11 @@ func readMismatch(reader pebble.Reader, group *multiraft.Group) (row mismatchRow
 	return row, err
 }
 
-// HasMismatch reports whether the replica's state differed from another voter's, and was not confirmed or discarded since.
+// HasMismatch reports whether the replica's rows differ from their digest, or whether its state differed from another
+// voter's and was not confirmed or discarded since.
 func HasMismatch(reader pebble.Reader, group *multiraft.Group) (bool, error) {
 	row, err := readMismatch(reader, group)
-	return row.Replica != 0, err
+	return row.Replica != 0 || group.GetStatus().HasWrongRows, err
 }
 
 func (s *Service) handleMismatch(_ context.Context, _ cluster.NodeID, request *checkpointRequest) (*peer.Empty, error) {
@@ -47,13 +49,35 @@ func (s *Service) handleMismatch(_ context.Context, _ cluster.NodeID, request *c
 	if err != nil {
 		return nil, err
 	}
-	defer async.Signal(s.mismatchAdded)
+	if group.GetStatus().HasWrongRows {
+		return &peer.Empty{}, nil
+	}
+	defer func() {
+		if r := s.findResolver(group); r != nil {
+			async.Signal(r.wakeup)
+		}
+	}()
 	return &peer.Empty{}, s.updateMismatch(group, func(row mismatchRow) mismatchRow {
 		if row.Replica == 0 {
 			s.config.Logger.Error("the replica's state differs from that of another voter", "group", request.Group.String(), "index", request.Index)
 		}
 		return mismatchRow{Replica: request.Replica, FirstIndex: cmp.Or(row.FirstIndex, request.Index), LastIndex: request.Index}
 	})
+}
+
+// clearMismatch removes resolved, which may be the zero row. It fails if a comparison has found a new difference since.
+func (s *Service) clearMismatch(group *multiraft.Group, resolved mismatchRow) (changeErr error) {
+	if resolved.Replica == 0 {
+		return nil
+	}
+	err := s.updateMismatch(group, func(row mismatchRow) mismatchRow {
+		if row != resolved {
+			changeErr = errors.New("the replica differed again during its comparison")
+			return row
+		}
+		return mismatchRow{}
+	})
+	return errors.Join(err, changeErr)
 }
 
 // updateMismatch durably replaces the replica's row with the result of update.

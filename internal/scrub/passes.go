@@ -2,6 +2,7 @@ package scrub
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -9,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
@@ -67,42 +69,43 @@ func (s *Service) scrubFiles(ctx context.Context) (byteCount int64, isDone bool,
 	return result.ByteCount, result.Next == 0, store.Set(key, codec.Marshal(result.Next), pebble.NoSync)
 }
 
-// scrubStates compares the next page of the groups that this node leads. It counts the bytes of all voters,
-// so the mean rate at which a node hashes is the scrub rate.
-func (s *Service) scrubStates(ctx context.Context) (byteCount int64, isDone bool, err error) {
-	if !CanCompare(s.config.Maps.GetMap()) {
+// scrubRows checks the rows of the node's next replica against their digest.
+func (s *Service) scrubRows(ctx context.Context) (byteCount int64, isDone bool, err error) {
+	if s.config.Endpoint.GetClusterVersion() < cluster.Version4 {
 		return 0, true, nil
 	}
-	store, key := s.config.Metadata, metastore.SpaceNode.MakeNamedKey("scrub-states")
-	var cursor stateCursor
-	if _, err := metastore.GetRow(store, key, &cursor); err != nil {
+	store, key := s.config.Metadata, metastore.SpaceNode.MakeNamedKey("scrub-rows")
+	// nextGroup is wider than a group ID, so that it can follow the last one.
+	var nextGroup uint64
+	if _, err := metastore.GetRow(store, key, &nextGroup); err != nil {
 		return 0, false, err
 	}
 	for _, group := range s.config.Host.ListGroups() {
-		number := uint64(group.ID())
-		if number < cursor.Group || !group.GetStatus().IsLeader {
+		if uint64(group.ID()) < nextGroup {
 			continue
 		}
-		if number > cursor.Group {
-			cursor = stateCursor{Group: number}
+		byteCount, err := group.CheckRows(ctx)
+		if err != nil && !errors.Is(err, multiraft.ErrNoDigest) && group.Context().Err() == nil {
+			return 0, false, err
 		}
-		page, err := ComparePage(ctx, s.config.Endpoint, []cluster.NodeID{s.config.Endpoint.Node()}, group.ID(), cursor.Start)
-		if ctx.Err() != nil {
+		return byteCount, false, store.Set(key, codec.Marshal(uint64(group.ID())+1), pebble.NoSync)
+	}
+	return 0, true, store.Delete(key, pebble.NoSync)
+}
+
+// compareSums compares the voters of each group that this node leads, which costs one log entry for each.
+func (s *Service) compareSums(ctx context.Context) (byteCount int64, isDone bool, err error) {
+	for _, group := range s.config.Host.ListGroups() {
+		if !group.GetStatus().IsLeader || s.config.Endpoint.GetClusterVersion() < cluster.Version4 {
+			continue
+		}
+		request := &compareRequest{Group: group.ID(), ComparesSums: true}
+		if _, err := requestComparison(ctx, s.config.Endpoint, []cluster.NodeID{s.config.Endpoint.Node()}, request); ctx.Err() != nil {
 			return 0, false, ctx.Err()
 		} else if err != nil {
 			// A group without a quorum must not block the others.
 			s.config.Logger.Info("the metadata scrub skips a group until its next pass", "group", group.ID().String(), "error", err)
 		}
-		if cursor.Start = page.GetNext(); len(cursor.Start) == 0 {
-			cursor.Group++
-		}
-		return page.SumBytes(), false, store.Set(key, codec.Marshal(cursor), pebble.NoSync)
 	}
-	return 0, true, store.Delete(key, pebble.NoSync)
-}
-
-// stateCursor names the next page of scrubStates. Group is wider than a group ID, so that it can follow the last one.
-type stateCursor struct {
-	Group uint64 `cbor:"1,keyasint,omitempty"`
-	Start []byte `cbor:"2,keyasint,omitempty"`
+	return 0, true, nil
 }

@@ -2,144 +2,144 @@ package scrub
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 )
 
-// The resolver's pause doubles from minBackoff to maxBackoff while a mismatch remains. It is also at least
-// pauseFactor times the duration of the round, up to minPassInterval, which bounds the cost of a large state.
-const (
-	minBackoff, maxBackoff = time.Second, time.Minute
-	pauseFactor            = 50
-)
+// The pause between two attempts of a resolver doubles from minBackoff, up to maxUncheckedBackoff while an unchecked
+// snapshot delays completeness, and otherwise up to maxBackoff. Half of it is random.
+const minBackoff, maxUncheckedBackoff, maxBackoff = 20 * time.Millisecond, 4 * time.Second, time.Minute
 
 // ErrDiverged is the cause with which a replica is quarantined.
-var ErrDiverged = errors.New("the state differed from that of the majority")
+var ErrDiverged = errors.New("the state differed from its digest or from that of the majority")
 
-// verdict is the result of comparing a replica's whole state with those of the other voters.
-type verdict uint8
+// resolver decides on one replica while that has wrong rows, a mismatch or an unconfirmed snapshot.
+// No node discards the replica of another.
+type resolver struct {
+	service *Service
+	group   *multiraft.Group
+	wakeup  chan struct{}
+	// isLeaving is Digest.IsLeaving.
+	isLeaving atomic.Bool
+	// checkedIndex is the FirstIndex of the latest mismatch for which the replica has checked its rows.
+	checkedIndex uint64
+}
 
-const (
-	verdictUndecided verdict = iota
-	verdictConfirmed
-	verdictRefuted
-)
-
-// runResolver decides the mismatches of this node's replicas. No node discards the replica of another.
-func (s *Service) runResolver(ctx context.Context) {
-	for backoff := minBackoff; ; {
-		startTime, nextBackoff := time.Now(), minBackoff
-		for _, group := range s.config.Host.ListGroups() {
-			if err := s.resolveMismatch(ctx, group); err != nil {
-				s.config.Logger.Debug("a mismatch remains unresolved", "group", group.ID().String(), "error", err)
-				async.Signal(s.mismatchAdded)
-				nextBackoff = min(2*backoff, maxBackoff)
-			}
+func (s *Service) runResolver(ctx context.Context, group *multiraft.Group) {
+	r := &resolver{service: s, group: group, wakeup: make(chan struct{}, 1)}
+	s.resolvers.Store(group, r)
+	defer s.resolvers.Delete(group)
+	for backoff := minBackoff; ctx.Err() == nil; {
+		status, wakeup := group.GetStatus(), r.wakeup
+		mismatch, mismatchErr := readMismatch(s.config.Metadata, group)
+		snapshot, err := readSnapshotRow(s.config.Metadata, group)
+		hasMismatch := mismatch.Replica != 0 || status.HasWrongRows
+		if err = errors.Join(err, mismatchErr); err == nil && snapshot.Index > 0 && (hasMismatch || snapshot.Status != snapshotConfirmed) {
+			err = r.resolve(ctx, mismatch, hasMismatch)
 		}
-		backoff = nextBackoff
-		async.Sleep(ctx, max(backoff, min(pauseFactor*time.Since(startTime), minPassInterval)))
+		var retry <-chan time.Time
+		if err != nil {
+			s.config.Logger.Debug("the state of a replica remains unconfirmed", "group", group.ID().String(), "error", err)
+			if hasMismatch {
+				// Each comparison records the mismatch again.
+				wakeup = nil
+			} else if snapshot.Status == snapshotUnchecked {
+				backoff = min(backoff, maxUncheckedBackoff)
+			}
+			retry, backoff = time.After(backoff/2+rand.N(backoff/2)), min(2*backoff, maxBackoff)
+		}
 		select {
 		case <-ctx.Done():
-		case <-s.mismatchAdded:
-		}
-		if ctx.Err() != nil {
-			return
+		case <-retry:
+		case <-wakeup:
+			backoff = minBackoff
+		case <-status.Changed:
+			backoff = minBackoff
 		}
 	}
 }
 
-func (s *Service) resolveMismatch(ctx context.Context, group *multiraft.Group) error {
-	mismatch, err := readMismatch(s.config.Metadata, group)
-	if err != nil || mismatch.Replica == 0 {
-		return err
-	}
-	total, err := s.compareWholeState(ctx, group)
-	outcome := total.decideVerdict(mismatch.Replica)
-	if outcome == verdictUndecided {
-		if successor := total.chooseLeader(mismatch.Replica); successor != mismatch.Replica {
-			group.TransferLeadership(successor)
-		}
-		return errors.Join(errors.New("no majority of the voters has equal states"), err)
-	}
-	if outcome == verdictRefuted {
-		cause := fmt.Errorf("%w, first at index %d", ErrDiverged, mismatch.FirstIndex)
-		if err := s.config.Host.QuarantineReplica(group.ID(), cause); err != nil {
+func (s *Service) findResolver(group *multiraft.Group) *resolver {
+	value, _ := s.resolvers.Load(group)
+	r, _ := value.(*resolver)
+	return r
+}
+
+// resolve returns an error unless it leaves nothing to decide. hasMismatch includes wrong rows.
+func (r *resolver) resolve(ctx context.Context, mismatch mismatchRow, hasMismatch bool) error {
+	s := r.service
+	if mismatch.Replica != 0 && mismatch.FirstIndex != r.checkedIndex {
+		// A digest that is computed later covers the rows as they are then.
+		if _, err := r.group.CheckRows(ctx); err != nil && !errors.Is(err, multiraft.ErrNoDigest) {
 			return err
 		}
+		r.checkedIndex = mismatch.FirstIndex
 	}
-	return s.updateMismatch(group, func(row mismatchRow) mismatchRow {
-		if outcome == verdictConfirmed && row != mismatch {
-			// Another comparison has found a new difference meanwhile.
-			return row
+	comparison, own, err := r.compareWithVoters(ctx, hasMismatch)
+	if err != nil {
+		return err
+	}
+	switch outcome := comparison.decideVerdict(*own); {
+	case outcome == verdictConfirmed:
+		return errors.Join(storeSnapshotStatus(s.config.Metadata, r.group, own, snapshotConfirmed), s.clearMismatch(r.group, mismatch))
+	case outcome == verdictRefuted && r.quarantineReplica(ctx) == nil:
+		return s.updateMismatch(r.group, func(mismatchRow) mismatchRow { return mismatchRow{} })
+	case hasMismatch:
+		if successor := comparison.chooseLeader(*own); successor != own.Replica {
+			r.group.TransferLeadership(successor)
 		}
-		return mismatchRow{}
-	})
+	case !own.IsConfirmed && comparison.isUncontradicted(*own):
+		err = storeSnapshotStatus(s.config.Metadata, r.group, own, snapshotUncontradicted)
+	}
+	return errors.Join(errors.New("no majority of the voters can confirm or replace the state"), err)
 }
 
-// compareWholeState requires the same majority on every page. A majority on one page is not enough: the leader
-// may be wrong on another page, and the rebuilt replica would copy that and then outvote the only correct one.
-func (s *Service) compareWholeState(ctx context.Context, group *multiraft.Group) (Comparison, error) {
-	var total Comparison
-	for {
-		page, err := s.askLeaderToCompare(ctx, group, total.GetNext(), 0)
-		if err != nil {
-			return nil, err
-		}
-		total = total.appendPage(page)
-		if outcome := total.decideVerdict(group.GetStatus().ID); outcome == verdictUndecided || len(total.GetNext()) == 0 {
-			return total, nil
-		}
+// quarantineReplica takes the replica's vote from its group, so two voters must not do it at once. Each sets isLeaving
+// before a comparison of its own, in which at least one of them sees the other's flag.
+func (r *resolver) quarantineReplica(ctx context.Context) error {
+	r.isLeaving.Store(true)
+	defer r.isLeaving.Store(false)
+	comparison, own, err := r.compareWithVoters(ctx, true)
+	if err != nil {
+		return err
 	}
+	if comparison.decideVerdict(*own) != verdictRefuted || !comparison.hasMajorityWithout(own.Replica) {
+		return errors.New("no majority of the voters would remain")
+	}
+	cause := fmt.Errorf("%w, at index %d", ErrDiverged, own.Index)
+	if own.HasWrongRows {
+		cause = fmt.Errorf("%w: %w", cause, multiraft.ErrWrongRows)
+	}
+	return r.service.config.Host.QuarantineReplica(r.group.ID(), cause)
 }
 
-// chooseLeader returns the voter that should lead in place of suspect: one without a mismatch, which can serve,
-// or else a witness, so that a rebuilt replica copies a state that the operator has kept.
-func (c Comparison) chooseLeader(suspect cluster.ReplicaID) cluster.ReplicaID {
-	witnesses := c.filter(Digest.isWitness)
-	for _, digest := range witnesses {
-		if !digest.hasMismatch() {
-			return digest.Replica
-		}
+// compareWithVoters also returns this replica's digest at the same checkpoint. Below cluster.Version4 it compares the
+// first page, so a larger state stays undecided until that version.
+func (r *resolver) compareWithVoters(ctx context.Context, needsAllVoters bool) (Comparison, *Digest, error) {
+	s, status := r.service, r.group.GetStatus()
+	if status.Leader == 0 {
+		return nil, nil, multiraft.ErrNotLeader
 	}
-	if len(witnesses) > 0 && witnesses.findDigest(suspect) == nil {
-		return witnesses[0].Replica
+	request := &compareRequest{Group: r.group.ID(), ComparesSums: s.config.Endpoint.GetClusterVersion() >= cluster.Version4}
+	if !needsAllVoters {
+		request.Receiver = status.ID
 	}
-	return suspect
-}
-
-// appendPage returns page with hashes that also cover the pages of c, which is nil before the first.
-func (c Comparison) appendPage(page Comparison) Comparison {
-	if c == nil {
-		return page
+	comparison, err := requestComparison(ctx, s.config.Endpoint, []cluster.NodeID{status.Leader.Node()}, request)
+	answers := comparison.listAnswers()
+	if len(answers) == 0 {
+		return nil, nil, errors.Join(errors.New("no voter gave a digest"), err)
 	}
-	total := slices.Clone(page)
-	answers := c.listAnswers()
-	for index, digest := range page {
-		if earlier := answers.findDigest(digest.Replica); earlier != nil {
-			total[index].Hash = sha256.Sum256(slices.Concat(earlier.Hash[:], digest.Hash[:]))
-		} else {
-			total[index] = Digest{Replica: digest.Replica, Error: "the voter gave no digest of an earlier page"}
-		}
+	if own := comparison.findDigest(status.ID); own != nil && own.Error != "" {
+		return nil, nil, errors.New(own.Error)
+	} else if own != nil {
+		return comparison, own, nil
 	}
-	return total
-}
-
-// decideVerdict compares replica with the majority. Unless all voters are equal, only witnesses count towards it.
-func (c Comparison) decideVerdict(replica cluster.ReplicaID) verdict {
-	answers := c.listAnswers()
-	switch own := answers.findDigest(replica); {
-	case own == nil:
-	case c.countEqual(*own) == len(c) || c.hasWitnessMajority(*own):
-		return verdictConfirmed
-	case slices.ContainsFunc(answers, c.hasWitnessMajority):
-		return verdictRefuted
-	}
-	return verdictUndecided
+	own, err := request.getMethod().Call(ctx, s.config.Endpoint, status.ID.Node(), &checkpointRequest{Group: r.group.ID(), Replica: status.ID, Index: answers[0].Index})
+	return comparison, own, err
 }

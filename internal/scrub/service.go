@@ -1,13 +1,11 @@
-// Package scrub finds damaged metadata. It rereads the node's metadata files, and compares the state of each group
-// between its voters.
+// Package scrub finds damaged metadata. It rereads the node's metadata files, checks each replica's rows against their
+// digest, and compares the digests of each group's voters.
 package scrub
 
 import (
 	"context"
 	"log/slog"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -29,24 +27,25 @@ type Service struct {
 	config Config
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
-	// mismatchMutex serializes the updates of mismatch rows, and mismatchAdded wakes runResolver.
-	mismatchMutex  sync.Mutex
-	mismatchAdded  chan struct{}
-	snapshotChecks *semaphore.Weighted
+	// mismatchMutex serializes the updates of mismatch rows.
+	mismatchMutex sync.Mutex
+	// resolvers maps each running *multiraft.Group to its *resolver.
+	resolvers sync.Map
 }
 
 // Start registers the peer methods and starts the periodic passes.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, cancel: cancel, mismatchAdded: make(chan struct{}, 1), snapshotChecks: semaphore.NewWeighted(maxSnapshotCheckCount)}
+	s := &Service{config: config, cancel: cancel}
 	VerifyFile.Handle(config.Endpoint, s.handleVerifyFile)
 	compareMethod.Handle(config.Endpoint, s.handleCompare)
-	digestMethod.Handle(config.Endpoint, s.handleDigest)
+	sumMethod.Handle(config.Endpoint, s.handleSum)
+	pageMethod.Handle(config.Endpoint, s.handlePage)
 	mismatchMethod.Handle(config.Endpoint, s.handleMismatch)
 	s.tasks.Go(func() { s.runPasses(ctx, s.scrubFiles) })
-	s.tasks.Go(func() { s.runPasses(ctx, s.scrubStates) })
-	s.tasks.Go(func() { s.runResolver(ctx) })
-	s.tasks.Go(func() { s.runSnapshotChecks(ctx) })
+	s.tasks.Go(func() { s.runPasses(ctx, s.scrubRows) })
+	s.tasks.Go(func() { s.runPasses(ctx, s.compareSums) })
+	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runResolver) })
 	return s
 }
 

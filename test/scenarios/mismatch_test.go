@@ -17,6 +17,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -30,8 +31,24 @@ func makeForeignKey(group cluster.GroupID, name string) []byte {
 	return metastore.SpaceState.MakeGroupKey(group, []byte("~"+name)...)
 }
 
-func (f *fixture) writeForeignRow(m *machine, group cluster.GroupID, name string, size int) {
+// writeUnhashedRow adds a row that the replica's digest lacks.
+func (f *fixture) writeUnhashedRow(m *machine, group cluster.GroupID, name string, size int) {
 	require.NoError(f.t, m.GetNode().Metadata.Set(makeForeignKey(group, name), make([]byte, size), pebble.Sync))
+}
+
+// includeRowsInDigest makes earlier changes look like errors that preceded the hash, which only a comparison finds.
+func (f *fixture) includeRowsInDigest(m *machine, group cluster.GroupID) {
+	require.NoError(f.t, m.GetNode().Host.GetGroup(group).AcceptRows(f.t.Context()))
+	f.waitUntil("the replica has a digest", time.Minute, func() bool {
+		_, err := multiraft.ReadSum(m.GetNode().Metadata, group)
+		return err == nil
+	})
+	require.NoError(f.t, m.GetNode().Metadata.Sync())
+}
+
+func (f *fixture) writeForeignRow(m *machine, group cluster.GroupID, name string, size int) {
+	f.writeUnhashedRow(m, group, name, size)
+	f.includeRowsInDigest(m, group)
 }
 
 func (f *fixture) hasForeignRow(m *machine, group cluster.GroupID, name string) bool {
@@ -44,8 +61,9 @@ func (f *fixture) hasForeignRow(m *machine, group cluster.GroupID, name string) 
 func (f *fixture) padState() {
 	for _, m := range f.listVoters(onlyShard) {
 		for index := range 80 {
-			f.writeForeignRow(m, onlyShard, fmt.Sprint("padding", index), 64<<10)
+			f.writeUnhashedRow(m, onlyShard, fmt.Sprint("padding", index), 64<<10)
 		}
+		f.includeRowsInDigest(m, onlyShard)
 	}
 }
 
@@ -127,7 +145,7 @@ func TestNothingIsDiscardedIfTwoReplicasDifferOnDifferentPages(t *testing.T) {
 			require.Equal(t, m == first, f.hasForeignRow(m, onlyShard, "a"))
 			require.Equal(t, m == leader, f.hasForeignRow(m, onlyShard, "z"))
 		}
-		f.requireObjects(second)
+		f.requireUnavailable(formatKey(0), second)
 	})
 }
 
@@ -155,11 +173,17 @@ func TestCopyOfTheLeaderDoesNotDecideAMismatch(t *testing.T) {
 	})
 }
 
-// deleteObjectRows pauses the scrub, and makes the state of m wrong without a bad checksum.
-func (f *fixture) deleteObjectRows(m *machine) {
+// loseObjectRows pauses the scrub, and makes the state of m wrong without a bad checksum.
+func (f *fixture) loseObjectRows(m *machine) {
 	requireAdminCall(f.t, m, adminapi.UpdateSettings, adminapi.Settings{ScrubBytesPerSecond: new(int64(0))})
 	require.NoError(f.t, f.WaitHealed(healTimeout))
 	require.NoError(f.t, metastore.DeletePrefix(m.GetNode().Metadata, makeObjectTablePrefix(onlyShard)))
+}
+
+// deleteObjectRows is loseObjectRows for an error that preceded the hash.
+func (f *fixture) deleteObjectRows(m *machine) {
+	f.loseObjectRows(m)
+	f.includeRowsInDigest(m, onlyShard)
 }
 
 func TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter(t *testing.T) {

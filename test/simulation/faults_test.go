@@ -58,6 +58,7 @@ func listFaultKinds() []*faultKind {
 		{"metadata rot", (*fault).damageMetadata},
 		{"metadata table rot", (*fault).damageTable},
 		{"quarantine replicas", (*fault).quarantineReplicas},
+		{"wrong row", (*fault).writeWrongRow},
 		{"replace a machine", (*fault).replaceMachine},
 		{"change addresses", (*fault).changeAddresses},
 		{"add a node", (*fault).addNode},

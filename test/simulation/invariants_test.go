@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"sync"
 	"testing/synctest"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -54,6 +56,7 @@ type invariantChecker struct {
 
 // replicaSample is an initialized replica on a running node.
 type replicaSample struct {
+	name   string
 	node   *node.Node
 	group  cluster.GroupID
 	status *multiraft.Status
@@ -87,7 +90,7 @@ func (r *run) sampleReplicas() (replicas []replicaSample) {
 		if n := h.getInspectableNode(); n != nil {
 			for _, group := range n.Host.ListGroups() {
 				if status := group.GetStatus(); status.Membership.Generation > 0 && group.Context().Err() == nil {
-					replicas = append(replicas, replicaSample{n, group.ID(), status})
+					replicas = append(replicas, replicaSample{h.Name, n, group.ID(), status})
 				}
 			}
 		}
@@ -118,18 +121,28 @@ func (c *invariantChecker) checkLeaders(replicas []replicaSample) error {
 }
 
 // checkRows checks that replicas at one applied index have the same rows and membership, now or at an earlier check.
+// Each digest must cover exactly those rows, and no wrong row may have left its machine.
 func (c *invariantChecker) checkRows(replicas []replicaSample) error {
 	for _, replica := range replicas {
 		var hash maphash.Hash
 		hash.SetSeed(c.hashSeed)
 		fmt.Fprint(&hash, replica.status.Membership)
+		var digest rowdigest.Digest
 		err := metastore.ScanPrefix(replica.node.Metadata, metastore.SpaceState.MakeGroupKey(replica.group), func(key, value []byte) error {
-			hash.Write(key)
-			hash.Write(value)
+			if origin, isWrong := strings.CutPrefix(string(key[metastore.GroupPrefixSize:]), wrongRowPrefix); !isWrong {
+				hash.Write(key)
+				hash.Write(value)
+				digest.AddRow(nil, key, value)
+			} else if origin != replica.name {
+				return fmt.Errorf("replica %s of group %s has a wrong row of %s", replica.status.ID, replica.group, origin)
+			}
 			return nil
 		})
 		if err != nil {
 			return err
+		}
+		if sum, err := multiraft.ReadSum(replica.node.Metadata, replica.group); err == nil && sum != digest.GetSum() {
+			return fmt.Errorf("replica %s of group %s has the sum %x, expected %x", replica.status.ID, replica.group, sum, digest.GetSum())
 		}
 		index := groupPosition{replica.group, replica.status.AppliedIndex}
 		if known, isKnown := c.digests[index]; isKnown && known.hash != hash.Sum64() {

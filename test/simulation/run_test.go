@@ -47,6 +47,8 @@ type run struct {
 	isDraining atomic.Bool
 	attempts   attemptFaults
 	invariants *invariantChecker
+	// wrongRowHosts has the name of each machine on which writeWrongRow may have changed a replica.
+	wrongRowHosts sync.Map
 
 	registerClient *s3client.Client
 

@@ -69,7 +69,9 @@ func (r *run) verifyCopies() (err error) {
 	for {
 		version := r.cluster.GetMap().Version
 		if !r.schedule.isLong {
-			err = r.verifyExceptSilentDamage()
+			if err = r.checkAllRows(); err == nil {
+				err = r.verifyExceptSilentDamage()
+			}
 		}
 		if err == nil {
 			if err := r.cluster.WaitForStatus(healTimeout, r.isConverged); err != nil {

@@ -15,8 +15,8 @@ func (o *Observation) addMismatchProblems(list *problemList, groups []*Group) {
 		}
 		if len(names) > 0 {
 			list.add(adminapi.SeverityCritical, "state_mismatch",
-				fmt.Sprintf("The state of group %s on %s differs from that of another voter.", group.ID, summarizeNames(names)),
-				"Start any absent voter. A replica that differs from a majority is rebuilt by itself. Without such a majority nothing is discarded, and such a replica serves no request; see Replicas that differ in docs/operations.md.")
+				fmt.Sprintf("The state of group %s on %s differs from its digest or from that of another voter.", group.ID, summarizeNames(names)),
+				"Start any absent voter. A replica that differs from its digest or from a majority is rebuilt by itself once a majority of other voters answers. Otherwise nothing is discarded, and such a replica serves no request; see Replicas that differ in docs/operations.md.")
 		}
 	}
 }
