@@ -206,9 +206,6 @@ func listImportDifferences(plan *adminapi.ImportResult) (rows [][]any) {
 	for _, shard := range plan.MovedShards {
 		rows = append(rows, []any{"placement", "shard " + shard, "move the replicas to the nodes of the export"})
 	}
-	if plan.PreviousSettings == nil || plan.ExportedSettings == nil {
-		return append(rows, []any{"setting", "all", "replace, even hold-upgrade; the asked node's release reports no difference"})
-	}
 	exportedSettings := listSettings(plan.ExportedSettings)
 	for index, previous := range listSettings(plan.PreviousSettings) {
 		switch exported := exportedSettings[index]; {

@@ -36,7 +36,7 @@ type checkpointView struct {
 	cancel context.CancelFunc
 }
 
-// ProposeCheckpoint commits a checkpoint. Replicas of cluster version 1 cannot apply one.
+// ProposeCheckpoint commits a checkpoint.
 func (g *Group) ProposeCheckpoint(ctx context.Context) (Checkpoint, error) {
 	id := rand.Uint64()
 	result, err := g.submitProposal(ctx, id, &raftpb.Entry{Data: binary.BigEndian.AppendUint64(nil, id)})

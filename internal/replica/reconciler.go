@@ -24,7 +24,7 @@ const (
 	maxLeaderBacklog = 256
 )
 
-// listRecordedNodes returns multiraft.Group.ListRecordedNodes of the node's replica of a group. It needs cluster.Version3.
+// listRecordedNodes returns multiraft.Group.ListRecordedNodes of the node's replica of a group.
 var listRecordedNodes = peer.Method[cluster.GroupID, recordedNodes]{Name: "replica.recorded-nodes", Class: transport.ClassMetadata}
 
 type recordedNodes struct {
@@ -90,11 +90,9 @@ func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Grou
 	step.areComplete = func(replicas ...cluster.ReplicaID) bool {
 		return completeness.checkReports(s.fetchReports(ctx, group.ID(), replicas, completeness.requiredIndexes), replicas)
 	}
-	if clusterMap.ClusterVersion >= cluster.Version3 {
-		step.canConfirm = func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool {
-			recorded, err := listRecordedNodes.Call(ctx, s.config.Endpoint, learner.Node(), new(group.ID()))
-			return err == nil && !slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool { return !slices.Contains(recorded.Nodes, voter.Node()) })
-		}
+	step.canConfirm = func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool {
+		recorded, err := listRecordedNodes.Call(ctx, s.config.Endpoint, learner.Node(), new(group.ID()))
+		return err == nil && !slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool { return !slices.Contains(recorded.Nodes, voter.Node()) })
 	}
 	hasMismatch, err := scrub.HasMismatch(s.config.Metadata, group)
 	step.hasMismatch = hasMismatch || err != nil

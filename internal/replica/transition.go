@@ -24,7 +24,7 @@ type transition struct {
 	hasMismatch bool
 	// areComplete asks replicas whether each has every body, in the current membership.
 	areComplete func(replicas ...cluster.ReplicaID) bool
-	// canConfirm asks learner whether it can confirm the start of each of voters. It is nil before cluster.Version3.
+	// canConfirm asks learner whether it can confirm the start of each of voters. Nil means yes.
 	canConfirm func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool
 }
 

@@ -78,9 +78,7 @@ func (p *plan) visitVersion(key, value []byte) scanStep {
 	if row.IsNoncurrent {
 		keptCount, isDue := p.findKeptCount(bucket.LifecycleRules, n, row)
 		isExpired = isDue && p.hasNewerNoncurrent(&p.noncurrent, n, row.Sequence, keptCount)
-		if p.clusterMap.ClusterVersion >= cluster.Version3 {
-			expired.KeptNoncurrentCount = keptCount
-		}
+		expired.KeptNoncurrentCount = keptCount
 	} else {
 		isExpired = p.isVersionExpired(bucket.LifecycleRules, n, row)
 	}

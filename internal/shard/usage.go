@@ -128,7 +128,7 @@ func (t *transaction) countUsage() {
 }
 
 func (p *plan) planUsage() {
-	if p.clusterMap.ClusterVersion >= cluster.Version2 && !p.state.IsUsageExact() {
+	if !p.state.IsUsageExact() {
 		p.addCommand(&object.Command{CountUsage: &object.CountUsage{}})
 		p.hasMore = true
 	}

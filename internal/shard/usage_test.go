@@ -77,12 +77,11 @@ func TestUsageOfAnUpgradedShardBecomesExactUnderWrites(t *testing.T) {
 
 func TestPlannerCountsUsageAfterAnUpgradeAndAfterASalvage(t *testing.T) {
 	f := newFixture(t)
-	f.version, f.clusterMap.ClusterVersion = cluster.Version1, cluster.Version1
+	f.version = cluster.Version1
 	f.put("key", 7)
-	f.runMaintenance()
 	require.False(t, f.machine.GetState().IsUsageExact())
 
-	f.version, f.clusterMap.ClusterVersion = cluster.Version2, cluster.Version2
+	f.version = cluster.SupportedVersion
 	for range 2 {
 		f.runMaintenance()
 		require.True(t, f.machine.GetState().IsUsageExact())

@@ -25,7 +25,6 @@ type WaitResult struct {
 
 // IsSatisfiedBy reports whether summary ends the wait.
 func (r *WaitRequest) IsSatisfiedBy(summary *Summary) bool {
-	// A node of the first release reports only MovingShardCount.
 	return summary.IsHealed && (!r.IncludesMoves || summary.Moves.IsIdle() && summary.MovingShardCount == 0)
 }
 
@@ -88,7 +87,7 @@ type ImportResult struct {
 	// DifferentBuckets and DifferentKeys exist in both, and stay as the cluster has them.
 	DifferentBuckets []BucketDifference `json:"different_buckets"`
 	DifferentKeys    []string           `json:"different_keys"`
-	// ExportedSettings replace PreviousSettings, except for IsUpgradeHeld. An earlier release reports neither.
+	// ExportedSettings replace PreviousSettings, except for IsUpgradeHeld.
 	PreviousSettings *Settings `json:"previous_settings,omitempty"`
 	ExportedSettings *Settings `json:"exported_settings,omitempty"`
 	// MovedShards get the exported placement, which a recovery of the control group had lost.

@@ -159,10 +159,9 @@ type NodeStatus struct {
 	// IsFull means that the node has no space for an upload.
 	IsFull bool `json:"full,omitempty"`
 	// LastScrubUnixMilli is when the latest scrub pass over the node's disks ended, or zero.
-	LastScrubUnixMilli int64        `json:"last_scrub_unix_milli"`
-	Disks              []DiskStatus `json:"disks,omitempty"`
-	// MetadataVolume is nil for a node of cluster version 1.
-	MetadataVolume *MetadataVolume `json:"metadata_volume,omitempty"`
+	LastScrubUnixMilli int64           `json:"last_scrub_unix_milli"`
+	Disks              []DiskStatus    `json:"disks,omitempty"`
+	MetadataVolume     *MetadataVolume `json:"metadata_volume,omitempty"`
 }
 
 // MetadataVolume describes the volume of a data directory.
@@ -179,7 +178,7 @@ type DiskStatus struct {
 	Directory   string `json:"directory"`
 	State       string `json:"state"`
 	IsInService bool   `json:"in_service"`
-	// IsStalled also covers a full or draining disk. A release without cluster version 3 reports only State.
+	// IsStalled also covers a full or draining disk.
 	IsStalled bool `json:"stalled,omitempty"`
 	// Error says why the disk is out of service.
 	Error         string `json:"error,omitempty"`
@@ -193,8 +192,7 @@ type DiskStatus struct {
 	ReservedBytes int64 `json:"reserved_bytes"`
 	// WriteDuration is the median time to write and sync a recent batch of uploads, or zero if there is none.
 	WriteDuration time.Duration `json:"write_nanoseconds,omitempty"`
-	// FileSystemID is MACHINE:DEVICE, and equal for directories that share a file system. The first release leaves it
-	// empty, and the second sends only DEVICE.
+	// FileSystemID is MACHINE:DEVICE, and equal for directories that share a file system.
 	FileSystemID string `json:"file_system_id,omitempty"`
 }
 

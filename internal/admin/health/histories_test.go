@@ -104,12 +104,12 @@ func TestRecoveryRefusesIncompleteAndContradictoryNamedNodes(t *testing.T) {
 	require.Equal(t, []cluster.NodeID{1, 4}, []cluster.NodeID{recovery.Survivors[0].Node(), recovery.Survivors[3].Node()})
 }
 
-func TestRecoveryOfADivergedGroupRefusesAMemberOfAnEarlierRelease(t *testing.T) {
+func TestRecoveryOfADivergedGroupRefusesAMemberWithoutItsHistory(t *testing.T) {
 	f := newDivergedFixture(indexesByShard{0: {50, 10, 10}})
 	report := f.GetGroup(0).GetReport(f.GetGroup(0).Membership.FindMember(1))
 	report.IsDiverged, report.IsRolledBack, report.LogOutline = false, false, nil
 	_, err := f.PlanRecovery()
-	require.ErrorContains(t, err, "upgrade that node")
+	require.ErrorContains(t, err, "has not reported its history")
 }
 
 func TestRecoveryOfADivergedGroupKeepsOnlyItsSurvivor(t *testing.T) {

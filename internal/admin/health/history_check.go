@@ -14,7 +14,7 @@ func newConflictError(format string, values ...any) error {
 	return &adminapi.Error{StatusCode: http.StatusConflict, Message: fmt.Sprintf(format, values...)}
 }
 
-// lacksLogOutline identifies a release without cluster.Version3.
+// lacksLogOutline identifies a replica that did not read its log in time.
 func lacksLogOutline(report *replica.Report) bool {
 	return isInitialized(report) && len(report.LogOutline) == 0
 }
@@ -28,9 +28,9 @@ func (s *historySelection) checkSurvivors(groups []*Group, survivors map[cluster
 		if !isPlanned || !group.isDiverged() || group.isOutdated() {
 			continue
 		}
-		if earlier := group.listMembers(lacksLogOutline); len(earlier) > 0 {
-			return newConflictError("group %s has diverged, and the release of %s can neither report its history nor record the selection; "+
-				"upgrade that node, and repeat the command", group.ID, group.observation.getName(earlier[0].Node()))
+		if silent := group.listMembers(lacksLogOutline); len(silent) > 0 {
+			return newConflictError("group %s has diverged, and %s has not reported its history in time; repeat the command",
+				group.ID, group.observation.getName(silent[0].Node()))
 		}
 		if err := s.checkNamedNodes(group, survivor); err != nil {
 			return err

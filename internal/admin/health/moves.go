@@ -45,7 +45,7 @@ func (o *Observation) summarizeMoves(groups []*Group, isHealed bool) (summary ad
 func (o *Observation) getPlanOptions() placement.Options {
 	options := placement.Options{Usages: map[cluster.NodeID]*placement.Usage{}}
 	for id, report := range o.Reports {
-		if report.Usage != nil && o.Map.ClusterVersion >= cluster.Version2 {
+		if report.Usage != nil {
 			options.Usages[id] = report.Usage
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // hasAppliedEntries reports whether the log of holder has every entry that other has applied.
 func hasAppliedEntries(holder, other *replica.Report) bool {
 	if len(holder.LogOutline) == 0 || len(other.LogOutline) == 0 {
-		// A release without cluster.Version3 reports no terms.
+		// A replica that did not read its log in time reports no terms.
 		return holder.LastEntry.Index >= other.AppliedIndex
 	}
 	return holder.LogOutline.ContainsCommitted(other.LogOutline.GetApplied())

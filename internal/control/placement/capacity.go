@@ -28,12 +28,11 @@ type Usage struct {
 	Replicas map[cluster.GroupID]ReplicaUsage `cbor:"5,keyasint,omitempty"`
 	// LatestReceiveBytesPerSecond is the latest ReceiveBytesPerSecond that was not zero.
 	LatestReceiveBytesPerSecond float64 `cbor:"6,keyasint,omitempty"`
-	// IsMetadataFull means that the metadata volume has no space for another replica. A release without
-	// cluster.Version3 never sets it.
+	// IsMetadataFull means that the metadata volume has no space for another replica.
 	IsMetadataFull bool `cbor:"7,keyasint,omitempty"`
 	// IsMetadataCritical implies IsMetadataFull, and means that the node's replicas take no new data.
 	IsMetadataCritical bool `cbor:"8,keyasint,omitempty"`
-	// MetadataCapacityBytes is the size of the metadata volume. A release without cluster.Version3 never sets it.
+	// MetadataCapacityBytes is the size of the metadata volume.
 	MetadataCapacityBytes int64 `cbor:"9,keyasint,omitempty"`
 }
 

@@ -50,7 +50,7 @@ func (w *Window) LimitFirstRead() {
 func (w *Window) NeedsTable() bool { return w.Reference.IsSealed() && w.Reference.Size > BlockSize }
 
 // CanAccompanyQuery reports whether w may be sent with the answer to a query, for which each side computes its ranges.
-// The release of cluster version 2 sends and expects a first block without the table.
+// A first block that needs the table is excepted, as the previous release expects.
 func (w *Window) CanAccompanyQuery() bool { return !w.NeedsTable() || w.End > BlockSize }
 
 // ListRanges returns the range of each piece. If includesTable is set, the last range ends with the block table:

@@ -11,9 +11,9 @@ type Bucket struct {
 	PrefixDepth      int   `cbor:"3,keyasint,omitempty"`
 	CreatedUnixMilli int64 `cbor:"4,keyasint,omitempty"`
 	// IsRoutedByName gives a key the shard that it had in an earlier bucket with this Name and PrefixDepth, which has
-	// the records of the calls on that key. It is immutable, and needs Version3.
+	// the records of the calls on that key. It is immutable.
 	IsRoutedByName bool `cbor:"40,keyasint,omitempty"`
-	// Predecessors are the recently deleted buckets with this Name and another routing. It is immutable, and needs Version3.
+	// Predecessors are the recently deleted buckets with this Name and another routing. It is immutable.
 	Predecessors []Predecessor `cbor:"41,keyasint,omitempty"`
 	// Revision increases with each change of the bucket's record.
 	Revision uint64 `cbor:"5,keyasint,omitempty"`
@@ -139,7 +139,7 @@ type LifecycleRule struct {
 
 	// HasLegacyPrefix means that the client sent a Prefix element instead of a Filter, and expects it back.
 	HasLegacyPrefix bool `cbor:"13,keyasint,omitempty"`
-	// IsEmptyFilterConfirmed means that the client asked for the whole bucket. It needs Version3.
+	// IsEmptyFilterConfirmed means that the client asked for the whole bucket.
 	IsEmptyFilterConfirmed bool `cbor:"30,keyasint,omitempty"`
 	// Form needs Version4.
 	Form LifecycleRuleForm `cbor:"180,keyasint,omitempty" since:"4"`

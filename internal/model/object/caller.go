@@ -11,7 +11,7 @@ var ErrInvalidAccessKeyID = &Error{"InvalidAccessKeyId", http.StatusForbidden, "
 
 // Caller is the access key of a request, which a shard's leader checks again: the request may have been open since
 // before the key ended, or its gateway may have missed the revocation. It is zero for the root key, for a request
-// without a key, and before cluster.Version3.
+// without a key.
 type Caller struct {
 	AccessKeyID string `cbor:"1,keyasint,omitempty"`
 	// MapVersion is that of a map which has the key.

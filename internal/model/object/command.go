@@ -49,14 +49,14 @@ type Command struct {
 	// PastRetentionUnixMilli, unless nil, is a requested retention date that the gateway's clock has reached.
 	// The command is refused if the clocks of a quorum have too.
 	PastRetentionUnixMilli *int64 `cbor:"52,keyasint,omitzero"`
-	// Decisions are applied before the command, also if that is refused. They and Intent need cluster.Version2.
+	// Decisions are applied before the command, also if that is refused. Only old logs have an Intent.
 	Decisions []Decision `cbor:"80,keyasint,omitempty"`
 	Intent    *Intent    `cbor:"81,keyasint,omitzero"`
 	// Caller is checked by the leader, which leaves it out of the log entry.
 	Caller Caller `cbor:"53,keyasint,omitzero"`
 	// authorizer is not encoded, since only the gateway uses it.
 	authorizer Authorizer
-	// Call is nil unless the client identified its call. It needs cluster.Version2, as do RenewCall and FailCall.
+	// Call is nil unless the client identified its call.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 
 	RenewCall *RenewCall `cbor:"61,keyasint,omitzero"`
@@ -158,10 +158,10 @@ type Put struct {
 	// with ErrVersionChanged unless that version is current. KeepsTags then replaces Attributes.Tags with its tags.
 	SourceSequence Sequence `cbor:"20,keyasint,omitempty"`
 	KeepsTags      bool     `cbor:"21,keyasint,omitempty"`
-	// KeepsPrivate, with SourceSequence, makes the new version private if that version is. It needs cluster.Version3.
+	// KeepsPrivate, with SourceSequence, makes the new version private if that version is.
 	KeepsPrivate bool `cbor:"30,keyasint,omitempty"`
 	// TransferMillis, unless zero, is how long the body took to arrive. The version is dated up to that much before
-	// its commit. It needs cluster.Version3.
+	// its commit.
 	TransferMillis int64 `cbor:"31,keyasint,omitempty"`
 }
 
@@ -197,7 +197,7 @@ type ReplaceMetadata struct {
 	Conditions Conditions `cbor:"3,keyasint,omitempty"`
 	// KeepsTags replaces Attributes.Tags with the tags that the version has when the command is applied.
 	KeepsTags bool `cbor:"20,keyasint,omitempty"`
-	// KeepsPrivate leaves the version private if it is then. It needs cluster.Version3.
+	// KeepsPrivate leaves the version private if it is then.
 	KeepsPrivate bool `cbor:"30,keyasint,omitempty"`
 }
 
@@ -215,7 +215,7 @@ type UpdateVersion struct {
 	// IsPrivate is nil for an unchanged ACL. Otherwise it and IsPublic replace those of Attributes.
 	IsPrivate *bool `cbor:"7,keyasint,omitzero"`
 	IsPublic  bool  `cbor:"8,keyasint,omitempty"`
-	// Conditions must hold for the version, unless they are nil. They need cluster.Version3.
+	// Conditions must hold for the version, unless they are nil.
 	Conditions *Conditions `cbor:"9,keyasint,omitzero"`
 }
 
@@ -225,7 +225,7 @@ type CreateUpload struct {
 	ChecksumAlgorithm ChecksumAlgorithm `cbor:"2,keyasint,omitempty"`
 	// IsFullObjectChecksum requires a CRC. It is implied by ChecksumCRC64NVME.
 	IsFullObjectChecksum bool `cbor:"3,keyasint,omitempty"`
-	// Conditions must hold now and at the completion. They and the later fields need cluster.Version3.
+	// Conditions must hold now and at the completion.
 	Conditions Conditions `cbor:"30,keyasint,omitempty"`
 	// OwnerKeyID is the access key that creates the upload.
 	OwnerKeyID string `cbor:"31,keyasint,omitempty"`
@@ -241,9 +241,9 @@ type PutPart struct {
 	ETag     string   `cbor:"4,keyasint,omitempty"`
 	// Checksum must have the upload's algorithm if both have one. A part without it yields an object without one.
 	Checksum Checksum `cbor:"5,keyasint,omitempty"`
-	// IsSourcePrivate means that the part is copied from a private version. It needs cluster.Version3.
+	// IsSourcePrivate means that the part is copied from a private version.
 	IsSourcePrivate bool `cbor:"30,keyasint,omitempty"`
-	// RequiredOwnerKeyID, unless empty, refuses an upload that has another OwnerKeyID. It needs cluster.Version3.
+	// RequiredOwnerKeyID, unless empty, refuses an upload that has another OwnerKeyID.
 	RequiredOwnerKeyID string `cbor:"31,keyasint,omitempty"`
 }
 

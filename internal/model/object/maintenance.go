@@ -10,7 +10,7 @@ type AdvanceEpoch struct {
 // CollectGarbage removes a bounded number of the chunk references whose retention has ended.
 type CollectGarbage struct{}
 
-// CountUsage adds a bounded number of uncounted versions to the usage of their buckets. It needs cluster.Version2.
+// CountUsage adds a bounded number of uncounted versions to the usage of their buckets.
 type CountUsage struct{}
 
 // ExpireAttempts releases those of Attempts that are still idle.
@@ -31,7 +31,7 @@ type ExpiredVersion struct {
 	Sequence Sequence `cbor:"2,keyasint,omitempty"`
 	// Revision counts the changes of the version's tags, lock and currency.
 	Revision uint32 `cbor:"3,keyasint,omitempty"`
-	// KeptNoncurrentCount is the number of newer noncurrent versions that the key must have. It needs cluster.Version3.
+	// KeptNoncurrentCount is the number of newer noncurrent versions that the key must have.
 	KeptNoncurrentCount int `cbor:"30,keyasint,omitempty"`
 }
 

@@ -15,7 +15,7 @@ type Query struct {
 	BucketRevision uint64 `cbor:"20,keyasint,omitempty"`
 	// Caller is checked by the leader.
 	Caller Caller `cbor:"21,keyasint,omitzero"`
-	// IncludesBucketState asks for QueryResult.Bucket along with a List. It needs cluster.Version3.
+	// IncludesBucketState asks for QueryResult.Bucket along with a List.
 	IncludesBucketState bool `cbor:"22,keyasint,omitempty"`
 	// Key is the object key of Get and Parts.
 	Key string `cbor:"2,keyasint,omitempty"`
@@ -105,7 +105,7 @@ type ListQuery struct {
 	After     Marker   `cbor:"4,keyasint,omitempty"`
 	// Limit is clamped to the range from 1 to MaxPageSize.
 	Limit int `cbor:"5,keyasint,omitempty"`
-	// OmitsPrivate lists as if the versions with Attributes.IsPrivate did not exist. It needs cluster.Version3.
+	// OmitsPrivate lists as if the versions with Attributes.IsPrivate did not exist.
 	OmitsPrivate bool `cbor:"30,keyasint,omitempty"`
 }
 
@@ -147,7 +147,7 @@ type PartsQuery struct {
 	AfterNumber int       `cbor:"3,keyasint,omitempty"`
 	// Limit is clamped to the range from 0 to MaxPageSize.
 	Limit int `cbor:"4,keyasint,omitempty"`
-	// IncludesAttributes asks for an upload's attributes, in QueryResult.Version. It needs cluster.Version3.
+	// IncludesAttributes asks for an upload's attributes, in QueryResult.Version.
 	IncludesAttributes bool `cbor:"30,keyasint,omitempty"`
 }
 

@@ -126,7 +126,7 @@ type Version struct {
 	Attributes Attributes `cbor:"9,keyasint,omitempty"`
 	// PartCount is zero unless the version was made by a multipart upload.
 	PartCount int `cbor:"10,keyasint,omitempty"`
-	// CompletedUnixMilli is zero unless ModifiedUnixMilli is the start of a slow or multipart upload. It needs cluster.Version3.
+	// CompletedUnixMilli is zero unless ModifiedUnixMilli is the start of a slow or multipart upload.
 	CompletedUnixMilli int64 `cbor:"30,keyasint,omitempty"`
 }
 

@@ -26,7 +26,7 @@ type relayResponse struct {
 type relayKey struct{ target cluster.NodeID }
 
 // WithRelay returns a context in which calls to target pass through relay, which their handler sees as the caller.
-// It needs cluster version 2, and does not support transport.ClassRepair.
+// It does not support transport.ClassRepair.
 func WithRelay(ctx context.Context, target, relay cluster.NodeID) context.Context {
 	return context.WithValue(ctx, relayKey{target}, relay)
 }

@@ -128,7 +128,7 @@ type StoreResponse struct {
 type ReadRequest struct {
 	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	ID    chunk.ID        `cbor:"2,keyasint"`
-	// Ranges selects parts of the body as in chunkstore.Store.GetRanges. The first release returns the whole body.
+	// Ranges selects parts of the body as in chunkstore.Store.GetRanges.
 	Ranges []chunk.Range `cbor:"3,keyasint,omitempty"`
 	// IsSealed means that the body has format 2, so that the connection need not encrypt it.
 	IsSealed bool `cbor:"4,keyasint,omitempty"`

@@ -48,7 +48,7 @@ const (
 	framePong
 	frameKeepAlive // The acceptor is receiving bytes but has nothing to answer yet.
 
-	// Sent by the dialer, if the acceptor supports cluster version 2.
+	// Sent by the dialer.
 	frameCredit // The ID is the stream offset up to which the acceptor may write.
 )
 
