@@ -42,6 +42,7 @@ type commandLine struct {
 	Bucket     bucketCommands    `cmd:"" help:"Create and list buckets; save and restore their attributes."`
 	Key        keyCommands       `cmd:"" help:"Create, list and revoke access keys."`
 	Object     objectCommands    `cmd:"" help:"Locate objects, and list or write off damaged ones."`
+	Unproven   unprovenCommands  `cmd:"" help:"List or discard the writes that only former replicas have."`
 	Config     configCommands    `cmd:"" help:"Show and change the settings of the running cluster."`
 	Debug      debugCommands     `cmd:"" help:"Fetch runtime profiles."`
 	Version    versionCommand    `cmd:"" help:"Show the version of this binary."`

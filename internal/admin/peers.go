@@ -79,6 +79,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 			report.BodyShards = append(report.BodyShards, space.GetShard())
 		}
 	}
+	report.UnprovenLogs = s.unproven.ListKeptLogs()
 	if names, err := s.config.Host.ListQuarantineFiles(); err == nil {
 		report.QuarantineFileCount = len(names)
 		for _, name := range names {

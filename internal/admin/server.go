@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/console"
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/admin/recovery"
+	"github.com/kavrel/kavrel/internal/admin/unproven"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -59,9 +60,11 @@ type Config struct {
 
 // Server implements the admin operations and is the http.Handler of the admin address.
 type Server struct {
-	config    Config
-	observer  *observer.Observer
-	recovery  *recovery.Service
+	config   Config
+	observer *observer.Observer
+	recovery *recovery.Service
+	// unproven is nil on a gateway-only node.
+	unproven  *unproven.Service
 	release   string
 	handler   http.Handler
 	console   *console.Console
@@ -85,6 +88,12 @@ func New(config Config) *Server {
 		Name: config.Name, Endpoint: config.Endpoint, Control: config.Control, Clock: config.Clock, Host: config.Host, Logger: config.Logger,
 		WaitForFormerReplicas: config.WaitForFormerReplicas, ResumeBucketOperation: config.ResumeBucketOperation, CountObjects: s.countObjects,
 	})
+	if config.Host != nil {
+		s.unproven = unproven.New(unproven.Config{
+			Name: config.Name, Endpoint: config.Endpoint, Maps: config.Control, Host: config.Host, Shards: config.Shards, Logger: config.Logger,
+		})
+		s.requests.Go(func() { s.unproven.Run(s.lifetime) })
+	}
 	s.handler = s.buildRoutes()
 	s.registerPeerMethods()
 	config.Registry.MustRegister(newCollector(s), newUsageCollector(s))

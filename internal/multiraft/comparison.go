@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,12 +12,12 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
 // Voters that were restored to before a move continue a shard in their earlier membership, while the later one runs on
 // other nodes. Raft assumes that the two have one history. A replica therefore compares its history with that of a
 // peer before it accepts its removal, or a leader or candidate from outside its membership. Two histories stop both.
+// The replica waits for no other voter: it saves the entries of which the comparison proves nothing.
 
 // quorumCheckTimeout bounds hasObsoleteQuorum.
 const quorumCheckTimeout = time.Second
@@ -32,17 +30,21 @@ type appliedHistory struct {
 	Digest     []byte `cbor:"3,keyasint,omitempty"`
 	// IsDiverged means that the replica has stopped for a divergence.
 	IsDiverged bool `cbor:"4,keyasint,omitempty"`
-	// HasPendingMembership means that a membership change follows Applied in the log.
+	// HasPendingMembership means that a membership change follows Applied in the log. Only ff7e82e reads it.
 	HasPendingMembership bool `cbor:"5,keyasint,omitempty"`
 	// IsContinuation, in an answer, means that the log has the last entry that the asking replica has applied.
 	IsContinuation bool `cbor:"6,keyasint,omitempty"`
 	// LastRecord and RecoveryTerm are those of the replica's termHistory, or zero.
-	LastRecord   termRecord `cbor:"7,keyasint,omitzero"`
-	RecoveryTerm uint64     `cbor:"8,keyasint,omitempty"`
+	LastRecord   entryRecord `cbor:"7,keyasint,omitzero"`
+	RecoveryTerm uint64      `cbor:"8,keyasint,omitempty"`
 	// PendingRecords are those of listPendingRecords. MissingRecord, in an answer, is the first of the asking
 	// replica's that the termHistory lacks, or zero.
-	PendingRecords []termRecord `cbor:"9,keyasint,omitempty"`
-	MissingRecord  termRecord   `cbor:"10,keyasint,omitzero"`
+	PendingRecords []entryRecord `cbor:"9,keyasint,omitempty"`
+	MissingRecord  entryRecord   `cbor:"10,keyasint,omitzero"`
+	// Epochs and, in an answer, BaseTerm and Records are those of the termHistory.
+	Epochs   epochHistory  `cbor:"160,keyasint,omitempty" since:"4"`
+	BaseTerm uint64        `cbor:"161,keyasint,omitempty" since:"4"`
+	Records  []entryRecord `cbor:"162,keyasint,omitempty" since:"4"`
 }
 
 type historyVerdict uint8
@@ -67,16 +69,14 @@ func (h appliedHistory) isComparable(other appliedHistory) bool {
 	return h.Generation > 0 && other.Generation > 0 && !isRecoveredSince(h, other) && !isRecoveredSince(other, h)
 }
 
-// comparisonWait has the silent voters without which a replica cannot leave its membership of generation.
-type comparisonWait struct {
-	generation uint32
-	nodes      []cluster.NodeID
-}
-
 // requiresHistoryComparison exempts the control group, because its recovery merges the maps of all nodes.
 func (g *Group) requiresHistoryComparison() bool {
-	clusterMap := g.host.config.Maps.GetMap()
-	return g.id != cluster.ControlGroup && g.status.Load().Membership.Generation > 0 && clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version3
+	return g.id != cluster.ControlGroup && g.status.Load().Membership.Generation > 0 && g.host.hasClusterVersion(cluster.Version3)
+}
+
+func (h *Host) hasClusterVersion(version uint32) bool {
+	clusterMap := h.config.Maps.GetMap()
+	return clusterMap != nil && clusterMap.ClusterVersion >= version
 }
 
 func (g *Group) getAppliedHistory() appliedHistory {
@@ -85,7 +85,7 @@ func (g *Group) getAppliedHistory() appliedHistory {
 		Digest: g.storage.computeEntryDigest(g.storage.applied.Index), IsDiverged: g.getState().IsDiverged(),
 		HasPendingMembership: g.hasPendingMembership(),
 		LastRecord:           g.storage.terms.findRecord(g.storage.applied.Index), RecoveryTerm: g.storage.terms.RecoveryTerm,
-		PendingRecords: g.storage.listPendingRecords(),
+		PendingRecords: g.storage.listPendingRecords(), Epochs: g.storage.terms.Epochs,
 	}
 }
 
@@ -95,6 +95,9 @@ func (g *Group) contradictsHistory(other appliedHistory) bool {
 	own := g.getAppliedHistory()
 	if !own.isComparable(other) {
 		return false
+	}
+	if _, isDifferent := own.Epochs.compare(other.Epochs); isDifferent {
+		return true
 	}
 	if other.Applied.Index > own.Applied.Index {
 		return other.Applied.Term < own.Applied.Term || other.Generation < own.Generation
@@ -116,7 +119,7 @@ func (g *Group) answerHistory(node cluster.NodeID, other appliedHistory) *applie
 	g.stopIfContradicted(node, other)
 	own := g.getAppliedHistory()
 	own.IsContinuation = len(other.Digest) > 0 && bytes.Equal(other.Digest, g.storage.computeEntryDigest(other.Applied.Index))
-	own.MissingRecord = g.storage.terms.findMissingRecord(other.PendingRecords)
+	own.MissingRecord, own.BaseTerm, own.Records = g.storage.terms.findMissingRecord(other.PendingRecords), g.storage.terms.BaseTerm, g.storage.terms.Records
 	if other.Generation > own.Generation && !own.IsDiverged && own.isComparable(other) && g.status.Load().IsLeader {
 		// Only the earlier membership can evaluate hasObsoleteQuorum.
 		g.startHistoryComparison(node, func(historyVerdict) {})
@@ -128,6 +131,9 @@ func (g *Group) answerHistory(node cluster.NodeID, other appliedHistory) *applie
 // then delivers it again. It stops this replica for a snapshot of another history.
 func (g *Group) isAdmittedByHistory(message *raftpb.Message) bool {
 	sender, kind := cluster.ReplicaID(message.GetFrom()), message.GetType()
+	if g.isRemoved {
+		return false
+	}
 	if !isLeaderMessage(message) && kind != raftpb.MsgVote && kind != raftpb.MsgPreVote {
 		return true
 	}
@@ -165,7 +171,7 @@ func (g *Group) isForeignSnapshot(snapshot *raftpb.Snapshot) bool {
 	if codec.Unmarshal(snapshot.GetData(), &membership) != nil {
 		return false
 	}
-	own, other := g.getAppliedHistory(), appliedHistory{Applied: entry, Generation: membership.Generation, RecoveryTerm: g.receivedTerms.RecoveryTerm}
+	own, other := g.getAppliedHistory(), appliedHistory{Applied: entry, Generation: membership.Generation, RecoveryTerm: g.receivedTerms.RecoveryTerm, Epochs: g.receivedTerms.Epochs}
 	return g.contradictsHistory(other) || g.receivedTerms.contradictsRecord(own) && entry.Index >= own.Applied.Index && own.isComparable(other)
 }
 
@@ -199,42 +205,59 @@ func (g *Group) compareHistory(node cluster.NodeID) historyVerdict {
 	if answer.History != nil {
 		other = *answer.History
 	}
-	var isRestored bool
-	var awaitedNodes []cluster.NodeID
-	if !sent.IsDiverged && !other.IsDiverged && sent.isComparable(other) && other.Generation > sent.Generation {
-		if isRestored = g.hasObsoleteQuorum(other.Generation); !isRestored && !other.IsContinuation {
-			// An equal LastRecord is no reason to skip this: it covers neither the rest of its term nor unapplied entries.
-			isRestored, awaitedNodes = g.checkVotersForRestore(sent)
-		}
-		if !isRestored && len(awaitedNodes) == 0 && other.MissingRecord != (termRecord{}) && g.isExcludedBy(answer.Membership) {
-			isRestored, awaitedNodes = g.checkVotersForRecord(sent, other.MissingRecord)
-		}
-		g.comparisonWait.Store(&comparisonWait{sent.Generation, awaitedNodes})
-	}
+	isRestored := !sent.IsDiverged && !other.IsDiverged && sent.isComparable(other) && other.Generation > sent.Generation && g.hasObsoleteQuorum(other.Generation)
 	verdict, _ := callInGroup(g.ctx, g, func() historyVerdict {
-		own, isExcluded := g.getAppliedHistory(), g.isExcludedBy(answer.Membership)
-		// In one history, every membership from this replica's first to its current one has it.
-		other.IsDiverged = other.IsDiverged || isRestored || isExcluded && other.Generation <= own.Generation && g.isMember(g.replica) && own.isComparable(other)
-		g.stopIfContradicted(node, other)
-		switch {
-		case other.IsDiverged || len(awaitedNodes) > 0:
-			return historyUnresolved
-		case isExcluded && isRecoveredSince(other, own):
-			return historyRemoved
-		case g.getState().IsDiverged() && own.isComparable(other):
-			return historyUnresolved
-		case isRecoveredSince(own, other):
-			// A discarded history must neither reach Raft nor remove this replica, whatever its term and generation.
-			return historyUnresolved
-		case !isExcluded || other.Generation <= own.Generation:
-			return historyAccepted
-		case own.Applied != sent.Applied:
-			// The peer has not compared the latest entries.
+		verdict := g.judgeHistory(node, sent, other, g.isExcludedBy(answer.Membership), isRestored)
+		if err := g.prepareToYield(verdict, sent, other); err != nil {
+			g.logger.Warn("could not save the entries that the later membership may lack", "error", err)
 			return historyUnresolved
 		}
-		return historyRemoved
+		return verdict
 	})
 	return verdict
+}
+
+// judgeHistory evaluates other, the answer of node to sent. isExcluded means that its membership lacks this replica.
+func (g *Group) judgeHistory(node cluster.NodeID, sent, other appliedHistory, isExcluded, isRestored bool) historyVerdict {
+	own := g.getAppliedHistory()
+	// In one history, every membership from this replica's first to its current one has it.
+	other.IsDiverged = other.IsDiverged || isRestored || isExcluded && other.Generation <= own.Generation && g.isMember(g.replica) && own.isComparable(other)
+	g.stopIfContradicted(node, other)
+	switch {
+	case other.IsDiverged:
+		return historyUnresolved
+	case isExcluded && other.BaseTerm == 0 && g.host.hasClusterVersion(cluster.Version4):
+		// The peer sends its records once it has applied an entry and received the map.
+		return historyUnresolved
+	case isExcluded && isRecoveredSince(other, own):
+		return historyRemoved
+	case g.getState().IsDiverged() && own.isComparable(other):
+		return historyUnresolved
+	case isRecoveredSince(own, other):
+		// A discarded history must neither reach Raft nor remove this replica, whatever its term and generation.
+		return historyUnresolved
+	case !isExcluded || other.Generation <= own.Generation:
+		return historyAccepted
+	case own.Applied != sent.Applied:
+		// The peer has not compared the latest entries.
+		return historyUnresolved
+	}
+	return historyRemoved
+}
+
+// prepareToYield saves the unproven entries that verdict lets a later membership destroy or overwrite.
+func (g *Group) prepareToYield(verdict historyVerdict, sent, other appliedHistory) error {
+	if verdict == historyUnresolved || verdict == historyAccepted && other.Generation <= g.storage.membership.Generation {
+		return nil
+	}
+	firstIndex := g.storage.findFirstUnprovenIndex(sent, other)
+	if verdict == historyAccepted && firstIndex != 0 {
+		// A member keeps what it has applied.
+		firstIndex = max(firstIndex, g.storage.applied.Index+1)
+	}
+	err := g.saveUnprovenLog(firstIndex)
+	g.isRemoved = g.isRemoved || verdict == historyRemoved && err == nil
+	return err
 }
 
 // hasObsoleteQuorum reports whether a quorum confirms a read at this replica that lacks the membership of generation,
@@ -252,78 +275,4 @@ func (g *Group) hasObsoleteQuorum(generation uint32) bool {
 		}
 	}
 	return false
-}
-
-// checkVotersForRestore reports whether no voter has the membership change that follows own, which a majority of them
-// has committed. They may then have continued without it. If only silent voters can have it, awaitedNodes has them
-// until they answer, or are lost or skipped. One restored voter never suffices for isRestored.
-func (g *Group) checkVotersForRestore(own appliedHistory) (isRestored bool, awaitedNodes []cluster.NodeID) {
-	membership, clusterMap := g.status.Load().Membership, g.host.config.Maps.GetMap()
-	voters := slices.DeleteFunc(membership.ListMembers(), func(member cluster.ReplicaID) bool { return !membership.IsVoter(member) })
-	if len(voters) < 2 || own.HasPendingMembership || membership.Generation != own.Generation || slices.ContainsFunc(voters, func(voter cluster.ReplicaID) bool {
-		record := clusterMap.Nodes[voter.Node()]
-		return clusterMap.IsGone(voter.Node()) || record != nil && record.State == cluster.NodeLost
-	}) {
-		return false, nil
-	}
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	ctx, cancel := context.WithCancel(g.ctx)
-	defer cancel()
-	voters = slices.DeleteFunc(voters, func(voter cluster.ReplicaID) bool { return voter == g.replica })
-	type reply struct {
-		node                  cluster.NodeID
-		isSilent, lacksChange bool
-	}
-	replies := make(chan reply, len(voters))
-	for _, voter := range voters {
-		probes.Go(func() {
-			answer, err := g.host.probe(ctx, voter.Node(), probeRequest{Group: g.id, History: &own})
-			_, isReplaced := errors.AsType[*transport.ReplacedError](err)
-			replies <- reply{node: voter.Node(), isSilent: err != nil && !isReplaced, lacksChange: err == nil && answer.History != nil && answer.History.Generation > 0 &&
-				answer.History.Generation <= own.Generation && !answer.History.HasPendingMembership}
-		})
-	}
-	for range voters {
-		if received := <-replies; received.isSilent {
-			awaitedNodes = append(awaitedNodes, received.node)
-		} else if !received.lacksChange {
-			return false, nil
-		}
-	}
-	isRestored = len(awaitedNodes) == 0
-	return isRestored, slices.DeleteFunc(awaitedNodes, g.isVoterSkipped)
-}
-
-// checkVotersForRecord reports whether a quorum has the unapplied entry of record, which the later history lacks. In one
-// history, a quorum has replaced that entry before it committed the next membership. If silent voters can complete
-// the quorum, the entry may be an acknowledged write, and awaitedNodes has them until they answer, or are removed or skipped.
-func (g *Group) checkVotersForRecord(own appliedHistory, record termRecord) (isRestored bool, awaitedNodes []cluster.NodeID) {
-	membership, clusterMap := g.status.Load().Membership, g.host.config.Maps.GetMap()
-	if membership.Generation != own.Generation {
-		return false, nil
-	}
-	holders := []cluster.ReplicaID{g.replica}
-	var silentVoters []cluster.ReplicaID
-	for _, voter := range membership.ListMembers() {
-		if voter == g.replica || !membership.IsVoter(voter) || clusterMap.IsGone(voter.Node()) || g.isVoterSkipped(voter.Node()) {
-			continue
-		}
-		answer, err := g.host.probe(g.ctx, voter.Node(), probeRequest{Group: g.id, History: &own})
-		if _, isReplaced := errors.AsType[*transport.ReplacedError](err); err != nil && !isReplaced {
-			silentVoters, awaitedNodes = append(silentVoters, voter), append(awaitedNodes, voter.Node())
-		} else if err == nil && answer.History != nil && (answer.History.LastRecord == record || slices.Contains(answer.History.PendingRecords, record)) {
-			holders = append(holders, voter)
-		}
-	}
-	if isRestored = membership.HasQuorum(holders); isRestored || !membership.HasQuorum(slices.Concat(holders, silentVoters)) {
-		return isRestored, nil
-	}
-	return false, awaitedNodes
-}
-
-func (g *Group) isVoterSkipped(node cluster.NodeID) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return slices.Contains(g.skippedNodes, node)
 }

@@ -60,3 +60,9 @@ func (g *Group) endTentativeCheck(result surveyResult) {
 		g.startFullCheck(StateRolledBack, 0)
 	}
 }
+
+func (g *Group) isVoterSkipped(node cluster.NodeID) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Contains(g.skippedNodes, node)
+}

@@ -34,7 +34,7 @@ type Status struct {
 	AppliedIndex uint64
 	// QuarantinedMembers have asked to be replaced. Some may have left Membership since.
 	QuarantinedMembers []cluster.ReplicaID
-	// AwaitedNodes are the voters without whose answer or log the start-up check or a comparison of histories cannot finish.
+	// AwaitedNodes are the voters without whose answer or log the start-up check cannot finish.
 	AwaitedNodes []cluster.NodeID
 	State        StartupState
 	// HasWrongRows means that the replica has found its rows to differ from their digest. It then sends no snapshot.
@@ -74,9 +74,8 @@ type Group struct {
 	lineage           atomic.Pointer[lineageState]
 	plannedToken      atomic.Pointer[token]
 	// isTentative mirrors startupCheck.isTentative.
-	isTentative    atomic.Bool
-	refusedEntry   atomic.Pointer[refusedEntry]
-	comparisonWait atomic.Pointer[comparisonWait]
+	isTentative  atomic.Bool
+	refusedEntry atomic.Pointer[refusedEntry]
 	// isComparingHistory means that the goroutine of startHistoryComparison runs.
 	isComparingHistory atomic.Bool
 	// unansweredHeartbeatCount is the number of other members minus the heartbeat responses since the leader's last tick.
@@ -109,6 +108,8 @@ type Group struct {
 	committedEntry EntryID
 	// restartedVoters have begun a new lineage while this replica led in its term, and have not answered it since.
 	restartedVoters map[cluster.ReplicaID]bool
+	// isRemoved means that the replica has saved its unproven entries, and accepts no message until it is destroyed.
+	isRemoved bool
 	// comparedSenders are outside the membership, and have shown no other history since it changed.
 	comparedSenders []cluster.ReplicaID
 	// cancelRegistration ends the goroutines of registerWithMembers.
@@ -190,9 +191,6 @@ func (g *Group) Context() context.Context { return g.ctx }
 func (g *Group) GetStatus() *Status {
 	status := *g.status.Load()
 	status.AppliedIndex = g.appliedIndex.Load()
-	if wait := g.comparisonWait.Load(); wait != nil && wait.generation == status.Membership.Generation && len(status.AwaitedNodes) == 0 && !status.State.IsDiverged() {
-		status.AwaitedNodes = wait.nodes
-	}
 	return &status
 }
 

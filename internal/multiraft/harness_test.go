@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -36,6 +37,35 @@ func (listMachine) NotifyCommitted() {}
 
 func (m listMachine) Apply(batch *pebble.Batch, entry Entry) (any, error) {
 	return entry.Index, batch.Set(binary.BigEndian.AppendUint64(metastore.SpaceState.MakeGroupKey(m.group), entry.Index), entry.Data, nil)
+}
+
+// nextEpochValue opens an epoch of an epochListMachine.
+const nextEpochValue = "next epoch"
+
+type epochListMachine struct {
+	listMachine
+	epoch uint32
+}
+
+func (m *epochListMachine) GetEpoch() uint32 { return m.epoch }
+
+func (m *epochListMachine) countEpoch(value []byte) {
+	if string(value) == nextEpochValue {
+		m.epoch++
+	}
+}
+
+func (m *epochListMachine) Load(reader pebble.Reader) error {
+	m.epoch = 0
+	return errors.Join(m.listMachine.Load(reader), metastore.ScanPrefix(reader, metastore.SpaceState.MakeGroupKey(m.group), func(_, value []byte) error {
+		m.countEpoch(value)
+		return nil
+	}))
+}
+
+func (m *epochListMachine) Apply(batch *pebble.Batch, entry Entry) (any, error) {
+	m.countEpoch(entry.Data)
+	return m.listMachine.Apply(batch, entry)
 }
 
 type testNode struct {
@@ -101,7 +131,9 @@ func (c *testCluster) openNode(index int) {
 	var err error
 	node.host, err = Open(Config{
 		Endpoint: c.Endpoints[index], Metadata: node.store, Maps: c.Maps, Logger: slog.New(slog.DiscardHandler),
-		NewStateMachine:   func(group cluster.GroupID) StateMachine { return listMachine{group, node.onLoad} },
+		NewStateMachine: func(group cluster.GroupID) StateMachine {
+			return &epochListMachine{listMachine: listMachine{group, node.onLoad}}
+		},
 		AcceptsEntry:      func(cluster.GroupID, []byte) bool { return !refusesEntries.Load() },
 		RuntimeFileSystem: node.runtime, RuntimeDirectory: "run", BootID: "boot", RetainedEntryCount: 16,
 		AcceptsBlockingEntries: func() bool { return true },

@@ -143,7 +143,12 @@ var errEndOfPage = errors.New("end of page")
 // scanQuarantineFile passes the rows in [start, end) to visit. A nil end is unbounded.
 func (h *Host) scanQuarantineFile(fileName string, start, end []byte, visit func(key, value []byte) error) error {
 	store := h.config.Metadata
-	file, err := store.Options.FS.Open(getQuarantinePath(store, store.Options.FS.PathBase(fileName)))
+	return h.scanTableFile(getQuarantinePath(store, store.Options.FS.PathBase(fileName)), start, end, visit)
+}
+
+func (h *Host) scanTableFile(path string, start, end []byte, visit func(key, value []byte) error) error {
+	store := h.config.Metadata
+	file, err := store.Options.FS.Open(path)
 	if err != nil {
 		return err
 	}
@@ -153,7 +158,7 @@ func (h *Host) scanQuarantineFile(fileName string, start, end []byte, visit func
 		reader, err = sstable.NewReader(context.Background(), readable, store.Options.MakeReaderOptions())
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("open quarantine file %s: %w", fileName, err), file.Close())
+		return errors.Join(fmt.Errorf("open %s: %w", path, err), file.Close())
 	}
 	defer reader.Close()
 	iterator, err := reader.NewIter(sstable.NoTransforms, nil, end, sstable.AssertNoBlobHandles)

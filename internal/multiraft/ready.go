@@ -103,12 +103,15 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 	defer batch.Close()
 	previousGeneration := g.storage.membership.Generation
 	g.beginDigestBatch(batch)
+	hasEpochRecord := false
 	for _, entry := range entries {
+		previousEpoch := g.getEpoch()
 		g.host.requireNoError(g.applyEntry(batch, entry))
+		hasEpochRecord = g.recordEpoch(entry, previousEpoch) || hasEpochRecord
 	}
 	g.host.requireNoError(g.finishDigestBatch(batch))
 	g.host.requireNoError(g.storage.recordWeights(entries))
-	g.host.requireNoError(g.recordTerms(batch, entries))
+	g.host.requireNoError(g.recordTerms(batch, entries, hasEpochRecord))
 	g.storage.applied = getEntryID(entries[len(entries)-1])
 	g.host.requireNoError(setRow(batch, g.id, rowApplied, &g.storage.applied))
 	g.host.requireNoError(g.truncateLog(batch))

@@ -13,29 +13,34 @@ import (
 // maxTermRecordCount bounds termHistory.Records.
 const maxTermRecordCount = 512
 
-// termRecord identifies the first entry with data in a term. That data has a random proposal ID, so two leaders of
-// one term write different records.
-type termRecord struct {
+// entryRecord identifies an entry with data. That data has a random proposal ID, so two leaders of one term write
+// different records.
+type entryRecord struct {
 	Entry    EntryID `cbor:"1,keyasint"`
 	Checksum uint32  `cbor:"2,keyasint,omitempty"`
+}
+
+func makeEntryRecord(entry *raftpb.Entry) entryRecord {
+	return entryRecord{getEntryID(entry), crc32.Checksum(entry.GetData(), castagnoliTable)}
 }
 
 // termHistory summarizes the applied entries of a shard. Unlike the log, it outlasts truncation and is part of a snapshot.
 // It is zero until the replica applies an entry at cluster.Version3.
 type termHistory struct {
-	// Records has one element for each term above BaseTerm that has an entry with data, in log order.
-	BaseTerm uint64       `cbor:"1,keyasint,omitempty"`
-	Records  []termRecord `cbor:"2,keyasint,omitempty"`
+	// Records has the first entry with data of each term above BaseTerm, in log order.
+	BaseTerm uint64        `cbor:"1,keyasint,omitempty"`
+	Records  []entryRecord `cbor:"2,keyasint,omitempty"`
 	// RecoveryTerm is that of the latest forced membership, or else the first BaseTerm.
-	RecoveryTerm uint64 `cbor:"3,keyasint,omitempty"`
+	RecoveryTerm uint64       `cbor:"3,keyasint,omitempty"`
+	Epochs       epochHistory `cbor:"160,keyasint,omitempty" since:"4"`
 }
 
 // findRecord returns the last record at or before index, or zero.
-func (h termHistory) findRecord(index uint64) termRecord {
+func (h termHistory) findRecord(index uint64) entryRecord {
 	if count := sort.Search(len(h.Records), func(offset int) bool { return h.Records[offset].Entry.Index > index }); count > 0 {
 		return h.Records[count-1]
 	}
-	return termRecord{}
+	return entryRecord{}
 }
 
 // contradictsRecord reports whether h lacks the last record of other, which has applied no more entries than h covers.
@@ -45,13 +50,13 @@ func (h termHistory) contradictsRecord(other appliedHistory) bool {
 }
 
 // findMissingRecord returns the first of records that h covers and lacks, or zero.
-func (h termHistory) findMissingRecord(records []termRecord) termRecord {
+func (h termHistory) findMissingRecord(records []entryRecord) entryRecord {
 	for _, record := range records {
 		if h.contradictsRecord(appliedHistory{Applied: record.Entry, LastRecord: record}) {
 			return record
 		}
 	}
-	return termRecord{}
+	return entryRecord{}
 }
 
 // addRecord records entry if it is the first with data in its term, and reports whether it is.
@@ -64,7 +69,7 @@ func (h *termHistory) addRecord(entry *raftpb.Entry) bool {
 		return false
 	}
 	// A snapshot transfer may be reading the previous array.
-	h.Records = append(slices.Clip(h.Records), termRecord{getEntryID(entry), crc32.Checksum(entry.GetData(), castagnoliTable)})
+	h.Records = append(slices.Clip(h.Records), makeEntryRecord(entry))
 	if len(h.Records) > maxTermRecordCount {
 		h.BaseTerm, h.Records = h.Records[0].Entry.Term, h.Records[1:]
 	}
@@ -72,7 +77,7 @@ func (h *termHistory) addRecord(entry *raftpb.Entry) bool {
 }
 
 // listPendingRecords returns the records of the unapplied entries that precede any further membership change.
-func (s *storage) listPendingRecords() (records []termRecord) {
+func (s *storage) listPendingRecords() (records []entryRecord) {
 	history := s.terms
 	// The only error is that of an empty range.
 	entries, _ := s.Entries(s.applied.Index+1, s.state.Last.Index+1, math.MaxUint64)
@@ -88,8 +93,9 @@ func (s *storage) listPendingRecords() (records []termRecord) {
 }
 
 // recordTerms adds entries, which follow the applied index, to the termHistory, and writes any change to batch.
-func (g *Group) recordTerms(batch *pebble.Batch, entries []*raftpb.Entry) error {
-	history, previousTerm, isChanged := &g.storage.terms, g.storage.applied.Term, false
+// isChanged means that recordEpoch has changed it already.
+func (g *Group) recordTerms(batch *pebble.Batch, entries []*raftpb.Entry, isChanged bool) error {
+	history, previousTerm := &g.storage.terms, g.storage.applied.Term
 	if history.BaseTerm == 0 {
 		if !g.requiresHistoryComparison() {
 			return nil

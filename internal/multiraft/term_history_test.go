@@ -3,7 +3,6 @@ package multiraft
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -38,72 +37,6 @@ func TestRestoredVoterWithoutItsPeersKeepsItsWrites(t *testing.T) {
 		require.EqualValues(t, 1, c.getGroup(0).replica.Generation(), "the restored replica was destroyed")
 		require.True(t, c.getGroup(0).GetStatus().State.IsDiverged())
 		require.True(t, c.getGroup(movedNodeIndex).GetStatus().State.IsDiverged())
-	})
-}
-
-// A first voter that lags has nothing to lose, but its destruction would end the wait of the two that have the write.
-func TestRestoredVotersKeepAWriteThatIsOnlyInTheirLogs(t *testing.T) {
-	for _, isFirstLagging := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isFirstLagging=%t", isFirstLagging), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := moveAndRestoreVoters(t, 3)
-				c.startNodes(0, 1, 2)
-				c.readValues(0)
-				c.waitForRegistrations()
-				if isFirstLagging {
-					c.crashNode(0)
-				}
-				c.write("restored")
-				c.crashNodes(0, 1, 2)
-				c.startNode(0)
-				c.addLearnerOnFirstNode()
-				require.EqualValues(t, 1, c.getGroup(0).replica.Generation(), "the restored replica was destroyed")
-				require.Len(t, c.getGroup(0).GetStatus().AwaitedNodes, 2)
-				c.startNode(1)
-				time.Sleep(time.Minute)
-				c.startNode(2)
-				c.requireDivergence()
-				require.NotNil(t, c.getGroup(1))
-				require.True(t, c.getGroup(1).GetStatus().State.IsDiverged())
-			})
-		})
-	}
-}
-
-// A leader that returns to a memory image continues its term, so its writes leave the records of both histories equal.
-func TestRestoredVoterWithEqualRecordsKeepsItsWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := moveAndRestoreVoters(t, 3)
-		c.startNode(movedNodeIndex)
-		laterTerms := c.getTermHistory(movedNodeIndex)
-		synctest.Wait()
-		c.crashNode(movedNodeIndex)
-		c.startNodes(0, 1, 2)
-		c.write("restored")
-		c.readValues(0)
-		c.crashNodes(1, 2)
-		time.Sleep(time.Minute)
-		restored := c.getGroup(0)
-		restored.post(func() { restored.storage.terms = laterTerms })
-		c.addLearnerOnFirstNode()
-		require.True(t, restored == c.getGroup(0), "the restored replica was destroyed")
-		c.startNodes(1, 2)
-		c.requireDivergence()
-	})
-}
-
-func TestFormerVoterNamesTheAwaitedNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := moveAndRestoreVoters(t, 1)
-		c.startNode(0)
-		former := c.getGroup(0)
-		learner := c.addLearnerOnFirstNode()
-		require.Same(t, former, c.getGroup(0))
-		require.ElementsMatch(t, []cluster.NodeID{c.Endpoints[1].Node(), c.Endpoints[2].Node()}, former.GetStatus().AwaitedNodes)
-		former.SkipVoter(c.Endpoints[1].Node())
-		former.SkipVoter(c.Endpoints[2].Node())
-		c.waitUntil("the learner replaces the former voter", func() bool { return c.getGroup(0) != nil && c.getGroup(0).replica == learner })
-		require.Len(t, c.readValues(0), 101)
 	})
 }
 
@@ -145,7 +78,7 @@ func TestTermHistoryComparesOnlyTheTermsThatItCovers(t *testing.T) {
 	for term := uint64(2); term <= maxTermRecordCount+2; term++ {
 		for _, data := range []string{"", "first", "second"} {
 			entry := &raftpb.Entry{Term: &term, Index: new(group.storage.applied.Index + 1), Data: []byte(data)}
-			require.NoError(t, group.recordTerms(batch, []*raftpb.Entry{entry}))
+			require.NoError(t, group.recordTerms(batch, []*raftpb.Entry{entry}, false))
 			group.storage.applied = getEntryID(entry)
 		}
 		histories = append(histories, appliedHistory{Applied: group.storage.applied, LastRecord: group.storage.terms.findRecord(group.storage.applied.Index)})
@@ -274,70 +207,6 @@ func TestRecoveredReplicaDropsASnapshotOfTheDiscardedHistoryFromAMember(t *testi
 	})
 }
 
-func TestUnappliedWriteOfRestoredVotersOutlastsAWipedOrLostVoter(t *testing.T) {
-	for _, isWiped := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isWiped=%t", isWiped), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := moveAndRestoreVoters(t, 3)
-				c.startNodes(0, 1, 2)
-				c.readValues(0)
-				c.readValues(1)
-				c.waitForRegistrations()
-				c.write("restored")
-				c.crashNodes(0, 1, 2)
-				if isWiped {
-					*c.nodes[2] = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
-					c.startNode(2)
-				} else {
-					c.setNodeState(2, cluster.NodeLost)
-				}
-				c.startNode(0)
-				c.addLearnerOnFirstNode()
-				require.EqualValues(t, 1, c.getGroup(0).replica.Generation(), "the restored replica was destroyed")
-				require.Contains(t, c.getGroup(0).GetStatus().AwaitedNodes, c.Endpoints[1].Node())
-				c.startNode(1)
-				for _, index := range []int{0, 1, movedNodeIndex} {
-					c.waitUntil("the replica has stopped", func() bool { return c.getGroup(index).GetStatus().State.IsDiverged() })
-				}
-			})
-		})
-	}
-}
-
-func (c *testCluster) setNodeState(index int, state cluster.NodeState) {
-	clusterMap, node := *c.Maps.GetMap(), c.Endpoints[index].Node()
-	record := *clusterMap.Nodes[node]
-	record.State, clusterMap.Nodes = state, maps.Clone(clusterMap.Nodes)
-	clusterMap.Nodes[node] = &record
-	c.Maps.SetMap(&clusterMap)
-}
-
-func TestFormerVoterWithAnUncommittedEntryWaitsOnlyForAPossibleQuorum(t *testing.T) {
-	for _, isSkipped := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isSkipped=%t", isSkipped), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := moveAndRestoreVoters(t, 3)
-				c.startNodes(0, 1, 2)
-				c.proposeUncommittedEntry()
-				former := c.getGroup(0)
-				for _, node := range c.nodes[1:3] {
-					*node = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
-				}
-				c.startNode(2)
-				learner := c.addLearnerOnFirstNode()
-				require.Equal(t, []cluster.NodeID{c.Endpoints[1].Node()}, former.GetStatus().AwaitedNodes)
-				if isSkipped {
-					former.SkipVoter(c.Endpoints[1].Node())
-				} else {
-					c.startNode(1)
-				}
-				c.waitUntil("the learner replaces the former voter", func() bool { return c.getGroup(0) != nil && c.getGroup(0).replica == learner })
-				require.Len(t, c.readValues(0), 101)
-			})
-		})
-	}
-}
-
 // replaceVoter moves the voter on node sourceIndex to node targetIndex, and waits until its replica is destroyed.
 func (c *testCluster) replaceVoter(sourceIndex, targetIndex int) {
 	source := c.getGroup(sourceIndex).replica
@@ -403,46 +272,7 @@ func TestVoterWithAnUncommittedEntryThatMissedAMoveDoesNotWaitForACrashedPeer(t 
 	})
 }
 
-func TestFormerVoterWithAnUncommittedEntryDoesNotWaitForARemovedNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := moveAndRestoreVoters(t, 3)
-		c.startNodes(0, 1, 2)
-		c.proposeUncommittedEntry()
-		*c.nodes[2] = testNode{disk: vfs.NewCrashableMem(), runtime: vfs.NewMem()}
-		c.startNode(2)
-		learner := c.addLearnerOnFirstNode()
-		require.Equal(t, []cluster.NodeID{c.Endpoints[1].Node()}, c.getGroup(0).GetStatus().AwaitedNodes)
-		c.setNodeState(1, cluster.NodeGone)
-		c.waitUntil("the learner replaces the former voter", func() bool { return c.getGroup(0) != nil && c.getGroup(0).replica == learner })
-		require.Len(t, c.readValues(0), 101)
-	})
-}
-
-func TestVoterThatAppliedARecordCountsTowardItsQuorum(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3, 3)
-		c.write("old")
-		c.transferLeadership(1)
-		c.transferLeadership(0)
-		c.write("recorded")
-		for index := range 3 {
-			c.readValues(index)
-		}
-		group := c.getGroup(0)
-		history, err := callInGroup(t.Context(), group, group.getAppliedHistory)
-		require.NoError(t, err)
-		require.NotZero(t, history.LastRecord)
-		otherRecord := history.LastRecord
-		otherRecord.Checksum++
-		for record, isExpected := range map[termRecord]bool{history.LastRecord: true, otherRecord: false} {
-			hasQuorum, awaitedNodes := group.checkVotersForRecord(history, record)
-			require.Equal(t, isExpected, hasQuorum)
-			require.Empty(t, awaitedNodes)
-		}
-	})
-}
-
-// An entry after a membership change is committed by a quorum of other voters than checkVotersForRecord asks.
+// An entry after a membership change may be one that the peer has not applied yet.
 func TestPendingRecordsEndAtAMembershipChange(t *testing.T) {
 	log := &storage{terms: termHistory{BaseTerm: 1}}
 	for index, entryType := range []raftpb.EntryType{raftpb.EntryNormal, raftpb.EntryConfChangeV2, raftpb.EntryNormal} {

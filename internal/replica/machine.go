@@ -70,6 +70,9 @@ func (m *stateMachine) NotifyCommitted() {
 	m.changes = shard.ChunkChanges{}
 }
 
+// GetEpoch implements multiraft.EpochMachine.
+func (m *stateMachine) GetEpoch() uint32 { return uint32(m.GetState().Epoch) }
+
 // getShardState returns the zero state for the control group.
 func getShardState(group *multiraft.Group) shard.State {
 	if machine, isShard := group.GetStateMachine().(*stateMachine); isShard {

@@ -127,6 +127,7 @@ func (r *run) execute() (operations history.History) {
 	r.requireSuccess("write after healing", versions.writeOnEveryNode())
 	// The writes come first, so that this check prepares no connection for them.
 	r.requireSuccess("connect moved nodes", r.checkMovedNodes())
+	r.requireSuccess("discard unproven entries", r.discardUnprovenLogs())
 	if s.isLong {
 		r.requireSuccess("abort uploads", versions.abortUploads())
 		async.Sleep(r.ctx, time.Until(faultEndTime.Add(scrubTime)))

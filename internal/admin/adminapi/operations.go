@@ -40,6 +40,10 @@ var (
 	ListDamage   = Operation[DamageRequest, DamageList]{PathPrefix + "object/damaged"}
 	WriteOff     = Operation[WriteOffRequest, WriteOffResult]{PathPrefix + "object/write-off"}
 
+	ListUnprovenLogs   = Operation[Empty, []UnprovenLog]{PathPrefix + "unproven/logs"}
+	ListUnprovenWrites = Operation[UnprovenRequest, UnprovenWrites]{PathPrefix + "unproven/writes"}
+	DiscardUnprovenLog = Operation[UnprovenLog, Empty]{PathPrefix + "unproven/discard"}
+
 	CreateBucket   = Operation[Bucket, Bucket]{PathPrefix + "bucket/create"}
 	ListBuckets    = Operation[Empty, []Bucket]{PathPrefix + "bucket/list"}
 	CreateKey      = Operation[Key, Key]{PathPrefix + "key/create"}

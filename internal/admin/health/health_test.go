@@ -148,11 +148,9 @@ func TestHealth(t *testing.T) {
 			f.silence(transport.ErrUnreachable, 3)
 			f.modify(func(r *replica.Report) { loseQuorum(r); r.AwaitedNodes = []cluster.NodeID{3} }, 1, 2)
 		}, adminapi.HealthUnavailable, []string{"startup_check", "no_leader", "node_down"}},
-		"former replica waits for a former voter": {func(f fixture) {
-			f.silence(transport.ErrUnreachable, 4)
-			f.addReport(replica.Report{ID: cluster.NewReplicaID(5, 1), Membership: cluster.NewMembership([]cluster.NodeID{1, 4, 5}), AwaitedNodes: []cluster.NodeID{4}})
-			f.setMembership(func(*cluster.Membership) {}, 1, 2, 3)
-		}, adminapi.HealthHealed, []string{"former_replica", "node_down"}},
+		"unproven writes": {func(f fixture) {
+			f.Reports[4].UnprovenLogs = []adminapi.UnprovenLog{{Node: "node4"}}
+		}, adminapi.HealthHealed, []string{"unproven_writes"}},
 		"last copy on an absent node": {func(f fixture) {
 			f.silence(transport.ErrUnreachable, 3)
 			f.modify(loseLastCopy, 1, 2)

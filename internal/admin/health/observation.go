@@ -35,6 +35,8 @@ type NodeReport struct {
 	QuarantineFileCount int `cbor:"44,keyasint,omitempty"`
 	// IntactFileCount is the number of those that are undamaged replicas of an earlier incarnation.
 	IntactFileCount int `cbor:"45,keyasint,omitempty"`
+	// UnprovenLogs are those with writes that their shards may lack.
+	UnprovenLogs []adminapi.UnprovenLog `cbor:"160,keyasint,omitempty" since:"4"`
 	// BodyShards are the shards of which the node has a body, with or without a replica.
 	BodyShards []cluster.GroupID `cbor:"46,keyasint,omitempty"`
 	// SlowNodes are the peers that the node avoids as slow.

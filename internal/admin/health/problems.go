@@ -96,6 +96,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addRedundancy(list, &status.Redundancy, groups[1:])
 	o.addZoneProblems(list, groups[1:])
 	o.addQuarantineProblems(list)
+	o.addUnprovenProblem(list)
 	return list.finish()
 }
 
@@ -141,15 +142,11 @@ func addShardProblems(list *problemList, status *adminapi.Status, shards []*Grou
 }
 
 func (o *Observation) addStartupProblems(list *problemList, groups []*Group) {
-	waitingCounts, formerCounts := map[string]int{}, map[string]int{}
+	waitingCounts := map[string]int{}
 	for _, group := range groups {
 		for _, report := range group.reports {
 			for _, node := range report.AwaitedNodes {
-				switch {
-				case o.Reports[node] != nil:
-				case group.ID != cluster.ControlGroup && group.GetNewestReport().IsCurrent && isInitialized(report) && !slices.Contains(group.Membership.ListMembers(), report.ID):
-					formerCounts[o.getName(node)]++
-				default:
+				if o.Reports[node] == nil {
 					waitingCounts[o.getName(node)]++
 				}
 			}
@@ -159,12 +156,6 @@ func (o *Observation) addStartupProblems(list *problemList, groups []*Group) {
 		list.add(adminapi.SeverityCritical, "startup_check",
 			fmt.Sprintf("The start-up check of %s waits for %s.", english.Plural(waitingCounts[name], "replica", ""), name),
 			fmt.Sprintf("Start %[1]s. If it cannot return, run `kavrel node skip %[1]s`.", name))
-	}
-	for _, name := range slices.Sorted(maps.Keys(formerCounts)) {
-		list.add(adminapi.SeverityWarning, "former_replica",
-			fmt.Sprintf("The deletion of %s waits for %s, which must rule out a restore. Until then, their nodes cannot take those shards.",
-				english.Plural(formerCounts[name], "former replica", ""), name),
-			fmt.Sprintf("Start %[1]s. If no node was restored, run `kavrel node skip %[1]s` instead.", name))
 	}
 	o.addRollbackProblem(list, groups)
 }

@@ -45,6 +45,8 @@ type Shard struct {
 	Replica *Replica
 	// HasCompleteVoter means that one of the shard's placed nodes has just reported a complete voter.
 	HasCompleteVoter bool
+	// HasUnprovenLog means that the node keeps log entries which the shard may lack, and which may refer to any body.
+	HasUnprovenLog bool
 }
 
 // Replica describes the node's replica of a shard.
@@ -75,7 +77,7 @@ func Decide(shard Shard, body Body) Verdict {
 // getCollectablePlacement returns nil while the shard's unreferenced bodies are kept. A move copies none of them,
 // so that also applies on the shard's former nodes.
 func (s Shard) getCollectablePlacement() *cluster.Placement {
-	if s.Map == nil {
+	if s.Map == nil || s.HasUnprovenLog {
 		return nil
 	}
 	if placement := s.Map.GetPlacement(s.ID); placement != nil && !placement.IsOrphanDeletionSuspended {

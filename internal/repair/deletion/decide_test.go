@@ -32,6 +32,7 @@ func TestOrphanIsDeletedOnlyWithAllEvidence(t *testing.T) {
 		"no replica":        func(s *Shard, _ *Body) { s.Replica = nil },
 		"untrusted replica": func(s *Shard, _ *Body) { s.Replica.IsTrusted = false },
 		"retiring replica":  func(s *Shard, _ *Body) { s.Replica.IsBodyTarget = false },
+		"unproven log":      func(s *Shard, _ *Body) { s.HasUnprovenLog = true },
 		"outdated map":      func(s *Shard, _ *Body) { s.Replica.PlacementVersion++ },
 		"suspended":         func(s *Shard, _ *Body) { s.Map.GetPlacement(0).IsOrphanDeletionSuspended = true },
 	} {
@@ -52,6 +53,7 @@ func TestMovedShardIsDeletedOnlyWithAllEvidence(t *testing.T) {
 		"local replica":     func(s *Shard) { s.Replica = &Replica{} },
 		"unsettled":         func(s *Shard) { s.Map.GetPlacement(0).PreviousNodes = []cluster.NodeID{4} },
 		"suspended":         func(s *Shard) { s.Map.GetPlacement(0).IsOrphanDeletionSuspended = true },
+		"unproven log":      func(s *Shard) { s.HasUnprovenLog = true },
 		"unknown host":      func(s *Shard) { delete(s.Map.Nodes, 2) },
 		"host is down":      func(s *Shard) { s.Map.Nodes[2].IsDown = true },
 		"host is lost":      func(s *Shard) { s.Map.Nodes[2].State = cluster.NodeLost },

@@ -121,6 +121,8 @@ func (d *Deleter) observeShard(ctx context.Context, id cluster.GroupID, group *m
 			PlacementVersion: status.Membership.PlacementVersion,
 		}
 	}
+	// A replica saves that log before it is destroyed, or overwrites the entries.
+	shard.HasUnprovenLog = multiraft.HasUnprovenLog(d.config.Store.Metadata, id)
 	shard.HasCompleteVoter = shard.isSettledElsewhere() && slices.ContainsFunc(shard.Map.GetPlacement(id).Nodes, func(node cluster.NodeID) bool {
 		return d.config.IsCompleteVoter(ctx, node, id)
 	})
