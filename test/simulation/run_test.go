@@ -108,14 +108,14 @@ func (r *run) execute() (operations history.History) {
 	versions := newVersionWorkload(r)
 	lifecycle := newLifecycleWorkload(r)
 	deadlines := newDeadlineWorkload(r)
-	buckets := &bucketWorkload{run: r}
+	buckets, access := &bucketWorkload{run: r}, &accessWorkload{run: r}
 	for _, machine := range r.cluster.ListMachines() {
 		r.addHost(machine)
 	}
 	r.invariants = newInvariantChecker(r)
 	r.services.Go(func() { r.invariants.watch(r.ctx) })
 
-	r.runFaults(registers.Run, versions.runClient, lifecycle.runClient, deadlines.runClient, buckets.runClient, r.watchDamage)
+	r.runFaults(registers.Run, versions.runClient, lifecycle.runClient, deadlines.runClient, buckets.runClient, access.runClient, r.watchDamage)
 	r.cluster.Logf("all faults have ended")
 	faultEndTime := time.Now()
 	r.requireSuccess("faults", nil)
@@ -141,6 +141,7 @@ func (r *run) execute() (operations history.History) {
 	}
 	r.requireSuccess("read versions back", versions.checkAllKeys())
 	r.requireSuccess("check buckets", buckets.checkBuckets())
+	r.requireSuccess("check public access", access.checkAccess())
 	r.requireSuccess("check deadlines", deadlines.checkVersions())
 	r.requireSuccess("check expiry", lifecycle.checkExpiry())
 	r.requireSuccess("end deadlines", deadlines.checkDeadlinesEnd())

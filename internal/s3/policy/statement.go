@@ -53,7 +53,7 @@ func evaluate(statements []statement, action Action, resource *Resource, q *quer
 		switch s := &statements[index]; {
 		case !s.covers(action, resource):
 		case s.clauses != nil:
-			result |= s.clauses.evaluate(s.isDeny, q)
+			result |= s.evaluateClauses(s.isDeny, q)
 		case s.isDeny:
 			result |= denies
 		default:
@@ -63,7 +63,7 @@ func evaluate(statements []statement, action Action, resource *Resource, q *quer
 	return result
 }
 
-func (c *clauses) evaluate(isDeny bool, q *query) (result effects) {
+func (c *clauses) evaluateClauses(isDeny bool, q *query) (result effects) {
 	namesKey := q.AccessKey != nil && slices.Contains(c.audience.keyIDs, q.AccessKey.ID)
 	if isDeny && (c.audience.hasEveryone || namesKey || c.audience.hasAccount && q.AccessKey != nil) {
 		result = denies
