@@ -18,6 +18,8 @@ func listUpgradeGuards() []guard {
 			namePackageTest("network/transport", "TestObsoleteReleaseIsIncompatibleAtItsOwnVersion")},
 		{"I11", "an obsolete version stays while an earlier release answers",
 			"internal/control/upgrade.go", "if answer.isObsolete", "if false", namePackageTest("control", "TestObsoleteVersionStaysWhileAnEarlierReleaseAnswers")},
+		{"I10", "an attempt from before the end of an obsolete version is refused",
+			"internal/s3/s3api/fence.go", "r.signedTime.Before(fence)", "false", namePackageTest("s3/s3api", "TestAttemptFromBeforeTheCallFenceIsRefused")},
 		{"I11", "a shard of version 1 writes no usage row",
 			"internal/shard/usage.go", "t.state.Version >= cluster.Version2 && ", "", namePackageTest("shard", "TestEntriesOfVersion1GiveTheRowsOfTheirRelease")},
 		{"I11", "an upgraded shard counts a write before its cursor, and none after it",

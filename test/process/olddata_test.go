@@ -55,6 +55,8 @@ func checkOldData(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 	require.NoError(t, errors.Join(startWithBinary(ctx, bed, absent, released), stored.check(absent), bed.VerifyHealed(ctx)))
 	require.NoError(t, checkClusterVersion(ctx, bed, version))
 
+	// The absent node applies the remaining entries of the release with this build.
+	absent.Kill()
 	const lateKey = "old-public/late"
 	lateAttempt := signLatePut(t, stored, nodes[0], lateKey)
 	stored.put(lateKey, "late", "Amz-Sdk-Invocation-Id: late", "Amz-Sdk-Request: attempt=2")

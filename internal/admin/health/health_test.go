@@ -21,7 +21,7 @@ type fixture struct{ *Observation }
 
 func newFixture(nodeCount, shardCount int) fixture {
 	f := fixture{&Observation{
-		Map: &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}}, IsMapCurrent: true,
+		Map: &cluster.Map{ClusterVersion: cluster.SupportedVersion, Nodes: map[cluster.NodeID]*cluster.Node{}}, IsMapCurrent: true,
 		Reports: map[cluster.NodeID]*NodeReport{}, Errors: map[cluster.NodeID]error{},
 	}}
 	for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {

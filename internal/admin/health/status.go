@@ -45,6 +45,7 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 	status.Moves = o.summarizeMoves(groups, status.IsHealed)
 	status.Repair.MinimumSeconds = o.computeMinimumRepairTime(groups).Seconds()
 	status.Problems = o.listProblems(status, groups)
+	o.markObsoleteVersion(status)
 	return status
 }
 
