@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,22 @@ func TestOldDataOpensAfterAStopOfAllNodes(t *testing.T) {
 	}
 }
 
+// This follows docs/upgrade.md, and reboots every machine during the stop.
+func TestOldDataOpensAfterAnOrderlyStop(t *testing.T) {
+	config := buildConfig(t, 3)
+	config.Binary = buildRelease(t, cluster.Version2)
+	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+		stored := newArchive(ctx, bed)
+		require.NoError(t, errors.Join(extendArchive(stored, "old", bed.GetNode(0), cluster.Version2), bed.WaitHealed(ctx, healTimeout)))
+		for _, node := range bed.ListNodes() {
+			require.NoError(t, errors.Join(node.Stop(), os.RemoveAll(node.RuntimeDirectory)))
+			node.Binary = binaryPath
+		}
+		require.NoError(t, errors.Join(bed.Start(ctx), bed.WaitHealed(ctx, healTimeout)))
+		return errors.Join(checkClusterVersion(ctx, bed, cluster.SupportedVersion), stored.check(bed.GetNode(1)), stored.checkContinuedUse(bed.GetNode(2)), bed.VerifyHealed(ctx))
+	}))
+}
+
 // checkOldData fills a cluster of the executable released, which has version, and opens it with this build.
 func checkOldData(ctx context.Context, t *testing.T, bed *testbed.Testbed, released string, version int) {
 	nodes, stored := bed.ListNodes(), newArchive(ctx, bed)
@@ -57,6 +74,7 @@ func checkOldData(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 
 	// The absent node applies the remaining entries of the release with this build.
 	absent.Kill()
+	stored.node = present[0]
 	const lateKey = "old-public/late"
 	lateAttempt := signLatePut(t, stored, nodes[0], lateKey)
 	stored.put(lateKey, "late", "Amz-Sdk-Invocation-Id: late", "Amz-Sdk-Request: attempt=2")
