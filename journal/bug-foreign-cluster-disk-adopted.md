@@ -26,8 +26,8 @@ usable disk, and the command waited until its timeout.
 
 Trusting every disk whose segments the metadata knows was rejected: indexing a disk to serve its reads would make it known.
 
-A directory that has segments but no intact label is still adopted, as the repair of a damaged label.
-`chunkstore.TestKnownIssueAnotherClusterAdoptsADiskWithoutItsLabel` shows the adoption. The deletion that follows is read from the code.
+A directory that had segments but no intact label was still adopted, as the repair of a damaged label. From cluster version 4 on,
+each segment [names its owner](segments-name-their-owner.md), which closes that.
 
 ## A failed attempt for disks without a label
 
@@ -44,4 +44,4 @@ together with the manifest, or files that were truncated to zero bytes. The comm
 
 ## Tests
 
-`internal/chunkstore/ownership_test.go`, and `TestInitIsRefusedOnTheDisksOfAnotherCluster`.
+`internal/storage/chunkstore/ownership_test.go`, and `TestInitIsRefusedOnTheDisksOfAnotherCluster`.

@@ -19,7 +19,8 @@ off while a second machine has its name by mistake. Replacing the holder makes i
 voter. In the second case, that lets a restored voter elect a leader without an acknowledged write. A timeout cannot tell
 the two apart. With a spare node, `replace-after` heals the shards anyway.
 
-## A disk whose I/O never returns: not changed
+## A disk whose I/O never returns: fixed
 
-Its bodies are repaired onto other disks or nodes without an operator. Only the reuse of its directory needs a restart,
+Its bodies are repaired onto other disks or nodes without an operator. Only the reuse of its directory needed a restart,
 because a call that is still pending could create, rename or remove a file by its path on the next disk.
+Calls now go [through a directory handle](segments-name-their-owner.md), so another disk can take the path.

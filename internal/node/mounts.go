@@ -218,10 +218,17 @@ func (g mountGuard) GetUsage(directory string) (disk.Usage, error) {
 	return g.FileSystem.GetUsage(directory)
 }
 
-// Create implements disk.FileSystem. The disk may have been unmounted since the last check.
-func (g mountGuard) Create(path string) (disk.File, error) {
-	if err := g.mounts.checkDirectory(filepath.Dir(path)); err != nil {
-		return nil, err
+// OpenDirectory implements disk.FileSystem. The disk may have been unmounted since the last check.
+func (g mountGuard) OpenDirectory(directory string) (disk.Directory, error) {
+	opened, err := g.FileSystem.OpenDirectory(directory)
+	if mountErr := g.mounts.checkDirectory(directory); mountErr != nil {
+		if err == nil {
+			_ = opened.Close() // A directory has nothing to flush.
+		}
+		return nil, mountErr
 	}
-	return g.FileSystem.Create(path)
+	if err == nil && isSameFile(directory, filepath.Dir(g.mounts.recordPath)) {
+		return lockedDirectory{opened}, nil
+	}
+	return opened, err
 }

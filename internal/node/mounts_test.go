@@ -35,7 +35,7 @@ func TestUnmountedDiskIsOutOfServiceAndEmptiedDiskIsNot(t *testing.T) {
 		require.Contains(t, store.ListDisks()[0].Error, expectedMessage)
 		require.True(t, store.IsUsable())
 		require.NoError(t, errors.Join(store.Close(), metadata.Close()))
-		_, err = guard.Create(filepath.Join(directory, "file"))
+		_, err = guard.OpenDirectory(directory)
 		require.ErrorIs(t, err, disk.ErrNotMounted)
 		require.NoDirExists(t, directory)
 	}
@@ -112,8 +112,9 @@ func TestBodyDirectoryIsLockedUnlessItIsTheDataDirectory(t *testing.T) {
 	for directory, expected := range map[string]error{config.DataDirectory: nil, t.TempDir(): disk.ErrLocked} {
 		lock, err := lockDataDirectory(directory, os.DevNull)
 		require.NoError(t, err)
-		_, err = disk.Locker(mountGuard{disk.OS{}, mounts}).LockDirectory(directory)
-		require.ErrorIs(t, err, expected)
-		require.NoError(t, lock.Close())
+		opened, err := mountGuard{disk.OS{}, mounts}.OpenDirectory(directory)
+		require.NoError(t, err)
+		require.ErrorIs(t, opened.Lock(), expected)
+		require.NoError(t, errors.Join(opened.Close(), lock.Close()))
 	}
 }

@@ -15,10 +15,10 @@ func listSpaceGuards() []guard {
 			"internal/storage/freespace/filesystem.go", "g.ballast.releaseFile(isDeferrable)", "false",
 			nameScenario("TestNodesStartAndServeReadsAndDeletesOnVolumesThatAnotherProgramFilled")},
 		{"P1", "a second server changes no file of the first",
-			"internal/storage/disk/lock.go", "syscall.LOCK_EX", "syscall.LOCK_SH",
+			"internal/storage/disk/directory.go", "unix.LOCK_EX", "unix.LOCK_SH",
 			testName{"test/operations", "TestRepeatedServerCommandChangesNoFile"}},
 		{"P1", "a second server adopts no body disk of the first",
-			"internal/storage/chunkstore/lock.go", "!isShared ||", "isShared ||",
+			"internal/storage/chunkstore/directory.go", "return opened.Lock()", "return nil",
 			namePackageTest("storage/chunkstore", "TestSecondStoreDoesNotAdoptADirectoryThatIsInUse")},
 	}
 }

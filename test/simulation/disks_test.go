@@ -100,3 +100,33 @@ func (f *fault) hangBodyDisk() {
 		close(released)
 	})
 }
+
+// mountForeignDisk mounts a copy of another node's body disk, with or without its label, over that of the target.
+// The target must not modify it, whether it keeps running or starts.
+func (f *fault) mountForeignDisk() {
+	directory, other := simcluster.GetBodyDirectory(0), choose(f.random, f.listHosts()...)
+	foreign, labelPath := other.GetDisks().Bodies.Clone(), directory+"/kavrel-disk.json"
+	if other.Name == f.target.Name || len(foreign.ListFiles(labelPath)) == 0 {
+		return
+	}
+	namesOwner := func(path string) bool { return strings.HasPrefix(path, directory) && strings.Contains(path, "-") }
+	if slices.ContainsFunc(foreign.ListFiles(".segment"), namesOwner) && f.random.IntN(2) == 0 {
+		foreign.DeleteAll(labelPath)
+	}
+	foreign.SetInjector(func(operation disktest.Operation, path string) error {
+		if operation == disktest.OpWrite || operation == disktest.OpOpenWritable {
+			f.fail("%s modified %s on the disk of %s", f.target, path, other)
+		}
+		return nil
+	})
+	defer increment(&f.target.bodyFaultCount)()
+	f.target.hadForeignDisk.Store(true)
+	if f.random.IntN(3) == 0 {
+		f.target.Kill()
+	}
+	bodies := f.target.GetDisks().Bodies
+	bodies.Mount(directory, foreign)
+	f.wait()
+	bodies.Mount(directory, nil)
+	f.waitForBodyDisks()
+}

@@ -54,6 +54,7 @@ func listFaultKinds() []*faultKind {
 		{"read-only body disk", (*fault).makeBodyDiskReadOnly},
 		{"descriptor limit", (*fault).exhaustFileDescriptors},
 		{"unmounted body disk", (*fault).bootWithoutBodyDisk},
+		{"foreign body disk", (*fault).mountForeignDisk},
 		{"hung body disk", (*fault).hangBodyDisk},
 		{"metadata rot", (*fault).damageMetadata},
 		{"metadata table rot", (*fault).damageTable},

@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -50,6 +51,9 @@ type host struct {
 	damagedTables []damagedTable
 	// replacedBodies has the body volumes that a fault has replaced without the index.
 	replacedBodies []*disktest.FileSystem
+
+	// hadForeignDisk means that another node's body disk was mounted, on which a start fails.
+	hadForeignDisk atomic.Bool
 }
 
 // addHost installs the injectors of machine and starts its supervisor.
@@ -122,6 +126,9 @@ func (r *run) supervise(ctx context.Context, h *host) {
 }
 
 func (h *host) isExpectedExit(err error) bool {
+	if h.hadForeignDisk.Load() && errors.Is(err, chunkstore.ErrForeignDisk) {
+		return true
+	}
 	hadOtherAddress := h.hadCopy.Load() || h.GetPeerAddress() != transporttest.GetAddress(h.Index)
 	if h.hadCopy.Load() && errors.Is(err, node.ErrDuplicateNode) ||
 		hadOtherAddress && h.hadMetadataDamage.Load() && errors.Is(err, control.ErrDuplicateName) {

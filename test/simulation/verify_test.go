@@ -5,6 +5,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"testing/synctest"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
@@ -147,11 +148,11 @@ func (h *host) listSilentlyDamagedCopies() (copies []bodyCopy, err error) {
 // isSilentlyDamaged reports whether a body's bytes are wrong for a reason that the schedule accounts for:
 // a fault changed them or replaced the volume that had them, or the node deleted the body and a fault then restored its index row.
 func (h *host) isSilentlyDamaged(bodies *disktest.FileSystem, group cluster.GroupID, replica cluster.ReplicaID, id chunk.ID, entry chunkstore.IndexEntry) bool {
-	fileName, start, end := entry.GetLocation()
+	nameSuffix, start, end := entry.GetLocation()
 	hasOldIndex := h.hasOldIndex.Load()
 	h.mutex.Lock()
 	isInDamagedRange := slices.ContainsFunc(h.damagedRanges, func(damaged damagedRange) bool {
-		return damaged.fileName == fileName && damaged.start < end && start < damaged.end &&
+		return strings.HasSuffix(damaged.fileName, nameSuffix) && damaged.start < end && start < damaged.end &&
 			(damaged.replicas == nil || damaged.replicas[group] == replica || hasOldIndex)
 	})
 	replacedBodies := h.replacedBodies
@@ -168,8 +169,8 @@ func (h *host) isSilentlyDamaged(bodies *disktest.FileSystem, group cluster.Grou
 
 // inspectBody sets isAbsent if the body's file is missing or has a hole in the body.
 func inspectBody(bodies *disktest.FileSystem, id chunk.ID, entry chunkstore.IndexEntry) (isIntact, isAbsent bool) {
-	fileName, start, end := entry.GetLocation()
-	filePaths := bodies.ListFiles(fileName)
+	nameSuffix, start, end := entry.GetLocation()
+	filePaths := bodies.ListFiles(nameSuffix)
 	if len(filePaths) == 0 {
 		return false, true
 	}

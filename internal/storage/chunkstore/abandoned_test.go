@@ -24,7 +24,7 @@ func TestHungDiskHoldsFewAbandonedReads(t *testing.T) {
 		}
 		device := f.volumes[0].device
 		device.mutex.Lock()
-		runningCount := device.runningCount
+		runningCount := len(device.running)
 		device.mutex.Unlock()
 		require.LessOrEqual(f.t, runningCount, maxAbandonedBytes/bodySize+1, "the periodic check reads too")
 		release()

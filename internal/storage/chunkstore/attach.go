@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,13 +70,14 @@ func newSameDiskError(first, second string) error {
 
 // reattachDisk returns a volume to service if its disk works again or another disk is in its directory.
 func (v *volume) reattachDisk() {
+	v.device.probeIfHung(v.getDiskID())
 	// A writer that still runs owns a segment, and no writer starts while the volume is out of service.
 	isIdle := v.areWritersIdle()
 	if v.closeFiles(); !isIdle {
 		return
 	}
 	// Another directory may have the path by now.
-	v.device.unlockDirectory()
+	v.device.unbindDirectory()
 	found, err := v.identifyDisk()
 	if err == nil {
 		err = v.attachDisk(found)
@@ -86,7 +88,7 @@ func (v *volume) reattachDisk() {
 }
 
 func (v *volume) recordAttachFailure(cause error) {
-	v.device.unlockDirectory()
+	v.device.unbindDirectory()
 	v.mutex.Lock()
 	isRepeated := v.failure != nil && v.failure.Error() == cause.Error()
 	v.failure = cause
@@ -98,19 +100,26 @@ func (v *volume) recordAttachFailure(cause error) {
 	}
 }
 
-// identifyDisk claims the disk that the directory's label names. It returns nil if there is no intact label.
+// identifyDisk binds the directory if it exists, and claims the disk that its label names.
+// Without an intact label it claims none, and returns the result of inferLabel. It returns nil for an absent directory.
 func (v *volume) identifyDisk() (*label, error) {
 	if _, err := v.refreshUsage(classMaintenance); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.isDiskAbsent.Store(errors.Is(err, disk.ErrNotMounted))
 		return nil, err
 	}
-	if err := v.device.lockDirectory(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := v.device.bindDirectory(); errors.Is(err, fs.ErrNotExist) {
+		v.isDiskAbsent.Store(true)
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	found, err := v.readLabelUnlessBad()
 	v.isDiskAbsent.Store(err == nil && (found == nil || found.Disk != v.getDiskID()))
-	if found == nil {
+	if err != nil {
 		return nil, err
+	}
+	if found == nil {
+		return v.inferLabel()
 	}
 	if err := v.checkOwnership(found); err != nil {
 		return nil, err
@@ -141,12 +150,30 @@ func (v *volume) claimDisk(id DiskID) error {
 
 // attachDisk makes the index agree with the disk and puts the volume into service. found is the result of identifyDisk.
 // A disk that cannot or must not be written stays out of service, but is indexed once, so that it serves its bodies.
-func (v *volume) attachDisk(found *label) error {
-	writeErr := v.prepareLabel(found)
-	if writeErr != nil && (found == nil || v.isIndexed.Load()) {
+func (v *volume) attachDisk(found *label) (err error) {
+	if found == nil {
+		if found, err = v.createDirectory(); err != nil {
+			return err
+		}
+	}
+	adoptionErr := v.checkAdoption(found)
+	if found.isInferred() {
+		if found, err = v.claimUnlabeledDisk(found, adoptionErr == nil); err != nil {
+			return err
+		}
+	}
+	if err := v.recordOwnership(adoptionErr == nil); err != nil {
+		return err
+	}
+	// A disk that has failed a write is not trusted again by this process.
+	writeErr := cmp.Or(v.device.getWriteError(), v.detached.checkDisk(found.Disk), adoptionErr)
+	if writeErr == nil {
+		writeErr = v.updateLabel(found)
+	}
+	if writeErr != nil && v.isIndexed.Load() {
 		return writeErr
 	}
-	if err := v.recoverSegments(writeErr == nil); err != nil {
+	if err := v.recoverSegments(found, writeErr == nil); err != nil {
 		return err
 	}
 	if v.isIndexed.Store(true); writeErr != nil {
@@ -159,35 +186,37 @@ func (v *volume) attachDisk(found *label) error {
 	return nil
 }
 
-// prepareLabel returns nil if the disk is writable and has a label that identifyDisk accepts.
-func (v *volume) prepareLabel(found *label) error {
-	if found == nil {
-		if err := v.labelDirectory(); err != nil {
-			return err
-		}
+// createDirectory is identifyDisk for a directory that was absent.
+func (v *volume) createDirectory() (*label, error) {
+	if err := v.device.makeDirectory(classMaintenance); err != nil {
+		return nil, err
 	}
-	// A disk that has failed a write is not trusted again by this process.
-	if err := v.device.getWriteError(); err != nil || found == nil {
-		return err
+	found, err := v.identifyDisk()
+	if found == nil && err == nil {
+		err = deviceError{fmt.Errorf("%s was removed after its creation", v.device.directory)}
 	}
-	return v.updateLabel(found)
+	return found, err
 }
 
-// labelDirectory labels a directory without an intact label. It is a new disk unless it holds a segment of the volume.
-func (v *volume) labelDirectory() error {
-	ids, err := v.listSegmentFiles()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+// claimUnlabeledDisk completes a result of inferLabel with a disk ID, and writes a label if the disk isOwned.
+// It is a new disk unless it holds a segment of the volume.
+func (v *volume) claimUnlabeledDisk(inferred *label, isOwned bool) (*label, error) {
+	files, err := v.listSegmentFiles()
+	if err != nil {
+		return nil, err
 	}
-	id := v.getDiskID()
-	if !slices.ContainsFunc(ids, func(file segmentID) bool {
-		segment := v.catalog.getSegment(file)
-		return segment != nil && segment.disk == id
+	claimed := *inferred
+	if claimed.Disk = v.getDiskID(); !slices.ContainsFunc(files, func(file segmentName) bool {
+		segment := v.catalog.getSegment(file.id)
+		return segment != nil && segment.disk == claimed.Disk
 	}) {
-		id = DiskID(generateID())
+		claimed.Disk = DiskID(generateID())
 	}
-	if err := v.writeLabel(v.makeLabel(id, nil)); err != nil {
-		return err
+	if isOwned {
+		claimed = v.makeLabel(claimed.Disk, inferred)
+		if err := v.writeLabel(claimed); err != nil {
+			return nil, err
+		}
 	}
-	return v.claimDisk(id)
+	return &claimed, v.claimDisk(claimed.Disk)
 }

@@ -83,12 +83,12 @@ func (v *volume) readLabelUnlessBad() (found *label, err error) {
 		return err
 	}
 	_, err = confirmBadBlock(read(), read, func() error {
-		ids, err := v.listSegmentFiles()
-		index := slices.IndexFunc(ids, func(id segmentID) bool { return v.catalog.getSegment(id) != nil })
+		files, err := v.listSegmentFiles()
+		index := slices.IndexFunc(files, func(file segmentName) bool { return v.catalog.getSegment(file.id) != nil })
 		if err != nil || index < 0 {
 			return fmt.Errorf("%s has no known segment", v.device.directory)
 		}
-		return v.device.readFirstBlock(formatSegmentName(ids[index]))
+		return v.device.readFirstBlock(files[index].String())
 	})
 	return found, err
 }

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -21,31 +22,44 @@ type badSectorFileSystem struct {
 	replaced chan struct{}
 }
 
-func (s badSectorFileSystem) wrapFile(path string, open func(string) (disk.File, error)) (disk.File, error) {
-	file, err := open(path)
+func (s badSectorFileSystem) OpenDirectory(path string) (disk.Directory, error) {
+	opened, err := s.FileSystem.OpenDirectory(path)
+	if err != nil || path != filepath.Dir(s.path) {
+		return opened, err
+	}
+	return badSectorDirectory{opened, s}, nil
+}
+
+type badSectorDirectory struct {
+	disk.Directory
+	sector badSectorFileSystem
+}
+
+func (d badSectorDirectory) wrapFile(name string, open func(string) (disk.File, error)) (disk.File, error) {
+	file, err := open(name)
 	select {
-	case <-s.replaced:
+	case <-d.sector.replaced:
 	default:
-		if err == nil && path == s.path {
-			file = badSectorFile{file, s.offset}
+		if err == nil && name == filepath.Base(d.sector.path) {
+			file = badSectorFile{file, d.sector.offset}
 		}
 	}
 	return file, err
 }
 
-func (s badSectorFileSystem) Open(path string) (disk.File, error) {
-	return s.wrapFile(path, s.FileSystem.Open)
+func (d badSectorDirectory) Open(name string) (disk.File, error) {
+	return d.wrapFile(name, d.Directory.Open)
 }
 
-func (s badSectorFileSystem) OpenReadOnly(path string) (disk.File, error) {
-	return s.wrapFile(path, s.FileSystem.OpenReadOnly)
+func (d badSectorDirectory) OpenReadOnly(name string) (disk.File, error) {
+	return d.wrapFile(name, d.Directory.OpenReadOnly)
 }
 
-func (s badSectorFileSystem) Rename(oldPath, newPath string) error {
-	if newPath == s.path {
-		close(s.replaced)
+func (d badSectorDirectory) Rename(oldName, newName string) error {
+	if newName == filepath.Base(d.sector.path) {
+		close(d.sector.replaced)
 	}
-	return s.FileSystem.Rename(oldPath, newPath)
+	return d.Directory.Rename(oldName, newName)
 }
 
 type badSectorFile struct {

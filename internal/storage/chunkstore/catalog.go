@@ -48,21 +48,23 @@ func (c *catalog) loadSegments() error {
 	_, err := tableSegment.scan(c.config.Metadata, nil, func(key, value []byte) (bool, error) {
 		var row segmentRow
 		err := codec.Unmarshal(value, &row)
-		c.setSegmentRow(c.addSegment(segmentID(tableSegment.parseNumericField(key, 0)), row.Disk), &row)
+		c.setSegmentRow(c.addSegment(segmentName{id: segmentID(tableSegment.parseNumericField(key, 0))}, row.Disk, false), &row)
 		return true, err
 	})
 	return err
 }
 
 // addSegment registers a segment with an empty row, which is not stored.
-func (c *catalog) addSegment(id segmentID, disk DiskID) *segment {
-	added := &segment{id: id, disk: disk}
+func (c *catalog) addSegment(name segmentName, disk DiskID, isActive bool) *segment {
+	added := &segment{id: name.id, disk: disk}
+	added.setName(name)
+	added.isActive.Store(isActive)
 	added.row.Store(&segmentRow{Disk: disk})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	totals := c.totals[disk]
 	totals.segmentCount++
-	c.segments[id], c.totals[disk] = added, totals
+	c.segments[name.id], c.totals[disk] = added, totals
 	return added
 }
 

@@ -35,9 +35,9 @@ func (v *volume) handleSegmentError(segment *segment, err error) {
 // checkSize reports damage and returns an error unless the file of segment exists with a plausible size.
 func (v *volume) checkSize(segment *segment) error {
 	row := segment.getRow()
-	size, err := v.device.getFileSize(v.lifetime, classMaintenance, segment.getName())
+	size, err := v.getSegmentSize(segment.id)
 	if err == nil && !row.isSizeExpected(size) {
-		err = fmt.Errorf("%s has %d bytes, expected %d: %w", v.device.getPath(segment.getName()), size, row.End, io.ErrUnexpectedEOF)
+		err = fmt.Errorf("%s has %d bytes, expected %d: %w", v.device.getPath(segment.getName().String()), size, row.End, io.ErrUnexpectedEOF)
 	}
 	v.handleSegmentError(segment, err)
 	return err
@@ -51,9 +51,9 @@ func (v *volume) withSegmentFile(segment *segment, isWritable bool, use func(*de
 	}
 	var file *deviceFile
 	if isWritable {
-		file, err = v.device.openWritable(classMaintenance, segment.getName())
+		file, err = useSegmentFile(v, segment.id, func(name string) (*deviceFile, error) { return v.device.openWritable(classMaintenance, name) })
 	} else {
-		file, err = v.device.openReadOnly(v.lifetime, classMaintenance, segment.getName())
+		file, err = v.openSegment(v.lifetime, classMaintenance, segment.id)
 	}
 	if err == nil {
 		defer file.release()
@@ -122,7 +122,7 @@ func (v *volume) closeDamagedSegment(segment *segment) (isLost bool, err error) 
 	if v.files.evict(segment); segment.getRow().IsLost {
 		return true, nil
 	}
-	if _, err := v.device.getFileSize(v.lifetime, classMaintenance, segment.getName()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := v.getSegmentSize(segment.id); errors.Is(err, fs.ErrNotExist) {
 		return true, v.checkMounted(v.lifetime, classMaintenance)
 	}
 	return false, v.catalog.update(func(t *transaction) {
@@ -149,7 +149,7 @@ func (v *volume) quarantineBadRows(rows []indexRow) error {
 
 // acceptSize ends the check of a damaged segment. If its file was lost meanwhile, maintenance repeats the check.
 func (v *volume) acceptSize(segment *segment) error {
-	size, err := v.device.getFileSize(v.lifetime, classMaintenance, segment.getName())
+	size, err := v.getSegmentSize(segment.id)
 	if v.handleSegmentError(segment, err); err == nil {
 		err = v.markSealed(segment, size)
 	}

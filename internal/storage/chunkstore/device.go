@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -83,9 +82,12 @@ type operation struct {
 	size int64
 	// isOverwrite means that the blocks were written and synced before.
 	isOverwrite bool
-	// file, which may be nil, and buffers stay referenced until the call returns, even if its caller has left.
-	file    *deviceFile
-	buffers []*buffer.Buffer
+	// opensWritable marks an operationInspect that requires the bound directory.
+	opensWritable bool
+	// file and directory, which may be nil, and buffers stay referenced until the call returns, even if its caller has left.
+	file      *deviceFile
+	directory *sharedDirectory
+	buffers   []*buffer.Buffer
 }
 
 // makeRequest returns nil for the kinds that the kernel usually serves from memory, which are not scheduled.
@@ -116,27 +118,32 @@ type device struct {
 	directory  string
 	metrics    *metrics
 	admission  admission
-	// lock is the open directory while this process has locked it.
-	lock atomic.Pointer[os.File]
+	detached   *detachedCalls
 
-	mutex        sync.Mutex
-	runningCount int
+	mutex sync.Mutex
+	// bound is nil while the disk is drained or out of service. directoryID outlasts it.
+	bound       *sharedDirectory
+	directoryID disk.DirectoryID
+	running     map[*runningOperation]struct{}
 	// stalledCount is written under mutex.
 	stalledCount atomic.Int32
 	// hangTimer is set while stalledCount is positive.
 	hangTimer *time.Timer
-	// hung is closed while isHung is true, which lasts until every running call has returned.
-	hung              chan struct{}
-	isHung, isClosing bool
-	abandonedBytes    int
+	// hung is closed while isHung is true, which lasts until every running call has returned or is detached.
+	hung                         chan struct{}
+	isHung, isProbing, isClosing bool
+	abandonedBytes               int
 	// readsResumed is nil unless abandonedBytes has reached maxAbandonedBytes. It is closed when that ends.
 	readsResumed chan struct{}
 	// writeError is the first I/O error of an operation that modifies the disk.
 	writeError error
 }
 
-func newDevice(fileSystem disk.FileSystem, directory string, metrics *metrics) *device {
-	return &device{fileSystem: fileSystem, directory: directory, metrics: metrics, hung: make(chan struct{})}
+func newDevice(e *environment, directory string) *device {
+	return &device{
+		fileSystem: e.config.FileSystem, directory: directory, metrics: e.metrics, detached: &e.detached,
+		running: map[*runningOperation]struct{}{}, hung: make(chan struct{}),
+	}
 }
 
 // runningOperation is an admitted operation. Its flags are guarded by device.mutex.
@@ -249,7 +256,9 @@ func (d *device) beginCall(o operation, request *iosched.Request) *runningOperat
 	if d.isHung {
 		return nil
 	}
-	d.runningCount++
+	if o.directory != nil {
+		o.directory.referenceCount.Add(1)
+	}
 	if o.file != nil {
 		o.file.retain()
 	}
@@ -257,23 +266,34 @@ func (d *device) beginCall(o operation, request *iosched.Request) *runningOperat
 		data.Retain()
 	}
 	running := &runningOperation{operation: o, request: request, hung: d.hung}
+	d.running[running] = struct{}{}
 	running.stallTimer = time.AfterFunc(stallTimeout, func() { d.markStalled(running) })
 	return running
 }
 
 func (d *device) finishCall(running *runningOperation, err error) {
+	buffer.ReleaseAll(running.buffers)
+	if running.file != nil {
+		running.file.release()
+	}
+	running.directory.release()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if running.isFinished {
+		d.detached.disks.Delete(running)
+	} else {
+		d.endCall(running, err)
+	}
+}
+
+// endCall removes running from the state of the device. It requires d.mutex.
+func (d *device) endCall(running *runningOperation, err error) {
 	running.stallTimer.Stop()
 	if running.request != nil && err == nil {
 		d.admission.finishRequest(running.request)
 	} else if running.request != nil {
 		d.admission.cancelRequest(running.request)
 	}
-	buffer.ReleaseAll(running.buffers)
-	if running.file != nil {
-		running.file.release()
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	if running.kind > operationInspect && d.writeError == nil && isMediaError(err) && !isWriteRefusal(err) {
 		d.writeError = err
 	}
@@ -282,7 +302,7 @@ func (d *device) finishCall(running *runningOperation, err error) {
 		d.stalledCount.Add(-1)
 		d.restartHangTimer()
 	}
-	if d.runningCount--; d.isHung && d.runningCount == 0 {
+	if delete(d.running, running); d.isHung && len(d.running) == 0 {
 		d.isHung, d.hung = false, make(chan struct{})
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/storage/iosched"
 )
 
-// The methods in this file are those of disk.FileSystem and disk.File, as operations of a device.
+// The methods in this file are those of disk.FileSystem, disk.Directory and disk.File, as operations of a device.
 // A name is relative to the device's directory. A method without a context ends early only if the device hangs.
 
 func (d *device) getPath(name string) string { return filepath.Join(d.directory, name) }
@@ -21,13 +21,11 @@ func (d *device) makeDirectory(class Class) error {
 }
 
 func (d *device) listFiles(class Class) ([]string, error) {
-	return runOperation(context.Background(), d, operation{class: class, kind: operationInspect},
-		func() ([]string, error) { return d.fileSystem.List(d.directory) })
+	return runInDirectory(context.Background(), d, operation{class: class, kind: operationInspect}, disk.Directory.List)
 }
 
 func (d *device) syncDirectory(class Class) error {
-	return d.runAction(context.Background(), operation{class: class, kind: operationSync},
-		func() error { return d.fileSystem.SyncDirectory(d.directory) })
+	return d.runDirectoryAction(context.Background(), operation{class: class, kind: operationSync}, disk.Directory.Sync)
 }
 
 func (d *device) getUsage(class Class) (disk.Usage, error) {
@@ -36,37 +34,37 @@ func (d *device) getUsage(class Class) (disk.Usage, error) {
 }
 
 func (d *device) getFileSize(ctx context.Context, class Class, name string) (int64, error) {
-	return runOperation(ctx, d, operation{class: class, kind: operationInspect},
-		func() (int64, error) { return d.fileSystem.GetSize(d.getPath(name)) })
+	return runInDirectory(ctx, d, operation{class: class, kind: operationInspect},
+		func(directory disk.Directory) (int64, error) { return directory.GetSize(name) })
 }
 
 func (d *device) renameFile(class Class, oldName, newName string) error {
-	return d.runAction(context.Background(), operation{class: class, kind: operationAlter},
-		func() error { return d.fileSystem.Rename(d.getPath(oldName), d.getPath(newName)) })
+	return d.runDirectoryAction(context.Background(), operation{class: class, kind: operationAlter},
+		func(directory disk.Directory) error { return directory.Rename(oldName, newName) })
 }
 
 func (d *device) removeFile(class Class, name string) error {
-	return d.runAction(context.Background(), operation{class: class, kind: operationFree},
-		func() error { return d.fileSystem.Remove(d.getPath(name)) })
+	return d.runDirectoryAction(context.Background(), operation{class: class, kind: operationFree},
+		func(directory disk.Directory) error { return directory.Remove(name) })
 }
 
 func (d *device) createFile(class Class, name string) (*deviceFile, error) {
-	return d.openFile(context.Background(), operation{class: class, kind: operationAlter}, name, d.fileSystem.Create)
+	return d.openFile(context.Background(), operation{class: class, kind: operationAlter}, name, disk.Directory.Create)
 }
 
 func (d *device) openWritable(class Class, name string) (*deviceFile, error) {
-	return d.openFile(context.Background(), operation{class: class, kind: operationInspect}, name, d.fileSystem.Open)
+	return d.openFile(context.Background(), operation{class: class, kind: operationInspect, opensWritable: true}, name, disk.Directory.Open)
 }
 
 func (d *device) openReadOnly(ctx context.Context, class Class, name string) (*deviceFile, error) {
-	return d.openFile(ctx, operation{class: class, kind: operationInspect}, name, d.fileSystem.OpenReadOnly)
+	return d.openFile(ctx, operation{class: class, kind: operationInspect}, name, disk.Directory.OpenReadOnly)
 }
 
-func (d *device) openFile(ctx context.Context, o operation, name string, open func(path string) (disk.File, error)) (*deviceFile, error) {
+func (d *device) openFile(ctx context.Context, o operation, name string, open func(disk.Directory, string) (disk.File, error)) (*deviceFile, error) {
 	opened := &deviceFile{device: d, class: o.class}
 	o.file = opened.retain()
-	err := d.runAction(ctx, o, func() (err error) {
-		opened.file, err = open(d.getPath(name))
+	err := d.runDirectoryAction(ctx, o, func(directory disk.Directory) (err error) {
+		opened.file, err = open(directory, name)
 		return err
 	})
 	if err != nil {

@@ -11,7 +11,7 @@ const maxCachedFileCount = 256
 
 // fileCache keeps the most recently read segments of one disk open.
 type fileCache struct {
-	device   *device
+	volume   *volume
 	capacity int
 	mutex    sync.Mutex
 	files    map[*segment]cachedFile
@@ -33,7 +33,7 @@ func (c *fileCache) acquire(ctx context.Context, class Class, key *segment) (*de
 		return cached.retain(), nil
 	}
 	c.mutex.Unlock()
-	file, err := c.device.openReadOnly(ctx, class, key.getName())
+	file, err := c.volume.openSegment(ctx, class, key.id)
 	if err != nil {
 		return nil, err
 	}

@@ -79,7 +79,7 @@ func (f *fixture) close() {
 	}
 	require.NoError(f.t, f.config.Metadata.Close())
 	synctest.Wait()
-	require.Zero(f.t, f.bodyFiles.GetOpenFileCount())
+	require.Zero(f.t, f.bodyFiles.GetOpenFileCount()+f.bodyFiles.GetOpenDirectoryCount())
 }
 
 // restartFrom closes the store and opens it on the given images.
@@ -176,7 +176,7 @@ func (f *fixture) requireAbsent(bodies ...Body) {
 func (f *fixture) locate(body Body) (path string, entry IndexEntry) {
 	located, err := f.locateAnyCopy(bodyKey{body.Space, body.Reference.ID})
 	require.NoError(f.t, err)
-	return located.volume.device.getPath(formatSegmentName(located.entry.segment)), located.entry
+	return located.volume.device.getPath(f.catalog.getSegment(located.entry.segment).getName().String()), located.entry
 }
 
 func (f *fixture) corrupt(body Body) {

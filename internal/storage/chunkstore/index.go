@@ -28,6 +28,8 @@ const (
 	tableGarbage = table(metastore.SpaceDisk) + "g"
 	// tableDraining is the set of disk IDs that take no writes.
 	tableDraining = table(metastore.SpaceDisk) + "d"
+	// tableUnowned is the set of disk IDs whose segments were indexed only to serve reads. Their rows prove no ownership.
+	tableUnowned = table(metastore.SpaceDisk) + "u"
 	// Releases before cluster version 3 use the prefix "a" in metastore.SpaceDisk.
 )
 
@@ -91,9 +93,9 @@ type IndexEntry struct {
 
 func (e IndexEntry) getEnd() int64 { return e.offset + getStoredSize(e.Size) }
 
-// GetLocation returns the name of the body's segment file and the byte range that it occupies, with its padding.
-func (e IndexEntry) GetLocation() (fileName string, start, end int64) {
-	return formatSegmentName(e.segment), e.offset, e.getEnd()
+// GetLocation returns the end of the name of the body's segment file and the byte range that it occupies, with its padding.
+func (e IndexEntry) GetLocation() (nameSuffix string, start, end int64) {
+	return segmentName{id: e.segment}.String(), e.offset, e.getEnd()
 }
 
 func (e IndexEntry) getReference(id chunk.ID) chunk.Reference {

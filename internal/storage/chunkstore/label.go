@@ -19,6 +19,7 @@ const labelName = "kavrel-disk.json"
 
 // label names a directory's disk and its owner.
 type label struct {
+	// Version is zero in a result of inferLabel, which is never written.
 	Version  int            `json:"version"`
 	Disk     DiskID         `json:"disk"`
 	Node     cluster.NodeID `json:"node"`
@@ -26,6 +27,8 @@ type label struct {
 	// Cluster is zero before the node has joined one, and in a label that a release before cluster version 3 wrote.
 	Cluster cluster.ID `json:"cluster,omitempty"`
 }
+
+func (l label) isInferred() bool { return l.Version == 0 }
 
 // labelFile is the content of the label file.
 type labelFile struct {
@@ -43,7 +46,7 @@ func generateID() uint64 {
 func parseLabel(data []byte) (parsed label, isValid bool) {
 	var file labelFile
 	isValid = json.Unmarshal(data, &file) == nil && file.Checksum == crc32.ChecksumIEEE(file.Label) &&
-		json.Unmarshal(file.Label, &parsed) == nil
+		json.Unmarshal(file.Label, &parsed) == nil && !parsed.isInferred()
 	return parsed, isValid
 }
 
@@ -81,6 +84,15 @@ func (v *volume) readLabel() (*label, error) {
 	return nil, nil
 }
 
+// checkLabel returns the label of the directory, and an error unless it names the disk of the volume.
+func (v *volume) checkLabel() (*label, error) {
+	found, err := v.readLabel()
+	if err == nil && (found == nil || found.Disk != v.getDiskID()) {
+		err = fmt.Errorf("%s is absent or does not name disk %s", v.device.getPath(labelName), v.getDiskID())
+	}
+	return found, err
+}
+
 // checkWritable fails on a read-only mount. It modifies nothing.
 func (v *volume) checkWritable() error {
 	file, err := v.device.openWritable(classMaintenance, labelName)
@@ -99,12 +111,6 @@ func (v *volume) writeLabel(content label) error {
 	}
 	block := buffer.Copy(data)
 	defer block.Release()
-	if err := v.device.makeDirectory(classMaintenance); err != nil {
-		return err
-	}
-	if err := v.device.lockDirectory(); err != nil {
-		return err
-	}
 	if err := v.device.removeFile(classMaintenance, temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -48,7 +48,7 @@ func TestDrainedOrFailedDiskKeepsNoLockThatPreventsUnmounting(t *testing.T) {
 	store, err := openWithNewMetadata(t, 1, drained, failed, t.TempDir())
 	require.NoError(t, err)
 	waitForLockState := func(index int, isExpected bool) {
-		require.Eventually(t, func() bool { return (store.volumes[index].device.lock.Load() != nil) == isExpected }, time.Minute, 10*time.Millisecond)
+		require.Eventually(t, func() bool { return store.volumes[index].device.isBound() == isExpected }, time.Minute, 10*time.Millisecond)
 	}
 	foreignLabel, err := label{Version: formatVersion, Disk: 7, Node: 7, NodeName: "other"}.encode()
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package chunkstore
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
@@ -54,6 +53,13 @@ type maintenance struct {
 func (v *volume) runMaintenance() { v.runRounds(v.wakeup, (&maintenance{volume: v}).runRound) }
 
 func (m *maintenance) runRound(isCheckDue bool) (pause time.Duration, err error) {
+	defer m.unbindIfDrained()
+	if err := m.requireDirectory(); isResourceError(err) {
+		return 0, err
+	} else if err != nil {
+		// This has no effect on a volume that is out of service.
+		m.leaveService(err)
+	}
 	switch {
 	case isCheckDue && m.isInService.Load():
 		err = m.runChecks()
@@ -95,8 +101,10 @@ func (m *maintenance) runChecks() (err error) {
 		return nil
 	}
 	m.configureScheduler()
-	m.retireIdleWriters(func(segment *segment) bool { return segment.getRow().isEmpty() })
-	m.checkSegments()
+	m.retireIdleWriters(func(segment *segment) bool { return segment.getRow().isEmpty() || m.lacksOwner(segment) })
+	if err := m.addOwners(m.checkSegments()); err != nil {
+		return err
+	}
 	if m.catalog.getTotals(m.getDiskID()).quarantinedCount > 0 && !time.Now().Before(m.nextQuarantineRetry) {
 		m.nextQuarantineRetry = time.Now().Add(quarantineRetryInterval)
 		m.quarantineCursor, err = m.retryQuarantine(m.quarantineCursor)
@@ -104,23 +112,23 @@ func (m *maintenance) runChecks() (err error) {
 	return err
 }
 
-// checkDisk notices a disk that was emptied, replaced or unmounted, is read-only, fails every read or hangs.
+// checkDisk notices a disk that was emptied, replaced, unmounted or mounted over, is read-only, fails every read or hangs.
 func (m *maintenance) checkDisk() error {
 	if _, err := m.refreshUsage(classMaintenance); err != nil {
 		return err
 	}
-	found, err := m.readLabel()
+	found, err := m.checkLabel()
 	if err != nil {
 		return err
 	}
-	if found == nil || found.Disk != m.getDiskID() {
-		return fmt.Errorf("%s is absent or does not name disk %s", m.device.getPath(labelName), m.getDiskID())
+	if err := m.device.checkPath(); err != nil {
+		return err
 	}
-	return errors.Join(m.updateLock(), m.updateLabel(found))
+	return m.updateLabel(found)
 }
 
-// checkSegments checks the sizes of the next few files, and of all files if one of those is wrong.
-func (m *maintenance) checkSegments() {
+// checkSegments checks the sizes of the next few files, and of all files if one of those is wrong. It returns the former.
+func (m *maintenance) checkSegments() (checked []*segment) {
 	countDamaged := func(segments []*segment) (count int) {
 		for _, segment := range segments {
 			if m.isModifiable(segment) && m.checkSize(segment) != nil {
@@ -136,5 +144,6 @@ func (m *maintenance) checkSegments() {
 	if countDamaged(m.uncheckedSegments[:count]) > 0 {
 		countDamaged(m.catalog.listSegments(m.getDiskID()))
 	}
-	m.uncheckedSegments = m.uncheckedSegments[count:]
+	checked, m.uncheckedSegments = m.uncheckedSegments[:count], m.uncheckedSegments[count:]
+	return checked
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -37,6 +39,57 @@ func (v *volume) checkOwnership(found *label) error {
 	return nil
 }
 
+// inferLabel returns what the segment files say about the owner of a directory without an intact label. The result has
+// no disk ID, and has this node's ID only if the node may modify the directory. It refuses a disk as checkOwnership does.
+func (v *volume) inferLabel() (*label, error) {
+	files, err := v.listSegmentFiles()
+	if err != nil {
+		return nil, err
+	}
+	inferred, clusterMap := &label{NodeName: v.config.NodeName}, v.getMap()
+	ownIndex := slices.IndexFunc(files, func(file segmentName) bool {
+		return file.owner == makeOwner(file.owner.cluster, v.config.NodeName) && (clusterMap == nil || file.owner.cluster == clusterMap.ClusterID)
+	})
+	if ownIndex >= 0 {
+		inferred.Cluster = files[ownIndex].owner.cluster
+	} else if index := slices.IndexFunc(files, segmentName.hasOwner); index >= 0 {
+		return nil, fmt.Errorf("%w: %s has no intact label, and its segment %s was written under another node name or in another cluster; "+
+			"correct --name, --data-dir or --body-dir", ErrForeignDisk, v.device.directory, files[index])
+	}
+	isOwned, err := v.hasOwnedSegment(files)
+	// Below cluster.Version4 no file names an owner, and a wipe of a running node leaves segments without a label.
+	if isOwned || len(files) == 0 || clusterMap != nil && clusterMap.ClusterVersion < cluster.Version4 {
+		inferred.Node = v.config.Node
+	}
+	return inferred, err
+}
+
+// hasOwnedSegment reports whether the catalog has one of files from a disk that the node was allowed to modify.
+func (v *volume) hasOwnedSegment(files []segmentName) (bool, error) {
+	for _, file := range files {
+		if segment := v.catalog.getSegment(file.id); segment != nil {
+			if isUnowned, err := metastore.GetRow(v.config.Metadata, tableUnowned.makeNumericKey(uint64(segment.disk)), nil); err != nil || !isUnowned {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// recordOwnership keeps tableUnowned. It precedes the indexing of the disk in Pebble's log.
+func (v *volume) recordOwnership(isOwned bool) error {
+	key := tableUnowned.makeNumericKey(uint64(v.getDiskID()))
+	switch isListed, err := metastore.GetRow(v.config.Metadata, key, nil); {
+	case err != nil:
+		return err
+	case isListed && isOwned:
+		return v.config.Metadata.Delete(key, pebble.NoSync)
+	case !isListed && !isOwned && v.catalog.getTotals(v.getDiskID()).segmentCount == 0:
+		return v.config.Metadata.Set(key, nil, pebble.NoSync)
+	}
+	return nil
+}
+
 // checkAdoption returns nil if the node may modify a disk that checkOwnership accepts. That takes evidence that the
 // disk's bodies are of this cluster, because repair deletes those that the cluster does not reference.
 func (v *volume) checkAdoption(found *label) error {
@@ -45,12 +98,16 @@ func (v *volume) checkAdoption(found *label) error {
 		return nil
 	}
 	if found.Cluster == 0 {
-		if ids, err := v.listSegmentFiles(); err != nil || len(ids) == 0 {
+		if files, err := v.listSegmentFiles(); err != nil || len(files) == 0 {
 			return err
 		}
 	}
 	if clusterMap == nil {
 		return deviceError{errAwaitingMap}
+	}
+	if found.isInferred() {
+		return deviceError{errors.New("it only serves reads, because it has no intact label and its segments name no owner; " +
+			"restore its label, or empty it once the cluster is healed if no other cluster needs it")}
 	}
 	return deviceError{fmt.Errorf("it only serves reads, because it was written by node %s, which this cluster does not know; "+
 		"correct --data-dir, or remove it from --body-dir once the cluster is healed", found.Node)}

@@ -19,11 +19,13 @@ type testMaps struct {
 	mutex   sync.Mutex
 	current *cluster.Map
 	joined  chan struct{}
+	// version is that of the map that publish makes.
+	version uint32
 }
 
 // newTestMaps has no map if id is zero.
 func newTestMaps(id cluster.ID, nodes ...cluster.NodeID) *testMaps {
-	maps := &testMaps{joined: make(chan struct{})}
+	maps := &testMaps{version: cluster.Version4, joined: make(chan struct{})}
 	if id != 0 {
 		maps.publish(id, nodes...)
 	}
@@ -33,7 +35,7 @@ func newTestMaps(id cluster.ID, nodes ...cluster.NodeID) *testMaps {
 func (m *testMaps) publish(id cluster.ID, nodes ...cluster.NodeID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.current = &cluster.Map{ClusterID: id, Nodes: map[cluster.NodeID]*cluster.Node{}}
+	m.current = &cluster.Map{ClusterID: id, ClusterVersion: m.version, Nodes: map[cluster.NodeID]*cluster.Node{}}
 	for _, node := range nodes {
 		m.current.Nodes[node] = &cluster.Node{ID: node}
 	}
@@ -119,6 +121,9 @@ func TestNewIncarnationAdoptsItsDiskAsSoonAsItJoins(t *testing.T) {
 	for name, hasCluster := range map[string]bool{"current label": true, "label of an earlier release": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithOneDisk(t, func(f *fixture) {
+				if !hasCluster {
+					f.restartAtVersion3()
+				}
 				bodies := f.putBodies(3, 5000)
 				knownNodes := []cluster.NodeID{}
 				if !hasCluster {
@@ -190,13 +195,18 @@ func TestMetadataOfAnEarlierIncarnationAcceptsTheDisksOfALaterOne(t *testing.T) 
 
 // A running node creates segments in a directory that is being emptied, so a wipe can leave segments without a label.
 func TestWipedNodeUsesItsDiskWithSegmentsButNoLabel(t *testing.T) {
-	runWithOneDisk(t, func(f *fixture) {
-		bodies := f.putBodies(3, 5000)
-		require.NoError(f.t, f.Close())
-		f.bodyFiles.DeleteAll("/a/" + labelName)
-		f.restartAsNewIncarnation().publish(testCluster)
-		waitForMaintenance()
-		f.requireFirstDiskState(DiskActive)
-		f.requireStored(bodies...)
-	})
+	for _, version := range []uint32{cluster.Version3, cluster.Version4} {
+		runWithOneDisk(t, func(f *fixture) {
+			f.setClusterVersion(version)
+			bodies := f.putBodies(3, 5000)
+			require.NoError(f.t, f.Close())
+			f.bodyFiles.DeleteAll("/a/" + labelName)
+			maps := f.restartAsNewIncarnation()
+			maps.version = version
+			maps.publish(testCluster)
+			waitForMaintenance()
+			f.requireFirstDiskState(DiskActive)
+			f.requireStored(bodies...)
+		})
+	}
 }

@@ -128,7 +128,7 @@ func (v *volume) removeSegment(segment *segment) error {
 	if err := v.config.Metadata.Sync(); err != nil {
 		return err
 	}
-	err := v.device.removeFile(classMaintenance, segment.getName())
+	_, err := useSegmentFile(v, segment.id, func(name string) (struct{}, error) { return struct{}{}, v.device.removeFile(classMaintenance, name) })
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = v.device.syncDirectory(classMaintenance)
 	}

@@ -11,7 +11,16 @@ import (
 // recoverSegments makes the index agree with the disk. Unless the disk lost data or the metadata is new,
 // it lists the directory and reads the records that the index lacks. It leaves all but a sample of the sealed
 // segments to checkDeferredSegments. No writer may own a segment.
-func (v *volume) recoverSegments(isWritable bool) error {
+func (v *volume) recoverSegments(found *label, isWritable bool) error {
+	files, err := v.listOwnFiles(found)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if segment := v.catalog.getSegment(file.id); segment != nil && segment.disk == v.getDiskID() {
+			segment.setName(file)
+		}
+	}
 	var deferred []*segment
 	for index, segment := range v.catalog.listSegments(v.getDiskID()) {
 		if row := segment.getRow(); index >= segmentsPerCheck && row.IsSealed && row.End >= 0 {
@@ -24,7 +33,7 @@ func (v *volume) recoverSegments(isWritable bool) error {
 	if err := v.resolveDamage(); err != nil {
 		return err
 	}
-	if err := v.indexNewRecords(isWritable); err != nil {
+	if err := v.indexNewRecords(files, isWritable); err != nil {
 		return err
 	}
 	return v.resolveDamage()
@@ -66,22 +75,12 @@ func (v *volume) checkSegmentAge(segment *segment) error {
 	})
 }
 
-func (v *volume) listSegmentFiles() (ids []segmentID, err error) {
-	names, err := v.device.listFiles(classMaintenance)
-	for _, name := range names {
-		if id, isSegment := parseSegmentName(name); isSegment {
-			ids = append(ids, id)
-		}
-	}
-	return ids, err
-}
-
 // dropRelabeledSegments drops the rows that attribute files of this directory to a disk that is in no directory,
 // as after the loss of a label, so that the files are indexed again.
-func (v *volume) dropRelabeledSegments(ids []segmentID) error {
+func (v *volume) dropRelabeledSegments(files []segmentName) error {
 	var relabeled []*segment
-	for _, id := range ids {
-		if segment := v.catalog.getSegment(id); segment != nil && v.catalog.getOwner(segment.disk) == nil {
+	for _, name := range files {
+		if segment := v.catalog.getSegment(name.id); segment != nil && v.catalog.getOwner(segment.disk) == nil {
 			relabeled = append(relabeled, segment)
 		}
 	}
@@ -90,27 +89,27 @@ func (v *volume) dropRelabeledSegments(ids []segmentID) error {
 
 // indexNewRecords indexes the tails of open segments and all segments that have no row, and retires them.
 // After an error in one file it still indexes the others, so that their bodies can be read.
-func (v *volume) indexNewRecords(isWritable bool) (firstErr error) {
-	ids, err := v.listSegmentFiles()
+func (v *volume) indexNewRecords(files []segmentName, isWritable bool) (firstErr error) {
+	var err error
 	// After a process crash, a file may be visible although its directory entry is not durable.
-	if err == nil && isWritable {
+	if isWritable {
 		err = v.device.syncDirectory(classMaintenance)
 	}
 	if err == nil {
-		err = v.dropRelabeledSegments(ids)
+		err = v.dropRelabeledSegments(files)
 	}
 	if err != nil {
 		return err
 	}
 	// The footers in the queue would lack the records that are indexed now.
 	v.takeRetiredSegments()
-	for _, id := range ids {
+	for _, name := range files {
 		if err := v.lifetime.Err(); err != nil {
 			return err
 		}
-		segment := v.catalog.getSegment(id)
+		segment := v.catalog.getSegment(name.id)
 		if segment == nil {
-			segment = v.catalog.addSegment(id, v.getDiskID())
+			segment = v.catalog.addSegment(name, v.getDiskID(), false)
 		}
 		row := segment.getRow()
 		if segment.disk != v.getDiskID() || (row.IsSealed && !row.isEmpty()) {

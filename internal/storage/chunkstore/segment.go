@@ -2,15 +2,11 @@ package chunkstore
 
 import (
 	"errors"
-	"fmt"
 	"io"
-	"strconv"
-	"strings"
 	"sync/atomic"
 )
 
 const (
-	segmentSuffix = ".segment"
 	// maxSegmentBodyCount bounds the footer, and so the memory of an open segment.
 	maxSegmentBodyCount = 8192
 	// maxFooterSize bounds what recovery reads for the size that a footer block declares.
@@ -53,27 +49,18 @@ type segment struct {
 	disk DiskID
 	// row is replaced under catalog.transactionLock.
 	row atomic.Pointer[segmentRow]
+	// owner is that of the file's name. It is zero until the directory has been listed.
+	owner atomic.Pointer[owner]
 	// isActive means that a writer owns the segment.
 	isActive atomic.Bool
 }
 
 func (s *segment) getRow() segmentRow { return *s.row.Load() }
 
-func (s *segment) getName() string { return formatSegmentName(s.id) }
+// getName returns the name that the file was last known to have. See useSegmentFile.
+func (s *segment) getName() segmentName { return segmentName{*s.owner.Load(), s.id} }
 
-func formatSegmentName(id segmentID) string { return fmt.Sprintf("%016x%s", uint64(id), segmentSuffix) }
-
-// IsSegmentName reports whether a file with this name in a body directory holds bodies.
-func IsSegmentName(name string) bool {
-	_, isSegment := parseSegmentName(name)
-	return isSegment
-}
-
-func parseSegmentName(name string) (segmentID, bool) {
-	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)
-	id, err := strconv.ParseUint(digits, 16, 64)
-	return segmentID(id), hasSuffix && err == nil && digits == fmt.Sprintf("%016x", id)
-}
+func (s *segment) setName(name segmentName) { s.owner.Store(&name.owner) }
 
 func (s *segment) makeIndexRow(entry blockEntry) indexRow {
 	return indexRow{bodyKey{entry.space, entry.reference.ID}, IndexEntry{

@@ -11,8 +11,9 @@ import (
 
 // environment is what the parts of one Store share.
 type environment struct {
-	config  Config
-	metrics *metrics
+	config   Config
+	metrics  *metrics
+	detached detachedCalls
 	// lifetime is cancelled by Close.
 	lifetime context.Context
 	// tasks counts the running method calls and goroutines, except the calls of the file system.
@@ -74,7 +75,7 @@ func (s *Store) Close() error {
 	s.tasks.Wait()
 	for _, v := range s.volumes {
 		v.closeFiles()
-		v.device.unlockDirectory()
+		v.device.unbindDirectory()
 	}
 	return s.catalog.sync()
 }
@@ -97,15 +98,6 @@ func (s *Store) ListDisks() []DiskStatus {
 		statuses[index] = v.getStatus()
 	}
 	return statuses
-}
-
-// GetDiskSetID returns the sum of the random disk IDs. It outlasts restarts, and changes when a disk is added, removed,
-// replaced or emptied.
-func (s *Store) GetDiskSetID() (sum uint64) {
-	for _, v := range s.volumes {
-		sum += uint64(v.getDiskID())
-	}
-	return sum
 }
 
 // IsUsable reports whether some disk is neither failed nor draining. A full disk is usable.

@@ -135,7 +135,7 @@ func (v *volume) handleBadCopy(row indexRow, cause error) {
 // readCopy reads and hashes the copy that row names. It opens the file anew, so that it notices a removal.
 // The error is that of ctx, or wraps chunk.ErrCorrupt or chunk.ErrUnreadable.
 func (v *volume) readCopy(ctx context.Context, class Class, row indexRow) (body *buffer.Buffer, err error) {
-	file, err := v.device.openReadOnly(ctx, class, formatSegmentName(row.entry.segment))
+	file, err := v.openSegment(ctx, class, row.entry.segment)
 	if err == nil {
 		defer file.release()
 		body, err = readAndHash(ctx, class, file, row)

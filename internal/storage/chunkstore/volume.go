@@ -18,6 +18,8 @@ type volume struct {
 	device  *device
 	files   fileCache
 	wakeup  chan struct{}
+	// bindLock serializes the binding of the directory while the volume is in service. It is held across I/O.
+	bindLock chan struct{}
 	// diskID is set by catalog.claimDisk, and only while the volume is out of service.
 	diskID atomic.Uint64
 	// isInService is written under mutex.
@@ -48,14 +50,14 @@ type volume struct {
 }
 
 func newVolume(catalog *catalog, directory string) *volume {
-	device := newDevice(catalog.config.FileSystem, directory, catalog.metrics)
 	v := &volume{
-		environment: catalog.environment, catalog: catalog, device: device,
+		environment: catalog.environment, catalog: catalog, device: newDevice(catalog.environment, directory), bindLock: make(chan struct{}, 1),
 		files: fileCache{
-			device: device, capacity: maxCachedFileCount / len(catalog.config.Directories), files: map[*segment]cachedFile{},
+			capacity: maxCachedFileCount / len(catalog.config.Directories), files: map[*segment]cachedFile{},
 		},
 		wakeup: make(chan struct{}, 1), damagedSegments: map[*segment]struct{}{},
 	}
+	v.files.volume = v
 	for index, class := range [queueCount]Class{clientQueue: ClassClient, backgroundQueue: ClassRepair} {
 		for range writerCounts[index] {
 			v.queues[index].idleWriters = append(v.queues[index].idleWriters, &writer{volume: v, class: class})

@@ -134,7 +134,7 @@ func getHeaderCount(bodyCount int) int {
 // checkFile returns errSegmentDamaged if the file was removed, replaced or truncated, given the result of getSize.
 func (w *writer) checkFile(size int64, err error) error {
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && size != w.fileSize) {
-		return fmt.Errorf("%s: %w", w.volume.device.getPath(w.segment.getName()), errSegmentDamaged)
+		return fmt.Errorf("%s: %w", w.volume.device.getPath(w.segment.getName().String()), errSegmentDamaged)
 	}
 	return err
 }
@@ -191,13 +191,15 @@ func (w *writer) prepareSegment(size int64) error {
 }
 
 func (w *writer) createSegment() error {
-	v, id := w.volume, segmentID(generateID())
-	file, err := v.device.createFile(w.class, formatSegmentName(id))
+	v, name := w.volume, w.volume.makeSegmentName(segmentID(generateID()))
+	if err := v.requireDirectory(); err != nil {
+		return err
+	}
+	file, err := v.device.createFile(w.class, name.String())
 	if err != nil {
 		return err
 	}
-	w.segment, w.file = v.catalog.addSegment(id, v.getDiskID()), file
-	w.segment.isActive.Store(true)
+	w.segment, w.file = v.catalog.addSegment(name, v.getDiskID(), true), file
 	if err := v.device.syncDirectory(w.class); err != nil {
 		w.retireSegment()
 		return err
@@ -260,7 +262,7 @@ func (w *writer) indexBatch(entries []blockEntry, newestRecord, end int64) error
 		isAppendable := w.isAppendable()
 		w.volume.mutex.Unlock()
 		if !isAppendable {
-			t.recordError(fmt.Errorf("%s: %w", w.volume.device.getPath(w.segment.getName()), errSegmentDamaged))
+			t.recordError(fmt.Errorf("%s: %w", w.volume.device.getPath(w.segment.getName().String()), errSegmentDamaged))
 			return
 		}
 		segmentRow := t.editRow(w.segment)

@@ -10,13 +10,15 @@ var ErrNoSpace = errors.New("no space left on the volume")
 var ErrNotMounted = errors.New("not mounted")
 
 // FileSystem is safe for concurrent use. Errors for absent paths wrap fs.ErrNotExist.
-// A creation, rename or removal is durable after SyncDirectory of its directory.
 type FileSystem interface {
 	// MakeDirectory durably creates directory and its parents, if they are absent.
 	MakeDirectory(directory string) error
 	// List returns the sorted names in directory.
 	List(directory string) ([]string, error)
-	SyncDirectory(directory string) error
+	// OpenDirectory opens the directory that has path now.
+	OpenDirectory(path string) (Directory, error)
+	// GetDirectoryID identifies the directory that has path now.
+	GetDirectoryID(path string) (DirectoryID, error)
 	// GetUsage describes the volume that holds directory.
 	GetUsage(directory string) (Usage, error)
 	// GetRateLimits describes the device of Usage.DeviceNumber. It does not access that device.
@@ -25,14 +27,32 @@ type FileSystem interface {
 	MayShareDisk(deviceNumber, otherDeviceNumber uint64) bool
 	// Create opens a new file for reading and writing. It fails if path exists.
 	Create(path string) (File, error)
-	// Open opens an existing file for reading and writing.
-	Open(path string) (File, error)
-	// OpenReadOnly opens an existing file for reading, which also works on a read-only volume.
-	OpenReadOnly(path string) (File, error)
-	GetSize(path string) (int64, error)
-	// Rename atomically replaces newPath, which is in the same directory as oldPath.
-	Rename(oldPath, newPath string) error
 	Remove(path string) error
+}
+
+// DirectoryID differs between two directories that exist, or are open, at the same time.
+type DirectoryID struct{ DeviceNumber, Inode uint64 }
+
+// Directory stays the same directory when another one gets its path. It keeps its volume from being unmounted.
+// It is safe for concurrent use. A creation, rename or removal is durable after Sync.
+type Directory interface {
+	GetID() DirectoryID
+	// Lock excludes other processes until Close, or returns ErrLocked.
+	Lock() error
+	// List returns the sorted names.
+	List() ([]string, error)
+	Sync() error
+	// Create opens a new file for reading and writing. It fails if name exists.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	// OpenReadOnly opens an existing file for reading, which also works on a read-only volume.
+	OpenReadOnly(name string) (File, error)
+	GetSize(name string) (int64, error)
+	// Rename atomically replaces newName.
+	Rename(oldName, newName string) error
+	Remove(name string) error
+	Close() error
 }
 
 // Usage describes a volume.
@@ -64,7 +84,8 @@ type File interface {
 	FindData(offset int64) (int64, error)
 	// FindHole returns the first offset at or after offset that is in a hole or beyond the end of the file.
 	FindHole(offset int64) (int64, error)
-	// GetSize returns an error wrapping fs.ErrNotExist if the path no longer names this file.
+	// GetSize returns an error wrapping fs.ErrNotExist if its name no longer refers to this file. It requires
+	// that the Directory which opened the file is still open.
 	GetSize() (int64, error)
 	Close() error
 }

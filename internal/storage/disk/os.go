@@ -16,6 +16,8 @@ import (
 // maxVectorCount is IOV_MAX.
 const maxVectorCount = 1024
 
+const createFlags = unix.O_RDWR | unix.O_CREAT | unix.O_EXCL
+
 // OS is the FileSystem of the operating system.
 type OS struct{}
 
@@ -31,7 +33,11 @@ func (o OS) MakeDirectory(directory string) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
-	return o.SyncDirectory(parent)
+	opened, err := o.OpenDirectory(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Sync(), opened.Close())
 }
 
 // List implements FileSystem.
@@ -42,15 +48,6 @@ func (OS) List(directory string) ([]string, error) {
 		names[index] = entry.Name()
 	}
 	return names, err
-}
-
-// SyncDirectory implements FileSystem.
-func (OS) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // GetUsage implements FileSystem.
@@ -68,23 +65,16 @@ func (OS) GetUsage(directory string) (Usage, error) {
 
 // Create implements FileSystem.
 func (OS) Create(path string) (File, error) {
-	return openFile(path, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL)
+	var descriptor int
+	err := runSystemCall("open", path, func() (err error) {
+		descriptor, err = unix.Open(path, createFlags|unix.O_CLOEXEC, 0o640)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newFile(descriptor, path, func() (unix.Stat_t, error) { return statPath(path) })
 }
-
-// Open implements FileSystem.
-func (OS) Open(path string) (File, error) { return openFile(path, unix.O_RDWR) }
-
-// OpenReadOnly implements FileSystem.
-func (OS) OpenReadOnly(path string) (File, error) { return openFile(path, unix.O_RDONLY) }
-
-// GetSize implements FileSystem.
-func (OS) GetSize(path string) (int64, error) {
-	status, err := statPath(path)
-	return status.Size, err
-}
-
-// Rename implements FileSystem.
-func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 // Remove implements FileSystem.
 func (OS) Remove(path string) error { return os.Remove(path) }
@@ -113,19 +103,15 @@ type osFile struct {
 	descriptor int
 	path       string
 	inode      uint64
+	// statName describes the file that has this one's name now.
+	statName func() (unix.Stat_t, error)
 	// staging is nil unless the file uses direct I/O on a device.
 	staging *stagingArea
 }
 
-func openFile(path string, flags int) (File, error) {
-	file := &osFile{path: path}
-	err := runSystemCall("open", path, func() (err error) {
-		file.descriptor, err = unix.Open(path, flags|unix.O_CLOEXEC, 0o640)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
+// newFile closes descriptor after an error.
+func newFile(descriptor int, path string, statName func() (unix.Stat_t, error)) (File, error) {
+	file := &osFile{descriptor: descriptor, path: path, statName: statName}
 	var status unix.Stat_t
 	if err := runSystemCall("fstat", path, func() error { return unix.Fstat(file.descriptor, &status) }); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -216,7 +202,7 @@ func (f *osFile) seek(offset int64, whence int, resultAtEnd int64) (result int64
 }
 
 func (f *osFile) GetSize() (int64, error) {
-	status, err := statPath(f.path)
+	status, err := f.statName()
 	if err == nil && status.Ino != f.inode {
 		return 0, fmt.Errorf("%s has inode %d, expected %d: %w", f.path, status.Ino, f.inode, fs.ErrNotExist)
 	}

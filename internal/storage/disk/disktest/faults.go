@@ -1,6 +1,7 @@
 package disktest
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -20,12 +21,21 @@ func (f *FileSystem) CrashClone(seed uint64, unsyncedPercent int) *FileSystem {
 	defer f.mutex.Unlock()
 	clone := New()
 	clone.directories, clone.capacityBytes, clone.hasVolumePerDirectory = maps.Clone(f.directories), f.capacityBytes, f.hasVolumePerDirectory
+	clone.lastInode = f.lastInode
+	// Both entries of a renamed file share one outcome, because a rename is atomic.
+	isEntryDropped := map[*inode]bool{}
 	paths := maps.Clone(f.files)
 	maps.Copy(paths, f.durableFiles)
 	for _, path := range slices.Sorted(maps.Keys(paths)) {
 		node := f.files[path]
-		if node != f.durableFiles[path] && isDropped() {
-			node = f.durableFiles[path]
+		if durable := f.durableFiles[path]; node != durable {
+			changed := cmp.Or(node, durable)
+			if _, isDrawn := isEntryDropped[changed]; !isDrawn {
+				isEntryDropped[changed] = isDropped()
+			}
+			if isEntryDropped[changed] {
+				node = durable
+			}
 		}
 		if node == nil {
 			continue
@@ -89,7 +99,7 @@ func (f *FileSystem) DeleteAll(root string) {
 		return path == root || strings.HasPrefix(path, strings.TrimSuffix(root, "/")+"/")
 	}
 	f.withLock(func() {
-		maps.DeleteFunc(f.directories, func(path string, _ bool) bool { return isBelow(path) })
+		maps.DeleteFunc(f.directories, func(path string, _ uint64) bool { return isBelow(path) })
 		for _, files := range []map[string]*inode{f.files, f.durableFiles} {
 			maps.DeleteFunc(files, func(path string, _ *inode) bool { return isBelow(path) })
 		}

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -62,23 +63,27 @@ func RefuseWrites(prefix string) Injector {
 
 // FileSystem is one volume in memory. Clones share the contents of their blocks.
 type FileSystem struct {
-	mutex       sync.Mutex
-	directories map[string]bool
+	mutex sync.Mutex
+	// number is random, and directories maps each path to a positive inode number.
+	number, lastInode uint64
+	directories       map[string]uint64
+	mounts            map[string]*FileSystem
 	// files is the visible namespace, and durableFiles the one that SyncDirectory has saved.
-	files, durableFiles   map[string]*inode
-	capacityBytes         int64
-	hasVolumePerDirectory bool
-	injector              Injector
-	latency               time.Duration
-	openFileCount         int
-	model                 Model
-	rateLimits            disk.RateLimits
+	files, durableFiles               map[string]*inode
+	capacityBytes                     int64
+	hasVolumePerDirectory             bool
+	injector                          Injector
+	latency                           time.Duration
+	openFileCount, openDirectoryCount int
+	model                             Model
+	rateLimits                        disk.RateLimits
 }
 
 // New returns an empty volume of 8 GiB.
 func New() *FileSystem {
 	return &FileSystem{
-		directories: map[string]bool{}, files: map[string]*inode{}, durableFiles: map[string]*inode{},
+		number: rand.Uint64(), directories: map[string]uint64{}, mounts: map[string]*FileSystem{},
+		files: map[string]*inode{}, durableFiles: map[string]*inode{},
 		capacityBytes: defaultCapacityBytes,
 	}
 }
@@ -119,6 +124,12 @@ func (f *FileSystem) GetOpenFileCount() (count int) {
 	return count
 }
 
+// GetOpenDirectoryCount returns the number of directories that are not yet closed.
+func (f *FileSystem) GetOpenDirectoryCount() (count int) {
+	f.withLock(func() { count = f.openDirectoryCount })
+	return count
+}
+
 func (f *FileSystem) withLock(action func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -147,7 +158,7 @@ func (f *FileSystem) run(operation Operation, path string, action func() error) 
 
 func (f *FileSystem) runOnDirectory(operation Operation, directory string, action func(directory string) error) error {
 	return f.run(operation, directory, func() error {
-		if !f.directories[filepath.Clean(directory)] {
+		if f.directories[filepath.Clean(directory)] == 0 {
 			return fs.ErrNotExist
 		}
 		return action(filepath.Clean(directory))
@@ -176,9 +187,11 @@ func (f *FileSystem) getFreeBytes(directory string) int64 {
 
 // MakeDirectory implements disk.FileSystem.
 func (f *FileSystem) MakeDirectory(directory string) error {
+	f = f.resolve(directory)
 	return f.run(OpWrite, directory, func() error {
-		for path := filepath.Clean(directory); !f.directories[path]; path = filepath.Dir(path) {
-			f.directories[path] = true
+		for path := filepath.Clean(directory); f.directories[path] == 0; path = filepath.Dir(path) {
+			f.lastInode++
+			f.directories[path] = f.lastInode
 		}
 		return nil
 	})
@@ -197,7 +210,7 @@ func (f *FileSystem) List(directory string) (names []string, err error) {
 	return names, err
 }
 
-// SyncDirectory implements disk.FileSystem.
+// SyncDirectory is disk.Directory.Sync.
 func (f *FileSystem) SyncDirectory(directory string) error {
 	return f.runOnDirectory(OpSync, directory, func(directory string) error {
 		maps.DeleteFunc(f.durableFiles, func(path string, _ *inode) bool { return filepath.Dir(path) == directory })
@@ -212,6 +225,7 @@ func (f *FileSystem) SyncDirectory(directory string) error {
 
 // GetUsage implements disk.FileSystem.
 func (f *FileSystem) GetUsage(directory string) (usage disk.Usage, err error) {
+	f = f.resolve(directory)
 	err = f.runOnDirectory(OpInspect, directory, func(string) error {
 		usage = disk.Usage{CapacityBytes: f.capacityBytes, FreeBytes: f.getFreeBytes(filepath.Clean(directory))}
 		if f.hasVolumePerDirectory {
@@ -251,13 +265,13 @@ func (f *FileSystem) Create(path string) (created disk.File, err error) {
 	return created, err
 }
 
-// Open implements disk.FileSystem.
+// Open is that of disk.Directory, for a path.
 func (f *FileSystem) Open(path string) (opened disk.File, err error) {
 	err = f.runOnFile(OpOpenWritable, path, func(*inode) { opened = f.openInode(path, true) })
 	return opened, err
 }
 
-// OpenReadOnly implements disk.FileSystem.
+// OpenReadOnly is that of disk.Directory, for a path.
 func (f *FileSystem) OpenReadOnly(path string) (opened disk.File, err error) {
 	err = f.runOnFile(OpInspect, path, func(*inode) { opened = f.openInode(path, false) })
 	return opened, err
@@ -268,13 +282,13 @@ func (f *FileSystem) openInode(path string, isWritable bool) disk.File {
 	return &file{fileSystem: f, path: path, isWritable: isWritable, node: f.files[path]}
 }
 
-// GetSize implements disk.FileSystem.
+// GetSize is that of disk.Directory, for a path.
 func (f *FileSystem) GetSize(path string) (size int64, err error) {
 	err = f.runOnFile(OpInspect, path, func(node *inode) { size = node.size })
 	return size, err
 }
 
-// Rename implements disk.FileSystem.
+// Rename is that of disk.Directory, for a path.
 func (f *FileSystem) Rename(oldPath, newPath string) error {
 	return f.runOnFile(OpWrite, oldPath, func(node *inode) {
 		delete(f.files, oldPath)
