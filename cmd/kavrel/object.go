@@ -124,17 +124,18 @@ type writeOffCommand struct {
 	adminFlags
 	confirmFlags
 	objectArguments
-	DryRun bool `help:"Show what would be deleted and change nothing."`
+	DryRun     bool     `help:"Show what would be deleted and change nothing."`
+	IgnoreNode []string `placeholder:"NODE" help:"Give up any copy on these nodes if they do not answer. They must not be members of the shard."`
 }
 
 func (*writeOffCommand) Help() string {
-	return formatHelp("A shard with a lost chunk never counts as healed. This command gives the chunk up, after every replica has confirmed that it has no copy. "+
+	return formatHelp("A shard with a lost chunk never counts as healed. This command gives the chunk up, after every storage node has confirmed that it has no copy. "+
 		"It ignores object lock. In a versioned bucket, the previous version becomes current. "+
 		"If the chunk is less than five minutes old or belongs to an unfinished upload, uploads in progress in its shard may get a 503.", "kavrel object write-off photos 2026/cat.jpg")
 }
 
 func (c *writeOffCommand) Run(ctx context.Context, t *terminal) error {
-	request := adminapi.WriteOffRequest{Bucket: c.Bucket, Key: c.Key, IsDryRun: true}
+	request := adminapi.WriteOffRequest{Bucket: c.Bucket, Key: c.Key, IsDryRun: true, IgnoredNodes: c.IgnoreNode}
 	result, err := callWithProgress(ctx, t, &c.adminFlags, "Checking the copies", adminapi.WriteOff, request)
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (s *Server) inspectLostBucket(ctx context.Context, m *cluster.Map, shards [
 					return nil
 				}
 				query := &object.Query{Bucket: bucket.ID, IncludesBucketState: needsStates, List: &object.ListQuery{Kind: kind, Limit: 1}}
-				result, err := (&keyShard{shard, s, m, bucket}).runQuery(ctx, query)
+				result, err := (&keyShard{Group: shard, server: s, clusterMap: m, bucket: bucket}).runQuery(ctx, query)
 				if err != nil {
 					return err
 				}

@@ -10,7 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/repair/inspection"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/replica"
@@ -19,7 +19,7 @@ import (
 const (
 	maxDamageLimit = 100_000
 	// damagePageSize is the number of chunks for which ListDamage asks the other storage nodes at a time.
-	damagePageSize = 512
+	damagePageSize = inventory.PageSize
 )
 
 // ListDamage joins the missing sets of each shard's replicas to find the chunks with few copies. An unreadable copy counts.
@@ -40,16 +40,16 @@ func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest
 	namer := newChunkNamer(o.Map)
 	list := &adminapi.DamageList{Chunks: []adminapi.DamagedChunk{}, Shards: []adminapi.GroupStatus{}}
 	for _, shard := range o.ListGroups()[1:] {
-		holders, incompleteNodes := listHolders(shard)
-		if len(holders) <= request.MaxCopyCount {
+		exactNodes, incompleteNodes := listHolders(shard)
+		if len(exactNodes) <= request.MaxCopyCount {
 			list.Shards = append(list.Shards, shard.BuildStatus())
 		}
-		if list.IsTruncated || len(holders)-len(incompleteNodes) > request.MaxCopyCount {
+		if list.IsTruncated || len(exactNodes)-len(incompleteNodes) > request.MaxCopyCount {
 			continue
 		}
 		var page []missingChunk
 		flushPage := func() {
-			for index, copyCount := range s.countCopies(ctx, o.Map, shard, len(holders), page) {
+			for index, copyCount := range s.countCopies(ctx, o.Map, shard, len(exactNodes), page) {
 				if copyCount <= request.MaxCopyCount {
 					list.Chunks = append(list.Chunks, adminapi.DamagedChunk{ChunkName: namer.nameChunk(shard.ID, page[index].Damage), CopyCount: copyCount})
 				}
@@ -60,7 +60,7 @@ func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest
 			if err != nil {
 				return nil, err
 			}
-			if len(holders)-missing.nodeCount <= request.MaxCopyCount {
+			if len(exactNodes)-missing.nodeCount <= request.MaxCopyCount {
 				page = append(page, missing)
 			}
 			if len(page) == damagePageSize {
@@ -88,11 +88,11 @@ func (s *Server) countCopies(ctx context.Context, m *cluster.Map, shard *health.
 	for _, member := range shard.Membership.ListBodyTargets() {
 		targets = append(targets, member.Node())
 	}
-	otherCounts := repair.CountCopies(ctx, s.config.Endpoint, repair.ListOtherStorageNodes(m, targets), shard.ID, lostIDs)
+	others := holders.FindFormer(ctx, s.config.Endpoint, m, targets, &holders.Request{Shard: shard.ID, IDs: lostIDs})
 	for _, missing := range chunks {
 		count := holderCount - missing.nodeCount
 		if count == 0 {
-			count, otherCounts = otherCounts[0], otherCounts[1:]
+			count, others = len(others[0]), others[1:]
 		}
 		counts = append(counts, count)
 	}
@@ -100,16 +100,16 @@ func (s *Server) countCopies(ctx context.Context, m *cluster.Map, shard *health.
 }
 
 // listHolders returns the nodes whose missing set is exact, and those of them whose missing set may not be empty.
-func listHolders(shard *health.Group) (holders, incompleteNodes []cluster.NodeID) {
+func listHolders(shard *health.Group) (exactNodes, incompleteNodes []cluster.NodeID) {
 	for _, member := range shard.Membership.ListBodyTargets() {
 		if report := shard.GetReport(member); hasExactMissingSet(report) {
-			holders = append(holders, member.Node())
+			exactNodes = append(exactNodes, member.Node())
 			if !report.IsComplete {
 				incompleteNodes = append(incompleteNodes, member.Node())
 			}
 		}
 	}
-	return holders, incompleteNodes
+	return exactNodes, incompleteNodes
 }
 
 func hasExactMissingSet(report *replica.Report) bool {

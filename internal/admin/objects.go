@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
@@ -13,7 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
-	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
@@ -23,10 +24,12 @@ type keyShard struct {
 	server     *Server
 	clusterMap *cluster.Map
 	bucket     *cluster.Bucket
+	// isMapConfirmed means that the control leader had no newer map.
+	isMapConfirmed bool
 }
 
 func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*keyShard, error) {
-	m, _, err := s.observer.GetNewestMap(ctx)
+	m, isConfirmed, err := s.observer.GetNewestMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +37,7 @@ func (s *Server) observeKeyShard(ctx context.Context, bucketName, key string) (*
 	if err != nil {
 		return nil, err
 	}
-	return &keyShard{s.observer.ObserveGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket}, nil
+	return &keyShard{s.observer.ObserveGroup(ctx, m, m.LocateKey(bucket, key), nil), s, m, bucket, isConfirmed}, nil
 }
 
 func (k *keyShard) newNoLeaderError() error {
@@ -123,7 +126,7 @@ func (k *keyShard) addFormerCopies(ctx context.Context, ids []chunk.ID, statesBy
 	if !slices.ContainsFunc(statesByChunk, func(states []adminapi.CopyState) bool { return !slices.Contains(states, adminapi.CopyGood) }) {
 		return nil
 	}
-	nodes := repair.ListPossibleFormerHolders(k.clusterMap, k.ListNodes())
+	nodes := holders.ListCandidates(k.clusterMap, k.ListNodes())
 	formerStates := k.checkCopies(ctx, nodes, ids)
 	for nodeIndex, node := range nodes {
 		if slices.ContainsFunc(formerStates, func(states []adminapi.CopyState) bool { return states[nodeIndex] == adminapi.CopyGood }) {
@@ -136,8 +139,8 @@ func (k *keyShard) addFormerCopies(ctx context.Context, ids []chunk.ID, statesBy
 	return replicas
 }
 
-// WriteOff deletes each version and upload of a key that has a chunk without any copy. It first makes every member
-// of the shard and every running storage node confirm that, so it refuses while one of them is absent or cannot read its copy.
+// WriteOff deletes each version and upload of a key that has a chunk without any copy. It first makes every storage node
+// confirm that, so it refuses while one cannot read its copy, or is silent and not among request.IgnoredNodes.
 // If the key has a lost intent, it aborts only that.
 func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest) (*adminapi.WriteOffResult, error) {
 	shard, err := s.observeKeyShard(ctx, request.Bucket, request.Key)
@@ -150,7 +153,7 @@ func (s *Server) WriteOff(ctx context.Context, request *adminapi.WriteOffRequest
 	} else if result.HasInterruptedWrite {
 		return result, nil
 	}
-	owners, err := shard.findLostOwners(ctx, request.Key)
+	owners, err := shard.findLostOwners(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -193,32 +196,43 @@ func (k *keyShard) writeOffIntent(ctx context.Context, request *adminapi.WriteOf
 	return response.IsLost, nil
 }
 
-// listPossibleHolders returns the nodes that must answer even if they are down: the members, the hosts of the placement,
-// and the later incarnations of those that were wiped, which may have kept the bodies.
-func (k *keyShard) listPossibleHolders() []cluster.NodeID {
-	nodes := k.ListNodes()
-	for _, node := range slices.Concat(nodes, k.Placement.ListHosts()) {
-		if later := k.clusterMap.FindNode(health.GetNodeName(k.clusterMap, node)); later != nil && !later.IsGatewayOnly && !slices.Contains(nodes, later.ID) {
-			nodes = append(nodes, later.ID)
+// checkSilentNodes returns an error unless the operator has given up each of nodes whose state is unknown.
+// A member of the shard must answer or be removed.
+func (k *keyShard) checkSilentNodes(nodes []cluster.NodeID, states []adminapi.CopyState, ignoredNames []string) error {
+	var names []string
+	for index, node := range nodes {
+		switch name := health.GetNodeName(k.clusterMap, node); {
+		case states[index] != adminapi.CopyUnknown:
+		case slices.Contains(k.ListNodes(), node):
+			return newError(http.StatusConflict, "%[1]s does not answer and may have a copy; start it, or run `kavrel node remove --force %[1]s`", name)
+		case !slices.Contains(ignoredNames, name):
+			names = append(names, name)
 		}
 	}
-	return nodes
-}
-
-// isStopped reports whether node is unreachable and marked down.
-func (k *keyShard) isStopped(node cluster.NodeID) bool {
-	return k.clusterMap.Nodes[node].IsDown && k.server.config.Endpoint.IsSuspected(node)
+	if len(names) == 0 {
+		return nil
+	}
+	return newError(http.StatusConflict, "no answer from %s, which may have a copy from a former replica; start or reconnect each, or give up its copies with --ignore-node %s",
+		strings.Join(names, ", "), strings.Join(slices.Concat(ignoredNames, names), ","))
 }
 
 // findLostOwners starts from the leader's missing set, which must contain every lost chunk.
 // The other missing sets add the chunks whose only copy the leader cannot read, so that the error names that cause.
-func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []object.ChunkOwner, err error) {
+func (k *keyShard) findLostOwners(ctx context.Context, request *adminapi.WriteOffRequest) (owners []object.ChunkOwner, err error) {
 	if k.GetLeader() == 0 {
 		return nil, k.newNoLeaderError()
 	}
-	holders := k.listPossibleHolders()
-	otherNodes := repair.ListPossibleFormerHolders(k.clusterMap, holders)
-	nodes := slices.Concat(otherNodes, holders)
+	if !k.isMapConfirmed {
+		return nil, newError(http.StatusServiceUnavailable, "the control group has not confirmed the list of nodes that may have a copy; restore its majority first")
+	}
+	for _, name := range request.IgnoredNodes {
+		if _, err := findNode(k.clusterMap, name); err != nil {
+			return nil, err
+		}
+	}
+	members := k.ListNodes()
+	otherNodes := holders.ListCandidates(k.clusterMap, members)
+	nodes := slices.Concat(otherNodes, members)
 	_, incompleteNodes := listHolders(k.Group)
 	if leader := k.GetLeader().Node(); !slices.Contains(incompleteNodes, leader) {
 		incompleteNodes = append(incompleteNodes, leader)
@@ -227,23 +241,17 @@ func (k *keyShard) findLostOwners(ctx context.Context, key string) (owners []obj
 		if err != nil {
 			return nil, err
 		}
-		if missing.Key != key {
+		if missing.Key != request.Key {
 			continue
 		}
 		// A former voter deletes its copy once a member has fetched it, so the members are asked last.
 		ids := []chunk.ID{missing.ID}
-		states := slices.Concat(k.checkCopies(ctx, otherNodes, ids)[0], k.checkCopies(ctx, holders, ids)[0])
+		states := slices.Concat(k.checkCopies(ctx, otherNodes, ids)[0], k.checkCopies(ctx, members, ids)[0])
 		if slices.Contains(states, adminapi.CopyGood) {
 			continue
 		}
-		for index, node := range otherNodes {
-			if states[index] == adminapi.CopyUnknown && k.isStopped(node) {
-				states[index] = adminapi.CopyMissing
-			}
-		}
-		if index := slices.Index(states, adminapi.CopyUnknown); index >= 0 {
-			return nil, newError(http.StatusConflict, "%[1]s does not answer and may have a copy; start it, or run `kavrel node remove --force %[1]s`",
-				health.GetNodeName(k.clusterMap, nodes[index]))
+		if err := k.checkSilentNodes(nodes, states, request.IgnoredNodes); err != nil {
+			return nil, err
 		}
 		if index := slices.Index(states, adminapi.CopyUnreadable); index >= 0 {
 			return nil, newError(http.StatusConflict, "%[1]s may have a copy that it cannot read; make its disk readable (see `kavrel status`), "+

@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/inventory/inventorytest"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
@@ -98,14 +99,14 @@ func TestPassEndsIfNoSourceAnswersOrNoDiskTakesBodies(t *testing.T) {
 }
 
 func TestExactlyOneFetcherPrioritizesAChunkWithOneCopy(t *testing.T) {
-	holder, fetcher := &locateResponse{HasBody: []bool{true}}, &locateResponse{HasBody: []bool{false}, CanFetch: true}
+	holder, fetcher := &holders.Response{HasBody: []bool{true}}, &holders.Response{HasBody: []bool{false}, CanFetch: true}
 	for second := range uint64(4) {
-		id, responses := chunk.NewID(1, second*uint64(time.Second), 0), []*locateResponse{holder, fetcher}
+		id, responses := chunk.NewID(1, second*uint64(time.Second), 0), []*holders.Response{holder, fetcher}
 		require.ElementsMatch(t, []chunkLocation{{schedule.PriorityOneCopy, 1}, {schedule.PriorityTwoCopies, 1}}, []chunkLocation{
 			peerList{peers: []cluster.NodeID{1, 3}}.locateChunk(2, id, 0, responses), peerList{peers: []cluster.NodeID{1, 2}}.locateChunk(3, id, 0, responses),
 		})
 	}
 	list := peerList{peers: []cluster.NodeID{1, 2, 3}}
-	require.Equal(t, chunkLocation{schedule.PriorityTwoCopies, 0b101}, list.locateChunk(4, chunk.ID{}, 0, []*locateResponse{holder, fetcher, holder}))
-	require.Equal(t, chunkLocation{schedule.PriorityMove, 0b111}, list.locateChunk(4, chunk.ID{}, 0, []*locateResponse{holder, holder, holder}))
+	require.Equal(t, chunkLocation{schedule.PriorityTwoCopies, 0b101}, list.locateChunk(4, chunk.ID{}, 0, []*holders.Response{holder, fetcher, holder}))
+	require.Equal(t, chunkLocation{schedule.PriorityMove, 0b111}, list.locateChunk(4, chunk.ID{}, 0, []*holders.Response{holder, holder, holder}))
 }

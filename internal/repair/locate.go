@@ -2,24 +2,19 @@ package repair
 
 import (
 	"context"
-	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 )
 
 const (
-	// locateTimeout is how long a page waits for a peer's answer before it is fetched from the other peers.
-	locateTimeout = time.Second
 	// maxBatchBytes and maxBatchBodyCount bound one fetch, unless it has a single body.
 	maxBatchBytes     = 4 << 20
 	maxBatchBodyCount = 128
@@ -67,8 +62,8 @@ type chunkLocation struct {
 // planBatches asks the peers which of chunks they have, and groups the chunks by their risk and their holders.
 func (w *worker) planBatches(ctx context.Context, chunks []inventory.Body) (batches []*batch) {
 	s, list := w.service, w.listPeers()
-	request := &locateRequest{Shard: w.group.ID(), IDs: inventory.ListIDs(chunks)}
-	responses, hasAnswer := locateBodies(ctx, s.config.Endpoint, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
+	request := &holders.Request{Shard: w.group.ID(), IDs: inventory.ListIDs(chunks)}
+	responses, hasAnswer := holders.Locate(ctx, s.config.Endpoint, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
 	// A node whose peers are all silent is probably cut off, and would only dial the whole cluster.
 	if hasAnswer || len(list.peers) == 0 {
 		list.lastResorts = append(s.findFormerHolders(ctx, list, request, responses), list.lastResorts...)
@@ -87,80 +82,28 @@ func (w *worker) planBatches(ctx context.Context, chunks []inventory.Body) (batc
 	return batches
 }
 
-// locateBodies returns the response of each of nodes, and whether any answered. A node that does not answer has no body.
-func locateBodies(ctx context.Context, endpoint *peer.Endpoint, nodes []cluster.NodeID, request *locateRequest) ([]*locateResponse, bool) {
-	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
-	defer cancel()
-	var hasAnswer atomic.Bool
-	responses := async.Map(nodes, func(node cluster.NodeID) *locateResponse {
-		response, err := locateMethod.Call(ctx, endpoint, node, request)
-		if err != nil || len(response.HasBody) != len(request.IDs) {
-			return &locateResponse{HasBody: make([]bool, len(request.IDs))}
-		}
-		hasAnswer.Store(true)
-		return response
-	})
-	return responses, hasAnswer.Load()
-}
-
 // findFormerHolders returns the storage nodes outside list that have a body of request which none of peerResponses has.
-func (s *Service) findFormerHolders(ctx context.Context, list peerList, request *locateRequest, peerResponses []*locateResponse) (holders []cluster.NodeID) {
-	unlocated := &locateRequest{Shard: request.Shard}
+func (s *Service) findFormerHolders(ctx context.Context, list peerList, request *holders.Request, peerResponses []*holders.Response) []cluster.NodeID {
+	unlocated := &holders.Request{Shard: request.Shard}
 	for index, id := range request.IDs {
-		if !slices.ContainsFunc(peerResponses, func(response *locateResponse) bool { return response.HasBody[index] }) {
+		if !slices.ContainsFunc(peerResponses, func(response *holders.Response) bool { return response.HasBody[index] }) {
 			unlocated.IDs = append(unlocated.IDs, id)
 		}
 	}
 	clusterMap := s.config.Maps.GetMap()
-	if len(unlocated.IDs) == 0 || clusterMap == nil {
+	if clusterMap == nil {
 		return nil
 	}
-	nodes := ListOtherStorageNodes(clusterMap, slices.Concat(list.peers, list.lastResorts))
-	responses, _ := locateBodies(ctx, s.config.Endpoint, nodes, unlocated)
-	for index, response := range responses {
-		if slices.Contains(response.HasBody, true) {
-			holders = append(holders, nodes[index])
-		}
-	}
-	return holders
-}
-
-// ListOtherStorageNodes returns the nodes of ListPossibleFormerHolders that are not marked down.
-func ListOtherStorageNodes(clusterMap *cluster.Map, excluded []cluster.NodeID) []cluster.NodeID {
-	return slices.DeleteFunc(ListPossibleFormerHolders(clusterMap, excluded), func(node cluster.NodeID) bool { return clusterMap.Nodes[node].IsDown })
-}
-
-// ListPossibleFormerHolders returns the storage nodes outside excluded. Each may have kept the bodies of a former replica.
-// It includes those that are marked down, as a running node without a usable disk is.
-func ListPossibleFormerHolders(clusterMap *cluster.Map, excluded []cluster.NodeID) []cluster.NodeID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Nodes)), func(node cluster.NodeID) bool {
-		return clusterMap.Nodes[node].IsGatewayOnly || clusterMap.IsGone(node) || slices.Contains(excluded, node)
-	})
-}
-
-// CountCopies returns, for each of ids, the number of nodes that answer and have its body in their index.
-// ids must be in ascending order.
-func CountCopies(ctx context.Context, endpoint *peer.Endpoint, nodes []cluster.NodeID, shardID cluster.GroupID, ids []chunk.ID) (counts []int) {
-	for page := range slices.Chunk(ids, inventory.PageSize) {
-		responses, _ := locateBodies(ctx, endpoint, nodes, &locateRequest{Shard: shardID, IDs: page})
-		for index := range page {
-			count := 0
-			for _, response := range responses {
-				if response.HasBody[index] {
-					count++
-				}
-			}
-			counts = append(counts, count)
-		}
-	}
-	return counts
+	nodes := slices.Concat(holders.FindFormer(ctx, s.config.Endpoint, clusterMap, slices.Concat(list.peers, list.lastResorts), unlocated)...)
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // locateChunk evaluates the element at index of each peer's response.
 //
 // A chunk with one copy needs a second soon, but not a third. So the replicas that lack such chunks divide them,
 // in runs of about a second of uploads, and each gives PriorityOneCopy to its own part.
-func (l peerList) locateChunk(self cluster.NodeID, id chunk.ID, index int, responses []*locateResponse) (location chunkLocation) {
+func (l peerList) locateChunk(self cluster.NodeID, id chunk.ID, index int, responses []*holders.Response) (location chunkLocation) {
 	fetcherCount, ownRank := uint64(1), uint64(0)
 	for peerIndex, response := range responses {
 		if response.HasBody[index] {

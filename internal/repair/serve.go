@@ -10,7 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
-	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
@@ -23,9 +23,8 @@ const (
 )
 
 var (
-	fetchMethod  = peer.Method[fetchRequest, fetchResponse]{Name: "repair.fetch", Class: transport.ClassRepair}
-	locateMethod = peer.Method[locateRequest, locateResponse]{Name: "repair.locate", Class: transport.ClassMetadata}
-	probeMethod  = peer.Method[schedule.Pace, schedule.ProbeResponse]{Name: "repair.probe", Class: transport.ClassMetadata}
+	fetchMethod = peer.Method[fetchRequest, fetchResponse]{Name: "repair.fetch", Class: transport.ClassRepair}
+	probeMethod = peer.Method[schedule.Pace, schedule.ProbeResponse]{Name: "repair.probe", Class: transport.ClassMetadata}
 )
 
 // Field 3 of fetchRequest and fields 1 and 2 of fetchResponse are retired.
@@ -45,19 +44,6 @@ type fetchResponse struct {
 	ReadError     string     `cbor:"4,keyasint,omitempty"`
 }
 
-type locateRequest struct {
-	Shard cluster.GroupID `cbor:"1,keyasint,omitempty"`
-	// IDs are in ascending order.
-	IDs []chunk.ID `cbor:"2,keyasint,omitempty"`
-}
-
-type locateResponse struct {
-	// HasBody has one element per requested ID.
-	HasBody []bool `cbor:"1,keyasint,omitempty"`
-	// CanFetch means that the node will fetch the bodies that it lacks.
-	CanFetch bool `cbor:"2,keyasint,omitempty"`
-}
-
 // getDiskClass returns the class of a job's reads at the source and of its writes at the receiver.
 func getDiskClass(priority schedule.Priority) chunkstore.Class {
 	switch priority {
@@ -70,13 +56,12 @@ func getDiskClass(priority schedule.Priority) chunkstore.Class {
 	}
 }
 
-func (s *Service) handleLocate(_ context.Context, _ cluster.NodeID, request *locateRequest) (*locateResponse, error) {
-	if len(request.IDs) > inventory.PageSize {
-		return nil, fmt.Errorf("locate request of %d bodies exceeds the limit of %d", len(request.IDs), inventory.PageSize)
+func (s *Service) handleLocate(_ context.Context, _ cluster.NodeID, request *holders.Request) (*holders.Response, error) {
+	response, err := holders.BuildResponse(s.store.GetShard(request.Shard), request.IDs)
+	if w := s.getWorker(request.Shard); w != nil && err == nil {
+		response.CanFetch = w.canFetch()
 	}
-	hasBody, err := s.store.Bodies.HasCountedBodies(chunkstore.GetShardSpace(request.Shard), request.IDs)
-	w := s.getWorker(request.Shard)
-	return &locateResponse{HasBody: hasBody, CanFetch: w != nil && w.canFetch()}, err
+	return response, err
 }
 
 func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, pace *schedule.Pace) (*schedule.ProbeResponse, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/kavrel/kavrel/internal/repair/background"
 	"github.com/kavrel/kavrel/internal/repair/bodyscrub"
 	"github.com/kavrel/kavrel/internal/repair/deletion"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/repair/inspection"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/load"
@@ -133,7 +134,7 @@ func (s *Service) Start(host *multiraft.Host) {
 
 func (s *Service) registerPeerMethods() {
 	fetchMethod.HandleWithBodies(s.config.Endpoint, s.handleFetch)
-	locateMethod.Handle(s.config.Endpoint, s.handleLocate)
+	holders.Method.Handle(s.config.Endpoint, s.handleLocate)
 	probeMethod.Handle(s.config.Endpoint, s.handleProbe)
 	shardrpc.ReportBadBody.Handle(s.config.Endpoint, s.Inspector.HandleBadBodyReport)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 )
@@ -219,8 +220,8 @@ func (w *worker) fetchOne(id chunk.ID) error {
 	}
 	list := w.listPeers()
 	if b := fetchFrom(list); len(b.chunks) > 0 && b.hasAnswer && b.storeError == nil {
-		if holders := w.service.findFormerHolders(w.ctx, list, &locateRequest{Shard: w.group.ID(), IDs: []chunk.ID{id}}, nil); len(holders) > 0 {
-			fetchFrom(peerList{peers: holders})
+		if nodes := w.service.findFormerHolders(w.ctx, list, &holders.Request{Shard: w.group.ID(), IDs: []chunk.ID{id}}, nil); len(nodes) > 0 {
+			fetchFrom(peerList{peers: nodes})
 		}
 	}
 	return nil

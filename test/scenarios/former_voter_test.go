@@ -133,7 +133,7 @@ func TestWriteOffAsksAFormerVoterThatIsMarkedDown(t *testing.T) {
 				former, voters := f.replaceVoterAndLoseBodies(3)
 				f.startMachines(voters...)
 				f.requireNotHealed(voters[0], time.Minute)
-				request := adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0), IsDryRun: true}
+				request := adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0), IsDryRun: true, IgnoredNodes: []string{former.Name}}
 				requireAdminCall(t, voters[0], adminapi.WriteOff, request)
 
 				setBodyInjector(former, test.injector)
@@ -151,8 +151,8 @@ func TestWriteOffAsksAFormerVoterThatIsMarkedDown(t *testing.T) {
 	}
 }
 
-// A node without a control leader cannot tell stopped nodes from a partition that hides a former voter.
-func TestWriteOffWithoutAControlLeaderWaitsForSilentNonMembers(t *testing.T) {
+// A map that no control leader confirms may lack a node.
+func TestWriteOffWaitsForAControlLeader(t *testing.T) {
 	runScenario(t, simcluster.Config{NodeCount: 9}, func(t *testing.T, f *fixture) {
 		f.waitForLeader(onlyShard)
 		voters := f.listVoters(onlyShard)
@@ -171,11 +171,66 @@ func TestWriteOffWithoutAControlLeaderWaitsForSilentNonMembers(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 		request := adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0)}
+		for _, m := range nonMembers {
+			request.IgnoredNodes = append(request.IgnoredNodes, m.Name)
+		}
 		_, err := simcluster.CallAdmin(t.Context(), voters[0], adminapi.WriteOff, &request)
-		require.ErrorContains(t, err, "does not answer and may have a copy")
+		require.ErrorContains(t, err, "has not confirmed the list of nodes")
 
 		f.startMachines(nonMembers...)
 		time.Sleep(15 * time.Second)
 		requireAdminCall(t, voters[0], adminapi.WriteOff, request)
+	})
+}
+
+func TestBodiesAreFetchedFromAFormerVotersReadOnlyDisk(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		former, voters := f.replaceVoterAndLoseBodies(3)
+		setBodyInjector(former, disktest.RefuseWrites(simcluster.GetBodyDirectory(0)))
+		f.startMachines(append(voters, former)...)
+		f.waitUntil("every voter has the bodies", healTimeout, func() bool {
+			return !slices.ContainsFunc(voters, func(m *machine) bool { return len(f.listBodies(m)) < 3 })
+		})
+		require.Empty(t, requireAdminCall(t, voters[0], adminapi.ListDamage, adminapi.DamageRequest{Limit: 10}).Chunks)
+		f.requireObjects(voters...)
+	})
+}
+
+func TestCopiesOnAFormerVotersUnmountedDiskAreNotLost(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		former, voters := f.replaceVoterAndLoseBodies(3)
+		failBodyOperations(former, disk.ErrNotMounted)
+		f.startMachines(append(voters, former)...)
+		require.NoError(t, f.WaitForStatus(time.Minute, hasProblem("chunks_unreadable")))
+		require.NotEqual(t, adminapi.HealthLost, requireAdminCall(t, voters[0], adminapi.GetStatus, adminapi.Empty{}).Health)
+		require.Empty(t, requireAdminCall(t, voters[0], adminapi.ListDamage, adminapi.DamageRequest{Limit: 10}).Chunks)
+		former.SetInjector(nil)
+		f.requireHealed()
+	})
+}
+
+func TestFormerVoterBehindAPartitionIsGivenUpOnlyByName(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		former, voters := f.replaceVoterAndLoseBodies(3)
+		f.Network.Isolate(former.Name)
+		f.startMachines(append(voters, former)...)
+		f.requireNotHealed(voters[0], time.Minute)
+		require.True(t, voters[0].GetNode().Control.GetMap().FindNode(former.Name).IsDown)
+		writeOff := func(ignoredNodes ...string) error {
+			_, err := simcluster.CallAdmin(t.Context(), voters[0], adminapi.WriteOff, &adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0), IgnoredNodes: ignoredNodes})
+			return err
+		}
+		require.ErrorContains(t, writeOff(), "--ignore-node "+former.Name)
+		require.ErrorContains(t, writeOff(former.Name, "mistyped"), "mistyped")
+
+		requireAdminCall(t, voters[0], adminapi.SetDraining, adminapi.NodeFlagRequest{Node: former.Name, IsSet: true})
+		require.False(t, requireAdminCall(t, voters[0], adminapi.GetDrainProgress, adminapi.NodeRequest{Node: former.Name}).IsSafeToRemove)
+		_, err := simcluster.CallAdmin(t.Context(), voters[0], adminapi.RemoveNode, &adminapi.RemoveRequest{Node: former.Name})
+		require.ErrorContains(t, err, "last copies")
+
+		require.NoError(t, writeOff(former.Name))
+		f.objects[formatKey(0)] = nil
+		f.Network.Reconnect(former.Name)
+		f.requireHealed()
 	})
 }

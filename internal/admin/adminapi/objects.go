@@ -167,6 +167,8 @@ type WriteOffRequest struct {
 	Bucket   string `json:"bucket"`
 	Key      string `json:"key"`
 	IsDryRun bool   `json:"dry_run"`
+	// IgnoredNodes names nodes outside the shard whose copies are given up if they do not answer.
+	IgnoredNodes []string `json:"ignored_nodes,omitempty"`
 }
 
 // WriteOffResult lists what WriteOff deleted, or would delete.

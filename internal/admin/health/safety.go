@@ -6,6 +6,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/repair/holders"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
@@ -117,15 +118,14 @@ func (o *Observation) CheckLastCopies(node cluster.NodeID) error {
 	return nil
 }
 
-// mayHaveBodies is false for a node that is down, because nothing records which replicas it once had.
+// mayHaveBodies is false only if node is no candidate, or has reported an index that covers all its disks and lacks shard.
 func (o *Observation) mayHaveBodies(node cluster.NodeID, shard cluster.GroupID) bool {
-	switch report, record := o.Reports[node], o.Map.Nodes[node]; {
-	case report == nil:
-		return record != nil && !record.IsDown && !record.IsGatewayOnly && !o.IsGone(node)
-	case len(report.BodyShards) == 0:
-		// Before cluster.Version3, a node reports only the number of its bodies.
-		return slices.ContainsFunc(report.Disks, func(disk adminapi.DiskStatus) bool { return disk.BodyCount > 0 })
-	default:
-		return slices.Contains(report.BodyShards, shard)
+	report := o.Reports[node]
+	if report == nil {
+		return holders.IsCandidate(o.Map, node) && !o.IsGone(node)
 	}
+	// A disk that is out of service may never have been indexed. BodyShards is also empty if the index could not be read.
+	return slices.Contains(report.BodyShards, shard) || slices.ContainsFunc(report.Disks, func(disk adminapi.DiskStatus) bool {
+		return !disk.IsInService || disk.BodyCount > 0 && len(report.BodyShards) == 0
+	})
 }

@@ -46,11 +46,11 @@ func TestStopAndRemovalCountTheSameVoters(t *testing.T) {
 	}
 }
 
-func TestOnlyARunningHolderOfAnIncompleteShardIsKept(t *testing.T) {
+func TestPossibleHolderOfAnIncompleteShardIsKept(t *testing.T) {
 	const node = 4
 	storeBodies := func(shards ...cluster.GroupID) func(fixture) {
 		return func(f fixture) {
-			f.Reports[node].BodyShards, f.Reports[node].Disks = shards, []adminapi.DiskStatus{{BodyCount: 1}}
+			f.Reports[node].BodyShards, f.Reports[node].Disks = shards, []adminapi.DiskStatus{{IsInService: true, BodyCount: 1}}
 		}
 	}
 	for name, test := range map[string]struct {
@@ -65,7 +65,8 @@ func TestOnlyARunningHolderOfAnIncompleteShardIsKept(t *testing.T) {
 		"down": {func(f fixture) {
 			f.silence(context.DeadlineExceeded, node)
 			f.Map.Nodes[node].IsDown = true
-		}, false},
+		}, true},
+		"disk out of service": {func(f fixture) { f.Reports[node].Disks = []adminapi.DiskStatus{{}} }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(7, 1)
@@ -75,5 +76,20 @@ func TestOnlyARunningHolderOfAnIncompleteShardIsKept(t *testing.T) {
 			f.modify(loseBodies, 1, 2, 3)
 			require.Equal(t, test.isRefused, f.CheckRemoval(node) != nil)
 		})
+	}
+}
+
+func TestVoterWithAnUncertainBacklogDoesNotReplaceTheLastCopies(t *testing.T) {
+	for name, change := range map[string]func(*replica.Report){
+		"scan":              func(r *replica.Report) { r.Backlog.IsScanRequired = true },
+		"unverified bodies": func(r *replica.Report) { r.Backlog.HasUnverifiedBodies = true },
+		"damaged file":      func(r *replica.Report) { r.Backlog.HasUncountedLoss = true },
+		"untrusted state":   func(r *replica.Report) { r.IsUntrusted = true },
+	} {
+		f := newFixture(7, 1)
+		f.modify(loseQuorum, 1, 2, 3)
+		require.NoError(t, f.CheckLastCopies(1))
+		f.modify(change, 2, 3)
+		require.ErrorContains(t, f.CheckLastCopies(1), "last copies", name)
 	}
 }
