@@ -17,7 +17,7 @@ stayed, and the recovery returned 1,500, 1,500 and 1,437 keys. Each run damages 
 
 **Cost and limits.** One sync for each quarantined replica. If 1d27b62 repeats a salvage that was killed between the move and the rename, the replica is saved twice.
 
-A kill just after the rename leaves all hard links of a linked salvage in `metadata.suspect-*`, as those runs showed. Later starts do not read that directory, and a recovery
-reads it only for an earlier incarnation, for which it is a complete database. Its tables keep their space, at most the size of the metadata, until the operator deletes it.
+A kill just after the rename left all hard links of a linked salvage in `metadata.suspect-*`, as those runs showed. The new database now names its source and the damaged tables in
+the file `linked-source`, and each start finishes the deletion. In the source, that list could outlast a discarded salvage and later empty an intact directory.
 
 **Test.** `TestReturnToThePreviousReleaseKeepsTheQuarantineFileOfAnInterruptedSalvage`.

@@ -60,9 +60,10 @@ func (n *Node) replaceMetadata(cause error) error {
 		return n.quarantineMetadata(cause)
 	}
 	if n.checkSpaceForTwoCopies(n.getDataPath(metadataDirectoryName)) != nil {
-		damagedNames, err := n.salvageMetadataWithLinks()
+		name := generateQuarantinedDirectoryName()
+		err := n.salvageMetadataWithLinks(name)
 		if err == nil {
-			return n.quarantineDamagedTables(damagedNames, cause)
+			return n.quarantineMetadataAs(name, cause)
 		}
 		n.config.Logger.Warn("could not salvage the metadata by hard links", "error", err)
 	}
@@ -114,38 +115,17 @@ func (n *Node) discardSalvage() error {
 		multiraft.RemoveMovedQuarantineFiles(fileSystem, n.getDataPath(metadataDirectoryName)))
 }
 
-// salvageMetadataWithLinks is salvageMetadata for a volume without space for a copy. It returns the names of the
-// tables that the new database lacks.
-func (n *Node) salvageMetadataWithLinks() (damagedNames []string, err error) {
+// salvageMetadataWithLinks is salvageMetadata for a volume without space for a copy. The caller renames the
+// source to quarantinedName.
+func (n *Node) salvageMetadataWithLinks(quarantinedName string) error {
 	directory := n.getDataPath(unfinishedDatabaseName)
 	n.config.Logger.Warn("the metadata is corrupt, and a copy may not fit; linking its intact tables", "directory", directory)
 	destination, result, err := metastore.SalvageWithLinks(n.makeMetadataConfig(metadataDirectoryName), directory)
 	if err == nil {
-		damagedNames, err = result.DamagedTableNames, errors.Join(n.discardDamagedState(destination, result), destination.Close())
+		err = errors.Join(n.discardDamagedState(destination, result), destination.Close(),
+			n.writeLinkedSource(linkedSource{DirectoryName: quarantinedName, DamagedNames: result.DamagedTableNames}))
 	}
-	return damagedNames, n.finishSalvage(err)
-}
-
-// quarantineDamagedTables quarantines the source of salvageMetadataWithLinks without the files that it shares with
-// the new database, whose compactions could otherwise free no space.
-func (n *Node) quarantineDamagedTables(damagedNames []string, cause error) error {
-	fileSystem, directoryName := n.environment.MetadataFileSystem, generateQuarantinedDirectoryName()
-	if err := n.quarantineMetadataAs(directoryName, cause); err != nil {
-		return err
-	}
-	directory := n.getDataPath(directoryName)
-	names, err := fileSystem.List(directory)
-	// The new database and the quarantine files have every readable row, so a recovery must not look for replicas here.
-	err = errors.Join(err, multiraft.WriteFormerRecord(fileSystem, directory))
-	for _, name := range names {
-		if _, scanErr := fmt.Sscanf(name, identityFileFormat, new(uint64)); scanErr != nil && !slices.Contains(damagedNames, name) {
-			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(directory, name)))
-		}
-	}
-	if err != nil {
-		n.config.Logger.Warn("could not delete the salvaged files of quarantined metadata", "directory", directory, "error", err)
-	}
-	return nil
+	return n.finishSalvage(err)
 }
 
 func (n *Node) copyIntactState(destination *metastore.Store) error {
@@ -207,6 +187,9 @@ func (n *Node) installSalvagedMetadata() error {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if err := n.unlinkSalvagedFiles(); err != nil {
+		n.config.Logger.Warn("could not delete the salvaged files of quarantined metadata", "error", err)
 	}
 	return n.discardSalvage()
 }

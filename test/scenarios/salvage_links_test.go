@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -10,11 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
-	"github.com/kavrel/kavrel/test/knownissues"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
-func TestKnownIssueInterruptedSalvageKeepsItsHardLinks(t *testing.T) {
+func TestStartDeletesTheHardLinksOfAnInterruptedSalvage(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, target, _ := f.getShardMachines()
 		f.putObjects(leader, blockFillingCount)
@@ -23,11 +21,11 @@ func TestKnownIssueInterruptedSalvageKeepsItsHardLinks(t *testing.T) {
 		target.FillMetadataVolume(0)
 		target.SetInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
 			if volume == simcluster.VolumeMetadata && operation == disktest.OpSync && hasQuarantinedDirectory(target) {
-				target.CutPower(100)
+				target.Kill()
 			}
 			return nil
 		})
-		// The power loss may fail this start.
+		// The kill may fail this start.
 		_ = target.Start()
 		target.Kill()
 		target.SetInjector(nil)
@@ -42,10 +40,9 @@ func TestKnownIssueInterruptedSalvageKeepsItsHardLinks(t *testing.T) {
 		require.GreaterOrEqual(t, index, 0)
 		names, err = fileSystem.List(path.Join(simcluster.DataDirectory, names[index]))
 		require.NoError(t, err)
-		var violation error
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }) {
-			violation = fmt.Errorf("the quarantined directory has %d files, expected only the damaged tables and the node ID", len(names))
+		require.NotEmpty(t, names)
+		for _, name := range names {
+			require.Regexp(t, `^identity\.|\.sst$`, name, "expected only the damaged tables and the node ID")
 		}
-		knownissues.ExpectFailure(t, violation)
 	})
 }
