@@ -142,7 +142,7 @@ type LifecycleRule struct {
 	// IsEmptyFilterConfirmed means that the client asked for the whole bucket.
 	IsEmptyFilterConfirmed bool `cbor:"30,keyasint,omitempty"`
 	// Form needs Version4.
-	Form LifecycleRuleForm `cbor:"180,keyasint,omitempty" since:"4"`
+	Form LifecycleRuleForm `cbor:"180,keyasint,omitempty"`
 }
 
 // LifecycleRuleForm has a bit for each input without effect that came with a rule. A client that compares
