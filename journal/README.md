@@ -53,6 +53,8 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [operations](operations.md) | faults found by following the manual |
 | | [clocks](clocks.md), [bucket-settings](bucket-settings.md) | the time of a shard, and when a setting is in force |
 | | [startup-check](startup-check.md) | lineages, tokens and a model of them |
+| | [copy-detection](copy-detection.md) | a file that names its birth time exposes a restore from files |
+| | [unproven-entries](unproven-entries.md) | a former replica keeps the entries that it cannot prove, and waits for no peer |
 | | [metadata-scrub](metadata-scrub.md), [metadata-salvage](metadata-salvage.md) | finding and containing rot and divergence in metadata |
 | | [upgrades](upgrades.md) | how a cluster version starts |
 | | [obsolete-versions](obsolete-versions.md) | the data of versions 1 and 2 opens after a stop of all nodes, and nothing serves at them |

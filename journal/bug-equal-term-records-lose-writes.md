@@ -41,6 +41,8 @@ each fail without one condition of the fix.
 
 ## What remains
 
+The waits are gone, and both writes below are now [kept as unproven entries](unproven-entries.md).
+
 An independent test of that fix found two cases that it misses. In both, three restored voters acknowledge one PUT and are killed before they have durably applied it,
 and one is wiped. They start one by one after the later voters. The object gets 404, nothing stops, and `status` says `HEALED`. The code before that fix lost it too.
 

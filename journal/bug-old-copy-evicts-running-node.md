@@ -24,6 +24,8 @@ A first attempt stopped no process for an unpinned holder. A copy that knew only
 
 ## Cost and limit
 
+A copy from files is now [detected](copy-detection.md#a-copy-that-evicted-the-running-node), so this limit holds only for a volume snapshot.
+
 After a move, every peer that met the previous process refuses the new one until a probe of the old address has failed.
 One refusal still stops a process. So a current member of a group can evict a node that it cannot reach when the copy starts, even if other members reach it.
 To the member, the copy is the node's successor, and may have passed its check in some group. The member can admit the node again only with a

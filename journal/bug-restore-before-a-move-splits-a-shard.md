@@ -69,6 +69,8 @@ The script of the first bug passed in three of three runs.
 
 ## What remains
 
+[Unproven entries](unproven-entries.md) have since replaced the waits, and keep these writes, except the last minute of a memory image.
+
 Below cluster version 3, nothing is compared. From it on, the earlier history can still be destroyed in these cases:
 
 - The later history includes a `cluster recover` of that shard. The restored voters then look like those that the recovery has discarded, which must not stop it.
