@@ -25,8 +25,7 @@ The deletion is written only if a row exists, because it would make the first sn
 
 ## Cost and limits
 
-A creation takes three more seeks. Undamaged orphaned rows keep their space until the node gets a replica of that group again, as
-`multiraft.TestKnownIssueOrphanedSnapshotKeepsItsSpace` shows.
+A creation takes three more seeks. A start deletes the orphaned rows of every group, with one seek for each group: `multiraft.TestStartDeletesAnOrphanedSnapshot`.
 
 ## Wrong guesses
 

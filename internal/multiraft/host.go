@@ -179,6 +179,9 @@ func (h *Host) load() error {
 	if err := h.loadHolders(); err != nil {
 		return err
 	}
+	if err := deleteAllOrphanedRows(h.config.Metadata, ids); err != nil {
+		return fmt.Errorf("delete orphaned rows: %w", err)
+	}
 	if err := h.resetSnapshotDirectory(); err != nil {
 		return err
 	}

@@ -3,12 +3,30 @@ package multiraft
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
+
+// deleteAllOrphanedRows calls deleteOrphanedRows for each group that has state rows and is not among storedGroups.
+// It takes one seek for each group.
+func deleteAllOrphanedRows(store *metastore.Store, storedGroups []cluster.GroupID) error {
+	iterator, err := metastore.NewPrefixIterator(store, []byte{byte(metastore.SpaceState)})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; {
+		group := metastore.ParseGroup(iterator.Key())
+		if !slices.Contains(storedGroups, group) {
+			err = deleteOrphanedRows(store, group)
+		}
+		isValid = iterator.SeekGE(metastore.GetPrefixEnd(metastore.SpaceState.MakeGroupKey(group)))
+	}
+	return errors.Join(err, iterator.Close())
+}
 
 // deleteOrphanedRows deletes every row of group except its tombstone. The node has no replica of group.
 //

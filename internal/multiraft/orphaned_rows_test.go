@@ -91,6 +91,18 @@ func TestBootstrapDoesNotMergeItsStateWithAnOrphanedSnapshot(t *testing.T) {
 	})
 }
 
+func TestStartDeletesAnOrphanedSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newClusterWithOrphanedSnapshot(t)
+		require.NoError(t, c.changeMembership(func(next *cluster.Membership) { next.Learners = nil }))
+		c.startNode(orphanNodeIndex)
+		time.Sleep(10 * time.Minute)
+		node := c.nodes[orphanNodeIndex]
+		require.Nil(t, node.host.GetGroup(testGroup))
+		require.Empty(t, listStateValues(t, node.store))
+	})
+}
+
 // A crash during RestoreQuarantinedReplica leaves state rows without a replica.
 func TestNewReplicaDeletesOrphanedStateAndKeepsTheTombstone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
