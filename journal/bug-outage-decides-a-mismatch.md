@@ -24,7 +24,7 @@ Such a group keeps two reachable voters until the third returns or is removed. I
 ## Limit
 
 Both rules need a recorded mismatch. If the only intact voter is absent from before the copy until its replacement, nothing has seen a difference.
-The same holds if it returns behind the truncated log: `TestKnownIssueSnapshotsOfAWrongLeaderReplaceBothIntactStates`.
+The same held if it returned behind the truncated log.
 
 A prototype made a leader that has sent a snapshot keep its log for every lagging member, so that the intact voter could catch up and be compared.
 That test's shard then stopped instead of losing the object in 10 of 12 runs. It was not kept:
@@ -32,7 +32,7 @@ That test's shard then stopped instead of losing the object in 10 of 12 runs. It
 - With a fourth node and an absence beyond `replace-after`, the object still got 404 after `wait-healed`. Closing that means not replacing the voter.
 - Until the absent voter returns, the nodes cannot tell this case from two ordinary outages in turn. So those would grow the log without a bound, and leave two copies.
 
-A leader could check itself with a digest that each entry updates. That changes the stored state and costs a read for each overwritten row, and was not tried.
+A leader could check itself with a digest that each entry updates. That [was built later](state-digest.md), and leaves this limit only for errors that precede the hash.
 
 ## Test
 

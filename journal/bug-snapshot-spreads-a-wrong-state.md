@@ -36,3 +36,5 @@ serving with a mismatch, because every remedy needs it.
 **Tests.** `TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter`, `TestSnapshotBesideAnAbsentVoterDoesNotOutvoteIt`,
 `TestMoveSpreadsNoStateThatTheVotersContradict`. The original trigger, a [lost marker file](bug-lost-manifest-marker.md), no longer
 loses rows, so these change the rows directly.
+
+**Later.** With [a digest of its rows](state-digest.md), a replica whose rows changed after apply identifies itself, and these rules decide only the other errors.

@@ -17,6 +17,7 @@ import (
 func (s *Service) checkState(group *multiraft.Group, report *Report) {
 	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group, s.config.Control.GetMap())
 	hasMismatch, err := scrub.HasMismatch(s.config.Metadata, group)
+	report.HasWrongRows = group.GetStatus().HasWrongRows
 	// A refuted replica stops before its mismatch is cleared.
 	report.IsUntrusted = hasMismatch || err != nil || !isTrusted || s.config.Metadata.IsCorrupt() || group.Context().Err() != nil
 	report.HasMismatch, report.IsComplete = hasMismatch, report.IsComplete && !report.IsUntrusted

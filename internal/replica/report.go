@@ -70,8 +70,10 @@ type Report struct {
 	IsRecoverySource bool `cbor:"29,keyasint,omitempty"`
 	// IsOutdated means that this replica has stopped the control group, because a node's map was ahead of it.
 	IsOutdated bool `cbor:"28,keyasint,omitempty"`
-	// HasMismatch means that the replica's state differs from another voter's. The replica is then not complete.
-	HasMismatch bool `cbor:"21,keyasint,omitempty"`
+	// HasMismatch means that the replica's state differs from another voter's or, with HasWrongRows, from its digest.
+	// The replica is then not complete.
+	HasMismatch  bool `cbor:"21,keyasint,omitempty"`
+	HasWrongRows bool `cbor:"140,keyasint,omitempty" since:"4"`
 	// LogOutline is empty if LastEntry is zero.
 	LogOutline multiraft.LogOutline `cbor:"70,keyasint,omitempty"`
 	// IsStopping and IsLogStalled describe the node.

@@ -163,24 +163,30 @@ func TestWrongReplicaKeepsItsVoteWhileAnotherVoterIsDown(t *testing.T) {
 
 // The steps are those of "Replicas that differ" in docs/operations.md.
 func TestRecoveryAcceptsTheRowsOfItsSurvivorIfEveryVoterIsWrong(t *testing.T) {
-	runScenario(t, simcluster.Config{NodeCount: 5}, func(t *testing.T, f *fixture) {
-		kept, first, second := f.getShardMachines()
-		f.putObjects(kept, 3)
-		for _, m := range []*machine{kept, first, second} {
-			f.writeUnhashedRow(m, onlyShard, m.Name, 1)
+	for _, group := range []cluster.GroupID{onlyShard, cluster.ControlGroup} {
+		for _, nodeCount := range []int{1, 3} {
+			t.Run(fmt.Sprintf("group=%s nodes=%d", group, nodeCount), func(t *testing.T) {
+				runScenario(t, simcluster.Config{NodeCount: nodeCount}, func(t *testing.T, f *fixture) {
+					asked := f.GetMachine(0)
+					f.putObjects(asked, 3)
+					for _, m := range f.ListMachines() {
+						f.writeUnhashedRow(m, group, m.Name, 1)
+					}
+					time.Sleep(scrubInterval)
+					f.requireNotHealed(asked, 10*time.Second)
+					if group == onlyShard {
+						f.requireUnavailable(formatKey(0), asked)
+					}
+					f.requireQuarantined()
+					plan := requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
+					require.Len(t, plan.Groups, 1)
+					require.Contains(t, strings.Join(plan.Conflicts, " "), "differ from their digest")
+					f.requireHealed()
+					require.Len(t, f.listVoters(group), nodeCount)
+				})
+			})
 		}
-		time.Sleep(scrubInterval)
-		f.requireUnavailable(formatKey(0), kept)
-		f.requireQuarantined()
-		first.Stop()
-		second.Stop()
-		time.Sleep(time.Minute)
-		f.recoverLostMajority(kept)
-		f.requireHealed()
-		for _, m := range f.listVoters(onlyShard) {
-			require.True(t, f.hasForeignRow(m, onlyShard, kept.Name))
-		}
-	})
+	}
 }
 
 func TestFirstSumsOfAnUpgradedClusterAreCompared(t *testing.T) {

@@ -63,7 +63,7 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 	newHosts, groups := o.listNewHosts(), o.ListGroups()
 	recovery.history = selectHistory(groups, historyNodes)
 	for _, group := range groups {
-		if group.GetNewestReport().IsCurrent || group.hasAnsweringMajority() {
+		if (group.GetNewestReport().IsCurrent || group.hasAnsweringMajority()) && !group.hasOnlyWrongVoters() {
 			continue
 		}
 		survivors := group.listMembers(isInitialized)
@@ -130,6 +130,9 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 		r.AnsweringMembers[group.ID] = survivors
 		if conflict := group.describeDiscardedMembership(best); conflict != "" {
 			r.Conflicts = append(r.Conflicts, conflict)
+		}
+		if best.HasWrongRows {
+			r.Conflicts = append(r.Conflicts, fmt.Sprintf("Unknown rows of group %s: those on %s differ from their digest, and are accepted as they are.", group.ID, row.Survivor))
 		}
 		// In a diverged group, any log may belong to the other history.
 		quarantined = slices.DeleteFunc(slices.Clone(quarantined), func(source multiraft.QuarantinedReplica) bool {

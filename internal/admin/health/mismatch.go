@@ -2,10 +2,18 @@ package health
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/replica"
 )
+
+// hasOnlyWrongVoters reports whether every voter has found its rows to differ from their digest. Only a recovery ends that.
+func (g *Group) hasOnlyWrongVoters() bool {
+	wrong := g.listMembers(func(report *replica.Report) bool { return report.HasWrongRows })
+	return len(wrong) > 0 && !slices.ContainsFunc(g.Membership.Voters, func(voter cluster.ReplicaID) bool { return !slices.Contains(wrong, voter) })
+}
 
 func (o *Observation) addMismatchProblems(list *problemList, groups []*Group) {
 	for _, group := range groups {
