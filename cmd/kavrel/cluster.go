@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const recoverTimeout = 30 * time.Minute
@@ -85,23 +86,28 @@ func (c *initCommand) describeProgress(ctx context.Context) string {
 
 type exportCommand struct {
 	adminFlags
-	File string `arg:"" help:"File to write, with mode 0600."`
+	File      string `arg:"" help:"File to write, with mode 0600."`
+	Discarded bool   `help:"Export the map of another history that a recovery has replaced on the asked node."`
 }
 
 func (*exportCommand) Help() string {
 	return formatHelp("The file holds the secrets of all access keys, and no objects. Without a control quorum, it has the asked node's copy of the map.",
-		"kavrel cluster export cluster.json")
+		"kavrel cluster export cluster.json", "kavrel cluster export discarded.json --discarded")
 }
 
 func (c *exportCommand) Run(ctx context.Context, t *terminal) error {
-	backup, err := callAdmin(ctx, &c.adminFlags, adminapi.Export, adminapi.Empty{})
+	operation := adminapi.Export
+	if c.Discarded {
+		operation = adminapi.ExportDiscarded
+	}
+	backup, err := callAdmin(ctx, &c.adminFlags, operation, adminapi.Empty{})
 	if err != nil {
 		return err
 	}
 	if err := writeJSONFile(c.File, backup); err != nil {
 		return err
 	}
-	if !backup.IsMapCurrent {
+	if !backup.IsMapCurrent && !c.Discarded {
 		t.printNotice("The control group did not answer, so the export may lack the newest changes.")
 	}
 	backup.Map = nil
@@ -203,6 +209,9 @@ func listImportDifferences(plan *adminapi.ImportResult) (rows [][]any) {
 	for _, id := range plan.DifferentKeys {
 		rows = append(rows, []any{"access key", id, "keep; the export has another secret, name or rights"})
 	}
+	for _, id := range plan.RevokedKeys {
+		rows = append(rows, []any{"access key", id, "keep; the export has REVOKED it, so run `kavrel key revoke`"})
+	}
 	for _, shard := range plan.MovedShards {
 		rows = append(rows, []any{"placement", "shard " + shard, "move the replicas to the nodes of the export"})
 	}
@@ -228,7 +237,7 @@ type recoverCommand struct {
 
 	IgnoreQuarantined bool `help:"Use no quarantined replica, even if it has newer writes than every survivor."`
 
-	KeepHistoryOf []string `placeholder:"NODE" help:"Continue the diverged groups from the history of these nodes. Required if the logs do not relate those groups."`
+	KeepHistoryOf []string `placeholder:"NODE" help:"Continue the diverged groups and the cluster map from the history of these nodes. Required if the logs do not relate those groups."`
 }
 
 func (*recoverCommand) Help() string {
@@ -246,7 +255,7 @@ func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	if len(plan.Groups) == 0 {
-		return t.printMessage(plan, "A majority of every group answers, so there is nothing to recover.")
+		return t.printMessage(plan, "A majority of every group answers, so there is nothing to recover.%s", describeRecoveryID(plan))
 	}
 	if c.DryRun {
 		return t.printResult(plan, func() {
@@ -268,7 +277,17 @@ func (c *recoverCommand) Run(ctx context.Context, t *terminal) error {
 	}); err != nil {
 		return err
 	}
-	return t.printMessage(plan, "Recovered %d groups. Next: add nodes if too few remain, with a surviving node in their --join, then run `kavrel wait-healed` and `kavrel object damaged --lost`.", len(plan.Groups))
+	return t.printMessage(plan, "Recovered %d groups. Next: add nodes if too few remain, with a surviving node in their --join, then run `kavrel wait-healed` and `kavrel object damaged --lost`.%s",
+		len(plan.Groups), describeRecoveryID(plan))
+}
+
+// describeRecoveryID returns a further line, or "" if the cluster has no recovery with an ID.
+func describeRecoveryID(plan *adminapi.RecoveryPlan) string {
+	if plan.RecoveryID == "" {
+		return ""
+	}
+	return fmt.Sprintf("\nHave your proxy send this header with every request, so that a node without the last recovery answers 503:\n  %s: %s",
+		cluster.RecoveryHeader, escapeText(plan.RecoveryID))
 }
 
 func countShardsWithoutSurvivor(plan *adminapi.RecoveryPlan) (count int) {
@@ -297,17 +316,10 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	if slices.ContainsFunc(plan.Groups, func(group adminapi.GroupRecovery) bool { return group.IsDiverged }) {
 		fmt.Fprintln(output, "  - In each diverged group, all writes of the history that its survivor lacks.")
 	}
-	if first := plan.Groups[0]; first.Group == "control" {
-		switch {
-		case plan.IsMerge:
-			fmt.Fprintln(output, "  - Changes of the cluster map that no answering node has. The buckets, keys, revocations, settings and nodes of its histories are merged.")
-		case first.IsDiverged:
-			fmt.Fprintln(output, "    That includes its keys, revocations and settings, and its buckets with their objects in every shard.")
-		default:
-			fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement after map version %d, the newest that an answering node has.\n", plan.MapVersion)
-		}
+	if plan.Groups[0].Group == "control" {
+		fmt.Fprintf(output, "  - Changes of buckets, keys, revocations, settings, nodes and placement that no answering node has. The map continues from version %d.\n", plan.MapVersion)
 		if len(plan.AbsentNodes) > 0 {
-			fmt.Fprintf(output, "    These nodes do not answer either and may have such changes, so start them first if you can: %s\n", strings.Join(plan.AbsentNodes, " "))
+			fmt.Fprintf(output, "    These nodes do not answer either and are excluded if they have such changes, so start them first if you can: %s\n", strings.Join(plan.AbsentNodes, " "))
 		}
 	}
 	for _, conflict := range plan.Conflicts {
@@ -316,8 +328,33 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	if count := countShardsWithoutSurvivor(plan); count > 0 {
 		fmt.Fprintf(output, "  - ALL objects of the %d shards without a survivor. Their keys will be reported as absent, and cannot be listed.\n", count)
 	}
+	printDiscardedMaps(output, plan)
+	if plan.IsUpgrade {
+		fmt.Fprintln(output, "The cluster version rises to 4 and hold-upgrade ends, so no node can return to the previous release.")
+	}
 	if len(plan.LostNodes) > 0 {
 		fmt.Fprintf(output, "These nodes are removed permanently, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))
+	}
+}
+
+func printDiscardedMaps(output io.Writer, plan *adminapi.RecoveryPlan) {
+	for _, discarded := range plan.DiscardedMaps {
+		nodes := escapeText(strings.Join(discarded.Nodes, ","))
+		if len(discarded.Differences) == 0 {
+			fmt.Fprintf(output, "The cluster map of %s is of another history, but the recovered map has all its buckets, keys and settings.\n", nodes)
+			continue
+		}
+		fmt.Fprintf(output, "The cluster map of %s is of another history, and is discarded:\n", nodes)
+		for _, difference := range discarded.Differences {
+			fmt.Fprintf(output, "  - %s\n", escapeText(difference))
+		}
+		fmt.Fprintf(output, "  Afterwards, `kavrel cluster export --discarded` on such a node saves it for an import. To keep it instead, pass --keep-history-of %s.\n", nodes)
+	}
+	if len(plan.Restrictions) > 0 {
+		fmt.Fprintln(output, "These restrictions of the discarded history are kept:")
+	}
+	for _, restriction := range plan.Restrictions {
+		fmt.Fprintf(output, "  - %s\n", escapeText(restriction))
 	}
 }
 

@@ -62,6 +62,9 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 			shardCounts = append(shardCounts, fmt.Sprintf("%s of them moving", formatCount(s.MovingShardCount)))
 		}
 		t.printLine("Cluster  %s, cluster version %d, map version %d, seen from %s", s.ClusterID, s.ClusterVersion, s.MapVersion, s.AskedNode)
+		if s.RecoveryID != "" {
+			t.printLine("Recovery %s", s.RecoveryID)
+		}
 		t.printLine("Nodes    %s of %s answer", formatCount(s.AnsweringNodeCount), formatCount(s.NodeCount))
 		t.printLine("Shards   %s", strings.Join(shardCounts, ", "))
 		printUsage(t, s)

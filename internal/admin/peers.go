@@ -61,7 +61,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 	report := &health.NodeReport{Release: s.release, SlowNodes: s.config.Endpoint.ListSlowNodes(), Duplicates: s.config.Endpoint.ListDuplicates()}
 	defer func() { report.ClockUnixMilli = s.config.Clock.Now().UnixMilli() }()
 	if m := s.config.Control.GetMap(); m != nil {
-		report.MapVersion = m.Version
+		report.MapVersion, report.ForeignNodes = m.Version, s.config.Endpoint.ListForeignNodes()
 	}
 	space := s.config.Space.GetStatus()
 	report.MetadataVolume = &adminapi.MetadataVolume{

@@ -10,12 +10,12 @@ import (
 
 // serveReadiness fails on a slow node and during the start-up check. A check that cannot end without an absent node or an
 // operator counts only if every shard of the node waits, so that an outage of some shards empties no load balancer.
-func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if s.config.Control.GetMap() == nil {
 		http.Error(w, "not a member of a cluster yet", http.StatusServiceUnavailable)
 		return
 	}
-	if err := s.config.Control.CheckMap(); err != nil {
+	if err := s.config.Control.CheckRequest(r.Header.Get(cluster.RecoveryHeader)); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

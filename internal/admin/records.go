@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/crc32"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -97,11 +98,28 @@ func (s *Server) Export(ctx context.Context, _ *adminapi.Empty) (*adminapi.Backu
 	if err != nil {
 		return nil, err
 	}
+	return makeBackup(m, isCurrent), nil
+}
+
+// ExportDiscarded returns the last map of another history that a recovery has replaced on this node.
+func (s *Server) ExportDiscarded(context.Context, *adminapi.Empty) (*adminapi.Backup, error) {
+	m, err := s.config.Control.ReadReplacedMap()
+	if err != nil {
+		return nil, err
+	}
+	if m == nil {
+		return nil, newError(http.StatusNotFound, "no recovery has replaced a map of another history on %s; ask a node that the plan named for it, "+
+			"or omit --discarded if the node is excluded", s.config.Name)
+	}
+	return makeBackup(m, false), nil
+}
+
+func makeBackup(m *cluster.Map, isCurrent bool) *adminapi.Backup {
 	encoded := codec.Marshal(m)
 	return &adminapi.Backup{
 		Format: adminapi.BackupFormat, ClusterID: health.FormatClusterID(m.ClusterID), MapVersion: m.Version, IsMapCurrent: isCurrent,
 		BucketCount: len(m.Buckets), KeyCount: len(m.AccessKeys), Map: encoded, MapChecksum: crc32.ChecksumIEEE(encoded),
-	}, nil
+	}
 }
 
 // Import restores the settings of a backup, the buckets that the cluster lacks, and the selected access keys.
@@ -131,6 +149,11 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 		DifferentBuckets: listDifferentBuckets(exported.Buckets, current.Buckets, exported.ClusterID == current.ClusterID),
 		DifferentKeys:    listDifferentKeys(exported.AccessKeys, current.AccessKeys),
 		PreviousSettings: describeSettings(current.Settings), ExportedSettings: describeSettings(exported.Settings),
+	}
+	for _, id := range slices.Sorted(maps.Keys(current.AccessKeys)) {
+		if exported.ClusterID == current.ClusterID && exported.AccessKeys[id] == nil && control.HasRevoked(&exported, current, current.AccessKeys[id]) {
+			result.RevokedKeys = append(result.RevokedKeys, id)
+		}
 	}
 	// The hold belongs to the upgrade in progress, and its end cannot be undone.
 	exported.Settings.IsUpgradeHeld = current.Settings.IsUpgradeHeld

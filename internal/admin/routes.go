@@ -49,6 +49,7 @@ func (s *Server) buildRoutes() http.Handler {
 	addRoute(r, adminapi.ListWaitingNodes, s.ListWaitingNodes, kindRead)
 	addRoute(r, adminapi.InitCluster, s.InitCluster, kindLongChange)
 	addRoute(r, adminapi.Export, s.Export, kindRead)
+	addRoute(r, adminapi.ExportDiscarded, s.ExportDiscarded, kindRead)
 	addRoute(r, adminapi.Import, s.Import, kindChange)
 	addRoute(r, adminapi.ResumeOrphanDeletion, s.recovery.ResumeOrphanDeletion, kindChange)
 	addRoute(r, adminapi.Recover, s.recovery.Recover, kindLongChange)

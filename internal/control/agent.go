@@ -105,9 +105,8 @@ func (a *Agent) Start(services Services) {
 			a.goroutines.Go(a.updateRegistration)
 		}
 		a.goroutines.Go(func() { a.fetchMapsAtStart(wasMember) })
-		a.goroutines.Go(a.runReadmissions)
 		a.goroutines.Go(a.runForkReports)
-		a.goroutines.Go(a.pollLeaderOfLaterRecovery)
+		a.goroutines.Go(a.checkForeignNodes)
 		a.goroutines.Go(a.distributor.fetchMapsOutsideTree)
 		a.goroutines.Go(a.distributor.followUpstream)
 		a.goroutines.Go(func() { a.leader.detector.Run(a.ctx) })
@@ -117,7 +116,7 @@ func (a *Agent) Start(services Services) {
 		if services.Host != nil {
 			a.goroutines.Go(a.distributor.installCommittedMaps)
 			a.goroutines.Go(a.leader.runReconciler)
-			a.goroutines.Go(a.confirmRecoveries)
+			a.goroutines.Go(a.checkRemovedNodes)
 			a.bootstrapGroups()
 		}
 	})

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"cmp"
-
 	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -104,15 +102,6 @@ func (u *update) setLiveness(changes []livenessChange) *refusal {
 		} else if change.IsLost && record.IsDown && !record.IsInMaintenance {
 			node.State = cluster.NodeLost
 		}
-		u.putNode(node)
-	}
-	return nil
-}
-
-func (u *update) confirmRecovery(confirmation *recoveryConfirmation) *refusal {
-	if record := u.m.Nodes[confirmation.Node]; record != nil && record.RecoveryCount < confirmation.RecoveryCount {
-		node := *record
-		node.RecoveryCount, node.DiscardedPosition = confirmation.RecoveryCount, cmp.Or(confirmation.DiscardedPosition, node.DiscardedPosition)
 		u.putNode(node)
 	}
 	return nil

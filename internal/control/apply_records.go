@@ -50,6 +50,7 @@ func (u *update) revokeAccessKey(id string) *refusal {
 		return newRefusal(ErrNoSuchKey, "ID %q", id)
 	}
 	u.AccessKeys[id] = nil
+	u.recordRevocation(id)
 	return nil
 }
 

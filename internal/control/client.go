@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,10 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 )
 
-var errNoLeader = errors.New("no node is the leader")
+var (
+	errNoLeader      = errors.New("no node is the leader")
+	errRecoveryTaken = errors.New("the node had to take a recovery first")
+)
 
 // Client reads and changes the cluster map through the control leader. Its methods work on any node and are safe for
 // concurrent use. A change that returns nil is visible in GetMap. After ErrUnavailable its outcome is unknown.
@@ -113,9 +117,9 @@ func (c *Client) execute(ctx context.Context, change *command) error {
 		change.UnixMilli = now.UnixMilli()
 	}
 	err := c.callLeader(ctx, leaderRequest{Command: change})
-	// The later recovery may discard the change. An answer of its own leader has cleared laterRecovery.
-	if err == nil && c.laterRecovery.Load() != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, ErrForkedMap)
+	// The recovery has discarded the change, if a leader that is not excluded yet has made it.
+	if c.GetExclusion() != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, ErrExcluded)
 	}
 	return err
 }
@@ -156,7 +160,8 @@ func (c *Client) callLeader(ctx context.Context, request leaderRequest) error {
 // tryControlNodes asks each node that may lead once, and follows their hints.
 func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*leaderResponse, error) {
 	m := c.GetMap()
-	request.Caller, request.MapVersion, request.MapEpoch = c.self.ID, m.Version, m.Epoch
+	request.Caller = c.self.ID
+	request.setPosition(m.GetPosition())
 	queue := append([]cluster.NodeID{c.getLeaderHint()}, m.Control.ListHosts()...)
 	tried := []cluster.NodeID{0}
 	lastError := errNoLeader
@@ -177,6 +182,8 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 		case response.SenderRefusal != nil:
 			c.fail(response.SenderRefusal)
 			return nil, response.SenderRefusal
+		case response.Delta != nil && !response.IsServed:
+			return nil, cmp.Or(c.installFromControlGroup(ctx, response.Delta), errRecoveryTaken)
 		case response.IsServed:
 			c.mu.Lock()
 			c.leaderHint = node

@@ -17,7 +17,7 @@ type command struct {
 	UnixMilli int64 `cbor:"3,keyasint,omitempty"`
 	// Call, unless nil, is the S3 client's call that a CreateBucket, UpdateBucket or RecordCall finishes.
 	Call *object.Call `cbor:"60,keyasint,omitzero"`
-	// Epoch begins with the command, unless that continues the map's. It is zero below cluster.Version3.
+	// Epoch begins with the command, unless that continues the map's. It is set only at cluster.Version3.
 	Epoch cluster.Epoch `cbor:"70,keyasint,omitzero"`
 
 	Initialize      *cluster.Map       `cbor:"4,keyasint,omitempty"`
@@ -43,14 +43,9 @@ type command struct {
 	SetCapacities     map[cluster.NodeID]int64 `cbor:"45,keyasint,omitempty"`
 	RecordCall        *CallResult              `cbor:"61,keyasint,omitzero"`
 
+	// ConfirmRecovery is proposed only by the release of cluster.Version3.
 	ConfirmRecovery *recoveryConfirmation `cbor:"72,keyasint,omitempty"`
-}
-
-// recoveryConfirmation raises the RecoveryCount of Node. A zero DiscardedPosition keeps the recorded one.
-type recoveryConfirmation struct {
-	Node              cluster.NodeID      `cbor:"1,keyasint,omitempty"`
-	RecoveryCount     uint64              `cbor:"2,keyasint,omitempty"`
-	DiscardedPosition cluster.MapPosition `cbor:"3,keyasint,omitzero"`
+	RecordRecovery  *recoveryRecord       `cbor:"150,keyasint,omitempty"`
 }
 
 // registration adds a node or updates what it says about itself.
@@ -144,6 +139,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).setCapacities, c.SetCapacities)
 	case c.ConfirmRecovery != nil:
 		return bindAction((*update).confirmRecovery, c.ConfirmRecovery)
+	case c.RecordRecovery != nil:
+		return bindAction((*update).recordRecovery, c.RecordRecovery)
 	case c.Import != nil:
 		return bindAction((*update).importMap, c.Import)
 	case c.RecordCall != nil:

@@ -44,15 +44,16 @@ func (c *Client) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []c
 	if c.services.Endpoint.IsSuspected(delegate) {
 		timeout = suspectConfirmTimeout
 	}
-	if _, err := callNode(ctx, c.localNode, confirmMethod, delegate, timeout, &confirmRequest{MapVersion: m.Version, MapEpoch: m.Epoch}); err != nil {
+	request := confirmRequest{MapVersion: m.Version, MapEpoch: m.Epoch, MapHash: m.Hash, RecoveryID: m.RecoveryID}
+	if _, err := callNode(ctx, c.localNode, confirmMethod, delegate, timeout, new(request)); err != nil {
 		return append(c.confirmMap(ctx, m, others), delegate)
 	}
 	if len(others) == 0 {
 		return nil
 	}
 	deadline, _ := ctx.Deadline()
-	request := &confirmRequest{MapVersion: m.Version, MapEpoch: m.Epoch, Subtree: others, Timeout: time.Until(deadline) - replyAllowance}
-	response, err := callNode(ctx, c.localNode, confirmMethod, delegate, confirmTimeout, request)
+	request.Subtree, request.Timeout = others, time.Until(deadline)-replyAllowance
+	response, err := callNode(ctx, c.localNode, confirmMethod, delegate, confirmTimeout, &request)
 	if err != nil {
 		return c.confirmMap(ctx, m, others)
 	}
@@ -60,12 +61,25 @@ func (c *Client) confirmSubtree(ctx context.Context, m *cluster.Map, subtree []c
 }
 
 func (c *Client) handleConfirm(ctx context.Context, from cluster.NodeID, request *confirmRequest) (*confirmResponse, error) {
-	position := cluster.MapPosition{Version: request.MapVersion, Epoch: request.MapEpoch}
-	if m := c.GetMap(); m != nil && isForkedFrom(m, position) {
-		c.recordFork(m, "")
+	position := cluster.MapPosition{Version: request.MapVersion, Epoch: request.MapEpoch, Hash: request.MapHash, RecoveryID: request.RecoveryID}
+	b := c.history.getBranch()
+	lacksRecovery := b.Map != nil && lacksRecoveryOf(b.Map, position)
+	if b.Map != nil && !lacksRecovery && b.isForkedFrom(position) {
+		if haveSameRecoveries(b.Map.GetPosition(), position) {
+			c.recordFork(b.Map, "")
+		}
 		return nil, ErrForkedMap
 	}
-	if version := getVersion(c.GetMap()); version < request.MapVersion {
+	if version := getVersion(b.Map); lacksRecovery {
+		// This node's map may be of another history, and may not name the new control leader.
+		response, err := callNode(ctx, c.localNode, fetchMethod, from, callTimeout, &fetchRequest{})
+		if err == nil {
+			err = c.install(ctx, response.Delta)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("take recovery %s: %w", position.RecoveryID, err)
+		}
+	} else if version < request.MapVersion {
 		if err := c.obtainMap(ctx, from, version, request.MapVersion); err != nil {
 			return nil, fmt.Errorf("update map version %d to %d: %w", version, request.MapVersion, err)
 		}
@@ -86,7 +100,7 @@ func (c *Client) obtainMap(ctx context.Context, source cluster.NodeID, baseVersi
 	ctx, cancel := context.WithTimeout(ctx, nodeConfirmTimeout)
 	defer cancel()
 	if response, err := fetchMethod.Call(ctx, c.services.Endpoint, source, &fetchRequest{MapVersion: baseVersion}); err == nil {
-		if m := c.GetMap(); c.installFromPeer(ctx, response.Delta) {
+		if m := c.GetMap(); c.installOrLog(response.Delta, false) && haveSameRecoveries(m.GetPosition(), response.Position) {
 			c.recordFork(m, "")
 			return ErrForkedMap
 		}

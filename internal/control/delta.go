@@ -19,10 +19,13 @@ type header struct {
 	Epoch            cluster.Epoch    `cbor:"8,keyasint,omitzero"`
 
 	CallFenceUnixMilli int64 `cbor:"100,keyasint,omitempty"`
+
+	Hash       uint64             `cbor:"150,keyasint,omitempty"`
+	RecoveryID cluster.RecoveryID `cbor:"151,keyasint,omitempty"`
 }
 
 func getHeader(m *cluster.Map) header {
-	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards), m.FormerVoterCount, m.Epoch, m.CallFenceUnixMilli}
+	return header{m.Version, m.ClusterID, m.ChunkSize, m.Settings, m.ClusterVersion, len(m.Shards), m.FormerVoterCount, m.Epoch, m.CallFenceUnixMilli, m.Hash, m.RecoveryID}
 }
 
 // delta holds the final value of each record that changed between two map versions. A nil record is a deletion.
@@ -36,10 +39,17 @@ type delta struct {
 	Placements  map[cluster.GroupID]*cluster.Placement `cbor:"4,keyasint,omitempty"`
 	Buckets     map[string]*cluster.Bucket             `cbor:"5,keyasint,omitempty"`
 	AccessKeys  map[string]*cluster.AccessKey          `cbor:"6,keyasint,omitempty"`
-	// BaseEpochID is that of the map with BaseVersion.
+	// BaseEpochID is that of the map with BaseVersion. Like Epochs and Changes, it is set only at cluster.Version3.
 	BaseEpochID uint64                           `cbor:"7,keyasint,omitempty"`
 	Epochs      map[uint64]*cluster.Epoch        `cbor:"8,keyasint,omitempty"`
 	Changes     map[string]*cluster.RecordChange `cbor:"9,keyasint,omitempty"`
+
+	// Chain ends with Header.Hash. With Ancestor, it lets the receiver check that the result descends from its map.
+	Chain chain `cbor:"150,keyasint,omitempty"`
+	// Ancestor, unless zero, is the sender's link at the version of a receiver that Chain does not reach.
+	Ancestor    cluster.MapLink                          `cbor:"151,keyasint,omitzero"`
+	Recoveries  map[cluster.RecoveryID]*cluster.Recovery `cbor:"152,keyasint,omitempty"`
+	Revocations map[string]*cluster.Revocation           `cbor:"153,keyasint,omitempty"`
 }
 
 func newDelta(baseVersion uint64, target header) *delta {
@@ -52,31 +62,39 @@ func newDelta(baseVersion uint64, target header) *delta {
 		AccessKeys:  map[string]*cluster.AccessKey{},
 		Epochs:      map[uint64]*cluster.Epoch{},
 		Changes:     map[string]*cluster.RecordChange{},
+		Recoveries:  map[cluster.RecoveryID]*cluster.Recovery{},
+		Revocations: map[string]*cluster.Revocation{},
 	}
 }
 
 func newFullDelta(m *cluster.Map) *delta {
 	return &delta{
-		Header:     getHeader(m),
-		Nodes:      m.Nodes,
-		Placements: maps.Collect(m.IteratePlacements),
-		Buckets:    m.Buckets,
-		AccessKeys: m.AccessKeys,
-		Epochs:     m.Epochs,
-		Changes:    m.Changes,
+		Header:      getHeader(m),
+		Nodes:       m.Nodes,
+		Placements:  maps.Collect(m.IteratePlacements),
+		Buckets:     m.Buckets,
+		AccessKeys:  m.AccessKeys,
+		Epochs:      m.Epochs,
+		Changes:     m.Changes,
+		Recoveries:  m.Recoveries,
+		Revocations: m.Revocations,
 	}
 }
 
 func (d *delta) isFull() bool { return d.BaseVersion == 0 }
 
+func (d *delta) getPosition() cluster.MapPosition {
+	return cluster.MapPosition{Version: d.Header.Version, Epoch: d.Header.Epoch, Hash: d.Header.Hash, RecoveryID: d.Header.RecoveryID}
+}
+
 func (d *delta) countRecords() int {
 	return len(d.Nodes) + len(d.Placements) + len(d.Buckets) + len(d.AccessKeys)
 }
 
-// mergeDeltas combines one or more consecutive deltas.
+// mergeDeltas combines one or more consecutive deltas. The caller owns the result and sets its Chain, but shares its maps.
 func mergeDeltas(deltas []*delta) *delta {
 	if len(deltas) == 1 {
-		return deltas[0]
+		return new(*deltas[0])
 	}
 	merged := newDelta(deltas[0].BaseVersion, deltas[len(deltas)-1].Header)
 	merged.BaseEpochID = deltas[0].BaseEpochID
@@ -87,6 +105,8 @@ func mergeDeltas(deltas []*delta) *delta {
 		maps.Copy(merged.AccessKeys, d.AccessKeys)
 		maps.Copy(merged.Epochs, d.Epochs)
 		maps.Copy(merged.Changes, d.Changes)
+		maps.Copy(merged.Recoveries, d.Recoveries)
+		maps.Copy(merged.Revocations, d.Revocations)
 	}
 	return merged
 }
@@ -105,6 +125,8 @@ func (d *delta) applyTo(base *cluster.Map) *cluster.Map {
 	next.Buckets = applyRecords(next.Buckets, d.Buckets)
 	next.AccessKeys = applyRecords(next.AccessKeys, d.AccessKeys)
 	next.Epoch, next.Epochs, next.Changes = d.Header.Epoch, applyRecords(next.Epochs, d.Epochs), applyRecords(next.Changes, d.Changes)
+	next.Hash, next.RecoveryID = d.Header.Hash, d.Header.RecoveryID
+	next.Recoveries, next.Revocations = applyRecords(next.Recoveries, d.Recoveries), applyRecords(next.Revocations, d.Revocations)
 	if len(d.Placements) == 0 {
 		return &next
 	}

@@ -73,10 +73,11 @@ func listUpstreams(m *cluster.Map, self cluster.NodeID) []cluster.NodeID {
 func (d *distributor) installCommittedMaps() {
 	for {
 		if group := d.getControlGroup(); group != nil {
-			history, m := getMachineHistory(group), d.GetMap()
+			history, b := getMachineHistory(group), d.history.getBranch()
+			m := b.Map
 			// A recovery leaves the replicas that it has superseded for a moment.
-			if committed := history.getMap(); d.installOrLog(history.getDeltaSince(m.Version), true) ||
-				committed != nil && committed.Version <= m.Version && !coversPosition(m, committed.GetPosition()) {
+			if committed := history.getMap(); committed != nil && (d.installOrLog(history.getDeltaSince(m.Version), true) ||
+				committed.Version <= m.Version && !b.coversPosition(committed.GetPosition())) && haveSameRecoveries(m.GetPosition(), committed.GetPosition()) {
 				d.recordFork(m, "")
 			}
 		}
@@ -183,7 +184,6 @@ func (d *distributor) fetchMapsOutsideTree() {
 	for async.WaitForTick(d.ctx, outsideFetchInterval) {
 		m := d.GetMap()
 		isConnected, _ := d.watchConnected()
-		hasEpochs := m.ClusterVersion >= cluster.Version3
 		var addresses []string
 		for _, unknown := range d.services.Endpoint.ListUnknownNodes() {
 			addresses = append(addresses, unknown.Address)
@@ -197,7 +197,7 @@ func (d *distributor) fetchMapsOutsideTree() {
 				}
 			}
 		}
-		if len(addresses) == 0 || isConnected && !hasEpochs {
+		if len(addresses) == 0 {
 			continue
 		}
 		if address := chooseRandom(addresses); !isConnected {
@@ -206,7 +206,7 @@ func (d *distributor) fetchMapsOutsideTree() {
 			d.installOrLog(response.Delta, false)
 			delete(wasDown, response.Node)
 		}
-		if hasEpochs && d.GetMap().Version > m.Version {
+		if d.GetMap().Version > m.Version {
 			// The leader of m stops its group if that lacks the new position.
 			d.callLeaderOfBranch(d.ctx, m)
 		}
@@ -217,6 +217,7 @@ func chooseRandom[Element any](elements []Element) Element { return elements[ran
 
 // setConnected records whether updates reach this node. Losing the connection ends the polls of its children.
 func (d *distributor) setConnected(isConnected bool) {
+	isConnected = isConnected && d.GetExclusion() == nil
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if isConnected && d.disconnected == nil {
@@ -241,12 +242,24 @@ func (d *distributor) handleFetch(ctx context.Context, _ cluster.NodeID, request
 		isConnected, disconnected := d.watchConnected()
 		if ctx.Err() != nil || !isConnected || getVersion(m) > request.MapVersion {
 			response := &fetchResponse{Delta: d.history.getDeltaSince(request.MapVersion), IsConnected: isConnected, Node: d.self.ID}
-			if m != nil {
+			if exclusion := d.GetExclusion(); exclusion != nil {
+				response.IsExcluded = exclusion.RecoveryID != 0
+				// A node that took these changes would be excluded too. A recovery asks for the whole map.
+				if request.MapVersion != 0 {
+					response.Delta = nil
+				}
+			}
+			if response.Delta != nil {
+				response.Position = response.Delta.getPosition()
+			} else if m != nil {
 				response.Position = m.GetPosition()
 			}
 			if group := d.getControlGroup(); group != nil {
-				if committed := getMachineHistory(group).getMap(); committed != nil {
-					response.ReplicaPosition, response.IsReplicaStopped = committed.GetPosition(), group.GetStatus().State.IsDiverged()
+				if committed := getMachineHistory(group).getBranch(); committed.Map != nil {
+					response.ReplicaPosition, response.IsReplicaStopped = committed.Map.GetPosition(), group.GetStatus().State.IsDiverged()
+					if response.Delta != nil && committed.Includes(response.Position) {
+						response.Delta.addAncestor(committed, request.MapVersion)
+					}
 				}
 			}
 			if request.NeedsAddresses {

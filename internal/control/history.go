@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -15,8 +16,11 @@ func (d *delta) getHistoryWeight() int { return 1 + d.countRecords() + d.getReco
 
 // history holds the newest map and the deltas that led to it. It has one writer at a time and many readers.
 type history struct {
+	// current is written with mu held. Every request reads it.
+	current atomic.Pointer[cluster.Map]
+
 	mu          sync.Mutex
-	current     *cluster.Map
+	chain       chain
 	deltas      []*delta // ordered by version, without gaps, ending at current
 	recordCount int
 	// recordBytes is the size of the buckets and keys of current.
@@ -30,25 +34,28 @@ func newHistory() *history { return &history{changed: make(chan struct{})} }
 func (h *history) watch() (*cluster.Map, <-chan struct{}) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.current, h.changed
+	return h.current.Load(), h.changed
 }
 
-func (h *history) getMap() *cluster.Map {
-	current, _ := h.watch()
-	return current
+func (h *history) getMap() *cluster.Map { return h.current.Load() }
+
+func (h *history) getBranch() Branch {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return Branch{h.current.Load(), h.chain}
 }
 
 // publish makes next the newest map. change led to it; nil or a full delta discards the older deltas.
-func (h *history) publish(next *cluster.Map, change *delta) {
+func (h *history) publish(next Branch, change *delta) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if change == nil || change.isFull() {
 		h.deltas, h.recordCount, h.recordBytes = nil, 0, 0
-		if next != nil {
-			h.recordBytes = (&delta{Buckets: next.Buckets, AccessKeys: next.AccessKeys}).getRecordBytes()
+		if next.Map != nil {
+			h.recordBytes = (&delta{Buckets: next.Map.Buckets, AccessKeys: next.Map.AccessKeys}).getRecordBytes()
 		}
 	} else {
-		h.recordBytes += change.getAddedBytes(h.current)
+		h.recordBytes += change.getAddedBytes(h.current.Load())
 		h.deltas = append(h.deltas, change)
 		h.recordCount += change.getHistoryWeight()
 		for h.recordCount > maxHistoryRecords && len(h.deltas) > 1 {
@@ -56,7 +63,8 @@ func (h *history) publish(next *cluster.Map, change *delta) {
 			h.deltas = h.deltas[1:]
 		}
 	}
-	h.current = next
+	h.current.Store(next.Map)
+	h.chain = next.Chain
 	close(h.changed)
 	h.changed = make(chan struct{})
 }
@@ -64,16 +72,21 @@ func (h *history) publish(next *cluster.Map, change *delta) {
 // getDeltaSince returns what brings a map of the given version up to date, or nil if nothing is newer.
 func (h *history) getDeltaSince(version uint64) *delta {
 	h.mu.Lock()
-	current, deltas := h.current, h.deltas
+	b, deltas := Branch{h.current.Load(), h.chain}, h.deltas
 	h.mu.Unlock()
-	if getVersion(current) <= version {
+	if getVersion(b.Map) <= version {
 		return nil
 	}
 	first := slices.IndexFunc(deltas, func(d *delta) bool { return d.Header.Version > version })
 	if first < 0 || deltas[first].BaseVersion > version {
-		return newFullDelta(current)
+		full := b.makeFullDelta()
+		full.addAncestor(b, version)
+		return full
 	}
-	return mergeDeltas(deltas[first:])
+	merged := mergeDeltas(deltas[first:])
+	merged.Chain, merged.Ancestor = b.Chain.listRecent(version), cluster.MapLink{}
+	merged.addAncestor(b, version)
+	return merged
 }
 
 func getVersion(m *cluster.Map) uint64 {

@@ -63,21 +63,6 @@ func (b *Bootstrap) join() bool {
 	return b.waitForVersion(ctx, 1) == nil
 }
 
-// runReadmissions registers this node again, under its ID and with its replicas, whenever a recovered map lacks it.
-func (b *Bootstrap) runReadmissions() {
-	for {
-		select {
-		case <-b.ctx.Done():
-			return
-		case address := <-b.readmissions:
-			// The next poll for the map repeats the request.
-			if err := b.offer(b.ctx, address); err != nil && b.ctx.Err() == nil {
-				b.config.Logger.Warn("cannot register in the recovered cluster map yet", "address", address, "error", err)
-			}
-		}
-	}
-}
-
 func (b *Bootstrap) repeatOffer(ctx context.Context, address string) {
 	logTime := time.Now()
 	for delay, isChecked := offerRetryDelay, false; ; {
@@ -138,6 +123,9 @@ func (b *Bootstrap) handleOffer(ctx context.Context, _ cluster.NodeID, node *clu
 			return &offerResponse{ParentAddress: parent.PeerAddress}, nil
 		}
 	}
+	if b.GetExclusion() != nil {
+		return nil, ErrExcluded
+	}
 	if b.GetMap().Nodes[node.ID] == nil {
 		var refused *refusal
 		if err := b.client.execute(ctx, &command{Register: &registration{Node: *node}}); errors.As(err, &refused) {
@@ -146,7 +134,7 @@ func (b *Bootstrap) handleOffer(ctx context.Context, _ cluster.NodeID, node *clu
 			return nil, err
 		}
 	}
-	return &offerResponse{Map: newFullDelta(b.GetMap())}, nil
+	return &offerResponse{Map: b.history.getBranch().makeFullDelta()}, nil
 }
 
 // findInitParent returns the parent of node in the distribution tree, or nil if a seed should send it the first map.

@@ -40,15 +40,21 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 	if status := group.GetStatus(); !status.IsLeader || history.getMap() == nil {
 		return &leaderResponse{Leader: status.Leader.Node()}, nil
 	}
-	position := cluster.MapPosition{Version: request.MapVersion, Epoch: request.MapEpoch}
-	if refused := checkGoneSender(history.getMap(), cmp.Or(request.Caller, from), position); refused != nil {
+	if l.GetExclusion() != nil {
+		return &leaderResponse{}, nil
+	}
+	b, position := history.getBranch(), request.getPosition()
+	if position.RecoveryID != b.Map.RecoveryID {
+		return l.answerAcrossRecoveries(ctx, group, position)
+	}
+	if refused := checkGoneSender(b, cmp.Or(request.Caller, from), position); refused != nil {
 		// The caller's recovery may have discarded its removal, so neither side may stop the other.
-		if hasMoreRecoveries(position.Version, history.getMap().Version) {
+		if lacksRecoveryOf(b.Map, position) {
 			return &leaderResponse{}, nil
 		}
 		return &leaderResponse{SenderRefusal: refused}, nil
 	}
-	if err := l.checkHistory(ctx, group, position, request.LostRecoveryCount); err != nil {
+	if err := l.checkHistory(ctx, group, position); err != nil {
 		return nil, err
 	}
 	response := &leaderResponse{IsServed: true}
@@ -84,6 +90,25 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 	return response, nil
 }
 
+// answerAcrossRecoveries serves nothing to a caller whose map, at position, ends with another recovery than that of
+// group, and never stops the group for it. One that lacks the last recovery gets the map.
+func (l *leader) answerAcrossRecoveries(ctx context.Context, group *multiraft.Group, position cluster.MapPosition) (*leaderResponse, error) {
+	if err := l.checkHistory(ctx, group, cluster.MapPosition{}); err != nil {
+		return nil, err
+	}
+	history := getMachineHistory(group)
+	switch b := history.getBranch(); {
+	case position.RecoveryID == b.Map.RecoveryID || !b.Map.HasRecovery(position.RecoveryID):
+		return &leaderResponse{}, nil
+	case b.Includes(position):
+		return &leaderResponse{Delta: history.getDeltaSince(position.Version)}, nil
+	default:
+		full := b.makeFullDelta()
+		full.addAncestor(b, position.Version)
+		return &leaderResponse{Delta: full}, nil
+	}
+}
+
 // propose commits change on the leader and returns its refusal. A command that some replica could not apply
 // never enters the log.
 func propose(ctx context.Context, group *multiraft.Group, change command) error {
@@ -91,8 +116,8 @@ func propose(ctx context.Context, group *multiraft.Group, change command) error 
 	if refused := change.checkSupported(m); refused != nil {
 		return refused
 	}
-	if m != nil && m.ClusterVersion >= cluster.Version3 {
-		change.Epoch = cluster.Epoch{ID: generateEpochID(), Term: group.GetStatus().Term, StartUnixMilli: time.Now().UnixMilli()}
+	if m != nil && m.ClusterVersion == cluster.Version3 {
+		change.Epoch = newEpoch(group.GetStatus().Term)
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
@@ -30,15 +31,14 @@ type localNode struct {
 	// history holds the persisted map. The holder of storeLock is its writer, and that of the init vote.
 	history   *history
 	storeLock chan struct{}
-	// readmissions has the address of a control node whose recovered map lacks this node.
-	readmissions chan string
 	// forkedMap and forkSources have the arguments of recordFork.
 	forkedMap   atomic.Pointer[cluster.Map]
 	forkSources chan string
-	// laterRecovery is a peer's map of another branch with more recoveries, until a recovery changes this node's map.
-	laterRecovery atomic.Pointer[cluster.Map]
-	// discardedPosition is that of the last map of another branch which a recovery has superseded in this process.
-	discardedPosition atomic.Pointer[cluster.MapPosition]
+	// exclusion is the last one, which may have ended: see GetExclusion.
+	exclusion atomic.Pointer[Exclusion]
+	// unprovenMaps and foreignNodes are hints for checkForeignNodes.
+	unprovenMaps chan *cluster.Map
+	foreignNodes chan transport.ForeignNode
 }
 
 func newLocalNode(config Config) (*localNode, error) {
@@ -52,18 +52,25 @@ func newLocalNode(config Config) (*localNode, error) {
 		history:   newHistory(),
 		storeLock: make(chan struct{}, 1),
 
-		readmissions: make(chan string, 1),
+		unprovenMaps: make(chan *cluster.Map, 1),
+		foreignNodes: make(chan transport.ForeignNode, 1),
 		forkSources:  make(chan string, 1),
 	}
-	m, err := readMap(config.Metadata, makeLocalMapPrefix())
+	b, err := readBranch(config.Metadata, makeLocalMapPrefix())
 	if err != nil {
 		return nil, fmt.Errorf("load the cluster map: %w", err)
 	}
-	if m != nil {
-		if refused := checkAdmission(m, &n.self, true); refused != nil {
+	var exclusion Exclusion
+	if isFound, err := metastore.GetRow(config.Metadata, makeExclusionKey(), &exclusion); err != nil {
+		return nil, fmt.Errorf("load the node's exclusion: %w", err)
+	} else if isFound {
+		n.exclusion.Store(&exclusion)
+	}
+	if b.Map != nil {
+		if refused := checkAdmission(b.Map, &n.self, true); refused != nil {
 			return nil, refused
 		}
-		n.history.publish(m, nil)
+		n.history.publish(b, nil)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n, nil
@@ -109,79 +116,85 @@ func (n *localNode) install(ctx context.Context, change *delta) error {
 }
 
 // installFromControlGroup is install for a change from the control leader, a registration or this node's control replica.
-// Only that may supersede another branch by a recovery.
+// It is accepted even if its chain does not reach back to this node's map.
 func (n *localNode) installFromControlGroup(ctx context.Context, change *delta) error {
 	return n.installDelta(ctx, change, true)
 }
 
-func (n *localNode) installDelta(ctx context.Context, change *delta, maySupersede bool) error {
+func (n *localNode) installDelta(ctx context.Context, change *delta, isFromControlGroup bool) error {
 	if change == nil {
 		return nil
 	}
 	return n.runWithStore(ctx, func() error {
-		current := n.GetMap()
-		if current != nil && current.ClusterID != change.Header.ClusterID {
-			return newRefusal(ErrAlreadyInitialized, "node %q belongs to cluster %x", n.self.Name, uint64(current.ClusterID))
+		current, isReplacement := n.history.getBranch(), false
+		if change.BaseVersion > getVersion(current.Map) {
+			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current.Map))
 		}
-		if current != nil && isForkedFrom(current, cluster.MapPosition{Version: change.Header.Version, Epoch: change.Header.Epoch}) {
-			return ErrForkedMap
-		}
-		if change.Header.Version <= getVersion(current) {
-			return nil
-		}
-		if change.BaseVersion > getVersion(current) {
-			return fmt.Errorf("delta has base version %d, expected at most %d", change.BaseVersion, getVersion(current))
-		}
-		next := change.applyTo(current)
-		isOtherBranch := current != nil && !change.continuesMap(current)
-		if isOtherBranch {
-			if !change.isFull() || !hasMoreRecoveries(next.Version, current.Version) {
-				return ErrForkedMap
+		if current.Map != nil {
+			isNewer, err := n.checkSuccessor(current, change, isFromControlGroup)
+			if !isNewer || err != nil {
+				return err
 			}
-			if !maySupersede || n.isRestoredBeforeRecovery(current, next) {
-				n.recordLaterRecovery(next)
-				return ErrForkedMap
-			}
+			isReplacement = change.compareBase(current.Map) == ancestryDisproven
 		}
-		if current == nil && next.Nodes[n.self.ID] == nil {
-			return newRefusal(ErrNoSuchNode, "map version %d does not name node %s", next.Version, n.self.ID)
+		next := current.applyDelta(change)
+		next.Chain = next.Chain[max(len(next.Chain)-maxRecentLinkCount, 0):]
+		if current.Map == nil && next.Map.Nodes[n.self.ID] == nil {
+			return newRefusal(ErrNoSuchNode, "map version %d does not name node %s", next.Map.Version, n.self.ID)
 		}
-		if next.Nodes[n.self.ID] == nil && countRecoveries(next) > countRecoveries(current) {
-			// The node joined in changes that the recovery lost, and its replicas may be the only ones.
-			async.TrySend(n.readmissions, next.Nodes[chooseRandom(next.Control.Nodes)].PeerAddress)
-			return newRefusal(ErrNoSuchNode, "the recovered map version %d lacks node %s, which registers again", next.Version, n.self.ID)
-		}
-		if refused := checkAdmission(next, &n.self, true); refused != nil {
+		if refused := checkAdmission(next.Map, &n.self, true); refused != nil {
 			n.fail(refused)
 			return refused
 		}
-		if err := n.persist(change); err != nil {
+		if err := n.persist(current, next, change, isReplacement); err != nil {
 			n.fail(err)
 			return err
 		}
-		if isOtherBranch {
-			n.discardedPosition.Store(new(current.GetPosition()))
-		}
 		n.history.publish(next, change)
-		if hasMoreRecoveries(next.Version, getVersion(current)) {
-			n.laterRecovery.Store(nil)
-		}
 		return nil
 	})
 }
 
-func (n *localNode) installOrLog(change *delta, maySupersede bool) (isForked bool) {
-	err := n.installDelta(n.ctx, change, maySupersede)
-	if isForked = errors.Is(err, ErrForkedMap); err != nil && !isForked && n.ctx.Err() == nil {
+// checkSuccessor reports whether the result of change takes the place of current. It returns false and nil if current
+// includes that result. The caller holds storeLock.
+func (n *localNode) checkSuccessor(current Branch, change *delta, isFromControlGroup bool) (bool, error) {
+	if current.Map.ClusterID != change.Header.ClusterID {
+		return false, newRefusal(ErrAlreadyInitialized, "node %q belongs to cluster %x", n.self.Name, uint64(current.Map.ClusterID))
+	}
+	position, base := change.getPosition(), change.compareBase(current.Map)
+	if base == ancestryUnknown && isFromControlGroup {
+		base = ancestryProven
+	}
+	switch {
+	case lacksRecoveryOf(current.Map, position):
+		return true, n.checkRecovery(current.Map, change, base, isFromControlGroup)
+	case current.Includes(position):
+		return false, nil
+	case base == ancestryDisproven || position.RecoveryID != current.Map.RecoveryID:
+		return false, ErrForkedMap
+	case base == ancestryUnknown:
+		async.TrySend(n.unprovenMaps, change.applyTo(current.Map))
+		return false, errUnprovenMap
+	}
+	return true, nil
+}
+
+func (n *localNode) installOrLog(change *delta, isFromControlGroup bool) (isForked bool) {
+	err := n.installDelta(n.ctx, change, isFromControlGroup)
+	if isForked = errors.Is(err, ErrForkedMap); err != nil && !isForked && !errors.Is(err, errUnprovenMap) && n.ctx.Err() == nil {
 		n.config.Logger.Warn("install the cluster map", "error", err)
 	}
 	return isForked
 }
 
-func (n *localNode) persist(change *delta) error {
+// persist stores next, the result of change. With isReplacement, it keeps previous for ReadReplacedMap.
+func (n *localNode) persist(previous, next Branch, change *delta, isReplacement bool) error {
 	batch := n.config.Metadata.NewBatch()
 	defer batch.Close()
-	err := writeDelta(batch, makeLocalMapPrefix(), change)
+	err := writeBranch(batch, makeLocalMapPrefix(), previous, next, change)
+	if err == nil && isReplacement && next.Map.ClusterVersion >= cluster.Version4 {
+		err = writeDelta(batch, makeReplacedMapPrefix(), newFullDelta(previous.Map))
+	}
 	if err == nil {
 		err = metastore.RaiseFormat(n.config.Metadata, batch, change.Header.ClusterVersion)
 	}

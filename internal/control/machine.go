@@ -39,7 +39,7 @@ func makeOutcomePrefix() []byte { return metastore.SpaceState.MakeGroupKey(clust
 
 // Load implements multiraft.StateMachine.
 func (s *machine) Load(reader pebble.Reader) error {
-	m, err := readMap(reader, makeReplicatedMapPrefix())
+	b, err := readBranch(reader, makeReplicatedMapPrefix())
 	if err != nil {
 		return err
 	}
@@ -51,14 +51,15 @@ func (s *machine) Load(reader pebble.Reader) error {
 	for index, remembered := range s.outcomes {
 		s.requestIndexes[remembered.RequestID] = index
 	}
-	s.history.publish(m, nil)
+	s.history.publish(b, nil)
 	s.onChange()
 	return nil
 }
 
 // Apply implements multiraft.StateMachine. Its result is an *outcome.
 func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
-	m := s.history.getMap()
+	b := s.history.getBranch()
+	m := b.Map
 	if m != nil && m.ClusterVersion > cluster.SupportedVersion {
 		return nil, fmt.Errorf("apply control entry %d at cluster version %d: %w", entry.Index, m.ClusterVersion, ErrReleaseTooOld)
 	}
@@ -74,16 +75,20 @@ func (s *machine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error)
 		return nil, err
 	}
 	if change != nil {
-		if request.Epoch.ID != 0 && !change.isFull() {
+		if request.Epoch.ID != 0 && !change.isFull() && change.Header.ClusterVersion < cluster.Version4 {
 			change.trackHistory(m, request.Epoch)
 		}
 		if err := trackPredecessors(batch, m, change, request.UnixMilli); err != nil {
 			return nil, err
 		}
-		if err := writeDelta(batch, makeReplicatedMapPrefix(), change); err != nil {
+		if m != nil && change.Header.ClusterVersion >= cluster.Version4 {
+			change = b.appendHash(change, entry.Data)
+		}
+		next := b.applyDelta(change)
+		if err := writeBranch(batch, makeReplicatedMapPrefix(), b, next, change); err != nil {
 			return nil, err
 		}
-		s.history.publish(change.applyTo(m), change)
+		s.history.publish(next, change)
 	}
 	result := &outcome{RequestID: request.RequestID, Refusal: refused}
 	if request.RequestID == 0 {

@@ -112,7 +112,7 @@ func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 
 	m.ClusterVersion = cluster.SupportedVersion + 1
 	store := newTestMachine(t).store
-	require.NoError(t, (&localNode{config: Config{Metadata: store}}).persist(newFullDelta(m)))
+	require.NoError(t, (&localNode{config: Config{Metadata: store}}).persist(Branch{}, Branch{Map: m}, newFullDelta(m), false))
 	_, err := NewAgent(Config{Metadata: store, Node: 1, Name: "node1"})
 	require.ErrorIs(t, err, ErrReleaseTooOld)
 }

@@ -171,7 +171,7 @@ func TestDrainCancelAndRemove(t *testing.T) {
 	})
 }
 
-func TestRecoveredControlGroupSupersedesNewerMaps(t *testing.T) {
+func TestRecoveredControlGroupReplacesTheMapsThatItNames(t *testing.T) {
 	runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
 		voters, others := c.splitByControlRole()
 		survivor, gateway, ctx := voters[0], others[0], t.Context()
@@ -185,12 +185,17 @@ func TestRecoveredControlGroupSupersedesNewerMaps(t *testing.T) {
 		gateway.stop()
 		c.start(survivor)
 
-		require.NoError(t, survivor.RecoverControlGroup(ctx, 0, &Recovery{Voter: cluster.NewReplicaID(survivor.config.Node, 256)}))
+		require.NoError(t, survivor.RecoverControlGroup(ctx, Recovery{
+			ID: NewRecoveryID(), Voter: cluster.NewReplicaID(survivor.config.Node, 256), Kept: survivor.history.getBranch(),
+			ReplacedMaps: []cluster.MapLink{gateway.GetMap().GetPosition().GetLink()},
+		}))
 		c.start(gateway)
 		live := []*testNode{survivor, gateway}
 		c.waitForMaps(live, func(m *cluster.Map) bool { return m.Version > exported.Version && len(m.Buckets) == 0 })
 
-		require.NoError(t, gateway.Import(ctx, exported))
+		replaced, err := gateway.ReadReplacedMap()
+		require.NoError(t, err)
+		require.NoError(t, gateway.Import(ctx, replaced))
 		c.waitForMaps(live, func(m *cluster.Map) bool { return len(m.Buckets) == 1 && m.Buckets["photos"].ID == bucket.ID })
 	})
 }

@@ -22,6 +22,7 @@ var (
 
 func (a *Agent) registerHandlers() {
 	endpoint := a.services.Endpoint
+	endpoint.AllowAcrossRecoveries(leaderMethod.Name, fetchMethod.Name)
 	leaderMethod.Handle(endpoint, a.leader.handleLeaderRequest)
 	outagesMethod.Handle(endpoint, a.leader.handleOutages)
 	fetchMethod.Handle(endpoint, a.distributor.handleFetch)
@@ -47,12 +48,20 @@ type leaderRequest struct {
 	ReportedNodes []cluster.NodeID `cbor:"3,keyasint,omitempty"`
 	// NeedsUsageRound means that the caller is short of space, or that its disks differ from its record.
 	NeedsUsageRound bool `cbor:"10,keyasint,omitempty"`
-	// MapEpoch is that of the caller's map.
-	MapEpoch cluster.Epoch `cbor:"11,keyasint,omitzero"`
-	// LostRecoveryCount, unless zero, is the recovery count of a map for which isRestoredBeforeRecovery held on the caller.
-	LostRecoveryCount uint64 `cbor:"12,keyasint,omitempty"`
+	// MapEpoch, MapHash and RecoveryID are those of the caller's map.
+	MapEpoch   cluster.Epoch      `cbor:"11,keyasint,omitzero"`
+	MapHash    uint64             `cbor:"150,keyasint,omitempty"`
+	RecoveryID cluster.RecoveryID `cbor:"151,keyasint,omitempty"`
 	// Caller, unless zero, replaces the sender of the request, which may be a relay.
 	Caller cluster.NodeID `cbor:"13,keyasint,omitempty"`
+}
+
+func (r *leaderRequest) getPosition() cluster.MapPosition {
+	return cluster.MapPosition{Version: r.MapVersion, Epoch: r.MapEpoch, Hash: r.MapHash, RecoveryID: r.RecoveryID}
+}
+
+func (r *leaderRequest) setPosition(position cluster.MapPosition) {
+	r.MapVersion, r.MapEpoch, r.MapHash, r.RecoveryID = position.Version, position.Epoch, position.Hash, position.RecoveryID
 }
 
 type leaderResponse struct {
@@ -60,7 +69,8 @@ type leaderResponse struct {
 	IsServed bool           `cbor:"1,keyasint,omitempty"`
 	Leader   cluster.NodeID `cbor:"2,keyasint,omitempty"`
 	Refusal  *refusal       `cbor:"3,keyasint,omitempty"`
-	Delta    *delta         `cbor:"4,keyasint,omitempty"`
+	// Delta, without IsServed, has a recovery that the caller must take first.
+	Delta *delta `cbor:"4,keyasint,omitempty"`
 	// SenderRefusal, without IsServed, means that the caller is gone and must stop. It needs cluster.Version3.
 	SenderRefusal *refusal `cbor:"5,keyasint,omitempty"`
 }
@@ -84,14 +94,18 @@ type fetchResponse struct {
 	ReplicaPosition cluster.MapPosition `cbor:"6,keyasint,omitzero"`
 	// IsReplicaStopped means that the control replica has stopped for a divergence.
 	IsReplicaStopped bool `cbor:"7,keyasint,omitempty"`
+	// IsExcluded means that a recovery has excluded the answering node.
+	IsExcluded bool `cbor:"150,keyasint,omitempty"`
 }
 
 // confirmRequest asks a node to persist MapVersion and to have Subtree do the same.
 type confirmRequest struct {
-	MapVersion uint64           `cbor:"1,keyasint,omitempty"`
-	Subtree    []cluster.NodeID `cbor:"2,keyasint,omitempty"`
-	Timeout    time.Duration    `cbor:"3,keyasint,omitempty"`
-	MapEpoch   cluster.Epoch    `cbor:"4,keyasint,omitzero"`
+	MapVersion uint64             `cbor:"1,keyasint,omitempty"`
+	Subtree    []cluster.NodeID   `cbor:"2,keyasint,omitempty"`
+	Timeout    time.Duration      `cbor:"3,keyasint,omitempty"`
+	MapEpoch   cluster.Epoch      `cbor:"4,keyasint,omitzero"`
+	MapHash    uint64             `cbor:"150,keyasint,omitempty"`
+	RecoveryID cluster.RecoveryID `cbor:"151,keyasint,omitempty"`
 }
 
 type confirmResponse struct {

@@ -109,7 +109,7 @@ func (l *leader) runReconciler() {
 
 // reconcile proposes the next steps for m, which is nil before the first command.
 func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
-	if err := r.checkHistory(ctx, r.group, cluster.MapPosition{}, 0); err != nil {
+	if err := r.checkHistory(ctx, r.group, cluster.MapPosition{}); err != nil || r.GetExclusion() != nil {
 		return err
 	}
 	if m == nil {
@@ -184,9 +184,10 @@ func (r *reconciler) startMoves(ctx context.Context, moves []placement.Move) err
 }
 
 // listPrunableNodes returns the nodes that have been gone for pruneAfter and that no placement names.
-// A node that the map lacks registers again, so a removed one keeps its record, and a recovered map keeps all.
+// A node that the map lacks rejoins as a new incarnation, so a removed one keeps its record. A recovered map keeps all,
+// so that no node that it has ended can have it excluded.
 func listPrunableNodes(m *cluster.Map, now time.Time) (nodes []cluster.NodeID) {
-	if countRecoveries(m) > 0 {
+	if IsRecovered(m) || m.RecoveryID != 0 {
 		return nil
 	}
 	for id, node := range m.Nodes {

@@ -2,15 +2,23 @@ package control
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/peer"
+	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
@@ -18,134 +26,250 @@ import (
 type Recovery struct {
 	// Voter is the only member. Its generation exceeds all that the group has had.
 	Voter cluster.ReplicaID `cbor:"1,keyasint,omitempty"`
-	// MapVersion is that of the newest map that any answering node has.
-	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
 	// LostNodes are removed in the first map.
 	LostNodes []cluster.NodeID `cbor:"3,keyasint,omitempty"`
 	// Source, unless nil, supplies the state and the log in place of the node's replica.
 	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
-	// IsDiverged means that the replica's log supplies the map, because the newest map may be of another history.
-	IsDiverged bool `cbor:"5,keyasint,omitempty"`
-	// Base, unless nil, is the newest map in place of the node's. Heads and UsedBuckets are then the other arguments of MergeBranches.
-	Base        *cluster.Map       `cbor:"6,keyasint,omitempty"`
-	Heads       []*cluster.Map     `cbor:"7,keyasint,omitempty"`
-	UsedBuckets []cluster.BucketID `cbor:"8,keyasint,omitempty"`
-	// AnsweringNodes are up in the first map, so that they confirm it. The stopped group could not record their return.
+	// AnsweringNodes are members and up in the first map. The stopped group could not record their return.
 	AnsweringNodes []cluster.NodeID `cbor:"9,keyasint,omitempty"`
+
+	// ID is zero in a request of the release of cluster.Version3.
+	ID cluster.RecoveryID `cbor:"150,keyasint,omitempty"`
+	// Kept is the newest map of the history that continues.
+	Kept Branch `cbor:"151,keyasint"`
+	// Discarded has the newest map of each other history, and ReplacedMaps the cluster.Recovery.ReplacedMaps.
+	Discarded    []*cluster.Map    `cbor:"152,keyasint,omitempty"`
+	ReplacedMaps []cluster.MapLink `cbor:"153,keyasint,omitempty"`
+}
+
+// recoveryRecord adds a cluster.Recovery, and removes the nodes that it gives up in the same map.
+type recoveryRecord struct {
+	ID           cluster.RecoveryID `cbor:"1,keyasint,omitempty"`
+	Survivor     cluster.NodeID     `cbor:"2,keyasint,omitempty"`
+	LostNodes    []cluster.NodeID   `cbor:"3,keyasint,omitempty"`
+	ReplacedMaps []cluster.MapLink  `cbor:"4,keyasint,omitempty"`
+}
+
+func (u *update) recordRecovery(record *recoveryRecord) *refusal {
+	if u.m.HasRecovery(record.ID) {
+		return nil
+	}
+	for _, id := range record.LostNodes {
+		if node := u.m.Nodes[id]; node != nil && !u.m.IsGone(id) {
+			removed := *node
+			removed.IsRemoved = true
+			u.putGoneNode(removed)
+		}
+	}
+	u.Header.RecoveryID = record.ID
+	u.Recoveries[record.ID] = &cluster.Recovery{MapVersion: u.m.Version + 1, Survivor: record.Survivor, ReplacedMaps: record.ReplacedMaps}
+	return nil
+}
+
+// NewRecoveryID returns a random ID.
+func NewRecoveryID() cluster.RecoveryID { return cluster.RecoveryID(rand.Uint64N(math.MaxUint64) + 1) }
+
+// RecordRecovery removes lostNodes for a recovery of shards alone, and returns its ID. That is zero at cluster.Version3.
+func (c *Client) RecordRecovery(ctx context.Context, lostNodes, answeringNodes []cluster.NodeID) (cluster.RecoveryID, error) {
+	m, err := c.SyncMap(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if m.ClusterVersion < cluster.Version4 {
+		for _, id := range lostNodes {
+			// A later incarnation may have taken the name since the plan was made.
+			if m.Nodes[id] != nil && !m.IsGone(id) {
+				err = errors.Join(err, c.RemoveNode(ctx, m.Nodes[id].Name, true))
+			}
+		}
+		return 0, err
+	}
+	record := &recoveryRecord{ID: NewRecoveryID(), Survivor: c.self.ID, LostNodes: lostNodes}
+	if err := c.execute(ctx, &command{RequiredVersion: cluster.Version4, RecordRecovery: record}); err != nil {
+		return 0, err
+	}
+	c.distributeRecovery(ctx, answeringNodes)
+	return record.ID, nil
+}
+
+// distributeRecovery waits, for a bounded time, until nodes have this node's map. Until then they refuse its new connections.
+func (c *Client) distributeRecovery(ctx context.Context, nodes []cluster.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	for {
+		if nodes = c.confirmMap(ctx, c.GetMap(), nodes); len(nodes) == 0 || !async.Sleep(ctx, offerRetryDelay) {
+			return
+		}
+	}
+}
+
+// ListEarlierReleases returns the sorted names of the nodes of m that answer with a release which lacks cluster.Version4.
+func (c *Client) ListEarlierReleases(ctx context.Context, m *cluster.Map) []string {
+	if m.ClusterVersion >= cluster.Version4 {
+		return nil
+	}
+	names := async.Map(listNodes(m, func(*cluster.Node) bool { return true }), func(id cluster.NodeID) string {
+		found, err := callAddress(ctx, c.localNode, inspectMethod, m.Nodes[id].PeerAddress, callTimeout, &peer.Empty{})
+		if errors.Is(err, transport.ErrObsoleteRelease) || err == nil && found.Node.SupportedVersion < cluster.Version4 {
+			return m.Nodes[id].Name
+		}
+		return ""
+	})
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// AddAnsweringNodes returns m with each of nodes that only a discarded map has, unless its name is taken. Such a node
+// may host replicas, and so stays a member. The result has the highest version of all these maps.
+func AddAnsweringNodes(m *cluster.Map, discarded []*cluster.Map, hasAnswered func(cluster.NodeID) bool) *cluster.Map {
+	next := *m
+	next.Nodes = maps.Clone(m.Nodes)
+	for _, other := range discarded {
+		next.Version = max(next.Version, other.Version)
+		for _, id := range listNodes(other, func(node *cluster.Node) bool { return next.Nodes[node.ID] == nil && hasAnswered(node.ID) }) {
+			if next.FindNode(other.Nodes[id].Name) == nil {
+				next.Nodes[id] = other.Nodes[id]
+			}
+		}
+	}
+	return &next
 }
 
 // RecoverControlGroup makes this node the only voter of the control group in one atomic step. The first map continues
-// recovery.MapVersion, which mapSource has, and supersedes the maps of absent nodes.
-func (c *Client) RecoverControlGroup(ctx context.Context, mapSource cluster.NodeID, recovery *Recovery) error {
-	if recovery.Base == nil && getVersion(c.GetMap()) < recovery.MapVersion {
-		response, err := fetchMethod.Call(ctx, c.services.Endpoint, mapSource, &fetchRequest{})
-		if err == nil {
-			err = c.install(ctx, response.Delta)
-		}
-		if err != nil {
-			return fmt.Errorf("fetch map version %d: %w", recovery.MapVersion, err)
-		}
+// recovery.Kept, and has cluster.Version4 or a later one.
+func (c *Client) RecoverControlGroup(ctx context.Context, recovery Recovery) error {
+	if recovery.ID == 0 || recovery.Kept.Map == nil {
+		return fmt.Errorf("the release of the asked node gives a recovery no ID; upgrade every running node, and send the command to %s", c.self.Name)
 	}
-	state := newRecoveryMachine(cmp.Or(recovery.Base, c.GetMap()), recovery, c.config.Clock.Now().UnixMilli())
+	// A leader that the plan gives up may have changed this node's map since.
+	if own := c.history.getBranch(); !recovery.Kept.Includes(own.Map.GetPosition()) && !slices.Contains(recovery.ReplacedMaps, own.Map.GetPosition().GetLink()) {
+		return fmt.Errorf("group control: the map of %s has changed to version %d since the plan was made; another recovery may have run, so repeat the command with --dry-run",
+			c.self.Name, own.Map.Version)
+	}
+	state := newRecoveryMachine(&recovery, c.config.Clock.Now().UnixMilli())
 	membership := cluster.Membership{Generation: recovery.Voter.Generation(), Voters: []cluster.ReplicaID{recovery.Voter}}
 	if err := c.services.Host.ReplaceReplica(ctx, cluster.ControlGroup, membership, recovery.Source, state); err != nil {
 		return err
 	}
-	if err := c.installFromControlGroup(ctx, newFullDelta(state.first)); err != nil {
+	if err := c.installFromControlGroup(ctx, state.first.makeFullDelta()); err != nil {
 		return err
 	}
-	// A node of another branch confirms the map only once the group has a leader.
 	if _, err := c.SyncMap(ctx); err != nil {
 		return err
 	}
-	c.confirmOnLiveNodes(ctx)
+	c.distributeRecovery(ctx, recovery.AnsweringNodes)
 	return nil
 }
 
-// recoveryMachine keeps the result of a replica's log only if that log leads through the newest map of the nodes.
-// Another log is behind that map, or ends with entries that a later leader replaced.
+// recoveryMachine keeps the result of a replica's log only if that log leads through Recovery.Kept.
+// Another log is behind that map, of another history, or ends with entries that a later leader replaced.
 type recoveryMachine struct {
 	*machine
-	newest    *cluster.Map
 	recovery  *Recovery
 	unixMilli int64
-	// includesNewest means that the machine's map has every change of newest.
-	includesNewest bool
+	// includesKept means that the machine's map has every change of Recovery.Kept.
+	includesKept bool
 	// first is the result of FinishState.
-	first *cluster.Map
+	first Branch
 }
 
-func newRecoveryMachine(newest *cluster.Map, recovery *Recovery, unixMilli int64) *recoveryMachine {
-	return &recoveryMachine{machine: newMachine(func() {}), newest: newest, recovery: recovery, unixMilli: unixMilli}
+func newRecoveryMachine(recovery *Recovery, unixMilli int64) *recoveryMachine {
+	return &recoveryMachine{machine: newMachine(func() {}), recovery: recovery, unixMilli: unixMilli}
 }
 
 // Load implements multiraft.StateMachine. The stored state has only committed changes.
 func (s *recoveryMachine) Load(reader pebble.Reader) error {
 	err := s.machine.Load(reader)
-	m := s.history.getMap()
-	s.includesNewest = getVersion(m) > s.newest.Version && coversPosition(m, s.newest.GetPosition()) || s.hasNewestMap()
+	b, kept := s.history.getBranch(), s.recovery.Kept.Map
+	s.includesKept = getVersion(b.Map) > kept.Version && b.Includes(kept.GetPosition()) || s.hasKeptMap()
 	return err
 }
 
 // Apply implements multiraft.StateMachine.
 func (s *recoveryMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
 	result, err := s.machine.Apply(batch, entry)
-	s.includesNewest = s.includesNewest || s.hasNewestMap()
+	s.includesKept = s.includesKept || s.hasKeptMap()
 	return result, err
 }
 
-func (s *recoveryMachine) hasNewestMap() bool {
-	m := s.history.getMap()
-	return getVersion(m) == s.newest.Version && bytes.Equal(codec.Marshal(m), codec.Marshal(s.newest))
+func (s *recoveryMachine) hasKeptMap() bool {
+	m, kept := s.history.getMap(), s.recovery.Kept.Map
+	return getVersion(m) == kept.Version && bytes.Equal(codec.Marshal(m), codec.Marshal(kept))
 }
 
 // FinishState implements multiraft.RecoveryMachine.
 func (s *recoveryMachine) FinishState(batch *pebble.Batch) error {
-	m := s.history.getMap()
-	if !s.includesNewest && !s.recovery.IsDiverged {
-		// The outcomes of the log's requests and calls do not describe the newest map.
+	base := s.history.getBranch()
+	if !s.includesKept {
+		// The outcomes of the log's requests and calls do not describe the kept map.
 		if err := metastore.DeletePrefix(batch, metastore.SpaceState.MakeGroupKey(cluster.ControlGroup)); err != nil {
 			return err
 		}
-		m = s.newest
+		base = Branch{s.recovery.Kept.Map, prependOlderLinks(base.Chain, s.recovery.Kept.Chain)}
 	}
-	m = MergeBranches(m, s.recovery.Heads, s.recovery.UsedBuckets).Map
-	var changes []command
-	for _, node := range s.recovery.LostNodes {
-		if m.Nodes[node] != nil && !m.IsGone(node) {
-			changes = append(changes, command{UnixMilli: s.unixMilli, RemoveNode: &nodeRemoval{Name: m.Nodes[node].Name, IsForced: true}})
-		}
+	m, err := s.computeFirstMap(base.Map)
+	if err != nil {
+		return err
 	}
-	for _, node := range s.recovery.AnsweringNodes {
-		if m.Nodes[node] != nil && m.Nodes[node].IsDown && !m.IsGone(node) {
-			changes = append(changes, command{SetLiveness: []livenessChange{{Node: node}}})
-		}
-	}
-	reset := &placementReset{Group: cluster.ControlGroup, Voters: []cluster.NodeID{s.recovery.Voter.Node()}, KnownMapVersion: s.newest.Version}
-	for _, change := range append(changes, command{ResetPlacement: reset}) {
-		result, refused := change.computeDelta(m)
-		if refused != nil {
-			return refused
-		}
-		m = result.applyTo(m)
-	}
-	if m.ClusterVersion >= cluster.Version3 {
-		m = s.startEpoch(m)
-	}
-	s.first = m
-	return writeDelta(batch, makeReplicatedMapPrefix(), newFullDelta(m))
+	full := base.appendHash(newFullDelta(m), binary.BigEndian.AppendUint64(nil, uint64(s.recovery.ID)))
+	s.first = base.applyDelta(full)
+	return writeBranch(batch, makeReplicatedMapPrefix(), base, s.first, full)
 }
 
-// startEpoch returns m, the first map, in a new epoch.
-func (s *recoveryMachine) startEpoch(m *cluster.Map) *cluster.Map {
-	first := *m
-	first.Epoch = cluster.Epoch{ID: generateEpochID(), StartUnixMilli: s.unixMilli}
-	first.Epochs = applyRecords(m.Epochs, map[uint64]*cluster.Epoch{m.Version: new(first.Epoch)})
-	return &first
+// prependOlderLinks returns recent, after the links of older that precede it. It adds none unless older has its first.
+func prependOlderLinks(older, recent chain) chain {
+	if len(recent) == 0 || older.compareLink(recent[0]) != ancestryProven {
+		return recent
+	}
+	return slices.Concat(older[:older.findIndex(recent[0].Version)], recent)
+}
+
+// computeFirstMap returns the recovered map without its hash.
+func (s *recoveryMachine) computeFirstMap(m *cluster.Map) (*cluster.Map, error) {
+	recovery := s.recovery
+	m, _ = MergeRestrictions(m, recovery.Discarded)
+	m = AddAnsweringNodes(m, recovery.Discarded, func(node cluster.NodeID) bool { return slices.Contains(recovery.AnsweringNodes, node) })
+	changes := listForcedUpgradeCommands(m)
+	for _, node := range recovery.AnsweringNodes {
+		changes = append(changes, command{SetLiveness: []livenessChange{{Node: node}}})
+	}
+	changes = append(changes,
+		command{ResetPlacement: &placementReset{Group: cluster.ControlGroup, Voters: []cluster.NodeID{recovery.Voter.Node()}}},
+		command{RecordRecovery: &recoveryRecord{ID: recovery.ID, Survivor: recovery.Voter.Node(), LostNodes: recovery.LostNodes, ReplacedMaps: recovery.ReplacedMaps}})
+	for _, change := range changes {
+		change.UnixMilli = s.unixMilli
+		result, refused := change.computeDelta(m)
+		if refused != nil {
+			return nil, refused
+		}
+		if result != nil {
+			m = result.applyTo(m)
+		}
+	}
+	return m, nil
+}
+
+// listForcedUpgradeCommands returns the commands that raise m to cluster.Version4, whatever its absent nodes support.
+// No earlier version can record a recovery.
+func listForcedUpgradeCommands(m *cluster.Map) (changes []command) {
+	if m.ClusterVersion >= cluster.Version4 {
+		return nil
+	}
+	for _, id := range listNodes(m, func(node *cluster.Node) bool { return node.SupportedVersion < cluster.Version4 }) {
+		// The record becomes true, because the raise excludes each earlier release.
+		record := *m.Nodes[id]
+		record.SupportedVersion = cluster.Version4
+		changes = append(changes, command{Register: &registration{Node: record, HasJoined: true}})
+	}
+	settings := &settingsChange{Expected: m.Settings, Next: m.Settings}
+	settings.Next.IsUpgradeHeld = false
+	return append(changes, command{SetSettings: settings}, command{RaiseVersion: new(uint32(cluster.Version4))})
 }
 
 // IsRecovered reports whether a recovery of the control group, which may have lost changes, led to m.
-func IsRecovered(m *cluster.Map) bool { return countRecoveries(m) > 0 }
+func IsRecovered(m *cluster.Map) bool { return m.Version >= recoveryVersionGap }
 
-// countRecoveries returns the number of recoveries of the control group that led to m.
-func countRecoveries(m *cluster.Map) uint64 { return m.Version / recoveryVersionGap }
+// hasMoreRecoveries reports whether more recoveries of the control group led to version than to otherVersion.
+func hasMoreRecoveries(version, otherVersion uint64) bool {
+	return version/recoveryVersionGap > otherVersion/recoveryVersionGap
+}

@@ -30,7 +30,7 @@ func TestRecoveryKeepsALogOnlyIfItLeadsThroughTheNewestMap(t *testing.T) {
 			require.Nil(t, lost.apply(createKey("a")))
 			require.Nil(t, lost.apply(createKey("b")))
 
-			state := newRecoveryMachine(lost.getMap(), &Recovery{Voter: cluster.NewReplicaID(1, 256), LostNodes: []cluster.NodeID{2}}, 1)
+			state := newRecoveryMachine(&Recovery{ID: 7, Kept: lost.history.getBranch(), Voter: cluster.NewReplicaID(1, 256), LostNodes: []cluster.NodeID{2}}, 1)
 			require.NoError(t, state.Load(batch))
 			for index, id := range test.unappliedKeys {
 				_, err := state.Apply(batch, multiraft.Entry{Index: uint64(2 + index), Data: codec.Marshal(new(createKey(id)))})
@@ -45,6 +45,9 @@ func TestRecoveryKeepsALogOnlyIfItLeadsThroughTheNewestMap(t *testing.T) {
 			require.Greater(t, m.Version, lost.getMap().Version+recoveryVersionGap)
 			require.Equal(t, []cluster.NodeID{1}, m.Control.Nodes)
 			require.True(t, m.Nodes[2].IsRemoved)
+			require.EqualValues(t, cluster.Version4, m.ClusterVersion)
+			require.EqualValues(t, 7, m.RecoveryID)
+			require.True(t, survivor.history.getBranch().Includes(lost.getMap().GetPosition()))
 		})
 	}
 }

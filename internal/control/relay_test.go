@@ -38,7 +38,7 @@ func TestCallThroughARemovedRelayDoesNotStopTheCaller(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.network.Partition([]string{caller.hostName}, []string{leader.hostName, followers[1].hostName})
 		time.Sleep(10 * time.Second)
-		caller.history.publish(leader.GetMap(), nil)
+		caller.history.publish(leader.history.getBranch(), nil)
 		caller.client.mu.Lock()
 		caller.client.leaderHint = followers[0].config.Node
 		caller.client.mu.Unlock()
@@ -56,8 +56,8 @@ func TestRelayedCallOfARemovedNodeDoesNotStopTheControlGroup(t *testing.T) {
 		require.NoError(t, leader.RemoveNode(t.Context(), caller.config.Name, true))
 		time.Sleep(10 * time.Second)
 		abandoned := *caller.GetMap()
-		abandoned.Version, abandoned.Epoch.ID = abandoned.Version+1000, abandoned.Epoch.ID+1
-		caller.history.publish(&abandoned, nil)
+		abandoned.Version, abandoned.Hash = abandoned.Version+1000, abandoned.Hash+1
+		caller.history.publish(Branch{&abandoned, chain{abandoned.GetPosition().GetLink()}}, nil)
 
 		c.network.Heal()
 		c.network.Partition([]string{caller.hostName}, []string{leader.hostName})

@@ -15,13 +15,17 @@ import (
 // A map is stored as one row per record, under the key (prefix, tag, CBOR of the record's key).
 // The state machine and the node's own copy use the same layout with different prefixes.
 const (
-	tagHeader    = 'h'
-	tagNode      = 'n'
-	tagPlacement = 'p'
-	tagBucket    = 'b'
-	tagAccessKey = 'k'
-	tagEpoch     = 'e'
-	tagChange    = 'c'
+	tagHeader     = 'h'
+	tagNode       = 'n'
+	tagPlacement  = 'p'
+	tagBucket     = 'b'
+	tagAccessKey  = 'k'
+	tagEpoch      = 'e'
+	tagChange     = 'c'
+	tagRecovery   = 'r'
+	tagRevocation = 'v'
+	// tagLink rows map a version to its hash. They are stored with the map, but are no part of it.
+	tagLink = 'l'
 )
 
 func makeLocalMapPrefix() []byte { return metastore.SpaceControl.MakeNamedKey("m") }
@@ -47,7 +51,45 @@ func writeDelta(batch *pebble.Batch, prefix []byte, change *delta) error {
 		writeRecords(batch, appendTag(prefix, tagAccessKey), change.AccessKeys),
 		writeRecords(batch, appendTag(prefix, tagEpoch), change.Epochs),
 		writeRecords(batch, appendTag(prefix, tagChange), change.Changes),
+		writeRecords(batch, appendTag(prefix, tagRecovery), change.Recoveries),
+		writeRecords(batch, appendTag(prefix, tagRevocation), change.Revocations),
 	)
+}
+
+// writeBranch stores next under prefix. It is the result of change on previous, possibly with fewer of its oldest links.
+func writeBranch(batch *pebble.Batch, prefix []byte, previous, next Branch, change *delta) error {
+	links, added := map[uint64]*uint64{}, next.Chain
+	if !change.isFull() && len(previous.Chain) > 0 && len(next.Chain) > 0 {
+		for _, link := range previous.Chain {
+			if link.Version >= next.Chain[0].Version {
+				break
+			}
+			links[link.Version] = nil
+		}
+		added = next.Chain[next.Chain.findIndex(previous.Map.Version)+1:]
+	}
+	for _, link := range added {
+		links[link.Version] = &link.Hash
+	}
+	return errors.Join(writeDelta(batch, prefix, change), writeRecords(batch, appendTag(prefix, tagLink), links))
+}
+
+// readBranch returns the map and the chain stored under prefix. The map is nil if there is none.
+func readBranch(reader pebble.Reader, prefix []byte) (b Branch, err error) {
+	if b.Map, err = readMap(reader, prefix); err != nil || b.Map == nil || b.Map.Hash == 0 {
+		return b, err
+	}
+	// The encoding of a version sorts as the number does.
+	linkPrefix := appendTag(prefix, tagLink)
+	err = metastore.ScanPrefix(reader, linkPrefix, func(key, value []byte) error {
+		b.Chain = append(b.Chain, cluster.MapLink{})
+		link := &b.Chain[len(b.Chain)-1]
+		return errors.Join(codec.Unmarshal(key[len(linkPrefix):], &link.Version), codec.Unmarshal(value, &link.Hash))
+	})
+	if err == nil && (len(b.Chain) == 0 || b.Chain[len(b.Chain)-1].Hash != b.Map.Hash) {
+		err = fmt.Errorf("the %d stored hashes do not end with %x, that of map version %d", len(b.Chain), b.Map.Hash, b.Map.Version)
+	}
+	return b, err
 }
 
 func writeRecords[Key comparable, Record any](batch *pebble.Batch, prefix []byte, records map[Key]*Record) error {
@@ -80,6 +122,8 @@ func readMap(reader pebble.Reader, prefix []byte) (*cluster.Map, error) {
 		readRecords(reader, appendTag(prefix, tagAccessKey), full.AccessKeys),
 		readRecords(reader, appendTag(prefix, tagEpoch), full.Epochs),
 		readRecords(reader, appendTag(prefix, tagChange), full.Changes),
+		readRecords(reader, appendTag(prefix, tagRecovery), full.Recoveries),
+		readRecords(reader, appendTag(prefix, tagRevocation), full.Revocations),
 	)
 	if err != nil {
 		return nil, fmt.Errorf("read map version %d: %w", full.Header.Version, err)
@@ -105,13 +149,14 @@ func ReadLocalMap(store *metastore.Store) (*cluster.Map, error) {
 // RestoreLocalMap replaces the node's copy of the map with that of its control replica, if it has one.
 // It is for a salvage that has lost the copy, because no seed may be able to supply another.
 func RestoreLocalMap(store *metastore.Store) error {
-	m, err := readMap(store, makeReplicatedMapPrefix())
-	if err != nil || m == nil {
+	b, err := readBranch(store, makeReplicatedMapPrefix())
+	if err != nil || b.Map == nil {
 		return err
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
-	if err := writeDelta(batch, makeLocalMapPrefix(), newFullDelta(m)); err != nil {
+	full := b.makeFullDelta()
+	if err := writeBranch(batch, makeLocalMapPrefix(), Branch{}, Branch{b.Map, full.Chain}, full); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)

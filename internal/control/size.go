@@ -55,7 +55,7 @@ func (h *history) exceedsSizeLimit(change *command) bool {
 		records.AccessKeys[key.ID] = key
 	}
 	h.mu.Lock()
-	current, recordBytes := h.current, h.recordBytes
+	current, recordBytes := h.current.Load(), h.recordBytes
 	h.mu.Unlock()
 	addedBytes := records.getAddedBytes(current)
 	return addedBytes > 0 && recordBytes+addedBytes > maxRecordBytes

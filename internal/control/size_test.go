@@ -35,11 +35,11 @@ func TestMapGrowsOnlyUpToItsLimit(t *testing.T) {
 
 func TestHistoryIsBoundedInBytes(t *testing.T) {
 	h := newHistory()
-	h.publish(&cluster.Map{Version: 1}, nil)
+	h.publish(Branch{Map: &cluster.Map{Version: 1}}, nil)
 	for version := uint64(1); version <= 200; version++ {
 		change := newDelta(version, header{Version: version + 1})
 		change.Buckets["photos"] = &cluster.Bucket{Policy: strings.Repeat("p", 256<<10)}
-		h.publish(change.applyTo(h.getMap()), change)
+		h.publish(h.getBranch().applyDelta(change), change)
 	}
 	require.Len(t, h.deltas, 15)
 	require.Equal(t, newFullDelta(h.getMap()).getRecordBytes(), h.recordBytes)

@@ -97,7 +97,10 @@ func TestNodeThatARecoveredMapLacksKeepsItsMetadata(t *testing.T) {
 		f.startMachines(added)
 		time.Sleep(time.Minute)
 		require.Equal(t, addedID, added.GetNode().Endpoint.Node())
-		require.Contains(t, f.GetMap().Nodes, addedID)
+		f.requireExcluded(added)
+		added.WipeMetadata()
+		f.startMachines(added)
+		time.Sleep(10 * time.Second)
 		f.requireRecoveredCluster(outsider)
 	})
 }

@@ -135,7 +135,7 @@ func TestRecoveryKeepsOneHistoryInAllDivergedGroups(t *testing.T) {
 					func(m *machine) { f.writeHistory(m, "original", keyCounts["original"], objectCounts["original"]) },
 					func(m *machine) { f.writeHistory(m, "restored", keyCounts["restored"], objectCounts["restored"]) })
 				for _, m := range f.ListMachines() {
-					require.Equal(t, []string{"bucket", "original", "restored"}, slices.Sorted(maps.Keys(m.GetNode().Control.GetMap().Buckets)))
+					require.Equal(t, []string{"bucket", expected}, slices.Sorted(maps.Keys(m.GetNode().Control.GetMap().Buckets)))
 				}
 				for index := range objectCounts[expected] {
 					require.Equal(t, expected, f.fetchText("/"+expected+"/"+formatKey(index)))

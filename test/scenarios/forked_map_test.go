@@ -53,7 +53,13 @@ func (f *fixture) revokeKey(m *machine, key *adminapi.Key) {
 	require.NoError(f.t, err)
 }
 
-func TestRecoveryMergesTheBranchesOfAForkedMap(t *testing.T) {
+// importDiscardedMap restores the buckets and the given keys of the map that a recovery has replaced on m.
+func (f *fixture) importDiscardedMap(m *machine, keys ...string) {
+	export := requireAdminCall(f.t, m, adminapi.ExportDiscarded, adminapi.Empty{})
+	requireAdminCall(f.t, m, adminapi.Import, adminapi.ImportRequest{Backup: *export, RestoredKeys: keys})
+}
+
+func TestRecoveryKeepsOneBranchOfAForkedMapAndAllRevocations(t *testing.T) {
 	for _, test := range []struct {
 		lostKeyCount, restoredKeyCount int
 		isOutsiderAsked, isPaused      bool
@@ -95,8 +101,15 @@ func TestRecoveryMergesTheBranchesOfAForkedMap(t *testing.T) {
 				}
 				plan := requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
 				require.Len(t, plan.Groups, 1)
-				require.Empty(t, plan.Conflicts)
+				require.Equal(t, []string{fmt.Sprintf("Access key %s (\"key\") is revoked.", revokedInLost.AccessKey)}, plan.Restrictions)
+				require.Len(t, plan.DiscardedMaps, 1)
+				require.Equal(t, []string{outsider.Name}, plan.DiscardedMaps[0].Nodes)
+				require.Len(t, plan.DiscardedMaps[0].Differences, test.lostKeyCount+2)
+				require.Contains(t, plan.DiscardedMaps[0].Differences, fmt.Sprintf("Access key %s (\"key\") is lost, until an import restores it.", createdInLost.AccessKey))
+				require.Contains(t, plan.DiscardedMaps[0].Differences, `Bucket "lost" is lost with 0 objects, until an import restores it.`)
 				f.requireHealed()
+				require.Equal(t, http.StatusForbidden, f.getStatusWithKey(outsider, createdInLost, "/bucket"))
+				f.importDiscardedMap(outsider, createdInLost.AccessKey)
 				require.Same(t, addedNode, added.GetNode())
 				for _, m := range f.ListMachines() {
 					require.Equal(t, http.StatusForbidden, f.getStatusWithKey(m, revokedInLost, "/bucket"))
@@ -132,8 +145,11 @@ func TestRecoveryOfAnotherBranchDoesNotReplaceLaterChanges(t *testing.T) {
 				f.startMachines(outsider)
 				time.Sleep(30 * time.Second)
 
-				require.Equal(t, http.StatusServiceUnavailable, f.getStatusWithKey(outsider, revoked, "/bucket"))
-				require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).IsMerge)
+				f.requireExcluded(voters...)
+				outsider.Wipe()
+				requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
+				f.startMachines(outsider)
+				time.Sleep(30 * time.Second)
 				f.requireHealed()
 				for _, m := range f.ListMachines() {
 					require.Equal(t, http.StatusForbidden, f.getStatusWithKey(m, revoked, "/bucket"))
@@ -148,35 +164,6 @@ func (f *fixture) setClockOffsets(offset time.Duration) {
 	for _, m := range f.ListMachines() {
 		m.SetClockOffset(offset)
 	}
-}
-
-func TestRecoverySupersedesAnAbsentNodeDespiteASlowClock(t *testing.T) {
-	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
-		survivor, lost := f.GetMachine(0), f.ListMachines()[1:]
-		outsider := f.addOutsider()
-		survivor.Kill()
-		// The election starts an epoch that the survivor lacks.
-		for _, m := range lost {
-			m.Stop()
-		}
-		f.startMachines(lost...)
-		time.Sleep(10 * time.Second)
-		f.writeHistory(outsider, "late", 0, 0)
-		for _, m := range append(slices.Clone(lost), outsider) {
-			m.Kill()
-		}
-		survivor.SetClockOffset(-5 * time.Minute)
-		f.startMachines(survivor)
-		time.Sleep(10 * time.Second)
-		requireAdminCall(t, survivor, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{lost[0].Name, lost[1].Name}})
-		survivor.SetClockOffset(0)
-		f.startMachines(outsider)
-		time.Sleep(30 * time.Second)
-
-		require.NoError(t, outsider.GetNode().Control.CheckMap())
-		f.writeHistory(outsider, "fresh", 1, 1)
-		require.NotContains(t, outsider.GetNode().Control.GetMap().Buckets, "late")
-	})
 }
 
 // forkBeforeRecovery recovers and moves the control group, restores its first voters to before that, revokes a key there,
@@ -223,24 +210,50 @@ func (f *fixture) forkBeforeRecovery(isVoterAbsent bool) (asked *machine, revoke
 	return asked, revoked
 }
 
-func TestRestoredVotersStopTheRecoveredGroup(t *testing.T) {
+func TestRestoredVotersCannotStopTheRecoveredGroup(t *testing.T) {
 	for _, isVoterAbsent := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isVoterAbsent=%t", isVoterAbsent), func(t *testing.T) {
 			runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
-				asked, revoked := f.forkBeforeRecovery(isVoterAbsent)
-				require.Equal(t, http.StatusServiceUnavailable, f.getStatusWithKey(asked, revoked, "/bucket"))
-				for _, m := range f.ListMachines() {
-					if m.GetNode() == nil {
-						f.startMachines(m)
+				restored, revoked := f.forkBeforeRecovery(isVoterAbsent)
+				f.requireExcluded(restored)
+				successor := f.GetMachine(3)
+				requireAdminCall(t, successor, adminapi.CreateKey, adminapi.Key{Name: "later"})
+				f.requireProblem(successor, "other_history", restored.Name)
+				export := requireAdminCall(t, restored, adminapi.Export, adminapi.Empty{})
+				result := requireAdminCall(t, successor, adminapi.Import, adminapi.ImportRequest{Backup: *export, IsDryRun: true})
+				require.Equal(t, []string{revoked.AccessKey}, result.RevokedKeys)
+			})
+		})
+	}
+}
+
+// Unless both histories change the map, that of the discarded one descends from the survivor's.
+func TestRecoveryOfADivergedGroupKeepsARevocationOfTheOtherHistory(t *testing.T) {
+	for _, changesBothMaps := range []bool{false, true} {
+		t.Run(fmt.Sprint("changesBothMaps=", changesBothMaps), func(t *testing.T) {
+			runScenario(t, simcluster.Config{RetainedEntryCount: 1024}, func(t *testing.T, f *fixture) {
+				intact := f.GetMachine(0)
+				revoked := requireAdminCall(t, intact, adminapi.CreateKey, adminapi.Key{Name: "revoked"})
+				f.createTwoHistories(func(m *machine) {
+					if changesBothMaps {
+						requireAdminCall(t, m, adminapi.CreateKey, adminapi.Key{Name: "original"})
 					}
+					// A refused command is a log entry without a change of the map.
+					for range 20 {
+						_, err := m.GetNode().Control.RevokeAccessKey(t.Context(), "absent")
+						require.ErrorIs(t, err, control.ErrNoSuchKey)
+					}
+					f.putObjects(m, 60)
+				}, func(m *machine) { f.revokeKey(m, revoked) })
+				plan := requireAdminCall(t, f.GetMachine(1), adminapi.Recover, adminapi.RecoverRequest{})
+				require.Equal(t, adminapi.GroupRecovery{Group: "control", Survivor: intact.Name, IsDiverged: true, LastIndex: plan.Groups[0].LastIndex}, plan.Groups[0])
+				for _, discarded := range plan.DiscardedMaps {
+					require.Empty(t, discarded.Differences)
 				}
-				time.Sleep(10 * time.Second)
-				require.True(t, requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{}).IsMerge)
-				time.Sleep(30 * time.Second)
+				f.requireHealed()
 				for _, m := range f.ListMachines() {
 					require.Equal(t, http.StatusForbidden, f.getStatusWithKey(m, revoked, "/bucket"))
 				}
-				requireAdminCall(t, asked, adminapi.CreateKey, adminapi.Key{Name: "later"})
 			})
 		})
 	}
@@ -270,10 +283,12 @@ func TestRecoveryAfterARelayedMapKeepsTheRemoval(t *testing.T) {
 		f.startMachines(restored...)
 		time.Sleep(30 * time.Second)
 
-		require.Empty(t, requireAdminCall(t, restored[0], adminapi.Recover, adminapi.RecoverRequest{}).Conflicts)
+		require.Len(t, requireAdminCall(t, restored[0], adminapi.Recover, adminapi.RecoverRequest{}).DiscardedMaps, 1)
 		time.Sleep(30 * time.Second)
+		require.Nil(t, f.GetMap().FindNode(removed.Name))
 		require.ErrorIs(t, removed.GetExitError(), control.ErrNodeRemoved)
 		f.requireHealed()
+		f.importDiscardedMap(relay)
 		require.Equal(t, http.StatusOK, f.getStatusWithKey(relay, nil, "/lost"))
 		require.Equal(t, http.StatusOK, f.getStatusWithKey(relay, nil, "/restored/"+formatKey(0)))
 	})

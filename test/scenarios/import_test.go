@@ -57,15 +57,22 @@ func (f *fixture) importLostBucket(t *testing.T, afterExport func(gateway *machi
 	export := requireAdminCall(t, outsider, adminapi.Export, adminapi.Empty{})
 	afterExport(outsider)
 	time.Sleep(time.Second)
+	var replacedMaps []cluster.MapLink
+	for _, m := range []*machine{outsider, voters[1]} {
+		replacedMaps = append(replacedMaps, m.GetNode().Control.GetMap().GetPosition().GetLink())
+	}
 	voters[1].Kill()
 	voters[2].Kill()
 	outsider.Stop()
 	f.startMachines(survivor)
 	time.Sleep(10 * time.Second)
 
-	// Only the control group is recovered, while every node with the newer map is absent.
-	recovery := &control.Recovery{Voter: cluster.NewReplicaID(survivor.GetNode().Endpoint.Node(), 256)}
-	require.NoError(t, survivor.GetNode().Control.RecoverControlGroup(t.Context(), 0, recovery))
+	// Only the control group is recovered, and discards the newer map.
+	recovery := control.Recovery{
+		ID: control.NewRecoveryID(), Voter: cluster.NewReplicaID(survivor.GetNode().Endpoint.Node(), 256),
+		Kept: survivor.GetNode().Control.SurveyMaps(t.Context()).SelectHead(control.HeadPreference{}), ReplacedMaps: replacedMaps,
+	}
+	require.NoError(t, survivor.GetNode().Control.RecoverControlGroup(t.Context(), recovery))
 	f.startMachines(outsider, voters[1])
 	time.Sleep(time.Minute)
 	require.NotContains(t, f.GetMap().Buckets, "newer")

@@ -90,7 +90,8 @@ func TestRecoveredBucketAgreesWithShardsOfTheDiscardedHistory(t *testing.T) {
 		f.recoverFromTwoHistories(func(m *machine) { f.writeHistory(m, "original", 14, 0) }, func(m *machine) {
 			requireSuccess(m, http.MethodPut, "/versioned?versioning", enabledVersioningDocument)
 			requireSuccess(m, http.MethodDelete, "/deleted", "")
-			f.writeHistory(m, "restored", 0, 80)
+			// The shard continues this history, and the map the other, which has every bucket.
+			f.putObjects(m, 80)
 		})
 		require.Contains(t, f.GetMap().Buckets, "original")
 		assert.Contains(t, f.fetchText("/versioned?versioning"), "Enabled")

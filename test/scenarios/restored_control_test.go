@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -48,6 +49,14 @@ func TestRestoredControlGroupContinuesFromTheNewestMap(t *testing.T) {
 				require.NotEmpty(t, plan.Groups)
 				require.Equal(t, cluster.ControlGroup.String(), plan.Groups[0].Group)
 				f.requireHealed()
+				if restoredKeyCount > 0 {
+					// Each history has keys of its own, so those of one need an import.
+					require.Len(t, plan.DiscardedMaps, 1)
+					holder := f.GetMachine(slices.IndexFunc(f.ListMachines(), func(m *machine) bool { return m.Name == plan.DiscardedMaps[0].Nodes[0] }))
+					discarded, err := holder.GetNode().Control.ReadReplacedMap()
+					require.NoError(t, err)
+					f.importDiscardedMap(holder, slices.Collect(maps.Keys(discarded.AccessKeys))...)
+				}
 				requireAdminCall(t, voters[0], adminapi.CreateKey, adminapi.Key{Name: "later"})
 				for _, m := range f.ListMachines() {
 					keyCounts := map[string]int{"restored": 0}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -78,7 +79,8 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 		time.Sleep(time.Minute)
 	}
 	f.requireHealed()
-	movedMap := f.GetMap()
+	movedBranch := asked.GetNode().Control.SurveyMaps(f.t.Context()).SelectHead(control.HeadPreference{})
+	movedMap := movedBranch.Map
 	getShard := func(key string) cluster.GroupID { return movedMap.LocateKey(movedMap.Buckets[bucketName], key) }
 	// Only the added machines keep this history.
 	movedKeys := slices.DeleteFunc(f.putNumberedObjects(asked, "moved", 80), func(key string) bool {
@@ -108,7 +110,7 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 		}
 	}
 	if test.keepsMap {
-		require.True(f.t, movedMap.Includes(f.GetMap().GetPosition()), "the later map must descend from that of the restored machines")
+		require.True(f.t, movedBranch.Includes(f.GetMap().GetPosition()), "the later map must descend from that of the restored machines")
 	}
 	f.startMachines(added...)
 	if test.restartsRestored {
@@ -122,7 +124,7 @@ func (f *fixture) checkRestoreToBeforeAMove(test restoreBeforeMoveCase) {
 	for _, m := range keptMachines {
 		request.HistoryNodes = append(request.HistoryNodes, m.Name)
 	}
-	// The nodes of a shard may find each other only in the map that the first recovery merges.
+	// The nodes of a shard may find each other only in the map that the first recovery gives them all.
 	for range 2 {
 		time.Sleep(30 * time.Second)
 		for _, group := range requireAdminCall(f.t, asked, adminapi.Recover, request).Groups {

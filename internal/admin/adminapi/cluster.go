@@ -87,6 +87,8 @@ type ImportResult struct {
 	// DifferentBuckets and DifferentKeys exist in both, and stay as the cluster has them.
 	DifferentBuckets []BucketDifference `json:"different_buckets"`
 	DifferentKeys    []string           `json:"different_keys"`
+	// RevokedKeys exist in the cluster, and stay, although the history of the export has revoked them.
+	RevokedKeys []string `json:"revoked_keys,omitempty"`
 	// ExportedSettings replace PreviousSettings, except for IsUpgradeHeld.
 	PreviousSettings *Settings `json:"previous_settings,omitempty"`
 	ExportedSettings *Settings `json:"exported_settings,omitempty"`
@@ -125,21 +127,35 @@ type RecoveryPlan struct {
 	// LostNodes are the absent voters of those groups that are not known to be wiped. Recovery removes them permanently.
 	LostNodes []string        `json:"lost_nodes"`
 	Groups    []GroupRecovery `json:"groups"`
-	// MapVersion is that of the newest map that an answering node has. A recovered control group has all its changes,
-	// unless it has diverged.
+	// RecoveryID is that of the finished recovery or, without Groups, of the last one. It is empty in another dry run,
+	// and after a recovery of shards alone at cluster version 3.
+	RecoveryID string `json:"recovery_id,omitempty"`
+	// MapVersion is that of the newest map that an answering node has of the kept history.
 	MapVersion uint64 `json:"map_version"`
 	// AbsentNodes are the other nodes that do not answer, if Groups has the control group. They may have a newer map.
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
-	// IsMerge means that the answering nodes have several branches of the map, and that the recovered one has the changes
-	// of all, except as Conflicts says.
-	IsMerge   bool     `json:"merge,omitempty"`
+	// DiscardedMaps are the other histories of the map that answering nodes have. Restrictions has a sentence for each
+	// change that the recovery takes from them.
+	DiscardedMaps []DiscardedMap `json:"discarded_maps,omitempty"`
+	Restrictions  []string       `json:"restrictions,omitempty"`
+	// Conflicts has a sentence for each loss in a shard with two memberships.
 	Conflicts []string `json:"conflicts,omitempty"`
+	// IsUpgrade means that the recovery raises the cluster version to 4 and clears hold-upgrade.
+	IsUpgrade bool `json:"upgrade,omitempty"`
 	// RemovedNodes were removed earlier, possibly by an interrupted recovery, so a request may name them again.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	// IgnoresQuarantined repeats RecoverRequest.ShouldIgnoreQuarantined.
 	IgnoresQuarantined bool `json:"ignore_quarantined,omitempty"`
 	// HistoryNodes repeats RecoverRequest.HistoryNodes.
 	HistoryNodes []string `json:"keep_history_of,omitempty"`
+}
+
+// DiscardedMap is a history of the cluster map that a recovery does not continue.
+type DiscardedMap struct {
+	// Nodes have a map of that history, which they keep for ExportDiscarded.
+	Nodes []string `json:"nodes"`
+	// Differences has a sentence for each bucket, key, setting and node that the recovered map lacks or has in another form.
+	Differences []string `json:"differences"`
 }
 
 // FormatCommand returns the command that executes the plan.

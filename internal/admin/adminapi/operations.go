@@ -12,12 +12,13 @@ const (
 
 // The operations. The admin.Server method of the same name documents each.
 var (
-	GetStatus   = Operation[Empty, Status]{PathPrefix + "status"}
-	WaitHealed  = Operation[WaitRequest, WaitResult]{PathPrefix + "wait-healed"}
-	InitCluster = Operation[InitRequest, Summary]{PathPrefix + "cluster/init"}
-	Export      = Operation[Empty, Backup]{PathPrefix + "cluster/export"}
-	Import      = Operation[ImportRequest, ImportResult]{PathPrefix + "cluster/import"}
-	Recover     = Operation[RecoverRequest, RecoveryPlan]{PathPrefix + "cluster/recover"}
+	GetStatus       = Operation[Empty, Status]{PathPrefix + "status"}
+	WaitHealed      = Operation[WaitRequest, WaitResult]{PathPrefix + "wait-healed"}
+	InitCluster     = Operation[InitRequest, Summary]{PathPrefix + "cluster/init"}
+	Export          = Operation[Empty, Backup]{PathPrefix + "cluster/export"}
+	ExportDiscarded = Operation[Empty, Backup]{PathPrefix + "cluster/export-discarded"}
+	Import          = Operation[ImportRequest, ImportResult]{PathPrefix + "cluster/import"}
+	Recover         = Operation[RecoverRequest, RecoveryPlan]{PathPrefix + "cluster/recover"}
 
 	ResumeOrphanDeletion = Operation[ShardsRequest, Empty]{PathPrefix + "cluster/resume-orphan-deletion"}
 

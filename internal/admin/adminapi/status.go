@@ -54,6 +54,8 @@ type Summary struct {
 	AskedNode  string `json:"asked_node"`
 	ClusterID  string `json:"cluster_id,omitempty"`
 	MapVersion uint64 `json:"map_version"`
+	// RecoveryID is that of the last recovery, if any.
+	RecoveryID string `json:"recovery_id,omitempty"`
 	// ClusterVersion selects the log commands and disk formats in use.
 	ClusterVersion uint32 `json:"cluster_version"`
 	// IsMapCurrent is false if the control group did not confirm the asked node's map.

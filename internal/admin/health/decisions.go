@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/replica"
@@ -41,6 +42,8 @@ type Recovery struct {
 	Sources map[cluster.GroupID]*multiraft.QuarantinedReplica
 	// Floors has the floor of each group in Survivors.
 	Floors map[cluster.GroupID]multiraft.RecoveryFloor
+	// Preference selects the history of the map.
+	Preference control.HeadPreference
 
 	history *historySelection
 }
@@ -63,7 +66,9 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 	newHosts, groups := o.listNewHosts(), o.ListGroups()
 	recovery.history = selectHistory(groups, historyNodes)
 	for _, group := range groups {
-		if (group.GetNewestReport().IsCurrent || group.hasAnsweringMajority()) && !group.hasOnlyWrongVoters() {
+		// An excluded node serves again only in a history with a recovery of its own.
+		isExcluded := group.ID == cluster.ControlGroup && o.Exclusion != nil
+		if !isExcluded && (group.GetNewestReport().IsCurrent || group.hasAnsweringMajority()) && !group.hasOnlyWrongVoters() {
 			continue
 		}
 		survivors := group.listMembers(isInitialized)
@@ -95,6 +100,7 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 		return nil, err
 	}
 	slices.Sort(recovery.LostNodes)
+	recovery.Preference.NamedNodes, recovery.Preference.ControlSurvivor = historyNodes, recovery.Survivors[cluster.ControlGroup].Node()
 	return recovery, recovery.describeMap(o)
 }
 
@@ -126,6 +132,9 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	if len(survivors) > 0 {
 		best, row.IsDiverged = group.chooseSurvivor(survivors, r.history), group.isDiverged() && !group.isOutdated()
 		row.Survivor, row.LastIndex = o.getName(best.ID.Node()), best.LastEntry.Index
+		if row.IsDiverged {
+			r.Preference.DivergedSurvivors = append(r.Preference.DivergedSurvivors, best.ID.Node())
+		}
 		row.ObjectCount, row.MissingBodies = best.ObjectCount, best.Backlog.BodyCount
 		r.AnsweringMembers[group.ID] = survivors
 		if conflict := group.describeDiscardedMembership(best); conflict != "" {

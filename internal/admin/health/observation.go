@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport"
@@ -45,6 +46,8 @@ type NodeReport struct {
 	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty"`
 	// IsMetadataDiskHung means that the node fails its liveness probes because a log sync does not end.
 	IsMetadataDiskHung bool `cbor:"60,keyasint,omitempty"`
+	// ForeignNodes are the peers whose maps end with another recovery than the node's.
+	ForeignNodes []transport.ForeignNode `cbor:"150,keyasint,omitempty" since:"4"`
 }
 
 // Observation is one round of reports.
@@ -58,10 +61,20 @@ type Observation struct {
 	Reports      map[cluster.NodeID]*NodeReport
 	// Errors has an entry for each node that was asked and did not answer.
 	Errors map[cluster.NodeID]error
+	// Exclusion is nil unless a recovery has excluded the observing node.
+	Exclusion *control.Exclusion
 }
 
 // FormatClusterID returns id as operators see it.
 func FormatClusterID(id cluster.ID) string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// FormatRecoveryID returns id as operators see it, or "" for zero.
+func FormatRecoveryID(id cluster.RecoveryID) string {
+	if id == 0 {
+		return ""
+	}
+	return id.String()
+}
 
 // GetNodeName returns the name of node, or its ID if m does not know it.
 func GetNodeName(m *cluster.Map, node cluster.NodeID) string {

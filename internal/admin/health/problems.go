@@ -66,6 +66,7 @@ func describeShards(numbers []string) string {
 
 func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []adminapi.Problem {
 	list := &problemList{problems: []adminapi.Problem{}, counts: map[string]int{}}
+	o.addRecoveryProblems(list)
 	o.addStartupProblems(list, groups)
 	o.addMismatchProblems(list, groups)
 	o.addDuplicateProblems(list)

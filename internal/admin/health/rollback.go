@@ -97,7 +97,7 @@ func (o *Observation) ListSplitShards() (names []string) {
 func addDivergenceProblem(list *problemList, group *Group) {
 	if group.isOutdated() {
 		list.add(adminapi.SeverityCritical, "diverged", "The control group has stopped, because it has lost changes that a node's cluster map has, as after a restore.",
-			"Start any absent nodes, and run `kavrel cluster recover --dry-run`. The recovery merges the maps of the nodes that answer.")
+			"Start any absent nodes, and run `kavrel cluster recover --dry-run`. It lists how the maps of the answering nodes differ.")
 		return
 	}
 	var indexes []string

@@ -29,7 +29,7 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 	groups := o.ListGroups()
 	status := &adminapi.Status{Summary: adminapi.Summary{
 		Health: adminapi.HealthHealed, AskedNode: askedNode, ClusterID: FormatClusterID(o.Map.ClusterID),
-		MapVersion: o.Map.Version, ClusterVersion: o.Map.ClusterVersion, IsMapCurrent: o.IsMapCurrent,
+		MapVersion: o.Map.Version, ClusterVersion: o.Map.ClusterVersion, IsMapCurrent: o.IsMapCurrent, RecoveryID: FormatRecoveryID(o.Map.RecoveryID),
 		ShardCount: len(o.Map.Shards), ShardCounts: map[adminapi.Health]int{},
 		Scrub: adminapi.ScrubSummary{IsPaused: o.Map.Settings.ScrubBytesPerSecond == 0},
 	}}

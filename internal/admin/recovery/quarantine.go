@@ -27,9 +27,7 @@ var (
 
 // fetchQuarantinedReplicas asks the nodes that answered in o.
 func (s *Service) fetchQuarantinedReplicas(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
-	nodes := slices.DeleteFunc(slices.Collect(maps.Keys(o.Reports)), func(node cluster.NodeID) bool {
-		return o.Map.Nodes[node] != nil && o.Map.Nodes[node].SupportedVersion < cluster.Version2
-	})
+	nodes := slices.Collect(maps.Keys(o.Reports))
 	lists, failures := observer.CallNodes(ctx, s.observer, o.Map, nodes, observer.LimitCalls(ctx, recoveryReportTimeout,
 		func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
 			return listQuarantinedMethod.Call(ctx, s.config.Endpoint, node, &peer.Empty{})
@@ -55,9 +53,7 @@ func newQuarantineListError(m *cluster.Map, node cluster.NodeID, cause error) er
 // fetchReplicasOfSuccessors asks the new incarnations that cannot join before the control group is recovered, and
 // so cannot supply that group. It omits an address that does not answer.
 func (s *Service) fetchReplicasOfSuccessors(ctx context.Context, o *health.Observation) (replicas []multiraft.QuarantinedReplica, err error) {
-	silentNodes := slices.DeleteFunc(observer.ListPresentNodes(o.Map), func(node cluster.NodeID) bool {
-		return o.Reports[node] != nil || o.Map.Nodes[node].SupportedVersion < cluster.Version2
-	})
+	silentNodes := slices.DeleteFunc(observer.ListPresentNodes(o.Map), func(node cluster.NodeID) bool { return o.Reports[node] != nil })
 	fetchList := observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*[]multiraft.QuarantinedReplica, error) {
 		return listQuarantinedMethod.CallAddress(ctx, s.config.Endpoint, o.Map.Nodes[node].PeerAddress, &peer.Empty{})
 	})

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,23 +34,18 @@ const (
 // the lost nodes. The request must name exactly those nodes, so that a script cannot split a partitioned cluster.
 // A group without a survivor is created again, if the request permits it.
 // A quarantined replica is used if its log is ahead of every survivor's.
-// The control group comes first, because it records the removals. A group stays in the plan until its last step, which
+// The control group comes first, because it records the ID and the removals. A group stays in the plan until its last step, which
 // is atomic, so Recover can be interrupted and repeated.
 func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest) (*adminapi.RecoveryPlan, error) {
-	proposal, err := s.proposeRecovery(ctx, request)
+	p, err := s.proposeRecovery(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	o, recovery := proposal.observation, proposal.recovery
-	if err := checkSourceSupport(o, recovery); err != nil {
-		return nil, err
-	}
-	// The cluster version can rise only after the control group is recovered.
-	versionErr := checkRestoreSupport(o.Map, recovery)
-	if _, recoversControl := recovery.NewVoters[cluster.ControlGroup]; versionErr != nil && !recoversControl {
-		return nil, versionErr
-	}
+	o, recovery := p.observation, p.recovery
 	recovery.IgnoresQuarantined, recovery.HistoryNodes = request.ShouldIgnoreQuarantined, request.HistoryNodes
+	if len(recovery.Groups) == 0 {
+		recovery.RecoveryID = health.FormatRecoveryID(o.Map.RecoveryID)
+	}
 	if request.IsDryRun || len(recovery.Groups) == 0 {
 		return &recovery.RecoveryPlan, nil
 	}
@@ -60,19 +55,11 @@ func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest)
 	if err := s.markRecoverySources(ctx, o, recovery); err != nil {
 		return nil, err
 	}
-	if recovery.Groups[0].Group == cluster.ControlGroup.String() {
-		if err := s.recoverControlGroup(ctx, recovery, proposal.branches); err != nil {
-			return nil, fmt.Errorf("recover the control group on %s: %w", health.GetNodeName(o.Map, recovery.NewVoters[cluster.ControlGroup].Node()), err)
-		}
+	id, err := s.recordRecovery(ctx, p)
+	if err != nil {
+		return nil, err
 	}
-	for _, node := range recovery.LostNodeIDs {
-		if err := s.removeLostNode(ctx, node); err != nil {
-			return nil, fmt.Errorf("remove %s: %w", health.GetNodeName(o.Map, node), err)
-		}
-	}
-	if versionErr != nil {
-		return nil, fmt.Errorf("only the control group is recovered: %w", versionErr)
-	}
+	recovery.RecoveryID = health.FormatRecoveryID(id)
 	if err := s.waitForSources(ctx, o.Map, recovery); err != nil {
 		return nil, err
 	}
@@ -85,32 +72,6 @@ func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest)
 		s.reconcileBuckets(ctx)
 	}
 	return &recovery.RecoveryPlan, err
-}
-
-func (s *Service) planRecovery(ctx context.Context, o *health.Observation, request *adminapi.RecoverRequest) (_ *health.Recovery, err error) {
-	var quarantined []multiraft.QuarantinedReplica
-	if !request.ShouldIgnoreQuarantined {
-		if quarantined, err = s.fetchQuarantinedReplicas(ctx, o); err != nil {
-			return nil, err
-		}
-	}
-	historyNodes, err := findHistoryNodes(o, request.HistoryNodes)
-	if err != nil {
-		return nil, err
-	}
-	return o.PlanRecoveryOfHistory(historyNodes, quarantined)
-}
-
-// findHistoryNodes returns the IDs of the nodes with names. Each must answer, or its history would be discarded.
-func findHistoryNodes(o *health.Observation, names []string) (nodes []cluster.NodeID, err error) {
-	for _, name := range names {
-		node := o.Map.FindNode(name)
-		if node == nil || o.Reports[node.ID] == nil {
-			return nil, newBadRequest("--keep-history-of names %q, expected a member of the cluster that answers", name)
-		}
-		nodes = append(nodes, node.ID)
-	}
-	return nodes, nil
 }
 
 // reconcileBuckets undoes the canceled deletions with which a recovery of the control group marks the buckets.
@@ -127,35 +88,6 @@ func (s *Service) reconcileBuckets(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// checkSourceSupport refuses a quarantined replica in a group whose survivors may run the first release, which ignores it.
-// The reports decide, because the map cannot record an upgrade without the control group.
-func checkSourceSupport(o *health.Observation, recovery *health.Recovery) error {
-	if o.Map.ClusterVersion >= cluster.Version2 {
-		return nil
-	}
-	for id := range recovery.Sources {
-		group := o.GetGroup(id)
-		for _, member := range group.Membership.ListMembers() {
-			if report := group.GetReport(member); report != nil && report.LastEntry.Index > 0 && len(report.LogOutline) == 0 {
-				return newBadRequest("the newest state of group %s is quarantined, and the release of %s cannot use it at cluster version 1; "+
-					"upgrade that node, or pass --ignore-quarantined to lose the state", id, health.GetNodeName(o.Map, member.Node()))
-			}
-		}
-	}
-	return nil
-}
-
-// checkRestoreSupport refuses to start a shard from quarantined rows unless orphan deletion can be suspended.
-func checkRestoreSupport(m *cluster.Map, recovery *health.Recovery) error {
-	for id := range recovery.Sources {
-		if _, isRecreated := recovery.NewVoters[id]; isRecreated && id != cluster.ControlGroup && m.ClusterVersion < cluster.Version2 {
-			return newBadRequest("the newest state of group %s is quarantined, and cluster version 1 cannot use it; upgrade every node and run "+
-				"`kavrel config set hold-upgrade false`, or pass --ignore-quarantined to lose it", id)
-		}
-	}
-	return nil
 }
 
 // markRecoverySources records the selected history on the survivor of each diverged group. A repeated recovery cannot
@@ -197,29 +129,31 @@ func (s *Service) getLocalGroup(id cluster.GroupID) (*multiraft.Group, error) {
 	return nil, fmt.Errorf("%s has no replica of group %s", s.config.Name, id)
 }
 
-func (s *Service) recoverControlGroup(ctx context.Context, recovery *health.Recovery, branches control.Recovery) error {
+// recordRecovery adds the recovery to the map and removes its lost nodes, in one step with that of the control group, if any.
+func (s *Service) recordRecovery(ctx context.Context, p *proposal) (cluster.RecoveryID, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	request := &controlRecoveryRequest{Recovery: branches}
-	request.Recovery.Voter, request.Recovery.MapVersion = recovery.NewVoters[cluster.ControlGroup], recovery.MapVersion
-	request.Recovery.LostNodes, request.Recovery.IsDiverged = recovery.LostNodeIDs, recovery.Groups[0].IsDiverged
-	if _, hasSurvivor := recovery.Survivors[cluster.ControlGroup]; hasSurvivor {
-		request.LogSource = recovery.Sources[cluster.ControlGroup]
+	if !p.recoversControl() {
+		return s.config.Control.RecordRecovery(ctx, p.recovery.LostNodeIDs, slices.Collect(maps.Keys(p.observation.Reports)))
+	}
+	request, voter := &controlRecoveryRequest{Recovery: p.maps}, p.recovery.NewVoters[cluster.ControlGroup]
+	request.Recovery.ID, request.Recovery.Voter, request.Recovery.LostNodes = control.NewRecoveryID(), voter, p.recovery.LostNodeIDs
+	if _, hasSurvivor := p.recovery.Survivors[cluster.ControlGroup]; hasSurvivor {
+		request.LogSource = p.recovery.Sources[cluster.ControlGroup]
 	} else {
-		request.Recovery.Source = recovery.Sources[cluster.ControlGroup]
+		request.Recovery.Source = p.recovery.Sources[cluster.ControlGroup]
 	}
-	if _, err := recoverControlMethod.Call(ctx, s.config.Endpoint, request.Recovery.Voter.Node(), request); err != nil {
-		// Earlier releases report an unknown method only as text.
-		if strings.Contains(err.Error(), "no handler for method") {
-			return fmt.Errorf("it must run a release that supports cluster version %d: %w", cluster.Version3, err)
-		}
-		return err
+	_, err := recoverControlMethod.Call(ctx, s.config.Endpoint, voter.Node(), request)
+	if err == nil {
+		_, err = s.config.Control.SyncMap(ctx)
 	}
-	_, err := s.config.Control.SyncMap(ctx)
-	return err
+	if err != nil {
+		return 0, fmt.Errorf("recover the control group on %s: %w", health.GetNodeName(p.observation.Map, voter.Node()), err)
+	}
+	return request.Recovery.ID, nil
 }
 
-func (s *Service) handleRecoverControl(ctx context.Context, from cluster.NodeID, request *controlRecoveryRequest) (*peer.Empty, error) {
+func (s *Service) handleRecoverControl(ctx context.Context, _ cluster.NodeID, request *controlRecoveryRequest) (*peer.Empty, error) {
 	if s.config.Host == nil {
 		return nil, errStoresNothing
 	}
@@ -228,20 +162,20 @@ func (s *Service) handleRecoverControl(ctx context.Context, from cluster.NodeID,
 			return nil, err
 		}
 	}
-	if err := s.config.Control.RecoverControlGroup(ctx, from, &request.Recovery); err != nil {
+	if err := s.config.Control.RecoverControlGroup(ctx, request.Recovery); err != nil {
 		return nil, err
 	}
-	s.config.Logger.Warn("recovered the control group", "map_version", s.config.Control.GetMap().Version)
+	s.config.Logger.Warn("recovered the control group", "recovery", request.Recovery.ID.String(), "map_version", s.config.Control.GetMap().Version)
 	return &peer.Empty{}, nil
 }
 
-// checkShardRecovery refuses the steps with which earlier releases recover the control group from an old map.
+// checkShardRecovery refuses a step that is meant for a shard.
 func (s *Service) checkShardRecovery(request *forceRequest) error {
 	if s.config.Host == nil {
 		return errStoresNothing
 	}
 	if request.Group == cluster.ControlGroup {
-		return fmt.Errorf("this release of `cluster recover` could lose changes of the cluster map; send the command to %s", s.config.Name)
+		return fmt.Errorf("group %s is no shard", request.Group)
 	}
 	return nil
 }
@@ -317,17 +251,6 @@ func (s *Service) resetPlacement(ctx context.Context, group cluster.GroupID, vot
 			return fmt.Errorf("reset the placement of group %s: %w", group, err)
 		}
 	}
-}
-
-// removeLostNode does nothing if a later incarnation has taken the name since the plan was made.
-func (s *Service) removeLostNode(ctx context.Context, node cluster.NodeID) error {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	m, err := s.config.Control.SyncMap(ctx)
-	if err != nil || m.Nodes[node] == nil || m.IsGone(node) {
-		return err
-	}
-	return s.config.Control.RemoveNode(ctx, m.Nodes[node].Name, true)
 }
 
 func (s *Service) handleForce(ctx context.Context, _ cluster.NodeID, request *forceRequest) (*peer.Empty, error) {

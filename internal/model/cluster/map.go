@@ -29,10 +29,18 @@ type Map struct {
 	// may have taken effect without a record that this release finds.
 	CallFenceUnixMilli int64 `cbor:"100,keyasint,omitempty"`
 
-	// Epoch is the last of Epochs, which are keyed by their first versions. Like Changes, they need Version3.
+	// Hash depends on the previous map's Hash and on the change that followed. It is zero below Version4, and in the first map.
+	Hash uint64 `cbor:"150,keyasint,omitempty"`
+	// RecoveryID is that of the last of Recoveries, or zero. Both need Version4.
+	RecoveryID RecoveryID               `cbor:"151,keyasint,omitempty"`
+	Recoveries map[RecoveryID]*Recovery `cbor:"152,keyasint,omitempty"`
+	// Revocations has the most recently revoked access keys by ID, even if the ID is in use again. It needs Version4.
+	Revocations map[string]*Revocation `cbor:"153,keyasint,omitempty"`
+
+	// Epoch is the last of Epochs, which are keyed by their first versions. Like Changes, they exist only at Version3.
 	Epoch  Epoch             `cbor:"20,keyasint,omitzero"`
 	Epochs map[uint64]*Epoch `cbor:"21,keyasint,omitempty"`
-	// Changes has the existing and the most recently deleted subjects, with which a recovery merges two branches of the map.
+	// Changes has the latest change of the existing and the most recently deleted buckets and keys.
 	Changes map[string]*RecordChange `cbor:"22,keyasint,omitempty"`
 }
 
@@ -107,10 +115,8 @@ type Node struct {
 	// CapacityBytes is the size, above their reserves, of the body disks that take writes. It determines the node's
 	// share of the replicas. It is zero until the control leader has measured it, and below Version2.
 	CapacityBytes int64 `cbor:"35,keyasint,omitempty"`
-	// RecoveryCount is the number of recoveries of the control group that led to a map which this storage node has
-	// persisted. It is zero below Version3.
-	RecoveryCount uint64 `cbor:"40,keyasint,omitempty"`
-	// DiscardedPosition is that of the last map of another branch which a recovery has superseded on this node, or zero.
+	// RecoveryCount and DiscardedPosition are set only by the log entries of Version3, and read only by its release.
+	RecoveryCount     uint64      `cbor:"40,keyasint,omitempty"`
 	DiscardedPosition MapPosition `cbor:"41,keyasint,omitzero"`
 }
 

@@ -17,18 +17,14 @@ type Caller struct {
 	// MapVersion is that of a map which has the key.
 	MapVersion       uint64 `cbor:"2,keyasint,omitempty"`
 	ExpiresUnixMilli int64  `cbor:"3,keyasint,omitempty"`
-	// EpochID is that of the map with MapVersion.
+	// EpochID is read only by the release of cluster.Version3.
 	EpochID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
-// IsRevoked reports whether clusterMap, which may be nil, proves that the key has been revoked.
+// IsRevoked reports whether clusterMap, which may be nil, is as new as the caller's and lacks the key. That includes a
+// map of another history, which may never have had it.
 func (c Caller) IsRevoked(clusterMap *cluster.Map) bool {
-	if c.AccessKeyID == "" || clusterMap == nil || clusterMap.Version < c.MapVersion || clusterMap.AccessKeys[c.AccessKeyID] != nil {
-		return false
-	}
-	// A map of another branch may never have had the key.
-	return clusterMap.Changes[cluster.MakeKeySubject(c.AccessKeyID)] != nil ||
-		clusterMap.Includes(cluster.MapPosition{Version: c.MapVersion, Epoch: cluster.Epoch{ID: c.EpochID}})
+	return c.AccessKeyID != "" && clusterMap != nil && clusterMap.Version >= c.MapVersion && clusterMap.AccessKeys[c.AccessKeyID] == nil
 }
 
 // HasEnded reports whether the key is revoked, or has expired at nowUnixMilli.

@@ -37,6 +37,9 @@ type connection struct {
 	node          cluster.NodeID
 	stream        *tls.Conn
 	isEstablished atomic.Bool
+	// recoveryID is that of this node's map at the handshake, and isForeign means that the peer's map had another.
+	recoveryID cluster.RecoveryID
+	isForeign  bool
 	// process is the Holder.Process of the admitted peer, or zero.
 	process atomic.Uint64
 	// established is closed after a successful handshake.

@@ -33,6 +33,8 @@ type hello struct {
 	// Holder is the sender's process. Refusal, unless nil, names a process of the receiver's node ID.
 	Holder  Holder   `cbor:"7,keyasint"`
 	Refusal *Refusal `cbor:"8,keyasint,omitempty"`
+	// RecoveryID is that of the sender's map.
+	RecoveryID cluster.RecoveryID `cbor:"150,keyasint,omitempty"`
 }
 
 func (h *hello) encode() []byte {
@@ -69,8 +71,9 @@ func readHello(source io.Reader, clusterMap *cluster.Map) (*hello, error) {
 	if supported < cluster.MinServingVersion {
 		return nil, fmt.Errorf("%w: that of node %q supports cluster version %d, expected at least %d", ErrObsoleteRelease, h.Name, supported, cluster.MinServingVersion)
 	}
-	// A node without a cluster may connect, so that the refusal of its offer tells it the reason.
-	if h.ClusterID != 0 && supported < clusterMap.ClusterVersion {
+	// A node without a cluster may connect, so that the refusal of its offer tells it the reason. A foreign node may, so that it
+	// learns of a recovery that has raised the version.
+	if h.ClusterID != 0 && supported < clusterMap.ClusterVersion && !h.isForeign(clusterMap) {
 		return nil, fmt.Errorf("%w: the release of node %q supports cluster version %d, expected at least %d",
 			ErrIncompatible, h.Name, supported, clusterMap.ClusterVersion)
 	}
@@ -79,9 +82,9 @@ func readHello(source io.Reader, clusterMap *cluster.Map) (*hello, error) {
 
 // writeHello addresses receiver, which is zero if it is unknown.
 func (c *connection) writeHello(class Class, receiver cluster.NodeID) error {
-	config := &c.transport.config
+	config, clusterMap := &c.transport.config, c.transport.getMap()
 	h := hello{
-		ClusterID: c.transport.getMap().ClusterID, Node: config.Node, Name: config.Name, Address: config.AdvertiseAddress,
+		ClusterID: clusterMap.ClusterID, RecoveryID: clusterMap.RecoveryID, Node: config.Node, Name: config.Name, Address: config.AdvertiseAddress,
 		Class: class, SupportedVersion: cluster.SupportedVersion, Holder: c.transport.getOwnHolder(), Refusal: c.transport.makeRefusal(receiver),
 	}
 	_, err := c.stream.Write(h.encode())
@@ -124,10 +127,13 @@ func (c *connection) dial(address string) error {
 	clusterMap := c.transport.getMap()
 	h, err := readHello(c.stream, clusterMap)
 	if err == nil {
-		err = c.recordHello(h)
+		err = c.recordHello(h, clusterMap)
 	}
 	if err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	if c.remote != nil && c.isForeign {
+		return fmt.Errorf("%w: node %q at %s has %s, expected %s", ErrOtherRecovery, h.Name, address, h.RecoveryID, clusterMap.RecoveryID)
 	}
 	if c.remote == nil || c.remote.id == h.Node {
 		return nil
@@ -144,10 +150,11 @@ func (c *connection) accept() error {
 	if err := c.startTLS(tls.Server); err != nil {
 		return err
 	}
-	h, err := readHello(c.stream, c.transport.getMap())
+	clusterMap := c.transport.getMap()
+	h, err := readHello(c.stream, clusterMap)
 	if err == nil {
 		c.class = h.Class
-		err = c.recordHello(h)
+		err = c.recordHello(h, clusterMap)
 	}
 	if err == nil || errors.Is(err, ErrIncompatible) || errors.Is(err, errSuperseded) {
 		err = errors.Join(err, c.writeHello(c.class, c.node))
@@ -157,12 +164,16 @@ func (c *connection) accept() error {
 
 // recordHello notes that the sender of h is reachable at its advertised address. An unspecified host in that address
 // stands for the host at the other end of this connection. It fails unless both sides admit each other's process.
-func (c *connection) recordHello(h *hello) error {
+// It notes nothing of the kind for a foreign node.
+func (c *connection) recordHello(h *hello, clusterMap *cluster.Map) error {
 	c.node = h.Node
 	address := h.Address
 	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())
 		address = net.JoinHostPort(host, port)
+	}
+	if c.compareRecoveries(h, address, clusterMap); c.isForeign {
+		return nil
 	}
 	if h.Refusal != nil && h.Refusal.Process == c.transport.config.Holder.Process {
 		// The holder may have become unreachable since the refusal, so that the next handshake succeeds.

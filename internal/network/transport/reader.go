@@ -30,6 +30,11 @@ func (c *connection) dispatchDialerFrame(reader *frameReader) error {
 	if queuedBytes := c.queuedBytes.Load(); queuedBytes > maxControlQueuedBytes {
 		return fmt.Errorf("peer has not read %d queued bytes", queuedBytes)
 	}
+	if reader.kind == frameRequest || reader.kind == frameOneWay {
+		if err := c.checkSender(reader.method); err != nil {
+			return err
+		}
+	}
 	switch reader.kind {
 	case frameRequest:
 		return c.readRequest(reader)

@@ -55,8 +55,10 @@ type Transport struct {
 	scheduleMutex        sync.Mutex
 	scheduledConnections []*connection
 
-	handlers  registry[methodHandler]
-	receivers registry[Receiver]
+	handlers            registry[methodHandler]
+	receivers           registry[Receiver]
+	unrestrictedMethods registry[bool]
+	foreignNodes        foreignNodeTable
 	// remoteNodes maps cluster.NodeID to *remoteNode.
 	remoteNodes    sync.Map
 	handshakeCount atomic.Int32
@@ -102,6 +104,7 @@ func New(config Config) (*Transport, error) {
 		handshakeSemaphore: make(chan struct{}, permitsPerCore*runtime.GOMAXPROCS(0)),
 		preconnectDemand:   make(chan struct{}, 1),
 		holders:            holderTable{holders: map[cluster.NodeID]Holder{}, refused: map[cluster.NodeID]*refusedProcess{}},
+		foreignNodes:       foreignNodeTable{notifications: make(chan ForeignNode, foreignNodeQueueSize), nodes: map[cluster.NodeID]ForeignNode{}},
 		refusals:           make(chan Refusal, 1),
 	}
 	for class := range Class(classCount) {

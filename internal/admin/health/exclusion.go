@@ -1,0 +1,51 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+// addRecoveryProblems reports that a recovery has excluded the observing node, or else the nodes that run with another.
+func (o *Observation) addRecoveryProblems(list *problemList) {
+	if exclusion := o.Exclusion; exclusion != nil {
+		cause := "discarded changes of this node's cluster map"
+		if exclusion.IsRemoved {
+			cause = "removed this node"
+		}
+		list.add(adminapi.SeverityCritical, "excluded",
+			fmt.Sprintf("Recovery %s has %s, so it serves no client. Its data is unchanged.", exclusion.RecoveryID, cause),
+			"Save its buckets and keys with `kavrel cluster export`, and add it again as docs/operations.md says under A node is excluded. If the recovered nodes are lost, run `kavrel cluster recover --dry-run` here.")
+		return
+	}
+	earlierNames, rivalNames := map[string]bool{}, map[string]bool{}
+	for _, report := range o.Reports {
+		for _, foreign := range report.ForeignNodes {
+			switch {
+			case o.Reports[foreign.Node] != nil:
+				// It has taken the recovery since.
+			case o.Map.HasRecovery(foreign.RecoveryID):
+				earlierNames[foreign.Name] = true
+			default:
+				rivalNames[foreign.Name] = true
+			}
+		}
+	}
+	if len(earlierNames) > 0 {
+		list.add(adminapi.SeverityWarning, "other_history",
+			fmt.Sprintf("These nodes run without recovery %s, and are no part of the cluster: %s.", o.Map.RecoveryID, summarizeNodeNames(earlierNames)),
+			fmt.Sprintf("They may still serve clients, unless the proxy sends the header %s. Export from one of them what you need, and stop them.", cluster.RecoveryHeader))
+	}
+	if len(rivalNames) > 0 {
+		list.add(adminapi.SeverityWarning, "other_history",
+			fmt.Sprintf("These nodes run as a second cluster, with a recovery that this one lacks: %s.", summarizeNodeNames(rivalNames)),
+			"Both may acknowledge writes. Select one, export from the other what you need, and stop it.")
+	}
+}
+
+func summarizeNodeNames(names map[string]bool) string {
+	return summarizeNames(slices.SortedFunc(maps.Keys(names), CompareNodeNames))
+}

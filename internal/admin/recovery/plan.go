@@ -1,0 +1,156 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/observer"
+	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
+)
+
+// proposal is a plan with its inputs.
+type proposal struct {
+	observation *health.Observation
+	recovery    *health.Recovery
+	// maps has the fields of control.Recovery that describe the maps, if the plan recovers the control group.
+	maps control.Recovery
+}
+
+func (p *proposal) recoversControl() bool {
+	_, isPlanned := p.recovery.NewVoters[cluster.ControlGroup]
+	return isPlanned
+}
+
+// proposeRecovery plans from the newest map of the history that continues.
+func (s *Service) proposeRecovery(ctx context.Context, request *adminapi.RecoverRequest) (*proposal, error) {
+	if s.config.Control.GetMap() == nil {
+		return nil, control.ErrNotInitialized
+	}
+	if _, isCurrent, _ := s.observer.GetNewestMap(ctx); !isCurrent || s.config.Control.GetExclusion() != nil {
+		if p, err := s.proposeControlRecovery(ctx, request); err != nil || p.recoversControl() {
+			return p, err
+		}
+	}
+	o, err := s.observer.Observe(ctx, recoveryReportTimeout)
+	if err != nil {
+		return nil, err
+	}
+	p, err := s.planRecovery(ctx, o, request)
+	if err == nil && p.recoversControl() {
+		// The control group has stopped meanwhile.
+		return s.proposeControlRecovery(ctx, request)
+	}
+	return p, err
+}
+
+// proposeControlRecovery compares the maps of all answering nodes. The plan omits the control group if that has a majority.
+func (s *Service) proposeControlRecovery(ctx context.Context, request *adminapi.RecoverRequest) (*proposal, error) {
+	survey := s.config.Control.SurveyMaps(ctx)
+	if !survey.IsComplete() {
+		return nil, errors.New("a node has a map of another history and did not send it in time; repeat the command")
+	}
+	kept := survey.SelectHead(control.HeadPreference{})
+	p, err := s.planFromHead(ctx, request, survey, kept)
+	if err != nil {
+		return nil, err
+	}
+	// The first plan selects the survivors, whose history must be that of the map.
+	if selected := survey.SelectHead(p.recovery.Preference); selected.Map != kept.Map {
+		kept = selected
+		if p, err = s.planFromHead(ctx, request, survey, kept); err != nil {
+			return nil, err
+		}
+	}
+	if !p.recoversControl() {
+		return p, nil
+	}
+	if err := s.checkControlRecovery(ctx, survey, p); err != nil {
+		return nil, err
+	}
+	p.maps.ReplacedMaps, p.maps.AnsweringNodes = survey.ListReplacedMaps(kept), slices.Collect(maps.Keys(p.observation.Reports))
+	p.recovery.MapVersion, p.recovery.IsUpgrade = kept.Map.Version, kept.Map.ClusterVersion < cluster.Version4
+	s.describeDiscardedMaps(ctx, survey, p)
+	return p, nil
+}
+
+// planFromHead plans with the nodes of kept, and with the answering nodes that only the other heads of survey have.
+func (s *Service) planFromHead(ctx context.Context, request *adminapi.RecoverRequest, survey *control.Survey, kept control.Branch) (*proposal, error) {
+	var discarded []*cluster.Map
+	for _, head := range survey.Heads {
+		if head.Map != kept.Map {
+			discarded = append(discarded, head.Map)
+		}
+	}
+	o := &health.Observation{
+		Time: s.config.Clock.Now(), Map: control.AddAnsweringNodes(kept.Map, discarded, survey.HasAnswered), Exclusion: s.config.Control.GetExclusion(),
+	}
+	o.Reports, o.Errors = observer.CallNodes(ctx, s.observer, o.Map, observer.ListPresentNodes(o.Map),
+		observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
+			return observer.ReportMethod.Call(ctx, s.config.Endpoint, node, &observer.ReportRequest{})
+		}))
+	p, err := s.planRecovery(ctx, o, request)
+	if err != nil {
+		return nil, err
+	}
+	p.maps = control.Recovery{Kept: kept, Discarded: discarded}
+	return p, nil
+}
+
+// checkControlRecovery returns an error if an answering node must be stopped or upgraded first.
+func (s *Service) checkControlRecovery(ctx context.Context, survey *control.Survey, p *proposal) error {
+	m := p.observation.Map
+	if len(survey.ForeignAddresses) > 0 {
+		return newBadRequest("the nodes at %s run with a recovery that %s lacks, so another would leave two clusters; "+
+			"to keep their history, send the command to one of them, and to give it up, stop them first", strings.Join(survey.ForeignAddresses, ", "), s.config.Name)
+	}
+	if names := s.config.Control.ListEarlierReleases(ctx, m); len(names) > 0 {
+		return newBadRequest("a recovery of the control group needs cluster version %d, which the release of %s lacks; upgrade every running node, and repeat the command",
+			cluster.Version4, strings.Join(names, ", "))
+	}
+	if !slices.ContainsFunc(p.recovery.Groups, func(row adminapi.GroupRecovery) bool { return row.Survivor == "" }) {
+		return nil
+	}
+	for _, other := range p.maps.Discarded {
+		for id, node := range other.Nodes {
+			if m.Nodes[id] == nil && survey.HasAnswered(id) {
+				return newBadRequest("some groups have no survivor, and the node at %s may have them, but each history has its own node %q; stop that node to give its data up",
+					node.PeerAddress, node.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Service) planRecovery(ctx context.Context, o *health.Observation, request *adminapi.RecoverRequest) (_ *proposal, err error) {
+	var quarantined []multiraft.QuarantinedReplica
+	if !request.ShouldIgnoreQuarantined {
+		if quarantined, err = s.fetchQuarantinedReplicas(ctx, o); err != nil {
+			return nil, err
+		}
+	}
+	historyNodes, err := findHistoryNodes(o, request.HistoryNodes)
+	if err != nil {
+		return nil, err
+	}
+	recovery, err := o.PlanRecoveryOfHistory(historyNodes, quarantined)
+	return &proposal{observation: o, recovery: recovery}, err
+}
+
+// findHistoryNodes returns the IDs of the nodes with names. Each must answer, or its history would be discarded.
+func findHistoryNodes(o *health.Observation, names []string) (nodes []cluster.NodeID, err error) {
+	for _, name := range names {
+		node := o.Map.FindNode(name)
+		if node == nil || o.Reports[node.ID] == nil {
+			return nil, newBadRequest("--keep-history-of names %q, expected a member of the cluster that answers", name)
+		}
+		nodes = append(nodes, node.ID)
+	}
+	return nodes, nil
+}

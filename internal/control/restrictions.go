@@ -1,0 +1,117 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+// maxRevocationCount bounds cluster.Map.Revocations. A merge misses a revocation that this many have followed.
+const maxRevocationCount = 4096
+
+// restrictionMergers are all that a recovery takes from a discarded history. Each adds to m what other forbids, and
+// returns a sentence for each effect. None may grant anything, so their order and that of the histories do not matter.
+var restrictionMergers = []func(m, other *cluster.Map) []string{
+	mergeRevocations,
+	mergePrivateBuckets,
+	mergeOrphanSuspensions,
+}
+
+// MergeRestrictions returns kept with the restrictions of the discarded maps, and a sentence for each effect.
+func MergeRestrictions(kept *cluster.Map, discarded []*cluster.Map) (merged *cluster.Map, effects []string) {
+	m := *kept
+	m.AccessKeys, m.Buckets, m.Shards = maps.Clone(m.AccessKeys), maps.Clone(m.Buckets), slices.Clone(m.Shards)
+	m.Revocations = listRevocations(kept)
+	for _, other := range discarded {
+		for _, merge := range restrictionMergers {
+			effects = append(effects, merge(&m, other)...)
+		}
+	}
+	for _, id := range listOldestRevocations(m.Revocations, len(m.Revocations)-maxRevocationCount) {
+		delete(m.Revocations, id)
+	}
+	slices.Sort(effects)
+	return &m, effects
+}
+
+// HasRevoked reports whether other has revoked key, which m has, in a change that m lacks. Where the histories leave
+// that open, because m has created the ID again, the answer is yes.
+func HasRevoked(other, m *cluster.Map, key *cluster.AccessKey) bool {
+	tombstone, own := findRevocation(other, key.ID), findRevocation(m, key.ID)
+	return tombstone != nil && (own == nil || *own != *tombstone) && !bytes.Equal(codec.Marshal(key), codec.Marshal(other.AccessKeys[key.ID]))
+}
+
+func mergeRevocations(m, other *cluster.Map) (effects []string) {
+	for id, key := range m.AccessKeys {
+		if HasRevoked(other, m, key) {
+			delete(m.AccessKeys, id)
+			m.Revocations[id] = &cluster.Revocation{MapVersion: max(m.Version, other.Version) + 1}
+			effects = append(effects, fmt.Sprintf("Access key %s (%q) is revoked.", id, key.Name))
+		}
+	}
+	// The recovered map may be discarded in turn, by a history that still has the key.
+	for id, tombstone := range listRevocations(other) {
+		if own := m.Revocations[id]; m.AccessKeys[id] == nil && (own == nil || own.MapVersion < tombstone.MapVersion) {
+			m.Revocations[id] = tombstone
+		}
+	}
+	return effects
+}
+
+func mergePrivateBuckets(m, other *cluster.Map) (effects []string) {
+	for name, own := range m.Buckets {
+		if theirs := other.Buckets[name]; theirs != nil && theirs.ID == own.ID && grantsMoreAccess(own, theirs) {
+			m.Buckets[name] = new(*own)
+			m.Buckets[name].RevokePublicAccess()
+			effects = append(effects, fmt.Sprintf("Bucket %q loses its public ACL and policy, because the other history grants less.", name))
+		}
+	}
+	return effects
+}
+
+// grantsMoreAccess reports whether the ACL or policy of bucket allows an anonymous request that other does not.
+func grantsMoreAccess(bucket, other *cluster.Bucket) bool {
+	hasCoveringPrefix := func(key string) bool {
+		return slices.ContainsFunc(other.PublicPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	}
+	return bucket.IsPublicRead && !other.IsPublicRead || bucket.IsListable() && !other.IsListable() ||
+		slices.ContainsFunc(bucket.PublicPrefixes, func(prefix string) bool { return !other.IsPublicRead && !hasCoveringPrefix(prefix) })
+}
+
+func mergeOrphanSuspensions(m, other *cluster.Map) (effects []string) {
+	for index, own := range m.Shards {
+		if theirs := other.GetPlacement(cluster.GroupID(index)); theirs != nil && theirs.IsOrphanDeletionSuspended && !own.IsOrphanDeletionSuspended {
+			suspended := *own
+			suspended.IsOrphanDeletionSuspended, m.Shards[index] = true, &suspended
+			effects = append(effects, fmt.Sprintf("Shard %d keeps its bodies without a reference.", index))
+		}
+	}
+	return effects
+}
+
+// recordRevocation adds the tombstone of the access key with id.
+func (u *update) recordRevocation(id string) {
+	if u.m.ClusterVersion < cluster.Version4 {
+		return
+	}
+	if len(u.m.Revocations) >= maxRevocationCount {
+		// Dropping a batch keeps the sort out of most commands.
+		for _, oldest := range listOldestRevocations(u.m.Revocations, maxRevocationCount/8) {
+			u.Revocations[oldest] = nil
+		}
+	}
+	u.Revocations[id] = &cluster.Revocation{MapVersion: u.m.Version + 1}
+}
+
+// listOldestRevocations accepts a negative count.
+func listOldestRevocations(revocations map[string]*cluster.Revocation, count int) []string {
+	return slices.SortedFunc(maps.Keys(revocations), func(a, b string) int {
+		return cmp.Or(cmp.Compare(revocations[a].MapVersion, revocations[b].MapVersion), cmp.Compare(a, b))
+	})[:max(count, 0)]
+}
