@@ -15,6 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/bench/history"
 	"github.com/kavrel/kavrel/internal/bench/s3client"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -206,10 +207,11 @@ func (r *run) waitForGroupChange(ctx context.Context) {
 	<-ctx.Done()
 }
 
-// isConverged reports whether the cluster is healed, moves nothing and consists of exactly the remaining machines.
+// isConverged reports whether the cluster is healed, is upgraded, moves nothing and consists of exactly the remaining machines.
 func (r *run) isConverged(status *adminapi.Status) bool {
 	hostCount := len(r.listHosts())
-	return r.t.Failed() || isSettled(status) && status.NodeCount == hostCount && status.AnsweringNodeCount == hostCount
+	return r.t.Failed() || isSettled(status) && status.ClusterVersion == cluster.SupportedVersion &&
+		status.NodeCount == hostCount && status.AnsweringNodeCount == hostCount
 }
 
 // checkHistory accepts a history without an acknowledged write, since the faults may leave no time for one.
