@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,8 @@ type setting struct {
 func listSettings(s *adminapi.Settings) []setting {
 	return []setting{
 		newRateSetting("repair-rate", "Cap on each node's repair upload; 0 selects each node's --repair-rate.", &s.RepairBytesPerSecond),
-		newRateSetting("scrub-rate", "Cap on the background scrub of each disk; 0 pauses it.", &s.ScrubBytesPerSecond),
+		newRateSetting("scrub-rate", "Rate of the background scrub of each disk, unless scrub-period requires more; 0 pauses it.", &s.ScrubBytesPerSecond),
+		newDurationSetting("scrub-period", "Time within which the scrub rereads every body; 0 makes scrub-rate a cap.", &s.ScrubPeriodMillis),
 		newDurationSetting("replace-after", "Absence after which a node's replicas are rebuilt elsewhere.", &s.ReplaceAfterMillis),
 		newSwitchSetting("pause-rebalance", "Stops the moves that even out the nodes.", &s.IsRebalancePaused),
 		newSwitchSetting("hold-upgrade", "Keeps the cluster version, so that nodes can be downgraded.", &s.IsUpgradeHeld),
@@ -54,12 +56,14 @@ func newRateSetting(name, meaning string, field **int64) setting {
 }
 
 func newDurationSetting(name, meaning string, field **int64) setting {
+	// A node of the previous release omits a setting that it lacks.
+	getMillis := func() int64 { return *cmp.Or(*field, new(int64)) }
 	return setting{name, meaning, func(text string) error {
 		var value duration
 		err := value.UnmarshalText([]byte(text))
 		*field = new(time.Duration(value).Milliseconds())
 		return err
-	}, func() string { return (time.Duration(**field) * time.Millisecond).String() }, func() any { return **field }}
+	}, func() string { return (time.Duration(getMillis()) * time.Millisecond).String() }, func() any { return getMillis() }}
 }
 
 func newSwitchSetting(name, meaning string, field **bool) setting {

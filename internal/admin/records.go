@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"hash/crc32"
 	"maps"
@@ -73,9 +74,26 @@ func (s *Server) UpdateSettings(ctx context.Context, request *adminapi.Settings)
 		if millis := request.ReplaceAfterMillis; millis != nil {
 			settings.ReplaceAfter = time.Duration(*millis) * time.Millisecond
 		}
+		if millis := request.ScrubPeriodMillis; millis != nil {
+			return s.setScrubPeriod(settings, *millis)
+		}
 		return nil
 	})
 	return describeSettings(settings), err
+}
+
+func (s *Server) setScrubPeriod(settings *cluster.Settings, millis int64) error {
+	const minPeriod, maxPeriod = time.Hour, 365 * 24 * time.Hour
+	if millis != 0 && (millis < minPeriod.Milliseconds() || millis > maxPeriod.Milliseconds()) {
+		return newBadRequest("scrub-period is %d ms, expected 0, or from one hour to 365 days", millis)
+	}
+	period := time.Duration(millis) * time.Millisecond
+	if version := s.config.Control.GetMap().ClusterVersion; version >= cluster.Version4 {
+		settings.ScrubPeriod = cmp.Or(period, cluster.NoScrubPeriod)
+	} else if period != settings.GetScrubPeriod() {
+		return newError(http.StatusConflict, "scrub-period requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	}
+	return nil
 }
 
 func assignIfSet[Value any](target, value *Value) {
@@ -87,8 +105,8 @@ func assignIfSet[Value any](target, value *Value) {
 func describeSettings(settings cluster.Settings) *adminapi.Settings {
 	return &adminapi.Settings{
 		RepairBytesPerSecond: &settings.RepairBytesPerSecond, ScrubBytesPerSecond: &settings.ScrubBytesPerSecond,
-		ReplaceAfterMillis: new(settings.ReplaceAfter.Milliseconds()),
-		IsRebalancePaused:  &settings.IsRebalancePaused, IsUpgradeHeld: &settings.IsUpgradeHeld,
+		ScrubPeriodMillis: new(settings.GetScrubPeriod().Milliseconds()), ReplaceAfterMillis: new(settings.ReplaceAfter.Milliseconds()),
+		IsRebalancePaused: &settings.IsRebalancePaused, IsUpgradeHeld: &settings.IsUpgradeHeld,
 	}
 }
 

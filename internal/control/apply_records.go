@@ -69,6 +69,10 @@ func (u *update) putSettings(settings cluster.Settings) *refusal {
 		return newRefusal(ErrInvalidArgument, "repair rate %d, scrub rate %d and spread-after %v must not be negative",
 			settings.RepairBytesPerSecond, settings.ScrubBytesPerSecond, settings.SpreadAfter)
 	}
+	if u.m.ClusterVersion < cluster.Version4 {
+		// An export may have a field that the previous release skips.
+		settings.ScrubPeriod = 0
+	}
 	u.Header.Settings = settings
 	return nil
 }

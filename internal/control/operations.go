@@ -12,7 +12,7 @@ import (
 
 // getDefaultSettings returns the settings of a new cluster.
 func getDefaultSettings() cluster.Settings {
-	return cluster.Settings{ScrubBytesPerSecond: 10_000_000, ReplaceAfter: 5 * time.Minute, SpreadAfter: 20 * time.Second}
+	return cluster.Settings{ScrubBytesPerSecond: cluster.DefaultScrubBytesPerSecond, ReplaceAfter: 5 * time.Minute, SpreadAfter: 20 * time.Second}
 }
 
 // UpdateSettings stores what modify makes of the newest settings, and returns the result once every live node

@@ -53,7 +53,7 @@ type Status struct {
 	IsThrottled bool `cbor:"4,keyasint,omitempty"`
 	// LastScrubUnixMilli is when the latest full scrub pass ended, or zero.
 	LastScrubUnixMilli int64 `cbor:"5,keyasint,omitempty"`
-	// ScrubPassDuration estimates one scrub pass at the configured rate.
+	// ScrubPassDuration estimates one scrub pass under the current settings.
 	ScrubPassDuration time.Duration `cbor:"6,keyasint,omitempty"`
 	// MeasuredBytesPerSecond is BytesPerSecond in the node's latest backfill of a second or more. It is zero before the first.
 	MeasuredBytesPerSecond float64 `cbor:"7,keyasint,omitempty"`

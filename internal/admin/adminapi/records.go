@@ -45,6 +45,7 @@ type RevokeResult struct {
 type Settings struct {
 	RepairBytesPerSecond *int64 `json:"repair_bytes_per_second,omitempty"`
 	ScrubBytesPerSecond  *int64 `json:"scrub_bytes_per_second,omitempty"`
+	ScrubPeriodMillis    *int64 `json:"scrub_period_millis,omitempty"`
 	ReplaceAfterMillis   *int64 `json:"replace_after_millis,omitempty"`
 	IsRebalancePaused    *bool  `json:"pause_rebalance,omitempty"`
 	IsUpgradeHeld        *bool  `json:"hold_upgrade,omitempty"`

@@ -56,7 +56,7 @@ type MapSource interface {
 type Settings struct {
 	// RepairBytesPerSecond caps each node's repair upload. Zero selects each node's --repair-rate.
 	RepairBytesPerSecond int64 `cbor:"1,keyasint,omitempty"`
-	// ScrubBytesPerSecond caps the background scrub of each disk.
+	// ScrubBytesPerSecond is the rate of the background scrub of each disk, unless GetScrubPeriod requires more. Zero pauses it.
 	ScrubBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
 	// ReplaceAfter is how long a node may be down before its replicas are rebuilt elsewhere.
 	ReplaceAfter time.Duration `cbor:"3,keyasint,omitempty"`
@@ -66,6 +66,8 @@ type Settings struct {
 	IsRebalancePaused bool `cbor:"5,keyasint,omitempty"`
 	// IsUpgradeHeld keeps Map.ClusterVersion unchanged, so that nodes can return to the previous release.
 	IsUpgradeHeld bool `cbor:"6,keyasint,omitempty"`
+	// ScrubPeriod is zero until an operator sets it. See GetScrubPeriod.
+	ScrubPeriod time.Duration `cbor:"130,keyasint,omitempty" since:"4"`
 }
 
 // NodeState is the life cycle state of one node incarnation.

@@ -2,6 +2,7 @@
 package bodyscrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -84,12 +85,25 @@ func (s *Scrubber) Run(ctx context.Context) {
 	s.runPeriodicPasses(ctx)
 }
 
-// getRate returns the bytes per second for each disk. Zero pauses the scrub.
-func (s *Scrubber) getRate() int64 {
+// getSettings returns the zero value, which pauses the scrub, until the node has a map.
+func (s *Scrubber) getSettings() cluster.Settings {
 	if clusterMap := s.config.Maps.GetMap(); clusterMap != nil {
-		return clusterMap.Settings.ScrubBytesPerSecond
+		return clusterMap.Settings
 	}
-	return 0
+	return cluster.Settings{}
+}
+
+// sumCosts returns what a pass charges for the largest disk and for all disks, in bytes.
+func (s *Scrubber) sumCosts() (largest, total int64) {
+	for _, disk := range s.config.Store.Bodies.ListDisks() {
+		cost := max(disk.LiveBytes, disk.BodyCount*s.getMinBodyCost())
+		largest, total = max(largest, cost), total+cost
+	}
+	return largest, total
+}
+
+func (s *Scrubber) getBodyCost(body chunkstore.IndexedBody) int64 {
+	return min(max(int64(body.Size), s.getMinBodyCost()), chunk.MaxSize)
 }
 
 func (s *Scrubber) getMinBodyCost() int64 {
@@ -104,11 +118,10 @@ func (s *Scrubber) GetProgress() (lastPassUnixMilli int64, passDuration time.Dur
 	var progress scrubProgress
 	_, err := metastore.GetRow(s.config.Store.Metadata, makeScrubProgressKey(), &progress)
 	background.LogError(context.Background(), s.config.Logger, "read the scrub position", err)
-	if bytesPerSecond := s.getRate(); bytesPerSecond > 0 {
-		for _, disk := range s.config.Store.Bodies.ListDisks() {
-			cost := max(disk.LiveBytes, disk.BodyCount*s.getMinBodyCost())
-			passDuration = max(passDuration, time.Duration(cost/bytesPerSecond)*time.Second)
-		}
+	if settings := s.getSettings(); settings.ScrubBytesPerSecond > 0 {
+		largestCost, _ := s.sumCosts()
+		passDuration = time.Duration(largestCost/settings.ScrubBytesPerSecond) * time.Second
+		passDuration = min(passDuration, cmp.Or(settings.GetScrubPeriod(), passDuration))
 	}
 	return progress.LastPassUnixMilli, passDuration
 }
@@ -189,15 +202,16 @@ type scrubPass struct {
 
 // scrubPage verifies the next bodies, all disks at once and each at its own rate.
 func (p *scrubPass) scrubPage(ctx context.Context) (isDone bool, err error) {
-	for p.scrubber.getRate() == 0 {
+	for p.scrubber.getSettings().ScrubBytesPerSecond == 0 {
 		if !async.Sleep(ctx, 10*time.Second) {
 			return false, ctx.Err()
 		}
 	}
-	bodiesByDisk, isDone, err := p.readPage()
+	bodiesByDisk, pageCost, isDone, err := p.readPage()
 	if err != nil {
 		return false, err
 	}
+	_, passCost := p.scrubber.sumCosts()
 	var disks sync.WaitGroup
 	for disk, bodies := range bodiesByDisk {
 		if p.limiters == nil {
@@ -207,20 +221,35 @@ func (p *scrubPass) scrubPage(ctx context.Context) (isDone bool, err error) {
 			p.limiters[disk] = rate.NewLimiter(1, chunk.MaxSize)
 			p.limiters[disk].ReserveN(time.Now(), chunk.MaxSize)
 		}
-		limiter := p.limiters[disk]
-		disks.Go(func() { p.verifyBodies(ctx, limiter, bodies) })
+		limiter, costShare := p.limiters[disk], 0.0
+		for _, body := range bodies {
+			costShare += float64(p.scrubber.getBodyCost(body)) / float64(pageCost) * float64(passCost)
+		}
+		disks.Go(func() { p.verifyBodies(ctx, limiter, bodies, costShare) })
 	}
 	disks.Wait()
 	return isDone, ctx.Err()
 }
 
-func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bodies []chunkstore.IndexedBody) {
+// getRate returns the bytes per second for one disk, or zero while the scrub is paused. costShare is the disk's part of
+// the page, times the cost of the whole pass. At that over the period, each page ends within its own share of the period,
+// however unevenly it is spread over the disks.
+func (p *scrubPass) getRate(costShare float64) float64 {
+	settings := p.scrubber.getSettings()
+	bytesPerSecond := float64(settings.ScrubBytesPerSecond)
+	if period := settings.GetScrubPeriod(); period > 0 && bytesPerSecond > 0 {
+		bytesPerSecond = max(bytesPerSecond, costShare/period.Seconds())
+	}
+	return bytesPerSecond * float64(p.rateFactor)
+}
+
+func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bodies []chunkstore.IndexedBody, costShare float64) {
 	s := p.scrubber
 	for _, body := range bodies {
-		if bytesPerSecond := p.scrubber.getRate(); bytesPerSecond > 0 {
-			limiter.SetLimit(rate.Limit(bytesPerSecond * p.rateFactor))
+		if bytesPerSecond := p.getRate(costShare); bytesPerSecond > 0 {
+			limiter.SetLimit(rate.Limit(bytesPerSecond))
 		}
-		if limiter.WaitN(ctx, min(max(int(body.Size), int(p.scrubber.getMinBodyCost())), chunk.MaxSize)) != nil {
+		if limiter.WaitN(ctx, int(s.getBodyCost(body))) != nil {
 			return
 		}
 		// The chunk store drops a bad copy and records it as missing. It reports an unreadable disk in its status.
@@ -231,16 +260,18 @@ func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bod
 	}
 }
 
-func (p *scrubPass) readPage() (bodiesByDisk map[chunkstore.DiskID][]chunkstore.IndexedBody, isDone bool, err error) {
+// readPage includes the disks that the pass does not select in pageCost.
+func (p *scrubPass) readPage() (bodiesByDisk map[chunkstore.DiskID][]chunkstore.IndexedBody, pageCost int64, isDone bool, err error) {
 	bodies, position, err := p.scrubber.config.Store.Bodies.ListBodies(p.after, scrubPageSize)
 	if err != nil {
-		return nil, false, err
+		return nil, 0, false, err
 	}
 	p.after, bodiesByDisk = position, map[chunkstore.DiskID][]chunkstore.IndexedBody{}
 	for _, body := range bodies {
+		pageCost += p.scrubber.getBodyCost(body)
 		if p.disks == nil || p.disks[body.DiskID] {
 			bodiesByDisk[body.DiskID] = append(bodiesByDisk[body.DiskID], body)
 		}
 	}
-	return bodiesByDisk, position == nil, nil
+	return bodiesByDisk, pageCost, position == nil, nil
 }

@@ -87,3 +87,43 @@ func TestAdoptedBodyOutOfServiceStaysUnverifiedUnlessItIsAnOrphan(t *testing.T) 
 		require.Equal(t, inventory.ListIDs(referenced), ids)
 	})
 }
+
+// Each disk has a contiguous range of the index, so the disks never work at the same time.
+func TestPassEndsWithinItsPeriodHoweverTheBodiesAreSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, maps := inventorytest.New(t, "/a", "/b"), &transporttest.MapSource{}
+		scrubber := New(Config{Store: f.Store, Maps: maps, HasClientLoad: func() bool { return false }})
+		require.NoError(t, f.Bodies.DrainDisk(t.Context(), "/b"))
+		f.AddBodies(2*scrubPageSize, 10)
+		require.NoError(t, f.Bodies.CancelDrain("/b"))
+		f.MakeReadOnly("/a")
+		f.AddBodies(scrubPageSize, 10)
+		for _, test := range []struct {
+			settings         cluster.Settings
+			expectedDuration time.Duration
+		}{
+			{cluster.Settings{ScrubBytesPerSecond: 1, ScrubPeriod: time.Hour}, time.Hour},
+			{cluster.Settings{ScrubBytesPerSecond: minIdleScrubCost, ScrubPeriod: time.Hour}, 3 * scrubPageSize * time.Second},
+		} {
+			maps.SetMap(&cluster.Map{Settings: test.settings})
+			startTime := time.Now()
+			require.NoError(t, scrubber.runPeriodicPass(t.Context()))
+			require.InEpsilon(t, test.expectedDuration, time.Since(startTime), 0.01)
+		}
+	})
+}
+
+func TestRateOfADiskOf20TB(t *testing.T) {
+	const week, defaultRate = 7 * 24 * time.Hour, cluster.DefaultScrubBytesPerSecond
+	for settings, expectedRate := range map[cluster.Settings]float64{
+		{ScrubBytesPerSecond: defaultRate}:                                     20e12 / week.Seconds(),
+		{ScrubBytesPerSecond: defaultRate, ScrubPeriod: cluster.NoScrubPeriod}: defaultRate,
+		{ScrubBytesPerSecond: 5e6}:                                             5e6,
+		{ScrubBytesPerSecond: 5e6, ScrubPeriod: 2 * week}:                      10e12 / week.Seconds(),
+		{ScrubPeriod: week}:                                                    0,
+	} {
+		runWithScrubber(t, settings, func(t *testing.T, f fixture) {
+			require.InDelta(t, expectedRate, (&scrubPass{scrubber: f.Scrubber, rateFactor: 1}).getRate(20e12), 1, "%+v", settings)
+		})
+	}
+}
