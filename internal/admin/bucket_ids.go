@@ -38,7 +38,7 @@ func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map
 		}
 		if !hasContent {
 			bucket.ID, bucket.Revision, bucket.HasPublicObjects = cluster.BucketID(rand.Uint64N(math.MaxUint64)+1), 1, false
-			bucket.IsRoutedByName = m.ClusterVersion >= cluster.Version3
+			bucket.IsRoutedByName = true
 		} else if bucket.GetTargetVersioning() == cluster.VersioningOff {
 			bucket.Versioning = versioning
 		}
@@ -46,10 +46,10 @@ func (s *Server) renewBucketIDs(ctx context.Context, m *cluster.Map, buckets map
 	return nil
 }
 
-// inspectLostBucket reports whether any of shards has a version or an upload of bucket. From cluster.Version3 on, it also
+// inspectLostBucket reports whether any of shards has a version or an upload of bucket. It also
 // returns their newest versioning mode if bucket has none.
 func (s *Server) inspectLostBucket(ctx context.Context, m *cluster.Map, shards []*health.Group, bucket *cluster.Bucket) (bool, cluster.Versioning, error) {
-	needsStates := m.ClusterVersion >= cluster.Version3 && bucket.GetTargetVersioning() == cluster.VersioningOff
+	needsStates := bucket.GetTargetVersioning() == cluster.VersioningOff
 	states := make([]*object.BucketState, len(shards))
 	var isFound atomic.Bool
 	var queries errgroup.Group

@@ -36,7 +36,7 @@ type skipRequest struct {
 type checkRequest struct {
 	Shard  cluster.GroupID `cbor:"1,keyasint,omitempty"`
 	Chunks []chunk.ID      `cbor:"2,keyasint,omitempty"`
-	// AcceptsUnreadable is false for a caller of cluster version 1, whose write-off only CopyUnknown stops.
+	// AcceptsUnreadable is always set, because a node of cluster version 3 reads it.
 	AcceptsUnreadable bool `cbor:"3,keyasint,omitempty"`
 }
 
@@ -130,7 +130,7 @@ func (s *Server) handleCheckCopies(ctx context.Context, _ cluster.NodeID, reques
 		switch err := s.config.Bodies.Verify(ctx, chunkstore.GetShardSpace(request.Shard), id); {
 		case err == nil:
 			states[index] = adminapi.CopyGood
-		case errors.Is(err, chunk.ErrUnreadable) && request.AcceptsUnreadable:
+		case errors.Is(err, chunk.ErrUnreadable):
 			states[index] = adminapi.CopyUnreadable
 		case !chunkstore.IsAbsentOrCorrupt(err):
 			states[index] = adminapi.CopyUnknown

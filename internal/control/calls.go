@@ -21,7 +21,7 @@ type CallResult struct {
 	Error *object.Error `cbor:"1,keyasint,omitempty"`
 	// Bucket is the only bucket that a DeleteBucket call may delete.
 	Bucket cluster.BucketID `cbor:"2,keyasint,omitempty"`
-	// DeletionAttempt, unless zero, is the only one that the call may run under this record. It needs cluster.Version3.
+	// DeletionAttempt, unless zero, is the only one that the call may run under this record.
 	DeletionAttempt uint64 `cbor:"3,keyasint,omitempty"`
 	// Predecessors is the only field in a record of trackPredecessors.
 	Predecessors []cluster.Predecessor `cbor:"4,keyasint,omitempty"`

@@ -71,7 +71,7 @@ type leaderResponse struct {
 	Refusal  *refusal       `cbor:"3,keyasint,omitempty"`
 	// Delta, without IsServed, has a recovery that the caller must take first.
 	Delta *delta `cbor:"4,keyasint,omitempty"`
-	// SenderRefusal, without IsServed, means that the caller is gone and must stop. It needs cluster.Version3.
+	// SenderRefusal, without IsServed, means that the caller is gone and must stop.
 	SenderRefusal *refusal `cbor:"5,keyasint,omitempty"`
 }
 

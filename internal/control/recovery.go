@@ -229,6 +229,7 @@ func (s *recoveryMachine) computeFirstMap(m *cluster.Map) (*cluster.Map, error) 
 	recovery := s.recovery
 	m, _ = MergeRestrictions(m, recovery.Discarded)
 	m = AddAnsweringNodes(m, recovery.Discarded, func(node cluster.NodeID) bool { return slices.Contains(recovery.AnsweringNodes, node) })
+	// No earlier version can record a recovery.
 	changes := listForcedUpgradeCommands(m)
 	for _, node := range recovery.AnsweringNodes {
 		changes = append(changes, command{SetLiveness: []livenessChange{{Node: node}}})
@@ -247,23 +248,6 @@ func (s *recoveryMachine) computeFirstMap(m *cluster.Map) (*cluster.Map, error) 
 		}
 	}
 	return m, nil
-}
-
-// listForcedUpgradeCommands returns the commands that raise m to cluster.Version4, whatever its absent nodes support.
-// No earlier version can record a recovery.
-func listForcedUpgradeCommands(m *cluster.Map) (changes []command) {
-	if m.ClusterVersion >= cluster.Version4 {
-		return nil
-	}
-	for _, id := range listNodes(m, func(node *cluster.Node) bool { return node.SupportedVersion < cluster.Version4 }) {
-		// The record becomes true, because the raise excludes each earlier release.
-		record := *m.Nodes[id]
-		record.SupportedVersion = cluster.Version4
-		changes = append(changes, command{Register: &registration{Node: record, HasJoined: true}})
-	}
-	settings := &settingsChange{Expected: m.Settings, Next: m.Settings}
-	settings.Next.IsUpgradeHeld = false
-	return append(changes, command{SetSettings: settings}, command{RaiseVersion: new(uint32(cluster.Version4))})
 }
 
 // IsRecovered reports whether a recovery of the control group, which may have lost changes, led to m.

@@ -14,7 +14,7 @@ import (
 )
 
 // A map below cluster.MinServingVersion is obsolete. This release serves no client with one, and runs beside no earlier
-// release. Its first control leader raises the version directly to its own.
+// release. Its first control leader raises the version directly to cluster.Version4.
 
 var (
 	// ErrObsoleteVersion means that the control group has not yet raised the version of an obsolete map.
@@ -113,38 +113,42 @@ func (b *Bootstrap) checkSeed(ctx context.Context, address string) error {
 	return err
 }
 
-// raiseObsoleteVersion raises the version of m, which is obsolete, to that of this node, whatever the nodes that are
-// absent support. It uses only commands that each earlier release applies alike, so a replica of one stops at the last.
+// raiseObsoleteVersion raises the version of m, which is obsolete, unless an earlier release answers.
 func (r *reconciler) raiseObsoleteVersion(ctx context.Context, m *cluster.Map) error {
-	version := r.self.SupportedVersion
-	if version < cluster.MinServingVersion {
+	if r.self.SupportedVersion < cluster.Version4 {
 		return nil
 	}
 	if err := r.checkReleases(ctx, r.services.Endpoint, r.listPeerAddresses(m)...); err != nil {
 		async.Sleep(ctx, maxRetryDelay)
 		return err
 	}
-	for _, id := range listNodes(m, func(node *cluster.Node) bool { return node.SupportedVersion < version }) {
-		// The record becomes true, because the raise excludes each earlier release. A running node corrects its other fields.
-		record := *getMachineHistory(r.group).getMap().Nodes[id]
-		if record.SupportedVersion >= version || record.State == cluster.NodeGone {
-			continue
-		}
-		record.SupportedVersion = version
-		if err := propose(ctx, r.group, command{Register: &registration{Node: record, HasJoined: true}}); err != nil {
-			return err
-		}
-	}
 	if m.Settings.IsUpgradeHeld {
 		r.config.Logger.Warn("clearing hold-upgrade, because this release serves no cluster of this version", "cluster_version", m.ClusterVersion)
-		change := &settingsChange{Expected: m.Settings, Next: m.Settings}
-		change.Next.IsUpgradeHeld = false
-		if err := propose(ctx, r.group, command{SetSettings: change}); err != nil {
+	}
+	r.config.Logger.Info("opening the data of an earlier release", "cluster_version", m.ClusterVersion)
+	for _, change := range listForcedUpgradeCommands(m) {
+		if err := propose(ctx, r.group, change); err != nil {
 			return err
 		}
 	}
-	r.config.Logger.Info("opening the data of an earlier release", "cluster_version", m.ClusterVersion, "next_cluster_version", version)
-	return propose(ctx, r.group, command{RaiseVersion: &version})
+	return nil
+}
+
+// listForcedUpgradeCommands returns the commands that raise m to cluster.Version4, whatever its absent nodes support.
+// Each earlier release applies them alike, so a replica of one stops after the last.
+func listForcedUpgradeCommands(m *cluster.Map) (changes []command) {
+	if m.ClusterVersion >= cluster.Version4 {
+		return nil
+	}
+	for _, id := range listNodes(m, func(node *cluster.Node) bool { return node.SupportedVersion < cluster.Version4 }) {
+		// The record becomes true, because the raise excludes each earlier release. A running node corrects its other fields.
+		record := *m.Nodes[id]
+		record.SupportedVersion = cluster.Version4
+		changes = append(changes, command{Register: &registration{Node: record, HasJoined: true}})
+	}
+	settings := &settingsChange{Expected: m.Settings, Next: m.Settings}
+	settings.Next.IsUpgradeHeld = false
+	return append(changes, command{SetSettings: settings}, command{RaiseVersion: new(uint32(cluster.Version4))})
 }
 
 // fenceObsoleteCalls sets Map.CallFenceUnixMilli if the update ends an obsolete version. No earlier release raises a

@@ -51,7 +51,7 @@ type QuarantinedReplica struct {
 	FormerCluster *cluster.ID `cbor:"11,keyasint,omitempty"`
 	// Outline is empty if Membership is zero, and in a file of a release without cluster.Version3.
 	Outline LogOutline `cbor:"70,keyasint,omitempty"`
-	// NodeName is that of Node, which may not have joined. It is not stored, and a release without cluster.Version3 omits it.
+	// NodeName is that of Node, which may not have joined. It is not stored.
 	NodeName string `cbor:"71,keyasint,omitempty"`
 }
 

@@ -28,7 +28,7 @@ type NodeReport struct {
 	Disks      []adminapi.DiskStatus `cbor:"5,keyasint,omitempty"`
 
 	MetadataVolume *adminapi.MetadataVolume `cbor:"20,keyasint,omitempty"`
-	// Usage is nil on a gateway-only node and on a release of cluster.Version1.
+	// Usage is nil on a gateway-only node.
 	Usage *placement.Usage `cbor:"35,keyasint,omitempty"`
 	// LatestSalvage changes whenever the node has replaced damaged metadata.
 	LatestSalvage string `cbor:"15,keyasint,omitempty"`

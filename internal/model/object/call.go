@@ -37,10 +37,10 @@ type Call struct {
 	// ExpiryGeneration, unless zero, is the result of a RenewCall. The attempt is valid until that generation begins.
 	ExpiryGeneration uint64 `cbor:"4,keyasint,omitempty"`
 	// ProxyID, unless zero, is a digest of Key.ID and the ID that a proxy gave this attempt. It is equal in the proxy's
-	// replays of the attempt, and nowhere else. It needs cluster.Version3.
+	// replays of the attempt, and nowhere else.
 	ProxyID [16]byte `cbor:"5,keyasint,omitzero"`
 	// ReceivedUnixMilli, unless zero, is the time of the attempt by the nodes' clocks. It is set if the client repeats
-	// invocation IDs and signs each attempt itself, so that SignedUnixMilli can tell its calls apart. It needs cluster.Version3.
+	// invocation IDs and signs each attempt itself, so that SignedUnixMilli can tell its calls apart.
 	ReceivedUnixMilli int64 `cbor:"7,keyasint,omitempty"`
 }
 
