@@ -86,8 +86,9 @@ func readBranch(reader pebble.Reader, prefix []byte) (b Branch, err error) {
 		link := &b.Chain[len(b.Chain)-1]
 		return errors.Join(codec.Unmarshal(key[len(linkPrefix):], &link.Version), codec.Unmarshal(value, &link.Hash))
 	})
-	if err == nil && (len(b.Chain) == 0 || b.Chain[len(b.Chain)-1].Hash != b.Map.Hash) {
-		err = fmt.Errorf("the %d stored hashes do not end with %x, that of map version %d", len(b.Chain), b.Map.Hash, b.Map.Version)
+	if len(b.Chain) == 0 || b.Chain[len(b.Chain)-1].Hash != b.Map.Hash {
+		// A replica that has lost rows must still start, so that its digest can report that.
+		b.Chain = chain{b.Map.GetPosition().GetLink()}
 	}
 	return b, err
 }

@@ -181,6 +181,7 @@ func TestRecoveryAcceptsTheRowsOfItsSurvivorIfEveryVoterIsWrong(t *testing.T) {
 					plan := requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
 					require.Len(t, plan.Groups, 1)
 					require.Contains(t, strings.Join(plan.Conflicts, " "), "differ from their digest")
+					require.Equal(t, group == onlyShard, f.GetMap().Shards[onlyShard].IsOrphanDeletionSuspended)
 					f.requireHealed()
 					require.Len(t, f.listVoters(group), nodeCount)
 				})

@@ -42,6 +42,8 @@ type Recovery struct {
 	Sources map[cluster.GroupID]*multiraft.QuarantinedReplica
 	// Floors has the floor of each group in Survivors.
 	Floors map[cluster.GroupID]multiraft.RecoveryFloor
+	// WrongShards are the shards whose survivor may have lost rows, by its digest.
+	WrongShards []cluster.GroupID
 	// Preference selects the history of the map.
 	Preference control.HeadPreference
 
@@ -158,6 +160,9 @@ func (r *Recovery) addGroup(group *Group, survivors []cluster.ReplicaID, newHost
 	}
 	if best != nil {
 		r.Survivors[group.ID], newHosts = best.ID, []cluster.NodeID{best.ID.Node()}
+		if best.HasWrongRows && group.ID != cluster.ControlGroup {
+			r.WrongShards = append(r.WrongShards, group.ID)
+		}
 		r.Floors[group.ID] = group.computeRecoveryFloor()
 		r.AnsweringMembers[group.ID] = group.listKeptMembers(survivors, best, r.Sources[group.ID] != nil)
 	}

@@ -67,7 +67,7 @@ func (o *Observation) addQuarantineProblems(list *problemList) {
 	}
 	if len(suspended) > 0 {
 		list.add(adminapi.SeverityWarning, "orphan_deletion_suspended",
-			fmt.Sprintf("Bodies without a reference are kept in %s, which a recovery restored from quarantined metadata.", describeShards(suspended)),
+			fmt.Sprintf("Bodies without a reference are kept in %s, which a recovery continued from quarantined or wrong metadata.", describeShards(suspended)),
 			"Once you no longer need the bodies of the objects that it lost, run `kavrel cluster resume-orphan-deletion` with the shard numbers.")
 	}
 	if fileCount, nodeNames := o.sumFileCounts(func(r *NodeReport) int { return r.IntactFileCount }); fileCount > 0 {

@@ -197,6 +197,12 @@ func (s *Service) recoverGroup(ctx context.Context, recovery *health.Recovery, g
 		}
 	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
 		request.Voter, request.Floor = survivor, recovery.Floors[group]
+		if slices.Contains(recovery.WrongShards, group) {
+			// A missing row makes a live body look like an orphan.
+			if err := s.config.Control.SetOrphanDeletion(ctx, group, true); err != nil {
+				return fmt.Errorf("suspend the orphan deletion of group %s: %w", group, err)
+			}
+		}
 		if err := s.resetPlacement(ctx, group, survivor.Node()); err != nil {
 			return err
 		}
