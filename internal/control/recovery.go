@@ -119,16 +119,19 @@ func (c *Client) ListEarlierReleases(ctx context.Context, m *cluster.Map) []stri
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
-// AddAnsweringNodes returns m with each of nodes that only a discarded map has, unless its name is taken. Such a node
-// may host replicas, and so stays a member. The result has the highest version of all these maps.
+// AddAnsweringNodes returns m with each answering node that only a discarded map has, because it may host replicas.
+// It takes a name of m only from a silent predecessor. The result has the highest version of all these maps.
 func AddAnsweringNodes(m *cluster.Map, discarded []*cluster.Map, hasAnswered func(cluster.NodeID) bool) *cluster.Map {
 	next := *m
 	next.Nodes = maps.Clone(m.Nodes)
 	for _, other := range discarded {
 		next.Version = max(next.Version, other.Version)
 		for _, id := range listNodes(other, func(node *cluster.Node) bool { return next.Nodes[node.ID] == nil && hasAnswered(node.ID) }) {
-			if next.FindNode(other.Nodes[id].Name) == nil {
+			switch holder := next.FindNode(other.Nodes[id].Name); {
+			case holder == nil:
 				next.Nodes[id] = other.Nodes[id]
+			case other.IsGone(holder.ID) && !hasAnswered(holder.ID):
+				next.Nodes[id], next.Nodes[holder.ID] = other.Nodes[id], other.Nodes[holder.ID]
 			}
 		}
 	}
