@@ -20,7 +20,8 @@ import (
 // no candidate behind the best answer, and no other candidate at all if it is known to have been rolled back.
 type startupCheck struct {
 	state StartupState
-	// isTentative means that a copy only asks who answers, and does not yet claim its node ID or a lineage.
+	// isTentative means that a restarted replica only asks who answers, and does not yet claim its node ID or a lineage.
+	// A peer that hears another process of that ID does not answer, so one partition cannot let a copy displace it.
 	isTentative bool
 	isAnswered  bool
 	// answers and term are valid once isAnswered is true.
@@ -82,7 +83,7 @@ func (g *Group) loadCheck(check *checkRow, lineage *lineageRow) {
 		state.lineageRow = state.makeSuccessor()
 	}
 	if startupState.IsChecking() {
-		g.setCheck(&startupCheck{state: startupState, isTentative: startupState == StateCopied || startupState == StateRolledBack && g.hasCopiedLog()})
+		g.setCheck(&startupCheck{state: startupState, isTentative: startupState == StateCopied || lineage != nil && (startupState == StateChecking || startupState == StateRolledBack)})
 	}
 	g.lineage.Store(state)
 }
@@ -138,9 +139,9 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 	}
 	g.publishCheckStatus(result)
 	switch {
-	case result.hasPendingVoter && !check.isAnswered:
 	case check.isTentative:
 		g.endTentativeCheck(result)
+	case result.hasPendingVoter && !check.isAnswered:
 	case check.state == StateUnconfirmed && result.isConfirmed:
 		g.committedEntry = result.committed
 		g.confirmLineage()
@@ -152,6 +153,17 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 	if message := check.leaderMessage; message != nil && !g.isUnchecked() {
 		check.leaderMessage = nil
 		g.stepPeerMessage(message)
+	}
+}
+
+// endTentativeCheck starts the full check once result has enough answers for it.
+func (g *Group) endTentativeCheck(result surveyResult) {
+	switch {
+	case !result.hasEnoughAnswers():
+	case g.check.state == StateRolledBack || result.hasOriginalVoter:
+		g.startFullCheck(StateRolledBack, 0)
+	default:
+		g.startFullCheck(StateChecking, 0)
 	}
 }
 

@@ -11,9 +11,6 @@ import (
 
 // A copied data directory may be a restored one, so beside an original voter it counts as rolled back. If every voter
 // is a copy, the cluster was moved or restored as a whole, and the full check suffices.
-//
-// A copy first probes without a lineage, which pins no holder. It claims its node ID only once it has enough answers
-// for the full check. A peer that still hears the original does not answer, so one partition cannot displace that.
 
 // recordCopiedLog writes the rowCopiedLog of group to batch.
 func recordCopiedLog(reader pebble.Reader, batch *pebble.Batch, group cluster.GroupID) error {
@@ -47,17 +44,6 @@ func (s *survey) checkCopies(result *surveyResult) {
 	if len(silentNodes) > 0 {
 		result.isComplete, result.isFenceRequired = false, false
 		result.awaitedNodes = append(result.awaitedNodes, silentNodes...)
-	}
-}
-
-// endTentativeCheck starts the full check of a copy once result has enough answers for it.
-func (g *Group) endTentativeCheck(result surveyResult) {
-	switch {
-	case !result.hasEnoughAnswers():
-	case g.check.state == StateCopied && !result.hasOriginalVoter:
-		g.startFullCheck(StateChecking, 0)
-	default:
-		g.startFullCheck(StateRolledBack, 0)
 	}
 }
 

@@ -46,7 +46,7 @@ func listStartupGuards() []guard {
 			namePackageTest("network/transport", "TestSuccessorEndsTheCallsOfThePreviousHolder")},
 		{"I6", "no gateway confirms a read with a replaced process", "internal/multiraft/term.go", " && len(g.restartedVoters) == 0", "",
 			namePackageTest("multiraft", "TestLeaderConfirmsItsOwnReadsAfterAVoterChangesItsLineage")},
-		{"I6", "a copy is rolled back beside an original", copyPath, " && !result.hasOriginalVoter", "",
+		{"I6", "a copy is rolled back beside an original", copyPath, "result.hasOriginalVoter = true", "",
 			nameScenario("TestMajorityOfCopiesBesideAnOriginalNeedsARecovery/intact")},
 		{"P5", "copies of all voters need no recovery", "internal/multiraft/probe.go", "IsCopy: group.hasCopiedLog()", "IsCopy: group.getState() == StateCopied",
 			nameScenario("TestClusterThatIsMovedByCopyingServes")},

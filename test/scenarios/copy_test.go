@@ -134,13 +134,17 @@ func TestClusterDoesNotContinueInAnObsoleteMembership(t *testing.T) {
 }
 
 func TestCopyDoesNotEvictANodeThatOneMemberCannotReach(t *testing.T) {
-	for name, isOld := range map[string]bool{"current copy": false, "copy from an earlier start": true} {
+	for name, test := range map[string]struct{ isSnapshot, isOld bool }{
+		"files": {}, "files from an earlier start": {isOld: true}, "snapshot": {isSnapshot: true}, "snapshot from an earlier start": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCopiedNode(t, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
 				running, connected, disconnected := f.getShardMachines()
 				outdated := copyNode(running)
-				restoreFiles(outdated, outdated.CaptureImage())
-				if isOld {
+				if !test.isSnapshot {
+					restoreFiles(outdated, outdated.CaptureImage())
+				}
+				if test.isOld {
 					running.Stop()
 					f.startMachines(running)
 					f.requireHealed()
