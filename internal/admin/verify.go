@@ -17,7 +17,6 @@ import (
 	"github.com/kavrel/kavrel/internal/repair/inspection"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/replica"
-	"github.com/kavrel/kavrel/internal/scrub"
 )
 
 const (
@@ -63,7 +62,7 @@ func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyReques
 		VerifyRequest: *request, ClusterID: health.FormatClusterID(o.Map.ClusterID),
 		BadCopies: []adminapi.BadCopy{}, Pending: []adminapi.VerifyCursor{}, Failed: []adminapi.VerifyCursor{},
 	}
-	v.BadMetadata, v.HasMetadata = []adminapi.BadMetadata{}, request.Bucket == "" && scrub.CanCompare(o.Map)
+	v.BadMetadata, v.HasMetadata = []adminapi.BadMetadata{}, request.Bucket == ""
 	if v.HasMetadata {
 		v.Pending = append(v.Pending, listMetadataCursors(o, request.Node)...)
 	}

@@ -15,7 +15,7 @@ import (
 
 // checkState clears report.IsComplete unless the state of group is trusted. It must follow the reads that set it.
 func (s *Service) checkState(group *multiraft.Group, report *Report) {
-	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group, s.config.Control.GetMap())
+	isTrusted := scrub.IsStateTrusted(s.config.Metadata, group)
 	hasMismatch, err := scrub.HasMismatch(s.config.Metadata, group)
 	report.HasWrongRows = group.GetStatus().HasWrongRows
 	// A refuted replica stops before its mismatch is cleared.

@@ -42,9 +42,6 @@ func (r *compareRequest) getMethod() peer.Method[checkpointRequest, Digest] {
 // Comparison has each voter's digest of the same rows, all at the same log index.
 type Comparison []Digest
 
-// CanCompare reports whether every node of the cluster can apply a checkpoint.
-func CanCompare(m *cluster.Map) bool { return m != nil && m.ClusterVersion >= cluster.Version2 }
-
 // ComparePage has the leader among hosts compare the page of group that begins at the key start.
 // Every replica in ListSuspects of the result has recorded its mismatch or its wrong rows.
 func ComparePage(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.NodeID, group cluster.GroupID, start []byte) (Comparison, error) {

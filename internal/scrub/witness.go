@@ -60,7 +60,7 @@ func storeSnapshotStatus(writer pebble.Writer, group *multiraft.Group, own *Dige
 
 // IsStateTrusted reports whether the replica has no mismatch, and has compared its latest snapshot with the voters.
 // It is false after a read error.
-func IsStateTrusted(reader pebble.Reader, group *multiraft.Group, _ *cluster.Map) bool {
+func IsStateTrusted(reader pebble.Reader, group *multiraft.Group) bool {
 	// A comparison ends only after any mismatch that it found is recorded.
 	row, rowErr := readSnapshotRow(reader, group)
 	hasMismatch, err := HasMismatch(reader, group)

@@ -114,7 +114,7 @@ func (d *Deleter) observeShard(ctx context.Context, id cluster.GroupID, group *m
 	shard := Shard{ID: id, Self: d.config.Node, Map: d.config.Maps.GetMap()}
 	if group != nil {
 		// A refuted replica stops before its mismatch is cleared.
-		isTrusted := scrub.IsStateTrusted(d.config.Store.Metadata, group, shard.Map) && group.Context().Err() == nil
+		isTrusted := scrub.IsStateTrusted(d.config.Store.Metadata, group) && group.Context().Err() == nil
 		status := group.GetStatus()
 		shard.Replica = &Replica{
 			IsTrusted: isTrusted, IsBodyTarget: slices.Contains(status.Membership.ListBodyTargets(), status.ID),
