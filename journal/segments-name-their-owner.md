@@ -29,6 +29,7 @@ the first attempt passes, because the segments that a writer creates in an empti
 | Old names have no owner. Writing a label beside them would vouch for them at the next start. | Such a directory gets no label and only serves reads, unless the catalog knows one of its segments. |
 | Indexing that directory for reads makes the catalog know them. | `tableUnowned` lists the disks that were indexed without the right to modify them. It is the one new row that can exist below version 4: between the start of a wiped node and its join. Earlier releases do not read it. |
 | At version 3 the wipe still leaves old names without a label. | They are adopted as before until the map reaches version 4. |
+| A label gets its cluster up to 2 s after the join. A wiped node without a map then took its own segments for foreign ones, and served none until it had joined. | The names supply the cluster. A unit test had shown this, and I wrongly took its state for impossible; it came back as a guard whose removal no longer failed its test. |
 | A read can be overtaken by the rename, and would report the file as lost. | No row stores the name. An absent file is looked up under its other name, which also covers a power loss and an old disk image. |
 | A writer checks after each batch that its name still refers to its file. | Only segments without a writer are renamed. |
 | Renaming at start-up would take time proportional to the segments. | The periodic check renames the 64 files that it examines: a disk with 20,000 segments takes about ten minutes. |

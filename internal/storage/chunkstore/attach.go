@@ -121,6 +121,14 @@ func (v *volume) identifyDisk() (*label, error) {
 	if found == nil {
 		return v.inferLabel()
 	}
+	if found.Cluster == 0 && found.Node != v.config.Node {
+		// The label gets its cluster at the first check after the join, which segments may precede.
+		files, err := v.listSegmentFiles()
+		if err != nil {
+			return nil, err
+		}
+		found.Cluster = v.findOwnCluster(files, nil)
+	}
 	if err := v.checkOwnership(found); err != nil {
 		return nil, err
 	}

@@ -257,3 +257,17 @@ func FuzzSegmentName(f *testing.F) {
 		require.Equal(t, name, parsed)
 	})
 }
+
+func TestSegmentsSupplyTheClusterThatALabelDoesNotHaveYet(t *testing.T) {
+	for _, id := range []cluster.ID{testCluster, otherCluster} {
+		runWithOneDisk(t, func(f *fixture) {
+			bodies := f.putBodies(3, 5000)
+			f.removeClusterFromLabel()
+			maps := f.restartAsNewIncarnation()
+			f.requireReadable(bodies...)
+			maps.publish(id)
+			waitForMaintenance()
+			require.Equal(f.t, id == testCluster, f.hasBody(bodies[0]))
+		})
+	}
+}

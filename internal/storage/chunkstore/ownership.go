@@ -46,13 +46,9 @@ func (v *volume) inferLabel() (*label, error) {
 	if err != nil {
 		return nil, err
 	}
-	inferred, clusterMap := &label{NodeName: v.config.NodeName}, v.getMap()
-	ownIndex := slices.IndexFunc(files, func(file segmentName) bool {
-		return file.owner == makeOwner(file.owner.cluster, v.config.NodeName) && (clusterMap == nil || file.owner.cluster == clusterMap.ClusterID)
-	})
-	if ownIndex >= 0 {
-		inferred.Cluster = files[ownIndex].owner.cluster
-	} else if index := slices.IndexFunc(files, segmentName.hasOwner); index >= 0 {
+	clusterMap := v.getMap()
+	inferred := &label{NodeName: v.config.NodeName, Cluster: v.findOwnCluster(files, clusterMap)}
+	if index := slices.IndexFunc(files, segmentName.hasOwner); index >= 0 && inferred.Cluster == 0 {
 		return nil, fmt.Errorf("%w: %s has no intact label, and its segment %s was written under another node name or in another cluster; "+
 			"correct --name, --data-dir or --body-dir", ErrForeignDisk, v.device.directory, files[index])
 	}
@@ -62,6 +58,18 @@ func (v *volume) inferLabel() (*label, error) {
 		inferred.Node = v.config.Node
 	}
 	return inferred, err
+}
+
+// findOwnCluster returns the cluster of the first of files that has this node's name, and the cluster of clusterMap
+// unless that is nil. It returns zero if there is no such file.
+func (v *volume) findOwnCluster(files []segmentName, clusterMap *cluster.Map) cluster.ID {
+	nameHash := makeOwner(0, v.config.NodeName).nameHash
+	for _, file := range files {
+		if file.owner.nameHash == nameHash && (clusterMap == nil || file.owner.cluster == clusterMap.ClusterID) {
+			return file.owner.cluster
+		}
+	}
+	return 0
 }
 
 // hasOwnedSegment reports whether the catalog has one of files from a disk that the node was allowed to modify.

@@ -78,6 +78,9 @@ func TestAnotherClusterNeverModifiesADisk(t *testing.T) {
 	for name, hasCluster := range map[string]bool{"current label": true, "label of an earlier release": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithOneDisk(t, func(f *fixture) {
+				if !hasCluster {
+					f.restartAtVersion3()
+				}
 				bodies := f.putBodies(3, 5000)
 				if !hasCluster {
 					f.removeClusterFromLabel()
@@ -161,6 +164,9 @@ func TestReturnedDiskOfAnEarlierIncarnationServesItsBodies(t *testing.T) {
 	for name, hasCluster := range map[string]bool{"current label": true, "label of a forgotten node": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithOneDisk(t, func(f *fixture) {
+				if !hasCluster {
+					f.restartAtVersion3()
+				}
 				old := f.putBodies(3, 5000)
 				if !hasCluster {
 					f.removeClusterFromLabel()
