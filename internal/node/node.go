@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -19,6 +20,7 @@ import (
 	"github.com/kavrel/kavrel/internal/intents"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/clustertime"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -49,7 +51,7 @@ type Node struct {
 	config        Config
 	environment   Environment
 	repairLimiter *rate.Limiter
-	nodeClock     *replica.NodeClock
+	clock         *clustertime.Clock
 	s3            *s3api.Server
 	isStopping    atomic.Bool
 	// serveErrors receives the result of each HTTP server.
@@ -182,6 +184,8 @@ func (n *Node) openTransport() error {
 		return err
 	}
 	n.Endpoint = peer.NewEndpoint(peers)
+	n.clock = clustertime.Start(n.Endpoint, n.Control, config.Clock)
+	n.deferClose(n.clock.Close)
 	return nil
 }
 
@@ -238,7 +242,7 @@ func (n *Node) openStorage() (err error) {
 	n.deferClose(n.Repair.Close)
 	n.Replicas = replica.Start(replica.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair, Space: n.Space,
-		Control: n.Control, Clock: config.Clock, Logger: config.Logger, StagingBytes: n.getMemoryShare(stagingMemoryPercent),
+		Control: n.Control, Clock: n.clock, Logger: config.Logger, StagingBytes: n.getMemoryShare(stagingMemoryPercent),
 		RowCacheBytes: n.getMemoryShare(rowCacheMemoryPercent),
 	})
 	n.deferClose(n.Replicas.Close)
@@ -273,9 +277,10 @@ func (n *Node) startServices() error {
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
-	n.nodeClock = replica.StartNodeClock(n.Endpoint, n.Control, n.config.Clock)
-	n.deferClose(n.nodeClock.Close)
-	services := control.Services{Endpoint: n.Endpoint, Host: n.Host, WaitForTime: n.nodeClock.WaitForTime}
+	services := control.Services{Endpoint: n.Endpoint, Host: n.Host, WaitForTime: func(ctx context.Context) (time.Time, error) {
+		now, err := n.clock.WaitForTime(ctx)
+		return now.Latest, err
+	}}
 	if n.Bodies != nil {
 		services.HasUsableDisk = func() bool { return n.Bodies.IsUsable() && !n.Host.IsDiskHung() }
 		services.HasSpace, services.GetUsage = n.Space.HasSpace, n.getUsage

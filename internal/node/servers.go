@@ -32,8 +32,8 @@ func (n *Node) startServers() error {
 func (n *Node) startS3Server() (err error) {
 	config := n.config
 	n.s3, err = s3api.NewServer(s3api.Config{
-		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: n.nodeClock.WaitForTime,
-		GetMajorityTime: n.nodeClock.GetMajorityTime, CheckMap: n.Control.CheckMap, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
+		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: n.clock.WaitForTime,
+		CheckMap: n.Control.CheckMap, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
 		MaxConnections:      min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
 		DocumentMemoryBytes: n.getMemoryShare(documentMemoryPercent),
 		Logger:              config.Logger, Registerer: n.Registry,

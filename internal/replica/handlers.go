@@ -130,7 +130,7 @@ func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (
 	return bodies, nil
 }
 
-func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *shardrpc.ProposeRequest) (*shardrpc.ProposeResponse, error) {
+func (s *Service) handlePropose(ctx context.Context, gateway cluster.NodeID, request *shardrpc.ProposeRequest) (*shardrpc.ProposeResponse, error) {
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
@@ -150,7 +150,7 @@ func (s *Service) handlePropose(ctx context.Context, _ cluster.NodeID, request *
 		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
 	}
 	startTime := time.Now()
-	result, err := s.proposeAtShardTime(ctx, group, *request.Command)
+	result, err := s.proposeAtShardTime(ctx, group, gateway, *request.Command)
 	if errors.Is(err, multiraft.ErrNotLeader) {
 		return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 	} else if err != nil {

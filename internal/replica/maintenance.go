@@ -37,14 +37,14 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 			}
 			plannedTerm = term
 		}
-		now, err := s.waitForShardTime(ctx, group)
+		now, err := s.waitForShardTime(ctx, group, time.Time{})
 		if err != nil {
 			continue
 		}
 		planner.UsualEpoch = s.medianEpoch.getMedian(s.listEpochs)
 		planner.MaxDeletedKeyBytes = s.config.Space.GetDeleteBudget()
 		planner.SkipsDeleteMarkers = s.hasReachedLevel(group.GetStatus().Membership, freespace.LevelCritical)
-		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.earliest)
+		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.Earliest)
 		if err != nil {
 			s.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
 		}
@@ -57,7 +57,10 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 			}
 			if commands[index].Expire != nil {
 				// Its delete markers start the periods of noncurrent versions.
-				now.stampCommand(commands[index])
+				if now, err = s.waitForShardTime(proposalCtx, group, time.Now()); err != nil {
+					break
+				}
+				stampCommand(commands[index], now)
 			}
 			_, err = s.proposeCommand(proposalCtx, group, commands[index])
 		}

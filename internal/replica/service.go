@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/clustertime"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -33,7 +34,7 @@ type Config struct {
 	Bodies   *chunkstore.Store
 	Repair   *repair.Service
 	Control  Control
-	Clock    cluster.Clock
+	Clock    *clustertime.Clock
 	Logger   *slog.Logger
 	// StagingBytes bounds the memory of the bodies that are arriving in fragments.
 	StagingBytes int64
@@ -46,7 +47,6 @@ type Service struct {
 	config Config
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
-	clocks *peerClocks
 	stager *Stager
 	rows   rowCache
 
@@ -60,7 +60,6 @@ type Service struct {
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, cancel: cancel, rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
-	s.clocks = newPeerClocks(config.Endpoint, config.Control, config.Clock)
 	shardrpc.GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	shardrpc.GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
 	shardrpc.StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
@@ -72,11 +71,8 @@ func Start(config Config) *Service {
 	GetReport.Handle(config.Endpoint, s.handleGetReport)
 	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
 	listRecordedNodes.Handle(config.Endpoint, s.handleListRecordedNodes)
-	relayClock.Handle(config.Endpoint, s.clocks.handleRelayClock)
-	readClock.Handle(config.Endpoint, s.handleReadClock)
 	config.Endpoint.Receive(spaceMethod, s.spaceReports.receiveReport)
 	s.tasks.Go(func() { s.runSpaceReports(ctx) })
-	s.tasks.Go(func() { s.runClockSampler(ctx) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runReconciler) })
 	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runMaintenance) })
 	return s

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"encoding/xml"
 	"net/http"
 	"slices"
 	"testing"
@@ -76,7 +77,7 @@ func setClockOffsets(offset time.Duration, machines ...*machine) {
 }
 
 func TestLifecycleExpiryNeedsTheClocksOfAMajority(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, first, second := f.getShardMachines()
 		f.configureBucket(first, "versioning", enabledVersioningDocument)
 		f.configureBucket(first, "lifecycle", expiryDocument)
@@ -106,7 +107,7 @@ func TestLifecycleExpiryNeedsTheClocksOfAMajority(t *testing.T) {
 }
 
 func TestRetentionEndsOnlyByTheClocksOfAMajority(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, first, second := f.getShardMachines()
 		f.enableDefaultRetention(leader)
 		version := f.putVersion(leader, "key")
@@ -146,7 +147,7 @@ func (f *fixture) requireCurrentTimestamps(gateway *machine, key string) {
 }
 
 func TestOneWrongClockDoesNotDateANewVersion(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, first, second := f.getShardMachines()
 		f.enableDefaultRetention(leader)
 		writeWithWrongClocks := func(prefix string) {
@@ -163,7 +164,7 @@ func TestOneWrongClockDoesNotDateANewVersion(t *testing.T) {
 		time.Sleep(time.Minute)
 		writeWithWrongClocks("two-voters-")
 
-		// A new process has no sample of the absent voter, and takes the later of two clocks.
+		// A new process has never read the clock of the absent voter.
 		leader.SetClockOffset(-year)
 		f.startLifecycleScan(leader)
 		f.requireCurrentTimestamps(leader, "two-samples")
@@ -206,17 +207,23 @@ func TestShardDecidesWhetherARetentionDateIsInThePast(t *testing.T) {
 }
 
 func TestSlowClockDoesNotBackdateTheDeleteMarkerOfAnExpiry(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		leader, slow, absent := f.getShardMachines()
 		f.configureBucket(leader, "versioning", enabledVersioningDocument)
 		version := f.putVersion(leader, "key")
 		setClockOffsets(year, leader, absent)
-		setClockOffsets(year-60*day, slow)
+		setClockOffsets(year-50*time.Second, slow)
 		absent.Kill()
 		time.Sleep(time.Minute)
+		ruleTime := leader.ReadClock()
 		f.configureBucket(leader, "lifecycle", expiryDocument)
 		f.startLifecycleScan(leader)
 		f.requireStatus(http.StatusNotFound, leader, http.MethodGet, "key", nil)
+		var listing struct {
+			DeleteMarker struct{ LastModified time.Time }
+		}
+		require.NoError(t, xml.Unmarshal(f.requireStatus(http.StatusOK, leader, http.MethodGet, "?versions", nil).Body, &listing))
+		require.WithinRange(t, listing.DeleteMarker.LastModified, ruleTime.Truncate(time.Second), leader.ReadClock())
 
 		// The version has been noncurrent for seconds, and the rule keeps it for 30 days.
 		f.startMachines(absent)
@@ -226,28 +233,78 @@ func TestSlowClockDoesNotBackdateTheDeleteMarkerOfAnExpiry(t *testing.T) {
 }
 
 func TestFastClockPostdatesNoVersionAfterRestartsDuringAnAbsence(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, fast, absent := f.getShardMachines()
 		f.enableDefaultRetention(leader)
 		setClockOffsets(year, fast)
 		absent.Kill()
 		f.startLifecycleScan(leader)
-		f.requireCurrentTimestamps(leader, "relayed")
+		f.requireCurrentTimestamps(leader, "restarted")
 
 		// No process has a sample of the absent voter any more.
 		leader.Stop()
 		fast.Stop()
 		f.startMachines(leader, fast)
 		f.waitForLeader(onlyShard)
-		f.requireStatus(http.StatusServiceUnavailable, leader, http.MethodPut, "refused", nil)
-		require.Contains(t, string(f.requireStatus(http.StatusServiceUnavailable, fast, http.MethodPut, "refused", nil).Body), "clocks")
-		setClockOffsets(0, fast)
-		f.requireCurrentTimestamps(leader, "corrected")
+		f.requireCurrentTimestamps(leader, "both-restarted")
+		f.requireCurrentTimestamps(fast, "fast-gateway")
 	})
 }
 
+func TestTwoClocksThatDisagreeRefuseWritesAndEndNoSignature(t *testing.T) {
+	for _, offset := range []time.Duration{-year, -10 * time.Minute, 2 * time.Minute, year} {
+		runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+			leader, wrong, absent := f.getShardMachines()
+			f.enableDefaultRetention(leader)
+			version := f.putVersion(leader, "key")
+			absent.Kill()
+			setClockOffsets(offset, wrong)
+			for _, gateway := range []*machine{leader, wrong} {
+				require.Contains(t, string(f.requireStatus(http.StatusServiceUnavailable, gateway, http.MethodPut, "refused", nil).Body), "clocks")
+				f.requireStatus(http.StatusServiceUnavailable, gateway, http.MethodDelete, version, nil)
+				expected := http.StatusOK
+				if offset == year {
+					expected = http.StatusServiceUnavailable
+				}
+				f.requireStatus(expected, gateway, http.MethodGet, version, nil)
+				response, err := gateway.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodGet, Target: "/bucket/key", SignedTime: time.Now().Add(-16 * time.Minute)})
+				require.NoError(t, err)
+				require.Equal(t, http.StatusServiceUnavailable, response.Status)
+			}
+			setClockOffsets(0, wrong)
+			f.requireCurrentTimestamps(leader, "corrected")
+		})
+	}
+}
+
+// To a machine whose wall and monotonic clocks have both stood still, all other clocks seem to have stepped ahead.
+func TestLeaderWhoseClocksStoodStillBackdatesNothingWhileAVoterIsDown(t *testing.T) {
+	for nodeCount, pause := range map[int]time.Duration{3: 15 * time.Second, 4: 4 * time.Minute} {
+		runScenario(t, simcluster.Config{NodeCount: nodeCount}, func(t *testing.T, f *fixture) {
+			leader, follower, absent := f.getShardMachines()
+			absent.Kill()
+			for index, request := range []struct {
+				gateway *machine
+				header  http.Header
+			}{{follower, nil}, {leader, nil}, {leader, http.Header{"Amz-Sdk-Invocation-Id": {"call"}, "Amz-Sdk-Request": {"attempt=1"}}}} {
+				time.Sleep(time.Minute + time.Second)
+				for _, m := range excludeMachines(f.ListMachines(), leader) {
+					m.SetClockOffset(time.Duration(index+1) * pause)
+				}
+				trueTime := follower.ReadClock()
+				response, err := request.gateway.SendS3Request(t.Context(), simcluster.Request{Method: http.MethodPut, Target: "/bucket/key", Header: request.header, SignedTime: trueTime})
+				require.NoError(t, err)
+				require.Equal(t, http.StatusOK, response.Status, "%s", response.Body)
+				date, err := http.ParseTime(f.requireStatus(http.StatusOK, follower, http.MethodHead, "key", nil).Header.Get("Last-Modified"))
+				require.NoError(t, err)
+				require.WithinDuration(t, trueTime, date, 2*time.Second, "request %d", index)
+			}
+		})
+	}
+}
+
 func TestGatewayWithASlowClockRefusesExpiredSignaturesAndKeys(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
 		leader, gateway, absent := f.getShardMachines()
 		f.putObject(leader, "key", objectSize)
 		startTime := time.Now()
@@ -287,13 +344,14 @@ func TestGatewayWithoutAMapDoesNotTrustItsSlowClock(t *testing.T) {
 }
 
 func TestOldSampleOfAFastClockExpiresNothing(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(_ *testing.T, f *fixture) {
 		leader, correct, absent := f.getShardMachines()
 		f.configureBucket(correct, "lifecycle", expiryDocument)
 		f.putObject(correct, "key", objectSize)
 		setClockOffsets(year, absent)
 		time.Sleep(clockSampleDelay)
 		absent.Kill()
+		absent.SetClockOffset(0)
 		time.Sleep(time.Minute)
 		leader.SetClockOffset(year)
 		f.startLifecycleScan(leader)
@@ -308,8 +366,8 @@ func TestKeyThatExpiresDuringABucketCallIsRefusedByASlowGateway(t *testing.T) {
 		expiry := time.Now().Add(time.Minute)
 		key := requireAdminCall(t, leader, adminapi.CreateKey, adminapi.Key{CanConfigure: true, ExpiresUnixMilli: expiry.UnixMilli()})
 		// The partition delays the call from before the expiry until after it.
-		f.Partition(gateway)
 		time.Sleep(time.Until(expiry) - 100*time.Millisecond)
+		f.Partition(gateway)
 		time.AfterFunc(200*time.Millisecond, f.Network.Heal)
 		response, err := gateway.SendS3Request(t.Context(), simcluster.Request{
 			Method: http.MethodPut, Target: "/bucket?acl", Header: http.Header{"X-Amz-Acl": {"public-read"}}, Key: key, SignedTime: time.Now(),

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -45,26 +46,34 @@ func (r *request) authenticate() error {
 	return r.hoistQueryHeaders()
 }
 
-// correctStartTime keeps a slow clock from extending a signature or a key.
+// correctStartTime keeps a wrong clock from extending or ending a signature or a key.
 func (r *request) correctStartTime() error {
-	if r.server.waitForTime == nil {
-		return nil
-	}
-	now, err := r.server.waitForTime(r.ctx)
+	now, err := r.waitForTime(r.ctx)
 	if err != nil {
 		return err
 	}
-	if now.Sub(r.startTime) > time.Second {
+	if now.Latest.Sub(r.startTime).Abs() > time.Second && !now.IsAmbiguous() {
 		// SDKs sign by this header once they have noticed a skew.
-		r.setHeader("Date", now.UTC().Format(http.TimeFormat))
+		r.setHeader("Date", now.Latest.UTC().Format(http.TimeFormat))
 	}
-	r.startTime = now
+	r.startTime = now.Latest
 	// A call's record compares a retry's arrival with that of a later first attempt. Of only two clocks, either may be wrong,
 	// so the retry takes the earlier time and the first attempt the later, and that interval is never too short.
 	if r.getAttemptNumber() > 1 {
-		r.clockLead = now.Sub(r.server.getMajorityTime())
+		r.clockLead = now.Latest.Sub(now.Earliest)
 	}
 	return nil
+}
+
+// waitForTime returns the result of Config.WaitForTime, or the time of Config.Clock if that is nil.
+func (r *request) waitForTime(ctx context.Context) (cluster.TimeInterval, error) {
+	if r.server.waitForTime == nil {
+		now := r.server.clock.Now()
+		return cluster.TimeInterval{Earliest: now, Latest: now}, nil
+	}
+	now, err := r.server.waitForTime(ctx)
+	r.isTimeAmbiguous = r.isTimeAmbiguous || now.IsAmbiguous()
+	return now, err
 }
 
 // verifyAccessKey sets r.accessKey to the key with the given ID whose secret verifySignature accepts.

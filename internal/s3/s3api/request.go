@@ -35,6 +35,8 @@ type request struct {
 	signedTime time.Time
 	// clockLead is how far startTime is ahead of the majority's time. It is zero unless the attempt number is above 1.
 	clockLead time.Duration
+	// isTimeAmbiguous means that startTime may be far ahead of the true time.
+	isTimeAmbiguous bool
 	// documentMD5 is the digest of an XML body, once it has been read.
 	documentMD5 [md5.Size]byte
 	// reservedBytes is the request's part of Server.documentMemory.

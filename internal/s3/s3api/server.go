@@ -46,9 +46,7 @@ type Config struct {
 	Backend Backend
 	Clock   cluster.Clock
 	// WaitForTime, unless nil, replaces Clock as the time of a request's arrival and of later checks of its key.
-	WaitForTime func(context.Context) (time.Time, error)
-	// GetMajorityTime returns a time that one fast clock does not raise. It is required with WaitForTime.
-	GetMajorityTime func() time.Time
+	WaitForTime func(context.Context) (cluster.TimeInterval, error)
 	// CheckMap, unless nil, returns an error while the map of Backend must not authorize any request.
 	CheckMap func() error
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
@@ -71,12 +69,11 @@ type Config struct {
 
 // Server is an S3 endpoint.
 type Server struct {
-	backend         Backend
-	clock           cluster.Clock
-	waitForTime     func(context.Context) (time.Time, error)
-	getMajorityTime func() time.Time
-	checkMap        func() error
-	rootKeys        []cluster.AccessKey
+	backend     Backend
+	clock       cluster.Clock
+	waitForTime func(context.Context) (cluster.TimeInterval, error)
+	checkMap    func() error
+	rootKeys    []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
 	domains           []string
 	maxConnections    int64
@@ -118,7 +115,6 @@ func NewServer(config Config) (*Server, error) {
 		backend:           config.Backend,
 		clock:             config.Clock,
 		waitForTime:       config.WaitForTime,
-		getMajorityTime:   config.GetMajorityTime,
 		checkMap:          config.CheckMap,
 		rootKeys:          slices.Clone(config.RootKeys),
 		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),

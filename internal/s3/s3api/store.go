@@ -31,13 +31,13 @@ func (r *request) syncMap(timeout time.Duration) (*cluster.Map, error) {
 	if r.hasFailedSync = err != nil; r.hasFailedSync {
 		return nil, fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The control group does not answer."), err)
 	}
-	now := r.server.clock.Now()
-	if r.caller.ExpiresUnixMilli != 0 && r.server.waitForTime != nil {
-		if now, err = r.server.waitForTime(ctx); err != nil {
+	var now cluster.TimeInterval
+	if r.caller.ExpiresUnixMilli != 0 {
+		if now, err = r.waitForTime(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if r.caller.HasEnded(clusterMap, now.UnixMilli()) {
+	if r.caller.HasEnded(clusterMap, now.Latest.UnixMilli()) {
 		return nil, object.ErrInvalidAccessKeyID
 	}
 	return clusterMap, nil

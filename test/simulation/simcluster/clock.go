@@ -33,7 +33,7 @@ func (m *Machine) ReadS3Clock() time.Time {
 		readings = append(readings, machine.ReadClock())
 	}
 	slices.SortFunc(readings, time.Time.Compare)
-	return slices.MaxFunc([]time.Time{m.ReadClock(), readings[len(readings)/2]}, time.Time.Compare)
+	return readings[len(readings)/2]
 }
 
 // skewCorrector signs each signed request again with its server's clock, as an SDK does once it has measured the skew.

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/multiraft"
+)
+
+// maxWitnessDifference is how far another machine's time may be from the leader's and still confirm it.
+// A signature has whole seconds.
+const maxWitnessDifference = 2 * time.Second
+
+var errClocksDisagree = errors.New("the clocks of the nodes differ by over a minute, and none has a majority")
+
+// waitForShardTime returns the time of a shard that this node leads, from samples that follow its election and since.
+// It fails with multiraft.ErrNotLeader or errClocksDisagree.
+func (s *Service) waitForShardTime(ctx context.Context, group *multiraft.Group, since time.Time) (cluster.TimeInterval, error) {
+	status := group.GetStatus()
+	if !status.IsLeader {
+		return cluster.TimeInterval{}, multiraft.ErrNotLeader
+	}
+	if since.Before(status.LeaderChangeTime) {
+		since = status.LeaderChangeTime
+	}
+	now, err := s.config.Clock.WaitForGroupTime(ctx, status.Membership, since)
+	switch {
+	case err != nil:
+		// Nothing was proposed, and another voter may reach a quorum.
+		return now, multiraft.ErrNotLeader
+	case now.IsAmbiguous():
+		return now, errClocksDisagree
+	}
+	return now, nil
+}
+
+// waitForConfirmedTime is waitForShardTime for a command from the given gateway. If all clocks of this machine have stood
+// still, so have its samples. It therefore takes new ones unless the command has an equal time from another machine.
+func (s *Service) waitForConfirmedTime(ctx context.Context, group *multiraft.Group, gateway cluster.NodeID, command *object.Command) (cluster.TimeInterval, error) {
+	var witnessUnixMilli int64
+	if gateway != s.config.Endpoint.Node() {
+		witnessUnixMilli = command.UnixMilli
+	} else if command.Call != nil && command.Call.AttemptNumber > 0 {
+		witnessUnixMilli = command.Call.SignedUnixMilli
+	}
+	now, err := s.waitForShardTime(ctx, group, time.Time{})
+	if errors.Is(err, multiraft.ErrNotLeader) || err == nil && now.Latest.Sub(time.UnixMilli(witnessUnixMilli)).Abs() <= maxWitnessDifference {
+		return now, err
+	}
+	return s.waitForShardTime(ctx, group, time.Now())
+}
+
+// proposeAtShardTime proposes a gateway's command with the shard's time in place of the gateway's, unless its key has ended.
+func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group, gateway cluster.NodeID, command object.Command) (*object.Result, error) {
+	now, err := s.waitForConfirmedTime(ctx, group, gateway, &command)
+	if err != nil {
+		return nil, err
+	}
+	if command.Caller.HasEnded(s.config.Control.GetMap(), now.Latest.UnixMilli()) {
+		return &object.Result{Error: object.ErrInvalidAccessKeyID}, nil
+	}
+	command.Caller = object.Caller{}
+	stampCommand(&command, now)
+	return s.proposeCommand(ctx, group, &command)
+}
+
+func stampCommand(command *object.Command, now cluster.TimeInterval) {
+	command.UnixMilli = now.Latest.UnixMilli()
+	command.ClockUncertaintyMillis = command.UnixMilli - now.Earliest.UnixMilli()
+}
