@@ -17,7 +17,7 @@ func listUpgradeGuards() []guard {
 			"internal/network/transport/handshake.go", "supported < cluster.MinServingVersion", "false",
 			namePackageTest("network/transport", "TestObsoleteReleaseIsIncompatibleAtItsOwnVersion")},
 		{"I11", "an obsolete version stays while an earlier release answers",
-			"internal/control/upgrade.go", "if answer.isObsolete", "if false", namePackageTest("control", "TestObsoleteVersionStaysWhileAnEarlierReleaseAnswers")},
+			"internal/control/upgrade.go", "if answer.isObsolete", "if false && answer.isObsolete", namePackageTest("control", "TestObsoleteVersionStaysWhileAnEarlierReleaseAnswers")},
 		{"I10", "an attempt from before the end of an obsolete version is refused",
 			"internal/s3/s3api/fence.go", "r.signedTime.Before(fence)", "false", namePackageTest("s3/s3api", "TestAttemptFromBeforeTheCallFenceIsRefused")},
 		{"I11", "a shard of version 1 writes no usage row",
