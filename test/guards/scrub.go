@@ -2,7 +2,7 @@ package main
 
 func listScrubGuards() []guard {
 	reportedDamage := nameScenario("TestReportedBodyDamageIsRepairedAfterAPowerLoss")
-	differentPages := nameScenario("TestNothingIsDiscardedIfTwoReplicasDifferOnDifferentPages")
+	absentVoter := nameScenario("TestWrongReplicaKeepsItsVoteWhileAnotherVoterIsDown")
 	return []guard{
 		{"P5", "a bad body is recorded durably",
 			"internal/storage/chunkstore/verify.go", "v.config.Metadata.Sync()", "error(nil)", reportedDamage},
@@ -17,7 +17,7 @@ func listScrubGuards() []guard {
 			"internal/multiraft/checkpoint.go", "g.applyEntries(entries[:count])", "count = len(entries); g.applyEntries(entries)",
 			nameScenario("TestComparisonUnderWritesFindsNoDifference")},
 		{"P5", "a replica with a mismatch is not complete",
-			"internal/replica/completeness.go", "hasMismatch || err != nil || !isTrusted", "err != nil || !isTrusted && !hasMismatch", differentPages},
+			"internal/replica/completeness.go", "hasMismatch || err != nil || !isTrusted", "err != nil || !isTrusted && !hasMismatch", absentVoter},
 		{"P1", "a majority on one page decides nothing",
 			"internal/scrub/verdict.go", " || len(c.GetNext()) > 0", "", namePackageTest("scrub", "TestOnePageOfSeveralDecidesNothing")},
 		{"P1", "a copy of the leader does not decide a mismatch",
@@ -32,8 +32,7 @@ func listScrubGuards() []guard {
 		{"P5", "the scrub checks each replica's rows against their digest",
 			"internal/multiraft/digest.go", "actual.GetSum() == expectedSum", "true", nameScenario("TestScrubRebuildsReplicasWhoseRowsDifferFromTheirDigests")},
 		{"I6", "a wrong replica leaves only a majority that answers",
-			"internal/scrub/resolve.go", " || !comparison.hasMajorityWithout(own.Replica)", "",
-			nameScenario("TestWrongReplicaKeepsItsVoteWhileAnotherVoterIsDown")},
+			"internal/scrub/resolve.go", " || !comparison.hasMajorityWithout(own.Replica)", "", absentVoter},
 		{"P5", "a body from a footer is hashed before it counts",
 			"internal/storage/chunkstore/recovery.go", "isFromFooter && hook != nil", "false", nameScenario("TestBodiesOfAReturnedDiskAreHashed")},
 		{"I7", "a new replica hashes the bodies that its node already has",

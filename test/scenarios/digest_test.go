@@ -13,14 +13,15 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
 // These tests change rows after their hash has entered the digest. Those of mismatch_test.go change both.
 
 func hasWrongRows(m *machine, group cluster.GroupID) bool {
-	replica := m.GetNode().Host.GetGroup(group)
-	return replica != nil && replica.GetStatus().HasWrongRows
+	member := m.GetNode().Host.GetGroup(group)
+	return member != nil && member.GetStatus().HasWrongRows
 }
 
 // requireQuarantined requires that exactly the expected machines have set a replica aside.
@@ -154,6 +155,9 @@ func TestWrongReplicaKeepsItsVoteWhileAnotherVoterIsDown(t *testing.T) {
 		f.waitUntil("the intact voter leads", time.Minute, func() bool { return f.FindLeader(onlyShard) == intact })
 		f.putObject(wrong, "key", objectSize)
 		f.requireObjects(wrong, intact)
+		for _, m := range []*machine{wrong, intact} {
+			require.Equal(t, m == intact, replica.IsCompleteVoter(t.Context(), intact.GetNode().Endpoint, m.GetNode().Endpoint.Node(), onlyShard))
+		}
 		f.requireQuarantined()
 		f.startMachines(absent)
 		f.requireHealed()
