@@ -25,6 +25,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [parallel-commit](parallel-commit.md) | the log entry beside the body |
 | | [upload-epochs](upload-epochs.md) | orphans and retries without clocks |
 | | [request-identity](request-identity.md) | an SDK's call takes effect once |
+| | [no-success-on-a-guess](no-success-on-a-guess.md) | retries and new calls with one invocation ID |
 | | [object-rows](object-rows.md) | the layout of versions and parts |
 | | [s3-front-end](s3-front-end.md), [s3-compatibility](s3-compatibility.md) | wire forms, and what real clients found |
 | | [input-without-effect](input-without-effect.md) | which input is ignored, and writes whose client has left |

@@ -25,6 +25,8 @@ type CallResult struct {
 	DeletionAttempt uint64 `cbor:"3,keyasint,omitempty"`
 	// Predecessors is the only field in a record of trackPredecessors.
 	Predecessors []cluster.Predecessor `cbor:"4,keyasint,omitempty"`
+	// FollowsSuccess means that an earlier call with the same shared ID may have had an effect, so no failure is right for its retry.
+	FollowsSuccess bool `cbor:"110,keyasint,omitempty" since:"4"`
 }
 
 type callRow = object.CallRecord[CallResult]
@@ -67,7 +69,7 @@ func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change 
 	// The client's time keeps one wrong clock of a leader from moving the fence.
 	earliestUnixMilli, latestUnixMilli := min(c.UnixMilli, c.Call.SignedUnixMilli), max(c.UnixMilli, c.Call.SignedUnixMilli)
 	_, err = metastore.GetRow(batch, makeCallWindowKey(), &state)
-	row, keys := object.FindCallRecord(c.Call, func(key object.CallKey, row *callRow) (isFound bool) {
+	keys, row, replaced := object.FindCallRecord(c.Call, func(key object.CallKey, row *callRow) (isFound bool) {
 		if err == nil {
 			isFound, err = state.getCall(batch, key, row)
 		}
@@ -81,13 +83,16 @@ func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change 
 	case state.Window.IsExpired(c.Call, latestUnixMilli):
 		return nil, newRefusal(ErrCallExpired, "attempt %d", c.Call.AttemptNumber), nil
 	case c.RecordCall != nil:
-		row = &callRow{Result: *c.RecordCall}
+		row = object.NewCallRecord(c.Call, *c.RecordCall)
 	default:
 		// A refusal is not the call's outcome yet: the gateway repeats a compare-and-swap.
 		if change, refused = c.computeDelta(m); refused != nil {
 			return nil, refused, nil
 		}
-		row = &callRow{}
+		row = object.NewCallRecord(c.Call, CallResult{})
+	}
+	if replaced != nil && c.Call.Kind != object.AttemptOfUniqueCall {
+		row.Result.FollowsSuccess = replaced.Result.Error == nil || replaced.Result.FollowsSuccess
 	}
 	row.AddAttempt(c.Call, &state.Window, latestUnixMilli)
 	return change, refused, state.storeCall(batch, keys, row, earliestUnixMilli)

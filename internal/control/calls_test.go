@@ -46,7 +46,7 @@ func TestSlowLeaderKeepsTheFenceOfBucketCalls(t *testing.T) {
 		node.config.Clock = func() time.Time { return now }
 		c.start(node)
 		recordAttempt := func(id uint64, number uint32, signedTime time.Time) error {
-			call := &object.Call{AttemptNumber: number, SignedUnixMilli: signedTime.UnixMilli()}
+			call := &object.Call{Version3Attempt: object.Version3Attempt{AttemptNumber: number}, SignedUnixMilli: signedTime.UnixMilli()}
 			binary.BigEndian.PutUint64(call.Key.ID[:], id)
 			return node.RecordCall(t.Context(), call, CallResult{})
 		}
@@ -68,7 +68,7 @@ func TestSlowLeaderRefusesItsOwnAttemptBehindTheFence(t *testing.T) {
 		window := callWindowRow{Window: object.CallWindow{Generation: 2, FenceUnixMilli: now.Add(-time.Hour).UnixMilli()}}
 		require.NoError(t, node.Agent.config.Metadata.Set(makeCallWindowKey(), codec.Marshal(&window), nil))
 		recordAttempt := func(signedTime time.Time) error {
-			return node.RecordCall(t.Context(), &object.Call{AttemptNumber: 1, SignedUnixMilli: signedTime.UnixMilli()}, CallResult{})
+			return node.RecordCall(t.Context(), &object.Call{Version3Attempt: object.Version3Attempt{AttemptNumber: 1}, SignedUnixMilli: signedTime.UnixMilli()}, CallResult{})
 		}
 		require.ErrorIs(t, recordAttempt(now.Add(-2*time.Hour)), ErrCallExpired)
 		require.NoError(t, recordAttempt(now))
@@ -87,7 +87,7 @@ func TestPauseAfterWaitForTimeCommitsNoBucketCall(t *testing.T) {
 			return time.Now(), nil
 		}
 		c.start(node)
-		call := &object.Call{AttemptNumber: 1, SignedUnixMilli: time.Now().UnixMilli()}
+		call := &object.Call{Version3Attempt: object.Version3Attempt{AttemptNumber: 1}, SignedUnixMilli: time.Now().UnixMilli()}
 		require.ErrorIs(t, node.RecordCall(t.Context(), call, CallResult{}), ErrUnavailable)
 		pauseDuration = 0
 		require.NoError(t, node.RecordCall(t.Context(), call, CallResult{}), "a recorded attempt gets ErrCallRepeated")

@@ -18,7 +18,7 @@ func TestKnownIssueSlowLeaderAdmitsItsOwnForgottenBucketAttempt(t *testing.T) {
 		node, trueTime := c.nodes[0], time.Now().Add(24*time.Hour)
 		window := callWindowRow{Window: object.CallWindow{Generation: 2, FenceUnixMilli: trueTime.Add(-time.Hour).UnixMilli()}}
 		require.NoError(t, node.Agent.config.Metadata.Set(makeCallWindowKey(), codec.Marshal(&window), nil))
-		err := node.RecordCall(t.Context(), &object.Call{AttemptNumber: 1, SignedUnixMilli: trueTime.Add(-2 * time.Hour).UnixMilli()}, CallResult{})
+		err := node.RecordCall(t.Context(), &object.Call{Version3Attempt: object.Version3Attempt{AttemptNumber: 1}, SignedUnixMilli: trueTime.Add(-2 * time.Hour).UnixMilli()}, CallResult{})
 		var violation error
 		if !errors.Is(err, ErrCallExpired) {
 			require.NoError(t, err)

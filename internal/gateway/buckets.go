@@ -21,7 +21,10 @@ const maxDeliveryCount = 8
 // CreateBucket creates a bucket like template. It implements s3api.Backend.
 func (g *Gateway) CreateBucket(ctx context.Context, call *object.Call, template *cluster.Bucket) error {
 	_, err := g.control.CreateBucket(ctx, call, *template)
-	return g.finishBucketCall(ctx, call, err)
+	return g.finishBucketCall(ctx, call, err, func(firstError *object.Error) bool {
+		current := g.GetMap().Buckets[template.Name]
+		return current != nil && current.MatchesTemplate(template) && (firstError == nil || firstError.Is(object.ErrBucketAlreadyOwnedByYou))
+	})
 }
 
 // UpdateBucket changes a bucket's record and delivers it to every shard. It implements s3api.Backend.
@@ -30,7 +33,9 @@ func (g *Gateway) UpdateBucket(ctx context.Context, call *object.Call, name stri
 		bucket.HasPendingSettings = true
 		return update(bucket)
 	})
-	err = g.finishBucketCall(ctx, call, err)
+	err = g.finishBucketCall(ctx, call, err, func(firstError *object.Error) bool {
+		return firstError == nil && isUpdateApplied(g.GetMap().Buckets[name], update)
+	})
 	// The map has the change, whichever attempt of the call made it.
 	if bucket := g.GetMap().Buckets[name]; err == nil && bucket != nil {
 		err = g.deliverSettings(ctx, bucket)

@@ -3,12 +3,10 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
-	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/shardclient"
 )
@@ -69,33 +67,4 @@ func (u *upload) completeCall(contentMD5 []byte, isCopy bool) {
 		call.Key.Content = binary.BigEndian.Uint64(contentMD5)
 	}
 	u.command.Call = call
-}
-
-// finishBucketCall returns the outcome of call, given err from this attempt: that of an earlier attempt if there is
-// one. It records a final failure, so that a late attempt cannot succeed after the client has seen that failure.
-func (g *Gateway) finishBucketCall(ctx context.Context, call *object.Call, err error) error {
-	if first := control.GetFirstResult(err); first != nil {
-		return first.Error.AsError()
-	}
-	if err == nil {
-		return nil
-	}
-	_, err = g.recordBucketCall(ctx, call, control.CallResult{}, convertControlError(err))
-	return err
-}
-
-// recordBucketCall offers result or attemptError as the outcome of call, and returns the outcome that was offered first.
-func (g *Gateway) recordBucketCall(ctx context.Context, call *object.Call, result control.CallResult, attemptError error) (control.CallResult, error) {
-	result.Error, _ = errors.AsType[*object.Error](attemptError)
-	if call == nil || attemptError != nil && (result.Error == nil || result.Error.IsRetryable()) {
-		return result, attemptError
-	}
-	err := g.control.RecordCall(ctx, call, result)
-	if first := control.GetFirstResult(err); first != nil {
-		return *first, first.Error.AsError()
-	}
-	if err != nil {
-		return result, convertControlError(err)
-	}
-	return result, attemptError
 }

@@ -14,8 +14,8 @@ import (
 const slowUploadMinutes = 200
 
 // uploadAttempt uploads "old" to key as an attempt of a call, and runs pause before the body arrives.
-func (c *fakeCluster) uploadAttempt(key string, number uint32, pause func()) error {
-	call := &object.Call{AttemptNumber: number, SignedUnixMilli: time.Now().UnixMilli()}
+func (c *fakeCluster) uploadAttempt(key string, pause func()) error {
+	call := &object.Call{SignedUnixMilli: time.Now().UnixMilli()}
 	copy(call.Key.ID[:], key)
 	body := object.Body{Reader: plainReader{newPausingReader([]byte("old"), 0, pause)}, Size: 3}
 	return getResultError(c.gateway.Upload(c.t.Context(), c.bucket, &object.Command{Key: key, Call: call, Put: &object.Put{}}, body))
@@ -35,11 +35,11 @@ func TestSlowUploadOutlastsTheFenceAndIsStillRecognized(t *testing.T) {
 				c.advanceEpochAt(time.Now())
 			}
 		}
-		require.NoError(t, c.uploadAttempt("other", 1, func() {}))
-		require.NoError(t, c.uploadAttempt("key", 1, waitForBody))
+		require.NoError(t, c.uploadAttempt("other", func() {}))
+		require.NoError(t, c.uploadAttempt("key", waitForBody))
 		c.requireObject("key", []byte("old"))
 		require.NoError(t, c.uploadStream("key", strings.NewReader("new"), 3))
-		require.NoError(t, c.uploadAttempt("key", 2, waitForBody))
+		require.NoError(t, c.uploadAttempt("key", waitForBody))
 		c.requireObject("key", []byte("new"))
 	})
 }
@@ -47,9 +47,9 @@ func TestSlowUploadOutlastsTheFenceAndIsStillRecognized(t *testing.T) {
 // The shard's epochs pass between two renewals, as they do while a gateway is paused.
 func TestAttemptInAPausedGatewayIsFenced(t *testing.T) {
 	runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-		require.ErrorIs(t, c.uploadAttempt("key", 1, func() {
+		require.ErrorIs(t, c.uploadAttempt("key", func() {
 			time.Sleep(callRenewalInterval + time.Second)
-			require.NoError(t, c.uploadAttempt("key", 2, func() {}))
+			require.NoError(t, c.uploadAttempt("key", func() {}))
 			require.NoError(t, c.uploadStream("key", strings.NewReader("new"), 3))
 			for minute := range time.Duration(slowUploadMinutes) {
 				c.advanceEpochAt(time.Now().Add(minute * time.Minute))

@@ -21,8 +21,12 @@ const maxDeletionStepCount = 32
 // DeleteBucket deletes an empty bucket. It implements s3api.Backend.
 func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name string) error {
 	var step control.CallResult
+	followsSuccess := false
 	for range maxDeletionStepCount {
 		bucket, err := g.findDeletionTarget(ctx, call, name, &step)
+		if followsSuccess = followsSuccess || step.FollowsSuccess; followsSuccess && errors.Is(err, object.ErrBucketNotEmpty) {
+			return object.ErrAmbiguousCall
+		}
 		if bucket == nil {
 			return err
 		}
@@ -55,7 +59,7 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 	if step.Bucket != 0 && (bucket == nil || bucket.ID != step.Bucket) {
 		return nil, nil
 	} else if bucket == nil {
-		return nil, g.finishBucketCall(ctx, call, object.ErrNoSuchBucket)
+		return nil, g.finishBucketCall(ctx, call, object.ErrNoSuchBucket, isSuccess)
 	}
 	refusal := step.Error.AsError()
 	if step.Bucket == 0 {
@@ -69,7 +73,10 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 	if call != nil {
 		offer.DeletionAttempt = control.SelectDeletionAttempt(bucket)
 	}
-	switch *step, err = g.recordBucketCall(ctx, call, offer, refusal); {
+	switch *step, err = g.recordBucketCall(ctx, call, offer, refusal, isSuccess); {
+	case err == nil && step.Bucket != bucket.ID && call.MayShareID():
+		// A new call would delete the bucket that now has the name.
+		return nil, object.ErrAmbiguousCall
 	case err != nil || step.Bucket != bucket.ID:
 		return nil, err
 	case refusal != nil && step.DeletionAttempt == 0:
@@ -78,15 +85,16 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 	return bucket, nil
 }
 
-// deriveNextStep returns call with the keys of the step after step.
+// isSuccess accepts the record of a deletion in progress or finished: all calls that share it have the same goal.
+func isSuccess(firstError *object.Error) bool { return firstError == nil }
+
+// deriveNextStep returns call with the key of the step after step. Only the first step can start a new call.
 func deriveNextStep(call *object.Call, step control.CallResult) *object.Call {
-	deriveID := func(id [16]byte) [16]byte {
-		digest := chunk.ComputeHash(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id[:], uint64(step.Bucket)), step.DeletionAttempt))
-		return [16]byte(digest[:])
-	}
 	next := *call
-	if next.Key.ID = deriveID(call.Key.ID); call.ProxyID != [16]byte{} {
-		next.ProxyID = deriveID(call.ProxyID)
+	next.Version3Attempt = object.Version3Attempt{}
+	digest := chunk.ComputeHash(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(call.Key.ID[:], uint64(step.Bucket)), step.DeletionAttempt))
+	if next.Key.ID = [16]byte(digest[:]); next.Kind == object.FirstAttemptWithSharedID {
+		next.Kind = object.OtherAttemptWithSharedID
 	}
 	return &next
 }

@@ -63,7 +63,7 @@ func (m *mutation) proposeUntilDecided(ctx context.Context) (*object.Result, err
 			m.bucket = current
 			m.Command.SetBucket(current)
 		default:
-			return result, nil
+			return m.Command.Call.CheckResult(result), nil
 		}
 		if err := retry.PrepareAttempt(ctx, result.Error); err != nil {
 			return nil, err

@@ -12,7 +12,7 @@ import (
 )
 
 // findUnrecordedRefusal returns the error of an attempt of call if the client takes it as final although no shard has
-// compared it with the call's other attempts. A first attempt needs no record: a client that gets its answer sends no other.
+// compared it with the call's other attempts. The only request of a call needs no record: a client that gets its answer sends no other.
 func findUnrecordedRefusal(call *object.Call, result *object.Result, err error) *object.Error {
 	if err == nil && result.IsRepeated || !call.IsPossibleRetry() {
 		return nil

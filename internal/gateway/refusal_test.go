@@ -24,17 +24,17 @@ func (c *fakeCluster) setDisksFull(isFull bool) {
 func TestAttemptsOfACallAgreeWhenDisksFillOrEmpty(t *testing.T) {
 	for _, size := range []int{1, 5*testChunkSize + 1} {
 		runCluster(t, 1, testChunkSize, func(t *testing.T, c *fakeCluster) {
-			sendAttempt := func(id byte, number uint32) error {
-				call := &object.Call{Key: object.CallKey{ID: [16]byte{id}}, AttemptNumber: number, SignedUnixMilli: time.Now().UnixMilli()}
+			sendAttempt := func(id byte) error {
+				call := &object.Call{Key: object.CallKey{ID: [16]byte{id}}, SignedUnixMilli: time.Now().UnixMilli()}
 				body := object.Body{Reader: plainReader{bytes.NewReader(generateData(size))}, Size: int64(size)}
 				return getResultError(c.gateway.Upload(t.Context(), c.bucket, &object.Command{Key: fmt.Sprint(id), Call: call, Put: &object.Put{}}, body))
 			}
-			require.NoError(t, sendAttempt(1, 1))
+			require.NoError(t, sendAttempt(1))
 			c.setDisksFull(true)
-			require.NoError(t, sendAttempt(1, 2))
-			require.ErrorIs(t, sendAttempt(2, 2), object.ErrInsufficientStorage)
+			require.NoError(t, sendAttempt(1))
+			require.ErrorIs(t, sendAttempt(2), object.ErrInsufficientStorage)
 			c.setDisksFull(false)
-			require.ErrorIs(t, sendAttempt(2, 1), object.ErrInsufficientStorage)
+			require.ErrorIs(t, sendAttempt(2), object.ErrInsufficientStorage)
 			require.Equal(t, 1, c.getVersionCount())
 		})
 	}

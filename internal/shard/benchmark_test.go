@@ -61,7 +61,7 @@ func BenchmarkApplyPut(b *testing.B) {
 			for index := range commands {
 				commands[index] = f.newBenchmarkPut(makeBenchmarkKey(index))
 				if hasCall {
-					commands[index].Call = &object.Call{Key: object.CallKey{ID: commands[index].RequestID, Content: 1}, AttemptNumber: 1}
+					commands[index].Call = &object.Call{Key: object.CallKey{ID: commands[index].RequestID, Content: 1}}
 				}
 			}
 			b.ResetTimer()

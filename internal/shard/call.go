@@ -23,13 +23,14 @@ func (t *transaction) executeCall() *object.Result {
 	if call == nil || t.state.Version < cluster.Version2 {
 		return t.execute()
 	}
-	row, keys := object.FindCallRecord(call, t.getCall)
+	keys, row, replaced := object.FindCallRecord(call, t.getCall)
 	isRetry := row != nil
 	result := &object.Result{}
 	switch {
 	case isRetry:
 		*result = row.Result
 		result.IsRepeated, result.IsFromOtherAttempt = true, true
+		result.IsEquivalent = row.OutcomeDigest != [16]byte{} && row.OutcomeDigest == t.computeOutcomeDigest(&row.Result)
 	case t.state.Calls.IsExpired(call, command.UnixMilli):
 		return newFailure(object.ErrCallExpired)
 	case command.FailCall != nil:
@@ -43,11 +44,20 @@ func (t *transaction) executeCall() *object.Result {
 		}
 	} else if isFinal(result) {
 		if !isRetry {
-			row = &callRow{Result: *result}
+			row = object.NewCallRecord(call, *result)
+			// A retry of the replaced call will match this record too.
+			if replaced == nil || replaced.OutcomeDigest != [16]byte{} && isSameAnswer(&replaced.Result, result) {
+				row.OutcomeDigest = t.computeOutcomeDigest(result)
+			}
 		}
 		row.AddAttempt(call, &t.state.Calls, command.UnixMilli)
+		generation := t.state.Calls.Generation
+		// A refused request does not prolong the record, or a series of equal calls could be refused without end.
+		if isRetry && call.Kind != object.AttemptOfUniqueCall && !result.IsEquivalent && !t.getCallIn(generation, call.Key, &callRow{}) {
+			generation--
+		}
 		for _, key := range keys {
-			t.setCall(key, row)
+			t.setCall(generation, key, row)
 		}
 	}
 	return result
@@ -60,7 +70,7 @@ func (t *transaction) renewCall(key object.CallKey) (expiryGeneration uint64) {
 	for rowKey := range t.scan(prefix, nil) {
 		var row callRow
 		if key.Content = binary.BigEndian.Uint64(rowKey[len(prefix):]); t.getCall(key, &row) {
-			t.setCall(key, &row)
+			t.setCall(t.state.Calls.Generation, key, &row)
 		}
 		if recordCount++; recordCount == maxRenewedRecordCount {
 			break
@@ -82,18 +92,18 @@ func (v *view) makeCallPrefix(generation uint64, key object.CallKey) []byte {
 }
 
 func (t *transaction) getCall(key object.CallKey, row *callRow) bool {
-	for _, generation := range t.state.Calls.ListGenerations() {
-		rowKey := appendNumbers(t.makeCallPrefix(generation, key), key.Content)
-		if t.getFiltered(t.callFilters[generation], rowKey, row) {
-			return true
-		}
-	}
-	return false
+	generations := t.state.Calls.ListGenerations()
+	return t.getCallIn(generations[0], key, row) || t.getCallIn(generations[1], key, row)
 }
 
-func (t *transaction) setCall(key object.CallKey, row *callRow) {
-	rowKey := appendNumbers(t.makeCallPrefix(t.state.Calls.Generation, key), key.Content)
-	t.callFilters[t.state.Calls.Generation].add(rowKey)
+func (t *transaction) getCallIn(generation uint64, key object.CallKey, row *callRow) bool {
+	rowKey := appendNumbers(t.makeCallPrefix(generation, key), key.Content)
+	return t.callFilters[generation].mayContain(rowKey) && t.get(rowKey, row)
+}
+
+func (t *transaction) setCall(generation uint64, key object.CallKey, row *callRow) {
+	rowKey := appendNumbers(t.makeCallPrefix(generation, key), key.Content)
+	t.callFilters[generation].add(rowKey)
 	t.set(rowKey, row)
 }
 

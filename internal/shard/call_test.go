@@ -22,7 +22,7 @@ func (f *fixture) advanceMinutes(count int, clockError time.Duration) {
 
 func (f *fixture) applyAttempt(id byte, number uint32, signedTime time.Time) *object.Result {
 	command := f.newPut("key")
-	command.Call = &object.Call{Key: object.CallKey{ID: [16]byte{id}, Content: 1}, AttemptNumber: number, SignedUnixMilli: signedTime.UnixMilli()}
+	command.Call = &object.Call{Key: object.CallKey{ID: [16]byte{id}, Content: 1}, Version3Attempt: object.Version3Attempt{AttemptNumber: number}, SignedUnixMilli: signedTime.UnixMilli()}
 	return f.apply(command)
 }
 
@@ -85,11 +85,41 @@ func TestSigningTimeInTheFutureNeitherDisablesNorRaisesTheFence(t *testing.T) {
 func TestRepeatedProposalOfAnAttemptIsNoNewCall(t *testing.T) {
 	f := newFixture(t)
 	first, colliding := f.newPut("key"), f.newPut("key")
-	first.Call = &object.Call{AttemptNumber: 1}
+	first.Call = &object.Call{Version3Attempt: object.Version3Attempt{AttemptNumber: 1}}
 	colliding.Call = first.Call
 	f.requireSuccess(first)
 	require.False(t, f.requireSuccess(colliding).IsRepeated)
 	require.True(t, f.requireSuccess(first).IsRepeated)
+}
+
+// applySharedAttempt returns what the client of a PUT with a shared ID is told.
+func (f *fixture) applySharedAttempt(kind object.AttemptKind) *object.Result {
+	command := f.newPut("key")
+	command.Put.ETag, command.Call = "A", &object.Call{Key: object.CallKey{ID: [16]byte{1}, Content: 1}, SignedUnixMilli: f.now.UnixMilli()}
+	command.Call.MarkSharedID(kind, f.version, [16]byte{2})
+	return command.Call.CheckResult(f.apply(command))
+}
+
+func TestRefusedCallsWithASharedIDDoNotProlongItsRecord(t *testing.T) {
+	f := newFixture(t)
+	require.Nil(t, f.applySharedAttempt(object.OtherAttemptWithSharedID).Error)
+	f.put("key")
+	startTime := f.now
+	for f.applySharedAttempt(object.FirstAttemptWithSharedID).Error != nil {
+		require.Equal(t, object.ErrAmbiguousCall, f.applySharedAttempt(object.OtherAttemptWithSharedID).Error)
+		require.Less(t, f.now.Sub(startTime), 3*callGenerationEpochs*time.Minute)
+		f.advanceMinutes(1, 0)
+	}
+	require.Greater(t, f.now.Sub(startTime), 30*time.Minute)
+	f.requireCorrectDigest()
+}
+
+func TestGatewayOfVersion3StillRecognizesANewCallAfterOneOfThisRelease(t *testing.T) {
+	f := newFixture(t)
+	f.version = cluster.Version3
+	require.Nil(t, f.applySharedAttempt(object.FirstAttemptWithSharedID).Error)
+	require.Equal(t, object.ErrAmbiguousCall, f.applySharedAttempt(object.FirstAttemptWithSharedID).Error)
+	require.False(t, f.applyAttempt(1, 1, f.now).IsRepeated)
 }
 
 func TestVersion1KeepsNoCallState(t *testing.T) {

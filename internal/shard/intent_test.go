@@ -108,7 +108,7 @@ func (m *intentModel) drawPut(t *rapid.T) *object.Command {
 	command := m.newPut(drawIntentKey(t), 1+int(m.counter))
 	command.Put.Conditions.IsOverwriteDenied = rapid.IntRange(0, 3).Draw(t, "condition") == 3
 	if rapid.Bool().Draw(t, "has call") {
-		command.Call = &object.Call{AttemptNumber: rapid.Uint32Range(1, 2).Draw(t, "attempt"), SignedUnixMilli: m.now.UnixMilli()}
+		command.Call = &object.Call{Version3Attempt: object.Version3Attempt{AttemptNumber: rapid.Uint32Range(1, 2).Draw(t, "attempt")}, SignedUnixMilli: m.now.UnixMilli()}
 		copy(command.Call.Key.ID[:], command.Key)
 	}
 	return command

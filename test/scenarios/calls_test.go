@@ -17,6 +17,12 @@ import (
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
+const (
+	// uniqueIDAgent is an SDK whose invocation IDs never repeat, and forkedAgent one whose forked processes share them.
+	uniqueIDAgent = "Boto3/1.43.0 Botocore/1.43.0"
+	forkedAgent   = "aws-sdk-cpp/1.11.833"
+)
+
 // sdkCall is one call of an SDK, whose attempts share an invocation ID.
 type sdkCall struct {
 	*fixture
@@ -25,7 +31,7 @@ type sdkCall struct {
 
 // newCall returns a call with a new invocation ID. headers alternates names and values.
 func (f *fixture) newCall(method, target, body string, headers ...string) *sdkCall {
-	header := http.Header{"Amz-Sdk-Invocation-Id": {fmt.Sprintf("%x", makeBody(16))}}
+	header := http.Header{"Amz-Sdk-Invocation-Id": {fmt.Sprintf("%x", makeBody(16))}, "User-Agent": {uniqueIDAgent}}
 	for index := 0; index < len(headers); index += 2 {
 		header.Set(headers[index], headers[index+1])
 	}
@@ -61,87 +67,10 @@ func (f *fixture) fetchText(target string) string {
 	return string(f.newCall(http.MethodGet, target, "").requireAttempt(1, http.StatusOK).Body)
 }
 
-func TestRepeatedAttemptNumberStartsANewCall(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		put, deletion := f.newCall(http.MethodPut, "/bucket/key", ""), f.newCall(http.MethodDelete, "/bucket/key", "")
-		for _, body := range []string{"A", "B", "A"} {
-			put.request.Body = []byte(body)
-			put.requireAttempt(1, http.StatusOK)
-			require.Equal(t, body, f.fetchText("/bucket/key"))
-		}
-		creation, removal := f.newCall(http.MethodPut, "/other", ""), f.newCall(http.MethodDelete, "/other", "")
-		for range 2 {
-			put.requireAttempt(1, http.StatusOK)
-			deletion.requireAttempt(1, http.StatusNoContent)
-			f.requireStatus(http.StatusNotFound, f.GetMachine(0), http.MethodGet, "key", nil)
-			creation.requireAttempt(1, http.StatusOK)
-			require.Contains(t, f.fetchText("/"), "other")
-			removal.requireAttempt(1, http.StatusNoContent)
-			require.NotContains(t, f.fetchText("/"), "other")
-		}
-	})
-}
-
 // signAt makes the following attempts of the call have signedTime.
 func (c *sdkCall) signAt(signedTime time.Time) *sdkCall {
 	c.request.SignedTime = signedTime
 	return c
-}
-
-// A call's attempt 2 commits, another client undoes it, and attempt 1 with the same invocation ID arrives 5 s later.
-func TestLowerAttemptNumberWithALaterSigningTimeStartsANewCall(t *testing.T) {
-	const cppAgent = "aws-sdk-cpp/1.11.833"
-	for name, test := range map[string]struct {
-		userAgent string
-		// These are the signing times of the attempts, relative to the arrival of attempt 2.
-		secondOffset, firstOffset time.Duration
-		isNewCall                 bool
-	}{
-		"forked process":                 {cppAgent, 0, 5 * time.Second, true},
-		"forked process with fast clock": {cppAgent, 3 * time.Minute, 3*time.Minute + 5*time.Second, true},
-		"forked process with slow clock": {cppAgent, -3 * time.Minute, -3*time.Minute + 5*time.Second, true},
-		"late attempt":                   {cppAgent, 0, -time.Second, false},
-		"late attempt in same second":    {cppAgent, 0, 0, false},
-		"corrected clock":                {cppAgent, 0, 4 * time.Minute, false},
-		"corrected clock of another SDK": {"aws-sdk-go-v2/1.40.0", 0, 3 * time.Second, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-				put := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", test.userAgent)
-				publication := f.newCall(http.MethodPut, "/bucket?acl", "", "User-Agent", test.userAgent, "X-Amz-Acl", "public-read")
-				// hasEffect sends one attempt of each call and undoes its effect.
-				hasEffect := func(number int, signedTime time.Time) bool {
-					put.signAt(signedTime).requireAttempt(number, http.StatusOK)
-					publication.signAt(signedTime).requireAttempt(number, http.StatusOK)
-					isStored := f.fetchText("/bucket/key") == "forked"
-					require.Equal(t, isStored, strings.Contains(f.fetchText("/bucket?acl"), "AllUsers"))
-					f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
-					f.setBucketACL(f.GetMachine(0), "private")
-					return isStored
-				}
-				startTime := time.Now()
-				require.True(t, hasEffect(2, startTime.Add(test.secondOffset)))
-				time.Sleep(5 * time.Second)
-				require.Equal(t, test.isNewCall, hasEffect(1, startTime.Add(test.firstOffset)))
-				require.False(t, hasEffect(4, startTime.Add(test.secondOffset+7*time.Second)), "retry")
-				require.False(t, hasEffect(3, startTime.Add(test.secondOffset+6*time.Second)), "late retry")
-			})
-		})
-	}
-}
-
-func TestProxyReplayOfANewCallWithALowerAttemptNumberHasNoEffect(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		call := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", "aws-sdk-cpp/1.11.833")
-		call.copyWithProxyID().requireAttempt(2, http.StatusOK)
-		time.Sleep(5 * time.Second)
-		forked := call.copyWithProxyID().signAt(time.Now())
-		for _, expected := range []string{"forked", "other"} {
-			f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
-			forked.requireAttempt(1, http.StatusOK)
-			require.Equal(t, expected, f.fetchText("/bucket/key"))
-		}
-	})
 }
 
 // The clocks of the machines without a replica stop with the late attempts. They outvote the voters among the peers of
@@ -393,26 +322,6 @@ func TestRetryThroughAGatewayThatMissedABucketDeletionGetsNoUnrecordedRefusal(t 
 					time.AfterFunc(10*time.Millisecond, f.Network.Heal)
 					require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, calls[operation].sendAttempt(2).Status)
 					calls[operation].requireAttempt(4, http.StatusOK)
-				})
-			})
-		}
-	}
-}
-
-// Attempt 2 of a call commits through one machine, and a forked process sends attempt 1 to another.
-func TestNewCallWithALowerAttemptNumberTakesEffectDespiteOneWrongNodeClock(t *testing.T) {
-	for index := range 3 {
-		for _, offset := range []time.Duration{15 * time.Second, 10 * time.Minute, -10 * time.Minute} {
-			t.Run(fmt.Sprint(index, " ", offset), func(t *testing.T) {
-				runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-					f.GetMachine(index).SetClockOffset(offset)
-					time.Sleep(time.Minute)
-					call := f.newCall(http.MethodPut, "/bucket/key", "forked", "User-Agent", "aws-sdk-cpp/1.11.833")
-					call.signAt(time.Now()).requireAttempt(2, http.StatusOK)
-					f.newCall(http.MethodPut, "/bucket/key", "other").requireAttempt(1, http.StatusOK)
-					time.Sleep(20 * time.Second)
-					call.signAt(time.Now()).requireAttempt(1, http.StatusOK)
-					require.Equal(t, "forked", f.fetchText("/bucket/key"))
 				})
 			})
 		}

@@ -131,6 +131,8 @@ func TestRetryGetsNoFinalRefusalByAChangedBucketSetting(t *testing.T) {
 		f.configureBucket(f.GetMachine(0), "lifecycle",
 			"<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>"+tag+"</Filter><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
 		require.Contains(t, string(call.requireAttempt(2, http.StatusServiceUnavailable).Body), "AccessDenied")
+		call.requireAttempt(1, http.StatusOK)
+		call.request.Header.Set("Amz-Sdk-Invocation-Id", "other")
 		call.requireAttempt(1, http.StatusForbidden)
 	})
 }

@@ -20,7 +20,7 @@ func (c *sdkCall) copyWithProxyID() *sdkCall {
 }
 
 func TestProxyReplayHasNoSecondEffect(t *testing.T) {
-	for name, headers := range map[string][]string{"SDK": nil, "no invocation ID": {"Amz-Sdk-Invocation-Id", ""}} {
+	for name, headers := range map[string][]string{"SDK": nil, "SDK without the proxy's ID": nil, "no invocation ID": {"Amz-Sdk-Invocation-Id", ""}} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 				f.setVersioningStatus("Enabled")
@@ -36,6 +36,9 @@ func TestProxyReplayHasNoSecondEffect(t *testing.T) {
 				}
 				var firstResponses []*simcluster.Response
 				for _, call := range calls {
+					if strings.Contains(name, "proxy") {
+						call.request.Header.Del("X-Kavrel-Proxy-Request-Id")
+					}
 					firstResponses = append(firstResponses, call.sendAttempt(1))
 				}
 				f.putObject(f.GetMachine(0), "key", objectSize)
@@ -54,21 +57,4 @@ func TestProxyReplayHasNoSecondEffect(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestProxyIDTellsAReplayFromANewCallWithTheSameInvocationID(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		f.setVersioningStatus("Enabled")
-		call := f.newCall(http.MethodPut, "/bucket/key", "content")
-		sendAttempt := func(forwarded *sdkCall, number int) string {
-			return forwarded.requireAttempt(number, http.StatusOK).Header.Get("X-Amz-Version-Id")
-		}
-		first, second, retry := call.copyWithProxyID(), call.copyWithProxyID(), call.copyWithProxyID()
-		firstID, secondID := sendAttempt(first, 1), sendAttempt(second, 1)
-		require.NotEqual(t, firstID, secondID)
-		require.Equal(t, firstID, sendAttempt(first, 1))
-		require.Equal(t, secondID, sendAttempt(retry, 2))
-		require.Equal(t, secondID, sendAttempt(retry, 2))
-		require.Equal(t, 2, strings.Count(f.fetchText("/bucket?versions"), "<Version>"))
-	})
 }

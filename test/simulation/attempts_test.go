@@ -23,6 +23,8 @@ const (
 	invocationIDHeader = "Amz-Sdk-Invocation-Id"
 	attemptHeader      = "Amz-Sdk-Request"
 	attemptFormat      = "attempt=%d"
+	// uniqueIDAgent is an SDK whose invocation IDs never repeat. A request with another agent may share its ID.
+	uniqueIDAgent = "Botocore/1"
 )
 
 // attemptFaults holds the active faults that affect the clients' mutations.
@@ -88,13 +90,13 @@ func (r *run) interceptRequest(next http.RoundTripper, request *http.Request) (*
 	if !isS3 || request.Method == http.MethodGet || request.Method == http.MethodHead {
 		return next.RoundTrip(request)
 	}
-	if d := r.attempts.joinDuplication(); d != nil {
-		defer d.deliveries.Done()
-		return d.sendTwice(next, request)
-	}
 	if r.attempts.collisionCount.Load() > 0 && request.Header.Get(invocationIDHeader) == "" {
 		request.Header.Set(invocationIDHeader, "forked")
 		request.Header.Set(attemptHeader, fmt.Sprintf(attemptFormat, 1))
+	}
+	if d := r.attempts.joinDuplication(); d != nil {
+		defer d.deliveries.Done()
+		return d.sendTwice(next, request)
 	}
 	return next.RoundTrip(request)
 }
@@ -116,6 +118,9 @@ func (a *attemptFaults) joinDuplication() *duplication {
 func (d *duplication) sendTwice(next http.RoundTripper, request *http.Request) (*http.Response, error) {
 	if request.Header.Get(invocationIDHeader) == "" {
 		request.Header.Set(invocationIDHeader, fmt.Sprint(rand.Uint64()))
+		if rand.N(2) == 0 {
+			request.Header.Set("User-Agent", uniqueIDAgent)
+		}
 		request.Header.Set(attemptHeader, fmt.Sprintf(attemptFormat, 1))
 	}
 	duplicate, err := d.newDuplicate(request)

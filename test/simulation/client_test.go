@@ -60,6 +60,7 @@ func (c *bucketClient) send(method, target string, header http.Header, body []by
 		request.Header[name] = values
 	}
 	request.Header.Set(invocationIDHeader, fmt.Sprintf("%016x", c.random.Uint64()))
+	request.Header.Set("User-Agent", uniqueIDAgent)
 	for index := range maxAttemptCount {
 		request.Header.Set(attemptHeader, fmt.Sprintf(attemptFormat, index+1))
 		var machine *simcluster.Machine

@@ -1,6 +1,10 @@
 package object
 
-import "time"
+import (
+	"time"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
 
 const (
 	// maxCallAge is the age up to which a request must be accepted: the 15 minutes for which a header signature is
@@ -10,13 +14,14 @@ const (
 	maxRetryDelay = 10 * time.Minute
 	// maxPostponedRotations bounds the records whatever the clocks show.
 	maxPostponedRotations = 3
-	// maxSigningDrift is how much further a client's clock may advance between two attempts than the nodes' time.
-	// More means that the client has corrected its clock, so the signing times do not order those attempts.
-	maxSigningDrift = 10 * time.Second
 )
 
 // ErrCallExpired means that the record of an earlier attempt may have been dropped, so the request had no effect.
 var ErrCallExpired = newRefusal("CallExpired", "The request was signed too long ago to be told from a duplicate.")
+
+// ErrAmbiguousCall refuses a request that may be either a retry or a new call, if no other answer is right for both.
+var ErrAmbiguousCall = ErrServiceUnavailable.WithMessage("An equal request with this invocation ID has a result, which would be wrong if this were a new call " +
+	"of a forked process. This request had no effect. Read the object or bucket to learn its state.")
 
 // CallKey is equal in all attempts of one call of an SDK.
 type CallKey struct {
@@ -27,35 +32,61 @@ type CallKey struct {
 	Content uint64
 }
 
+// AttemptKind selects the rule by which a request that matches a call's record is told from a new call.
+type AttemptKind uint8
+
+const (
+	// AttemptOfUniqueCall is always a retry.
+	AttemptOfUniqueCall AttemptKind = iota
+	// FirstAttemptWithSharedID was signed by its client as attempt 1. It can be a new call with the ID of an earlier one.
+	FirstAttemptWithSharedID
+	// OtherAttemptWithSharedID never executes after a match, but may belong to another call than the record.
+	OtherAttemptWithSharedID
+)
+
 // Call identifies one attempt of one call of an SDK.
 type Call struct {
 	Key CallKey `cbor:"1,keyasint"`
-	// AttemptNumber counts from 1. It is zero if the client sent none.
-	AttemptNumber uint32 `cbor:"2,keyasint,omitempty"`
 	// SignedUnixMilli is the time of the attempt by the client's clock.
 	SignedUnixMilli int64 `cbor:"3,keyasint,omitempty"`
 	// ExpiryGeneration, unless zero, is the result of a RenewCall. The attempt is valid until that generation begins.
-	ExpiryGeneration uint64 `cbor:"4,keyasint,omitempty"`
-	// ProxyID, unless zero, is a digest of Key.ID and the ID that a proxy gave this attempt. It is equal in the proxy's
-	// replays of the attempt, and nowhere else.
-	ProxyID [16]byte `cbor:"5,keyasint,omitzero"`
-	// ReceivedUnixMilli, unless zero, is the time of the attempt by the nodes' clocks. It is set if the client repeats
-	// invocation IDs and signs each attempt itself, so that SignedUnixMilli can tell its calls apart.
-	ReceivedUnixMilli int64 `cbor:"7,keyasint,omitempty"`
+	ExpiryGeneration uint64      `cbor:"4,keyasint,omitempty"`
+	Kind             AttemptKind `cbor:"110,keyasint,omitempty" since:"4"`
+	Version3Attempt
+
+	// mayShareID and isOnlyRequest are not encoded, since only the gateway reads them.
+	mayShareID, isOnlyRequest bool
 }
 
-// IsPossibleRetry reports whether c, which may be nil, can have been preceded by an attempt or by a proxy's copy.
-func (c *Call) IsPossibleRetry() bool {
-	return c != nil && (c.AttemptNumber != 1 || c.ProxyID != [16]byte{})
-}
-
-// ListKeys returns the keys of the call's records: that of the proxy's request, if there is one, and then Key.
-func (c *Call) ListKeys() []CallKey {
-	if c.ProxyID == [16]byte{} {
-		return []CallKey{c.Key}
+// MarkSharedID records that another call may have the key of c. Below cluster.Version4 it leaves Kind unset, so no match
+// is Result.IsEquivalent. replayID is used only there: it must be equal in all copies of a request, and differ from Key.ID.
+func (c *Call) MarkSharedID(kind AttemptKind, clusterVersion uint32, replayID [16]byte) {
+	if c.mayShareID = true; clusterVersion >= cluster.Version4 {
+		c.Kind = kind
+	} else if kind == FirstAttemptWithSharedID {
+		// Without the number, a gateway of version 3 would take the next call for a retry and acknowledge it.
+		// The record under replayID keeps a copy of this request from starting a new call by that number.
+		c.AttemptNumber, c.ProxyID = 1, replayID
 	}
-	return []CallKey{{ID: c.ProxyID, Content: c.Key.Content}, c.Key}
 }
+
+// MayShareID reports whether c, which may be nil, was marked by MarkSharedID.
+func (c *Call) MayShareID() bool { return c != nil && c.mayShareID }
+
+// CheckResult returns result, or ErrAmbiguousCall if a shard has taken it from a record that may be that of another call
+// than c, which may be nil, and has not found it right for c too.
+func (c *Call) CheckResult(result *Result) *Result {
+	if !c.MayShareID() || !result.IsFromOtherAttempt || result.IsEquivalent {
+		return result
+	}
+	return &Result{Error: ErrAmbiguousCall, IsRepeated: true, IsFromOtherAttempt: true, CallExpiryGeneration: result.CallExpiryGeneration}
+}
+
+// MarkOnlyRequest records that no other request of the call has been sent.
+func (c *Call) MarkOnlyRequest() { c.isOnlyRequest = true }
+
+// IsPossibleRetry reports whether c, which may be nil, can have been preceded by another request of its call.
+func (c *Call) IsPossibleRetry() bool { return c != nil && !c.isOnlyRequest }
 
 // RenewCall keeps a slow attempt valid and the records of its call's ID in place. The result has
 // CallExpiryGeneration. If the attempt is a duplicate, it is the call's result, with IsFromOtherAttempt.
@@ -63,53 +94,50 @@ type RenewCall struct{}
 
 // CallRecord is what a replicated state machine remembers of a finished call.
 type CallRecord[Result any] struct {
-	// AttemptMask has the bit of each attempt number that got Result.
-	AttemptMask uint64 `cbor:"1,keyasint,omitempty"`
-	Result      Result `cbor:"2,keyasint"`
-	// SignedUnixMilli and ReceivedUnixMilli are those of the highest attempt in AttemptMask, or zero if it lacks the latter.
-	SignedUnixMilli   int64 `cbor:"3,keyasint,omitempty"`
-	ReceivedUnixMilli int64 `cbor:"4,keyasint,omitempty"`
+	Result Result `cbor:"2,keyasint"`
+	// FirstAttemptUnixMilli is the latest signing time of the recorded requests if all of them were a
+	// FirstAttemptWithSharedID, and otherwise zero.
+	FirstAttemptUnixMilli int64 `cbor:"110,keyasint,omitempty"`
+	// OutcomeDigest, unless zero, identifies the state in which a new, equal call would change nothing and get Result.
+	OutcomeDigest [16]byte `cbor:"111,keyasint,omitzero"`
+	Version3Attempts
 }
 
-// getAttemptBit returns zero, which is never a repeated attempt, for a missing number and for one above 64.
-func (c *Call) getAttemptBit() uint64 { return 1 << (c.AttemptNumber - 1) }
-
-// IsRetriedBy reports whether call, which has the record's key, is another attempt of the recorded call.
-// A repeated attempt number starts a new call: forked processes of some SDKs draw the same invocation IDs.
-func (r *CallRecord[Result]) IsRetriedBy(call *Call) bool {
-	return r.AttemptMask&call.getAttemptBit() == 0 && !r.isSignedOutOfOrder(call)
+// NewCallRecord returns the record of call, which has executed. The caller then adds the attempt.
+func NewCallRecord[Result any](call *Call, result Result) *CallRecord[Result] {
+	return &CallRecord[Result]{Result: result, FirstAttemptUnixMilli: call.SignedUnixMilli}
 }
 
-// isSignedOutOfOrder reports whether call was signed after a recorded attempt with a higher number, as no attempt of the same call is.
-func (r *CallRecord[Result]) isSignedOutOfOrder(call *Call) bool {
-	if bit := call.getAttemptBit(); bit == 0 || bit > r.AttemptMask || r.ReceivedUnixMilli == 0 || call.ReceivedUnixMilli == 0 {
-		return false
-	}
-	signedInterval, receivedInterval := call.SignedUnixMilli-r.SignedUnixMilli, call.ReceivedUnixMilli-r.ReceivedUnixMilli
-	return signedInterval > 0 && signedInterval <= receivedInterval+maxSigningDrift.Milliseconds()
+// isNewCall reports whether call, which has the record's key, cannot belong to a recorded call. The copies of a first
+// attempt have its signing time. After any other attempt, that call's own first attempt may still arrive, with any time.
+func (r *CallRecord[Result]) isNewCall(call *Call) bool {
+	return call.Kind == FirstAttemptWithSharedID && r.FirstAttemptUnixMilli != 0 && call.SignedUnixMilli > r.FirstAttemptUnixMilli ||
+		r.isNewVersion3Call(call)
 }
 
-// FindCallRecord returns the record that call replays or retries, or nil, and the keys under which call must be stored.
-// A replay leaves the record of call.Key unchanged, because that may belong to a newer call with the same invocation ID.
-func FindCallRecord[Result any](call *Call, getRecord func(CallKey, *CallRecord[Result]) bool) (*CallRecord[Result], []CallKey) {
-	keys := call.ListKeys()
+// FindCallRecord returns the keys under which call must be stored, and the record that keeps it from executing, or nil.
+// If call is a new call with the key of a record, that record is replaced.
+func FindCallRecord[Result any](call *Call, getRecord func(CallKey, *CallRecord[Result]) bool) (keys []CallKey, matched, replaced *CallRecord[Result]) {
+	keys = call.ListKeys()
 	for index, key := range keys {
-		if record := new(CallRecord[Result]); getRecord(key, record) && (key != call.Key || record.IsRetriedBy(call)) {
-			return record, keys[:index+1]
+		switch record := new(CallRecord[Result]); {
+		case !getRecord(key, record):
+		case key == call.Key && record.isNewCall(call):
+			return keys, nil, record
+		default:
+			return keys[:index+1], record, nil
 		}
 	}
-	return nil, keys
+	return keys, nil, nil
 }
 
 // AddAttempt adds call to the record, which the caller then stores in window.Generation.
 // nowUnixMilli, here and in IsExpired, must not be behind the true time.
 func (r *CallRecord[Result]) AddAttempt(call *Call, window *CallWindow, nowUnixMilli int64) {
-	if call.getAttemptBit() > r.AttemptMask {
-		if r.SignedUnixMilli, r.ReceivedUnixMilli = 0, call.ReceivedUnixMilli; r.ReceivedUnixMilli != 0 {
-			r.SignedUnixMilli = call.SignedUnixMilli
-		}
+	if call.Kind != FirstAttemptWithSharedID {
+		r.FirstAttemptUnixMilli = 0
 	}
-	r.AttemptMask |= call.getAttemptBit()
+	r.addVersion3Attempt(call)
 	// A gateway with a fast clock accepts signing times that would put the fence out of reach.
 	window.LatestUnixMilli = min(max(window.LatestUnixMilli, call.SignedUnixMilli), nowUnixMilli+maxCallAge.Milliseconds())
 }

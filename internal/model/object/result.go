@@ -18,6 +18,9 @@ type Result struct {
 	IsRepeated bool `cbor:"10,keyasint,omitempty"`
 	// IsFromOtherAttempt adds to IsRepeated that the earlier command was no proposal of the same request.
 	IsFromOtherAttempt bool `cbor:"21,keyasint,omitempty"`
+	// IsEquivalent adds to IsFromOtherAttempt that the command, as a new call, would have changed nothing and got this result.
+	// It is set only for a call with a shared ID.
+	IsEquivalent bool `cbor:"110,keyasint,omitempty" since:"4"`
 	// CallExpiryGeneration is the Call.ExpiryGeneration that a RenewCall grants.
 	CallExpiryGeneration uint64 `cbor:"20,keyasint,omitempty"`
 }

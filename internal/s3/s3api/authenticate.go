@@ -57,11 +57,6 @@ func (r *request) correctStartTime() error {
 		r.setHeader("Date", now.Latest.UTC().Format(http.TimeFormat))
 	}
 	r.startTime = now.Latest
-	// A call's record compares a retry's arrival with that of a later first attempt. Of only two clocks, either may be wrong,
-	// so the retry takes the earlier time and the first attempt the later, and that interval is never too short.
-	if r.getAttemptNumber() > 1 {
-		r.clockLead = now.Latest.Sub(now.Earliest)
-	}
 	return nil
 }
 

@@ -102,7 +102,7 @@ func (b *fakeBackend) Mutate(_ context.Context, bucket *cluster.Bucket, command 
 	command.UnixMilli = time.Now().UnixMilli()
 	batch := b.database.NewIndexedBatch()
 	result, _, err := b.machine.Apply(batch, b.index, cluster.NewMembership([]cluster.NodeID{1}), command)
-	return result, errors.Join(err, batch.Commit(pebble.NoSync))
+	return command.Call.CheckResult(result), errors.Join(err, batch.Commit(pebble.NoSync))
 }
 
 func (b *fakeBackend) Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (*object.Result, error) {

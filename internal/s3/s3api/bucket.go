@@ -74,7 +74,7 @@ func listBuckets(r *request) error {
 }
 
 // createBucket succeeds for an existing bucket with the requested settings, as us-east-1 does. rclone relies on
-// that answer before each upload, so it needs no key for the whole bucket, and the control group only for a possible retry.
+// that answer before each upload, so it needs no key for the whole bucket, and a first attempt needs no control group.
 func createBucket(r *request) error {
 	template, err := r.parseBucketTemplate()
 	if err != nil {
@@ -94,7 +94,7 @@ func createBucket(r *request) error {
 				existing, err = winner, findError
 			}
 		}
-	} else if err == nil && r.isPossibleRetry() && denial == nil {
+	} else if err == nil && r.isPossibleRetry() && denial == nil && (!r.hasFailedSync || !r.isFirstAttempt() || r.getHeader(proxyRequestIDHeader) != "") {
 		// An earlier attempt may have created the bucket, or may arrive after its deletion. Either needs the call's record.
 		if r.hasFailedSync {
 			// An election can outlast optionalSyncTimeout.
@@ -111,8 +111,7 @@ func createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
-	if existing.PrefixDepth != template.PrefixDepth || existing.IsListable() != template.IsListable() ||
-		existing.ObjectLock.IsEnabled != template.ObjectLock.IsEnabled || len(template.Tags) > 0 && !slices.Equal(existing.Tags, template.Tags) {
+	if !existing.MatchesTemplate(template) {
 		return conflict
 	}
 	r.setHeader("Location", "/"+r.bucketName)

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -15,6 +16,10 @@ import (
 // proxyRequestIDHeader is set by a proxy that may replay a request. Its value is unique to one request of a client.
 const proxyRequestIDHeader = "X-Kavrel-Proxy-Request-Id"
 
+// uniqueIDProducts are the products in a User-Agent whose invocation IDs never repeat, even in a forked process.
+// journal/no-success-on-a-guess.md has the generator of each. Any other client may give two calls one ID.
+var uniqueIDProducts = []string{"Botocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "aws-sdk-js/3", "aws-sdk-dotnet", "aws-sdk-ruby3/"}
+
 // newCall identifies the request by the IDs that an SDK gives each call and a proxy each request, or returns nil if it
 // has neither. Any XML document must have been read.
 func (r *request) newCall() *object.Call {
@@ -23,12 +28,7 @@ func (r *request) newCall() *object.Call {
 		return nil
 	}
 	seed := append(make([]byte, 0, 512), r.documentMD5[:]...)
-	var accessKeyID string
-	// A POST form has no access key until its fields have been read.
-	if r.accessKey != nil {
-		accessKeyID = r.accessKey.ID
-	}
-	seed = appendFields(seed, accessKeyID, r.route.name, r.bucketName, r.key, invocationID,
+	seed = appendFields(seed, r.getCallerID(), r.route.name, r.bucketName, r.key, invocationID,
 		r.query.Get("versionId"), r.query.Get("uploadId"), r.query.Get("partNumber"))
 	names := make([]string, 0, 8)
 	for name := range r.http.Header {
@@ -42,37 +42,44 @@ func (r *request) newCall() *object.Call {
 	}
 	call := &object.Call{SignedUnixMilli: r.signedTime.UnixMilli()}
 	if invocationID == "" {
-		// A replay is then a retry without an attempt number.
 		call.Key.ID = computeCallID(appendFields(seed, proxyID))
 		return call
 	}
-	call.Key.ID, call.AttemptNumber = computeCallID(seed), r.getAttemptNumber()
-	// Other SDKs draw unique IDs, and some adjust their clocks by each response. A presigned URL has no signing time for each attempt.
-	if call.AttemptNumber > 0 && strings.Contains(r.getHeader("User-Agent"), "aws-sdk-cpp") && r.getHeader("Authorization") != "" {
-		call.ReceivedUnixMilli = r.startTime.Add(-r.clockLead).UnixMilli()
-	}
-	if proxyID != "" {
-		call.ProxyID = computeCallID(appendFields(seed, proxyID))
+	call.Key.ID = computeCallID(seed)
+	switch isFirstAttempt := r.isFirstAttempt(); {
+	case !r.hasUniqueInvocationID():
+		kind := object.OtherAttemptWithSharedID
+		// Without a header signature, signedTime is the time of arrival, which is later in each copy.
+		if isFirstAttempt && r.getHeader("Authorization") != "" {
+			kind = object.FirstAttemptWithSharedID
+		}
+		call.MarkSharedID(kind, r.server.backend.GetMap().ClusterVersion, computeCallID(appendFields(seed, proxyID)))
+	case isFirstAttempt && proxyID == "" && r.getHeader("Expect") != "":
+		// Browsers do not wait for "100 Continue", and a proxy that passes that wait on has no body to replay.
+		call.MarkOnlyRequest()
 	}
 	return call
 }
 
-// getAttemptNumber returns zero if the client does not number its attempts. The CRT client aws-c-s3 repeats the headers
-// that an SDK gave it, including "attempt=1". The C++ SDK is excepted, because its forked processes repeat invocation IDs.
-// A browser repeats those headers too, when it resends a request that failed on a reused connection.
-func (r *request) getAttemptNumber() uint32 {
-	userAgent := r.getHeader("User-Agent")
-	if strings.HasPrefix(userAgent, "Mozilla/") || strings.Contains(userAgent, "CRTS3NativeClient/") && !strings.Contains(userAgent, "aws-sdk-cpp") {
-		return 0
+// getCallerID returns the principal that a call belongs to. It must be equal in all attempts, also if the client renews
+// its credentials between them. It is empty for a POST form until its fields have been read.
+func (r *request) getCallerID() string {
+	if r.accessKey == nil {
+		return ""
 	}
-	return parseAttemptNumber(r.getHeader("Amz-Sdk-Request"))
+	return r.accessKey.ID
 }
 
-// requiresNewConnections reports whether the client is the C++ SDK with libcurl, which resends a request that fails on a reused
-// connection. That copy equals a new call of a forked process. After a failure on a new connection, the SDK numbers its retry.
-func (r *request) requiresNewConnections() bool {
-	userAgent := r.getHeader("User-Agent")
-	return strings.Contains(userAgent, "aws-sdk-cpp") && !strings.Contains(userAgent, "CRTS3NativeClient/")
+// hasUniqueInvocationID reports whether the request is from one of uniqueIDProducts. In a browser, an SDK cannot set User-Agent.
+func (r *request) hasUniqueInvocationID() bool {
+	userAgent := cmp.Or(r.getHeader("X-Amz-User-Agent"), r.getHeader("User-Agent"))
+	return slices.ContainsFunc(uniqueIDProducts, func(product string) bool { return strings.Contains(userAgent, product) })
+}
+
+// isFirstAttempt reports whether the client has signed no earlier attempt of the call. The library aws-c-s3 signs each of
+// its retries again, but repeats the "attempt=1" that an SDK gave it.
+func (r *request) isFirstAttempt() bool {
+	return parseAttemptNumber(r.getHeader("Amz-Sdk-Request")) == 1 && !strings.Contains(r.getHeader("User-Agent"), "CRTS3NativeClient/")
 }
 
 func computeCallID(seed []byte) [16]byte {

@@ -3,16 +3,21 @@ package s3api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/object"
 )
+
+const uniqueIDAgent = "Boto3/1.43.0 md/Botocore#1.43.0 ua/2.1 Botocore/1.43.0"
 
 func TestOnlyArgumentHeadersDistinguishCalls(t *testing.T) {
 	f := newFixture(t)
-	headers := []string{"If-None-Match", "*", "amz-sdk-invocation-id", "1"}
+	headers := []string{"If-None-Match", "*", "amz-sdk-invocation-id", "1", "User-Agent", uniqueIDAgent}
 	f.requireSuccess("PUT", "/photos/a", "data", append(headers, "amz-sdk-request", "attempt=1")...)
-	f.requireSuccess("PUT", "/photos/a", "data", append(headers, "amz-sdk-request", "attempt=2", "x-amz-user-agent", "other")...)
+	f.requireSuccess("PUT", "/photos/a", "data", append(headers, "amz-sdk-request", "attempt=2", "x-amzn-trace-id", "other")...)
 	f.requireCode("PreconditionFailed", "PUT", "/photos/a", "data", append(headers, "amz-sdk-request", "attempt=3", "x-amz-meta-name", "other")...)
 }
 
@@ -37,49 +42,28 @@ func FuzzParseAttemptNumber(f *testing.F) {
 	})
 }
 
-func TestRepeatedAttemptNumberIsARetryOnlyFromTheCRTClient(t *testing.T) {
-	const crtProduct = " CRTS3NativeClient/0.1.x platform/unknown"
-	for userAgent, expected := range map[string]string{
-		"aws-cli/2.36.47 md/awscrt#0.36.2" + crtProduct: "newer",
-		"aws-cli/2.36.47 md/awscrt#0.36.2":              "older",
-		"aws-sdk-cpp/1.11.600 md/aws-crt#0.32.8":        "older",
-		"aws-sdk-cpp/1.11.600" + crtProduct:             "older",
+func TestAttemptKindFollowsTheClient(t *testing.T) {
+	const cppAgent, crtProduct = "aws-sdk-cpp/1.11.833 ua/2.1 api/S3", " CRTS3NativeClient/0.1.x platform/unknown"
+	for _, test := range []struct {
+		header   []string
+		expected object.AttemptKind
+	}{
+		{[]string{"User-Agent", uniqueIDAgent}, object.AttemptOfUniqueCall},
+		{[]string{"User-Agent", "aws-cli/2.36.47 md/awscrt#0.36.2" + crtProduct}, object.AttemptOfUniqueCall},
+		{[]string{"User-Agent", "Mozilla/5.0", "X-Amz-User-Agent", "aws-sdk-js/3.900.0 ua/2.1"}, object.AttemptOfUniqueCall},
+		{[]string{"User-Agent", cppAgent, "Amz-Sdk-Invocation-Id", "", proxyRequestIDHeader, "1"}, object.AttemptOfUniqueCall},
+		{[]string{"User-Agent", cppAgent}, object.FirstAttemptWithSharedID},
+		{[]string{"User-Agent", "aws-sdk-rust/1.3.0"}, object.FirstAttemptWithSharedID},
+		{[]string{"User-Agent", cppAgent, "Amz-Sdk-Request", "attempt=2"}, object.OtherAttemptWithSharedID},
+		{[]string{"User-Agent", cppAgent, "Amz-Sdk-Request", ""}, object.OtherAttemptWithSharedID},
+		{[]string{"User-Agent", cppAgent, "Authorization", ""}, object.OtherAttemptWithSharedID},
+		{[]string{"User-Agent", cppAgent + crtProduct}, object.OtherAttemptWithSharedID},
 	} {
-		t.Run(userAgent, func(t *testing.T) {
-			f := newFixture(t)
-			header := []string{"User-Agent", userAgent, "amz-sdk-invocation-id", "1", "amz-sdk-request", "attempt=1"}
-			f.requireSuccess("PUT", "/photos/a", "older", header...)
-			for _, proxyID := range []string{"", "", "1", "2"} {
-				f.requireSuccess("PUT", "/photos/a", "newer")
-				f.requireSuccess("PUT", "/photos/a", "older", append(header, proxyRequestIDHeader, proxyID)...)
-				f.requireContents("a", expected)
-			}
-		})
-	}
-}
-
-func TestRequestThatABrowserResendsIsARetry(t *testing.T) {
-	f := newFixture(t)
-	for _, method := range []string{"PUT", "DELETE"} {
-		header := []string{"User-Agent", "Mozilla/5.0 (X11; Linux x86_64) Chrome/156.0.0.0", "amz-sdk-invocation-id", method, "amz-sdk-request", "attempt=1"}
-		f.requireSuccess(method, "/photos/a", "", header...)
-		f.requireSuccess("PUT", "/photos/a", "newer")
-		f.requireSuccess(method, "/photos/a", "", header...)
-		f.requireContents("a", "newer")
-	}
-}
-
-func TestConnectionOfTheSDKForCppIsNotReused(t *testing.T) {
-	f := newFixture(t)
-	f.requireSuccess("PUT", "/photos/a", "")
-	for userAgent, isClosed := range map[string]bool{
-		"aws-sdk-cpp/1.11.833 ua/2.1 api/S3": true, "aws-sdk-cpp/1.11.833 CRTS3NativeClient/0.1.x": false, "Boto3/1.40.0": false,
-	} {
-		for _, target := range []string{"/photos/a", "/absent/a"} {
-			response, err := http.DefaultClient.Do(f.newRequest("HEAD", target, "", "User-Agent", userAgent))
-			require.NoError(t, err)
-			require.NoError(t, response.Body.Close())
-			require.Equal(t, isClosed, response.Close, "%s of %s", target, userAgent)
+		header := http.Header{"Amz-Sdk-Invocation-Id": {"1"}, "Amz-Sdk-Request": {"attempt=1"}, "Authorization": {"signature"}}
+		for pair := range slices.Chunk(test.header, 2) {
+			header.Set(pair[0], pair[1])
 		}
+		r := &request{server: &Server{backend: newFakeBackend(t)}, http: &http.Request{Header: header}, route: &route{}}
+		require.Equal(t, test.expected, r.newCall().Kind, "%v", test.header)
 	}
 }

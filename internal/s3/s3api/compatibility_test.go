@@ -94,8 +94,9 @@ func TestRetriedCreateBucketGetsNoConflictWithoutItsRecord(t *testing.T) {
 func TestRetriedCreateBucketSucceedsOnlyWithItsRecord(t *testing.T) {
 	for _, isControlDown := range []bool{false, true} {
 		f := newFixture(t, func(config *Config) { config.Backend = &degradedBackend{Backend: config.Backend} })
-		f.backend.isControlDown.Store(isControlDown)
-		f.requireSuccess("PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1")
+		if f.backend.isControlDown.Store(isControlDown); !isControlDown {
+			f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1")
+		}
 		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=1", proxyRequestIDHeader, "1")
 		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call")
 		f.requireCode("ServiceUnavailable", "PUT", "/photos", "", "Amz-Sdk-Invocation-Id", "call", "Amz-Sdk-Request", "attempt=2")

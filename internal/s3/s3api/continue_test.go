@@ -51,7 +51,7 @@ func TestPartOfAbortedUploadIsRefusedBeforeTheBody(t *testing.T) {
 func TestRetryOfASuccessfulCallIsNotRefusedBeforeTheBody(t *testing.T) {
 	f := newFixture(t)
 	sendAttempt := func(invocationID, attempt string) string {
-		return f.putAfterContinue("/photos/a", "If-None-Match", "*", "Amz-Sdk-Invocation-Id", invocationID, "Amz-Sdk-Request", attempt)
+		return f.putAfterContinue("/photos/a", "If-None-Match", "*", "Amz-Sdk-Invocation-Id", invocationID, "Amz-Sdk-Request", attempt, "User-Agent", uniqueIDAgent)
 	}
 	for _, attempt := range []string{"attempt=1", "attempt=2", ""} {
 		require.Equal(t, "100, OK", sendAttempt("first", attempt))

@@ -192,7 +192,8 @@ func (c *objectCopy) isOntoItself(r *request) bool {
 
 // runCopy returns the result of commitCopy, or that of another attempt of the call, whose source may have differed.
 func (r *request) runCopy(commitCopy func() (*object.Result, error)) (*object.Result, error) {
-	if r.isPossibleRetry() {
+	// A call with a shared ID must read its source, because only an equal copy may get the first result.
+	if call := r.newCall(); call != nil && !call.MayShareID() && !r.isFirstAttempt() {
 		// This saves copying the data again, and precedes the version ID that a slow copy announces.
 		if first, err := r.runCommand(&object.Command{RenewCall: &object.RenewCall{}}); err != nil || first.IsFromOtherAttempt {
 			return first, err

@@ -244,7 +244,7 @@ func TestDownloadFailure(t *testing.T) {
 func TestRetryWithSameInvocationIDIsAppliedOnce(t *testing.T) {
 	f := newFixture(t)
 	for range 2 {
-		f.requireSuccess("PUT", "/photos/a", "data", "If-None-Match", "*", "amz-sdk-invocation-id", "1")
+		f.requireSuccess("PUT", "/photos/a", "data", "If-None-Match", "*", "amz-sdk-invocation-id", "1", "User-Agent", uniqueIDAgent)
 	}
 	f.requireCode("PreconditionFailed", "PUT", "/photos/a", "data", "If-None-Match", "*", "amz-sdk-invocation-id", "2")
 	f.requireSuccess("PUT", "/photos/b", "other", "amz-sdk-invocation-id", "1")

@@ -33,8 +33,6 @@ type request struct {
 	body      connectionReader
 	// signedTime is the time in a header signature, and otherwise startTime.
 	signedTime time.Time
-	// clockLead is how far startTime is ahead of the majority's time. It is zero unless the attempt number is above 1.
-	clockLead time.Duration
 	// isTimeAmbiguous means that startTime may be far ahead of the true time.
 	isTimeAmbiguous bool
 	// documentMD5 is the digest of an XML body, once it has been read.
@@ -82,7 +80,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	r.removeImpliedCacheControl()
 	r.body.initialize(writer, httpRequest, &s.transfers)
 	r.setHeader("X-Amz-Request-Id", r.id)
-	if s.isKeepAliveDisabled.Load() || r.requiresNewConnections() {
+	if s.isKeepAliveDisabled.Load() {
 		r.setHeader("Connection", "close")
 	}
 

@@ -48,11 +48,6 @@ def open_connection(address):
     return socket.create_connection((ip_address, int(port)), timeout=60)
 
 
-def make_attempt_headers(invocation_id, attempt_number):
-    """Returns the headers with which an AWS SDK identifies one attempt of a call."""
-    return {"amz-sdk-invocation-id": invocation_id, "amz-sdk-request": f"attempt={attempt_number}; max=5"}
-
-
 def find_elements(response, name):
     return re.findall(f"<{name}>([^<]*)</{name}>", response.body.decode())
 
