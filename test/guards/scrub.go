@@ -36,7 +36,7 @@ func listScrubGuards() []guard {
 		{"P5", "a body from a footer is hashed before it counts",
 			"internal/storage/chunkstore/recovery.go", "isFromFooter && hook != nil", "false", nameScenario("TestBodiesOfAReturnedDiskAreHashed")},
 		{"I7", "a new replica hashes the bodies that its node already has",
-			"internal/repair/inventory/unverified.go", "scanned.Replica != replica", "false", nameScenario("TestMoveHashesTheBodiesOfAnEarlierReplica")},
+			"internal/repair/inventory/unverified.go", "scanned.Replica != replica", "scanned.Replica != replica && false", nameScenario("TestMoveHashesTheBodiesOfAnEarlierReplica")},
 		{"P2", "a replica with a mismatch serves nothing",
 			"internal/replica/handlers.go", "&& !hasMismatch", "&& (true || hasMismatch)", nameScenario("TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter")},
 	}
