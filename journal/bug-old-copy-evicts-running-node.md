@@ -24,7 +24,7 @@ A first attempt stopped no process for an unpinned holder. A copy that knew only
 
 ## Cost and limit
 
-A copy from files is now [detected](copy-detection.md#a-copy-that-evicted-the-running-node), so this limit holds only for a volume snapshot.
+The eviction by one member has since been [fixed](copy-detection.md#a-copy-that-evicted-the-running-node).
 
 After a move, every peer that met the previous process refuses the new one until a probe of the old address has failed.
 One refusal still stops a process. So a current member of a group can evict a node that it cannot reach when the copy starts, even if other members reach it.

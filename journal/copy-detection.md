@@ -45,7 +45,8 @@ and the group stops. A replica therefore answers as a copy until its log changes
 
 A member that reached the copy but not the original pinned the copy with its first probe, and later stopped the original. Two changes end that:
 
-- A copy probes without a lineage, which pins nothing, until it has enough answers for its check. A peer that hears the original does not answer it.
+- A restarted replica probes without a lineage, which pins nothing, until it has enough answers for its full check. A peer that hears the original does not answer it.
+  At first only a detected copy did that, which left volume snapshots out. Doing it always costs a round trip and a sync for each full check.
 - The pinned process is not stopped for a holder that was never pinned, and is admitted again once that one is gone. The peer's crash has the same
   effect on its record, so the holder model needed no new step.
 
@@ -57,5 +58,6 @@ for its predecessor.
 - A snapshot of the volume, a rollback in place and a copy by hard links keep the birth time. They get the full check, as before.
 - All voters of an earlier membership, restored together, pass as a moved cluster until they reach a later node.
 - A copy takes over if every other voter of one of its groups has lost contact with the original. That is how a move from a dead machine looks.
+  A volume snapshot that has a token needs only its holders.
 - The old directory of a moved node is the original, so [it can still evict that node](bug-replaced-peer-evicts-moved-node.md).
 - A group of two voters, or of three with one wiped, needs a recovery if one more is replaced by a copy.
