@@ -27,6 +27,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [request-identity](request-identity.md) | an SDK's call takes effect once |
 | | [no-success-on-a-guess](no-success-on-a-guess.md) | retries and new calls with one invocation ID |
 | | [object-rows](object-rows.md) | the layout of versions and parts |
+| | [shard-descriptors](shard-descriptors.md) | one description of each table and operation; expiry on a full volume |
 | | [s3-front-end](s3-front-end.md), [s3-compatibility](s3-compatibility.md) | wire forms, and what real clients found |
 | | [input-without-effect](input-without-effect.md) | which input is ignored, and writes whose client has left |
 | | [access-control](access-control.md) | strict XML, key rights, public objects and restores |
@@ -56,6 +57,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [startup-check](startup-check.md) | lineages, tokens and a model of them |
 | | [copy-detection](copy-detection.md) | a file that names its birth time exposes a restore from files |
 | | [unproven-entries](unproven-entries.md) | a former replica keeps the entries that it cannot prove, and waits for no peer |
+| | [state-digest](state-digest.md) | a replica checks its own rows |
 | | [metadata-scrub](metadata-scrub.md), [metadata-salvage](metadata-salvage.md) | finding and containing rot and divergence in metadata |
 | | [upgrades](upgrades.md) | how a cluster version starts |
 | | [obsolete-versions](obsolete-versions.md) | the data of versions 1 and 2 opens after a stop of all nodes, and nothing serves at them |
