@@ -145,7 +145,7 @@ func (s *Service) handlePropose(ctx context.Context, gateway cluster.NodeID, req
 			return &shardrpc.ProposeResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
 		}
 		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: buildSpaceRefusal(request.Command)}}, nil
-	case !s.admitDelete(request.Command):
+	case !s.admitDelete(status.Membership, request.Command):
 		refusal := object.ErrServiceUnavailable.WithMessage("A metadata volume has no space for more deletes until earlier ones are compacted or space is freed. A request with fewer keys may fit.")
 		return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: &object.Result{Error: refusal}}, nil
 	}

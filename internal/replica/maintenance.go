@@ -42,7 +42,7 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 			continue
 		}
 		planner.UsualEpoch = s.medianEpoch.getMedian(s.listEpochs)
-		planner.MaxDeletedKeyBytes = s.config.Space.GetDeleteBudget()
+		planner.MaxDeletedKeyBytes = s.getDeleteBudget(group.GetStatus().Membership)
 		planner.SkipsDeleteMarkers = s.hasReachedLevel(group.GetStatus().Membership, freespace.LevelCritical)
 		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.Earliest)
 		if err != nil {
@@ -50,7 +50,7 @@ func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
 		}
 		proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
 		for index := 0; index < len(commands) && err == nil; index++ {
-			if !s.admitDelete(commands[index]) {
+			if !s.admitDelete(group.GetStatus().Membership, commands[index]) {
 				// Other deletes have used the budget since the plan.
 				err = disk.ErrNoSpace
 				break

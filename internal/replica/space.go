@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +22,7 @@ import (
 
 const (
 	// spaceMethod is a one-way message whose payload is one byte, the sender's freespace.Level.
+	// From cluster.Version4 on, the sender's delete budget follows as a varint.
 	spaceMethod         = "shard.space"
 	spaceReportInterval = 500 * time.Millisecond
 	// spaceReportLifetime is how long a node counts as full if it restarts or its last report is lost.
@@ -26,8 +30,10 @@ const (
 )
 
 type spaceReport struct {
-	level      freespace.Level
-	expiryTime time.Time
+	level freespace.Level
+	// deleteBudget is that of the node's freespace.Guard, minus the deletes that this node has proposed to it since.
+	deleteBudget int
+	expiryTime   time.Time
 }
 
 // spaceReports holds the latest report of each peer that is short of space.
@@ -37,15 +43,31 @@ type spaceReports struct {
 }
 
 func (r *spaceReports) receiveReport(from cluster.NodeID, payload []byte) {
-	if len(payload) != 1 {
+	if len(payload) == 0 {
 		return
+	}
+	report := spaceReport{level: freespace.Level(payload[0]), deleteBudget: math.MaxInt, expiryTime: time.Now().Add(spaceReportLifetime)}
+	if budget, length := binary.Varint(payload[1:]); length > 0 && report.level != freespace.LevelNormal {
+		report.deleteBudget = int(budget)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.byNode == nil {
 		r.byNode = map[cluster.NodeID]spaceReport{}
 	}
-	r.byNode[from] = spaceReport{freespace.Level(payload[0]), time.Now().Add(spaceReportLifetime)}
+	r.byNode[from] = report
+}
+
+// chargeDeletes subtracts byteCount from the delete budget of each member that has reported one.
+func (r *spaceReports) chargeDeletes(membership cluster.Membership, byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, member := range membership.ListMembers() {
+		if report, isShort := r.byNode[member.Node()]; isShort {
+			report.deleteBudget -= byteCount
+			r.byNode[member.Node()] = report
+		}
+	}
 }
 
 func (r *spaceReports) removeExpired() {
@@ -79,7 +101,11 @@ func (s *Service) runSpaceReports(ctx context.Context) {
 	for previous := freespace.LevelNormal; ctx.Err() == nil; {
 		level := s.config.Space.GetStatus().Level
 		if level != freespace.LevelNormal || level != previous {
-			s.sendToPossibleLeaders(spaceMethod, []byte{byte(level)})
+			payload := []byte{byte(level)}
+			if s.config.Endpoint.GetClusterVersion() >= cluster.Version4 {
+				payload = binary.AppendVarint(payload, int64(s.config.Space.GetDeleteBudget()))
+			}
+			s.sendToPossibleLeaders(spaceMethod, payload)
 		}
 		if level != freespace.LevelNormal {
 			for _, group := range s.config.Host.ListGroups() {
@@ -182,13 +208,46 @@ func buildSpaceRefusal(command *object.Command) *object.Error {
 	return object.ErrInsufficientStorage
 }
 
-// admitDelete reports whether this node has space to propose command, which need not be a delete, and counts it if so.
-func (s *Service) admitDelete(command *object.Command) bool {
+// getDeleteBudget returns the bytes of deleted keys for which this node and a quorum of membership have space.
+// The followers would refuse a larger entry, and each retry would add another to the leader's log.
+func (s *Service) getDeleteBudget(membership cluster.Membership) int {
+	s.spaceReports.mutex.RLock()
+	defer s.spaceReports.mutex.RUnlock()
+	ownBudget := s.config.Space.GetDeleteBudget()
+	if len(s.spaceReports.byNode) == 0 {
+		return ownBudget
+	}
+	getBudget := func(member cluster.ReplicaID) int {
+		if report, isShort := s.spaceReports.byNode[member.Node()]; isShort {
+			return min(report.deleteBudget, ownBudget)
+		}
+		return ownBudget
+	}
+	members := membership.ListMembers()
+	// The space of an absent voter commits nothing.
+	answering := removeMatching(members, func(member cluster.ReplicaID) bool { return s.config.Endpoint.IsSuspected(member.Node()) })
+	if membership.HasQuorum(answering) {
+		members = answering
+	}
+	slices.SortFunc(members, func(a, b cluster.ReplicaID) int { return cmp.Compare(getBudget(b), getBudget(a)) })
+	for index, member := range members {
+		if membership.HasQuorum(members[:index+1]) {
+			return getBudget(member)
+		}
+	}
+	return ownBudget
+}
+
+// admitDelete reports whether command, which need not be a delete, is within getDeleteBudget, and counts it if so.
+func (s *Service) admitDelete(membership cluster.Membership, command *object.Command) bool {
 	byteCount := shard.GetSpaceUse(command).DeletedKeyBytes
-	if byteCount > 0 && byteCount > s.config.Space.GetDeleteBudget() {
+	if byteCount == 0 {
+		return true
+	} else if byteCount > s.getDeleteBudget(membership) {
 		return false
 	}
 	s.config.Space.RecordEntries(byteCount)
+	s.spaceReports.chargeDeletes(membership, byteCount)
 	return true
 }
 
@@ -204,6 +263,6 @@ func NewEntryFilter(space *freespace.Guard) func(cluster.GroupID, []byte) bool {
 			return true
 		}
 		use := shard.GetSpaceUse(command)
-		return !use.AddsData && (use.DeletedKeyBytes == 0 || space.GetDeleteBudget() >= 0)
+		return !use.AddsData && (use.DeletedKeyBytes == 0 || space.HasSpaceForDeleteEntry(use.DeletedKeyBytes))
 	}
 }

@@ -64,3 +64,9 @@ func (g *Guard) GetDeleteBudget() (byteCount int) {
 	}
 	return int(headroomBytes / deleteAmplification)
 }
+
+// HasSpaceForDeleteEntry reports whether a follower can append deletes of keyBytes, which their leader has admitted,
+// and keep the space for a restart.
+func (g *Guard) HasSpaceForDeleteEntry(keyBytes int) bool {
+	return g.pending.estimateBytes()+entryAmplification*int64(keyBytes) <= g.pending.deleteHeadroomBytes.Load()
+}

@@ -1,0 +1,95 @@
+package scenarios
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+// repeatDeleteWithFullFollowers leaves both followers under half of their ballast, and sends one DeleteObjects attemptCount times.
+func (f *fixture) repeatDeleteWithFullFollowers(keyCount, attemptCount int) (leader, first, second *machine) {
+	leader, first, second = f.getShardMachines()
+	f.repeatDelete(leader, []*machine{first, second}, keyCount, attemptCount)
+	return leader, first, second
+}
+
+func (f *fixture) repeatDelete(leader *machine, fullFollowers []*machine, keyCount, attemptCount int) {
+	f.putObjects(leader, 3)
+	f.requireHealed()
+	time.Sleep(5 * time.Second)
+	for _, m := range fullFollowers {
+		m.FillMetadataVolume(-m.GetNode().Space.GetStatus().BallastBytes * 5 / 8)
+	}
+	time.Sleep(5 * time.Second)
+	document := "<Delete><Quiet>true</Quiet>"
+	for range keyCount {
+		document += "<Object><Key>" + hex.EncodeToString(makeBody(500)) + "</Key></Object>"
+	}
+	body := []byte(document + "</Delete>")
+	digest := md5.Sum(body)
+	request := simcluster.Request{
+		Method: http.MethodPost, Target: "/" + bucketName + "?delete", Body: body,
+		Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(digest[:])}},
+	}
+	for range attemptCount {
+		_, err := leader.SendS3Request(f.t.Context(), request)
+		require.NoError(f.t, err)
+		time.Sleep(time.Second)
+	}
+}
+
+func TestRetriedDeletesDoNotAccumulateOnTheLeader(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, _, _ := f.repeatDeleteWithFullFollowers(200, 30)
+		outline, err := leader.GetNode().Host.GetGroup(onlyShard).GetLogOutline(t.Context())
+		require.NoError(t, err)
+		require.LessOrEqual(t, outline.GetLast().Index-outline.GetApplied().Index, uint64(15), "unapplied entries after 30 attempts of one delete")
+	})
+}
+
+func TestLargeDeleteExhaustsNoFullFollower(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		_, first, second := f.repeatDeleteWithFullFollowers(1000, 20)
+		require.NoError(t, errors.Join(first.GetExitError(), second.GetExitError()))
+	})
+}
+
+// The other follower and the leader are a quorum, so the leader admits the delete.
+func TestLargeDeleteExhaustsNoFollowerOutsideItsQuorum(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, full, _ := f.getShardMachines()
+		f.repeatDelete(leader, []*machine{full}, 1000, 5)
+		require.NoError(t, full.GetExitError())
+		full.ClearMetadataVolume()
+		f.requireHealed()
+	})
+}
+
+func TestExpiryWaitsForTheSpaceThatDeletesNeed(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, _, _ := f.getShardMachines()
+		f.configureBucket(leader, "lifecycle", expiryDocument)
+		f.requireStatus(http.StatusOK, leader, http.MethodPut, "key", nil)
+		time.Sleep(5 * time.Second)
+		for _, m := range f.ListMachines() {
+			m.FillMetadataVolume(-m.GetNode().Space.GetStatus().BallastBytes * 13 / 16)
+			m.SetClockOffset(32 * day)
+		}
+		// The next scan of versions is due after an hour.
+		time.Sleep(70 * time.Minute)
+		require.Negative(t, leader.GetNode().Space.GetDeleteBudget())
+		f.requireStatus(http.StatusOK, leader, http.MethodGet, "key", nil)
+		for _, m := range f.ListMachines() {
+			m.ClearMetadataVolume()
+		}
+		f.waitUntil("the object has expired", time.Minute, func() bool { return send(leader, http.MethodGet, "key", nil).Status == http.StatusNotFound })
+	})
+}
