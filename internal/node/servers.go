@@ -33,7 +33,7 @@ func (n *Node) startS3Server() (err error) {
 	config := n.config
 	n.s3, err = s3api.NewServer(s3api.Config{
 		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: n.clock.WaitForTime,
-		CheckMap: n.Control.CheckMap, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
+		CheckMap: n.Control.CheckRequest, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
 		MaxConnections:      min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
 		DocumentMemoryBytes: n.getMemoryShare(documentMemoryPercent),
 		Logger:              config.Logger, Registerer: n.Registry,

@@ -172,6 +172,82 @@ func TestRemovedVotersWithTheirOwnLeaderAreExcludedWhenAPartitionEnds(t *testing
 	})
 }
 
+func TestProxyHeaderFencesRemovedVotersThatReachNoLaterNode(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.GetMachine(0), f.ListMachines()[1:]
+		id := f.recoverWithoutLateChange(survivor, lost)
+		require.Equal(t, id, requireAdminCall(t, survivor, adminapi.GetStatus, adminapi.Empty{}).RecoveryID)
+		require.Equal(t, id, requireAdminCall(t, survivor, adminapi.Recover, adminapi.RecoverRequest{}).RecoveryID)
+		require.Equal(t, http.StatusOK, f.sendThroughProxy(survivor, id, http.MethodPut, "key"))
+		require.Equal(t, http.StatusServiceUnavailable, f.sendThroughProxy(survivor, "none", http.MethodGet, "key"))
+		survivor.Kill()
+
+		f.startMachines(lost...)
+		time.Sleep(30 * time.Second)
+		require.NoError(t, lost[0].GetNode().Control.CheckMap())
+		require.Equal(t, http.StatusServiceUnavailable, f.sendThroughProxy(lost[0], id, http.MethodPut, "key"))
+		require.Equal(t, http.StatusServiceUnavailable, f.sendThroughProxy(lost[0], id, http.MethodGet, "key"))
+	})
+}
+
+func TestHistoriesThatRemovedEachOtherBothReportIt(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.GetMachine(0), slices.Clone(f.ListMachines()[1:])
+		survivor.Kill()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, lost[0].GetNode().Control.RemoveNode(t.Context(), survivor.Name, true))
+		id := f.recoverOn(survivor, lost)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, http.StatusOK, send(survivor, http.MethodPut, "recovered", nil).Status)
+		added := []*machine{f.AddMachine(), f.AddMachine()}
+		f.startMachines(added...)
+		time.Sleep(2 * time.Minute)
+		for _, m := range append(added, survivor) {
+			m.Stop()
+		}
+		f.startMachines(lost...)
+		time.Sleep(10 * time.Second)
+
+		// Without a control leader, the survivor polls its seeds.
+		f.startMachines(survivor)
+		time.Sleep(time.Minute)
+		require.NoError(t, survivor.GetExitError())
+		f.startMachines(added...)
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, http.StatusOK, f.sendThroughProxy(survivor, id, http.MethodGet, "recovered"))
+		require.Equal(t, http.StatusServiceUnavailable, f.sendThroughProxy(lost[0], id, http.MethodGet, "recovered"))
+		f.requireProblem(survivor, "other_history", "node1, node2")
+		f.requireProblem(lost[0], "other_history", "second cluster")
+	})
+}
+
+func TestProxyHeaderFencesNodesThatHadRemovedTheSurvivor(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.GetMachine(0), slices.Clone(f.ListMachines()[1:])
+		survivor.Kill()
+		added := []*machine{f.AddMachine(), f.AddMachine()}
+		f.startMachines(added...)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, lost[1].GetNode().Control.RemoveNode(t.Context(), survivor.Name, true))
+		require.NoError(t, lost[1].GetNode().Control.DrainNode(t.Context(), lost[0].Name))
+		time.Sleep(3 * time.Minute)
+		for _, m := range slices.Concat(lost, added) {
+			m.Stop()
+		}
+		id := f.recoverOn(survivor, lost)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, http.StatusOK, f.sendThroughProxy(survivor, id, http.MethodPut, "recovered"))
+		survivor.Stop()
+
+		f.startMachines(added...)
+		time.Sleep(10 * time.Second)
+		f.startMachines(survivor)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, http.StatusServiceUnavailable, f.sendThroughProxy(added[0], id, http.MethodGet, "recovered"))
+		require.Equal(t, http.StatusOK, f.sendThroughProxy(survivor, id, http.MethodGet, "recovered"))
+	})
+}
+
 func TestMajorityKeepsItsWritesAfterRemovingANodeThatRecoveredInIsolation(t *testing.T) {
 	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
 		isolated, majority := f.GetMachine(0), slices.Clone(f.ListMachines()[1:])

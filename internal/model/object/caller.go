@@ -17,8 +17,6 @@ type Caller struct {
 	// MapVersion is that of a map which has the key.
 	MapVersion       uint64 `cbor:"2,keyasint,omitempty"`
 	ExpiresUnixMilli int64  `cbor:"3,keyasint,omitempty"`
-	// EpochID is read only by the release of cluster.Version3.
-	EpochID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // IsRevoked reports whether clusterMap, which may be nil, is as new as the caller's and lacks the key. That includes a

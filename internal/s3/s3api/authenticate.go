@@ -83,9 +83,9 @@ func (r *request) verifyAccessKey(id string, verifySignature func(secret string)
 	if err != nil {
 		return err
 	}
-	var position cluster.MapPosition
+	var mapVersion uint64
 	key, err := findInMap(r, object.ErrInvalidAccessKeyID, func(m *cluster.Map) *cluster.AccessKey {
-		position = m.GetPosition()
+		mapVersion = m.Version
 		return m.AccessKeys[id]
 	})
 	if err != nil {
@@ -94,7 +94,7 @@ func (r *request) verifyAccessKey(id string, verifySignature func(secret string)
 	if err := verifySignature(key.Secret); err != nil {
 		return err
 	}
-	r.caller = object.Caller{AccessKeyID: id, MapVersion: position.Version, EpochID: position.Epoch.ID, ExpiresUnixMilli: key.ExpiresUnixMilli}
+	r.caller = object.Caller{AccessKeyID: id, MapVersion: mapVersion, ExpiresUnixMilli: key.ExpiresUnixMilli}
 	return r.acceptAccessKey(key)
 }
 

@@ -148,8 +148,8 @@ func (r *request) dispatch() error {
 // checkMap returns a 503 while Config.CheckMap fails.
 func (r *request) checkMap() error {
 	if r.server.checkMap != nil {
-		if err := r.server.checkMap(); err != nil {
-			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node's cluster map is of an earlier release, or conflicts with that of the control group."), err)
+		if err := r.server.checkMap(r.http.Header.Get(cluster.RecoveryHeader)); err != nil {
+			return fmt.Errorf("%w: %w", object.ErrServiceUnavailable.WithMessage("The node serves no request: %v.", err), err)
 		}
 	}
 	return nil

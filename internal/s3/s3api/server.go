@@ -47,8 +47,9 @@ type Config struct {
 	Clock   cluster.Clock
 	// WaitForTime, unless nil, replaces Clock as the time of a request's arrival and of later checks of its key.
 	WaitForTime func(context.Context) (cluster.TimeInterval, error)
-	// CheckMap, unless nil, returns an error while the map of Backend must not authorize any request.
-	CheckMap func() error
+	// CheckMap, unless nil, returns an error while the map of Backend must not authorize a request with the given
+	// value of cluster.RecoveryHeader, which may be empty.
+	CheckMap func(recoveryHeader string) error
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
 	RootKeys []cluster.AccessKey
 	// Domains enable virtual-host addressing: a request to the host BUCKET.DOMAIN names that bucket.
@@ -72,7 +73,7 @@ type Server struct {
 	backend     Backend
 	clock       cluster.Clock
 	waitForTime func(context.Context) (cluster.TimeInterval, error)
-	checkMap    func() error
+	checkMap    func(string) error
 	rootKeys    []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
 	domains           []string
