@@ -28,7 +28,7 @@ func listGuards() []guard {
 		listUpgradeGuards(),
 		listUploadGuards(),
 		listWriteGuards(),
-		listSpaceGuards(), listRelayGuards(),
+		listSpaceGuards(), listRelayGuards(), listRecoveryGuards(),
 	)
 }
 

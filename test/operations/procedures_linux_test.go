@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const objectCount = 40
@@ -121,9 +123,13 @@ func (i *installation) runCommand(arguments string) string {
 
 // tryCommand runs a command on machine 1.
 func (i *installation) tryCommand(arguments string) (string, error) {
+	return i.tryCommandOn(1, arguments)
+}
+
+func (i *installation) tryCommandOn(machine int, arguments string) (string, error) {
 	command := exec.Command(binaryPath, strings.Fields(arguments)...)
 	var stderr bytes.Buffer
-	command.Env, command.Stderr = slices.Concat(i.environment, []string{"KAVREL_ADMIN_ADDR=" + i.subnet + "1:13000"}), &stderr
+	command.Env, command.Stderr = slices.Concat(i.environment, []string{fmt.Sprintf("KAVREL_ADMIN_ADDR=%s%d:13000", i.subnet, machine)}), &stderr
 	output, err := command.Output()
 	i.t.Logf("$ kavrel %s\n%s%s", arguments, &stderr, output[:min(len(output), 1000)])
 	return string(output), err
@@ -149,6 +155,15 @@ func (i *installation) waitForSettledNodes(nodeCount int) {
 		return status.IsHealed && status.MovingShardCount == 0 && status.AnsweringNodeCount == nodeCount &&
 			!slices.ContainsFunc(status.Nodes, func(node adminapi.NodeStatus) bool { return node.ReplicaCount == 0 })
 	})
+}
+
+// sendUnsignedRequest returns the status of a bucket listing as a proxy passes it on after the recovery with recoveryID.
+func (i *installation) sendUnsignedRequest(machine int, recoveryID string) int {
+	request := requireResult(http.NewRequestWithContext(i.t.Context(), http.MethodGet, fmt.Sprintf("http://%s%d:9000/", i.subnet, machine), nil))(i.t)
+	request.Header.Set(cluster.RecoveryHeader, recoveryID)
+	response := requireResult(http.DefaultClient.Do(request))(i.t)
+	defer response.Body.Close()
+	return response.StatusCode
 }
 
 func makeKey(index int) string { return fmt.Sprint("key", index) }
@@ -234,13 +249,31 @@ func TestProceduresOfTheManual(t *testing.T) {
 	i.requireAllObjects(client)
 
 	t.Log("Recover a lost majority")
-	i.destroyMachine(2)
+	i.killServer(2)
 	i.destroyMachine(5)
 	exportPath := filepath.Join(i.directory, "cluster.json")
 	i.runCommand("cluster export " + exportPath)
 	require.Contains(t, i.runCommand("cluster recover --dry-run"), "kavrel cluster recover node2 node3\n")
-	i.runCommand("cluster recover node2 node3 --yes")
+	_, recoveryID, _ := strings.Cut(strings.TrimSpace(i.runCommand("cluster recover node2 node3 --yes")), cluster.RecoveryHeader+": ")
+	require.Contains(t, i.runCommand("status"), "Recovery "+recoveryID+"\n")
+	require.Equal(t, http.StatusForbidden, i.sendUnsignedRequest(1, recoveryID))
+	require.Equal(t, http.StatusServiceUnavailable, i.sendUnsignedRequest(1, "1234"))
 	i.runCommand("cluster import --yes " + exportPath)
+
+	t.Log("Add an excluded node again")
+	i.startServer(2, "node2")
+	waitUntil(t, func() error {
+		if status, _ := i.tryCommandOn(2, "status"); !strings.Contains(status, "has removed this node") {
+			return errors.New("node2 is not excluded")
+		}
+		return nil
+	})
+	require.Equal(t, http.StatusServiceUnavailable, i.sendUnsignedRequest(2, ""))
+	excludedPath := filepath.Join(i.directory, "excluded.json")
+	requireResult(i.tryCommandOn(2, "cluster export "+excludedPath))(t)
+	i.runCommand("cluster import --dry-run " + excludedPath)
+	i.killServer(2)
+	require.NoError(t, os.Rename(i.getPath(2, "data/metadata"), i.getPath(2, "data/metadata.excluded")))
 	i.startServer(2, "node2")
 	i.startServer(3, "node3")
 	i.waitForSettledNodes(3)

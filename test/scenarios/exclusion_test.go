@@ -348,3 +348,30 @@ func TestNodeThatMissesTheRecoveryOfAShardTakesItsID(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondRecoveryOnExcludedNodesDoesNotStopTheFirst(t *testing.T) {
+	runScenario(t, simcluster.Config{ShardCount: 1}, func(t *testing.T, f *fixture) {
+		survivor, lost := f.GetMachine(0), slices.Clone(f.ListMachines()[1:])
+		outsider := f.addOutsider()
+		survivor.Kill()
+		time.Sleep(10 * time.Second)
+		f.writeHistory(outsider, "late", 0, 0)
+		outsider.Kill()
+		f.recoverOn(survivor, lost)
+		f.startMachines(outsider)
+		time.Sleep(30 * time.Second)
+		f.requireExcluded(outsider)
+
+		// The recovered map has the survivor of the second recovery as a member.
+		f.Partition(outsider)
+		time.Sleep(2 * time.Minute)
+		plan := requireAdminCall(t, outsider, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+		requireAdminCall(t, outsider, adminapi.Recover, adminapi.RecoverRequest{LostNodes: plan.LostNodes, ShouldRecreate: true})
+		require.NoError(t, outsider.GetNode().Control.CheckMap())
+		f.Network.Heal()
+		time.Sleep(time.Minute)
+		require.Equal(t, http.StatusOK, send(survivor, http.MethodPut, "key", nil).Status)
+		requireAdminCall(t, survivor, adminapi.CreateKey, adminapi.Key{Name: "later"})
+		f.requireProblem(survivor, "other_history", "second cluster")
+	})
+}

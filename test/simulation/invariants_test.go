@@ -52,6 +52,8 @@ type invariantChecker struct {
 	leaders         map[groupPosition]cluster.ReplicaID
 	leaderProcesses map[groupPosition]weak.Pointer[node.Node]
 	digests         map[groupPosition]stateDigest
+	// mapHashes has the hash of each map version that a node has had.
+	mapHashes map[uint64]uint64
 }
 
 // replicaSample is an initialized replica on a running node.
@@ -65,14 +67,14 @@ type replicaSample struct {
 func newInvariantChecker(r *run) *invariantChecker {
 	return &invariantChecker{
 		run: r, hashSeed: maphash.MakeSeed(), leaders: map[groupPosition]cluster.ReplicaID{}, digests: map[groupPosition]stateDigest{},
-		leaderProcesses: map[groupPosition]weak.Pointer[node.Node]{},
+		leaderProcesses: map[groupPosition]weak.Pointer[node.Node]{}, mapHashes: map[uint64]uint64{},
 	}
 }
 
 func (c *invariantChecker) watch(ctx context.Context) {
 	var stateCheckTime time.Time
 	for async.Sleep(ctx, leaderSampleInterval) {
-		err := c.checkLeaders(c.sampleReplicas())
+		err := errors.Join(c.checkLeaders(c.sampleReplicas()), c.checkMaps())
 		if time.Since(stateCheckTime) >= c.schedule.duration/stateCheckCount {
 			stateCheckTime = time.Now()
 			synctest.Wait()
@@ -115,6 +117,25 @@ func (c *invariantChecker) checkLeaders(replicas []replicaSample) error {
 				}
 				c.leaderProcesses[term] = weak.Make(replica.node)
 			}
+		}
+	}
+	return nil
+}
+
+// checkMaps checks that each map version has one hash, and that no node reports a fork, which no schedule causes.
+func (c *invariantChecker) checkMaps() error {
+	for _, h := range c.listHosts() {
+		n := h.getInspectableNode()
+		if n == nil || n.Control.GetMap() == nil {
+			continue
+		}
+		m := n.Control.GetMap()
+		if hash, isKnown := c.mapHashes[m.Version]; isKnown && hash != m.Hash {
+			return fmt.Errorf("map version %d has the hash %x on %s, expected %x", m.Version, m.Hash, h.Name, hash)
+		}
+		c.mapHashes[m.Version] = m.Hash
+		if err := n.Control.CheckMap(); err != nil {
+			return fmt.Errorf("%s: %w", h.Name, err)
 		}
 	}
 	return nil

@@ -1,0 +1,96 @@
+package process
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/bench/testbed"
+	"github.com/kavrel/kavrel/internal/localcluster"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+// isRefusingRequests reports whether node has exited, or answers 503 before it checks a signature.
+func isRefusingRequests(ctx context.Context, t *testing.T, node *localcluster.Node, recoveryID string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.GetEndpoint(), nil)
+	require.NoError(t, err)
+	request.Header.Set(cluster.RecoveryHeader, recoveryID)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return !node.IsRunning()
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusServiceUnavailable
+}
+
+func TestRecoveryOfTheControlGroupEndsAHeldUpgrade(t *testing.T) {
+	config := buildConfig(t, 4)
+	config.Binary = buildRelease(t, cluster.Version3)
+	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+		_, err := bed.RunAdminCommand(ctx, "config", "set", "hold-upgrade", "true")
+		require.NoError(t, err)
+		var status adminapi.Status
+		readStatus := func(node *localcluster.Node) error {
+			// The exit status is not zero while the cluster is unavailable.
+			output, _ := node.RunAdminCommand(ctx, "status", "--all-shards", "--json")
+			return json.Unmarshal(output, &status)
+		}
+		require.NoError(t, readStatus(bed.GetNode(0)))
+		var lost, running []*localcluster.Node
+		for _, node := range bed.ListNodes() {
+			if slices.ContainsFunc(status.Control.Replicas[:2], func(voter adminapi.ReplicaStatus) bool { return voter.Node == node.Name }) {
+				lost = append(lost, node)
+			} else {
+				running = append(running, node)
+			}
+		}
+		generator, err := newGenerator(ctx, bed, []string{running[0].GetEndpoint()}, 10)
+		require.NoError(t, err)
+		require.NoError(t, restartWithBinary(ctx, bed, running[0], binaryPath))
+		for _, node := range lost {
+			node.Kill()
+		}
+		recoverCluster := func() (plan adminapi.RecoveryPlan, err error) {
+			output, err := running[0].RunAdminCommand(ctx, "cluster", "recover", lost[0].Name, lost[1].Name, "--yes", "--json")
+			if err == nil {
+				err = json.Unmarshal(output, &plan)
+			}
+			return plan, err
+		}
+		var refusal error
+		// The plan is empty until the surviving leader, if any, has noticed the failures.
+		require.NoError(t, waitUntil("the recovery is refused", func() (bool, error) {
+			_, refusal = recoverCluster()
+			return refusal != nil, nil
+		}))
+		require.ErrorContains(t, refusal, "the release of "+running[1].Name+" lacks")
+
+		running[1].Kill()
+		running[1].Binary = binaryPath
+		require.NoError(t, running[1].Start(ctx))
+		require.NoError(t, waitUntil("both nodes answer", func() (bool, error) {
+			return readStatus(running[0]) == nil && status.AnsweringNodeCount == len(running), nil
+		}))
+		plan, err := recoverCluster()
+		require.NoError(t, err)
+		require.True(t, plan.IsUpgrade)
+		require.NoError(t, readStatus(running[1]))
+		require.EqualValues(t, cluster.Version4, status.ClusterVersion)
+		require.False(t, isRefusingRequests(ctx, t, running[1], plan.RecoveryID))
+
+		// The previous release knows neither the ID nor the header.
+		for _, node := range lost {
+			require.NoError(t, node.Start(ctx))
+		}
+		for _, node := range lost {
+			require.NoError(t, waitUntil(node.Name+" refuses requests", func() (bool, error) { return isRefusingRequests(ctx, t, node, ""), nil }))
+			node.Kill()
+		}
+		return generator.ReadBack(ctx, readBackWorkers).Check()
+	}))
+}
