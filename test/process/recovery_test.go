@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -92,5 +93,23 @@ func TestRecoveryOfTheControlGroupEndsAHeldUpgrade(t *testing.T) {
 			node.Kill()
 		}
 		return generator.ReadBack(ctx, readBackWorkers).Check()
+	}))
+}
+
+func TestRecoveryOpensTheDataOfVersion2WithoutAMajority(t *testing.T) {
+	config := buildConfig(t, 3)
+	config.Binary = buildRelease(t, cluster.Version2)
+	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+		survivor := bed.GetNode(0)
+		generator, err := newGenerator(ctx, bed, []string{survivor.GetEndpoint()}, 10)
+		require.NoError(t, err)
+		for _, node := range bed.ListNodes() {
+			node.Kill()
+		}
+		survivor.Binary = binaryPath
+		require.NoError(t, survivor.Start(ctx))
+		_, err = survivor.RunAdminCommand(ctx, "cluster", "recover", bed.GetNode(1).Name, bed.GetNode(2).Name, "--yes")
+		require.NoError(t, err)
+		return errors.Join(survivor.WaitReady(ctx), generator.ReadBack(ctx, readBackWorkers).Check())
 	}))
 }

@@ -17,7 +17,7 @@ func (o *Observation) addRecoveryProblems(list *problemList) {
 			cause = "removed this node"
 		}
 		list.add(adminapi.SeverityCritical, "excluded",
-			fmt.Sprintf("Recovery %s has %s, so it serves no client. Its data is unchanged.", exclusion.RecoveryID, cause),
+			fmt.Sprintf("Recovery %s has %s, so it serves no client. It keeps its data.", exclusion.RecoveryID, cause),
 			"Save its buckets and keys with `kavrel cluster export`, and add it again as docs/operations.md says under A node is excluded. If the recovered nodes are lost, run `kavrel cluster recover --dry-run` here.")
 		return
 	}
