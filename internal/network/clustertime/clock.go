@@ -3,6 +3,7 @@ package clustertime
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -42,7 +43,7 @@ type Clock struct {
 	// selection is derived from selectionMap, which is nil if it must be derived again.
 	selection    selection
 	selectionMap *cluster.Map
-	// peers has the selected nodes, and those of a caller's group until the next periodic round.
+	// peers has the selected nodes, and the voters that were counted since the last periodic round but one.
 	peers map[cluster.NodeID]*peerState
 	// answered is closed and replaced when a request ends.
 	answered chan struct{}
@@ -71,17 +72,31 @@ func (c *Clock) Close() {
 	c.tasks.Wait()
 }
 
-// WaitForTime returns the current time, which may be ambiguous. It fails with 503 if the node has no map, or if
-// no other domain answers although the map has a storage node that is not down.
+// WaitForTime returns the time by the selected nodes, which may be ambiguous. It fails with 503 if the node has no map,
+// or if no other domain answers although the map has a storage node that is not down.
 func (c *Clock) WaitForTime(ctx context.Context) (cluster.TimeInterval, error) {
-	return c.WaitForGroupTime(ctx, cluster.Membership{}, time.Time{})
+	return c.waitForTally(ctx, nil, time.Time{})
 }
 
-// WaitForGroupTime is WaitForTime for the leader of a group. It uses only samples that were requested at or after the
-// monotonic time since. It also asks the voters if the selected nodes do not suffice, so any quorum has a time.
+// WaitForGroupTime returns the time by a quorum of the voters, or by the selected nodes if the voters that answer disagree.
+// It uses only samples that were requested at or after the monotonic time since, and fails with 503 without a quorum.
 func (c *Clock) WaitForGroupTime(ctx context.Context, membership cluster.Membership, since time.Time) (cluster.TimeInterval, error) {
+	interval, err := c.waitForTally(ctx, &membership, since)
+	if err != nil || !interval.IsAmbiguous() {
+		return interval, err
+	}
+	// The result must be the time of a voter, so that other nodes alone never set a group's time.
+	other, err := c.waitForTally(ctx, nil, since)
+	if err == nil && min(other.Latest.Sub(interval.Earliest).Abs(), other.Earliest.Sub(interval.Latest).Abs()) <= cluster.MaxClockDisagreement && !other.IsAmbiguous() {
+		return other, nil
+	}
+	return interval, nil
+}
+
+// waitForTally returns the time by the voters of membership, or by the selected nodes if that is nil.
+func (c *Clock) waitForTally(ctx context.Context, membership *cluster.Membership, since time.Time) (cluster.TimeInterval, error) {
 	c.mutex.RLock()
-	result := c.countVotes(since)
+	result := c.countVotes(membership, since)
 	c.mutex.RUnlock()
 	if result.isDecided() {
 		return result.interval, nil
@@ -101,60 +116,50 @@ func (c *Clock) WaitForGroupTime(ctx context.Context, membership cluster.Members
 	return cluster.TimeInterval{}, errUnconfirmed
 }
 
+// countVotes requires c.mutex.
+func (c *Clock) countVotes(membership *cluster.Membership, since time.Time) tally {
+	localTime, now := c.local.Now().Round(0), time.Now()
+	if membership != nil {
+		return countVoters(*membership, c.endpoint.Node(), c.peers, since, localTime, now)
+	}
+	return countDomains(&c.selection, c.peers, since, localTime, now)
+}
+
 // getIntervalOrRequestSamples returns a channel to wait for unless the interval is the best that the peers can give.
-func (c *Clock) getIntervalOrRequestSamples(membership cluster.Membership, since, startTime time.Time) (cluster.TimeInterval, <-chan struct{}) {
+func (c *Clock) getIntervalOrRequestSamples(membership *cluster.Membership, since, startTime time.Time) (cluster.TimeInterval, <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateSelection()
-	result := c.countVotes(since)
-	if result.isDecided() {
-		return result.interval, nil
-	}
-	if !c.isAwaitingAnswer(since, startTime) {
+	nodes := c.selection.nodes
+	if membership != nil {
+		nodes = nil
 		for _, voter := range slices.Concat(membership.Voters, membership.OutgoingVoters) {
-			c.addPeer(voter.Node())
+			if voter.Node() != c.endpoint.Node() {
+				nodes = append(nodes, voter.Node())
+				c.addPeer(voter.Node())
+			}
 		}
 	}
-	if !c.isAwaitingAnswer(since, startTime) && (result.domainCount > 1 || c.isOwnDomainSufficient(membership, since)) {
+	result, localTime, now := c.countVotes(membership, since), c.local.Now().Round(0), time.Now()
+	isAwaited := func(id cluster.NodeID) bool {
+		return !c.peers[id].sample.isUsable(since, localTime, now) && !c.peers[id].hasFailedSince(startTime, now)
+	}
+	isSufficient := result.hasQuorum || membership == nil && c.selection.areOtherDomainsDown
+	if result.isDecided() || isSufficient && !slices.ContainsFunc(nodes, isAwaited) {
 		return result.interval, nil
 	}
-	c.requestSamples(since)
+	c.requestSamples(nodes, since)
 	return cluster.TimeInterval{}, c.answered
-}
-
-// isAwaitingAnswer reports whether a peer has neither a usable sample nor failed since startTime. It requires c.mutex.
-func (c *Clock) isAwaitingAnswer(since, startTime time.Time) bool {
-	localTime, now := c.local.Now().Round(0), time.Now()
-	for _, state := range c.peers {
-		if !state.sample.isUsable(since, localTime, now) && !state.hasFailedSince(startTime, now) {
-			return true
-		}
-	}
-	return false
-}
-
-// isOwnDomainSufficient reports whether a wrong time in this node's domain would be that of a majority. It requires c.mutex.
-func (c *Clock) isOwnDomainSufficient(membership cluster.Membership, since time.Time) bool {
-	if len(membership.Voters) == 0 {
-		return c.selection.areOtherDomainsDown
-	}
-	localTime, now := c.local.Now().Round(0), time.Now()
-	return membership.HasQuorum(slices.DeleteFunc(membership.ListMembers(), func(member cluster.ReplicaID) bool {
-		state := c.peers[member.Node()]
-		return member.Node() != c.endpoint.Node() && (state == nil || !state.sample.isUsable(since, localTime, now))
-	}))
 }
 
 func (c *Clock) startPeriodicRound() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateSelection()
-	for id := range c.peers {
-		if !slices.Contains(c.selection.nodes, id) {
-			delete(c.peers, id)
-		}
-	}
-	c.requestSamples(time.Now().Add(-sampleInterval / 2))
+	maps.DeleteFunc(c.peers, func(id cluster.NodeID, state *peerState) bool {
+		return !state.wasCounted.Swap(false) && !slices.Contains(c.selection.nodes, id)
+	})
+	c.requestSamples(slices.Collect(maps.Keys(c.peers)), time.Now().Add(-sampleInterval/2))
 }
 
 // updateSelection requires c.mutex.
@@ -168,23 +173,21 @@ func (c *Clock) updateSelection() {
 	for _, id := range c.selection.nodes {
 		c.addPeer(id)
 	}
-	for id, state := range c.peers {
-		state.domain = c.selection.getDomain(id)
-	}
 }
 
 // addPeer requires c.mutex.
 func (c *Clock) addPeer(id cluster.NodeID) {
-	if c.peers[id] == nil && id != c.endpoint.Node() {
-		c.peers[id] = &peerState{domain: c.selection.getDomain(id)}
+	if c.peers[id] == nil {
+		c.peers[id] = &peerState{}
 	}
 }
 
-// requestSamples asks each peer that has neither a usable sample nor a request in flight. It requires c.mutex.
-func (c *Clock) requestSamples(since time.Time) {
+// requestSamples asks each of nodes that has neither a usable sample nor a request in flight. It requires c.mutex.
+func (c *Clock) requestSamples(nodes []cluster.NodeID, since time.Time) {
 	localTime, now := c.local.Now().Round(0), time.Now()
-	for id, state := range c.peers {
-		isPaced := state.hasFailed && now.Sub(state.requestTime) < retryInterval*time.Duration(max(len(c.peers)/peerCount, 1))
+	for _, id := range nodes {
+		state := c.peers[id]
+		isPaced := state.hasFailed && now.Sub(state.requestTime) < retryInterval*time.Duration(max(len(nodes)/peerCount, 1))
 		if c.ctx.Err() == nil && !state.isPending && !isPaced && !state.sample.isUsable(since, localTime, now) {
 			state.isPending, state.requestTime = true, now
 			c.tasks.Go(func() { c.takeSample(id, state) })

@@ -70,7 +70,10 @@ func (f *fixture) changeNode(index int, change func(*cluster.Node)) {
 
 func (f *fixture) waitForTime(since time.Time, voters ...cluster.NodeID) cluster.TimeInterval {
 	f.t.Helper()
-	now, err := f.clock.WaitForGroupTime(f.t.Context(), cluster.NewMembership(voters), since)
+	now, err := f.clock.waitForTally(f.t.Context(), nil, since)
+	if len(voters) > 0 {
+		now, err = f.clock.WaitForGroupTime(f.t.Context(), cluster.NewMembership(voters), since)
+	}
 	require.NoError(f.t, err)
 	return now
 }
@@ -97,7 +100,8 @@ func TestOneFastPeerThatTheMapHasAsDownSetsNoClock(t *testing.T) {
 		f.changeNode(1, func(node *cluster.Node) { node.IsDown = true })
 		require.True(f.t, f.waitForTime(time.Time{}).IsAmbiguous())
 		f.Hosts[1].Crash()
-		f.requireTime(0, f.waitForTime(time.Now().Add(time.Nanosecond)))
+		time.Sleep(time.Millisecond)
+		f.requireTime(0, f.waitForTime(time.Now()))
 		_, err := f.clock.WaitForGroupTime(f.t.Context(), cluster.NewMembership([]cluster.NodeID{1, 2}), time.Now())
 		require.Error(f.t, err, "a leader without a quorum")
 	})
@@ -159,6 +163,17 @@ func TestStepsOfBothLocalClocksMisdateNothingWhileAVoterIsDown(t *testing.T) {
 	}
 }
 
+func TestOtherNodesAloneNeverSetTheTimeOfAGroup(t *testing.T) {
+	runFixture(t, "abcdef", func(f *fixture) {
+		f.setOffset(year, 1, 2, 3)
+		f.requireTime(0, f.waitForTime(time.Time{}, 1, 5, 6))
+		f.Hosts[5].Crash()
+		f.setOffset(-year, 4)
+		time.Sleep(time.Millisecond)
+		require.True(f.t, f.waitForTime(time.Now(), 1, 5, 6).IsAmbiguous())
+	})
+}
+
 func TestSuspendThatTheWallClockShowsDiscardsTheSamples(t *testing.T) {
 	runFixture(t, "abc", func(f *fixture) {
 		f.waitForTime(time.Time{})
@@ -184,7 +199,7 @@ func TestRequestsFollowThePeriodAndNotTheCallers(t *testing.T) {
 			f.waitForTime(time.Time{}, 1, 7, 12)
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.InDelta(f.t, peerCount*int(time.Minute/sampleInterval), f.requestCount.Load(), peerCount)
+		require.InDelta(f.t, (peerCount+2)*int(time.Minute/sampleInterval), f.requestCount.Load(), peerCount)
 	})
 }
 

@@ -1,6 +1,9 @@
 package clustertime
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// sampleLifetime bounds the use of a sample, because its clock may have been set since.
@@ -36,7 +39,8 @@ func (s *sample) getBounds(localTime, now time.Time) (lower, upper time.Time) {
 }
 
 type peerState struct {
-	domain domain
+	// wasCounted means that the node has been needed as a voter since the last periodic round.
+	wasCounted atomic.Bool
 	// sample and hasFailed belong to the last request that has ended.
 	sample    sample
 	hasFailed bool

@@ -26,7 +26,9 @@ type selection struct {
 	clusterMap     *cluster.Map
 	isVotingByZone bool
 	ownDomain      domain
-	nodes          []cluster.NodeID
+	// domains has the domain of each element of nodes.
+	nodes   []cluster.NodeID
+	domains []domain
 	// areOtherDomainsDown means that the map has no storage node outside ownDomain that is up.
 	areOtherDomainsDown bool
 }
@@ -74,7 +76,7 @@ func selectPeers(clusterMap *cluster.Map, self cluster.NodeID, isSilent func(clu
 		case !isSilent(id):
 			answeringCount++
 		}
-		result.nodes = append(result.nodes, id)
+		result.nodes, result.domains = append(result.nodes, id), append(result.domains, result.getDomain(id))
 	}
 	return result
 }
