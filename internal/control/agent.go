@@ -44,8 +44,8 @@ type Services struct {
 	HasSpace func() bool
 	// GetUsage describes the body disks and, with includesReplicas, the replicas. It is nil on a gateway-only node.
 	GetUsage func(includesReplicas bool) *placement.Usage
-	// WaitForTime returns a time that one slow clock does not lower. Nil means Config.Clock.
-	WaitForTime func(context.Context) (time.Time, error)
+	// WaitForTime returns the time by readings of other clocks that follow since. Nil means Config.Clock.
+	WaitForTime func(ctx context.Context, membership cluster.Membership, since time.Time) (cluster.TimeInterval, error)
 }
 
 // Agent starts and stops the parts of a node that maintain the cluster map. Each part uses only those before it.

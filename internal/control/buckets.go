@@ -114,11 +114,7 @@ func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *cluster.Bucket
 // FinishBucketDeletion removes a bucket that every shard has sealed with bucket.DeletionAttempt. It succeeds if
 // the bucket is already removed, and returns ErrConflict if the attempt was canceled.
 func (c *Client) FinishBucketDeletion(ctx context.Context, bucket *cluster.Bucket) error {
-	now, err := c.waitForTime(ctx)
-	if err != nil {
-		return err
-	}
-	return c.executeAndConfirm(ctx, &command{DeleteBucket: bucket, UnixMilli: now.UnixMilli()})
+	return c.executeAndConfirm(ctx, &command{DeleteBucket: bucket})
 }
 
 // CancelBucketDeletion decides that bucket.DeletionAttempt will never finish. Only after it succeeds may the

@@ -38,7 +38,7 @@ func TestBucketCallIsRememberedAndThenFenced(t *testing.T) {
 	require.ErrorIs(t, applyAttempt(1), ErrCallExpired)
 }
 
-// The leader reads the clock of the test, which is a day behind those of the gateway and the clients.
+// The system clock is a day behind the time of the cluster and the clients.
 func TestSlowLeaderKeepsTheFenceOfBucketCalls(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		node, now := c.nodes[0], time.Now().Add(24*time.Hour)
@@ -63,7 +63,13 @@ func TestSlowLeaderRefusesItsOwnAttemptBehindTheFence(t *testing.T) {
 		node, now := c.nodes[0], time.Now().Add(24*time.Hour)
 		var clockErr error
 		node.stop()
-		node.waitForTime = func(context.Context) (time.Time, error) { return now, clockErr }
+		node.waitForTime = func(_ context.Context, _ cluster.Membership, since time.Time) (cluster.TimeInterval, error) {
+			// The samples from before the request are as slow, because the monotonic clock has stood still too.
+			if since.Before(time.Now()) {
+				return cluster.TimeInterval{Earliest: time.Now(), Latest: time.Now()}, nil
+			}
+			return cluster.TimeInterval{Earliest: now, Latest: now}, clockErr
+		}
 		c.start(node)
 		window := callWindowRow{Window: object.CallWindow{Generation: 2, FenceUnixMilli: now.Add(-time.Hour).UnixMilli()}}
 		require.NoError(t, node.Agent.config.Metadata.Set(makeCallWindowKey(), codec.Marshal(&window), nil))
@@ -82,9 +88,9 @@ func TestPauseAfterWaitForTimeCommitsNoBucketCall(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		node, pauseDuration := c.nodes[0], 2*requestTimeout
 		node.stop()
-		node.waitForTime = func(context.Context) (time.Time, error) {
+		node.waitForTime = func(context.Context, cluster.Membership, time.Time) (cluster.TimeInterval, error) {
 			defer time.Sleep(pauseDuration)
-			return time.Now(), nil
+			return cluster.TimeInterval{Earliest: time.Now(), Latest: time.Now()}, nil
 		}
 		c.start(node)
 		call := &object.Call{Version3Attempt: object.Version3Attempt{AttemptNumber: 1}, SignedUnixMilli: time.Now().UnixMilli()}

@@ -91,30 +91,11 @@ func (c *Client) runSyncs() {
 	}
 }
 
-// waitForTime returns the result of Services.WaitForTime, or the time of Config.Clock if that is nil.
-func (c *Client) waitForTime(ctx context.Context) (time.Time, error) {
-	if c.services.WaitForTime == nil {
-		return c.config.Clock.Now(), nil
-	}
-	return c.services.WaitForTime(ctx)
-}
-
 // execute commits change exactly once, however often it has to be sent, and returns its refusal.
 func (c *Client) execute(ctx context.Context, change *command) error {
 	// Settlements are idempotent, and too many to remember.
 	if change.Settle == nil {
 		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
-	}
-	if change.Call != nil {
-		// The timeout starts first, so that a pause of the process after waitForTime cannot commit an old UnixMilli.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		now, err := c.waitForTime(ctx)
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
-		change.UnixMilli = now.UnixMilli()
 	}
 	err := c.callLeader(ctx, leaderRequest{Command: change})
 	// The recovery has discarded the change, if a leader that is not excluded yet has made it.

@@ -41,7 +41,7 @@ type testNode struct {
 	storedBytes  atomic.Int64
 	stop         func()
 	// waitForTime is Services.WaitForTime from the next start.
-	waitForTime func(context.Context) (time.Time, error)
+	waitForTime func(context.Context, cluster.Membership, time.Time) (cluster.TimeInterval, error)
 }
 
 type emptyMachine struct{}

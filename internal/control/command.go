@@ -13,7 +13,7 @@ type command struct {
 	// RequiredVersion is the lowest cluster version at which every replica understands the command.
 	RequiredVersion uint32 `cbor:"2,keyasint,omitempty"`
 	// UnixMilli is the proposer's time. It decides when the records of gone nodes are pruned, and whether the fence of the
-	// call records lies in the future. With a Call, it is the later of the leader's and the gateway's.
+	// call records lies in the future. With a Call or DeleteBucket, it is at least the time of the voters.
 	UnixMilli int64 `cbor:"3,keyasint,omitempty"`
 	// Call, unless nil, is the S3 client's call that a CreateBucket, UpdateBucket or RecordCall finishes.
 	Call *object.Call `cbor:"60,keyasint,omitzero"`
@@ -41,6 +41,7 @@ type command struct {
 
 	SetOrphanDeletion *orphanDeletionChange    `cbor:"40,keyasint,omitempty"`
 	SetCapacities     map[cluster.NodeID]int64 `cbor:"45,keyasint,omitempty"`
+	DeleteExpiredKeys *keyExpiry               `cbor:"185,keyasint,omitempty"`
 	RecordCall        *CallResult              `cbor:"61,keyasint,omitzero"`
 
 	// ConfirmRecovery is proposed only by the release of cluster.Version3.
@@ -129,6 +130,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).createAccessKey, c.CreateAccessKey)
 	case c.RevokeAccessKey != nil:
 		return bindAction((*update).revokeAccessKey, *c.RevokeAccessKey)
+	case c.DeleteExpiredKeys != nil:
+		return bindAction((*update).deleteExpiredKeys, c.DeleteExpiredKeys)
 	case c.SetSettings != nil:
 		return bindAction((*update).setSettings, c.SetSettings)
 	case c.RaiseVersion != nil:

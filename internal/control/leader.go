@@ -72,6 +72,8 @@ func (l *leader) handleLeaderRequest(ctx context.Context, from cluster.NodeID, r
 		err = newRefusal(ErrNoSpace, "node %q has no space for more buckets, keys or settings", l.self.Name)
 	case history.exceedsSizeLimit(request.Command):
 		err = newRefusal(ErrInvalidArgument, "the buckets, their settings and the access keys would exceed %d MiB together; delete some first", maxRecordBytes>>20)
+	case request.Command.Call != nil, request.Command.DeleteBucket != nil:
+		err = l.proposeAtClusterTime(ctx, group, *request.Command)
 	case request.Command.Register != nil:
 		err = l.admitNode(ctx, group, *request.Command)
 	case request.Command.RemoveNode != nil:
@@ -107,6 +109,28 @@ func (l *leader) answerAcrossRecoveries(ctx context.Context, group *multiraft.Gr
 		full.addAncestor(b, position.Version)
 		return &leaderResponse{Delta: full}, nil
 	}
+}
+
+// proposeAtClusterTime is propose for a command whose time decides which calls are remembered.
+func (l *leader) proposeAtClusterTime(ctx context.Context, group *multiraft.Group, change command) error {
+	// The timeout starts first, so that a pause of the process after the reading cannot commit an old UnixMilli.
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	now, err := l.waitForTime(ctx, group)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	change.UnixMilli = now.Latest.UnixMilli()
+	return propose(ctx, group, change)
+}
+
+// waitForTime reads the other clocks anew, because those of this machine may have stood still.
+func (l *leader) waitForTime(ctx context.Context, group *multiraft.Group) (cluster.TimeInterval, error) {
+	if l.services.WaitForTime == nil {
+		now := l.config.Clock.Now()
+		return cluster.TimeInterval{Earliest: now, Latest: now}, nil
+	}
+	return l.services.WaitForTime(ctx, group.GetStatus().Membership, time.Now())
 }
 
 // propose commits change on the leader and returns its refusal. A command that some replica could not apply

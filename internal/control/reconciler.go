@@ -40,6 +40,8 @@ type reconciler struct {
 	// usages is the round of reports that ended at usageTime.
 	usages    map[cluster.NodeID]*placement.Usage
 	usageTime time.Time
+	// keyScanTime is the time of the last search for expired access keys.
+	keyScanTime time.Time
 	// replicaLimits result from all rounds of this term.
 	replicaLimits placement.ReplicaLimits
 	// receiveRates were measured in the latest rebuild.
@@ -135,7 +137,7 @@ func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
 	if prunable := listPrunableNodes(m, time.Now()); len(prunable) > 0 {
 		return propose(ctx, r.group, command{PruneNodes: prunable})
 	}
-	return nil
+	return r.deleteExpiredKeys(ctx, m)
 }
 
 func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -277,10 +276,7 @@ func (n *Node) startServices() error {
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
-	services := control.Services{Endpoint: n.Endpoint, Host: n.Host, WaitForTime: func(ctx context.Context) (time.Time, error) {
-		now, err := n.clock.WaitForTime(ctx)
-		return now.Latest, err
-	}}
+	services := control.Services{Endpoint: n.Endpoint, Host: n.Host, WaitForTime: n.clock.WaitForGroupTime}
 	if n.Bodies != nil {
 		services.HasUsableDisk = func() bool { return n.Bodies.IsUsable() && !n.Host.IsDiskHung() }
 		services.HasSpace, services.GetUsage = n.Space.HasSpace, n.getUsage
