@@ -63,6 +63,18 @@ func ReadSum(reader pebble.Reader, group cluster.GroupID) (uint64, error) {
 	return row.Digest.GetSum(), nil
 }
 
+// RebuildDigest stores the digest of the present rows of group, whose state machine is machine. No Host is open on store.
+func RebuildDigest(store *metastore.Store, group cluster.GroupID, machine TrackingMachine) error {
+	digest := &rowdigest.Digest{}
+	if err := metastore.ScanPrefix(store, metastore.SpaceState.MakeGroupKey(group), func(key, value []byte) error {
+		digest.AddRow(machine.GetTracker().GetLayout(), key, value)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return setRow(store, group, rowDigest, digestRow{Digest: digest})
+}
+
 func newTracker(group cluster.GroupID, machine StateMachine) *rowdigest.Tracker {
 	if tracking, isTracking := machine.(TrackingMachine); isTracking {
 		return tracking.GetTracker()

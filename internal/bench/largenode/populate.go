@@ -22,6 +22,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -85,6 +86,9 @@ func populateShard(ctx context.Context, store *metastore.Store, shardID cluster.
 				return err
 			}
 		}
+	}
+	if err := multiraft.RebuildDigest(store, shardID, shard.NewMachine(shardID)); err != nil {
+		return err
 	}
 	return store.Delete(metastore.SpaceRepair.MakeGroupKey(shardID), pebble.Sync)
 }
