@@ -22,3 +22,9 @@ Erasure coding and splits each add a condition to all of them, and one that is m
 while bodies are missing. Both forms now use `Backlog.IsExact` and `checkState`. This is the one intended change of behavior, and it only refuses more.
 
 Two smaller ones: a replica that retires during a scan stops deleting orphans at once, and `kavrel_repair_orphan_bodies_total` also counts quarantined orphans.
+
+## A mistake
+
+The pure function takes "the node has a replica" as an input, where the old code had only waited for the host's lifecycle lock. The cleanup is woken when a replica
+stops, which is just before it is destroyed, so it sometimes still saw the replica and freed the space 20 s late. `TestDrainsThatCannotFitAreRefused` failed in 4 of 60 runs.
+A stopped replica now counts as absent until the lock decides: 0 of 60.

@@ -166,7 +166,12 @@ func (d *Deleter) listShardsWithRows() ([]cluster.GroupID, error) {
 
 // runIfMoved runs action if the shard is complete on other nodes. The node gets no replica of it meanwhile.
 func (d *Deleter) runIfMoved(ctx context.Context, host *multiraft.Host, id cluster.GroupID, action func(Shard) error) error {
-	shard := d.observeShard(ctx, id, host.GetGroup(id))
+	group := host.GetGroup(id)
+	if group != nil && group.Context().Err() != nil {
+		// The replica may be about to be destroyed, for which RunWithoutReplica waits.
+		group = nil
+	}
+	shard := d.observeShard(ctx, id, group)
 	if Decide(shard, Body{}) != DeleteMoved {
 		return nil
 	}
