@@ -43,7 +43,7 @@ func (s *Service) waitForConfirmedTime(ctx context.Context, group *multiraft.Gro
 	var witnessUnixMilli int64
 	if gateway != s.config.Endpoint.Node() {
 		witnessUnixMilli = command.UnixMilli
-	} else if command.Call != nil && command.Call.AttemptNumber > 0 {
+	} else if command.Call.IsSignedByClient() {
 		witnessUnixMilli = command.Call.SignedUnixMilli
 	}
 	now, err := s.waitForShardTime(ctx, group, time.Time{})

@@ -54,9 +54,15 @@ type Call struct {
 	Kind             AttemptKind `cbor:"110,keyasint,omitempty" since:"4"`
 	Version3Attempt
 
-	// mayShareID and isOnlyRequest are not encoded, since only the gateway reads them.
-	mayShareID, isOnlyRequest bool
+	// These are not encoded, since only the gateway's node reads them.
+	mayShareID, isOnlyRequest, isSignedByClient bool
 }
+
+// MarkSignedByClient records that SignedUnixMilli is the time of the client's clock, not that of the gateway's.
+func (c *Call) MarkSignedByClient() { c.isSignedByClient = true }
+
+// IsSignedByClient reports whether c, which may be nil, was marked by MarkSignedByClient.
+func (c *Call) IsSignedByClient() bool { return c != nil && c.isSignedByClient }
 
 // MarkSharedID records that another call may have the key of c. Below cluster.Version4 it leaves Kind unset, so no match
 // is Result.IsEquivalent. replayID is used only there: it must be equal in all copies of a request, and differ from Key.ID.

@@ -41,6 +41,9 @@ func (r *request) newCall() *object.Call {
 		seed = appendFields(appendFields(seed, name), r.http.Header[name]...)
 	}
 	call := &object.Call{SignedUnixMilli: r.signedTime.UnixMilli()}
+	if r.getHeader("Authorization") != "" {
+		call.MarkSignedByClient()
+	}
 	if invocationID == "" {
 		call.Key.ID = computeCallID(appendFields(seed, proxyID))
 		return call
@@ -50,7 +53,7 @@ func (r *request) newCall() *object.Call {
 	case !r.hasUniqueInvocationID():
 		kind := object.OtherAttemptWithSharedID
 		// Without a header signature, signedTime is the time of arrival, which is later in each copy.
-		if isFirstAttempt && r.getHeader("Authorization") != "" {
+		if isFirstAttempt && call.IsSignedByClient() {
 			kind = object.FirstAttemptWithSharedID
 		}
 		call.MarkSharedID(kind, r.server.backend.GetMap().ClusterVersion, computeCallID(appendFields(seed, proxyID)))
