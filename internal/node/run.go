@@ -61,7 +61,7 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 	}
 	return runIncarnations(ctx, config, Environment{
 		Network: &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
-		MetadataFileSystem: vfs.Default, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
+		MetadataFileSystem: inodeAwareFileSystem{vfs.Default}, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
 		BootID: strings.TrimSpace(bootID), ReadBirthTime: readBirthTime,
 		OnFatalError: exitProcess, ExitProcess: exitProcess, stopProgress: stopProgress,
 	})

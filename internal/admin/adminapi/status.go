@@ -190,6 +190,8 @@ type DiskStatus struct {
 	UsedBytes int64 `json:"used_bytes"`
 	LiveBytes int64 `json:"live_bytes"`
 	BodyCount int64 `json:"body_count"`
+	// LacksInodes means that the volume can hold no further file.
+	LacksInodes bool `json:"lacks_inodes,omitempty" since:"4"`
 	// ReservedBytes is the free space that uploads leave.
 	ReservedBytes int64 `json:"reserved_bytes"`
 	// WriteDuration is the median time to write and sync a recent batch of uploads, or zero if there is none.

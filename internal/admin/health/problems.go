@@ -186,6 +186,9 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 		if !disk.IsInService {
 			list.add(adminapi.SeverityWarning, "disk_out_of_service", fmt.Sprintf("Disk %s of %s is out of service: %s.", disk.Directory, node.Name, disk.Error),
 				"Mount it writable, or mount an empty disk there; neither needs a restart. Or restart the node without that --body-dir.")
+		} else if disk.LacksInodes {
+			list.add(adminapi.SeverityWarning, "disk_nearly_full", fmt.Sprintf("Disk %s of %s has no free inode, so it takes no uploads.", disk.Directory, node.Name),
+				"Delete files of other programs from that volume. `df -i` counts them.")
 		} else if disk.State == string(chunkstore.DiskFull) || disk.FreeBytes < disk.CapacityBytes/100*minFreeDiskPercent {
 			list.add(adminapi.SeverityWarning, "disk_nearly_full",
 				fmt.Sprintf("Disk %s of %s has only %s free.", disk.Directory, node.Name, humanize.IBytes(uint64(max(disk.FreeBytes, 0)))),

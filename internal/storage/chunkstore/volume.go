@@ -91,7 +91,7 @@ func (v *volume) getAvailableBytes(usage disk.Usage, class Class) int64 {
 	if class == ClassClient {
 		reserve *= 2
 	}
-	return usage.FreeBytes - reserve
+	return usage.GetUsableBytes() - reserve
 }
 
 // refreshUsage measures the volume's free space.

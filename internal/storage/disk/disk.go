@@ -89,3 +89,11 @@ type File interface {
 	GetSize() (int64, error)
 	Close() error
 }
+
+// GetUsableBytes returns the free space that new files can take, which is none without a free inode.
+func (u Usage) GetUsableBytes() int64 {
+	if u.InodeCount > 0 && u.FreeInodeCount == 0 {
+		return 0
+	}
+	return u.FreeBytes
+}
