@@ -30,6 +30,8 @@ func TestReadmeLinksEveryTestOfAKnownIssue(t *testing.T) {
 	_, section, hasSection := strings.Cut(readText(t, repositoryRoot+"/README.md"), "\n## Known issues\n")
 	require.True(t, hasSection)
 	section, _, _ = strings.Cut(section, "\n## ")
+	// The links of that page are relative to docs.
+	section += strings.ReplaceAll(readText(t, repositoryRoot+"/docs/known-issues.md"), "](../", "](")
 	const link = `\[[^\]]+\]\(([^)]+(?:\.py|_test\.go))\)`
 	var linkedFiles []string
 	for line := range strings.Lines(section) {
@@ -41,7 +43,7 @@ func TestReadmeLinksEveryTestOfAKnownIssue(t *testing.T) {
 			linkedFiles = append(linkedFiles, match[1])
 		}
 	}
-	assert.ElementsMatch(t, listKnownIssueTests(t), linkedFiles, "the files (A) and the README's links (B)")
+	assert.ElementsMatch(t, listKnownIssueTests(t), linkedFiles, "the files (A) and the links (B)")
 }
 
 // listKnownIssueTests returns the paths of the scripts and the Go files, relative to repositoryRoot.
