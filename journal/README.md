@@ -21,6 +21,8 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [placement](placement.md) | zones, balance and spread rebuilds |
 | | [capacity](capacity.md) | unequal nodes, full nodes and drains that do not fit |
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
+| Erasure coding | [erasure-codec](erasure-codec.md), [erasure-code-choice](erasure-code-choice.md) | decoding in bounded memory; the automatic code |
+| | [fragment-holders](fragment-holders.md), [stripe-selection](stripe-selection.md) | holders; whole chunks against coding each chunk, and the cost of deletes |
 | Requests | [write-path](write-path.md), [read-path](read-path.md) | quorums, admission, hedging and caching |
 | | [parallel-commit](parallel-commit.md) | the log entry beside the body |
 | | [upload-epochs](upload-epochs.md) | orphans and retries without clocks |
