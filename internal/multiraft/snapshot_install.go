@@ -59,10 +59,8 @@ func (g *Group) ingestSnapshot(row installRow) error {
 	if err := errors.Join(writer.Set(makeRowKey(g.id, rowInstall), codec.Marshal(&row)), writer.Close()); err != nil {
 		return fmt.Errorf("write snapshot table: %w", err)
 	}
-	if clusterMap := g.host.config.Maps.GetMap(); clusterMap != nil && clusterMap.ClusterVersion >= cluster.Version3 {
-		if err := g.host.config.Metadata.Set(makeRowKey(g.id, rowBegunIndex), codec.Marshal(row.Entry.Index), pebble.NoSync); err != nil {
-			return err
-		}
+	if err := g.host.config.Metadata.Set(makeRowKey(g.id, rowBegunIndex), codec.Marshal(row.Entry.Index), pebble.NoSync); err != nil {
+		return err
 	}
 	// An ingested table is durable immediately, so the unsynced writes before it must be too.
 	if err := g.host.syncMetadata(); err != nil {

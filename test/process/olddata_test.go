@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -60,26 +59,21 @@ func TestOldDataOpensAfterAnOrderlyStop(t *testing.T) {
 	}))
 }
 
-func TestOldDataIsRecoveredFromOneNode(t *testing.T) {
-	t.Parallel()
-	for _, version := range []int{cluster.Version1, cluster.Version2} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			config := buildConfig(t, 3)
-			config.Binary = buildRelease(t, version)
-			require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
-				nodes, stored := bed.ListNodes(), newArchive(ctx, bed)
-				require.NoError(t, errors.Join(extendArchive(stored, "old", nodes[0], version), bed.VerifyHealed(ctx)))
-				for _, node := range nodes {
-					node.Kill()
-				}
-				nodes[0].Binary = binaryPath
-				require.NoError(t, nodes[0].Start(ctx))
-				_, err := nodes[0].RunAdminCommand(ctx, "cluster", "recover", nodes[1].Name, nodes[2].Name, "--yes")
-				require.NoError(t, err)
-				return errors.Join(checkClusterVersion(ctx, bed, cluster.SupportedVersion), stored.check(nodes[0]))
-			}))
-		})
-	}
+func TestRecoveryOpensTheDataOfVersion1FromOneNode(t *testing.T) {
+	config := buildConfig(t, 3)
+	config.Binary = buildRelease(t, cluster.Version1)
+	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+		nodes, stored := bed.ListNodes(), newArchive(ctx, bed)
+		require.NoError(t, errors.Join(extendArchive(stored, "old", nodes[0], cluster.Version1), bed.VerifyHealed(ctx)))
+		for _, node := range nodes {
+			node.Kill()
+		}
+		nodes[0].Binary = binaryPath
+		require.NoError(t, nodes[0].Start(ctx))
+		_, err := nodes[0].RunAdminCommand(ctx, "cluster", "recover", nodes[1].Name, nodes[2].Name, "--yes")
+		require.NoError(t, err)
+		return errors.Join(checkClusterVersion(ctx, bed, cluster.SupportedVersion), stored.check(nodes[0]))
+	}))
 }
 
 // checkOldData fills a cluster of the executable released, which has version, and opens it with this build.

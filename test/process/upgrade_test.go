@@ -175,7 +175,8 @@ func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 			if err := step.run(); err != nil {
 				return err
 			}
-			return errors.Join(extendArchive(stored, step.name+"-first", nodes[0], version), extendArchive(stored, step.name+"-last", nodes[3], version))
+			return errors.Join(extendArchive(stored, step.name+"-first", nodes[0], version), extendArchive(stored, step.name+"-last", nodes[3], version),
+				stored.checkRetries(step.name+"-retries", [2]*localcluster.Node{nodes[0], nodes[3]}))
 		})
 		if err = errors.Join(err, stored.check(nodes[0]), stored.check(nodes[3])); err == nil && step.waitsForMoves {
 			_, err = bed.RunAdminCommand(ctx, "wait-healed", "--moves", "--timeout", healTimeout.String())

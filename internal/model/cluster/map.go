@@ -60,7 +60,7 @@ type Settings struct {
 	ScrubBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
 	// ReplaceAfter is how long a node may be down before its replicas are rebuilt elsewhere.
 	ReplaceAfter time.Duration `cbor:"3,keyasint,omitempty"`
-	// SpreadAfter is read only by a control leader whose release implements just Version1.
+	// SpreadAfter has no effect. Apply compares it, so it stays.
 	SpreadAfter time.Duration `cbor:"4,keyasint,omitempty"`
 	// IsRebalancePaused stops the moves that even out the load and reverts those in progress.
 	IsRebalancePaused bool `cbor:"5,keyasint,omitempty"`
