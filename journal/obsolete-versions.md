@@ -64,3 +64,12 @@ An orderly stop leaves none.
 
 A test of bucket usage raced a stall of one second against the report's timeout of one second. When the timeout won, usage omitted the
 acknowledged write and was not marked as partial. A shard with an open intent now counts as partial.
+
+## Gates of version 4
+
+The peer filter now takes the version from each field's tag, and costs one comparison once the cluster has the newest version.
+A tag on a field of the map was wrong: the filter follows the sender's persisted map, so a control leader whose copy lags would strip
+the field from a delta of version 4. Such a field stays zero until its version instead, and a test walks the delta's types.
+
+The rolling upgrade test passed at first without ever writing a call record, because the load generator sends no invocation ID.
+It now sends the two attempts of a call to different releases, and `verify` then compares those records across both.
