@@ -175,7 +175,13 @@ func (d *Deleter) runIfMoved(ctx context.Context, host *multiraft.Host, id clust
 	if Decide(shard, Body{}) != DeleteMoved {
 		return nil
 	}
-	return host.RunWithoutReplica(id, func() error { return action(shard) })
+	return host.RunWithoutReplica(id, func() error {
+		// The replica may have saved such a log since the observation, on its way to being destroyed.
+		if shard.HasUnprovenLog = multiraft.HasUnprovenLog(d.config.Store.Metadata, id); Decide(shard, Body{}) != DeleteMoved {
+			return nil
+		}
+		return action(shard)
+	})
 }
 
 // deleteMovedShard deletes a page at a time, and stops if the shard returns to this node.
