@@ -67,7 +67,7 @@ type Settings struct {
 	// IsUpgradeHeld keeps Map.ClusterVersion unchanged, so that nodes can return to the previous release.
 	IsUpgradeHeld bool `cbor:"6,keyasint,omitempty"`
 	// ScrubPeriod is zero until an operator sets it. See GetScrubPeriod.
-	ScrubPeriod time.Duration `cbor:"130,keyasint,omitempty" since:"4"`
+	ScrubPeriod time.Duration `cbor:"130,keyasint,omitempty"`
 }
 
 // NodeState is the life cycle state of one node incarnation.
