@@ -27,4 +27,4 @@ Two smaller ones: a replica that retires during a scan stops deleting orphans at
 
 The pure function takes "the node has a replica" as an input, where the old code had only waited for the host's lifecycle lock. The cleanup is woken when a replica
 stops, which is just before it is destroyed, so it sometimes still saw the replica and freed the space 20 s late. `TestDrainsThatCannotFitAreRefused` failed in 4 of 60 runs.
-A stopped replica now counts as absent until the lock decides: 0 of 60.
+Counting a stopped replica as absent fixed that, but read the facts before the replica had saved an unproven log. The cleanup now waits for the lock first, and then observes.

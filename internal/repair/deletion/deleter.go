@@ -166,22 +166,16 @@ func (d *Deleter) listShardsWithRows() ([]cluster.GroupID, error) {
 
 // runIfMoved runs action if the shard is complete on other nodes. The node gets no replica of it meanwhile.
 func (d *Deleter) runIfMoved(ctx context.Context, host *multiraft.Host, id cluster.GroupID, action func(Shard) error) error {
-	group := host.GetGroup(id)
-	if group != nil && group.Context().Err() != nil {
-		// The replica may be about to be destroyed, for which RunWithoutReplica waits.
-		group = nil
+	// This waits for the destruction of a replica that has just stopped, which may first save an unproven log.
+	isAbsent := false
+	if err := host.RunWithoutReplica(id, func() error { isAbsent = true; return nil }); err != nil || !isAbsent {
+		return err
 	}
-	shard := d.observeShard(ctx, id, group)
+	shard := d.observeShard(ctx, id, nil)
 	if Decide(shard, Body{}) != DeleteMoved {
 		return nil
 	}
-	return host.RunWithoutReplica(id, func() error {
-		// The replica may have saved such a log since the observation, on its way to being destroyed.
-		if shard.HasUnprovenLog = multiraft.HasUnprovenLog(d.config.Store.Metadata, id); Decide(shard, Body{}) != DeleteMoved {
-			return nil
-		}
-		return action(shard)
-	})
+	return host.RunWithoutReplica(id, func() error { return action(shard) })
 }
 
 // deleteMovedShard deletes a page at a time, and stops if the shard returns to this node.
