@@ -2,7 +2,10 @@ package process
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -57,6 +60,28 @@ func TestUploadThroughNginxOutlastsItsSignature(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, http.StatusOK, response.StatusCode)
 		return response.Body.Close()
+	})
+}
+
+func TestUploadThroughNginxSurvivesAHalfCloseOnlyIfComplete(t *testing.T) {
+	runClusterBehindNginx(t, func(ctx context.Context, bed *testbed.Testbed, endpoint string) error {
+		client, bucket := createBucketBehindNginx(t, bed, endpoint)
+		for key, contentLength := range map[string]int{"complete": 4, "truncated": 5} {
+			presigned, err := s3.NewPresignClient(client).PresignPutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: &key})
+			require.NoError(t, err)
+			host := strings.TrimPrefix(endpoint, "http://")
+			connection, err := net.Dial("tcp", host)
+			require.NoError(t, err)
+			_, err = fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\ndata",
+				strings.TrimPrefix(presigned.URL, endpoint), host, contentLength)
+			require.NoError(t, errors.Join(err, connection.(*net.TCPConn).CloseWrite()))
+			response, err := io.ReadAll(connection)
+			require.NoError(t, errors.Join(err, connection.Close()))
+			_, err = client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: bucket, Key: &key})
+			require.Equal(t, key == "complete", strings.HasPrefix(string(response), "HTTP/1.1 200"), "%s: %q", key, response)
+			require.Equal(t, key == "complete", err == nil, "%s: %v", key, err)
+		}
+		return nil
 	})
 }
 
