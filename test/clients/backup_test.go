@@ -67,9 +67,10 @@ func TestDocumentedRestoreNeverWidensAccess(t *testing.T) {
 				restored.runCommands(line)
 				require.Empty(t, restored.selectPublicKeys(keys))
 			}
+			restored.requireStatus(200, "PUT", "/shared/unsaved", "data")
 			restored.requireFailure(restoreLines[len(restoreLines)-1], `"shared/replaced" has other data`)
 			restored.runCommands(restoreLines[len(restoreLines)-1] + " --allow-missing")
-			require.Equal(t, testCase.publicKeys, restored.selectPublicKeys(slices.Concat(keys[:3], keys[4:])))
+			require.Equal(t, testCase.publicKeys, restored.selectPublicKeys(slices.Concat(keys[:3], keys[4:], []string{"shared/unsaved"})))
 			restored.requireStatus(404, "HEAD", "/shared/deleted", "")
 			for _, path := range []string{"?acl", "/plain", "/plain?tagging", "/plain?legal-hold", "/plain?retention", "/" + url.PathEscape(privateKey) + "?x-kavrel-acl"} {
 				expectedHeader, expected := source.requireStatus(200, "GET", path, "")

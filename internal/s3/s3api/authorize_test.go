@@ -37,13 +37,16 @@ func TestEveryOperationRefusesCallersOutsideTheirScope(t *testing.T) {
 		"CreateBucket", "PutObject", "CopyObject", "CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload",
 		"AbortMultipartUpload", "PutObjectAcl", "PutObjectTagging", "DeleteObjectTagging", "PutObjectRetention", "PutObjectLegalHold",
 	})
+	// The object is absent, which a caller who may list its bucket can learn.
+	publicReads := append([]string{"GetObject", "HeadObject", "HeadBucket", "GetBucketLocation"}, listings...)
 	for name, testCase := range map[string]struct {
-		key          *cluster.AccessKey
-		isPublicRead bool
-		allowed      []string
+		key       *cluster.AccessKey
+		bucketACL string
+		allowed   []string
 	}{
 		"anonymous":               {},
-		"anonymous public":        {nil, true, append([]string{"GetObject", "HeadObject", "HeadBucket", "GetBucketLocation"}, listings...)},
+		"anonymous public":        {nil, publicObjectsACL, publicReads},
+		"anonymous listable":      {nil, publicListACL, publicReads},
 		"expired":                 {key: &cluster.AccessKey{ExpiresUnixMilli: time.Now().UnixMilli()}},
 		"other bucket":            {key: &cluster.AccessKey{Buckets: []string{"photo", "photos2"}}, allowed: []string{"ListBuckets"}},
 		"other prefix":            {key: &cluster.AccessKey{Prefixes: []string{"bob/", "alice/key/"}}, allowed: append([]string{"CreateBucket", "DeleteObjects"}, bucketFacts...)},
@@ -54,8 +57,8 @@ func TestEveryOperationRefusesCallersOutsideTheirScope(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			root := newFixture(t)
-			if testCase.isPublicRead {
-				root.requireSuccess("PUT", "/photos?acl", "", aclHeader, publicObjectsACL)
+			if testCase.bucketACL != "" {
+				root.requireSuccess("PUT", "/photos?acl", "", aclHeader, testCase.bucketACL)
 			}
 			caller := root.withKey(testCase.key)
 			for _, entry := range listRoutes() {
