@@ -32,7 +32,7 @@ to all users, so it could no longer hide an object that a policy or the converte
 `s3cmd cp`, `mv` and `modify` write the document back, and would store `public-read` on objects that should follow their bucket.
 So `inherited-public` stays for exactly those objects.
 
-`inherited-private` is deleted, and the owner's document takes its meaning: it ends public access, and otherwise changes nothing. As the canned
+`inherited-private` is deleted ([from version 4](bug-acl-document-crosses-releases.md)), and the owner's document takes its meaning: it ends public access, and otherwise changes nothing. As the canned
 ACL `private`, it would exclude every copy that s3cmd makes from a later policy.
 
 ## Cost

@@ -16,10 +16,15 @@ const (
 	publicReadACL   = "public-read"
 	storedACLHeader = "X-Kavrel-Acl"
 	allUsersURI     = "http://acs.amazonaws.com/groups/global/AllUsers"
+	// storedACLParameter makes GetObject and HeadObject send storedACLHeader.
+	storedACLParameter = "x-kavrel-acl"
 	// policyWithACLParameter makes PutBucketAcl set the policy in its body too.
 	policyWithACLParameter = "x-kavrel-policy"
 	// inheritedPublicID marks the ACL of an object that has none of its own and is public by its bucket.
 	inheritedPublicID = "inherited-public"
+	// inheritedPrivateID marks any other object without an ACL for nodes of version 3, which store ownerDocument as private.
+	// A client can read an ACL from one release and write it to the other.
+	inheritedPrivateID = "inherited-private"
 )
 
 // These canned ACLs are extensions for buckets. Each names one of the two states that public-read can stand for.
@@ -89,17 +94,17 @@ func checkObjectACL(value string) error {
 	return nil
 }
 
-// writeACL responds with the document of ownerDocument, inheritedDocument or publicReadACL.
-func (r *request) writeACL(acl string) error {
+// writeACL responds with the owner's grant, the one to all users if isPublic, and one to markerID unless it is empty.
+func (r *request) writeACL(isPublic bool, markerID string) error {
 	const schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 	var grants []grant
-	if acl != ownerDocument {
+	if isPublic {
 		grants = append(grants, grant{grantee{schemaNamespace, "Group", nil, allUsersURI}, "READ"})
 	}
 	grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", newOwner(), ""}, "FULL_CONTROL"})
 	// This grant is last, so that the others have the indexes that clients expect.
-	if acl == inheritedDocument {
-		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{inheritedPublicID, inheritedPublicID}, ""}, "READ"})
+	if markerID != "" {
+		grants = append(grants, grant{grantee{schemaNamespace, "CanonicalUser", &owner{markerID, markerID}, ""}, "READ"})
 	}
 	return r.writeXML("AccessControlPolicy", struct {
 		Owner  *owner
@@ -141,6 +146,7 @@ func parseGrants(data []byte) (acl string, err error) {
 			isPublicRead = true
 		case matches("CanonicalUser", inheritedPublicID, "", "READ"):
 			isInherited = true
+		case matches("CanonicalUser", inheritedPrivateID, "", "READ"):
 		default:
 			isSupported = false
 		}
@@ -165,9 +171,8 @@ func getBucketACL(r *request) error {
 		r.setHeader(storedACLHeader, publicListACL)
 	default:
 		r.setHeader(storedACLHeader, privateACL)
-		return r.writeACL(ownerDocument)
 	}
-	return r.writeACL(publicReadACL)
+	return r.writeACL(r.bucket.IsListable(), "")
 }
 
 func putBucketACL(r *request) error {
@@ -200,18 +205,26 @@ func (r *request) setBucketACL(bucket *cluster.Bucket, acl string) error {
 	return nil
 }
 
+// changesBucketACL reports whether setBucketACL would give bucket another state.
+func (r *request) changesBucketACL(bucket *cluster.Bucket, acl string) bool {
+	changed := *bucket
+	return r.setBucketACL(&changed, acl) != nil || changed.IsPublicList != bucket.IsPublicList || changed.IsPublicRead != bucket.IsPublicRead
+}
+
 func getObjectACL(r *request) error {
 	version, err := r.getVersion()
 	switch {
 	case err != nil:
 		return err
 	case version.Attributes.IsPublic:
-		return r.writeACL(publicReadACL)
+		return r.writeACL(true, "")
 	case r.isPublic(version):
 		// s3cmd makes an object private only by removing the grant to all users.
-		return r.writeACL(inheritedDocument)
+		return r.writeACL(true, inheritedPublicID)
+	case !version.Attributes.IsPrivate && !r.hasClusterVersion(cluster.Version4):
+		return r.writeACL(false, inheritedPrivateID)
 	}
-	return r.writeACL(ownerDocument)
+	return r.writeACL(false, "")
 }
 
 func putObjectACL(r *request) error {
@@ -244,7 +257,7 @@ func putObjectACL(r *request) error {
 // setStoredACLHeader names a version's own ACL on request.
 func (r *request) setStoredACLHeader(attributes *object.Attributes) {
 	switch {
-	case !r.query.Has("x-kavrel-acl"):
+	case !r.query.Has(storedACLParameter):
 	case attributes.IsPrivate:
 		r.setHeader(storedACLHeader, privateACL)
 	case attributes.IsPublic:

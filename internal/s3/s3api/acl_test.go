@@ -75,6 +75,36 @@ func TestBucketACLAllowsOnlyListing(t *testing.T) {
 	anonymous.requireCode("AccessDenied", "GET", "/videos/plain", "")
 }
 
+func TestCreateBucketConfirmsOnlyTheACLThatTheBucketHas(t *testing.T) {
+	for stored, other := range map[string]string{publicListACL: publicObjectsACL, publicObjectsACL: publicListACL} {
+		f := newFixture(t)
+		f.requireSuccess("PUT", "/photos?acl", "", aclHeader, stored)
+		f.requireSuccess("PUT", "/photos", "", aclHeader, stored)
+		f.requireSuccess("PUT", "/photos", "", aclHeader, publicReadACL)
+		f.requireCode("BucketAlreadyOwnedByYou", "PUT", "/photos", "", aclHeader, other)
+		f.requireBucketACL(stored)
+	}
+}
+
+// During a rolling upgrade, a load balancer gives a client's read and write of an ACL to different releases.
+func TestObjectACLDocumentIsExchangedWithVersion3(t *testing.T) {
+	f := newFixture(t)
+	f.setClusterVersion(cluster.Version3)
+	f.requireSuccess("PUT", "/photos?policy", samplePolicy)
+	for _, key := range []string{"plain", "public/copy"} {
+		f.requireSuccess("PUT", "/photos/"+key, "data")
+	}
+	document := f.requireSuccess("GET", "/photos/plain?acl", "").body
+	require.Contains(t, document, "<ID>inherited-private</ID>")
+
+	f.setClusterVersion(cluster.Version4)
+	require.NotContains(t, f.requireSuccess("GET", "/photos/plain?acl", "").body, "inherited-private")
+	for key, expectedACL := range map[string]string{"plain": "none", "public/copy": privateACL} {
+		f.requireSuccess("PUT", "/photos/"+key+"?acl", document)
+		require.Equal(t, expectedACL, f.requireSuccess("HEAD", "/photos/"+key+"?x-kavrel-acl", "").header.Get(storedACLHeader))
+	}
+}
+
 func TestObjectACLIsStoredInAnyBucketAndNeedsItsRight(t *testing.T) {
 	for _, bucketACL := range []string{publicListACL, publicObjectsACL} {
 		f := newFixture(t)

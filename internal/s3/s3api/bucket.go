@@ -59,8 +59,9 @@ func listBuckets(r *request) error {
 		ContinuationToken string `xml:",omitempty"`
 		Prefix            string `xml:",omitempty"`
 	}{Owner: newOwner(), Prefix: r.query.Get("prefix")}
+	isRegionSelected := cmp.Or(r.query.Get("bucket-region"), region) == region
 	for _, name := range slices.Sorted(maps.Keys(clusterMap.Buckets)) {
-		if name <= lastName || !strings.HasPrefix(name, response.Prefix) || r.authorize(policy.HeadBucket, policy.Resource{BucketName: name}) == policy.Denied {
+		if !isRegionSelected || name <= lastName || !strings.HasPrefix(name, response.Prefix) || r.authorize(policy.HeadBucket, policy.Resource{BucketName: name}) == policy.Denied {
 			continue
 		}
 		if len(response.Buckets.Bucket) == limit {
@@ -111,7 +112,7 @@ func createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
-	if !existing.MatchesTemplate(template) {
+	if !existing.MatchesTemplate(template) || r.changesBucketACL(existing, r.getHeader(aclHeader)) {
 		return conflict
 	}
 	r.setHeader("Location", "/"+r.bucketName)

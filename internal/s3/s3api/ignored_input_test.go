@@ -29,6 +29,31 @@ func TestReadIgnoresUnknownParameters(t *testing.T) {
 	f.requireCode("InvalidURI", "GET", "/photos?prefix=%E9", "")
 }
 
+func TestObjectReadIgnoresSubresourcesOfBuckets(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess("PUT", "/photos/a", "data", aclHeader, publicReadACL)
+	for _, query := range []string{"session=7f3a", "events=wedding", "abac"} {
+		require.Equal(t, "data", f.withKey(nil).requireSuccess("GET", "/photos/a?"+query, "").body)
+		f.requireCode("NotImplemented", "GET", "/photos?"+query, "")
+	}
+}
+
+func TestExtensionParameterIsRefusedWhereItHasNoEffect(t *testing.T) {
+	f := newFixture(t)
+	f.requireCode("NotImplemented", "PUT", "/videos?x-kavrel-prefix-depth=2", "")
+	f.requireCode("NoSuchBucket", "GET", "/videos", "")
+	f.requireCode("NotImplemented", "PUT", "/photos/a?x-kavrel-acl=private", "data")
+	f.requireCode("NotImplemented", "PUT", "/photos/a?x-kavrel-policy", samplePolicy)
+	f.requireCode("NoSuchKey", "GET", "/photos/a", "")
+	f.requireCode("NotImplemented", "GET", "/photos?x-kavrel-future", "")
+}
+
+func TestListBucketsFiltersByRegion(t *testing.T) {
+	f := newFixture(t)
+	require.Contains(t, f.requireSuccess("GET", "/?bucket-region=us-east-1", "").body, "<Name>photos</Name>")
+	require.NotContains(t, f.requireSuccess("GET", "/?bucket-region=eu-west-1", "").body, "<Name>")
+}
+
 func TestRepeatedConditionIsEnforcedAtTheCompletion(t *testing.T) {
 	f := newFixture(t)
 	etag := f.requireSuccess("PUT", "/photos/a", "first").header.Get("ETag")

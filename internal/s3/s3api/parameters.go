@@ -17,7 +17,7 @@ func (r *request) checkParameters(operation *route) error {
 		name := parameter.Name
 		switch {
 		case name == operation.selector || slices.Contains(operation.parameters, name) || isSigV2Parameter(name):
-		case hasPrefixFold(name, amzPrefix), hasPrefixFold(name, "x-kavrel-"):
+		case hasPrefixFold(name, amzPrefix):
 			// checkHeadersSupported checks the headers that the x-amz-* parameters stand for.
 		case operation.ignoresParameter(parameter):
 			continue
@@ -41,10 +41,12 @@ func (r *request) checkParameters(operation *route) error {
 func (o *route) ignoresParameter(parameter sigv4.Parameter) bool {
 	name := parameter.Name
 	switch {
-	case o.method == http.MethodOptions || hasPrefixFold(name, "x-"):
-		// S3 reserves these names for annotations, such as the SDKs' x-id.
+	case o.method == http.MethodOptions:
 		return true
-	case !o.isRead() || isSubresource(name) || isOtherSubresource(name):
+	case hasPrefixFold(name, "x-"):
+		// S3 reserves these names for annotations, such as the SDKs' x-id. An extension is no annotation.
+		return !hasPrefixFold(name, "x-kavrel-")
+	case !o.isRead() || isSubresource(name) || o.resource.hasOtherSubresource(name):
 		return false
 	case slices.Contains(o.parameters, "delimiter") && isListingPosition(name):
 		// The client of another kind of listing would get the first page for ever.
@@ -54,14 +56,15 @@ func (o *route) ignoresParameter(parameter sigv4.Parameter) bool {
 	return !slices.ContainsFunc(o.parameters, func(known string) bool { return strings.EqualFold(name, known) })
 }
 
-// isOtherSubresource reports whether name selects an operation of S3 or MinIO, although SigV2 does not sign it.
-func isOtherSubresource(name string) bool {
+// hasOtherSubresource reports whether name selects an operation of S3 or MinIO on such a resource, although SigV2 does not sign it.
+func (k resourceKind) hasOtherSubresource(name string) bool {
 	switch name {
-	case "abac", "annotation", "encryption", "intelligent-tiering", "list-type", "metadataAnnotationTable", "metadataConfiguration",
-		"metadataInventoryTable", "metadataJournalTable", "metadataTable", "ownershipControls", "policyStatus", "publicAccessBlock",
-		"renameObject", "session",
-		"events", "lambdaArn", "replication-check", "replication-metrics", "replication-reset-status":
+	case "annotation", "encryption", "renameObject", "lambdaArn":
 		return true
+	case "abac", "intelligent-tiering", "list-type", "metadataAnnotationTable", "metadataConfiguration",
+		"metadataInventoryTable", "metadataJournalTable", "metadataTable", "ownershipControls", "policyStatus", "publicAccessBlock",
+		"session", "events", "replication-check", "replication-metrics", "replication-reset-status":
+		return k != objectResource
 	}
 	return false
 }

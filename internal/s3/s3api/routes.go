@@ -49,10 +49,10 @@ func listRoutes() []route {
 	const get, head, put, post, remove = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
 	version := []string{"versionId"}
 	part := []string{"partNumber"}
-	read := append([]string{"versionId", "partNumber"}, listOverrideParameters()...)
+	read := append([]string{"versionId", "partNumber", storedACLParameter}, listOverrideParameters()...)
 	list := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
 	return []route{
-		{"ListBuckets", serviceResource, get, "", []string{"prefix", "max-buckets", "continuation-token"}, policy.ListAllMyBuckets, listBuckets, skipsBucketLookup},
+		{"ListBuckets", serviceResource, get, "", []string{"prefix", "bucket-region", "max-buckets", "continuation-token"}, policy.ListAllMyBuckets, listBuckets, skipsBucketLookup},
 
 		{"ListObjectsV2", bucketResource, get, "list-type", list("max-keys", "continuation-token", "start-after", "fetch-owner"), policy.ListBucket, listObjectsV2, 0},
 		{"ListObjectVersions", bucketResource, get, "versions", list("max-keys", "key-marker", "version-id-marker"), policy.ListBucketVersions, listObjectVersions, 0},
@@ -69,7 +69,7 @@ func listRoutes() []route {
 		{"HeadBucket", bucketResource, head, "", nil, policy.HeadBucket, headBucket, prefersFreshMap},
 		{"PutBucketVersioning", bucketResource, put, "versioning", nil, policy.PutBucketVersioning, putBucketVersioning, 0},
 		{"PutObjectLockConfiguration", bucketResource, put, "object-lock", nil, policy.PutBucketObjectLockConfiguration, putObjectLockConfiguration, 0},
-		{"PutBucketAcl", bucketResource, put, "acl", nil, policy.PutBucketACL, putBucketACL, 0},
+		{"PutBucketAcl", bucketResource, put, "acl", []string{policyWithACLParameter}, policy.PutBucketACL, putBucketACL, 0},
 		{"PutBucketCors", bucketResource, put, "cors", nil, policy.PutBucketCORS, putBucketCORS, 0},
 		{"PutBucketLifecycleConfiguration", bucketResource, put, "lifecycle", nil, policy.PutLifecycleConfiguration, putBucketLifecycle, 0},
 		{"PutBucketPolicy", bucketResource, put, "policy", nil, policy.PutBucketPolicy, putBucketPolicy, 0},

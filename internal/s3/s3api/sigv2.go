@@ -91,8 +91,8 @@ func (r *request) checkSigV2URL() error {
 	if r.accessKey == nil || !r.query.Has(sigV2KeyParameter) {
 		return nil
 	}
-	// The holder of the URL could change or remove such a parameter.
-	if index := slices.IndexFunc(r.route.parameters, func(name string) bool { return !isSubresource(name) }); index >= 0 {
+	// The holder of the URL could change or remove such a parameter. storedACLParameter selects no other data.
+	if slices.ContainsFunc(r.route.parameters, func(name string) bool { return !isSubresource(name) && name != storedACLParameter }) {
 		return newSigV2Error("the parameters of " + r.route.name)
 	}
 	// A line feed in a value that the signer took from a user adds any header that sorts after that value's.
