@@ -51,6 +51,10 @@ func runCommand[Input, Output any](ctx context.Context, r *run, operation admina
 	if err != nil {
 		return nil, err
 	}
+	return runCommandOn(ctx, r, machine, operation, input)
+}
+
+func runCommandOn[Input, Output any](ctx context.Context, r *run, machine *simcluster.Machine, operation adminapi.Operation[Input, Output], input Input) (*Output, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	output, err := simcluster.CallAdmin(ctx, machine, operation, &input)

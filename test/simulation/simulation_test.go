@@ -51,21 +51,27 @@ func TestSchedules(t *testing.T) {
 		require.NoError(t, checkHistory(operations))
 		return
 	}
-	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+	runSchedules(t, *scheduleCount, generateSchedule)
+}
+
+// runSchedules runs the test of t for count seeds, each in a process.
+func runSchedules(t *testing.T, count uint64, generate func(seed uint64) *schedule) {
+	testName := t.Name()
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			output, err := runInProcess(t.Context(), seed)
+			output, err := runInProcess(t.Context(), testName, seed)
 			if err != nil {
 				lines := strings.Split(output, "\n")
-				t.Errorf("%v\n%s\nrepeat it with: go test ./test/simulation -simulation.count 1 -simulation.first-seed %d -count 20\n%s",
-					err, generateSchedule(seed), seed, strings.Join(lines[max(len(lines)-maxReportedLineCount, 0):], "\n"))
+				t.Errorf("%v\n%s\nrepeat it with: go test ./test/simulation -run %s -simulation.count 1 -simulation.first-seed %d -count 20\n%s",
+					err, generate(seed), testName, seed, strings.Join(lines[max(len(lines)-maxReportedLineCount, 0):], "\n"))
 			}
 		})
 	}
 }
 
-func runInProcess(ctx context.Context, seed uint64) (string, error) {
-	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSchedules$", "-test.timeout="+(processTimeout+watchdogMargin).String(),
+func runInProcess(ctx context.Context, testName string, seed uint64) (string, error) {
+	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+testName+"$", "-test.timeout="+(processTimeout+watchdogMargin).String(),
 		"-simulation.log", "-simulation.count=1", fmt.Sprint("-simulation.first-seed=", seed))
 	// One thread is cheapest. Every eighth schedule has two, so that goroutines also run in parallel.
 	threadCount := 1
