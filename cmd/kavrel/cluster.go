@@ -119,7 +119,7 @@ type importCommand struct {
 	adminFlags
 	confirmFlags
 	File        string   `arg:"" help:"File written by cluster export."`
-	RestoreKeys nameList `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all. Default: none, because they may have been revoked since the export."`
+	RestoreKeys nameList `placeholder:"ACCESS-KEY" help:"Missing access keys to restore, or all that this cluster has not revoked. Default: none, because they may have been revoked since the export."`
 	DryRun      bool     `help:"List what the cluster lacks or has in another form, and change nothing."`
 }
 
@@ -186,6 +186,9 @@ func printImportPlan(output io.Writer, plan *adminapi.ImportResult) {
 	}
 	for _, key := range plan.SkippedKeys {
 		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "skip; it may have been revoked (see --restore-keys)"})
+	}
+	for _, key := range plan.SkippedRevokedKeys {
+		rows = append(rows, []any{"access key", key.AccessKey + " " + key.Name, "skip; this cluster has REVOKED it, so --restore-keys must name it"})
 	}
 	if len(rows) > 0 {
 		printTable(output, "MISSING\tNAME\tACTION", rows, func(row []any) []any { return row })

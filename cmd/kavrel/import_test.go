@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -60,4 +61,18 @@ func TestImportReadsAFileWithAByteOrderMark(t *testing.T) {
 		require.NoError(t, os.WriteFile(exportPath, encoded, 0o600))
 		require.Contains(t, c.runCommand("cluster import --dry-run "+exportPath), "The cluster has every")
 	}
+}
+
+func TestImportRestoresARevokedKeyOnlyIfItIsNamed(t *testing.T) {
+	c := startTestCluster(t, 1)
+	exportPath := filepath.Join(t.TempDir(), "export.json")
+	id := regexp.MustCompile(`KV[A-Z0-9]{18}`).FindString(c.runCommand("key create leaked"))
+	c.runCommand("cluster export " + exportPath)
+	c.runCommand("key revoke --yes " + id)
+
+	require.Regexp(t, id+` leaked +skip; this cluster has REVOKED it`, c.runCommand("cluster import --dry-run --restore-keys all "+exportPath))
+	c.runCommand("cluster import --yes --restore-keys all " + exportPath)
+	require.NotContains(t, c.runCommand("key list"), id)
+	c.runCommand("cluster import --yes --restore-keys " + id + " " + exportPath)
+	require.Contains(t, c.runCommand("key list"), id)
 }

@@ -352,7 +352,7 @@ func TestKeysSettingsAndExport(t *testing.T) {
 	require.Contains(t, c.runCommand("cluster import --dry-run --restore-keys all "+exportPath), key.AccessKey)
 	c.requireFailure("cluster import --yes --restore-keys KVOTHER "+exportPath, "has no access key")
 	requireCode(http.MethodGet, http.StatusForbidden)
-	c.runCommand("cluster import --yes --restore-keys all " + exportPath)
+	c.runCommand("cluster import --yes --restore-keys " + key.AccessKey + " " + exportPath)
 	requireCode(http.MethodGet, http.StatusOK)
 	require.Equal(t, "200 MB/s\n", c.runCommand("config get repair-rate"))
 

@@ -164,6 +164,7 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 		return nil, err
 	}
 	result := &adminapi.ImportResult{
+		RestoredKeys: []adminapi.Key{}, SkippedKeys: []adminapi.Key{},
 		DifferentBuckets: listDifferentBuckets(exported.Buckets, current.Buckets, exported.ClusterID == current.ClusterID),
 		DifferentKeys:    listDifferentKeys(exported.AccessKeys, current.AccessKeys),
 		PreviousSettings: describeSettings(current.Settings), ExportedSettings: describeSettings(exported.Settings),
@@ -182,12 +183,20 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 			bucket.Predecessors = nil
 		}
 	}
+	restoredKeys := map[string]*cluster.AccessKey{}
 	missingKeys := selectMissing(exported.AccessKeys, current.AccessKeys)
-	exported.AccessKeys = maps.Clone(missingKeys)
-	maps.DeleteFunc(exported.AccessKeys, func(id string, _ *cluster.AccessKey) bool { return !slices.Contains(request.RestoredKeys, id) })
+	for _, id := range slices.Sorted(maps.Keys(missingKeys)) {
+		switch key := missingKeys[id]; {
+		case slices.Contains(request.RestoredKeys, id):
+			restoredKeys[id], result.RestoredKeys = key, append(result.RestoredKeys, describeKey(key))
+		case control.HasRevoked(current, &exported, key):
+			result.SkippedRevokedKeys = append(result.SkippedRevokedKeys, describeKey(key))
+		default:
+			result.SkippedKeys = append(result.SkippedKeys, describeKey(key))
+		}
+	}
+	exported.AccessKeys = restoredKeys
 	result.Buckets = describeRecords(selectMissing(exported.Buckets, current.Buckets), describeBucket)
-	result.RestoredKeys = describeRecords(exported.AccessKeys, describeKey)
-	result.SkippedKeys = describeRecords(selectMissing(missingKeys, exported.AccessKeys), describeKey)
 	for _, bucket := range result.Buckets {
 		if restored := exported.Buckets[bucket.Name]; restored != nil && len(restored.LifecycleRules) > 0 {
 			result.LifecycleBuckets = append(result.LifecycleBuckets, bucket.Name)

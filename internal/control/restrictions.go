@@ -20,6 +20,7 @@ const maxRevocationCount = 4096
 var restrictionMergers = []func(m, other *cluster.Map) []string{
 	mergeRevocations,
 	mergePrivateBuckets,
+	mergeLifecycleRules,
 	mergeOrphanSuspensions,
 }
 
@@ -82,6 +83,29 @@ func grantsMoreAccess(bucket, other *cluster.Bucket) bool {
 	}
 	return bucket.IsPublicRead && !other.IsPublicRead || bucket.IsListable() && !other.IsListable() ||
 		slices.ContainsFunc(bucket.PublicPrefixes, func(prefix string) bool { return !other.IsPublicRead && !hasCoveringPrefix(prefix) })
+}
+
+// mergeLifecycleRules disables each rule that other lacks, because objects may have been stored after its removal.
+func mergeLifecycleRules(m, other *cluster.Map) (effects []string) {
+	for name, own := range m.Buckets {
+		theirs := other.Buckets[name]
+		if theirs == nil || theirs.ID != own.ID {
+			continue
+		}
+		theirRules := map[string]bool{}
+		for _, rule := range theirs.LifecycleRules {
+			theirRules[string(codec.Marshal(&rule))] = true
+		}
+		merged := *own
+		merged.LifecycleRules = slices.Clone(own.LifecycleRules)
+		for index, rule := range own.LifecycleRules {
+			if rule.IsEnabled && !theirRules[string(codec.Marshal(&rule))] {
+				merged.LifecycleRules[index].IsEnabled, m.Buckets[name] = false, &merged
+				effects = append(effects, fmt.Sprintf("Lifecycle rule %q of bucket %q is disabled, because the other history lacks it.", rule.ID, name))
+			}
+		}
+	}
+	return effects
 }
 
 func mergeOrphanSuspensions(m, other *cluster.Map) (effects []string) {

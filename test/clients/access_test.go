@@ -84,7 +84,7 @@ func TestOnlyAskedForKeysChangeSettingsAndEveryChangeIsVisible(t *testing.T) {
 	require.Contains(t, s.runCommands("kavrel key list"), "no-delete,publish")
 	s.requireStatus(200, "PUT", "2", "")
 	s.runCommands("kavrel cluster export map", "kavrel config set pause-rebalance true",
-		"kavrel key revoke "+camera.AccessKey, "kavrel cluster import map --restore-keys all")
+		"kavrel key revoke "+camera.AccessKey, "kavrel cluster import map --restore-keys "+camera.AccessKey)
 
 	log, err := os.ReadFile(s.node.LogPath)
 	require.NoError(t, err)

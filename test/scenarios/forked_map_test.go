@@ -312,3 +312,23 @@ func TestRemovedNodeWithAForkedMapStopsWhenItResumes(t *testing.T) {
 		requireAdminCall(t, restored[0], adminapi.CreateKey, adminapi.Key{Name: "later"})
 	})
 }
+
+func TestRecoveryKeepsTheRemovalOfALifecycleRule(t *testing.T) {
+	runScenario(t, simcluster.Config{RetainedEntryCount: 1024}, func(t *testing.T, f *fixture) {
+		intact := f.GetMachine(0)
+		f.configureBucket(intact, "lifecycle", "<LifecycleConfiguration><Rule><ID>expiry</ID><Status>Enabled</Status><Filter><Prefix>kept/</Prefix></Filter>"+
+			"<Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>")
+		f.createTwoHistories(func(m *machine) {
+			f.requireStatus(http.StatusNoContent, m, http.MethodDelete, "?lifecycle", nil)
+			f.putObject(m, "kept/photo", objectSize)
+			f.putObjects(m, 60)
+		}, func(m *machine) { f.writeHistory(m, "restored", 1, 0) })
+		// The shard continues the first history, and the map the second, which has every bucket.
+		plan := requireAdminCall(t, intact, adminapi.Recover, adminapi.RecoverRequest{})
+		f.requireHealed()
+		require.Contains(t, f.GetMap().Buckets, "restored")
+		f.startLifecycleScan(intact)
+		f.requireObjects(intact)
+		require.Equal(t, []string{`Lifecycle rule "expiry" of bucket "bucket" is disabled, because the other history lacks it.`}, plan.Restrictions)
+	})
+}

@@ -82,6 +82,8 @@ type ImportResult struct {
 	Buckets      []Bucket `json:"buckets"`
 	RestoredKeys []Key    `json:"restored_keys"`
 	SkippedKeys  []Key    `json:"skipped_keys"`
+	// SkippedRevokedKeys are not in SkippedKeys. The cluster has revoked them in a change that the export lacks.
+	SkippedRevokedKeys []Key `json:"skipped_revoked_keys,omitempty"`
 	// LifecycleBuckets names those of Buckets whose lifecycle rules return with them.
 	LifecycleBuckets []string `json:"lifecycle_buckets,omitempty"`
 	// DifferentBuckets and DifferentKeys exist in both, and stay as the cluster has them.
