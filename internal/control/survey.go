@@ -51,6 +51,11 @@ func (s *Survey) IsComplete() bool {
 // HasAnswered reports whether node has answered with this node's last recovery.
 func (s *Survey) HasAnswered(node cluster.NodeID) bool { return s.responses[node] != nil }
 
+// HasExcludedNode reports whether any of nodes has answered that a recovery has excluded it.
+func (s *Survey) HasExcludedNode(nodes []cluster.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(node cluster.NodeID) bool { return s.HasAnswered(node) && s.responses[node].IsExcluded })
+}
+
 // ListHolders returns the sorted nodes whose maps head includes and kept does not.
 func (s *Survey) ListHolders(head, kept Branch) (nodes []cluster.NodeID) {
 	for node, response := range s.responses {

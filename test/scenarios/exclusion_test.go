@@ -375,3 +375,25 @@ func TestSecondRecoveryOnExcludedNodesDoesNotStopTheFirst(t *testing.T) {
 		f.requireProblem(survivor, "other_history", "second cluster")
 	})
 }
+
+func TestNodeThatFollowsExcludedVotersCanRecoverTheirHistory(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		isolated, majority := f.GetMachine(0), slices.Clone(f.ListMachines()[1:])
+		outsider := f.addOutsider()
+		outsider.Kill()
+		f.Partition(isolated)
+		time.Sleep(30 * time.Second)
+		requireAdminCall(t, isolated, adminapi.Recover, adminapi.RecoverRequest{LostNodes: listMachineNames(majority)})
+		f.putObject(majority[0], "majority", objectSize)
+		f.Network.Heal()
+		time.Sleep(time.Minute)
+		f.requireExcluded(majority...)
+		isolated.Stop()
+		f.startMachines(outsider)
+		time.Sleep(30 * time.Second)
+
+		f.requireProblem(outsider, "excluded", "its control nodes are excluded")
+		require.NotEmpty(t, requireAdminCall(t, outsider, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{isolated.Name}}).Groups)
+		f.requireObjects(append(majority, outsider)...)
+	})
+}

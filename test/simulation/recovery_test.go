@@ -98,6 +98,10 @@ func (s *recoveryRun) runRound() {
 	defer cancel()
 	clients.Go(func() { s.writeObjects(ctx) })
 	clients.Go(func() { s.changeMap(ctx) })
+	if s.random.IntN(3) == 0 && s.addMachine() {
+		// The round can begin while replicas move to the new node.
+		s.sleep(time.Second, time.Minute)
+	}
 	choose(s.random, s.loseMajority, s.loseMajority, s.recoverIsolatedNode, s.restoreMajority)()
 	s.waitUntilSettled()
 	cancel()
@@ -196,6 +200,13 @@ func (s *recoveryRun) loseMajority() {
 		return e.time.After(checkpointTime) && e.time.Before(lossTime) && (hasFaults || slices.Contains(lost, e.host) || slices.Contains(absent, e.host))
 	})
 	resume()
+	if s.random.IntN(4) == 0 {
+		// One machine is replaced before the recovery.
+		powerOn := s.powerOff(lost[1])
+		lost[0].Wipe()
+		reconnect()
+		reconnect = powerOn
+	}
 	s.recoveryID = s.recoverCluster(excludeHosts(s.listHosts(), lost...), lost, hasFaults, powerOnAbsent)
 	s.sleep(10*time.Millisecond, time.Minute)
 	reconnect()
@@ -317,7 +328,16 @@ func (s *recoveryRun) recoverCluster(hosts, lost []*host, hasFaults bool, powerO
 			if !isQuiet {
 				timeout = drawDuration(s.random, 10*time.Millisecond, timeout)
 			}
-			if _, err = s.callRecover(asked, timeout, adminapi.RecoverRequest{LostNodes: plan.LostNodes}); err == nil {
+			request := adminapi.RecoverRequest{LostNodes: plan.LostNodes}
+			var secondOperator sync.WaitGroup
+			if other, delay := choose(s.random, hosts...).Machine, drawDuration(s.random, 10*time.Microsecond, 5*time.Second); s.random.IntN(3) == 0 {
+				secondOperator.Go(func() {
+					async.Sleep(s.ctx, delay)
+					_, _ = s.callRecover(other, time.Minute, request)
+				})
+			}
+			_, err = s.callRecover(asked, timeout, request)
+			if secondOperator.Wait(); err == nil {
 				continue
 			}
 		}

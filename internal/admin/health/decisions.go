@@ -69,7 +69,7 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 	recovery.history = selectHistory(groups, historyNodes)
 	for _, group := range groups {
 		// An excluded node serves again only in a history with a recovery of its own.
-		isExcluded := group.ID == cluster.ControlGroup && o.Exclusion != nil
+		isExcluded := group.ID == cluster.ControlGroup && (o.Exclusion != nil || o.IsControlVoterExcluded)
 		if !isExcluded && (group.GetNewestReport().IsCurrent || group.hasAnsweringMajority()) && !group.hasOnlyWrongVoters() {
 			continue
 		}

@@ -21,6 +21,11 @@ func (o *Observation) addRecoveryProblems(list *problemList) {
 			"Save its buckets and keys with `kavrel cluster export`, and add it again as docs/operations.md says under A node is excluded. If the recovered nodes are lost, run `kavrel cluster recover --dry-run` here.")
 		return
 	}
+	if o.IsMapForked && !o.IsMapCurrent {
+		list.add(adminapi.SeverityCritical, "excluded",
+			"This node serves no client, because its control nodes are excluded by a recovery, or have another history of the cluster map.",
+			"Start the absent nodes. If this lasts, run `kavrel cluster recover --dry-run`.")
+	}
 	earlierNames, rivalNames := map[string]bool{}, map[string]bool{}
 	for _, report := range o.Reports {
 		for _, foreign := range report.ForeignNodes {

@@ -63,6 +63,10 @@ type Observation struct {
 	Errors map[cluster.NodeID]error
 	// Exclusion is nil unless a recovery has excluded the observing node.
 	Exclusion *control.Exclusion
+	// IsMapForked means that the observing node serves no client, because the control group is excluded or has another history.
+	IsMapForked bool
+	// IsControlVoterExcluded is set only for the plan of a recovery.
+	IsControlVoterExcluded bool
 }
 
 // FormatClusterID returns id as operators see it.

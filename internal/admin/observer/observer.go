@@ -143,7 +143,7 @@ func (s *Observer) ObserveWithRequests(ctx context.Context, timeout time.Duratio
 	}
 	roundCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	o := &health.Observation{Time: s.Clock.Now(), Exclusion: s.Control.GetExclusion()}
+	o := &health.Observation{Time: s.Clock.Now(), Exclusion: s.Control.GetExclusion(), IsMapForked: errors.Is(s.Control.CheckMap(), control.ErrForkedMap)}
 	var confirmation sync.WaitGroup
 	confirmation.Go(func() { o.Map, o.IsMapCurrent, _ = s.GetNewestMap(roundCtx) })
 	o.Reports, o.Errors = CallNodes(ctx, s, m, ListPresentNodes(m), LimitCalls(ctx, timeout, requestReport))

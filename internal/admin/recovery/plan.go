@@ -90,6 +90,7 @@ func (s *Service) planFromHead(ctx context.Context, request *adminapi.RecoverReq
 	}
 	o := &health.Observation{
 		Time: s.config.Clock.Now(), Map: control.AddAnsweringNodes(kept.Map, discarded, survey.HasAnswered), Exclusion: s.config.Control.GetExclusion(),
+		IsControlVoterExcluded: survey.HasExcludedNode(kept.Map.Control.ListHosts()),
 	}
 	o.Reports, o.Errors = observer.CallNodes(ctx, s.observer, o.Map, observer.ListPresentNodes(o.Map),
 		observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {
