@@ -76,3 +76,9 @@ func TestImportRestoresARevokedKeyOnlyIfItIsNamed(t *testing.T) {
 	c.runCommand("cluster import --yes --restore-keys " + id + " " + exportPath)
 	require.Contains(t, c.runCommand("key list"), id)
 }
+
+func TestPurgeRefusesABucketThatIsNotOrphaned(t *testing.T) {
+	c := startTestCluster(t, 1)
+	require.JSONEq(t, "[]", c.runCommand("bucket list-orphaned --json"))
+	c.requireFailure("bucket purge-orphaned --yes 1", "no orphaned bucket has the ID")
+}

@@ -14,6 +14,8 @@ import (
 type bucketCommands struct {
 	Create            bucketCreateCommand      `cmd:"" help:"Create a bucket."`
 	List              bucketListCommand        `cmd:"" help:"List the buckets with their usage and public access."`
+	ListOrphaned      listOrphanedCommand      `cmd:"" help:"List the buckets that a recovery lost, whose objects still use space."`
+	PurgeOrphaned     purgeOrphanedCommand     `cmd:"" help:"Delete the objects of such a bucket."`
 	SaveAttributes    saveAttributesCommand    `cmd:"" help:"Write a bucket's ACLs, policy, object tags and locks to a file."`
 	ListSavedKeys     listSavedKeysCommand     `cmd:"" help:"Write the keys in such a file for rclone, which then restores only those."`
 	RestoreAttributes restoreAttributesCommand `cmd:"" help:"Apply such a file to a restored bucket."`

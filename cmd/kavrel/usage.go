@@ -37,7 +37,7 @@ func printUsage(t *terminal, s *adminapi.Summary) {
 		t.printLine("Deleted  %s of the data is deleted but not yet freed, or in unfinished uploads", markPartial(formatBytes(usage.UnreleasedBytes), usage.IsPartial))
 	}
 	if usage := s.Usage; usage != nil && usage.OrphanedObjectCount > 0 {
-		t.printLine("Orphaned %s of the data is in %s further objects, whose buckets a recovery lost; `kavrel cluster import` restores exported ones",
+		t.printLine("Orphaned %s of the data is in %s further objects, whose buckets a recovery lost; see `kavrel bucket list-orphaned --help`",
 			markPartial(formatBytes(usage.OrphanedBytes), usage.IsPartial), formatCount(usage.OrphanedObjectCount))
 	}
 	if space := s.Space; space.CapacityBytes > 0 {

@@ -71,6 +71,8 @@ func (s *Server) buildRoutes() http.Handler {
 	addRoute(r, adminapi.DiscardUnprovenLog, s.DiscardUnprovenLog, kindChange)
 	addRoute(r, adminapi.CreateBucket, s.CreateBucket, kindChange)
 	addRoute(r, adminapi.ListBuckets, s.ListBuckets, kindRead)
+	addRoute(r, adminapi.ListOrphanedBuckets, s.ListOrphanedBuckets, kindRead)
+	addRoute(r, adminapi.PurgeBucket, s.PurgeBucket, kindLongChange)
 	addRoute(r, adminapi.CreateKey, s.CreateKey, kindChange)
 	addRoute(r, adminapi.ListKeys, s.ListKeys, kindRead)
 	addRoute(r, adminapi.RevokeKey, s.RevokeKey, kindChange)

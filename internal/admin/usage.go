@@ -91,7 +91,10 @@ func (s *Server) describeUsage(ctx context.Context, o *health.Observation) ([]ad
 		return described
 	})
 	bySize := slices.SortedStableFunc(slices.Values(buckets), func(a, b adminapi.Bucket) int { return cmp.Compare(b.Usage.Bytes, a.Usage.Bytes) })
-	orphaned := s.sumOrphanedUsage(o, totals)
+	var orphaned shard.Usage
+	for _, usage := range s.selectOrphanedUsage(o, totals) {
+		orphaned = orphaned.Add(usage)
+	}
 	return buckets, &adminapi.UsageSummary{
 		BucketCount: len(buckets), LargestBuckets: append([]adminapi.Bucket{}, bySize[:min(len(bySize), largestBucketCount)]...),
 		UnreleasedBytes: totals.UnreleasedBytes, IsPartial: isPartial,
@@ -99,11 +102,11 @@ func (s *Server) describeUsage(ctx context.Context, o *health.Observation) ([]ad
 	}
 }
 
-// sumOrphanedUsage sums the buckets of totals that the map had neither before nor after their collection.
-func (s *Server) sumOrphanedUsage(o *health.Observation, totals usageTotals) (sum shard.Usage) {
+// selectOrphanedUsage returns the buckets of totals that the map had neither before nor after their collection.
+func (s *Server) selectOrphanedUsage(o *health.Observation, totals usageTotals) map[cluster.BucketID]shard.Usage {
 	// Only a recovery removes a bucket that is not empty.
 	if !o.IsMapCurrent || !control.IsRecovered(o.Map) {
-		return sum
+		return nil
 	}
 	orphaned := maps.Clone(totals.Buckets)
 	for _, m := range []*cluster.Map{o.Map, s.config.Control.GetMap()} {
@@ -111,10 +114,7 @@ func (s *Server) sumOrphanedUsage(o *health.Observation, totals usageTotals) (su
 			delete(orphaned, bucket.ID)
 		}
 	}
-	for _, usage := range orphaned {
-		sum = sum.Add(usage)
-	}
-	return sum
+	return orphaned
 }
 
 // countObjects implements recovery.Config.CountObjects.

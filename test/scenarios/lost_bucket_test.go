@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -14,8 +15,8 @@ import (
 )
 
 // recoverWithoutBucket wipes the only nodes whose map has a bucket with 80 objects, and returns an export of that map.
-// The shard has no majority during the original history, so only the control group diverges.
-func (f *fixture) recoverWithoutBucket() (export *adminapi.Backup) {
+// changes run before the export. The shard has no majority during the original history, so only the control group diverges.
+func (f *fixture) recoverWithoutBucket(changes ...func()) (export *adminapi.Backup) {
 	survivor, restored, absent := f.GetMachine(0), f.GetMachine(1), f.GetMachine(2)
 	absent.Kill()
 	restoreImage := restored.CaptureMemoryImage()
@@ -30,6 +31,9 @@ func (f *fixture) recoverWithoutBucket() (export *adminapi.Backup) {
 	f.startMachines(restored, absent)
 	time.Sleep(10 * time.Second)
 	f.writeHistory(restored, "restored", 0, 80)
+	for _, change := range changes {
+		change()
+	}
 	export = requireAdminCall(f.t, restored, adminapi.Export, adminapi.Empty{})
 	f.startMachines(survivor)
 	time.Sleep(10 * time.Second)
@@ -74,6 +78,38 @@ func TestObjectsOfALostBucketAreKeptUntilTheyAreImportedAndDeleted(t *testing.T)
 		for _, m := range f.ListMachines() {
 			f.waitUntil("the bodies are deleted", healTimeout, func() bool { return len(f.listBodies(m)) == 0 })
 		}
+	})
+}
+
+func TestPurgeFreesTheSpaceOfALostBucket(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		asked := f.GetMachine(0)
+		export := f.recoverWithoutBucket(func() {
+			f.newCall(http.MethodPut, "/restored?versioning", enabledVersioningDocument).requireAttempt(1, http.StatusOK)
+			// These versions and markers fill more than one page.
+			for index := range 80 {
+				f.newCall(http.MethodPut, "/restored/"+formatKey(index), "second").requireAttempt(1, http.StatusOK)
+				f.newCall(http.MethodDelete, "/restored/"+formatKey(index), "").requireAttempt(1, http.StatusNoContent)
+			}
+			f.newCall(http.MethodPut, "/restored?object-lock", defaultRetentionDocument).requireAttempt(1, http.StatusOK)
+			f.newCall(http.MethodPut, "/restored/locked", "locked").requireAttempt(1, http.StatusOK)
+		})
+		f.putObject(asked, "kept", objectSize)
+		_, err := simcluster.CallAdmin(t.Context(), asked, adminapi.PurgeBucket, &adminapi.PurgeRequest{ID: fmt.Sprintf("%x", uint64(f.GetMap().Buckets[bucketName].ID))})
+		require.ErrorContains(t, err, "is not orphaned")
+
+		orphaned := *requireAdminCall(t, asked, adminapi.ListOrphanedBuckets, adminapi.Empty{})
+		require.Len(t, orphaned, 1)
+		require.EqualValues(t, 161, orphaned[0].Usage.ObjectCount)
+		request := adminapi.PurgeRequest{ID: orphaned[0].ID}
+		require.Equal(t, &adminapi.PurgeResult{DeletedCount: 240, LockedCount: 1}, requireAdminCall(t, asked, adminapi.PurgeBucket, request))
+		require.Equal(t, &adminapi.PurgeResult{LockedCount: 1}, requireAdminCall(t, asked, adminapi.PurgeBucket, request))
+		for _, m := range f.ListMachines() {
+			f.waitUntil("only two bodies remain", healTimeout, func() bool { return len(f.listBodies(m)) == 2 })
+		}
+		f.requireObjects(asked)
+		requireAdminCall(t, asked, adminapi.Import, adminapi.ImportRequest{Backup: *export})
+		require.Equal(t, "locked", f.fetchText("/restored/locked"))
 	})
 }
 

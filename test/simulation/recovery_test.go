@@ -102,8 +102,13 @@ func (s *recoveryRun) runRound() {
 		// The round can begin while replicas move to the new node.
 		s.sleep(time.Second, time.Minute)
 	}
+	restored := choose(s.random, s.listHosts()...)
+	image := restored.CaptureImage()
 	choose(s.random, s.loseMajority, s.loseMajority, s.recoverIsolatedNode, s.restoreMajority)()
 	s.waitUntilSettled()
+	if s.random.IntN(2) == 0 {
+		s.restoreHost(restored, image)
+	}
 	cancel()
 	clients.Wait()
 	s.requireSuccess("check acknowledged changes", s.checkExpectations(s.listHosts()))
@@ -231,6 +236,7 @@ func (s *recoveryRun) recoverIsolatedNode() {
 	plan, err = runCommandOn(s.ctx, s.run, isolated.Machine, adminapi.Recover, adminapi.RecoverRequest{LostNodes: plan.LostNodes, ShouldRecreate: true})
 	s.requireSuccess("recover by mistake", err)
 	s.sleep(10*time.Millisecond, time.Minute)
+	reconnectTime := time.Now()
 	reconnect()
 	powerOnAbsent()
 	s.sleep(10*time.Millisecond, 2*time.Minute)
@@ -244,6 +250,7 @@ func (s *recoveryRun) recoverIsolatedNode() {
 	powerOnRecovered := s.powerOff(recovered...)
 	recovered = append(recovered, isolated)
 	async.Sleep(s.ctx, detectionDelay)
+	s.dropExpectations(func(e *expectation) bool { return e.time.After(reconnectTime) && slices.Contains(recovered, e.host) })
 	s.recoveryID = s.recoverCluster(excludeHosts(s.listHosts(), recovered...), recovered, false, func() {})
 	for _, h := range recovered {
 		h.WipeMetadata()
@@ -267,6 +274,15 @@ func (s *recoveryRun) restoreMajority() {
 	resume()
 	async.Sleep(s.ctx, detectionDelay)
 	s.recoveryID = s.recoverCluster(s.listHosts(), nil, s.random.IntN(2) == 0, func() {})
+}
+
+// restoreHost returns one machine to its image from before the recovery, which must not disturb the others.
+func (s *recoveryRun) restoreHost(h *host, image simcluster.Disks) {
+	s.cluster.Logf("round: %s returns to before the recovery", h)
+	s.setServingHosts(excludeHosts(s.listHosts(), h))
+	h.RestoreImage(choose(s.random, image, image.CopyFiles()))
+	s.rejoinExcludedHosts([]*host{h}, nil)
+	s.waitUntilSettled()
 }
 
 func (s *recoveryRun) partition(side []*host) (reconnect func()) {
@@ -374,14 +390,18 @@ func isClosed(channel <-chan struct{}) bool {
 func (s *recoveryRun) rejoinExcludedHosts(lost, absent []*host) {
 	async.Sleep(s.ctx, exclusionTimeout)
 	for _, h := range s.listHosts() {
+		// A removed node that lacks no recovery exits after each start.
+		ctx, cancel := context.WithTimeout(s.ctx, 4*restartInterval)
+		hasExited := slices.Contains(lost, h) && simcluster.WaitUntil(ctx, restartInterval/50, func() bool { return errors.Is(h.GetExitError(), control.ErrNodeRemoved) })
+		cancel()
 		n := h.GetNode()
 		switch isExcluded := n != nil && errors.Is(n.Control.CheckMap(), control.ErrExcluded); {
 		case isExcluded && !slices.Contains(lost, h) && !slices.Contains(absent, h):
 			s.fail("%s has answered the recovery, and is excluded", h)
-		case isExcluded || n == nil && slices.Contains(lost, h):
+		case isExcluded || hasExited:
 			s.cluster.Logf("wipe the metadata of %s", h)
 			h.WipeMetadata()
-		case slices.Contains(lost, h) && s.cluster.GetMap().IsGone(n.Endpoint.Node()):
+		case n != nil && s.cluster.GetMap().IsGone(n.Endpoint.Node()):
 			s.fail("%s is removed, and is not excluded after %s", h, exclusionTimeout)
 		}
 	}

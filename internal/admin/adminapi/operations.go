@@ -45,6 +45,9 @@ var (
 	ListUnprovenWrites = Operation[UnprovenRequest, UnprovenWrites]{PathPrefix + "unproven/writes"}
 	DiscardUnprovenLog = Operation[UnprovenLog, Empty]{PathPrefix + "unproven/discard"}
 
+	ListOrphanedBuckets = Operation[Empty, []OrphanedBucket]{PathPrefix + "bucket/list-orphaned"}
+	PurgeBucket         = Operation[PurgeRequest, PurgeResult]{PathPrefix + "bucket/purge-orphaned"}
+
 	CreateBucket   = Operation[Bucket, Bucket]{PathPrefix + "bucket/create"}
 	ListBuckets    = Operation[Empty, []Bucket]{PathPrefix + "bucket/list"}
 	CreateKey      = Operation[Key, Key]{PathPrefix + "key/create"}
