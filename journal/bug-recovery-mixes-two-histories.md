@@ -24,8 +24,8 @@ A diverged control group takes its map from its survivor's log, under a version 
 **Objects without a bucket.** A shard that did not stop has only one history left, and may have objects of a bucket that only the discarded map had.
 `status` counted them like any others. It now reports them as orphaned, and the import of an export with that bucket restores them.
 
-**Still open.** Without such an export they keep their space, as `TestKnownIssueRecoveryLeavesObjectsWithoutABucket` shows. They may be the only copies, so only an
-operator's command may delete them, and that would be a new feature. With an export, an import and ordinary deletions free the space
+**Their space.** They may be the only copies, so only an operator's command deletes them: `bucket purge-orphaned` (`TestPurgeFreesTheSpaceOfALostBucket`). It sends each shard ordinary deletions
+by version ID, so it needs no new log entry and respects object lock. A write-off would also have ignored locks and closed the shard's epochs. With an export, an import and ordinary deletions free the space
 (`TestObjectsOfALostBucketAreKeptUntilTheyAreImportedAndDeleted`). A shard cannot recreate the bucket, because it lacks the name and the prefix depth that route its keys. Importing the discarded
 map's buckets during the recovery was not built: it fails for a name that both histories used, and an interrupted recovery would have lost that map.
 
