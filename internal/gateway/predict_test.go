@@ -149,6 +149,8 @@ func TestRequestFollowsItsPositionToAnotherShard(t *testing.T) {
 				time.AfterFunc(time.Second, c.movePositions)
 				require.NoError(t, c.putObject(key, []byte("value")))
 				c.requireObject(key, []byte("value"))
+				// The last copy continues after the acknowledgement.
+				synctest.Wait()
 				require.Equal(t, 2*3, c.getCallCount(shardrpc.StoreBody.Name), "the receipts of shard 0 do not count in shard 1")
 			})
 		})
