@@ -27,7 +27,7 @@ Such a leader keeps its term if another voter is down, and its samples are as la
 | Read a clock for each write | A round trip on every PUT. |
 | **Compare with the time that the command brings** | Chosen. It is another node's, or the client's signature. Without one, or if it differs by over 2 s, the leader reads the voters again. |
 
-So only a write that enters at its own leader without an SDK's header signature pays a round trip, as every other write does to reach the leader.
+So only a write that enters at its own leader without a header signature pays a round trip, as every other write does to reach the leader.
 Expiry and bucket calls are rare, and always read again.
 
 ## A wrong first version
@@ -36,6 +36,9 @@ It took a shard's time from the five zones alone, which needs only four samples 
 three wrong clocks on nodes without a replica outvoted three correct voters. Each leader now samples its voters too, and followers no longer do.
 
 It also gave up on a peer whose last request had failed, and so reported a disagreement just after a partition had ended. A caller now waits for one new failure, or 250 ms.
+
+At first only a call with an invocation ID brought its signing time. `kavrel-bench` sends none, so a sixth of its PUTs read the clocks. At 500 PUT/s on tmpfs,
+the build with that had a p50 of 2.40 to 2.89 ms against 2.28 to 2.52 for the previous release, in four runs each.
 
 ## Cost and limits
 

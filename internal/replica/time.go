@@ -40,11 +40,9 @@ func (s *Service) waitForShardTime(ctx context.Context, group *multiraft.Group, 
 // waitForConfirmedTime is waitForShardTime for a command from the given gateway. If all clocks of this machine have stood
 // still, so have its samples. It therefore takes new ones unless the command has an equal time from another machine.
 func (s *Service) waitForConfirmedTime(ctx context.Context, group *multiraft.Group, gateway cluster.NodeID, command *object.Command) (cluster.TimeInterval, error) {
-	var witnessUnixMilli int64
-	if gateway != s.config.Endpoint.Node() {
-		witnessUnixMilli = command.UnixMilli
-	} else if command.Call.IsSignedByClient() {
-		witnessUnixMilli = command.Call.SignedUnixMilli
+	witnessUnixMilli := command.UnixMilli
+	if gateway == s.config.Endpoint.Node() {
+		witnessUnixMilli = command.GetClientUnixMilli()
 	}
 	now, err := s.waitForShardTime(ctx, group, time.Time{})
 	if errors.Is(err, multiraft.ErrNotLeader) || err == nil && now.Latest.Sub(time.UnixMilli(witnessUnixMilli)).Abs() <= maxWitnessDifference {

@@ -1,6 +1,8 @@
 package object
 
 import (
+	"time"
+
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -56,6 +58,8 @@ type Command struct {
 	Caller Caller `cbor:"53,keyasint,omitzero"`
 	// authorizer is not encoded, since only the gateway uses it.
 	authorizer Authorizer
+	// clientUnixMilli is not encoded, so only a leader on the gateway's node has it.
+	clientUnixMilli int64
 	// Call is nil unless the client identified its call.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 
@@ -89,6 +93,12 @@ type Command struct {
 	CountUsage     *CountUsage     `cbor:"70,keyasint,omitzero"`
 	DecideIntents  *DecideIntents  `cbor:"82,keyasint,omitzero"`
 }
+
+// SetClientTime records the time that the client's clock showed when it sent the request.
+func (c *Command) SetClientTime(sendTime time.Time) { c.clientUnixMilli = sendTime.UnixMilli() }
+
+// GetClientUnixMilli returns the argument of SetClientTime, or zero.
+func (c *Command) GetClientUnixMilli() int64 { return c.clientUnixMilli }
 
 // SetBucket makes the command carry the settings of bucket that a shard applies.
 func (c *Command) SetBucket(bucket *cluster.Bucket) {

@@ -144,6 +144,9 @@ func (r *request) prepareCommand(command *object.Command) {
 	command.Key, command.Call, command.Caller = r.key, r.newCall(), r.caller
 	command.PastRetentionUnixMilli = r.pastRetentionUnixMilli
 	command.SetAuthorizer(r)
+	if r.getHeader("Authorization") != "" {
+		command.SetClientTime(r.signedTime)
+	}
 }
 
 func (r *request) runCommand(command *object.Command) (*object.Result, error) {
