@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,27 +30,84 @@ func isRefusingRequests(ctx context.Context, t *testing.T, node *localcluster.No
 	return response.StatusCode == http.StatusServiceUnavailable
 }
 
+func fetchNodeStatus(ctx context.Context, node *localcluster.Node) (status adminapi.Status, err error) {
+	// The exit status is not zero while the cluster is unavailable.
+	output, _ := node.RunAdminCommand(ctx, "status", "--all-shards", "--json")
+	err = json.Unmarshal(output, &status)
+	return status, err
+}
+
+// holdUpgrade returns the control voters, and the only other node.
+func holdUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed) (voters []*localcluster.Node, outsider *localcluster.Node) {
+	_, err := bed.RunAdminCommand(ctx, "config", "set", "hold-upgrade", "true")
+	require.NoError(t, err)
+	status, err := fetchNodeStatus(ctx, bed.GetNode(0))
+	require.NoError(t, err)
+	for _, node := range bed.ListNodes() {
+		if slices.ContainsFunc(status.Control.Replicas, func(voter adminapi.ReplicaStatus) bool { return voter.Node == node.Name }) {
+			voters = append(voters, node)
+		} else {
+			outsider = node
+		}
+	}
+	return voters, outsider
+}
+
+func TestUpgradeContinuesAfterARecoveryByThePreviousRelease(t *testing.T) {
+	config := buildConfig(t, 4)
+	config.Binary = buildRelease(t, cluster.Version3)
+	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+		voters, outsider := holdUpgrade(ctx, t, bed)
+		survivor, lost := voters[0], voters[1:]
+		generator, err := newGenerator(ctx, bed, []string{outsider.GetEndpoint()}, 10)
+		require.NoError(t, err)
+		require.NoError(t, restartWithBinary(ctx, bed, outsider, binaryPath))
+		for _, node := range lost {
+			node.Kill()
+			node.Binary = binaryPath
+		}
+		require.NoError(t, waitUntil("the control group is recovered", func() (bool, error) {
+			var plan adminapi.RecoveryPlan
+			output, err := survivor.RunAdminCommand(ctx, "cluster", "recover", lost[0].Name, lost[1].Name, "--yes", "--json")
+			return err == nil && json.Unmarshal(output, &plan) == nil && len(plan.Groups) > 0, nil
+		}))
+		requireOneCluster := func() {
+			for _, node := range lost {
+				// A removed node can exit before it listens.
+				_ = node.Start(ctx)
+			}
+			for _, node := range lost {
+				require.NoError(t, waitUntil(node.Name+" refuses requests", func() (bool, error) { return isRefusingRequests(ctx, t, node, ""), nil }))
+				node.Kill()
+			}
+			_, err := outsider.RunAdminCommand(ctx, "key", "create")
+			require.NoError(t, err)
+			require.NoError(t, generator.ReadBack(ctx, readBackWorkers).Check())
+		}
+		requireOneCluster()
+
+		require.NoError(t, survivor.Stop())
+		survivor.Binary = binaryPath
+		require.NoError(t, survivor.Start(ctx))
+		require.NoError(t, survivor.WaitReady(ctx))
+		_, err = outsider.RunAdminCommand(ctx, "config", "set", "hold-upgrade", "false")
+		require.NoError(t, err)
+		require.NoError(t, waitUntil("the version rises", func() (bool, error) {
+			status, err := fetchNodeStatus(ctx, outsider)
+			return err == nil && status.ClusterVersion == cluster.Version4, nil
+		}))
+		requireOneCluster()
+		return nil
+	}))
+}
+
 func TestRecoveryOfTheControlGroupEndsAHeldUpgrade(t *testing.T) {
 	config := buildConfig(t, 4)
 	config.Binary = buildRelease(t, cluster.Version3)
 	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
-		_, err := bed.RunAdminCommand(ctx, "config", "set", "hold-upgrade", "true")
-		require.NoError(t, err)
-		var status adminapi.Status
-		readStatus := func(node *localcluster.Node) error {
-			// The exit status is not zero while the cluster is unavailable.
-			output, _ := node.RunAdminCommand(ctx, "status", "--all-shards", "--json")
-			return json.Unmarshal(output, &status)
-		}
-		require.NoError(t, readStatus(bed.GetNode(0)))
-		var lost, running []*localcluster.Node
-		for _, node := range bed.ListNodes() {
-			if slices.ContainsFunc(status.Control.Replicas[:2], func(voter adminapi.ReplicaStatus) bool { return voter.Node == node.Name }) {
-				lost = append(lost, node)
-			} else {
-				running = append(running, node)
-			}
-		}
+		voters, outsider := holdUpgrade(ctx, t, bed)
+		lost, running := voters[:2], []*localcluster.Node{voters[2], outsider}
+		slices.SortFunc(running, func(a, b *localcluster.Node) int { return cmp.Compare(a.Name, b.Name) })
 		generator, err := newGenerator(ctx, bed, []string{running[0].GetEndpoint()}, 10)
 		require.NoError(t, err)
 		require.NoError(t, restartWithBinary(ctx, bed, running[0], binaryPath))
@@ -75,12 +133,14 @@ func TestRecoveryOfTheControlGroupEndsAHeldUpgrade(t *testing.T) {
 		running[1].Binary = binaryPath
 		require.NoError(t, running[1].Start(ctx))
 		require.NoError(t, waitUntil("both nodes answer", func() (bool, error) {
-			return readStatus(running[0]) == nil && status.AnsweringNodeCount == len(running), nil
+			status, err := fetchNodeStatus(ctx, running[0])
+			return err == nil && status.AnsweringNodeCount == len(running), nil
 		}))
 		plan, err := recoverCluster()
 		require.NoError(t, err)
 		require.True(t, plan.IsUpgrade)
-		require.NoError(t, readStatus(running[1]))
+		status, err := fetchNodeStatus(ctx, running[1])
+		require.NoError(t, err)
 		require.EqualValues(t, cluster.Version4, status.ClusterVersion)
 		require.False(t, isRefusingRequests(ctx, t, running[1], plan.RecoveryID))
 

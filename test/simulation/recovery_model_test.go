@@ -22,6 +22,8 @@ type expectation struct {
 	status  int
 	// body is empty if any is accepted.
 	body string
+	// mayLackBucket also accepts status 404.
+	mayLackBucket bool
 	// host acknowledged the change at time.
 	host *host
 	time time.Time
@@ -140,7 +142,11 @@ func (m *recoveryModel) changeMap(ctx context.Context) {
 func (m *recoveryModel) checkExpectations(hosts []*host) (err error) {
 	for index, subject := range slices.Sorted(maps.Keys(m.expectations)) {
 		e, h := m.expectations[subject], hosts[index%len(hosts)]
-		if response := m.send(h, e.request); response.Status != e.status || e.body != "" && e.body != string(response.Body) {
+		response := m.send(h, e.request)
+		if e.mayLackBucket && response.Status == http.StatusNotFound {
+			continue
+		}
+		if response.Status != e.status || e.body != "" && e.body != string(response.Body) {
 			err = errors.Join(err, fmt.Errorf("%s, which %s acknowledged at %s, has status %d on %s, expected %d: %.200q",
 				subject, e.host, e.time.Format(time.TimeOnly), response.Status, h, e.status, response.Body))
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,6 +64,8 @@ type recoveryRun struct {
 	random *rand.Rand
 	// recoveryID is that of the last recovery that the operator keeps.
 	recoveryID string
+	// historyNodes are for a plan that requires --keep-history-of.
+	historyNodes []string
 }
 
 func (r *run) executeRecoveries() {
@@ -104,7 +107,7 @@ func (s *recoveryRun) runRound() {
 	}
 	restored := choose(s.random, s.listHosts()...)
 	image := restored.CaptureImage()
-	choose(s.random, s.loseMajority, s.loseMajority, s.recoverIsolatedNode, s.restoreMajority)()
+	choose(s.random, s.loseMajority, s.loseMajority, s.loseMajority, s.recoverIsolatedNode, s.restoreMajority, s.forkHistory)()
 	s.waitUntilSettled()
 	if s.random.IntN(2) == 0 {
 		s.restoreHost(restored, image)
@@ -276,6 +279,39 @@ func (s *recoveryRun) restoreMajority() {
 	s.recoveryID = s.recoverCluster(s.listHosts(), nil, s.random.IntN(2) == 0, func() {})
 }
 
+// forkHistory returns two voters of a group to memory images, and runs them alone for a time.
+func (s *recoveryRun) forkHistory() {
+	restored := s.drawVoters()[:2]
+	others := excludeHosts(s.listHosts(), restored...)
+	s.cluster.Logf("round: %v return to memory images", restored)
+	imageTime, resume := s.suspendObjectWrites()
+	restoreImages := []func(){restored[0].CaptureMemoryImage(), restored[1].CaptureMemoryImage()}
+	resume()
+	checkpointTime, resume := s.suspendObjectWrites()
+	powerOnOthers, powerOnRestored := s.powerOff(others...), s.powerOff(restored...)
+	s.dropExpectations(func(e *expectation) bool { return e.time.After(checkpointTime) })
+	for _, restoreImage := range restoreImages {
+		restoreImage()
+	}
+	powerOnRestored()
+	resume()
+	s.sleep(time.Second, time.Minute)
+	powerOnOthers()
+	async.Sleep(s.ctx, exclusionTimeout)
+	s.historyNodes = []string{restored[0].Name, restored[1].Name}
+	// Shards can stop once the nodes share a map.
+	for range 2 {
+		s.recoveryID = s.recoverCluster(s.listHosts(), nil, false, func() {})
+		async.Sleep(s.ctx, exclusionTimeout)
+	}
+	s.historyNodes = nil
+	// Either history may be discarded, except for its restrictions.
+	s.dropExpectations(func(e *expectation) bool {
+		e.mayLackBucket = e.mayLackBucket || e.time.After(imageTime) && e.status == http.StatusForbidden
+		return e.time.After(imageTime) && e.status == http.StatusOK
+	})
+}
+
 // restoreHost returns one machine to its image from before the recovery, which must not disturb the others.
 func (s *recoveryRun) restoreHost(h *host, image simcluster.Disks) {
 	s.cluster.Logf("round: %s returns to before the recovery", h)
@@ -328,6 +364,9 @@ func (s *recoveryRun) recoverCluster(hosts, lost []*host, hasFaults bool, powerO
 	err := errors.New("every plan had a group")
 	for deadline := time.Now().Add(healTimeout); time.Now().Before(deadline) && s.ctx.Err() == nil; s.sleep(10*time.Millisecond, 5*time.Second) {
 		isQuiet, asked := isClosed(faultsEnded), choose(s.random, hosts...).Machine
+		if asked.GetNode() == nil {
+			continue
+		}
 		var plan *adminapi.RecoveryPlan
 		if plan, err = s.callRecover(asked, time.Minute, adminapi.RecoverRequest{IsDryRun: true}); err != nil {
 			continue
@@ -373,6 +412,10 @@ func (s *recoveryRun) callRecover(machine *simcluster.Machine, timeout time.Dura
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	plan, err := simcluster.CallAdmin(ctx, machine, adminapi.Recover, &request)
+	if err != nil && strings.Contains(err.Error(), "--keep-history-of") && s.historyNodes != nil {
+		request.HistoryNodes = s.historyNodes
+		plan, err = simcluster.CallAdmin(ctx, machine, adminapi.Recover, &request)
+	}
 	s.cluster.Logf("recover %+v on %s: %+v, error %v", request, machine, plan, err)
 	return plan, err
 }

@@ -61,6 +61,9 @@ func listDifferences(m, discarded *cluster.Map, describeObjects func(cluster.Buc
 		case !bytes.Equal(encodeBucketSettings(*own), encodeBucketSettings(*bucket)):
 			add("Bucket %q has other settings.", name)
 		}
+		if own := m.Buckets[name]; own != nil && own.ID == bucket.ID && bucket.HasPublicObjects && !own.HasPublicObjects {
+			add("The objects of bucket %q with the ACL public-read are private, until any of its objects gets that ACL.", name)
+		}
 	}
 	for id, key := range discarded.AccessKeys {
 		switch own := m.AccessKeys[id]; {
