@@ -31,5 +31,5 @@ is still missed. A row for each PUT would cost a second commit. The time that a 
 
 ## Tests
 
-`shard.TestMultipartVersionKeepsItsDateOverALaterWrite`, `TestMultipartVersionGetsTheFirstSecondThatNoOtherVersionHad`,
+`shard.TestMultipartVersionKeepsItsDateOverALaterWrite`, `TestMultipartVersionIsIdentifiedByNoDateOfAnotherVersion`,
 `TestSlowPutIsDatedAtItsStartButAfterEveryEarlierVersion`, `scenarios.TestSlowPutIsDatedAtItsStart`.

@@ -59,7 +59,8 @@ func TestSlowPutOfVersion3IsDatedAfterEveryEarlierVersion(t *testing.T) {
 	}
 }
 
-func TestMultipartVersionOfVersion3GetsTheFirstSecondThatNoOtherVersionHad(t *testing.T) {
+// Version 3 takes the first unused second. Version 4 stays within a second of the initiation, and marks a used one as weak.
+func TestMultipartVersionIsIdentifiedByNoDateOfAnotherVersion(t *testing.T) {
 	for steps, expectedOffset := range map[string]int64{
 		"create put":                                1,
 		"create put delete":                         1,
@@ -77,24 +78,39 @@ func TestMultipartVersionOfVersion3GetsTheFirstSecondThatNoOtherVersionHad(t *te
 			f.version = cluster.Version3
 			f.setVersioning(versioning)
 			expected := f.now.Unix() + expectedOffset
-			var ids []object.UploadID
-			for step := range strings.FieldsSeq(steps) {
-				switch step {
-				case "create":
-					ids = append(ids, f.createUpload("video"))
-				case "complete":
-					f.completeAfterDelay("video", ids[0])
-				case "put":
-					f.put("video", 10)
-				case "delete":
-					f.delete("video", 0)
-				case "sleep":
-					f.now = f.now.Add(time.Second)
-				}
+			version, _, _ := f.runUploadSteps(steps)
+			require.Equal(t, expected, version.ModifiedUnixMilli/1000, steps)
+
+			f = newFixture(t)
+			f.setVersioning(versioning)
+			version, startTime, earlierVersions := f.runUploadSteps(steps)
+			require.WithinRange(t, time.UnixMilli(version.ModifiedUnixMilli), startTime, startTime.Add(time.Second), steps)
+			for _, earlier := range earlierVersions {
+				require.False(t, version.IsIdentifiedByDate(earlier.ModifiedUnixMilli/1000), steps)
 			}
-			require.Equal(t, expected, f.completeAfterDelay("video", ids[len(ids)-1]).ModifiedUnixMilli/1000, steps)
 		}
 	}
+}
+
+// runUploadSteps runs the steps on one key, and then completes the upload that was created last, at startTime.
+func (f *fixture) runUploadSteps(steps string) (version *object.Version, startTime time.Time, earlierVersions []*object.Version) {
+	var ids []object.UploadID
+	for step := range strings.FieldsSeq(steps) {
+		switch step {
+		case "create":
+			ids, startTime = append(ids, f.createUpload("video")), f.now
+		case "complete":
+			earlierVersions = append(earlierVersions, f.completeAfterDelay("video", ids[0]))
+		case "put":
+			f.put("video", 10)
+			earlierVersions = append(earlierVersions, f.get("video", 0).Version)
+		case "delete":
+			f.delete("video", 0)
+		case "sleep":
+			f.now = f.now.Add(time.Second)
+		}
+	}
+	return f.completeAfterDelay("video", ids[len(ids)-1]), startTime, earlierVersions
 }
 
 func TestRetentionAndExpiryCountFromTheCompletion(t *testing.T) {

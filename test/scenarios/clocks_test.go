@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -169,6 +170,65 @@ func TestOneWrongClockDoesNotDateANewVersion(t *testing.T) {
 		f.startLifecycleScan(leader)
 		f.requireCurrentTimestamps(leader, "two-samples")
 	})
+}
+
+// A leader reads the voters again for a write from a gateway with another time. The first answer may be the wrong clock's.
+func TestClockThatIsUnderAMinuteAheadPostdatesNothingWhileAllVotersAnswer(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.enableDefaultRetention(f.GetMachine(0))
+		for _, fast := range f.ListMachines() {
+			setClockOffsets(50*time.Second, fast)
+			for index := range 10 {
+				f.requireCurrentTimestamps(fast, fmt.Sprint(fast.Name, index))
+			}
+			setClockOffsets(0, fast)
+		}
+	})
+}
+
+// With a voter down, two clocks that differ by under a minute both count. Periods start by the later and end by the earlier.
+func TestTwoClocksThatNearlyAgreeShortenNoPeriod(t *testing.T) {
+	const difference = 50 * time.Second
+	for name, test := range map[string]func(f *fixture, leader, wrong *machine){
+		"date": func(f *fixture, leader, wrong *machine) {
+			f.enableDefaultRetention(leader)
+			setClockOffsets(-difference, wrong)
+			f.requireCurrentTimestamps(leader, "key")
+		},
+		"retention": func(f *fixture, leader, wrong *machine) {
+			f.enableDefaultRetention(leader)
+			version := f.putVersion(leader, "key")
+			setClockOffsets(30*day-difference+5*time.Second, f.ListMachines()...)
+			setClockOffsets(30*day+5*time.Second, wrong)
+			f.requireStatus(http.StatusForbidden, leader, http.MethodDelete, version, nil)
+			time.Sleep(difference)
+			f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, version, nil)
+		},
+		"expiry": func(f *fixture, leader, wrong *machine) {
+			f.configureBucket(leader, "lifecycle", expiryDocument)
+			f.putObject(leader, "key", objectSize)
+			offset := time.Until(time.Now().Add(31*day).Truncate(day)) - difference + 5*time.Second
+			setClockOffsets(offset, f.ListMachines()...)
+			wrong.SetClockOffset(offset + difference)
+			f.startLifecycleScan(leader)
+			f.requireObject(leader, "key")
+			time.Sleep(difference)
+			f.startLifecycleScan(leader)
+			f.requireStatus(http.StatusNotFound, leader, http.MethodGet, "key", nil)
+		},
+	} {
+		for _, isLeaderWrong := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " isLeaderWrong=", isLeaderWrong), func(t *testing.T) {
+				runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+					leader, wrong, absent := f.getShardMachines()
+					if absent.Kill(); isLeaderWrong {
+						wrong = leader
+					}
+					test(f, leader, wrong)
+				})
+			})
+		}
+	}
 }
 
 func TestStatusNamesTheNodeWithASkewedClock(t *testing.T) {

@@ -7,6 +7,9 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
+// maxPartialWidth is the widest interval that a quorum of voters decides while another voter may still answer.
+const maxPartialWidth = time.Second
+
 // vote says that a voter, or some clock of a domain, has reached one time, and that some clock of it has not passed another.
 // Both are true of the true time unless the domain has a wrong clock.
 type vote struct {
@@ -18,8 +21,8 @@ type vote struct {
 
 type tally struct {
 	interval cluster.TimeInterval
-	// hasQuorum means that the clocks that count include one that is right, and isPartial that they are a minority
-	// of those that may answer.
+	// hasQuorum means that the clocks that count include one that is right, and isPartial that others which may answer
+	// could correct the interval.
 	hasQuorum, isPartial bool
 }
 
@@ -27,16 +30,18 @@ func (t tally) isDecided() bool { return t.hasQuorum && !t.isPartial && !t.inter
 
 // countVoters combines localTime, the wall clock of the node self, with the voters' samples as of the monotonic time now.
 func countVoters(membership cluster.Membership, self cluster.NodeID, peers map[cluster.NodeID]*peerState, since, localTime, now time.Time) (result tally) {
-	votes := make([]vote, 0, 8)
+	votes, isVoterAwaited := make([]vote, 0, 8), false
 	for _, voters := range [...][]cluster.ReplicaID{membership.Voters, membership.OutgoingVoters} {
 		for _, voter := range voters {
 			if state := peers[voter.Node()]; voter.Node() == self {
 				votes = append(votes, vote{voter: voter, reached: localTime, notPassed: localTime})
-			} else if state != nil {
-				if state.wasCounted.Store(true); state.sample.isUsable(since, localTime, now) {
-					lower, upper := state.sample.getBounds(localTime, now)
-					votes = append(votes, vote{voter: voter, reached: lower, notPassed: upper})
-				}
+			} else if state == nil {
+				isVoterAwaited = true
+			} else if state.wasCounted.Store(true); state.sample.isUsable(since, localTime, now) {
+				lower, upper := state.sample.getBounds(localTime, now)
+				votes = append(votes, vote{voter: voter, reached: lower, notPassed: upper})
+			} else if !state.isSilent(now) {
+				isVoterAwaited = true
 			}
 		}
 	}
@@ -47,6 +52,7 @@ func countVoters(membership cluster.Membership, self cluster.NodeID, peers map[c
 		}
 		return membership.HasQuorum(voters)
 	})
+	result.isPartial = isVoterAwaited && result.interval.Latest.Sub(result.interval.Earliest) > maxPartialWidth
 	return result
 }
 
