@@ -114,6 +114,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A late attempt of an acknowledged CreateBucket recreated the bucket](bug-unrecorded-retry-recreates-a-bucket.md)
 - [CreateBucket behind a proxy got 503 during a control election](bug-create-bucket-fails-during-election.md)
 - [A new call can be taken for a retry](bug-new-call-is-taken-for-a-retry.md)
+- [The rule for shared IDs refused ordinary programs](bug-shared-ids-refuse-ordinary-programs.md)
 - [A new call was taken for a late attempt](bug-new-call-is-taken-for-a-late-attempt.md)
 - [One fast node clock made a new call look like a late attempt](bug-fast-clock-hides-a-new-call.md)
 - [A predicted epoch and a lost response gave 503](bug-predicted-epoch-fails-request.md)
@@ -259,6 +260,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A cut-off node answered bucket calls from its stale map](bug-isolated-node-answers-bucket-calls.md)
 - [`NewerNoncurrentVersions` could expire a version that must be kept](bug-kept-noncurrent-version-expires.md)
 - [An interrupted expiry waited for the next hourly scan](bug-lost-expiry-waits-an-hour.md)
+- [The first clock to answer postdated versions](bug-first-clock-to-answer-postdates.md)
 - [A jump of both clocks of a leader postdated versions](bug-monotonic-jump-postdates-versions.md)
 - [A follower whose clocks stood still backdated versions](bug-paused-follower-backdates-versions.md)
 - [A voter that returned with a slow clock stopped all writes](bug-slow-peer-discards-clock-sample.md)

@@ -16,7 +16,7 @@ From each SDK's source. Only botocore, the SDK for Go and the C++ SDK were also 
 | SDK | Generator | Repeats after a fork |
 |---|---|---|
 | botocore, AWS CLI | `uuid.uuid4()` | no |
-| Go 2 | `crypto/rand` | no |
+| Go 2, rclone | `crypto/rand` | no |
 | JavaScript 3 | UUID `v4()` | no |
 | .NET | `Guid.NewGuid()` | no |
 | Ruby 3 | `SecureRandom.uuid` | no |
@@ -63,7 +63,7 @@ Writing the version 3 case gave two more wrong guesses:
   So a first attempt keeps its number, and a second record, under the key that version 3 has for proxies, stops its copies. Behind a proxy that sets an ID, version 3's own rule still decides on a later first attempt.
 - **Each match prolonged the record.** After one retry, a periodic job of forked workers would be refused for ever. A refused request now marks the record in its generation.
 
-Not recording a refused request at all would be safe too, since it then equals a lost one, and would let the next first attempt start a new call. That was not built.
+Not recording a refused request at all would be safe too, since it then equals a lost one, and would let the next first attempt start a new call. It was [built later](bug-shared-ids-refuse-ordinary-programs.md), with other changes to this rule.
 
 ## What stays
 

@@ -69,7 +69,7 @@ func (c *command) computeDeltaOnce(batch *pebble.Batch, m *cluster.Map) (change 
 	// The client's time keeps one wrong clock of a leader from moving the fence.
 	earliestUnixMilli, latestUnixMilli := min(c.UnixMilli, c.Call.SignedUnixMilli), max(c.UnixMilli, c.Call.SignedUnixMilli)
 	_, err = metastore.GetRow(batch, makeCallWindowKey(), &state)
-	keys, row, replaced := object.FindCallRecord(c.Call, func(key object.CallKey, row *callRow) (isFound bool) {
+	keys, row, replaced := object.FindCallRecord(c.Call, earliestUnixMilli, func(key object.CallKey, row *callRow) (isFound bool) {
 		if err == nil {
 			isFound, err = state.getCall(batch, key, row)
 		}

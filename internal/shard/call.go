@@ -23,7 +23,7 @@ func (t *transaction) executeCall() *object.Result {
 	if call == nil || t.state.Version < cluster.Version2 {
 		return t.execute()
 	}
-	keys, row, replaced := object.FindCallRecord(call, t.getCall)
+	keys, row, replaced := object.FindCallRecord(call, t.getReachedUnixMilli(), t.getCall)
 	isRetry := row != nil
 	result := &object.Result{}
 	switch {
@@ -38,26 +38,23 @@ func (t *transaction) executeCall() *object.Result {
 	case command.RenewCall == nil:
 		result = t.execute()
 	}
+	// A request that the gateway will refuse counts as lost. Its record would refuse the next call too.
+	isAmbiguous := isRetry && call.Kind != object.AttemptOfUniqueCall && !result.IsEquivalent
 	if command.RenewCall != nil {
 		for _, key := range call.ListKeys() {
 			result.CallExpiryGeneration = t.renewCall(key)
 		}
-	} else if isFinal(result) {
+	} else if isFinal(result) && !isAmbiguous {
 		if !isRetry {
 			row = object.NewCallRecord(call, *result)
 			// A retry of the replaced call will match this record too.
-			if replaced == nil || replaced.OutcomeDigest != [16]byte{} && isSameAnswer(&replaced.Result, result) {
+			if replaced == nil || replaced.OutcomeDigest != [16]byte{} && t.isSameAnswer(&replaced.Result, result) {
 				row.OutcomeDigest = t.computeOutcomeDigest(result)
 			}
 		}
 		row.AddAttempt(call, &t.state.Calls, command.UnixMilli)
-		generation := t.state.Calls.Generation
-		// A refused request does not prolong the record, or a series of equal calls could be refused without end.
-		if isRetry && call.Kind != object.AttemptOfUniqueCall && !result.IsEquivalent && !t.getCallIn(generation, call.Key, &callRow{}) {
-			generation--
-		}
 		for _, key := range keys {
-			t.setCall(generation, key, row)
+			t.setCall(t.state.Calls.Generation, key, row)
 		}
 	}
 	return result

@@ -94,8 +94,12 @@ func TestRepeatedProposalOfAnAttemptIsNoNewCall(t *testing.T) {
 
 // applySharedAttempt returns what the client of a PUT with a shared ID is told.
 func (f *fixture) applySharedAttempt(kind object.AttemptKind) *object.Result {
+	return f.applySharedAttemptAt(kind, f.now)
+}
+
+func (f *fixture) applySharedAttemptAt(kind object.AttemptKind, signedTime time.Time) *object.Result {
 	command := f.newPut("key")
-	command.Put.ETag, command.Call = "A", &object.Call{Key: object.CallKey{ID: [16]byte{1}, Content: 1}, SignedUnixMilli: f.now.UnixMilli()}
+	command.Put.ETag, command.Call = "A", &object.Call{Key: object.CallKey{ID: [16]byte{1}, Content: 1}, SignedUnixMilli: signedTime.UnixMilli()}
 	command.Call.MarkSharedID(kind, f.version, [16]byte{2})
 	return command.Call.CheckResult(f.apply(command))
 }
@@ -112,6 +116,31 @@ func TestRefusedCallsWithASharedIDDoNotProlongItsRecord(t *testing.T) {
 	}
 	require.Greater(t, f.now.Sub(startTime), 30*time.Minute)
 	f.requireCorrectDigest()
+}
+
+// Each of these calls is equal to the recorded one, so each would prolong the record without renewing the object's date.
+func TestPeriodicCallsWithASharedIDTakeEffectAgainAfterARetry(t *testing.T) {
+	f := newFixture(t)
+	require.Nil(t, f.applySharedAttempt(object.OtherAttemptWithSharedID).Error)
+	for range 30 {
+		f.advanceMinutes(1, 0)
+		require.True(t, f.applySharedAttempt(object.FirstAttemptWithSharedID).IsEquivalent)
+	}
+	answeredTime := f.now
+	f.advanceMinutes(1, 0)
+	require.True(t, f.applySharedAttemptAt(object.FirstAttemptWithSharedID, answeredTime).IsEquivalent, "a copy of an answered request")
+	require.False(t, f.applySharedAttempt(object.FirstAttemptWithSharedID).IsRepeated)
+	require.Equal(t, f.now.UnixMilli(), f.get("key", 0).Version.ModifiedUnixMilli)
+}
+
+func TestRefusedRetryWithASharedIDDoesNotRefuseTheNextCall(t *testing.T) {
+	f := newFixture(t)
+	require.Nil(t, f.applySharedAttempt(object.FirstAttemptWithSharedID).Error)
+	f.put("key")
+	require.Equal(t, object.ErrAmbiguousCall, f.applySharedAttempt(object.OtherAttemptWithSharedID).Error)
+	f.now = f.now.Add(time.Second)
+	require.Nil(t, f.applySharedAttempt(object.FirstAttemptWithSharedID).Error)
+	require.Equal(t, "A", f.get("key", 0).Version.ETag)
 }
 
 func TestGatewayOfVersion3StillRecognizesANewCallAfterOneOfThisRelease(t *testing.T) {

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/chunk"
@@ -17,6 +18,8 @@ type outcome struct {
 	Versioning cluster.Versioning `cbor:"2,keyasint,omitempty"`
 	// Rows identifies the state of each version, upload and part that the command concerns.
 	Rows []uint64 `cbor:"3,keyasint,omitempty"`
+	// Written replaces Rows for a successful Put. It is the current version without its ID and dates.
+	Written *object.Version `cbor:"10,keyasint,omitzero"`
 	// The remaining fields are what the gateway has derived from a read, such as that of a copy's source.
 	FailureCode     string                `cbor:"4,keyasint,omitempty"`
 	ETag            string                `cbor:"5,keyasint,omitempty"`
@@ -58,9 +61,13 @@ func (t *transaction) describeOutcome(o *outcome, result *object.Result) (isRepe
 	}
 	switch {
 	case command.Put != nil:
-		o.addVersion(t.findCurrent(t.name))
+		if current := t.findCurrent(t.name); isRefused || current == nil {
+			o.addVersion(current)
+		} else {
+			o.setWritten(current.Version)
+		}
 		o.ETag, o.Checksum, o.Attributes = command.Put.ETag, command.Put.Checksum, command.Put.Attributes
-		return canRepeatWrite(&command.Put.Conditions)
+		return canRepeatWrite(&command.Put.Conditions) || t.isVersionedDirectoryPut()
 	case command.ReplaceMetadata != nil:
 		o.addVersion(t.findCurrent(t.name))
 		o.Attributes = command.ReplaceMetadata.Attributes
@@ -93,16 +100,32 @@ func (t *transaction) describeOutcome(o *outcome, result *object.Result) (isRepe
 	return false
 }
 
-// isSameAnswer reports whether two repeatable results of equal calls differ only in their dates.
-func isSameAnswer(first, second *object.Result) bool {
+// isVersionedDirectoryPut reports whether the command adds a version of a directory marker without a condition. Equal calls
+// may share that version: it has no data, and forked workers of a file system library all write it at once.
+func (t *transaction) isVersionedDirectoryPut() bool {
+	put := t.command.Put
+	return put != nil && t.bucket.Versioning == cluster.VersioningEnabled && strings.HasSuffix(t.name.key, "/") &&
+		put.Content.Attempt == 0 && len(put.Content.Chunks) == 0 && put.Conditions.IfMatch == "" && put.Conditions.IfNoneMatch == ""
+}
+
+// isSameAnswer reports whether two repeatable results of equal calls differ only in their dates, or a directory marker's version.
+func (t *transaction) isSameAnswer(first, second *object.Result) bool {
 	undated := *second
-	undated.ModifiedUnixMilli = first.ModifiedUnixMilli
+	if undated.ModifiedUnixMilli = first.ModifiedUnixMilli; t.isVersionedDirectoryPut() {
+		undated.VersionID = first.VersionID
+	}
 	return bytes.Equal(codec.Marshal(first), codec.Marshal(&undated))
 }
 
 // isDecidedByRows reports whether failure depends only on the rows of an outcome, and not on the time, for example.
 func isDecidedByRows(failure *object.Error) bool {
 	return failure.Is(object.ErrPreconditionFailed) || failure.Is(object.ErrNoSuchKey) || failure.Is(object.ErrNoSuchVersion) || failure.Is(object.ErrNoSuchUpload)
+}
+
+// setWritten sets o.Written, so that another write of the same data and attributes leaves the outcome as it is.
+func (o *outcome) setWritten(version object.Version) {
+	version.Sequence, version.ModifiedUnixMilli, version.CompletedUnixMilli, version.IsDateWeak = 0, 0, 0, false
+	o.Written = &version
 }
 
 // addVersion adds the state of row, which may be nil.

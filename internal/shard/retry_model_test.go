@@ -21,7 +21,9 @@ import (
 // both ways. Each history must be linearizable, where a call without a final answer takes effect at most once.
 
 const (
-	retryHistoryCount  = 1200
+	retryHistoryCount = 1200
+	// longHistoryCount more histories have pauses, in which retries become old, and another client that writes the same value.
+	longHistoryCount   = 600
 	retryStepCount     = 50
 	maxModelAttempts   = 3
 	unknownModelOutput = "unknown"
@@ -88,8 +90,8 @@ type retryHistory struct {
 	random      *rand.Rand
 	key, source string
 	// operation is that of every call. With hasSharedID they have one invocation ID.
-	operation   keyOperation
-	hasSharedID bool
+	operation           keyOperation
+	hasSharedID, isLong bool
 	// upgradeTime is the step from which gateways know cluster.Version4.
 	upgradeTime, step int
 	clientTime        time.Time
@@ -216,6 +218,9 @@ func (h *retryHistory) runOtherClient() {
 		{kind: "put", value: "B"}, {kind: "put", value: "B"}, {kind: "delete"}, {kind: "tag", value: "other"},
 		{kind: "source", value: "S"}, {kind: "source", value: "T"}, {kind: "source"},
 	}[h.random.IntN(7)]
+	if h.isLong && operation.kind == "put" && h.random.IntN(2) == 0 {
+		operation.value = h.operation.value
+	}
 	output, _ := h.execute(operation, nil)
 	h.addOperation(operation, output, h.step, h.step+1)
 	h.trace = append(h.trace, operation.kind+" "+operation.value)
@@ -229,6 +234,14 @@ func (h *retryHistory) run() {
 			h.sendAttempt(callIndex)
 		case action < 5:
 			h.runOtherClient()
+		case action == 5 && h.isLong && h.random.IntN(2) == 0:
+			// A call that spans the pause would exceed the limit on the delay of a retry, so its client gives up.
+			for index := range h.calls {
+				if c := &h.calls[index]; c.attemptCount > 0 {
+					c.attemptCount = maxModelAttempts
+				}
+			}
+			h.now, h.clientTime = h.now.Add(16*time.Minute), h.clientTime.Add(16*time.Minute)
 		case action == 5:
 			h.clientTime = h.clientTime.Add(time.Duration([]int{1, 1, -1}[h.random.IntN(3)]) * time.Second)
 		case action == 6:
@@ -260,10 +273,11 @@ func TestCallsAreLinearizableWhateverTheirIDsAndFaults(t *testing.T) {
 					expected, next := input.(keyOperation).applyTo(state.(keyState), versioning == cluster.VersioningEnabled)
 					return output == expected || output == unknownModelOutput, next
 				}}
-				for seed := range retryHistoryCount {
+				for seed := range retryHistoryCount + longHistoryCount {
 					h := &retryHistory{
 						fixture: f, random: rand.New(rand.NewPCG(uint64(seed), uint64(kind[0]))), key: fmt.Sprint(seed), clientTime: f.now,
 						operation: keyOperation{kind: kind, value: "A"}, hasSharedID: seed%8 != 0, outcomeCounts: outcomeCounts,
+						isLong: seed >= retryHistoryCount,
 					}
 					if seed%8 == 1 {
 						h.upgradeTime = h.random.IntN(4 * retryStepCount)

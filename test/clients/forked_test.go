@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -82,6 +83,10 @@ func (w *forkedWorkers) runWorker(text string) string {
 	if text == "" {
 		verb = "delete"
 	}
+	return w.runCommand(verb, text)
+}
+
+func (w *forkedWorkers) runCommand(verb, text string) string {
 	_, err := fmt.Fprintln(w.commands, verb, w.bucket+"/key", text)
 	require.NoError(w, err)
 	require.True(w, w.outcomes.Scan())
@@ -112,6 +117,19 @@ func TestEqualCallsOfForkedWorkersAllTakeEffect(t *testing.T) {
 		require.Equal(t, "ok", w.runWorker(text))
 		w.requireText(text)
 	}
+	require.True(t, w.hasRepeatedID.Load(), "the workers share no invocation ID")
+}
+
+func TestPoolOfForkedWorkersSharesADirectory(t *testing.T) {
+	w := startForkedWorkers(t)
+	require.Equal(t, "ok", w.runCommand("churn", ""))
+	_, err := w.client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &w.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	// A signature has whole seconds.
+	time.Sleep(time.Second)
+	require.Equal(t, "ok", w.runCommand("churn", ""))
 	require.True(t, w.hasRepeatedID.Load(), "the workers share no invocation ID")
 }
 

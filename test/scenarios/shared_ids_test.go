@@ -153,6 +153,31 @@ func TestTwoCallsWithASharedIDNeverWinOneConditionVersionOrUpload(t *testing.T) 
 	})
 }
 
+// Forked workers that fill or empty one directory all write its marker, with the same series of IDs.
+func TestCallsWithASharedIDShareOnlyTheVersionOfADirectoryMarker(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+		for _, isVersioned := range []bool{false, true} {
+			if isVersioned {
+				f.setVersioningStatus("Enabled")
+			}
+			first, second := f.newForkedCall(http.MethodPut, "/bucket/directory/", ""), f.newForkedCall(http.MethodPut, "/bucket/directory/", "")
+			first.requireAttempt(1, http.StatusOK)
+			first.requireLaterCall(http.StatusOK)
+			second.requireAttempt(1, http.StatusOK)
+			first.requireAttempt(1, http.StatusOK)
+			f.deleteObject(f.GetMachine(0), "directory/")
+			first.requireAmbiguousAttempt(1)
+		}
+		for _, call := range []*sdkCall{
+			f.newForkedCall(http.MethodPut, "/bucket/empty", ""), f.newForkedCall(http.MethodPut, "/bucket/data/", "A"),
+			f.newForkedCall(http.MethodPut, "/bucket/lock/", "", "If-None-Match", "*"),
+		} {
+			call.requireAttempt(1, http.StatusOK)
+			call.requireAmbiguousAttempt(1)
+		}
+	})
+}
+
 func TestRetryNeverGetsTheFailureOfALaterCallWithItsID(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		creation, removal := f.newForkedCall(http.MethodPut, "/bucket/key", "A", "If-None-Match", "*"), f.newForkedCall(http.MethodDelete, "/other", "")

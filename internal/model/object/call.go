@@ -12,6 +12,8 @@ const (
 	maxCallAge = 20 * time.Minute
 	// maxRetryDelay is how long after a recorded attempt another one may be signed and still be fenced with it.
 	maxRetryDelay = 10 * time.Minute
+	// minRecordAge is how long a result is kept for the other attempts of its call.
+	minRecordAge = maxCallAge + maxRetryDelay
 	// maxPostponedRotations bounds the records whatever the clocks show.
 	maxPostponedRotations = 3
 )
@@ -55,14 +57,8 @@ type Call struct {
 	Version3Attempt
 
 	// These are not encoded, since only the gateway's node reads them.
-	mayShareID, isOnlyRequest, isSignedByClient bool
+	mayShareID, isOnlyRequest bool
 }
-
-// MarkSignedByClient records that SignedUnixMilli is the time of the client's clock, not that of the gateway's.
-func (c *Call) MarkSignedByClient() { c.isSignedByClient = true }
-
-// IsSignedByClient reports whether c, which may be nil, was marked by MarkSignedByClient.
-func (c *Call) IsSignedByClient() bool { return c != nil && c.isSignedByClient }
 
 // MarkSharedID records that another call may have the key of c. Below cluster.Version4 it leaves Kind unset, so no match
 // is Result.IsEquivalent. replayID is used only there: it must be equal in all copies of a request, and differ from Key.ID.
@@ -101,9 +97,11 @@ type RenewCall struct{}
 // CallRecord is what a replicated state machine remembers of a finished call.
 type CallRecord[Result any] struct {
 	Result Result `cbor:"2,keyasint"`
-	// FirstAttemptUnixMilli is the latest signing time of the recorded requests if all of them were a
-	// FirstAttemptWithSharedID, and otherwise zero.
-	FirstAttemptUnixMilli int64 `cbor:"110,keyasint,omitempty"`
+	// LastSignedUnixMilli, unless zero, is the latest signing time that a first attempt of a recorded call can have.
+	// It is zero unless every recorded request had a shared ID.
+	LastSignedUnixMilli int64 `cbor:"110,keyasint,omitempty"`
+	// RetryUnixMilli, unless zero, is the nodes' time at the latest OtherAttemptWithSharedID.
+	RetryUnixMilli int64 `cbor:"112,keyasint,omitempty"`
 	// OutcomeDigest, unless zero, identifies the state in which a new, equal call would change nothing and get Result.
 	OutcomeDigest [16]byte `cbor:"111,keyasint,omitzero"`
 	Version3Attempts
@@ -111,24 +109,28 @@ type CallRecord[Result any] struct {
 
 // NewCallRecord returns the record of call, which has executed. The caller then adds the attempt.
 func NewCallRecord[Result any](call *Call, result Result) *CallRecord[Result] {
-	return &CallRecord[Result]{Result: result, FirstAttemptUnixMilli: call.SignedUnixMilli}
+	return &CallRecord[Result]{Result: result, LastSignedUnixMilli: call.SignedUnixMilli}
 }
 
 // isNewCall reports whether call, which has the record's key, cannot belong to a recorded call. The copies of a first
-// attempt have its signing time. After any other attempt, that call's own first attempt may still arrive, with any time.
-func (r *CallRecord[Result]) isNewCall(call *Call) bool {
-	return call.Kind == FirstAttemptWithSharedID && r.FirstAttemptUnixMilli != 0 && call.SignedUnixMilli > r.FirstAttemptUnixMilli ||
-		r.isNewVersion3Call(call)
+// attempt have its signing time. After any other attempt, that call's own first attempt may still arrive with a later
+// time, so no call starts until the record could have been dropped.
+func (r *CallRecord[Result]) isNewCall(call *Call, nowUnixMilli int64) bool {
+	isSignedLater := r.LastSignedUnixMilli != 0 && call.SignedUnixMilli > r.LastSignedUnixMilli
+	hasRecentRetry := nowUnixMilli-r.RetryUnixMilli <= minRecordAge.Milliseconds()
+	return call.Kind == FirstAttemptWithSharedID && isSignedLater && !hasRecentRetry || r.isNewVersion3Call(call)
 }
 
 // FindCallRecord returns the keys under which call must be stored, and the record that keeps it from executing, or nil.
 // If call is a new call with the key of a record, that record is replaced.
-func FindCallRecord[Result any](call *Call, getRecord func(CallKey, *CallRecord[Result]) bool) (keys []CallKey, matched, replaced *CallRecord[Result]) {
+func FindCallRecord[Result any](
+	call *Call, nowUnixMilli int64, getRecord func(CallKey, *CallRecord[Result]) bool,
+) (keys []CallKey, matched, replaced *CallRecord[Result]) {
 	keys = call.ListKeys()
 	for index, key := range keys {
 		switch record := new(CallRecord[Result]); {
 		case !getRecord(key, record):
-		case key == call.Key && record.isNewCall(call):
+		case key == call.Key && record.isNewCall(call, nowUnixMilli):
 			return keys, nil, record
 		default:
 			return keys[:index+1], record, nil
@@ -140,8 +142,13 @@ func FindCallRecord[Result any](call *Call, getRecord func(CallKey, *CallRecord[
 // AddAttempt adds call to the record, which the caller then stores in window.Generation.
 // nowUnixMilli, here and in IsExpired, must not be behind the true time.
 func (r *CallRecord[Result]) AddAttempt(call *Call, window *CallWindow, nowUnixMilli int64) {
-	if call.Kind != FirstAttemptWithSharedID {
-		r.FirstAttemptUnixMilli = 0
+	switch {
+	case call.Kind == AttemptOfUniqueCall || r.LastSignedUnixMilli == 0:
+		r.LastSignedUnixMilli = 0
+	case call.Kind == FirstAttemptWithSharedID:
+		r.LastSignedUnixMilli = max(r.LastSignedUnixMilli, call.SignedUnixMilli)
+	default:
+		r.LastSignedUnixMilli, r.RetryUnixMilli = max(r.LastSignedUnixMilli, call.SignedUnixMilli+maxRetryDelay.Milliseconds()), nowUnixMilli
 	}
 	r.addVersion3Attempt(call)
 	// A gateway with a fast clock accepts signing times that would put the fence out of reach.

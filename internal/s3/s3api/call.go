@@ -18,7 +18,11 @@ const proxyRequestIDHeader = "X-Kavrel-Proxy-Request-Id"
 
 // uniqueIDProducts are the products in a User-Agent whose invocation IDs never repeat, even in a forked process.
 // journal/no-success-on-a-guess.md has the generator of each. Any other client may give two calls one ID.
-var uniqueIDProducts = []string{"Botocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "aws-sdk-js/3", "aws-sdk-dotnet", "aws-sdk-ruby3/"}
+var uniqueIDProducts = []string{
+	"Botocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "aws-sdk-js/3", "aws-sdk-dotnet", "aws-sdk-ruby3/",
+	// aiobotocore and other wrappers of botocore, and rclone, which replaces the User-Agent of the SDK for Go.
+	"botocore/", "rclone/",
+}
 
 // newCall identifies the request by the IDs that an SDK gives each call and a proxy each request, or returns nil if it
 // has neither. Any XML document must have been read.
@@ -41,9 +45,6 @@ func (r *request) newCall() *object.Call {
 		seed = appendFields(appendFields(seed, name), r.http.Header[name]...)
 	}
 	call := &object.Call{SignedUnixMilli: r.signedTime.UnixMilli()}
-	if r.getHeader("Authorization") != "" {
-		call.MarkSignedByClient()
-	}
 	if invocationID == "" {
 		call.Key.ID = computeCallID(appendFields(seed, proxyID))
 		return call
@@ -53,7 +54,7 @@ func (r *request) newCall() *object.Call {
 	case !r.hasUniqueInvocationID():
 		kind := object.OtherAttemptWithSharedID
 		// Without a header signature, signedTime is the time of arrival, which is later in each copy.
-		if isFirstAttempt && call.IsSignedByClient() {
+		if isFirstAttempt && r.getHeader("Authorization") != "" {
 			kind = object.FirstAttemptWithSharedID
 		}
 		call.MarkSharedID(kind, r.server.backend.GetMap().ClusterVersion, computeCallID(appendFields(seed, proxyID)))

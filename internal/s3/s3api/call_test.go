@@ -50,6 +50,8 @@ func TestAttemptKindFollowsTheClient(t *testing.T) {
 	}{
 		{[]string{"User-Agent", uniqueIDAgent}, object.AttemptOfUniqueCall},
 		{[]string{"User-Agent", "aws-cli/2.36.47 md/awscrt#0.36.2" + crtProduct}, object.AttemptOfUniqueCall},
+		{[]string{"User-Agent", "aiobotocore/3.1.0 md/Botocore#1.42.0 ua/2.1 botocore/1.42.0"}, object.AttemptOfUniqueCall},
+		{[]string{"User-Agent", "rclone/v1.71.0"}, object.AttemptOfUniqueCall},
 		{[]string{"User-Agent", "Mozilla/5.0", "X-Amz-User-Agent", "aws-sdk-js/3.900.0 ua/2.1"}, object.AttemptOfUniqueCall},
 		{[]string{"User-Agent", cppAgent, "Amz-Sdk-Invocation-Id", "", proxyRequestIDHeader, "1"}, object.AttemptOfUniqueCall},
 		{[]string{"User-Agent", cppAgent}, object.FirstAttemptWithSharedID},

@@ -1,5 +1,6 @@
-"""Runs each line of standard input, "write PATH TEXT" or "delete PATH", in a newly forked worker, and prints its outcome."""
+"""Runs each line of standard input, "write PATH TEXT", "delete PATH" or "churn PATH", in a newly forked worker, and prints its outcome."""
 
+import multiprocessing
 import os
 import sys
 import warnings
@@ -7,8 +8,18 @@ import warnings
 from pyarrow import fs
 
 
+def write_and_delete_file(path: str) -> None:
+    """Each deletion also writes the marker of the file's directory."""
+    file_system = open_file_system()
+    run_command(file_system, "write", path, "A")
+    run_command(file_system, "delete", path)
+
+
 def run_command(file_system: fs.S3FileSystem, verb: str, path: str, text: str = "") -> None:
-    if verb == "delete":
+    if verb == "churn":
+        with multiprocessing.get_context("fork").Pool(4) as pool:
+            pool.map(write_and_delete_file, [f"{path}/{index}" for index in range(40)], chunksize=1)
+    elif verb == "delete":
         file_system.delete_file(path)
     else:
         with file_system.open_output_stream(path) as stream:
