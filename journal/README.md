@@ -235,6 +235,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [s3cmd turned a bucket's ACL into the object's own](bug-s3cmd-stores-inherited-acl.md)
 - [The `inherited-*` grant displaced the owner's](bug-inherited-grant-displaces-the-owner.md)
 - [`s3cmd mv` published objects during a rolling upgrade](bug-inherited-grantees-precede-their-version.md)
+- [An ACL that one release returned meant something else to the other](bug-acl-document-crosses-releases.md)
+- [Four inputs were on the wrong side of "ignored or refused"](bug-parameters-are-misclassified.md)
 - [PutObjectAcl with a `bucket-owner-*` ACL hid an object](bug-bucket-owner-acl-hides-object.md)
 - [A node that missed a change to private dropped the ACL `public-read`](bug-stale-node-drops-public-read.md)
 - [`key create –read-only` created a key that could delete](bug-typographic-dash-becomes-a-name.md)
@@ -365,4 +367,5 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A gateway kept reading from an overloaded node](bug-gateway-keeps-reading-from-overloaded-node.md)
 - [A download at 16 kB/s was closed as stalled](bug-slow-download-is-closed.md)
 - [nginx closed a download at 16 kB/s](bug-nginx-closes-slow-download.md)
+- [nginx dropped a complete upload whose client had closed](bug-nginx-drops-upload-after-close.md)
 - [Slow readers of a public listing blocked every listing](bug-slow-readers-hold-the-xml-budget.md)

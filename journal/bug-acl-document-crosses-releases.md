@@ -11,7 +11,7 @@ With boto3 on one node of each release, for an object without an ACL in a privat
 | 0.3.0 | 0.4.0 | 501. s3cmd continues after that code, so its copy under a public prefix would stay public, where either release alone makes it private. |
 | 0.4.0 | 0.3.0 | The object got the ACL `private`, and so was excluded from every later policy. |
 
-The upgrade tests compare what each node returns, and write no answer of one node to another.
+The upgrade tests compare what each node returns, and write no answer of one node to another. Adding the grantees had caused [the same bug](bug-inherited-grantees-precede-their-version.md) one release earlier.
 
 ## Fix
 
