@@ -23,6 +23,8 @@ const (
 	joinAddressCount = 3
 	startParallelism = 64
 	httpTimeout      = 10 * time.Second
+	// repeatedInitMessage is in the error of a `cluster init` whose seeds have a cluster.
+	repeatedInitMessage = "cluster is already initialized: node "
 )
 
 // Cluster is a set of local nodes. Its methods are safe for concurrent use.
@@ -58,7 +60,8 @@ func (c *Cluster) Start(ctx context.Context) error {
 	markerPath := filepath.Join(c.config.Directory, "initialized")
 	if _, err := os.Stat(markerPath); err != nil {
 		arguments := []string{"cluster", "init", "--nodes", strconv.Itoa(c.config.NodeCount), "--shards", strconv.Itoa(c.config.ShardCount)}
-		if _, err := c.RunAdminCommand(ctx, append(arguments, c.config.InitFlags...)...); err != nil {
+		// An earlier start may have been interrupted between the init and its marker.
+		if _, err := c.RunAdminCommand(ctx, append(arguments, c.config.InitFlags...)...); err != nil && !strings.Contains(err.Error(), repeatedInitMessage) {
 			return err
 		}
 		if err := os.WriteFile(markerPath, nil, 0o600); err != nil {
