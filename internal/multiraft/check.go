@@ -123,9 +123,10 @@ func (g *Group) setCheck(check *startupCheck) {
 }
 
 // publishCheckStatus shows a replica in an obsolete membership as rolled back, since it cannot end its check either.
+// It does the same for a copy that will be rolled back, so that one recovery includes its group.
 func (g *Group) publishCheckStatus(result surveyResult) {
 	state := g.getState()
-	if result.isMembershipObsolete {
+	if result.isMembershipObsolete || result.hasOriginalVoter {
 		state = max(state, StateRolledBack)
 	}
 	if status := g.status.Load(); !slices.Equal(status.AwaitedNodes, result.awaitedNodes) || status.State != state {

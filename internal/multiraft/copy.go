@@ -10,7 +10,7 @@ import (
 )
 
 // A copied data directory may be a restored one, so beside an original voter it counts as rolled back. If every voter
-// is a copy, the cluster was moved or restored as a whole, and the full check suffices.
+// is a copy, the cluster was moved or restored as a whole, and the full check suffices. It also does in a group of two.
 
 // recordCopiedLog writes the rowCopiedLog of group to batch.
 func recordCopiedLog(reader pebble.Reader, batch *pebble.Batch, group cluster.GroupID) error {
@@ -33,8 +33,8 @@ func (s *survey) checkCopies(result *surveyResult) {
 	var silentNodes []cluster.NodeID
 	for _, voter := range slices.Concat(s.membership.Voters, s.membership.OutgoingVoters) {
 		switch node := voter.Node(); {
-		case node == s.group.host.node || s.group.isVoterSkipped(node):
-		case s.isSkipped(node) || s.answers[node] != nil && !s.answers[node].IsCopy:
+		case node == s.group.host.node || s.group.isVoterSkipped(node) || s.hasEveryCommittedEntry(node):
+		case s.isSkipped(node) || s.isWiped[node] || s.answers[node] != nil && !s.answers[node].IsCopy:
 			result.hasOriginalVoter = true
 			return
 		case s.answers[node] == nil:
@@ -45,6 +45,13 @@ func (s *survey) checkCopies(result *surveyResult) {
 		result.isComplete, result.isFenceRequired = false, false
 		result.awaitedNodes = append(result.awaitedNodes, silentNodes...)
 	}
+}
+
+// hasEveryCommittedEntry reports whether node is one of only two voters, and has answered with an intact replica.
+func (s *survey) hasEveryCommittedEntry(node cluster.NodeID) bool {
+	answer := s.answers[node]
+	return len(s.membership.Voters) == 2 && !s.membership.IsJoint() && !s.isSkipped(node) &&
+		answer != nil && answer.Membership.Generation > 0 && !answer.IsRolledBack
 }
 
 func (g *Group) isVoterSkipped(node cluster.NodeID) bool {

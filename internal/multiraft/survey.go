@@ -59,6 +59,8 @@ type survey struct {
 	placement *cluster.Placement
 	// hasFailed is whether the latest probe of a node failed.
 	hasFailed map[cluster.NodeID]bool
+	// isWiped is whether that probe reached a successor which has no placement yet.
+	isWiped map[cluster.NodeID]bool
 	// fenceTerm is zero until a round of probes ends with isFenceRequired.
 	fenceTerm uint64
 	// isCopied means that the replica is in StateCopied.
@@ -68,7 +70,7 @@ type survey struct {
 func (g *Group) newSurvey(membership cluster.Membership) *survey {
 	return &survey{
 		group: g, lineage: g.lineage.Load().lineageRow, localMembership: membership, membership: membership,
-		answers: map[cluster.NodeID]*probeAnswer{}, hasFailed: map[cluster.NodeID]bool{},
+		answers: map[cluster.NodeID]*probeAnswer{}, hasFailed: map[cluster.NodeID]bool{}, isWiped: map[cluster.NodeID]bool{},
 	}
 }
 
@@ -150,6 +152,7 @@ func (s *survey) listUnknownVoterNodes() []cluster.NodeID {
 }
 
 func (s *survey) record(node cluster.NodeID, answer *probeAnswer, err error) {
+	_, s.isWiped[node] = errors.AsType[*transport.ReplacedError](err)
 	if s.hasFailed[node] = err != nil; err != nil {
 		return
 	}

@@ -138,6 +138,28 @@ func TestRestoredVotersKeepAWriteThatIsOnlyInTheirLogs(t *testing.T) {
 	}
 }
 
+func TestRestoredVotersKeepTheirWriteAfterALaggingOneWasReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := moveAndRestoreVoters(t, 3)
+		c.startNodes(0, 1, 2)
+		c.readValues(0)
+		c.waitForRegistrations()
+		c.crashNode(0)
+		c.write("restored")
+		c.crashNodes(1, 2)
+		c.startNode(0)
+		learner := c.addLearnerOnFirstNode()
+		require.Equal(t, learner, c.getGroup(0).replica)
+		for _, index := range []int{1, 2} {
+			c.startNode(index)
+			time.Sleep(time.Minute)
+			if group := c.getGroup(index); group == nil || !group.GetStatus().State.IsDiverged() {
+				require.Equal(t, []string{"restored"}, c.readUnprovenValues(index))
+			}
+		}
+	})
+}
+
 func TestFormerVoterIsReplacedWhileItsPeersAreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := moveAndRestoreVoters(t, 1)

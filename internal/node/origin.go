@@ -29,8 +29,9 @@ type originFile struct {
 	readBirthTime func(path string) (time.Time, error)
 }
 
+// getOriginFile bypasses n.Space, which would spend ballast on each renewal, and end the process without any.
 func (n *Node) getOriginFile(directoryName string) originFile {
-	return originFile{n.environment.MetadataFileSystem, n.getDataPath(directoryName), n.environment.ReadBirthTime}
+	return originFile{n.Space.Unwrap(), n.getDataPath(directoryName), n.environment.ReadBirthTime}
 }
 
 func (o originFile) getPath() string { return o.fileSystem.PathJoin(o.directory, originFileName) }
@@ -48,8 +49,17 @@ func (o originFile) isCopy() bool {
 	return scanErr == nil && err == nil && birthTime.UnixNano() != recordedUnixNano
 }
 
-// renew replaces the file atomically, so a crash leaves one that matches. Without birth times, the new one is empty.
+// renew leaves no file that isCopy accepts, because each later start would take that for a new copy.
 func (o originFile) renew() error {
+	err := o.replace()
+	if o.isCopy() {
+		return errors.Join(err, o.fileSystem.Remove(o.getPath()), metastore.SyncDirectory(o.fileSystem, o.directory))
+	}
+	return err
+}
+
+// replace is atomic, so a crash leaves a file that matches. Without birth times, the new one is empty.
+func (o originFile) replace() error {
 	temporaryPath := o.getPath() + ".new"
 	file, err := o.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -63,6 +63,22 @@ func TestOriginFileWithoutBirthTimesIsNoCopy(t *testing.T) {
 	require.False(t, origin.isCopy())
 }
 
+func TestCopyWhoseRenewalFailsIsDetectedOnlyOnce(t *testing.T) {
+	origin := originFile{vfs.NewMem(), "/", func(string) (time.Time, error) { return time.Unix(1, 0), nil }}
+	require.NoError(t, origin.renew())
+	origin.fileSystem = errorfs.Wrap(origin.fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	require.ErrorIs(t, origin.renew(), errorfs.ErrInjected)
+	origin.readBirthTime = func(string) (time.Time, error) { return time.Unix(2, 0), nil }
+	require.True(t, origin.isCopy(), "a failed renewal has deleted the file of an original")
+	require.ErrorIs(t, origin.renew(), errorfs.ErrInjected)
+	require.False(t, origin.isCopy())
+}
+
 // The original must be complete too, or the copy of a crashed node would go unnoticed.
 func TestPowerLossAtEachStepOfARenewalLeavesACompleteOriginFile(t *testing.T) {
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))

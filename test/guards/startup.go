@@ -48,6 +48,8 @@ func listStartupGuards() []guard {
 			namePackageTest("multiraft", "TestLeaderConfirmsItsOwnReadsAfterAVoterChangesItsLineage")},
 		{"I6", "a copy is rolled back beside an original", copyPath, "result.hasOriginalVoter = true", "",
 			nameScenario("TestMajorityOfCopiesBesideAnOriginalNeedsARecovery/intact")},
+		{"I6", "a copy trusts one original only in a group of two", copyPath, "len(s.membership.Voters) == 2", "true",
+			nameScenario("TestMajorityOfCopiesBesideAnOriginalNeedsARecovery/intact")},
 		{"P5", "copies of all voters need no recovery", "internal/multiraft/probe.go", "IsCopy: group.hasCopiedLog()", "IsCopy: group.getState() == StateCopied",
 			nameScenario("TestClusterThatIsMovedByCopyingServes")},
 		{"P5", "a copy claims its node ID only with enough answers", lineagePath, "if g.isTentative.Load() {", "if false {",

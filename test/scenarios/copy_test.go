@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -73,6 +76,52 @@ func TestOneCopiedNodeCatchesUpByItself(t *testing.T) {
 		f.requireHealed()
 		leader.Kill()
 		f.requireObjects(restored, other)
+	})
+}
+
+func TestNodesOfAPairAreCopiedInTurn(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 2}, func(t *testing.T, f *fixture) {
+		for index, m := range f.ListMachines() {
+			image := m.CaptureImage()
+			f.putObjects(m, 5*(index+1))
+			restoreFiles(m, image)
+			f.startMachines(m)
+			f.requireHealed()
+			f.requireObjects(m)
+		}
+	})
+}
+
+func TestCopiesBesideAWipedVoterNeedOneRecovery(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		first, second, wiped := f.getShardMachines()
+		f.putObjects(first, 3)
+		f.requireHealed()
+		wiped.Wipe()
+		for _, m := range []*machine{first, second} {
+			m.Stop()
+			restoreFiles(m, m.CaptureImage())
+		}
+		f.startMachines(first, second, wiped)
+		f.requireUnavailable(formatKey(0), first)
+		requireAdminCall(t, first, adminapi.Recover, adminapi.RecoverRequest{})
+		f.requireHealed()
+		f.requireObjects(first, wiped)
+	})
+}
+
+func TestRenewalOfTheOriginFileSpendsNoBallast(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		full := f.GetMachine(0)
+		process := full.GetNode()
+		full.SetInjector(func(_ simcluster.Volume, operation disktest.Operation, path string) error {
+			if operation == disktest.OpWrite && strings.HasSuffix(path, "origin.new") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		time.Sleep(2 * time.Minute)
+		require.True(t, process == full.GetNode(), "the node has stopped: %v", full.GetExitError())
 	})
 }
 
