@@ -57,7 +57,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [operations](operations.md) | faults found by following the manual |
 | | [clocks](clocks.md), [bucket-settings](bucket-settings.md) | the time of a shard, and when a setting is in force |
 | | [startup-check](startup-check.md) | lineages, tokens and a model of them |
-| | [copy-detection](copy-detection.md) | a file that names its birth time exposes a restore from files |
+| | [copy-detection](copy-detection.md), [its false alarms](bug-false-copy-alarms.md) | a file that names its birth time exposes a restore from files |
 | | [unproven-entries](unproven-entries.md) | a former replica keeps the entries that it cannot prove, and waits for no peer |
 | | [state-digest](state-digest.md) | a replica checks its own rows |
 | | [metadata-scrub](metadata-scrub.md), [metadata-salvage](metadata-salvage.md) | finding and containing rot and divergence in metadata |
