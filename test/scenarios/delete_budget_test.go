@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/storage/freespace"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -28,7 +29,12 @@ func (f *fixture) repeatDelete(leader *machine, fullFollowers []*machine, keyCou
 	for _, m := range fullFollowers {
 		m.FillMetadataVolume(-m.GetNode().Space.GetStatus().BallastBytes * 5 / 8)
 	}
+	// Only a write makes a node release the ballast that the other program has taken. No real volume is overcommitted.
+	require.Equal(f.t, http.StatusOK, f.putEmptyObject(leader, 0))
 	time.Sleep(5 * time.Second)
+	for _, m := range fullFollowers {
+		require.EqualValues(f.t, freespace.BallastFileBytes, m.GetNode().Space.GetStatus().BallastBytes)
+	}
 	document := "<Delete><Quiet>true</Quiet>"
 	for range keyCount {
 		document += "<Object><Key>" + hex.EncodeToString(makeBody(500)) + "</Key></Object>"
