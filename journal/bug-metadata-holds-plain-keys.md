@@ -1,6 +1,6 @@
 # The metadata holds keys in plain text
 
-Found by code review. Not changed. Whoever has a metadata disk can read the access keys and chunk keys, and by default that disk has the bodies too.
+Found by code review. [A key for each node](metadata-encryption.md) has since closed it. Whoever has a metadata disk can read the access keys and chunk keys, and by default that disk has the bodies too.
 
 The brief asks for no encryption at rest, the S3 encryption headers are refused, and the files are readable only by the server's user.
 

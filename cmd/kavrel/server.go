@@ -22,12 +22,14 @@ import (
 	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/storage/cryptfs"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
 const (
-	minMemoryBytes = 128 << 20
-	maxNameLength  = 253
+	minMemoryBytes       = 128 << 20
+	maxNameLength        = 253
+	minMetadataKeyLength = 32
 	// gcPercent lets the heap grow to five times its live size between collections. The memory limit caps that.
 	gcPercent = 400
 )
@@ -61,6 +63,8 @@ type serverCommand struct {
 	PreviousClusterSecretFile string `placeholder:"FILE" group:"Secrets" help:"File with a second cluster secret to accept during a rotation. Overrides KAVREL_PREVIOUS_CLUSTER_SECRET."`
 	PreviousAccessKeyFile     string `placeholder:"FILE" group:"Secrets" help:"File with the access key of a second root key, if it differs. Overrides KAVREL_PREVIOUS_ACCESS_KEY."`
 	PreviousSecretKeyFile     string `placeholder:"FILE" group:"Secrets" help:"File with a second root secret key to accept during a rotation. Overrides KAVREL_PREVIOUS_SECRET_KEY."`
+	MetadataKeyFile           string `placeholder:"FILE" group:"Secrets" help:"File with a key of at least 32 characters that encrypts this node's metadata. Keep it off the node's disks. Overrides KAVREL_METADATA_KEY."`
+	PreviousMetadataKeyFile   string `placeholder:"FILE" group:"Secrets" help:"File with the metadata key that a rotation replaces. Overrides KAVREL_PREVIOUS_METADATA_KEY."`
 }
 
 func (*serverCommand) Help() string {
@@ -133,7 +137,7 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 	problems := []error{
 		checkName("--name", config.Name), checkName("--zone", config.Zone), checkMemory(c.Memory), checkRate("--repair-rate", c.RepairRate),
 		checkAddress("--peer-addr", c.PeerAddr), checkAddress("--s3-addr", c.S3Addr), c.checkAdminAddress(),
-		c.resolveDirectories(&config), c.readSecrets(&config),
+		c.resolveDirectories(&config), c.readSecrets(&config), c.readMetadataKeys(&config),
 	}
 	if c.MetricsAddr != "" {
 		problems = append(problems, checkAddress("--metrics-addr", c.MetricsAddr))
@@ -255,6 +259,29 @@ func (c *serverCommand) readSecrets(config *node.Config) error {
 		problems = append(problems, errors.New("KAVREL_PREVIOUS_ACCESS_KEY needs KAVREL_PREVIOUS_SECRET_KEY"))
 	}
 	return errors.Join(problems...)
+}
+
+// readMetadataKeys follows resolveDirectories.
+func (c *serverCommand) readMetadataKeys(config *node.Config) error {
+	current, err := secret{"KAVREL_METADATA_KEY", c.MetadataKeyFile, minMetadataKeyLength}.readOptional()
+	previous, previousErr := secret{"KAVREL_PREVIOUS_METADATA_KEY", c.PreviousMetadataKeyFile, minMetadataKeyLength}.readOptional()
+	if err = errors.Join(err, previousErr); err != nil {
+		return err
+	}
+	if current == "" && previous != "" {
+		return errors.New("--previous-metadata-key-file needs --metadata-key-file; encrypted metadata cannot become plain again")
+	}
+	if path, err := filepath.Abs(c.MetadataKeyFile); err == nil && c.MetadataKeyFile != "" {
+		if relative, err := filepath.Rel(config.DataDirectory, path); err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("--metadata-key-file %s is inside --data-dir, so every copy of the metadata would include its key", path)
+		}
+	}
+	for _, key := range []string{current, previous} {
+		if key != "" {
+			config.MetadataKeys = append(config.MetadataKeys, cryptfs.Key(key))
+		}
+	}
+	return nil
 }
 
 // createDefaultRuntimeDirectory returns a directory in memory that depends on nothing but the user and

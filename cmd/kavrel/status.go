@@ -72,6 +72,9 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 		if !s.Moves.IsIdle() {
 			t.printLine("Moves    %s; `kavrel wait-healed --moves` waits for them", describeMoves(s.Moves))
 		}
+		if s.EncryptedNodeCount > 0 {
+			t.printLine("Metadata encrypted on %s of %s nodes, with no plain file or earlier key left on those", formatCount(s.EncryptedNodeCount), formatCount(s.NodeCount))
+		}
 		if s.Scrub.IsPaused {
 			t.printLine("Scrub    paused, because scrub-rate is 0")
 		} else {

@@ -63,6 +63,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 	if m := s.config.Control.GetMap(); m != nil {
 		report.MapVersion, report.ForeignNodes = m.Version, s.config.Endpoint.ListForeignNodes()
 	}
+	report.MetadataEncryption = s.config.MetadataEncryption
 	space := s.config.Space.GetStatus()
 	report.MetadataVolume = &adminapi.MetadataVolume{
 		Level: space.Level.String(), CapacityBytes: space.CapacityBytes, FreeBytes: space.FreeBytes, BallastBytes: space.BallastBytes,

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/console"
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/admin/recovery"
@@ -40,6 +41,8 @@ type Config struct {
 	Shards   *shardclient.Client
 	Clock    cluster.Clock
 	Space    *freespace.Guard
+	// MetadataEncryption is nil on a node without a metadata key.
+	MetadataEncryption *adminapi.MetadataEncryption
 	// Host, Replicas, Repair and Bodies may be nil on a gateway-only node.
 	Host     *multiraft.Host
 	Replicas *replica.Service

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/storage/cryptfs"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 )
 
@@ -51,7 +52,9 @@ type Config struct {
 	// ClusterSecrets and RootKeys list the current value first and then the others that are accepted.
 	ClusterSecrets [][]byte
 	RootKeys       []cluster.AccessKey
-	Logger         *slog.Logger
+	// MetadataKeys, unless empty, encrypt the metadata. The current one is first.
+	MetadataKeys []cryptfs.Key
+	Logger       *slog.Logger
 }
 
 // Environment is everything that a node uses outside its own memory. Run uses the operating system's.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kavrel/kavrel/internal/admin"
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/gateway"
 	"github.com/kavrel/kavrel/internal/gateway/spool"
@@ -28,6 +29,7 @@ import (
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
+	"github.com/kavrel/kavrel/internal/storage/cryptfs"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -53,6 +55,9 @@ type Node struct {
 	clock         *clustertime.Clock
 	s3            *s3api.Server
 	isStopping    atomic.Bool
+	// encryptedFileSystem and encryption are nil without Config.MetadataKeys.
+	encryptedFileSystem *cryptfs.FileSystem
+	encryption          *adminapi.MetadataEncryption
 	// serveErrors receives the result of each HTTP server.
 	serveErrors chan error
 	// closers run in reverse order.
@@ -106,7 +111,10 @@ func newNode(config Config, environment Environment) *Node {
 }
 
 func (n *Node) start() error {
-	for _, step := range []func() error{n.installSalvagedMetadata, n.openMetadata, n.openTransport, n.checkPeers, n.openStorage, n.startServices, n.startServers} {
+	for _, step := range []func() error{
+		n.checkMetadataKeys, n.installSalvagedMetadata, n.encryptMetadata, n.openMetadata,
+		n.openTransport, n.checkPeers, n.openStorage, n.startServices, n.startServers,
+	} {
 		if err := step(); err != nil {
 			if n.Metadata != nil && n.Metadata.IsCorrupt() {
 				err = errors.Join(metastore.ErrCorrupt, err)
@@ -139,7 +147,7 @@ func (n *Node) deferClose(closeComponent func()) {
 
 func (n *Node) makeMetadataConfig(directoryName string) metastore.Config {
 	return metastore.Config{
-		FileSystem: metastore.GuardLogSyncs(n.environment.MetadataFileSystem, n.environment.ExitProcess),
+		FileSystem: n.getRowFileSystem(),
 		Directory:  n.getDataPath(directoryName), MemoryBytes: n.getMemoryShare(metadataMemoryPercent),
 		MaxMemtableBytes: n.Space.GetMaxMemtableBytes(), Logger: n.config.Logger, OnFatalError: n.environment.OnFatalError,
 	}
@@ -291,6 +299,7 @@ func (n *Node) startServices() error {
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
 		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
 		Shards: n.Shards, ResumeBucketOperation: n.Gateway.ResumeBucketOperation, LabelsBuckets: n.config.canLabelBuckets(),
+		MetadataEncryption: n.encryption,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()

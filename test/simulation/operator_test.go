@@ -29,6 +29,8 @@ type nodeOverrides struct {
 	addressSource atomic.Pointer[simcluster.Cluster]
 	// hasPreviousRelease makes a node that starts support only cluster.MinServingVersion.
 	hasPreviousRelease atomic.Bool
+	// encryption is nil in a schedule without metadata keys.
+	encryption *encryptionPlan
 }
 
 func (o *nodeOverrides) configureNode(machine *simcluster.Machine, config *node.Config) {
@@ -37,6 +39,9 @@ func (o *nodeOverrides) configureNode(machine *simcluster.Machine, config *node.
 	}
 	if o.hasPreviousRelease.Load() {
 		config.MaxClusterVersion = cluster.MinServingVersion
+	}
+	if o.encryption != nil {
+		config.MetadataKeys = o.encryption.getNextKeys(machine)
 	}
 	if source := o.addressSource.Load(); source != nil {
 		for index := range config.JoinAddresses {

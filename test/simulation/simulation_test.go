@@ -38,7 +38,7 @@ func TestSchedules(t *testing.T) {
 		s := generateSchedule(*firstSeed)
 		t.Log(s)
 		var operations history.History
-		overrides := &nodeOverrides{}
+		overrides := &nodeOverrides{encryption: newEncryptionPlan(*firstSeed)}
 		overrides.hasPreviousRelease.Store(hasUpgrade(*firstSeed))
 		s.cluster.ConfigureNode = overrides.configureNode
 		w := startWatchdog(t)

@@ -9,8 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/storage/cryptfs"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -44,8 +47,11 @@ func (h *host) hasDamagedTable() bool {
 }
 
 // readMetadataFile bypasses the injectors. It returns nil for an absent file.
-func (h *host) readMetadataFile(path string) []byte {
-	file, err := h.GetDisks().Metadata.Open(path)
+func (h *host) readMetadataFile(path string) []byte { return readContent(h.GetDisks().Metadata, path) }
+
+// readContent decrypts, so its result outlasts a change of the key.
+func readContent(fileSystem vfs.FS, path string) []byte {
+	file, err := cryptfs.NewReader(fileSystem, metadataKeys).Open(path)
 	if err != nil {
 		return nil
 	}

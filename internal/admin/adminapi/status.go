@@ -63,6 +63,8 @@ type Summary struct {
 	// NodeCount excludes wiped and removed incarnations.
 	NodeCount          int `json:"node_count"`
 	AnsweringNodeCount int `json:"answering_node_count"`
+	// EncryptedNodeCount is the number of answering nodes whose metadata files all have the node's current key.
+	EncryptedNodeCount int `json:"encrypted_node_count,omitempty"`
 	ShardCount         int `json:"shard_count"`
 	// ShardCounts has the number of shards for each Health that occurs.
 	ShardCounts map[Health]int `json:"shard_counts"`
@@ -164,6 +166,15 @@ type NodeStatus struct {
 	LastScrubUnixMilli int64           `json:"last_scrub_unix_milli"`
 	Disks              []DiskStatus    `json:"disks,omitempty"`
 	MetadataVolume     *MetadataVolume `json:"metadata_volume,omitempty"`
+	// MetadataEncryption is nil on a node without a metadata key.
+	MetadataEncryption *MetadataEncryption `json:"metadata_encryption,omitempty"`
+}
+
+// MetadataEncryption describes the metadata files of a node with a key.
+type MetadataEncryption struct {
+	KeyID string `json:"key_id"`
+	// OutdatedFileCount is the number of files that the latest start left plain or under an earlier key.
+	OutdatedFileCount int `json:"outdated_file_count"`
 }
 
 // MetadataVolume describes the volume of a data directory.

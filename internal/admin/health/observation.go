@@ -48,6 +48,8 @@ type NodeReport struct {
 	IsMetadataDiskHung bool `cbor:"60,keyasint,omitempty"`
 	// ForeignNodes are the peers whose maps end with another recovery than the node's.
 	ForeignNodes []transport.ForeignNode `cbor:"150,keyasint,omitempty" since:"4"`
+	// MetadataEncryption is nil on a node without a metadata key.
+	MetadataEncryption *adminapi.MetadataEncryption `cbor:"230,keyasint,omitempty" since:"4"`
 }
 
 // Observation is one round of reports.

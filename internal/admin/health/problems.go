@@ -182,6 +182,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 			"Repair the disk. Until then, its replicas are treated as those of an absent node.")
 	}
 	addMetadataSpaceProblem(list, node)
+	addMetadataEncryptionProblem(list, node)
 	for _, disk := range node.Disks {
 		if !disk.IsInService {
 			list.add(adminapi.SeverityWarning, "disk_out_of_service", fmt.Sprintf("Disk %s of %s is out of service: %s.", disk.Directory, node.Name, disk.Error),

@@ -119,6 +119,9 @@ func (o *Observation) addNodes(status *adminapi.Status, groups []*Group) {
 		if row.IsAnswering {
 			activity := o.Reports[id].Repair
 			status.AnsweringNodeCount++
+			if row.MetadataEncryption != nil && row.MetadataEncryption.OutdatedFileCount == 0 {
+				status.EncryptedNodeCount++
+			}
 			status.Repair.BytesPerSecond += activity.BytesPerSecond
 			status.Repair.BodiesPerSecond += activity.BodiesPerSecond
 			status.Scrub.EstimatedPassSeconds = max(status.Scrub.EstimatedPassSeconds, activity.ScrubPassDuration.Seconds())
@@ -153,6 +156,7 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 	}
 	row.IsAnswering, row.Version, row.Disks = true, report.Release, report.Disks
 	row.MetadataVolume, row.IsFull, row.IsMetadataDiskHung = report.MetadataVolume, o.isFull(report), report.IsMetadataDiskHung
+	row.MetadataEncryption = report.MetadataEncryption
 	row.RepairBytesPerSecond, row.LastScrubUnixMilli = report.Repair.BytesPerSecond, report.Repair.LastScrubUnixMilli
 	for _, shard := range report.Replicas {
 		if shard.Group == cluster.ControlGroup {

@@ -17,6 +17,7 @@ import (
 const (
 	CategorySnapshot    vfs.DiskWriteCategory = "snapshot"
 	CategoryMountRecord vfs.DiskWriteCategory = "mount-record"
+	CategoryEncryption  vfs.DiskWriteCategory = "encryption"
 	categoryCompaction  vfs.DiskWriteCategory = "pebble-compaction"
 )
 
@@ -32,7 +33,7 @@ var ErrExhausted = fmt.Errorf("%w, and no ballast; free some space and start the
 // runWithBallast repeats operation while it lacks space. It must not be used for a sync, whose repetition may
 // succeed without the data.
 func (g *Guard) runWithBallast(category vfs.DiskWriteCategory, operation func() error) error {
-	isDeferrable := category == CategorySnapshot || category == CategoryMountRecord || category == categoryCompaction
+	isDeferrable := category == CategorySnapshot || category == CategoryMountRecord || category == CategoryEncryption || category == categoryCompaction
 	for {
 		// The space that a failed compaction or snapshot releases goes to the writer that waits for it.
 		err := error(syscall.ENOSPC)

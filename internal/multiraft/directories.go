@@ -1,0 +1,6 @@
+package multiraft
+
+// ListTableDirectoryNames returns the directories beside the database in which a Host saves rows.
+func ListTableDirectoryNames() []string {
+	return []string{quarantineDirectoryName, unprovenDirectoryName}
+}

@@ -1,0 +1,56 @@
+# Encrypting the metadata
+
+## Problem
+
+`grep` found access keys and object names in a data directory, and the chunk keys beside them made the sealing of bodies worthless
+on a node with one disk ([the earlier entry](bug-metadata-holds-plain-keys.md)).
+
+## Where to encrypt
+
+| Option | Result |
+|---|---|
+| Wrap the keys in each row under one cluster key | Names stay plain, as do old tables and logs. One lost key loses every object. Rejected. |
+| A `vfs.FS` under Pebble, with a key for each node | Covers every table and log, whoever writes it. One lost key costs one rebuild. Chosen. |
+
+## Cipher
+
+| Option | Result |
+|---|---|
+| AES-GCM for each block | A log is synced at arbitrary lengths, so its last block would be rewritten, and a torn rewrite would destroy synced records. Frames of variable length avoid that, but lose random access. Rejected. |
+| AES-XTS | Rewrites the last 16 bytes of a log in the same way. Rejected. |
+| AES-CTR, with a derived key for each file | Byte n of the file depends only on byte n of the content. Damage, torn writes and truncation look to Pebble as they did, so no salvage code changed. It does not authenticate. Chosen. |
+
+## Where the salt goes
+
+- Derived from the file's name: a restored copy issues the same file numbers again, and so reuses keystreams.
+- A registry of all files, as in CockroachDB: one more file whose damage loses all others, and which must follow each rename and link.
+- A header follows renames, hard links and copies by itself. But one bad sector would then cost a whole table in place of one block, so it is stored in two sectors.
+
+A log with no intact header is ambiguous: an unsynced new log, which must be ignored, or a damaged one with acknowledged entries, which must not.
+Syncing the header before the first content removes the first case, for one more sync per file. A recycled log keeps its blocks and gets a new salt,
+so its old content decrypts to noise, which Pebble ends a log at as it does at the old records.
+
+## Adding and rotating a key
+
+| Option | Result |
+|---|---|
+| Data keys wrapped by the operator's key | A rotation is instant, but the old key and an old copy of the wrapped keys still read every file. |
+| Rewrite in the background | Pebble keeps tables open, so replaced files would keep their space. Compactions never reach quarantine files. |
+| Rewrite before the database opens | No concurrency, and `rename` makes each file atomic. That one start reads and writes all metadata. Chosen. |
+
+The first plan made a failed rewrite fatal. A bad sector would then have kept a half-converted node from ever reaching its salvage.
+Now such a file stays readable, and is counted in the status.
+
+## A wrong key is not corruption
+
+The previous release answers a manifest that fails its checksum by setting the metadata aside and joining as a new node. Three voters without their key would all do that.
+A higher format marker of Pebble does not help, because that release verifies the manifest first. The only step before that lists the markers,
+and it fails, without the mark of corruption, on a name that starts with `marker.` and lacks the further fields. So such a file is durable in a directory
+before any ciphertext, and the wrapper hides it from Pebble. A test runs the real release against it, and compares all files afterwards.
+
+This release reads every header before its first change. Without a key it reads only the manifests' headers, in case the marker was deleted.
+
+## Cluster version
+
+Starting to encrypt at the moment that version 4 arrives would need the background rewrite. Running plain until then would ignore a flag that asks for an effect.
+So a node whose map is below version 4 refuses the flag. A node without a map has nothing to return with, and accepts it.
