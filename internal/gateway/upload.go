@@ -34,6 +34,8 @@ type upload struct {
 	content  object.Content
 	chunks   []storedChunk
 	renewals callRenewals
+	// startTime is zero unless the version is dated at the start of the upload.
+	startTime time.Time
 }
 
 // Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
@@ -61,7 +63,9 @@ func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *o
 }
 
 func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, error) {
-	startTime := time.Now()
+	if u.command.Put != nil && !source.body.IsCopy {
+		u.startTime = time.Now()
+	}
 	last, err := source.readChunk(ctx)
 	if err == nil && !source.isFinished {
 		last, err = u.streamChunks(ctx, source, last)
@@ -71,10 +75,6 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 	}
 	defer last.release()
 	receivedTime := time.Now()
-	// Last-Modified has whole seconds, so a shorter transfer keeps the date of its commit.
-	if duration := receivedTime.Sub(startTime); duration >= time.Second && u.command.Put != nil && !source.body.IsCopy {
-		u.command.Put.TransferMillis = duration.Milliseconds()
-	}
 	store := &bodyStore{}
 	if last.body != nil {
 		store = last.startStore(ctx)
@@ -224,7 +224,13 @@ func (u *upload) makeContent(shard cluster.GroupID) object.Content {
 // commitContent commits request with u.chunks, and stores the chunks again if the shard refuses their receipts
 // or IDs. lastBody, unless nil, is that of the final chunk; the other bodies are fetched from their holders.
 func (u *upload) commitContent(ctx context.Context, request *mutation, lastBody *buffer.Buffer) (*object.Result, error) {
-	request.PrepareAttempt = func(shard cluster.GroupID) { *request.Command.GetContent() = u.makeContent(shard) }
+	request.PrepareAttempt = func(shard cluster.GroupID) {
+		*request.Command.GetContent() = u.makeContent(shard)
+		// Last-Modified has whole seconds, so a shorter upload keeps the date of its commit.
+		if request.Command.Put != nil && !u.startTime.IsZero() && time.Since(u.startTime) >= time.Second {
+			request.Command.Put.TransferMillis = time.Since(u.startTime).Milliseconds()
+		}
+	}
 	for restoreCount := 0; ; restoreCount++ {
 		result, err := request.commit(ctx)
 		if err != nil {

@@ -52,6 +52,23 @@ func TestSlowPutIsDatedAtItsStart(t *testing.T) {
 	})
 }
 
+func TestPutThatWaitsForItsShardIsDatedAtItsStart(t *testing.T) {
+	for _, transferDuration := range []time.Duration{100 * time.Millisecond, 3 * time.Second} {
+		runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+			startTime := time.Now()
+			finishPut := startIncompletePut(t, f, "/bucket/key", http.Header{}, []byte("content"))
+			time.Sleep(transferDuration)
+			f.Partition(f.GetMachine(0))
+			time.AfterFunc(6*time.Second, f.Network.Heal)
+			require.Equal(t, http.StatusOK, finishPut())
+			require.Greater(t, time.Since(startTime), 6*time.Second)
+			date, err := http.ParseTime(f.newCall(http.MethodGet, "/bucket/key", "").requireAttempt(1, http.StatusOK).Header.Get("Last-Modified"))
+			require.NoError(t, err)
+			require.WithinDuration(t, startTime, date, 2*time.Second)
+		})
+	}
+}
+
 func TestPublicReadPutKeepsItsACLIfItsBucketBecomesPrivate(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		f.newCall(http.MethodPut, "/other", "", "X-Amz-Acl", "public-read-objects").requireAttempt(1, http.StatusOK)

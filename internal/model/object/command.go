@@ -170,8 +170,8 @@ type Put struct {
 	KeepsTags      bool     `cbor:"21,keyasint,omitempty"`
 	// KeepsPrivate, with SourceSequence, makes the new version private if that version is.
 	KeepsPrivate bool `cbor:"30,keyasint,omitempty"`
-	// TransferMillis, unless zero, is how long the body took to arrive. The version is dated up to that much before
-	// its commit.
+	// TransferMillis, unless zero, is the time from the start of the body to the proposal. The version is dated up to
+	// that much before its commit.
 	TransferMillis int64 `cbor:"31,keyasint,omitempty"`
 }
 
