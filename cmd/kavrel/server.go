@@ -42,7 +42,7 @@ type serverCommand struct {
 	Zone               string      `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`
 	GatewayOnly        bool        `help:"Serve S3 and store nothing."`
 	Memory             byteSize    `default:"2GiB" help:"Memory budget for caches, buffers and the heap; at least 128MiB."`
-	RepairRate         byteSize    `default:"400MiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
+	RepairRate         byteSize    `default:"2GiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
 	Reserve            reserveFlag `placeholder:"SIZE" help:"Free space that repair leaves on each volume, as a size or a percentage such as 5%. Uploads leave twice that. Default: 1/32 of the volume, at most 4GiB."`
 	StopDelay          duration    `default:"0s" help:"Time for which a stopping node still accepts requests while /readyz fails, so that a load balancer can notice."`
 	LogLevel           string      `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`

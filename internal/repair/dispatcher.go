@@ -59,9 +59,8 @@ func (d *dispatcher) mergeClock(peerUnixNano int64) int64 {
 func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	s := d.service
 	conditions := schedule.Conditions{
-		BacklogBytes: s.missingBytes.Load(), RepairBytesPerSecond: s.getUploadLimit(),
+		BacklogBodyCount: s.missingBodies.Load(), BacklogBytes: s.missingBytes.Load(), Latency: s.GetLatencyReport(),
 		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
-		CommitSlowdown: s.GetCommitSlowdown(),
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
@@ -85,7 +86,6 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	} else if err != nil {
 		return nil, nil, err
 	}
-	s.config.Repair.RecordClientRequest()
 	return &shardrpc.StoreResponse{Receipt: status.ID}, nil, nil
 }
 
@@ -95,7 +95,12 @@ func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, request *s
 		return fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
 	return s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
-		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: body})
+		startTime := time.Now()
+		err := s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: body})
+		if err == nil {
+			s.config.Repair.RecordClientOperation(schedule.OperationBodyWrite, startTime)
+		}
+		return err
 	})
 }
 
@@ -111,6 +116,7 @@ func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request 
 
 // readBody returns the body or its ranges, or none and an error. It moves a missing body to the front of the backfill.
 func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (bodies []*buffer.Buffer, err error) {
+	startTime := time.Now()
 	if len(request.Ranges) > 0 {
 		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, chunkstore.GetShardSpace(request.Shard), request.ID, request.Ranges)
 	} else {
@@ -126,7 +132,7 @@ func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (
 			body.MarkCiphertext()
 		}
 	}
-	s.config.Repair.RecordClientRequest()
+	s.config.Repair.RecordClientOperation(schedule.OperationBodyRead, startTime)
 	return bodies, nil
 }
 
@@ -156,7 +162,7 @@ func (s *Service) handlePropose(ctx context.Context, gateway cluster.NodeID, req
 	} else if err != nil {
 		return nil, err
 	}
-	s.config.Repair.RecordClientCommit(time.Since(startTime))
+	s.config.Repair.RecordClientOperation(schedule.OperationCommit, startTime)
 	return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: result}, nil
 }
 

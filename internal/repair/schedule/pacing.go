@@ -63,8 +63,10 @@ type ProbeResponse struct {
 	HasWaited bool `cbor:"5,keyasint,omitempty"`
 	// ClockUnixNano is the result of the source's MergeClock.
 	ClockUnixNano int64 `cbor:"6,keyasint,omitempty"`
-	// CommitSlowdown is the result of the source's CommitMeter.
+	// CommitSlowdown replaces Latency at cluster version 3. It is a mean latency over that without repair, or zero without clients.
 	CommitSlowdown float64 `cbor:"7,keyasint,omitempty"`
+	// Latency is the result of the source's LatencyMeter.
+	Latency *LatencyReport `cbor:"190,keyasint,omitempty" since:"4"`
 }
 
 // pacing is the congestion control of one link.
@@ -111,7 +113,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		return
 	}
 	s.MergeClock(now, response.ClockUnixNano)
-	s.startRate.recordSlowdown(now, response.CommitSlowdown)
+	s.controller.recordReport(now, source, response.getLatencyReport())
 	if roundTrip = max(roundTrip, time.Microsecond); p.response == nil {
 		p.ambientRoundTrip, p.minRoundTrip, p.meanRoundTrip = max(response.AmbientRoundTrip, s.ambientRoundTrip), roundTrip, roundTrip
 		p.windowScale = max(p.windowScale, initialBytesPerSecond*p.ambientRoundTrip.Seconds()/guaranteedBytes)
@@ -138,7 +140,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 // updatePaces divides the node's guaranteedBytes and its floor among the active links, by their weights.
 func (s *Scheduler) updatePaces(now time.Time, conditions Conditions) {
 	totalWeight := s.updateWeights(now)
-	floor := s.getFloor(conditions)
+	floor := s.getFloor()
 	for _, l := range s.activeLinks {
 		l.pace.Share, l.pace.ClockUnixNano = float64(l.pace.Weight)/totalWeight, s.readClock(now)
 		l.hasClientLoad = conditions.HasClientLoad || l.response == nil || l.response.HasClientLoad
@@ -167,7 +169,7 @@ func (p *pacing) updatePace(floorBytesPerSecond float64, isCalibrating bool) {
 func (s *Scheduler) updateWeights(now time.Time) (totalWeight float64) {
 	s.activeLinks = slices.DeleteFunc(s.activeLinks, func(l *link) bool {
 		// A link keeps its calibrated round trip through a pause of all starts.
-		wasIdle := min(now.Sub(l.lastBusyTime), now.Sub(s.startRate.pauseEndTime)) > activityTimeout
+		wasIdle := min(now.Sub(l.lastBusyTime), now.Sub(s.controller.pauseEndTime)) > activityTimeout
 		if wasIdle {
 			l.response, l.calibration = nil, calibration{}
 		}

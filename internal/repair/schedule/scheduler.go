@@ -17,8 +17,9 @@ const (
 	minHedgeAge = 100 * time.Millisecond
 	// healDeadline sets the floor of the node's rate: its largest backlog takes at most this long.
 	healDeadline = 8 * time.Minute
-	// maxFloorShare bounds that floor, which overrides client latency, as a part of the repair rate.
-	maxFloorShare = 0.25
+	// maxFloorBytesPerSecond bounds that floor, which overrides client latency. It heals the backlog that P5 is
+	// stated for, 300,000 bodies of 160 KiB on average, within healDeadline.
+	maxFloorBytesPerSecond = 100 << 20
 )
 
 // Priority orders jobs by risk. A lower value is served first.
@@ -80,13 +81,12 @@ type Actions struct {
 
 // Conditions is the state of the node that the scheduler does not learn from events.
 type Conditions struct {
-	BacklogBytes         int64
-	RepairBytesPerSecond int64
-	HasClientLoad        bool
+	BacklogBodyCount, BacklogBytes int64
+	HasClientLoad                  bool
 	// AmbientRoundTrip is the result of the node's AmbientMeter.
 	AmbientRoundTrip time.Duration
-	// CommitSlowdown is the result of the node's CommitMeter.
-	CommitSlowdown float64
+	// Latency is the result of the node's LatencyMeter.
+	Latency *LatencyReport
 }
 
 // Scheduler holds the backfill decisions of one node.
@@ -96,25 +96,26 @@ type Scheduler struct {
 	jobs  []*Job
 	links map[cluster.NodeID]*link
 	// activeLinks have had a fetch in flight within activityTimeout.
-	activeLinks      []*link
-	peakBacklogBytes int64
-	ambientRoundTrip time.Duration
+	activeLinks []*link
+	// peakBacklogBytes is the largest backlog of this rebuild, and peakCostBytes its getCostBytes.
+	peakBacklogBytes, peakCostBytes int64
+	ambientRoundTrip                time.Duration
 	// clockOffset is the lead of the calibration clock over the wall clock.
 	clockOffset time.Duration
 	meter       meter
-	startRate   startRate
+	controller  controller
 }
 
 // New returns a scheduler whose jobs hold at most memoryBytes, unless a single job is larger.
 // Jobs of PriorityReader never wait, so the caller bounds their number.
 func New(memoryBytes int64) *Scheduler {
-	return &Scheduler{memoryLimitBytes: memoryBytes, links: map[cluster.NodeID]*link{}}
+	return &Scheduler{memoryLimitBytes: memoryBytes, links: map[cluster.NodeID]*link{}, controller: controller{reports: map[cluster.NodeID]timedReport{}}}
 }
 
 // Submit queues a job, which has at least one source or fallback.
 func (s *Scheduler) Submit(now time.Time, job *Job) {
 	if job.Priority != PriorityReader && s.meter.beginJob(now) {
-		s.peakBacklogBytes = 0
+		s.peakBacklogBytes, s.peakCostBytes = 0, 0
 	}
 	index := len(s.jobs)
 	for index > 0 && s.jobs[index-1].Priority > job.Priority {
@@ -170,6 +171,9 @@ func (s *Scheduler) Finish(now time.Time, job *Job, storedCount, storedBytes int
 		s.usedMemoryBytes -= job.MemoryBytes
 	}
 	if job.Priority != PriorityReader {
+		if job.hasMemory {
+			s.controller.runningCount--
+		}
 		s.meter.endJob(now, storedCount, storedBytes)
 	}
 	index := slices.Index(s.jobs, job)
@@ -182,18 +186,23 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 		return actions
 	}
 	s.peakBacklogBytes = max(s.peakBacklogBytes, conditions.BacklogBytes)
-	s.startRate.updateRate(now)
+	s.peakCostBytes = max(s.peakCostBytes, getCostBytes(conditions.BacklogBodyCount, conditions.BacklogBytes))
+	floorBytesPerSecond := startFloorFactor * s.getFloor()
+	s.controller.updateRate(now, floorBytesPerSecond, s.peakCostBytes)
+	s.controller.recordReport(now, localNode, conditions.Latency)
 	s.pauseStartsIfDue(now)
-	s.startRate.recordSlowdown(now, conditions.CommitSlowdown)
-	actions.Fetches = append(s.startJobs(now, s.getFloor(conditions)), s.startHedges(now)...)
+	actions.Fetches = append(s.startJobs(now, floorBytesPerSecond), s.startHedges(now)...)
 	s.ambientRoundTrip = conditions.AmbientRoundTrip
 	s.updatePaces(now, conditions)
 	for index := range actions.Fetches {
 		actions.Fetches[index].Pace = s.links[actions.Fetches[index].Source].pace
 	}
 	actions.WakeTime = now.Add(minHedgeAge)
-	if s.startRate.hasWaitingJob && s.startRate.nextStartTime.Before(actions.WakeTime) {
-		actions.WakeTime = s.startRate.nextStartTime
+	if s.controller.hasWaitingJob && s.controller.nextStartTime.Before(actions.WakeTime) {
+		actions.WakeTime = s.controller.nextStartTime
+	}
+	if endTime := s.controller.backoffEndTime; s.controller.hasFullWindow(now, s.peakCostBytes) && endTime.Before(actions.WakeTime) {
+		actions.WakeTime = endTime
 	}
 	for _, l := range s.activeLinks {
 		if l.fetchCount == 0 || l.isProbing {
@@ -211,8 +220,8 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 }
 
 // getFloor returns the bytes per second that the node may receive whatever the latency of its clients.
-func (s *Scheduler) getFloor(conditions Conditions) float64 {
-	return min(float64(s.peakBacklogBytes)/healDeadline.Seconds(), maxFloorShare*float64(conditions.RepairBytesPerSecond))
+func (s *Scheduler) getFloor() float64 {
+	return min(float64(s.peakBacklogBytes)/healDeadline.Seconds(), maxFloorBytesPerSecond)
 }
 
 // startJobs gives each waiting job, in order, the least loaded of its sources. A job whose sources are all busy
@@ -235,11 +244,12 @@ func (s *Scheduler) startJobs(now time.Time, floorBytesPerSecond float64) (fetch
 		case l.countFetches(job.Priority) >= l.window:
 		case !job.hasMemory && s.usedMemoryBytes > 0 && s.usedMemoryBytes+job.MemoryBytes > limitBytes:
 			isMemoryFull = true
-		case !job.hasMemory && s.startRate.isDelaying(now):
-			s.startRate.hasWaitingJob = true
+		case !job.hasMemory && s.controller.hasFullWindow(now, s.peakCostBytes):
+		case !job.hasMemory && s.controller.isDelaying(now):
+			s.controller.hasWaitingJob = true
 		default:
 			if !job.hasMemory {
-				s.startRate.recordStart(now, job, floorBytesPerSecond, s.peakBacklogBytes)
+				s.controller.recordStart(now, job, floorBytesPerSecond, s.peakCostBytes)
 			}
 			fetches = append(fetches, s.startFetch(now, job, l))
 		}

@@ -58,7 +58,7 @@ func TestRepairTakesMostOfALinkWithinTwiceTheClientLatency(t *testing.T) {
 }
 
 func (m *model) addReceiverWithoutFloor() *host {
-	return m.addHost(hardware{linkBytesPerSecond: gigabit, repairBytesPerSecond: 1})
+	return m.addHost(hardware{linkBytesPerSecond: gigabit, hasNoFloor: true})
 }
 
 // measureAmbientRoundTrip gives the host the round trips that it would measure before a rebuild.
@@ -105,7 +105,7 @@ func TestRepairGetsAShareOfASaturatedCoreWithinTwiceTheClientLatency(t *testing.
 	for _, clientCount := range []int{2, 8, 64} {
 		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
 			m := newModel()
-			receiver := m.addHost(hardware{coreBytesPerSecond: 400e6, repairBytesPerSecond: 1})
+			receiver := m.addHost(hardware{coreBytesPerSecond: 400e6, hasNoFloor: true})
 			for range clientCount {
 				receiver.startClosedLoopClient()
 			}
@@ -150,7 +150,7 @@ func TestSkewedClocksDoNotMakeOtherRebuildsPartOfTheBaseline(t *testing.T) {
 	idleLatencies := source.takePercentiles()
 	for index := range 5 {
 		skew := time.Duration(index-2) * (time.Hour + 300*time.Millisecond)
-		m.addHost(hardware{clockSkew: skew, repairBytesPerSecond: 1}).loseShard(PriorityTwoCopies, 1000, source)
+		m.addHost(hardware{clockSkew: skew, hasNoFloor: true}).loseShard(PriorityTwoCopies, 1000, source)
 	}
 	m.run(3 * time.Minute)
 	latencies := source.takePercentiles()
