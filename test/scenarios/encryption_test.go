@@ -43,14 +43,18 @@ func readFilesUnder(t *testing.T, disk vfs.FS, directory string) map[string]stri
 			}
 			continue
 		}
-		file, err := disk.Open(path)
-		require.NoError(t, err)
-		content, err := io.ReadAll(file)
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-		files[path] = string(content)
+		files[path] = string(readContent(t, disk, path))
 	}
 	return files
+}
+
+func readContent(t *testing.T, disk vfs.FS, path string) []byte {
+	file, err := disk.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return content
 }
 
 // requireOnlyKey stops m, and requires key of each of its files with content. It returns their paths.
@@ -154,6 +158,12 @@ func TestDamagedEncryptedMetadataIsSalvaged(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestEncryptedSalvageResumesAfterAPowerLossAtAnySync(t *testing.T) {
+	keys := &metadataKeys{}
+	keys.setKeys(firstMetadataKey)
+	interruptSalvageAtEachSync(t, simcluster.Config{ConfigureNode: keys.configureNode}, func(*testing.T, *machine) {})
 }
 
 func TestMetadataKeyIsRefusedWhileTheNodeCanReturnToItsRelease(t *testing.T) {

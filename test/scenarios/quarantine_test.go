@@ -16,6 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/storage/cryptfs"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -48,14 +49,16 @@ func (f *fixture) corruptBlock(m *machine, prefix []byte) {
 		if bytes.Compare(table.Largest.UserKey, key) < 0 {
 			continue
 		}
-		content, err := disk.UnsafeGetFileDataBuffer(fmt.Sprintf("%s/%s.sst", metadataDirectory, table.BackingSSTNum))
+		path := fmt.Sprintf("%s/%s.sst", metadataDirectory, table.BackingSSTNum)
+		stored, err := disk.UnsafeGetFileDataBuffer(path)
 		require.NoError(f.t, err)
+		content := readContent(f.t, cryptfs.NewReader(disk, []cryptfs.Key{firstMetadataKey}), path)
 		reader, err := sstable.NewMemReader(content, store.Options.MakeReaderOptions())
 		require.NoError(f.t, err)
 		blockEnd, err := reader.EstimateDiskUsage(table.Smallest.UserKey, key, sstable.NoReadEnv)
 		require.NoError(f.t, err)
 		require.NoError(f.t, reader.Close())
-		content[blockEnd-16] ^= 0xff
+		stored[len(stored)-len(content)+int(blockEnd)-16] ^= 0xff
 		return
 	}
 	require.Fail(f.t, "no table has the key", "%x", key)

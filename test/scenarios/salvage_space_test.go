@@ -45,11 +45,11 @@ func TestBadBlockStopsNoNodeWithoutSpaceForACopyOfItsMetadata(t *testing.T) {
 }
 
 func TestSalvageWritesOneQuarantineFileAfterAPowerLossAtAnySync(t *testing.T) {
-	interruptSalvageAtEachSync(t, func(*testing.T, *machine) {})
+	interruptSalvageAtEachSync(t, simcluster.Config{}, func(*testing.T, *machine) {})
 }
 
 func TestReturnToThePreviousReleaseKeepsTheQuarantineFileOfAnInterruptedSalvage(t *testing.T) {
-	interruptSalvageAtEachSync(t, func(t *testing.T, target *machine) {
+	interruptSalvageAtEachSync(t, simcluster.Config{}, func(t *testing.T, target *machine) {
 		// These are the steps of the start of 1d27b62 once the source is quarantined.
 		fileSystem := target.GetDisks().Metadata
 		if _, err := fileSystem.Stat(metadataDirectory); errors.Is(err, fs.ErrNotExist) {
@@ -63,10 +63,10 @@ func TestReturnToThePreviousReleaseKeepsTheQuarantineFileOfAnInterruptedSalvage(
 }
 
 // interruptSalvageAtEachSync requires one quarantine file of the damaged shard after each crash, afterCrash and a start.
-func interruptSalvageAtEachSync(t *testing.T, afterCrash func(*testing.T, *machine)) {
+func interruptSalvageAtEachSync(t *testing.T, config simcluster.Config, afterCrash func(*testing.T, *machine)) {
 	for name, freeBytes := range map[string]int64{"copied": 64 << 20, "linked": 0} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+			runScenario(t, config, func(t *testing.T, f *fixture) {
 				leader, target, _ := f.getShardMachines()
 				f.putObjects(leader, blockFillingCount)
 				f.corruptBlock(target, makeObjectTablePrefix(onlyShard))
