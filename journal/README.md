@@ -8,6 +8,7 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | Design | [architecture](architecture.md) | departures from the first design |
 | | [baseline](baseline.md) | the first working version and its figures |
 | | [design-review](design-review.md) | duplicates, dead code and import direction |
+| | [tokens-audit-webhooks](tokens-audit-webhooks.md) | a key for each token; counted drops; delivery without a queue |
 | | [metadata-encryption](metadata-encryption.md) | AES-CTR under Pebble; a wrong key must not look like corruption |
 | Healing | [repair-pacing](repair-pacing.md) | how fast a receiver fetches; the fetch window; inline, unlimited and fixed-rate alternatives |
 | | [repair-scheduling](repair-scheduling.md) | order by risk, hedged fetches and links paced by queueing delay, which replace the pacer |
