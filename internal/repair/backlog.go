@@ -29,9 +29,9 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 	if !backlog.IsExact() {
 		return false
 	}
-	if backlog.BodyCount > inventory.MaxInFlightCount {
+	if w := s.getWorker(group.ID()); w != nil && backlog.BodyCount > inventory.MaxInFlightCount {
 		// No wait would be brief, but the whole backlog may have been referenced after logIndex.
-		return bodies.IsMissingSetEmpty(ctx, indexes)
+		return w.isMissingSetEmpty(ctx, indexes)
 	}
 	endGracePeriod := func() {
 		if w := s.getWorker(group.ID()); w != nil {
@@ -52,4 +52,15 @@ func (s *Service) HasAllBodies(ctx context.Context, group *multiraft.Group, logI
 		return err
 	})
 	return hasAll && err == nil
+}
+
+func (w *worker) isMissingSetEmpty(ctx context.Context, indexes inventory.LogRange) bool {
+	w.mutex.Lock()
+	resumeID := w.resumeID
+	w.mutex.Unlock()
+	isEmpty := w.inventory.IsMissingSetEmpty(ctx, indexes, &resumeID)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.resumeID = resumeID
+	return isEmpty
 }

@@ -48,6 +48,8 @@ type worker struct {
 	mutex sync.Mutex
 	// failures belongs to the latest finished pass. Only its fields about unavailable chunks and stalls are set.
 	failures Backlog
+	// resumeID is that of inventory.Inventory.IsMissingSetEmpty.
+	resumeID chunk.ID
 }
 
 func (s *Service) runWorker(ctx context.Context, group *multiraft.Group) {

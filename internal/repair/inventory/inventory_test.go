@@ -79,10 +79,12 @@ func TestOnlyARequiredScanResetsTheLogIndexOfAMissingBody(t *testing.T) {
 		require.True(t, hasMissing)
 		require.EqualValues(t, uint64(math.MaxUint64), f.GetMissingIndex(stored.ID))
 		scanAll(t, f, false)
-		require.True(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{Last: 8}))
-		require.False(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{First: 9, Last: 9}))
+		var resumeID chunk.ID
+		require.True(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{Last: 8}, &resumeID))
+		require.False(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{First: 9, Last: 9}, &resumeID))
+		require.Equal(t, absent.Reference.ID, resumeID)
 		scanAll(t, f, true)
-		require.False(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{}))
+		require.False(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{}, &resumeID), "the only row is not after resumeID")
 	})
 }
 

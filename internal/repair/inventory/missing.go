@@ -158,11 +158,19 @@ func (i Inventory) WalkMissing(ctx context.Context, indexes LogRange, visit func
 }
 
 // IsMissingSetEmpty reports whether no chunk that was referenced within indexes lacks its body. It is false after an error.
-func (i Inventory) IsMissingSetEmpty(ctx context.Context, indexes LogRange) bool {
-	for page := (Page{}); !page.IsDone; {
-		var err error
-		if page, err = i.ReadMissingPage(page.Last, indexes, 1); err != nil || len(page.Bodies) > 0 || ctx.Err() != nil {
-			return false
+// It starts after *resumeID and wraps around. If it finds a body, it leaves *resumeID near it, so that the next call
+// does not step over the deletions of all the rows that backfill has cleared.
+func (i Inventory) IsMissingSetEmpty(ctx context.Context, indexes LogRange, resumeID *chunk.ID) bool {
+	for _, after := range slices.Compact([]chunk.ID{*resumeID, {}}) {
+		for page := (Page{Last: after}); !page.IsDone; {
+			var err error
+			if page, err = i.ReadMissingPage(page.Last, indexes, 1); err != nil || ctx.Err() != nil {
+				return false
+			}
+			if len(page.Bodies) > 0 {
+				*resumeID = page.Last
+				return false
+			}
 		}
 	}
 	return true
