@@ -184,3 +184,44 @@ func TestLimitsThatAreDeclaredLaterPreventPauses(t *testing.T) {
 		require.Equal(f.t, iosched.Estimates{IOPSLimit: 400, BytesPerSecondLimit: 200 << 20}, f.volumes[0].device.admission.getEstimates())
 	})
 }
+
+func TestOnlyADiskWithoutSeeksGetsSeveralBackgroundWriters(t *testing.T) {
+	for name, test := range map[string]struct {
+		seekTime      time.Duration
+		expectedCount int
+	}{"hard disk": {8 * time.Millisecond, 1}, "solid-state disk": {10 * time.Microsecond, writerCounts[backgroundQueue]}} {
+		t.Run(name, func(t *testing.T) {
+			runWithModel(t, &serialDisk{accessTime: test.seekTime}, func(f *fixture, _ *recordingDisk) {
+				for range 32 {
+					require.NoError(f.t, f.Put(f.t.Context(), ClassRepair, f.makeBody(4<<10)))
+				}
+				var group sync.WaitGroup
+				var bodies []Body
+				for range 6 {
+					bodies = append(bodies, f.makeBody(4<<20))
+				}
+				for _, body := range bodies {
+					group.Go(func() { assert.NoError(f.t, f.Put(f.t.Context(), ClassRepair, body)) })
+					synctest.Wait()
+				}
+				group.Wait()
+				synctest.Wait()
+				usedWriters := slices.DeleteFunc(slices.Clone(f.volumes[0].queues[backgroundQueue].idleWriters), func(w *writer) bool { return w.segment == nil })
+				require.Len(f.t, usedWriters, test.expectedCount)
+				f.crash()
+				f.requireStored(bodies...)
+			})
+		})
+	}
+}
+
+// serialDisk takes accessTime for each access, one at a time.
+type serialDisk struct {
+	accessTime time.Duration
+	idleTime   time.Time
+}
+
+func (d *serialDisk) Serve(now time.Time, _ disktest.Access) time.Time {
+	d.idleTime = now.Add(max(d.idleTime.Sub(now), 0) + d.accessTime)
+	return d.idleTime
+}
