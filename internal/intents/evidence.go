@@ -39,8 +39,8 @@ func (e *evidence) listNodes() (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// findDecision returns the execution of the intent if a quorum has its body, and otherwise nil. It never aborts one:
-// the witnesses' ledgers have ended, so nothing tells a body that was never written from one whose copies are lost.
+// findDecision returns the execution of the intent if a quorum has its body, its abort if no quorum can have had it,
+// and otherwise nil.
 func (e *evidence) findDecision() *object.Decision {
 	var receipts []cluster.ReplicaID
 	for _, answer := range e.answers {
@@ -51,7 +51,22 @@ func (e *evidence) findDecision() *object.Decision {
 	if e.membership.HasQuorum(receipts) {
 		return &object.Decision{Intent: e.intent.GetID(), Receipts: receipts}
 	}
+	if e.isAbsentEverywhere() && !e.mayQuorumHaveLostBody() {
+		return &object.Decision{Intent: e.intent.GetID()}
+	}
 	return nil
+}
+
+// mayQuorumHaveLostBody requires isAbsentEverywhere. An acknowledgement needed the receipts of a quorum of the witnesses.
+// One that still has the disks which the intent names, and has found no loss on them, has never synced the body.
+func (e *evidence) mayQuorumHaveLostBody() bool {
+	var possibleReceipts []cluster.ReplicaID
+	for _, witness := range e.intent.Command.Intent.Witnesses {
+		if answer := e.answers[witness.Replica.Node()]; answer == nil || answer.Witness.DiskSetID == 0 || answer.Witness.DiskSetID != witness.DiskSetID {
+			possibleReceipts = append(possibleReceipts, witness.Replica)
+		}
+	}
+	return e.intent.Membership.HasQuorum(possibleReceipts)
 }
 
 // listAwaitedNodes returns the nodes that may have the body or, if it is found, that have not stored it.
@@ -62,8 +77,8 @@ func (e *evidence) listAwaitedNodes() []cluster.NodeID {
 	})
 }
 
-// isLost reports whether every node confirms that it has no copy.
-func (e *evidence) isLost() bool {
+// isAbsentEverywhere reports whether every node confirms that it has no copy.
+func (e *evidence) isAbsentEverywhere() bool {
 	return len(e.listHolders()) == 0 && len(e.listAwaitedNodes()) == 0
 }
 

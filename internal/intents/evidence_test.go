@@ -13,26 +13,37 @@ import (
 
 const (
 	// bodySilent stands for a node whose call has failed.
-	bodySilent     = bodyStored + 1
-	bodyStateCount = bodySilent + 1
+	bodySilent = bodyStored + 1
+	// bodyNeverStored is bodyAbsent on the disks that the intent names, and bodyReplaced is that on other disks.
+	bodyNeverStored = bodySilent + 1
+	bodyReplaced    = bodyNeverStored + 1
+	bodyStateCount  = bodyReplaced + 1
 )
 
-func TestIntentIsExecutedWithAQuorumOfCopiesAndLostOnlyWithoutAny(t *testing.T) {
+func TestIntentIsExecutedWithAQuorumOfCopiesAndAbortedOnlyWithoutAny(t *testing.T) {
 	membership := cluster.NewMembership([]cluster.NodeID{1, 2, 3})
 	intent := &shard.OpenIntent{Membership: membership, Command: object.Command{Intent: &object.Intent{}}}
+	for _, voter := range membership.Voters {
+		intent.Command.Intent.Witnesses = append(intent.Command.Intent.Witnesses, object.Witness{Replica: voter, DiskSetID: uint64(bodyNeverStored)})
+	}
 	for combination := range bodyStateCount * bodyStateCount * bodyStateCount {
 		states := []bodyState{combination % bodyStateCount, combination / bodyStateCount % bodyStateCount, combination / bodyStateCount / bodyStateCount}
 		counts, e := map[bodyState]int{}, &evidence{intent, membership, &cluster.Map{}, map[cluster.NodeID]*inspection{}}
 		for index, voter := range membership.Voters {
-			if counts[states[index]]++; states[index] == bodySilent {
+			counts[states[index]]++
+			switch state := states[index]; state {
+			case bodySilent:
 				e.answers[voter.Node()] = nil
-			} else {
-				e.answers[voter.Node()] = &inspection{Witness: object.Witness{Replica: voter}, Body: states[index]}
+			case bodyNeverStored, bodyReplaced:
+				counts[bodyAbsent]++
+				e.answers[voter.Node()] = &inspection{Witness: object.Witness{Replica: voter, DiskSetID: uint64(state)}, Body: bodyAbsent}
+			default:
+				e.answers[voter.Node()] = &inspection{Witness: object.Witness{Replica: voter}, Body: state}
 			}
 		}
 		decision := e.findDecision()
-		require.Equal(t, counts[bodyStored] >= 2, decision != nil, "%v", states)
-		require.Equal(t, counts[bodyAbsent] == 3, e.isLost(), "%v", states)
+		require.Equal(t, counts[bodyStored] >= 2 || counts[bodyAbsent] == 3 && counts[bodyNeverStored] >= 2, decision != nil, "%v", states)
+		require.Equal(t, counts[bodyAbsent] == 3, e.isAbsentEverywhere(), "%v", states)
 		if decision != nil {
 			require.Len(t, decision.Receipts, counts[bodyStored], "%v", states)
 		} else if counts[bodyStored] == 1 && counts[bodySilent] < 2 {

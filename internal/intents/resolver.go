@@ -12,14 +12,17 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 const (
@@ -50,7 +53,8 @@ const (
 )
 
 type inspection struct {
-	// Witness has only its Replica, which is zero if the node has none. Key 2 is reserved.
+	// Witness.Replica is zero if the node has none. Witness.DiskSetID is zero unless the disks show no sign of having had
+	// the body. Key 2 is reserved.
 	Witness object.Witness `cbor:"1,keyasint"`
 	Body    bodyState      `cbor:"3,keyasint,omitempty"`
 }
@@ -60,7 +64,7 @@ type UndecidedWrite struct {
 	Key          string           `cbor:"1,keyasint,omitempty"`
 	AwaitedNodes []cluster.NodeID `cbor:"2,keyasint,omitempty"`
 	Bucket       cluster.BucketID `cbor:"3,keyasint,omitempty"`
-	// IsLost means that no node has the body, and that WriteOff would abort the intent.
+	// IsLost means that no node has the body although a quorum may have had it, and that WriteOff would abort the intent.
 	IsLost bool `cbor:"4,keyasint,omitempty"`
 }
 
@@ -68,6 +72,7 @@ type UndecidedWrite struct {
 type Config struct {
 	Endpoint *peer.Endpoint
 	Host     *multiraft.Host
+	Metadata *metastore.Store
 	Bodies   *chunkstore.Store
 	Maps     cluster.MapSource
 	Logger   *slog.Logger
@@ -111,11 +116,20 @@ func (r *Resolver) handleInspectBody(ctx context.Context, _ cluster.NodeID, requ
 	if group := r.getShard(request.Shard); group != nil {
 		response.Witness.Replica = group.GetStatus().ID
 	}
-	isStored, err := bodies.HasCountedBody(chunkstore.GetShardSpace(request.Shard), id)
+	space := chunkstore.GetShardSpace(request.Shard)
+	isStored, err := bodies.HasCountedBody(space, id)
 	if isStored {
 		response.Body = bodyStored
-	} else if !bodies.MayHaveIntactCopy(ctx, chunkstore.GetShardSpace(request.Shard), id) {
+	} else if !bodies.MayHaveIntactCopy(ctx, space, id) {
+		if bodies.HasUnresolvedDamage() {
+			// The check in progress may yet find a loss.
+			return response, err
+		}
 		response.Body = bodyAbsent
+		hasLostBodies, lossErr := inventory.HasLostBodies(r.config.Metadata)
+		if err = errors.Join(err, lossErr); !hasLostBodies && errors.Is(bodies.Verify(ctx, space, id), chunk.ErrMissing) {
+			response.Witness.DiskSetID = bodies.GetDiskSetID()
+		}
 	}
 	return response, err
 }
@@ -198,11 +212,13 @@ func (r *Resolver) decideIntent(ctx context.Context, group *multiraft.Group, int
 	defer cancel()
 	found, err := r.collectEvidence(ctx, group, intent)
 	if err == nil {
-		r.config.Logger.Info("executing an interrupted write of an earlier release", "shard", group.ID().String(), "key", intent.Command.Key)
-		return commitDecision(ctx, group, *found.findDecision())
+		decision := found.findDecision()
+		r.config.Logger.Info("deciding an interrupted write of an earlier release", "shard", group.ID().String(), "key", intent.Command.Key,
+			"takes_effect", len(decision.Receipts) > 0)
+		return commitDecision(ctx, group, *decision)
 	}
 	if found != nil {
-		GetTable(group).undecided.Store(&UndecidedWrite{intent.Command.Key, found.listAwaitedNodes(), intent.Command.Bucket.ID, found.isLost()})
+		GetTable(group).undecided.Store(&UndecidedWrite{intent.Command.Key, found.listAwaitedNodes(), intent.Command.Bucket.ID, found.isAbsentEverywhere()})
 	}
 	return err
 }

@@ -44,7 +44,7 @@ func (r *Resolver) handleWriteOff(ctx context.Context, _ cluster.NodeID, request
 		if found == nil || err == nil {
 			return &WriteOffResponse{}, err
 		}
-		response := &WriteOffResponse{found.isLost(), found.listAwaitedNodes()}
+		response := &WriteOffResponse{found.isAbsentEverywhere(), found.listAwaitedNodes()}
 		if !response.IsLost || request.IsDryRun {
 			return response, nil
 		}

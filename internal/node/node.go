@@ -253,7 +253,7 @@ func (n *Node) openStorage() (err error) {
 		RowCacheBytes: n.getMemoryShare(rowCacheMemoryPercent),
 	})
 	n.deferClose(n.Replicas.Close)
-	n.deferClose(intents.Start(intents.Config{Endpoint: n.Endpoint, Host: n.Host, Bodies: n.Bodies, Maps: n.Control, Logger: config.Logger}).Close)
+	n.deferClose(intents.Start(intents.Config{Endpoint: n.Endpoint, Host: n.Host, Metadata: n.Metadata, Bodies: n.Bodies, Maps: n.Control, Logger: config.Logger}).Close)
 	n.deferClose(scrub.Start(scrub.Config{Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Maps: n.Control, Logger: config.Logger}).Close)
 	return nil
 }

@@ -3,7 +3,7 @@ package main
 func listIntentGuards() []guard {
 	prediction := namePackageTest("shard", "TestIntentHasItsPredictedEffectWhateverPrecedesItsDecision")
 	receipts := namePackageTest("shard", "TestIntentTakesEffectOnlyWithReceiptsFromTheCurrentVoters")
-	decision := namePackageTest("intents", "TestIntentIsExecutedWithAQuorumOfCopiesAndLostOnlyWithoutAny")
+	decision := namePackageTest("intents", "TestIntentIsExecutedWithAQuorumOfCopiesAndAbortedOnlyWithoutAny")
 	missingBody := nameScenario("TestMissingBodyDoesNotAbortAnAcknowledgedIntent")
 	lostBody := nameScenario("TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff")
 	return []guard{
@@ -33,5 +33,11 @@ func listIntentGuards() []guard {
 			"internal/intents/resolver.go", "!bodies.MayHaveIntactCopy(ctx, ", "true || !bodies.MayHaveIntactCopy(ctx, ", missingBody},
 		{"P1", "an intent is not written off while a node may have its body",
 			"internal/intents/evidence.go", " && len(e.listAwaitedNodes()) == 0", "", lostBody},
+		{"P2", "an intent is not aborted if a quorum may have lost its body",
+			"internal/intents/evidence.go", " && !e.mayQuorumHaveLostBody()", "", lostBody},
+		{"P2", "a disk that has returned to an old image may have lost the body",
+			"internal/intents/resolver.go", "!hasLostBodies && ", "(true || hasLostBodies) && ", nameScenario("TestIntentDoesNotRevertAfterAllBodyDisksReturnToOldImages")},
+		{"P2", "a corrupt copy may have had a receipt",
+			"internal/intents/resolver.go", " && errors.Is(bodies.Verify(ctx, space, id), chunk.ErrMissing)", " && chunk.ErrMissing != nil", nameScenario("TestIntentDoesNotRevertAfterAllItsCopiesRot")},
 	}
 }

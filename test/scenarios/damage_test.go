@@ -69,7 +69,13 @@ func (f *fixture) findCopies(m *machine, body []byte) map[string]int64 {
 // rotBody inverts the first byte of each copy of content on the disks of m.
 func (f *fixture) rotBody(m *machine, content []byte) {
 	f.t.Helper()
-	offsets := f.findCopies(m, f.getSealedBody(content))
+	f.rotStoredBytes(m, f.getSealedBody(content))
+}
+
+// rotStoredBytes is rotBody for the bytes that the disks have.
+func (f *fixture) rotStoredBytes(m *machine, body []byte) {
+	f.t.Helper()
+	offsets := f.findCopies(m, body)
 	require.NotEmpty(f.t, offsets, "%s has no copy of the body", m)
 	for path, offset := range offsets {
 		require.True(f.t, m.GetDisks().Bodies.CorruptByte(path, offset))

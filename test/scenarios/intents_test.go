@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
+	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -23,7 +25,7 @@ import (
 
 // These scenarios append the entries that the release of cluster.Version2 leaves in a log.
 
-// buildIntent returns an intent for key whose witnesses are all voters. It stores the body on
+// buildIntent returns an intent for key whose witnesses are all voters with their present disks. It stores the body on
 // holders, and expects it as the key's content if there are any.
 func (f *fixture) buildIntent(key string, holders ...*machine) *object.Command {
 	n := f.waitForLeader(onlyShard).GetNode()
@@ -41,7 +43,8 @@ func (f *fixture) buildIntent(key string, holders ...*machine) *object.Command {
 	}
 	command.SetBucket(f.GetMap().Buckets[bucketName])
 	for _, voter := range response.Route.Membership.Voters {
-		command.Intent.Witnesses = append(command.Intent.Witnesses, object.Witness{Replica: voter, LedgerID: 1})
+		diskSetID := f.findMachine(voter).GetNode().Bodies.GetDiskSetID()
+		command.Intent.Witnesses = append(command.Intent.Witnesses, object.Witness{Replica: voter, LedgerID: 1, DiskSetID: diskSetID})
 	}
 	for _, holder := range holders {
 		stored, _, err := shardrpc.StoreBody.CallWithBodies(f.t.Context(), n.Endpoint, holder.GetNode().Endpoint.Node(), &shardrpc.StoreRequest{Shard: onlyShard, Reference: reference}, body)
@@ -99,6 +102,42 @@ func TestNewLeaderCopiesTheBodyOfAnAcknowledgedIntent(t *testing.T) {
 	})
 }
 
+func TestIntentWithoutABodyIsAborted(t *testing.T) {
+	for name, injectFault := range map[string]func(f *fixture, first *machine){
+		"power loss of all nodes": func(f *fixture, _ *machine) {
+			for _, m := range f.ListMachines() {
+				m.CutPower(0)
+			}
+		},
+		"loss of one disk": func(_ *fixture, first *machine) { first.WipeBodies() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCommitScenario(t, func(_ *testing.T, f *fixture, _, first, second *machine) {
+				intent := f.buildIntent(commitKey)
+				injectFault(f, first)
+				f.startMachines(slices.DeleteFunc(f.ListMachines(), func(m *machine) bool { return m.GetNode() != nil })...)
+				f.commitIntent(intent)
+				f.requireObject(second, commitKey)
+				f.requireHealed()
+			})
+		})
+	}
+}
+
+func TestIntentDoesNotRevertAfterAllItsCopiesRot(t *testing.T) {
+	runCommitScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
+		previousBody := f.objects[commitKey]
+		intent := f.buildIntent(commitKey, leader, first)
+		for _, holder := range []*machine{leader, first} {
+			f.rotStoredBytes(holder, f.objects[commitKey])
+			require.ErrorIs(f.t, holder.GetNode().Bodies.Verify(f.t.Context(), chunkstore.GetShardSpace(onlyShard), intent.Put.Content.Chunks[0].Reference.ID), chunk.ErrCorrupt)
+		}
+		f.commitIntent(intent)
+		f.objects[commitKey] = previousBody
+		f.writeOffLostIntent(second)
+	})
+}
+
 // The body is on the leader and on first, which loses it. The leader's copy is out of reach for a while.
 func TestMissingBodyDoesNotAbortAnAcknowledgedIntent(t *testing.T) {
 	for name, hideCopy := range map[string]func(f *fixture, leader *machine){
@@ -145,7 +184,7 @@ func TestUndecidedIntentIsNamedAndDelaysNoRebuild(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, findProblem(t, status, "write_undecided").Message, `key "key" in shard 0 waits for `+leader.Name)
 		requireAdminCall(t, first, adminapi.RemoveNode, adminapi.RemoveRequest{Node: leader.Name})
-		f.writeOffLostIntent(first)
+		f.requireHealed()
 	})
 }
 
@@ -167,6 +206,8 @@ func TestIntentDoesNotRevertAfterAllBodyDisksReturnToOldImages(t *testing.T) {
 		}
 		intent := f.buildIntent(commitKey, leader, first)
 		for m, image := range images {
+			// With no synced row of a write after the image, a node is in the state of one that never got the body.
+			require.NoError(f.t, m.GetNode().Metadata.Sync())
 			m.RestoreImage(image)
 		}
 		f.startMachines(f.ListMachines()...)

@@ -30,6 +30,11 @@ func RecordLostBodies(batch *pebble.Batch) error {
 	return batch.Set(makeLossTokenKey(), codec.Marshal(rand.Uint64()), nil)
 }
 
+// HasLostBodies reports whether RecordLostBodies has ever changed the node's metadata.
+func HasLostBodies(metadata pebble.Reader) (bool, error) {
+	return metastore.GetRow(metadata, makeLossTokenKey(), nil)
+}
+
 func (i Inventory) readScannedBasis() (basis ScanBasis, err error) {
 	_, err = metastore.GetRow(i.Metadata, metastore.SpaceRepair.MakeGroupKey(i.Group), &basis)
 	return basis, err

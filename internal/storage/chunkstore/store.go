@@ -100,6 +100,15 @@ func (s *Store) ListDisks() []DiskStatus {
 	return statuses
 }
 
+// GetDiskSetID returns the sum of the random disk IDs. It outlasts restarts, and changes when a disk is added, removed,
+// replaced or emptied.
+func (s *Store) GetDiskSetID() (sum uint64) {
+	for _, v := range s.volumes {
+		sum += uint64(v.getDiskID())
+	}
+	return sum
+}
+
 // IsUsable reports whether some disk is neither failed nor draining. A full disk is usable.
 func (s *Store) IsUsable() bool { return slices.ContainsFunc(s.volumes, (*volume).isUsable) }
 
