@@ -38,13 +38,18 @@ type testMachine struct {
 	index uint64
 }
 
-// newTestMachine returns the initialized machine of a cluster with the nodes 1 to 4.
-func newTestMachine(t testing.TB) *testMachine {
+func newEmptyTestMachine(t testing.TB) *testMachine {
 	store, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	s := &testMachine{t: t, store: store}
 	s.reload()
+	return s
+}
+
+// newTestMachine returns the initialized machine of a cluster with the nodes 1 to 4.
+func newTestMachine(t testing.TB) *testMachine {
+	s := newEmptyTestMachine(t)
 	require.Nil(t, s.apply(command{Initialize: newTestMap(4, 8)}))
 	return s
 }
@@ -57,10 +62,14 @@ func (s *testMachine) reload() {
 func (s *testMachine) getMap() *cluster.Map { return s.history.getMap() }
 
 func (s *testMachine) apply(change command) *refusal {
+	s.index++
+	return s.applyEntry(s.index, codec.Marshal(&change))
+}
+
+func (s *testMachine) applyEntry(index uint64, data []byte) *refusal {
 	batch := s.store.NewIndexedBatch()
 	defer batch.Close()
-	s.index++
-	result, err := s.Apply(batch, multiraft.Entry{Index: s.index, Data: codec.Marshal(&change)})
+	result, err := s.Apply(batch, multiraft.Entry{Index: index, Data: data})
 	require.NoError(s.t, err)
 	require.NoError(s.t, batch.Commit(pebble.NoSync))
 	return result.(*outcome).Refusal

@@ -9,7 +9,7 @@ func listUpgradeGuards() []guard {
 			"internal/model/object/entry.go", "version > cluster.Version1", "false", laterVersion},
 		{"I11", "only an entry of version 2 changes what apply does",
 			"internal/shard/machine.go", "command.Version > max(t.state.Version, cluster.Version1)", "command.Version = cluster.Version2; true",
-			namePackageTest("shard", "TestEntriesOfVersion1GiveTheRowsOfTheirRelease")},
+			namePackageTest("shard", "TestReleasedEntriesGiveTheRowsOfTheirRelease")},
 		{"I11", "a member of an earlier release cannot connect",
 			"internal/network/transport/handshake.go", "supported < clusterMap.ClusterVersion", "false",
 			namePackageTest("network/transport", "TestMemberOfAnEarlierReleaseIsIncompatibleOnceTheVersionRises")},
@@ -21,7 +21,7 @@ func listUpgradeGuards() []guard {
 		{"I10", "an attempt from before the end of an obsolete version is refused",
 			"internal/s3/s3api/fence.go", "r.signedTime.Before(fence)", "false", namePackageTest("s3/s3api", "TestAttemptFromBeforeTheCallFenceIsRefused")},
 		{"I11", "a shard of version 1 writes no usage row",
-			"internal/shard/usage.go", "t.state.Version >= cluster.Version2 && ", "", namePackageTest("shard", "TestEntriesOfVersion1GiveTheRowsOfTheirRelease")},
+			"internal/shard/usage.go", "t.state.Version >= cluster.Version2 && ", "", namePackageTest("shard", "TestReleasedEntriesGiveTheRowsOfTheirRelease")},
 		{"I11", "an upgraded shard counts a write before its cursor, and none after it",
 			"internal/shard/usage.go", "<= t.state.UsageCursor", "> t.state.UsageCursor", namePackageTest("shard", "TestUsageOfAnUpgradedShardBecomesExactUnderWrites")},
 	}
