@@ -227,17 +227,23 @@ func (g *Group) recordWrongRows(checked *rowdigest.Digest, actualSum, expectedSu
 }
 
 // AcceptRows discards the replica's digest, and starts to compute that of its present rows, whatever they are.
-// ForceMembership includes it, because every other replica is then rebuilt from this one.
 func (g *Group) AcceptRows(ctx context.Context) error {
-	_, err := callInGroup(ctx, g, func() bool { g.acceptRows(); return true })
-	return err
+	_, err := callInGroup(ctx, g, func() bool {
+		if g.digest.HasWrongRows {
+			g.logger.Warn("accepting rows that differ from their digest")
+		}
+		g.host.requireNoError(g.host.config.Metadata.Delete(makeRowKey(g.id, rowDigest), pebble.NoSync))
+		g.host.requireNoError(g.loadDigest())
+		g.startFirstSum()
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return g.host.config.Metadata.Sync()
 }
 
-func (g *Group) acceptRows() {
-	if g.digest.HasWrongRows {
-		g.logger.Warn("accepting rows that differ from their digest")
-	}
-	g.host.requireNoError(g.host.config.Metadata.Delete(makeRowKey(g.id, rowDigest), pebble.NoSync))
-	g.host.requireNoError(g.loadDigest())
-	g.startFirstSum()
+// GetTruncatedIndex returns the index before the first entry of the log. A member whose log ends below it needs a snapshot.
+func (g *Group) GetTruncatedIndex(ctx context.Context) (uint64, error) {
+	return callInGroup(ctx, g, func() uint64 { return g.storage.truncated.Index })
 }

@@ -94,7 +94,6 @@ func (g *Group) forceMembership(survivors []cluster.ReplicaID, floor RecoveryFlo
 	if !g.waitForWrites() {
 		return ErrStopped
 	}
-	g.acceptRows()
 	state := &g.storage.state
 	entry.Term, entry.Index = new(computeRecoveryTerm(state.Term, floor.Term)), new(state.Last.Index+1)
 	g.storage.append([]*raftpb.Entry{entry})

@@ -101,12 +101,28 @@ func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Grou
 			err = s.config.Control.ReportSettled(ctx, group.ID(), step.placement.Version)
 		}
 	} else if step.caughtUp, err = group.ListCaughtUpMembers(ctx); err == nil {
+		step.caughtUp = subtract(step.caughtUp, s.listUnreliableLearners(ctx, group.ID(), step))
 		err = s.takeStep(ctx, group, status.ID, step)
 	}
 	if err != nil {
 		s.config.Logger.Debug("membership step failed", "group", group.ID().String(), "error", err)
 	}
 	return false
+}
+
+// listUnreliableLearners returns the learners that may be quarantining themselves, if the group has fewer voters than
+// its placement. Its quorum can then come to depend on a learner, while that leaves as a replica without a vote.
+func (s *Service) listUnreliableLearners(ctx context.Context, group cluster.GroupID, step transition) (unreliable []cluster.ReplicaID) {
+	if len(step.current.Voters) >= len(step.placement.Nodes) {
+		return nil
+	}
+	learners := removeMatching(step.current.Learners, func(learner cluster.ReplicaID) bool { return !slices.Contains(step.caughtUp, learner) })
+	for index, report := range s.fetchReports(ctx, group, learners, nil) {
+		if report.HasMismatch || report.Membership.Generation == 0 {
+			unreliable = append(unreliable, learners[index])
+		}
+	}
+	return unreliable
 }
 
 func (s *Service) takeStep(ctx context.Context, group *multiraft.Group, self cluster.ReplicaID, step transition) error {

@@ -74,6 +74,8 @@ type Report struct {
 	// The replica is then not complete.
 	HasMismatch  bool `cbor:"21,keyasint,omitempty"`
 	HasWrongRows bool `cbor:"140,keyasint,omitempty" since:"4"`
+	// TruncatedIndex is that of multiraft.Group.GetTruncatedIndex. It is zero unless HasWrongRows is set.
+	TruncatedIndex uint64 `cbor:"141,keyasint,omitempty" since:"4"`
 	// LogOutline is empty if LastEntry is zero.
 	LogOutline multiraft.LogOutline `cbor:"70,keyasint,omitempty"`
 	// IsStopping and IsLogStalled describe the node.
@@ -119,15 +121,19 @@ func (s *Service) handleGetReport(ctx context.Context, _ cluster.NodeID, request
 func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requiredIndex uint64) Report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	// The entry stays zero if the replica does not answer in time.
+	// lastEntry and truncatedIndex stay zero if the replica does not answer in time.
 	var lastEntry multiraft.EntryID
 	outline, err := group.GetLogOutline(ctx)
 	if err == nil {
 		lastEntry = outline.GetLast()
 	}
+	var truncatedIndex uint64
+	if group.GetStatus().HasWrongRows {
+		truncatedIndex, _ = group.GetTruncatedIndex(ctx)
+	}
 	readIndex, err := readIndexAcrossElection(ctx, group)
 	report := Report{
-		Group: group.ID(), LastEntry: lastEntry, LogOutline: outline, IsCurrent: err == nil, IsComplete: err == nil,
+		Group: group.ID(), LastEntry: lastEntry, LogOutline: outline, TruncatedIndex: truncatedIndex, IsCurrent: err == nil, IsComplete: err == nil,
 		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace() && !s.config.Endpoint.IsSlow(s.config.Endpoint.Node()),
 	}
 	if group.ID() != cluster.ControlGroup {

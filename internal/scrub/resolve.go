@@ -105,9 +105,14 @@ func (r *resolver) resolve(ctx context.Context, mismatch mismatchRow, hasMismatc
 func (r *resolver) quarantineReplica(ctx context.Context) error {
 	r.isLeaving.Store(true)
 	defer r.isLeaving.Store(false)
+	membership := r.group.GetStatus().Membership
 	comparison, own, err := r.compareWithVoters(ctx, true)
 	if err != nil {
 		return err
+	}
+	// A comparison covers one set of voters, and a joint configuration needs a majority of two.
+	if membership.IsJoint() || r.group.GetStatus().Membership.Generation != membership.Generation {
+		return errors.New("the voters are changing")
 	}
 	if comparison.decideVerdict(*own) != verdictRefuted || !comparison.hasMajorityWithout(own.Replica) {
 		return errors.New("no majority of the voters would remain")

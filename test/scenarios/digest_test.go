@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -165,6 +166,34 @@ func TestWrongReplicaKeepsItsVoteWhileAnotherVoterIsDown(t *testing.T) {
 	})
 }
 
+func TestWrongReplicaKeepsItsVoteInAJointConfiguration(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		leader, wrong, outgoing := f.getShardMachines()
+		f.putObjects(leader, 3)
+		next := leader.GetNode().Host.GetGroup(onlyShard).GetStatus().Membership
+		changeMembership := func() {
+			require.NoError(t, f.waitForLeader(onlyShard).GetNode().Host.GetGroup(onlyShard).ChangeMembership(t.Context(), next))
+		}
+		// A placement version that the map lacks stops the leader's own steps.
+		next.Generation, next.PlacementVersion = next.Generation+1, 100
+		added := cluster.NewReplicaID(excludeMachines(f.ListMachines(), leader, wrong, outgoing)[0].GetNode().Endpoint.Node(), next.Generation)
+		next.Learners = []cluster.ReplicaID{added}
+		changeMembership()
+		time.Sleep(10 * time.Second)
+		replaced := next.FindMember(outgoing.GetNode().Endpoint.Node())
+		next.Generation, next.OutgoingVoters, next.Learners, next.Retiring = next.Generation+1, next.Voters, nil, []cluster.ReplicaID{replaced}
+		next.Voters = append(slices.DeleteFunc(slices.Clone(next.Voters), func(voter cluster.ReplicaID) bool { return voter == replaced }), added)
+		changeMembership()
+
+		outgoing.Kill()
+		f.writeUnhashedRow(wrong, onlyShard, "a", 1)
+		time.Sleep(2 * time.Minute)
+		f.requireQuarantined()
+		require.True(t, hasWrongRows(wrong, onlyShard))
+		f.putObject(leader, "key", objectSize)
+	})
+}
+
 // The steps are those of "Replicas that differ" in docs/operations.md.
 func TestRecoveryAcceptsTheRowsOfItsSurvivorIfEveryVoterIsWrong(t *testing.T) {
 	for _, group := range []cluster.GroupID{onlyShard, cluster.ControlGroup} {
@@ -191,6 +220,92 @@ func TestRecoveryAcceptsTheRowsOfItsSurvivorIfEveryVoterIsWrong(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The padding prolongs the survivor's first sum, before which the wrong replicas cannot leave.
+func TestRecoveredShardPromotesNoWrongLearner(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		asked := f.GetMachine(0)
+		f.putObjects(asked, 3)
+		f.padState()
+		formerVoters := asked.GetNode().Host.GetGroup(onlyShard).GetStatus().Membership.Voters
+		for _, m := range f.ListMachines() {
+			f.writeUnhashedRow(m, onlyShard, m.Name, 1)
+		}
+		time.Sleep(scrubInterval)
+		plan := requireAdminCall(t, asked, adminapi.Recover, adminapi.RecoverRequest{})
+		index := slices.IndexFunc(f.ListMachines(), func(m *machine) bool { return m.Name == plan.Groups[0].Survivor })
+		survivor := f.GetMachine(index).GetNode().Host.GetGroup(onlyShard)
+		for status := survivor.GetStatus(); len(status.Membership.Voters) < 3; {
+			select {
+			case <-status.Changed:
+			case <-time.After(healTimeout):
+				require.Fail(t, "the shard has fewer than 3 voters")
+			}
+			status = survivor.GetStatus()
+			for _, voter := range status.Membership.Voters {
+				require.True(t, voter == status.ID || !slices.Contains(formerVoters, voter), "the wrong replica %s votes", voter)
+			}
+		}
+		f.requireHealed()
+	})
+}
+
+// requireRecoveryOfWrongRows runs the recovery that status asks for.
+func (f *fixture) requireRecoveryOfWrongRows(asked *machine) {
+	f.t.Helper()
+	f.requireUnavailable(formatKey(0), asked)
+	require.Contains(f.t, fmt.Sprint(requireAdminCall(f.t, asked, adminapi.GetStatus, adminapi.Empty{}).Problems), "No voter can supply intact rows")
+	plan := requireAdminCall(f.t, asked, adminapi.Recover, adminapi.RecoverRequest{})
+	require.Contains(f.t, strings.Join(plan.Conflicts, " "), "differ from their digest")
+	require.True(f.t, f.GetMap().Shards[onlyShard].IsOrphanDeletionSuspended)
+	require.NoError(f.t, f.WaitHealed(healTimeout))
+	require.Len(f.t, f.listVoters(onlyShard), 3)
+}
+
+func TestRecoveryDoesNotHideTheLostRowsOfItsSurvivor(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		survivor, first, second := f.getShardMachines()
+		f.putObjects(survivor, 3)
+		f.loseObjectRows(survivor)
+		first.Wipe()
+		second.Wipe()
+		f.startMachines(first, second)
+		time.Sleep(time.Minute)
+		require.Empty(t, requireAdminCall(t, survivor, adminapi.Recover, adminapi.RecoverRequest{}).Conflicts)
+		f.requireNotHealed(survivor, time.Minute)
+		f.requireRecoveryOfWrongRows(survivor)
+	})
+}
+
+func TestRecoveryIncludesAShardWhoseIntactVotersAreGoneOrBehind(t *testing.T) {
+	for _, isBehind := range []bool{false, true} {
+		t.Run(fmt.Sprint("behind=", isBehind), func(t *testing.T) {
+			runScenario(t, simcluster.Config{RetainedEntryCount: 16}, func(t *testing.T, f *fixture) {
+				wrong, other, intact := f.getShardMachines()
+				f.putObjects(wrong, 3)
+				f.writeUnhashedRow(wrong, onlyShard, "a", 1)
+				if isBehind {
+					other.Kill()
+					f.putObjects(wrong, 100)
+					intact.Kill()
+					f.startMachines(other)
+				} else {
+					f.writeUnhashedRow(other, onlyShard, "a", 1)
+					intact.Kill()
+				}
+				time.Sleep(scrubInterval)
+				require.True(t, hasWrongRows(wrong, onlyShard))
+				require.Empty(t, requireAdminCall(t, wrong, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true}).Groups)
+
+				intact.Wipe()
+				f.startMachines(intact)
+				f.requireNotHealed(wrong, time.Minute)
+				f.requireRecoveryOfWrongRows(wrong)
+				f.requireHealed()
+			})
+		})
 	}
 }
 

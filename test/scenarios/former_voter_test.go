@@ -164,20 +164,25 @@ func TestWriteOffWaitsForAControlLeader(t *testing.T) {
 		}
 		f.startMachines(voters...)
 		f.requireNotHealed(voters[0], time.Minute)
-		nonMembers := excludeMachines(f.listVoters(cluster.ControlGroup), voters...)
-		require.GreaterOrEqual(t, len(nonMembers), 3)
-		for _, m := range nonMembers {
+		controlVoters := f.listVoters(cluster.ControlGroup)
+		require.Len(t, controlVoters, 5)
+		stopped := excludeMachines(controlVoters, voters...)
+		if len(stopped) < 3 {
+			// Every voter of the shard is a control voter. The shard keeps its majority without one.
+			stopped = append(stopped, voters[2])
+		}
+		for _, m := range stopped {
 			m.Kill()
 		}
 		time.Sleep(15 * time.Second)
 		request := adminapi.WriteOffRequest{Bucket: bucketName, Key: formatKey(0)}
-		for _, m := range nonMembers {
+		for _, m := range stopped {
 			request.IgnoredNodes = append(request.IgnoredNodes, m.Name)
 		}
 		_, err := simcluster.CallAdmin(t.Context(), voters[0], adminapi.WriteOff, &request)
 		require.ErrorContains(t, err, "has not confirmed the list of nodes")
 
-		f.startMachines(nonMembers...)
+		f.startMachines(stopped...)
 		time.Sleep(15 * time.Second)
 		requireAdminCall(t, voters[0], adminapi.WriteOff, request)
 	})

@@ -70,7 +70,7 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 	for _, group := range groups {
 		// An excluded node serves again only in a history with a recovery of its own.
 		isExcluded := group.ID == cluster.ControlGroup && (o.Exclusion != nil || o.IsControlVoterExcluded)
-		if !isExcluded && (group.GetNewestReport().IsCurrent || group.hasAnsweringMajority()) && !group.hasOnlyWrongVoters() {
+		if !isExcluded && (group.GetNewestReport().IsCurrent || group.hasAnsweringMajority()) && !group.lacksIntactVoter() {
 			continue
 		}
 		survivors := group.listMembers(isInitialized)
@@ -192,6 +192,12 @@ func (g *Group) computeRecoveryFloor() multiraft.RecoveryFloor {
 // compareSurvivors ranks by the log as an election does, and then by the number of bodies present.
 func (g *Group) compareSurvivors(a, b cluster.ReplicaID) int {
 	first, second := g.GetReport(a), g.GetReport(b)
+	if first.LastEntry == second.LastEntry && first.HasWrongRows != second.HasWrongRows {
+		if first.HasWrongRows {
+			return -1
+		}
+		return 1
+	}
 	return cmp.Or(first.LastEntry.Compare(second.LastEntry), cmp.Compare(second.Backlog.BodyCount, first.Backlog.BodyCount))
 }
 

@@ -197,7 +197,7 @@ func (s *Service) recoverGroup(ctx context.Context, recovery *health.Recovery, g
 		}
 	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
 		request.Voter, request.Floor = survivor, recovery.Floors[group]
-		if slices.Contains(recovery.WrongShards, group) {
+		if request.AcceptsWrongRows = slices.Contains(recovery.WrongShards, group); request.AcceptsWrongRows {
 			// A missing row makes a live body look like an orphan.
 			if err := s.config.Control.SetOrphanDeletion(ctx, group, true); err != nil {
 				return fmt.Errorf("suspend the orphan deletion of group %s: %w", group, err)
@@ -279,6 +279,10 @@ func (s *Service) handleForce(ctx context.Context, _ cluster.NodeID, request *fo
 	}
 	if err := group.ForceMembership(ctx, request.Survivors, request.Floor); err != nil {
 		return nil, err
+	}
+	// Until this step the only voter has wrong rows, so the group stays in the plan.
+	if request.AcceptsWrongRows {
+		return &peer.Empty{}, group.AcceptRows(ctx)
 	}
 	return &peer.Empty{}, nil
 }

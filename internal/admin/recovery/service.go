@@ -80,6 +80,9 @@ type forceRequest struct {
 	Source *multiraft.QuarantinedReplica `cbor:"4,keyasint,omitempty"`
 	// Floor is for a forced voter. Earlier releases skip it.
 	Floor multiraft.RecoveryFloor `cbor:"5,keyasint,omitzero"`
+	// AcceptsWrongRows means that the plan has named the forced voter's rows as wrong. Any other voter keeps its digest,
+	// so its first snapshot checks its rows.
+	AcceptsWrongRows bool `cbor:"140,keyasint,omitempty" since:"4"`
 }
 
 type controlRecoveryRequest struct {
