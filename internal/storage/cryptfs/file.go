@@ -97,5 +97,5 @@ func (f *outputFile) writeHeader() error {
 		return err
 	}
 	f.keystream = newKeystream(key.newFileCipher(h), 0)
-	return f.File.SyncData()
+	return f.SyncData()
 }

@@ -232,6 +232,34 @@ func TestDatabaseKeepsSyncedRowsThroughPowerLossesAndRotations(t *testing.T) {
 	}
 }
 
+func TestDatabaseFindsDamageAmongSyncedLogRecords(t *testing.T) {
+	disk := newDisk(t)
+	options := &pebble.Options{FS: encryptDisk(t, disk, firstKey), FormatMajorVersion: pebble.FormatValueSeparation, Logger: quietLogger{pebble.DefaultLogger}}
+	database, err := pebble.Open(testDirectory, options)
+	require.NoError(t, err)
+	for range 40 {
+		require.NoError(t, database.Set([]byte("key"), make([]byte, 3000), pebble.Sync))
+	}
+	require.NoError(t, database.Close())
+	stored, err := disk.UnsafeGetFileDataBuffer("/db/000002.log")
+	require.NoError(t, err)
+	clear(stored[ContentOffset+sectorBytes:][:sectorBytes])
+	_, err = pebble.Open(testDirectory, options)
+	require.True(t, pebble.IsCorruptionError(err), "error: %v", err)
+}
+
+func TestTornFirstWriteLeavesNoContentWithoutAHeader(t *testing.T) {
+	disk, random := newDisk(t), rand.New(rand.NewPCG(1, 0))
+	fileSystem := encryptDisk(t, disk, firstKey)
+	file, err := fileSystem.Create("/db/1.log", vfs.WriteCategoryUnspecified)
+	require.NoError(t, errors.Join(err, fileSystem.syncDirectory(testDirectory)))
+	_, err = file.Write(make([]byte, 4*sectorBytes))
+	require.NoError(t, err)
+	for range 100 {
+		readFile(t, encryptDisk(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), firstKey), "/db/1.log")
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	f.Add(append(generateHeader(firstKey).encodeSectors(), "content"...))
 	f.Add(generateHeader(secondKey).encodeSectors()[:headerBytes])
