@@ -15,3 +15,6 @@ The start-up check is unchanged. To hand records from voter to voter would chang
 Such a new voter still cannot confirm a replica that has been down since before it joined.
 
 **Tests.** `TestVoterThatCrashedAsADrainStartedNeedsOnlyAMajority` and `replica.TestDrainWaitsForTheLineageOfEachRemainingVoterThatIsNotLost`.
+
+**Not adopted.** Counting the new voter without a record, or with one that it inherits from the leader, helps only while the outgoing voter runs. B also needs a majority of its own, older membership,
+because a later lineage may have been recorded only there. After an urgent move, that membership has lost C and then A.

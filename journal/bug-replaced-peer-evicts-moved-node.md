@@ -1,6 +1,6 @@
 # A replaced peer that started with an old copy evicted the moved node
 
-Open. Found by a tester, in the [fix for former peers](bug-old-copy-evicts-running-node.md). No release has it.
+Fixed for a replaced peer, and open for one that is still a voter. Found by a tester, in the [fix for former peers](bug-old-copy-evicts-running-node.md). No release has it.
 
 ## Symptom
 
@@ -34,7 +34,22 @@ These rules ended the symptom in 4 of 4 runs. But a peer then admitted an old co
 the move, the moved node has never restarted, and the peer stopped between its answer to that node's probe and the map with the new address.
 Two processes could then act as one voter and lose writes, which is worse than the outage.
 
+## The fix
+
+The old directory had a token or a marker, so it probed with its lineage from the start, and a probe with a lineage pins its sender. The replaced peer could never have confirmed it.
+Now every restarted replica first probes without one, as a full check already did. It claims its node ID once the nodes that have answered would suffice to confirm it: a majority, and each holder of its token.
+Those that have pinned the moved node do not answer, and one of them is in each such set. No rule for admitting a process has changed, so the pins exclude what they did.
+It costs each replica one round trip at a start.
+
+Sending the lineage only to a token's holders would end the reported case for nothing, but not that of a marker in a group of five.
+
+## What remains
+
+The moved node may not have passed its check in one of its shards, because a voter has been down since before the move. That voter can confirm the old directory by its marker, and the two are a majority of that shard.
+One of the two processes must then stop, and it can be the moved one. This takes a move against the advice of `node ok-to-stop`, and an old machine that starts its server again without a reboot.
+
 ## Tests
 
-`TestKnownIssueReplacedPeerThatStartsWithAnOldCopyEvictsTheMovedNode` is expected to fail.
+`TestReplacedPeerThatStartsWithAnOldDirectoryDoesNotEvictTheMovedNode` has the token and the marker.
+`TestKnownIssueVoterThatMissedAMoveEvictsTheMovedNodeForItsOldDirectory` is expected to fail.
 `transport.TestPinExcludesAnOutdatedCopyAfterItsHolderHasEnded` has the four refusals that hold with and without the undone rule.

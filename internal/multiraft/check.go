@@ -83,7 +83,7 @@ func (g *Group) loadCheck(check *checkRow, lineage *lineageRow) {
 		state.lineageRow = state.makeSuccessor()
 	}
 	if startupState.IsChecking() {
-		g.setCheck(&startupCheck{state: startupState, isTentative: startupState == StateCopied || lineage != nil && (startupState == StateChecking || startupState == StateRolledBack)})
+		g.setCheck(&startupCheck{state: startupState, isTentative: startupState == StateCopied || lineage != nil && startupState <= StateRolledBack})
 	}
 	g.lineage.Store(state)
 }
@@ -157,9 +157,12 @@ func (g *Group) handleSurveyResult(check *startupCheck, result surveyResult) {
 	}
 }
 
-// endTentativeCheck starts the full check once result has enough answers for it.
+// endTentativeCheck starts the confirmation or the full check once result has enough answers for it.
 func (g *Group) endTentativeCheck(result surveyResult) {
 	switch {
+	case g.check.state == StateUnconfirmed && (result.isConfirmable || result.hasEnoughAnswers()):
+		g.setCheck(&startupCheck{state: StateUnconfirmed, leaderMessage: g.check.leaderMessage})
+		g.startSurvey(0)
 	case !result.hasEnoughAnswers():
 	case g.check.state == StateRolledBack || result.hasOriginalVoter:
 		g.startFullCheck(StateRolledBack, 0)

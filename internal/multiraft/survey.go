@@ -20,9 +20,11 @@ const (
 // surveyResult summarizes the answers so far.
 type surveyResult struct {
 	// isConfirmed means that the replica has had no later lineage.
-	isConfirmed  bool
-	isComplete   bool
-	awaitedNodes []cluster.NodeID
+	isConfirmed bool
+	// isConfirmable means that the nodes which have answered would suffice for isConfirmed.
+	isConfirmable bool
+	isComplete    bool
+	awaitedNodes  []cluster.NodeID
 	// hasPendingVoter means that this replica votes, and that the first probe of another voter has not ended.
 	hasPendingVoter bool
 	// committed is the latest entry that a voter has applied.
@@ -207,6 +209,7 @@ func (s *survey) summarize() surveyResult {
 		return s.answers[node].Last.Compare(reachableBest) <= 0
 	})
 	result.hasIntactQuorum, result.isConfirmed = s.membership.HasQuorum(intactVoters), s.isConfirmed()
+	result.isConfirmable = s.hasConfirmingQuorum(func(node cluster.NodeID) bool { return s.answers[node] != nil })
 	for _, voters := range [][]cluster.ReplicaID{s.membership.Voters, s.membership.OutgoingVoters} {
 		s.checkVoterSet(voters, &result)
 	}
@@ -279,18 +282,28 @@ func (s *survey) checkVoterSet(voters []cluster.ReplicaID, result *surveyResult)
 // isConfirmed reports whether the voters that have recorded the replica's lineage are a majority with it, and include
 // every holder of its token. A later lineage would have replaced the record of one of them before it took part.
 func (s *survey) isConfirmed() bool {
+	for holder, lineage := range s.lineage.Token.Holders {
+		if s.answers[holder] == nil || s.answers[holder].Lineage != lineage {
+			return false
+		}
+	}
+	return s.hasConfirmingQuorum(s.isConfirmedBy)
+}
+
+// hasConfirmingQuorum reports whether the nodes that isCounted accepts are a majority with the replica, and include every holder.
+func (s *survey) hasConfirmingQuorum(isCounted func(cluster.NodeID) bool) bool {
 	for _, membership := range []cluster.Membership{s.localMembership, s.membership} {
 		if !slices.Contains(membership.OutgoingVoters, s.group.replica) {
 			membership.OutgoingVoters = nil
 		}
 		if !membership.HasQuorum(slices.DeleteFunc(membership.ListMembers(), func(member cluster.ReplicaID) bool {
-			return member != s.group.replica && !s.isConfirmedBy(member.Node())
+			return member != s.group.replica && !isCounted(member.Node())
 		})) {
 			return false
 		}
 	}
-	for holder, lineage := range s.lineage.Token.Holders {
-		if !s.isConfirmedBy(holder) || s.answers[holder].Lineage != lineage {
+	for holder := range s.lineage.Token.Holders {
+		if !isCounted(holder) {
 			return false
 		}
 	}

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,36 +12,24 @@ import (
 	"github.com/kavrel/kavrel/test/knownissues"
 )
 
-func TestKnownIssueReplacedPeerThatStartsWithAnOldCopyEvictsTheMovedNode(t *testing.T) {
-	runWithCopyAmongNodes(t, 4, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
-		control := f.listVoters(cluster.ControlGroup)
-		outdated, replaced, absent := control[0], control[1], control[2]
-		witness := excludeMachines(f.ListMachines(), control[:3]...)[0]
-		replaced.Stop()
-		time.Sleep(10 * time.Second)
-		outdated.Stop()
-		moved := copyNode(outdated)
-		outdated.CutPower(0)
-		f.startMachines(moved)
-		time.Sleep(f.GetMap().Settings.ReplaceAfter + time.Minute)
-		require.NotContains(t, f.listVoters(cluster.ControlGroup), replaced)
+// The moved node takes part in the control group, while its shard waits for the absent voter. That voter then confirms the old directory.
+func TestKnownIssueVoterThatMissedAMoveEvictsTheMovedNodeForItsOldDirectory(t *testing.T) {
+	runWithCopyAmongNodes(t, 7, func(t *testing.T, f *fixture, copyNode func(*machine) *machine) {
+		voters, control := f.listVoters(onlyShard), f.listVoters(cluster.ControlGroup)
+		index := slices.IndexFunc(voters, func(m *machine) bool { return slices.Contains(control, m) })
+		require.GreaterOrEqual(t, index, 0)
+		outdated, absent := voters[index], voters[(index+1)%len(voters)]
 		absent.Kill()
-		f.putObjects(witness, 5)
+		outdated.Kill()
+		moved := copyNode(outdated)
+		restoreFiles(moved, moved.CaptureImage())
+		f.startMachines(moved)
+		time.Sleep(time.Minute)
 		process := moved.GetNode()
-
-		// The replaced peer answers the probes of the copy before it learns of its replacement.
-		f.Network.Partition([]string{outdated.Name, replaced.Name}, []string{moved.Name, witness.Name})
-		f.startMachines(replaced)
-		time.AfterFunc(3*time.Second, func() {
-			f.Network.Heal()
-			f.Network.Partition([]string{outdated.Name, replaced.Name}, []string{witness.Name})
-		})
-		time.AfterFunc(13*time.Second, f.Network.Heal)
-		f.startMachines(outdated)
-		time.Sleep(30 * time.Second)
+		f.startPeerWithOldDirectory(absent, outdated, moved)
 		var violation error
 		if moved.GetNode() != process {
-			violation = fmt.Errorf("%s has stopped for a peer that is in none of its groups", moved)
+			violation = fmt.Errorf("%s has stopped for a voter that missed its move", moved)
 		}
 		knownissues.ExpectFailure(t, violation)
 	})
