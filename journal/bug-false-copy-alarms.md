@@ -29,3 +29,6 @@ every later `kavrel dev` repeated the init and exited with its refusal. It now a
 
 After all nodes have moved to new addresses, the old directories start as a second cluster unless their `--join` list leads to a moved node.
 They have the disks and markers of a cluster that was merely stopped. The moved nodes could probe their old addresses, but a copy that was made for a test would then stop its original.
+
+A cluster that is moved while a wiped or removed node is still a voter needs `cluster recover`, which then loses nothing. Ignoring a voter that the copy's own map lists as gone
+would let two restored voters continue beside the absent node that has since replaced it.

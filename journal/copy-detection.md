@@ -59,5 +59,5 @@ for its predecessor.
 - All voters of an earlier membership, restored together, pass as a moved cluster until they reach a later node.
 - A copy takes over if every other voter of one of its groups has lost contact with the original. That is how a move from a dead machine looks.
   A volume snapshot that has a token needs only its holders.
-- The old directory of a moved node is the original, so [it can still evict that node](bug-replaced-peer-evicts-moved-node.md).
+- The old directory of a moved node is the original, so in one case [it can still evict that node](bug-replaced-peer-evicts-moved-node.md).
 - A group of three voters with one wiped needs a recovery if one more is replaced by a copy. So did [a group of two](bug-false-copy-alarms.md).

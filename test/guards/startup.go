@@ -54,6 +54,8 @@ func listStartupGuards() []guard {
 			nameScenario("TestClusterThatIsMovedByCopyingServes")},
 		{"P5", "a copy claims its node ID only with enough answers", lineagePath, "if g.isTentative.Load() {", "if false {",
 			nameScenario("TestCopyDoesNotEvictANodeThatOneMemberCannotReach")},
+		{"P5", "a marker or token claims its node ID only with enough answers", "internal/multiraft/check.go", "result.isConfirmable ||", "true ||",
+			nameScenario("TestReplacedPeerThatStartsWithAnOldDirectoryDoesNotEvictTheMovedNode")},
 		{"I6", "a start consumes its token", markerPath, "drawLineageID()", "lineage.Token.Lineage",
 			nameScenario("TestCopyOfACleanlyStoppedDiskStartsOnlyOnce")},
 		{"I6", "a marker does not bypass a token", markerPath, "if lineage.ID == 0 || !isMatched {",
