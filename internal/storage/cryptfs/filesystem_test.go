@@ -237,11 +237,13 @@ func TestDatabaseFindsDamageAmongSyncedLogRecords(t *testing.T) {
 	options := &pebble.Options{FS: encryptDisk(t, disk, firstKey), FormatMajorVersion: pebble.FormatValueSeparation, Logger: quietLogger{pebble.DefaultLogger}}
 	database, err := pebble.Open(testDirectory, options)
 	require.NoError(t, err)
+	// The first log of a database precedes the format that records sync offsets.
+	require.NoError(t, errors.Join(database.Set([]byte("key"), nil, nil), database.Flush()))
 	for range 40 {
 		require.NoError(t, database.Set([]byte("key"), make([]byte, 3000), pebble.Sync))
 	}
 	require.NoError(t, database.Close())
-	stored, err := disk.UnsafeGetFileDataBuffer("/db/000002.log")
+	stored, err := disk.UnsafeGetFileDataBuffer("/db/000004.log")
 	require.NoError(t, err)
 	clear(stored[ContentOffset+sectorBytes:][:sectorBytes])
 	_, err = pebble.Open(testDirectory, options)
