@@ -1,4 +1,4 @@
-# Random schedules for recoveries, and three bugs around them
+# Random schedules for recoveries, and four bugs around them
 
 ## Problem
 
@@ -14,6 +14,7 @@ No random schedule ran `cluster recover`, so recovery IDs and exclusions had onl
 | Symptom | How it was known | Fix |
 |---|---|---|
 | After a mistaken recovery, a node that had been down and reached only the excluded voters answered 503. Its `status` named no cause, and its dry run said that there was nothing to recover. | 3 of the first 200 schedules never healed. | The plan includes the control group if any of its voters answers as excluded, and `status` says so. |
+| The return from a mistaken recovery excluded nodes that had answered it. The control leader had never met the recovered node, and kept committing with its excluded followers after the plan was made. Asked itself, it found nothing to recover. | 2 of 400 schedules | The command first stops such a group and plans again, and `status` names the excluded nodes. Letting the nodes take the recovered map anyway would have dropped acknowledged changes. |
 | A recovery deleted an acknowledged object. Its shard continued the history that had removed a lifecycle rule, and the map continued the other, which had a bucket more. | Reading the list of merged restrictions; a scenario then gave 404. | A rule that the discarded map lacks is disabled. |
 | `cluster import --restore-keys all` of a discarded map undid the kept history's revocations, although the recovery had just merged them. | Following the manual. Two tests relied on it. | `all` omits a key with a tombstone. Naming the key still restores it. |
 
@@ -27,4 +28,4 @@ takes one request, whereas an expired object cannot return. Deleting the rule in
 
 ## Tests
 
-`TestRecoverySchedules`, `TestNodeThatFollowsExcludedVotersCanRecoverTheirHistory`, `TestRecoveryKeepsTheRemovalOfALifecycleRule`, `TestImportRestoresARevokedKeyOnlyIfItIsNamed`.
+`TestRecoverySchedules`, `TestNodeThatFollowsExcludedVotersCanRecoverTheirHistory`, `TestRecoveryOfExcludedVotersKeepsTheChangesOfTheirLeader`, `TestRecoveryKeepsTheRemovalOfALifecycleRule`, `TestImportRestoresARevokedKeyOnlyIfItIsNamed`.

@@ -62,6 +62,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 	defer func() { report.ClockUnixMilli = s.config.Clock.Now().UnixMilli() }()
 	if m := s.config.Control.GetMap(); m != nil {
 		report.MapVersion, report.ForeignNodes = m.Version, s.config.Endpoint.ListForeignNodes()
+		report.IsExcluded = s.config.Control.GetExclusion() != nil
 	}
 	report.MetadataEncryption = s.config.MetadataEncryption
 	space := s.config.Space.GetStatus()

@@ -51,11 +51,6 @@ func (s *Survey) IsComplete() bool {
 // HasAnswered reports whether node has answered with this node's last recovery.
 func (s *Survey) HasAnswered(node cluster.NodeID) bool { return s.responses[node] != nil }
 
-// HasExcludedNode reports whether any of nodes has answered that a recovery has excluded it.
-func (s *Survey) HasExcludedNode(nodes []cluster.NodeID) bool {
-	return slices.ContainsFunc(nodes, func(node cluster.NodeID) bool { return s.HasAnswered(node) && s.responses[node].IsExcluded })
-}
-
 // ListHolders returns the sorted nodes whose maps head includes and kept does not.
 func (s *Survey) ListHolders(head, kept Branch) (nodes []cluster.NodeID) {
 	for node, response := range s.responses {
@@ -194,6 +189,17 @@ func (c *Client) surveyRecovery(ctx context.Context, recoveryID cluster.Recovery
 			}
 		}
 	}
+}
+
+// HasExcludedVoter reports whether a control node of m answers that a recovery which m lacks has excluded it.
+func (c *Client) HasExcludedVoter(ctx context.Context, m *cluster.Map) bool {
+	return slices.Contains(async.Map(m.Control.ListHosts(), func(node cluster.NodeID) bool {
+		if m.Nodes[node] == nil || m.IsGone(node) {
+			return false
+		}
+		response, err := callAddress(ctx, c.localNode, fetchMethod, m.Nodes[node].PeerAddress, callTimeout, &fetchRequest{MapVersion: m.Version})
+		return err == nil && response.Node == node && response.IsExcluded && response.Position.RecoveryID == m.RecoveryID
+	}), true)
 }
 
 // fetchBranch returns the map of the node at address, which is nil if it does not answer with one of this cluster.

@@ -1,10 +1,12 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -395,5 +398,47 @@ func TestNodeThatFollowsExcludedVotersCanRecoverTheirHistory(t *testing.T) {
 		f.requireProblem(outsider, "excluded", "its control nodes are excluded")
 		require.NotEmpty(t, requireAdminCall(t, outsider, adminapi.Recover, adminapi.RecoverRequest{LostNodes: []string{isolated.Name}}).Groups)
 		f.requireObjects(append(majority, outsider)...)
+	})
+}
+
+func TestRecoveryOfExcludedVotersKeepsTheChangesOfTheirLeader(t *testing.T) {
+	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Minute)
+		voters := f.listVoters(cluster.ControlGroup)
+		isolated := excludeMachines(f.ListMachines(), voters...)[0]
+		f.Partition(isolated)
+		time.Sleep(30 * time.Second)
+		plan := requireAdminCall(t, isolated, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true})
+		requireAdminCall(t, isolated, adminapi.Recover, adminapi.RecoverRequest{LostNodes: plan.LostNodes, ShouldRecreate: true})
+		// The leader never meets the recovered node, and commits with its excluded followers.
+		leader := voters[slices.IndexFunc(voters, func(m *machine) bool { return m.GetNode().Control.IsLeader() })]
+		for _, m := range excludeMachines(voters, leader) {
+			f.Network.Unblock(m.Name, isolated.Name)
+			f.Network.Unblock(isolated.Name, m.Name)
+		}
+		time.Sleep(30 * time.Second)
+		isolated.Kill()
+		f.requireProblem(leader, "excluded", "so they serve no client")
+
+		// A slow follower leaves time for a change at the end of the plan.
+		f.Network.SetConditions(transporttest.Conditions{Delay: 100 * time.Millisecond}, excludeMachines(voters, leader)[0].Name)
+		startTime := time.Now()
+		require.NotEmpty(t, requireAdminCall(t, leader, adminapi.Recover, adminapi.RecoverRequest{IsDryRun: true}).Groups)
+		delay := time.Since(startTime) - 100*time.Millisecond
+		var client sync.WaitGroup
+		var key *cluster.AccessKey
+		var err error
+		client.Go(func() {
+			time.Sleep(delay)
+			key, err = leader.GetNode().Control.CreateAccessKey(t.Context(), cluster.AccessKey{})
+		})
+		_, recoveryError := simcluster.CallAdmin(t.Context(), leader, adminapi.Recover, &adminapi.RecoverRequest{})
+		client.Wait()
+		require.NoError(t, errors.Join(err, recoveryError))
+		time.Sleep(30 * time.Second)
+		for _, m := range voters {
+			require.NoError(t, m.GetNode().Control.CheckMap(), m.Name)
+			require.Contains(t, m.GetNode().Control.GetMap().AccessKeys, key.ID)
+		}
 	})
 }

@@ -242,7 +242,8 @@ func (s *recoveryRun) recoverIsolatedNode() {
 	reconnectTime := time.Now()
 	reconnect()
 	powerOnAbsent()
-	s.sleep(10*time.Millisecond, 2*time.Minute)
+	// After a short contact, only some nodes are excluded.
+	s.sleep(time.Millisecond, choose(s.random, 100*time.Millisecond, 2*time.Minute))
 
 	powerOnIsolated := s.powerOff(isolated)
 	// A node whose map precedes the recovery has taken it, and may have passed it on.

@@ -44,6 +44,8 @@ type Recovery struct {
 	Floors map[cluster.GroupID]multiraft.RecoveryFloor
 	// WrongShards are the shards whose survivor may have lost rows, by its digest.
 	WrongShards []cluster.GroupID
+	// RunningControlMembers can still change the map, so they must be stopped before the plan holds.
+	RunningControlMembers []cluster.ReplicaID
 	// Preference selects the history of the map.
 	Preference control.HeadPreference
 
@@ -69,11 +71,14 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 	recovery.history = selectHistory(groups, historyNodes)
 	for _, group := range groups {
 		// An excluded node serves again only in a history with a recovery of its own.
-		isExcluded := group.ID == cluster.ControlGroup && (o.Exclusion != nil || o.IsControlVoterExcluded)
+		isExcluded := group.ID == cluster.ControlGroup && (o.Exclusion != nil || o.IsHistoryExcluded)
 		if !isExcluded && (group.GetNewestReport().IsCurrent || group.hasAnsweringMajority()) && !group.lacksIntactVoter() {
 			continue
 		}
 		survivors := group.listMembers(isInitialized)
+		if isExcluded && group.hasAnsweringMajority() && !group.isDiverged() {
+			recovery.RunningControlMembers = survivors
+		}
 		for _, survivor := range survivors {
 			if report := group.GetReport(survivor); report.LastEntry.Index == 0 {
 				return nil, fmt.Errorf("%s did not report the end of its log of group %s in time, so the survivors cannot be ranked; repeat the command",

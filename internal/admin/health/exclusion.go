@@ -26,8 +26,11 @@ func (o *Observation) addRecoveryProblems(list *problemList) {
 			"This node serves no client, because its control nodes are excluded by a recovery, or have another history of the cluster map.",
 			"Start the absent nodes. If this lasts, run `kavrel cluster recover --dry-run`.")
 	}
-	earlierNames, rivalNames := map[string]bool{}, map[string]bool{}
-	for _, report := range o.Reports {
+	excludedNames, earlierNames, rivalNames := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for id, report := range o.Reports {
+		if report.IsExcluded && !o.IsGone(id) {
+			excludedNames[o.getName(id)] = true
+		}
 		for _, foreign := range report.ForeignNodes {
 			switch {
 			case o.Reports[foreign.Node] != nil:
@@ -38,6 +41,11 @@ func (o *Observation) addRecoveryProblems(list *problemList) {
 				rivalNames[foreign.Name] = true
 			}
 		}
+	}
+	if len(excludedNames) > 0 {
+		list.add(adminapi.SeverityCritical, "excluded",
+			fmt.Sprintf("A recovery that this node lacks has excluded these nodes, so they serve no client: %s.", summarizeNodeNames(excludedNames)),
+			"Run `kavrel status` on one of them.")
 	}
 	if len(earlierNames) > 0 {
 		list.add(adminapi.SeverityWarning, "other_history",

@@ -50,6 +50,8 @@ type NodeReport struct {
 	ForeignNodes []transport.ForeignNode `cbor:"150,keyasint,omitempty" since:"4"`
 	// MetadataEncryption is nil on a node without a metadata key.
 	MetadataEncryption *adminapi.MetadataEncryption `cbor:"230,keyasint,omitempty" since:"4"`
+	// IsExcluded means that a recovery has excluded the node.
+	IsExcluded bool `cbor:"151,keyasint,omitempty" since:"4"`
 }
 
 // Observation is one round of reports.
@@ -67,8 +69,8 @@ type Observation struct {
 	Exclusion *control.Exclusion
 	// IsMapForked means that the observing node serves no client, because the control group is excluded or has another history.
 	IsMapForked bool
-	// IsControlVoterExcluded is set only for the plan of a recovery.
-	IsControlVoterExcluded bool
+	// IsHistoryExcluded means that the observing node or a control voter is excluded. Only the plan of a recovery sets it.
+	IsHistoryExcluded bool
 }
 
 // FormatClusterID returns id as operators see it.

@@ -33,8 +33,12 @@ func (s *Service) proposeRecovery(ctx context.Context, request *adminapi.Recover
 	if s.config.Control.GetMap() == nil {
 		return nil, control.ErrNotInitialized
 	}
-	if _, isCurrent, _ := s.observer.GetNewestMap(ctx); !isCurrent || s.config.Control.GetExclusion() != nil {
-		if p, err := s.proposeControlRecovery(ctx, request); err != nil || p.recoversControl() {
+	m, isCurrent, err := s.observer.GetNewestMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if isExcluded := s.config.Control.GetExclusion() != nil || s.config.Control.HasExcludedVoter(ctx, m); !isCurrent || isExcluded {
+		if p, err := s.proposeControlRecovery(ctx, request, isExcluded); err != nil || p.recoversControl() {
 			return p, err
 		}
 	}
@@ -45,26 +49,27 @@ func (s *Service) proposeRecovery(ctx context.Context, request *adminapi.Recover
 	p, err := s.planRecovery(ctx, o, request)
 	if err == nil && p.recoversControl() {
 		// The control group has stopped meanwhile.
-		return s.proposeControlRecovery(ctx, request)
+		return s.proposeControlRecovery(ctx, request, false)
 	}
 	return p, err
 }
 
-// proposeControlRecovery compares the maps of all answering nodes. The plan omits the control group if that has a majority.
-func (s *Service) proposeControlRecovery(ctx context.Context, request *adminapi.RecoverRequest) (*proposal, error) {
+// proposeControlRecovery compares the maps of all answering nodes. The plan omits the control group if that has a majority,
+// unless isExcluded says that this node or a control voter is excluded.
+func (s *Service) proposeControlRecovery(ctx context.Context, request *adminapi.RecoverRequest, isExcluded bool) (*proposal, error) {
 	survey := s.config.Control.SurveyMaps(ctx)
 	if !survey.IsComplete() {
 		return nil, errors.New("a node has a map of another history and did not send it in time; repeat the command")
 	}
 	kept := survey.SelectHead(control.HeadPreference{})
-	p, err := s.planFromHead(ctx, request, survey, kept)
+	p, err := s.planFromHead(ctx, request, survey, kept, isExcluded)
 	if err != nil {
 		return nil, err
 	}
 	// The first plan selects the survivors, whose history must be that of the map.
 	if selected := survey.SelectHead(p.recovery.Preference); selected.Map != kept.Map {
 		kept = selected
-		if p, err = s.planFromHead(ctx, request, survey, kept); err != nil {
+		if p, err = s.planFromHead(ctx, request, survey, kept, isExcluded); err != nil {
 			return nil, err
 		}
 	}
@@ -81,7 +86,7 @@ func (s *Service) proposeControlRecovery(ctx context.Context, request *adminapi.
 }
 
 // planFromHead plans with the nodes of kept, and with the answering nodes that only the other heads of survey have.
-func (s *Service) planFromHead(ctx context.Context, request *adminapi.RecoverRequest, survey *control.Survey, kept control.Branch) (*proposal, error) {
+func (s *Service) planFromHead(ctx context.Context, request *adminapi.RecoverRequest, survey *control.Survey, kept control.Branch, isExcluded bool) (*proposal, error) {
 	var discarded []*cluster.Map
 	for _, head := range survey.Heads {
 		if head.Map != kept.Map {
@@ -89,8 +94,7 @@ func (s *Service) planFromHead(ctx context.Context, request *adminapi.RecoverReq
 		}
 	}
 	o := &health.Observation{
-		Time: s.config.Clock.Now(), Map: control.AddAnsweringNodes(kept.Map, discarded, survey.HasAnswered), Exclusion: s.config.Control.GetExclusion(),
-		IsControlVoterExcluded: survey.HasExcludedNode(kept.Map.Control.ListHosts()),
+		Time: s.config.Clock.Now(), Map: control.AddAnsweringNodes(kept.Map, discarded, survey.HasAnswered), IsHistoryExcluded: isExcluded,
 	}
 	o.Reports, o.Errors = observer.CallNodes(ctx, s.observer, o.Map, observer.ListPresentNodes(o.Map),
 		observer.LimitCalls(ctx, recoveryReportTimeout, func(ctx context.Context, node cluster.NodeID) (*health.NodeReport, error) {

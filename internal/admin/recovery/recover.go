@@ -52,6 +52,12 @@ func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest)
 	if err := recovery.CheckRequest(request); err != nil {
 		return nil, err
 	}
+	if len(recovery.RunningControlMembers) > 0 {
+		if err := s.stopControlGroup(ctx, o.Map.RecoveryID, recovery.RunningControlMembers); err != nil {
+			return nil, err
+		}
+		return s.Recover(ctx, request)
+	}
 	if err := s.markRecoverySources(ctx, o, recovery); err != nil {
 		return nil, err
 	}
@@ -72,6 +78,30 @@ func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest)
 		s.reconcileBuckets(ctx)
 	}
 	return &recovery.RecoveryPlan, err
+}
+
+// stopControlGroup ends the changes of an excluded history whose control leader is not excluded itself.
+// A node with a change that followed the plan would be excluded again.
+func (s *Service) stopControlGroup(ctx context.Context, recoveryID cluster.RecoveryID, members []cluster.ReplicaID) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	return errors.Join(async.Map(members, func(member cluster.ReplicaID) error {
+		if _, err := stopControlMethod.Call(ctx, s.config.Endpoint, member.Node(), &stopRequest{recoveryID, member}); err != nil {
+			return fmt.Errorf("stop replica %s of the control group: %w", member, err)
+		}
+		return nil
+	})...)
+}
+
+func (s *Service) handleStopControl(ctx context.Context, _ cluster.NodeID, request *stopRequest) (*peer.Empty, error) {
+	group, err := s.getLocalGroup(cluster.ControlGroup)
+	if err != nil {
+		return nil, err
+	}
+	if group.GetStatus().ID != request.Member || s.config.Control.GetMap().RecoveryID != request.RecoveryID {
+		return nil, fmt.Errorf("another recovery has changed the control group on %s; repeat the command with --dry-run", s.config.Name)
+	}
+	return &peer.Empty{}, group.StopAsOutdated(ctx)
 }
 
 // reconcileBuckets undoes the canceled deletions with which a recovery of the control group marks the buckets.

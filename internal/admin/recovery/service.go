@@ -53,6 +53,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{config: config, observer: &observer.Observer{Endpoint: config.Endpoint, Control: config.Control, Clock: config.Clock}}
 	markSourceMethod.Handle(config.Endpoint, s.handleMarkSource)
+	stopControlMethod.Handle(config.Endpoint, s.handleStopControl)
 	forceMethod.Handle(config.Endpoint, s.handleForce)
 	recreateMethod.Handle(config.Endpoint, s.handleRecreate)
 	recoverControlMethod.Handle(config.Endpoint, s.handleRecoverControl)
@@ -64,6 +65,7 @@ func New(config Config) *Service {
 // The steps that run on the node concerned.
 var (
 	markSourceMethod     = peer.Method[forceRequest, peer.Empty]{Name: "admin.mark-source", Class: transport.ClassMetadata}
+	stopControlMethod    = peer.Method[stopRequest, peer.Empty]{Name: "admin.stop-control", Class: transport.ClassMetadata}
 	forceMethod          = peer.Method[forceRequest, peer.Empty]{Name: "admin.force", Class: transport.ClassMetadata}
 	recreateMethod       = peer.Method[forceRequest, peer.Empty]{Name: "admin.recreate", Class: transport.ClassMetadata}
 	recoverControlMethod = peer.Method[controlRecoveryRequest, peer.Empty]{Name: "admin.recover-control", Class: transport.ClassMetadata}
@@ -83,6 +85,12 @@ type forceRequest struct {
 	// AcceptsWrongRows means that the plan has named the forced voter's rows as wrong. Any other voter keeps its digest,
 	// so its first snapshot checks its rows.
 	AcceptsWrongRows bool `cbor:"140,keyasint,omitempty" since:"4"`
+}
+
+// stopRequest names the history whose control group is to stop.
+type stopRequest struct {
+	RecoveryID cluster.RecoveryID `cbor:"1,keyasint,omitempty"`
+	Member     cluster.ReplicaID  `cbor:"2,keyasint,omitempty"`
 }
 
 type controlRecoveryRequest struct {
