@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -198,23 +199,31 @@ func (f *fixture) writeOffLostIntent(gateway *machine) {
 	f.requireHealed()
 }
 
+// A node that has synced no index row since its image is in the state of one that never got the body.
 func TestIntentDoesNotRevertAfterAllBodyDisksReturnToOldImages(t *testing.T) {
-	runCommitScenario(t, func(_ *testing.T, f *fixture, leader, first, second *machine) {
-		images, previousBody := map[*machine]simcluster.Disks{}, f.objects[commitKey]
-		for _, m := range f.ListMachines() {
-			images[m] = simcluster.Disks{Bodies: m.CaptureImage().Bodies}
-		}
-		intent := f.buildIntent(commitKey, leader, first)
-		for m, image := range images {
-			// With no synced row of a write after the image, a node is in the state of one that never got the body.
-			require.NoError(f.t, m.GetNode().Metadata.Sync())
-			m.RestoreImage(image)
-		}
-		f.startMachines(f.ListMachines()...)
-		f.commitIntent(intent)
-		f.objects[commitKey] = previousBody
-		f.writeOffLostIntent(second)
-	})
+	for name, isIntentRowSynced := range map[string]bool{"its index rows are synced": true, "only earlier ones are": false} {
+		t.Run(name, func(t *testing.T) {
+			runCommitScenario(t, func(t *testing.T, f *fixture, leader, first, second *machine) {
+				images, previousBody := map[*machine]simcluster.Disks{}, f.objects[commitKey]
+				for _, m := range f.ListMachines() {
+					images[m] = simcluster.Disks{Bodies: m.CaptureImage().Bodies}
+				}
+				intent := f.buildIntent(commitKey, leader, first)
+				require.NoError(t, errors.Join(leader.GetNode().Metadata.Sync(), first.GetNode().Metadata.Sync()))
+				if !isIntentRowSynced {
+					time.Sleep(time.Millisecond)
+					intent = f.buildIntent(commitKey, leader, first)
+				}
+				for m, image := range images {
+					m.RestoreImage(image)
+				}
+				f.startMachines(f.ListMachines()...)
+				f.commitIntent(intent)
+				f.objects[commitKey] = previousBody
+				f.writeOffLostIntent(second)
+			})
+		})
+	}
 }
 
 func TestAcknowledgedIntentThatLostEveryCopyFailsUntilItIsWrittenOff(t *testing.T) {
