@@ -54,7 +54,7 @@ depended on them or on the disk set IDs. The last one aborted an intent if no no
 which also matches an acknowledged write after a return to old disk images. Now only the operator aborts.
 
 The price is a `write_lost` for each PUT that a crash of 1d27b62 interrupted between its log entry and its first body sync.
-An orderly stop leaves none.
+An orderly stop leaves none. That price was too high, and the [abort returned](bug-unacknowledged-intent-blocks-its-key.md) with a stricter condition.
 
 | Request path | Result |
 |---|---|
