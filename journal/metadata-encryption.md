@@ -54,3 +54,11 @@ This release reads every header before its first change. Without a key it reads 
 
 Starting to encrypt at the moment that version 4 arrives would need the background rewrite. Running plain until then would ignore a flag that asks for an effect.
 So a node whose map is below version 4 refuses the flag. A node without a map has nothing to return with, and accepts it.
+
+## Results
+
+- A key's cost per PUT was below the noise: 1.07 to 1.29 ms of CPU with it, and 1.17 to 1.31 without. A rotation ran at 350 MB/s on a virtual disk, and 490 to 590 on tmpfs.
+- The first 100 simulated schedules with keys passed. The scenarios of salvage, space and snapshots were also run once with a key on every node.
+  The two that still failed search a log for plain text, and list the names in a directory.
+- A test that zeroed a sector among synced log records found no corruption, and the cipher was the first suspect. It failed without the cipher too:
+  Pebble creates a new database's first log before it raises the format, so that log has no sync offsets, and damage in it looks like an unfinished write. Every later log has them.

@@ -2,7 +2,9 @@ package cryptfs
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -125,5 +127,21 @@ func TestFileThatCannotBeRewrittenStaysReadableAndIsCounted(t *testing.T) {
 			encryptDisk(t, disk, secondKey, firstKey)
 			requireTestFiles(t, encryptDisk(t, disk, secondKey))
 		}
+	}
+}
+
+func BenchmarkRewrite(b *testing.B) {
+	const fileCount, fileBytes = 32, 8 << 20
+	config := makeConfig(vfs.Default, firstKey, secondKey)
+	config.Directories = []string{b.TempDir()}
+	for index := range fileCount {
+		writeFile(b, vfs.Default, fmt.Sprintf("%s/%d.sst", config.Directories[0], index), make([]byte, fileBytes))
+	}
+	b.SetBytes(fileCount * fileBytes)
+	for b.Loop() {
+		slices.Reverse(config.Keys)
+		_, outdatedCount, err := EncryptDirectories(config)
+		require.NoError(b, err)
+		require.Zero(b, outdatedCount)
 	}
 }
