@@ -8,6 +8,8 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/chunk"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -90,28 +92,31 @@ func TestQuarantinedOrphanIsFreed(t *testing.T) {
 }
 
 func TestRemovalDoesNotCountUnverifiedBodies(t *testing.T) {
-	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		holder, wiped, adopting := f.getShardMachines()
-		f.putObjects(holder, 200)
-		f.requireHealed()
-		requireAdminCall(t, holder, adminapi.UpdateSettings, adminapi.Settings{RepairBytesPerSecond: new(int64(1 << 10))})
-		wiped.WipeBodies()
-		holder.Kill()
-		adopting.SetInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
-			if volume == simcluster.VolumeBodies && operation == disktest.OpRead {
-				time.Sleep(200 * time.Millisecond)
+	for _, version := range []uint32{cluster.Version3, cluster.Version4} {
+		limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = version }
+		runScenario(t, simcluster.Config{ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+			holder, wiped, adopting := f.getShardMachines()
+			f.putObjects(holder, 200)
+			f.requireHealed()
+			requireAdminCall(t, holder, adminapi.UpdateSettings, adminapi.Settings{RepairBytesPerSecond: new(int64(1 << 10))})
+			wiped.WipeBodies()
+			holder.Kill()
+			adopting.SetInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
+				if volume == simcluster.VolumeBodies && operation == disktest.OpRead {
+					time.Sleep(200 * time.Millisecond)
+				}
+				return nil
+			})
+			batch := adopting.GetNode().Metadata.NewBatch()
+			for _, id := range f.listBodies(adopting) {
+				adopting.GetNode().Repair.RecordAdoptedBody(batch, onlySpace, id)
 			}
-			return nil
-		})
-		batch := adopting.GetNode().Metadata.NewBatch()
-		for _, id := range f.listBodies(adopting) {
-			adopting.GetNode().Repair.RecordAdoptedBody(batch, onlySpace, id)
-		}
-		require.NoError(t, batch.Commit(nil))
-		f.startMachines(wiped)
-		time.Sleep(10 * time.Second)
+			require.NoError(t, batch.Commit(nil))
+			f.startMachines(wiped)
+			time.Sleep(10 * time.Second)
 
-		_, err := simcluster.CallAdmin(t.Context(), wiped, adminapi.RemoveNode, &adminapi.RemoveRequest{Node: holder.Name})
-		require.ErrorContains(t, err, "may have their last copies")
-	})
+			_, err := simcluster.CallAdmin(t.Context(), wiped, adminapi.RemoveNode, &adminapi.RemoveRequest{Node: holder.Name})
+			require.ErrorContains(t, err, "may have their last copies")
+		})
+	}
 }

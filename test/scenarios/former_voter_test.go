@@ -12,6 +12,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
@@ -100,23 +101,26 @@ func TestObjectOnAFormerVoterIsNotLost(t *testing.T) {
 }
 
 func TestFormerVoterIsNotRemovedWithTheLastCopies(t *testing.T) {
-	runScenario(t, simcluster.Config{NodeCount: 4}, func(t *testing.T, f *fixture) {
-		former, voter := f.startSlowRepairFromFormerVoter()
-		requireAdminCall(t, voter, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: former.Name, IsSet: true})
-		getProgress := func() *adminapi.DrainProgress {
-			return requireAdminCall(t, voter, adminapi.GetDrainProgress, adminapi.NodeRequest{Node: former.Name})
-		}
-		f.waitUntil("the node hosts no replica", time.Minute, func() bool { progress := getProgress(); return progress.WaitingCount+progress.MovingCount == 0 })
-		assert.False(t, getProgress().IsSafeToRemove)
-		_, err := simcluster.CallAdmin(t.Context(), voter, adminapi.RemoveNode, &adminapi.RemoveRequest{Node: former.Name})
-		require.ErrorContains(t, err, "last copies")
+	for _, version := range []uint32{cluster.Version3, cluster.Version4} {
+		limitVersion := func(_ *machine, config *node.Config) { config.MaxClusterVersion = version }
+		runScenario(t, simcluster.Config{NodeCount: 4, ConfigureNode: limitVersion}, func(t *testing.T, f *fixture) {
+			former, voter := f.startSlowRepairFromFormerVoter()
+			requireAdminCall(t, voter, adminapi.SetDraining, adminapi.NodeFlagRequest{Node: former.Name, IsSet: true})
+			getProgress := func() *adminapi.DrainProgress {
+				return requireAdminCall(t, voter, adminapi.GetDrainProgress, adminapi.NodeRequest{Node: former.Name})
+			}
+			f.waitUntil("the node hosts no replica", time.Minute, func() bool { progress := getProgress(); return progress.WaitingCount+progress.MovingCount == 0 })
+			assert.False(t, getProgress().IsSafeToRemove)
+			_, err := simcluster.CallAdmin(t.Context(), voter, adminapi.RemoveNode, &adminapi.RemoveRequest{Node: former.Name})
+			require.ErrorContains(t, err, "last copies")
 
-		requireAdminCall(t, voter, adminapi.UpdateSettings, adminapi.Settings{RepairBytesPerSecond: new(int64(200 << 20))})
-		f.waitUntil("the drain ends", healTimeout, func() bool { return getProgress().IsSafeToRemove })
-		requireAdminCall(t, voter, adminapi.RemoveNode, adminapi.RemoveRequest{Node: former.Name})
-		require.NoError(t, f.WaitHealed(healTimeout))
-		f.requireObjects(voter)
-	})
+			requireAdminCall(t, voter, adminapi.UpdateSettings, adminapi.Settings{RepairBytesPerSecond: new(int64(200 << 20))})
+			f.waitUntil("the drain ends", healTimeout, func() bool { return getProgress().IsSafeToRemove })
+			requireAdminCall(t, voter, adminapi.RemoveNode, adminapi.RemoveRequest{Node: former.Name})
+			require.NoError(t, f.WaitHealed(healTimeout))
+			f.requireObjects(voter)
+		})
+	}
 }
 
 func TestWriteOffAsksAFormerVoterThatIsMarkedDown(t *testing.T) {
