@@ -15,7 +15,8 @@ func TestReleasedEntriesGiveTheRowsOfTheirRelease(t *testing.T) {
 		t.Run(fmt.Sprint("log ", logIndex), func(t *testing.T) {
 			s := newEmptyTestMachine(t)
 			for _, entry := range entries {
-				s.applyEntry(entry.Index, entry.Data)
+				// The rows include any refusal.
+				_ = s.applyEntry(entry.Index, entry.Data)
 				require.Equal(t, entry.RowHash, releasedlog.HashRows(t, s.store, cluster.ControlGroup), "rows after entry %d: %x", entry.Index, entry.Data)
 			}
 		})
