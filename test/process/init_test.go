@@ -15,6 +15,6 @@ import (
 func TestLocalClusterStartsAfterAnInitThatItHasNotRecorded(t *testing.T) {
 	runCluster(t, 3, func(ctx context.Context, bed *testbed.Testbed) error {
 		require.NoError(t, os.Remove(filepath.Join(bed.GetConfig().Directory, "initialized")))
-		return bed.Cluster.Start(ctx)
+		return bed.Start(ctx)
 	})
 }
