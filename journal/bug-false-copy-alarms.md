@@ -5,7 +5,7 @@ Found by a tester of [copy detection](copy-detection.md), on real processes exce
 | Symptom | Cause | Fix |
 |---|---|---|
 | After a power loss on btrfs, a node could take its directory for a copy. Two such voters beside a third stop their shard. | Before Linux commit 1ef94169db09 of 2025, the log tree omits the birth time, so a file that was synced since the last transaction returns with zero there. The origin file is that new for up to 30 s of each minute. | A birth time before 2020, or after the file's change time, is no evidence. |
-| Beside a program that takes all free space, an idle node went from 40 to 34 MiB of ballast in four minutes. Without ballast, a renewal ends the process. | The renewal was a write that the node cannot omit. | It bypasses the space guard. If it fails in a copy, the stale file is deleted, or every later start would find a copy again. |
+| Beside a program that takes all free space, an idle node went from 40 to 34 MiB of ballast in four minutes, against 37 MiB with the fix. Without ballast, a renewal ends the process. | The renewal was a write that the node cannot omit. | It bypasses the space guard. If it fails in a copy, the stale file is deleted, or every later start would find a copy again. |
 | In a cluster of two nodes, moving one by copying stopped every group until `cluster recover`. | A rolled-back voter grants no vote, and the other has no majority alone. | That other voter is in every quorum, so the full check suffices beside it. |
 | With two copies and a wiped third node, `cluster recover` planned only the control group, and all GETs still got 503. | A shard skips a wiped voter only once its successor has a map. Until then the copies were undecided, and counted as able to vote. | A copy reports itself as rolled back as soon as that outcome is certain. |
 
