@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
@@ -26,7 +25,8 @@ type devCommand struct {
 
 func (*devCommand) Help() string {
 	return formatHelp("Starts one process per node on 127.0.0.1 and stops them all on Ctrl-C. "+
-		"The next run with the same --data-dir resumes the same cluster. Credentials that are not set are generated once.",
+		"The next run with the same --data-dir resumes the same cluster. Credentials that are not set are generated once. "+
+		"It reads the commands stop NODE, start NODE and wipe NODE from standard input.",
 		"kavrel dev --nodes 3 --data-dir /tmp/kavrel")
 }
 
@@ -66,7 +66,7 @@ func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
 	if err := printDevConnection(t, local); err != nil {
 		return err
 	}
-	reportExitedNodes(ctx, t, local)
+	superviseDevNodes(ctx, t, local)
 	t.printNotice("Stopping all nodes")
 	return nil
 }
@@ -80,7 +80,7 @@ func printDevConnection(t *terminal, local *localcluster.Cluster) error {
 	return t.printMessage(connection, `Kavrel is ready. Press Ctrl-C to stop it.
 
   S3       %[1]s
-  Console  http://%[2]s
+  Console  http://%[2]s (log in with the two keys below)
   Logs     %[5]s
 
 In another shell:
@@ -90,17 +90,8 @@ In another shell:
   export KAVREL_ACCESS_KEY=$AWS_ACCESS_KEY_ID KAVREL_SECRET_KEY=$AWS_SECRET_ACCESS_KEY KAVREL_ADMIN_ADDR=%[2]s
   aws s3 mb s3://photos
   kavrel status
-`, connection.Endpoints[0], connection.AdminAddress, connection.AccessKey, connection.SecretKey, filepath.Join(config.Directory, "logs"))
-}
 
-// reportExitedNodes runs until ctx ends. A node that exits stays down, so that a user can watch the cluster heal.
-func reportExitedNodes(ctx context.Context, t *terminal, local *localcluster.Cluster) {
-	for async.Sleep(ctx, time.Second) {
-		for _, node := range local.ListNodes() {
-			if node.CheckCrash() != nil {
-				t.printNotice("%s exited and stays down until the next `kavrel dev`; its log is %s", node.Name, node.LogPath)
-				node.Kill()
-			}
-		}
-	}
+To watch it heal in the console, type one of these here: stop %[6]s, start %[6]s, wipe %[6]s
+`, connection.Endpoints[0], connection.AdminAddress, connection.AccessKey, connection.SecretKey, filepath.Join(config.Directory, "logs"),
+		local.GetNode(len(local.ListNodes())-1).Name)
 }
