@@ -96,7 +96,7 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 			CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, UsedBytes: disk.UsedBytes, IsStalled: disk.IsStalled,
 			FileSystemID: s.config.BootID + ":" + strconv.FormatUint(disk.DeviceNumber, 16),
 			LiveBytes:    disk.LiveBytes, BodyCount: disk.BodyCount, ReservedBytes: disk.ReservedBytes, WriteDuration: disk.WriteDuration,
-			LacksInodes: disk.InodeCount > 0 && disk.FreeInodeCount == 0,
+			LacksInodes: disk.InodeCount > 0 && disk.FreeInodeCount == 0, BadCopyCount: disk.BadCopyCount, QuarantinedCount: disk.QuarantinedCount,
 		})
 	}
 	return report, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
@@ -31,9 +32,23 @@ func (s *Server) buildStatusWithUsage(ctx context.Context) (status *adminapi.Sta
 	if o == nil {
 		return status, []adminapi.Bucket{}
 	}
+	markDrainedNodes(status, o)
 	buckets, status.Usage = s.describeUsage(ctx, o)
 	status.ObjectCount = max(status.ObjectCount-status.Usage.OrphanedObjectCount, 0)
 	return status, buckets
+}
+
+// markDrainedNodes applies the conditions of GetDrainProgress.
+func markDrainedNodes(status *adminapi.Status, o *health.Observation) {
+	for id, node := range o.Map.Nodes {
+		if !o.IsMapCurrent || !node.IsDrainRequested {
+			continue
+		}
+		index := slices.IndexFunc(status.Nodes, func(row adminapi.NodeStatus) bool { return row.ID == id.String() })
+		if index >= 0 && status.Nodes[index].ReplicaCount == 0 {
+			status.Nodes[index].IsSafeToRemove = placement.GetDrainProgress(o.Map, id).IsSafeToRemove() && o.CheckLastCopies(id) == nil
+		}
+	}
 }
 
 // buildStatus returns a nil observation if this node has no map.

@@ -144,6 +144,9 @@ func TestConsoleShowsTwoCopiesAndNamesSilentNodes(t *testing.T) {
 	f.waitForText("#figures", "on absent nodes")
 	f.waitFor("/two copies of 6 shards .*, since .* The rebuild starts at .* from now/.test(document.querySelector('#problems').textContent)")
 	f.waitForText("#nodes", "node3zone3active, not answering6")
+	f.waitForText("#health .at_risk", "degraded, not rebuilding")
+	f.waitForText("#problems code", "kavrel node remove node3")
+	f.waitFor("!/`|dial tcp/.test(document.querySelector('#problems').textContent)")
 	f.saveScreenshot("two-copies")
 
 	f.GetNode(2).Pause()
@@ -180,6 +183,8 @@ func TestConsoleShowsMovesAndACommandWaitsForThem(t *testing.T) {
 	require.Equal(t, 3, waitForMoves().Nodes[added.Index].ReplicaCount)
 	f.runCommand("node", "drain", added.Name, "--no-wait")
 	waitForMoves()
+	f.waitForText("#nodes", "drained, safe to stop and remove")
+	f.waitFor("document.querySelector('#nodes').textContent.split('safe to stop').length === 2")
 	f.runCommand("node", "remove", added.Name)
 }
 
@@ -283,7 +288,8 @@ func TestConsoleShowsTheAgeOfItsData(t *testing.T) {
 	f.waitForText("#age", "updated")
 	f.GetNode(0).Pause()
 	f.waitForText("#age", "out of date")
-	f.waitFor("getComputedStyle(document.querySelector('#health')).filter === 'grayscale(1)'")
+	f.waitForText("#unknown-health", "health unknown")
+	f.waitFor("!document.querySelector('header').innerText.includes('healed') && getComputedStyle(document.querySelector('main')).filter === 'grayscale(1)'")
 	f.saveScreenshot("stale")
 	f.GetNode(0).Resume()
 	f.waitForText("#age", "updated")
@@ -321,4 +327,25 @@ func TestInitNamesTheNodesSeenSoFarOnce(t *testing.T) {
 	_, err := cluster.RunAdminCommand(t.Context(), "cluster", "init", "--nodes", "3", "--shards", "3", "--timeout", "10s")
 	require.ErrorContains(t, err, "2 storage nodes are waiting, expected 3")
 	require.Equal(t, 1, strings.Count(err.Error(), "2 of 3 storage nodes seen: node0, node2\n"), err)
+}
+
+func TestConsoleShowsACorruptDiskAndAPausedScrub(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 1, nil)
+	f.runCommand("config", "set", "scrub-rate", "0")
+	f.waitForText("#figures", "Scrubpaused")
+	require.NoError(t, f.WaitHealed(t.Context(), waitTimeout))
+	f.waitFor("!document.querySelector('#disks').textContent.includes('bad cop')")
+
+	requireResult(f.GetNode(2).CorruptBodies(rand.New(rand.NewPCG(1, 1)), 30*consoleObjectCount))(t)
+	f.runCommand("config", "set", "scrub-rate", "100MB")
+	_ = f.Verify(t.Context()) // It fails unless the scrub and repair have already replaced every copy.
+	require.NoError(t, f.WaitHealed(t.Context(), waitTimeout))
+	f.waitFor("/^node2 .*has errors32 bad copies\\d/.test(document.querySelector('#disks tr:nth-of-type(2).warning').textContent)")
+	f.waitFor("/Healthy disks.*node2: .*has errors/.test(document.querySelector('#figures').textContent)")
+	f.resize(1280, 1700)
+	f.saveScreenshot("corrupt-disk")
+
+	f.GetNode(0).Kill()
+	f.waitForText("#error", "the node does not answer. Open the console of another node, such as node1 (")
 }

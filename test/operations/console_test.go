@@ -178,3 +178,39 @@ func TestConsoleWorksByKeyboardAndKeepsSelections(t *testing.T) {
 	b.waitForRefresh()
 	b.waitFor("getSelection().toString() === 'node0'")
 }
+
+func TestConsoleRanksDisksAndShowsBlockingProblems(t *testing.T) {
+	t.Parallel()
+	b, status := startBrowser(t), makeLargeStatus(300, 2400)
+	for index := range status.Nodes {
+		for diskIndex := range 12 {
+			status.Nodes[index].Disks = append(status.Nodes[index].Disks, adminapi.DiskStatus{
+				Directory: fmt.Sprint("/srv/disk", diskIndex), State: "active", IsInService: true, CapacityBytes: 100 << 30, UsedBytes: 9 << 30, FreeBytes: 91 << 30,
+			})
+		}
+	}
+	status.Nodes[250].Disks[7].UsedBytes = 75 << 30
+	status.Nodes[280].Disks[1] = adminapi.DiskStatus{Directory: markupText, State: "failed", Error: markupText}
+	status.Health, status.IsHealed, status.Space = adminapi.HealthHealed, true, adminapi.SpaceSummary{CapacityBytes: 126 << 30, FreeBytes: 115 << 30}
+	for _, code := range []string{"upgrade_pending", "excluded", "unproven_writes"} {
+		status.Problems = append(status.Problems, adminapi.Problem{Code: code, Action: "Run `kavrel " + markupText + "`."})
+	}
+	_, url := serveConsole(t, status)
+	b.logIn(url, "root", "secret")
+	b.waitForText("#figures", "Healthy disks3,598 / 3,600node280: out of service")
+	b.waitForText("#figures", "9% of 126 GiB used")
+	b.waitForText("#disks tr:nth-of-type(2).critical", "out of service"+markupText)
+	b.waitForText("#disks tr:nth-of-type(3).warning", "node250 /srv/disk775%fuller than most")
+	b.waitForText("#problems code", "kavrel "+markupText)
+	b.waitFor("document.querySelector('#health').textContent === 'upgrade pendingnodes excludedunproven writes' && !document.querySelector('main img, main b')")
+
+	b.resize(390, 844)
+	b.waitFor(`(table => {
+		table.parentElement.scrollLeft = table.scrollWidth;
+		const { firstChild, lastChild } = table.rows[2];
+		const [name, size] = [firstChild, lastChild].map((cell) => cell.getBoundingClientRect());
+		return table.parentElement.scrollLeft > 0 && name.left >= 0 && name.right <= size.left && size.right <= innerWidth;
+	})(document.querySelector('#disks'))`)
+	b.waitFor("document.querySelector('#disks').scrollIntoView(), " + hasNoHorizontalScroll)
+	b.saveScreenshot("phone-disks")
+}

@@ -145,6 +145,8 @@ type NodeStatus struct {
 	IsGatewayOnly   bool   `json:"gateway_only,omitempty"`
 	IsInMaintenance bool   `json:"in_maintenance,omitempty"`
 	IsAnswering     bool   `json:"answering"`
+	// IsSafeToRemove means that the node is drained, and has no last copy of a body.
+	IsSafeToRemove bool `json:"safe_to_remove,omitempty"`
 	// Error says why the node did not answer. The fields below it are then empty, except ReplicaCount.
 	Error   string `json:"error,omitempty"`
 	Version string `json:"version,omitempty"`
@@ -201,6 +203,10 @@ type DiskStatus struct {
 	UsedBytes int64 `json:"used_bytes"`
 	LiveBytes int64 `json:"live_bytes"`
 	BodyCount int64 `json:"body_count"`
+	// BadCopyCount is the number of copies that failed verification since the node started.
+	BadCopyCount int64 `json:"bad_copy_count,omitempty" since:"4"`
+	// QuarantinedCount is the number of bad copies that are not yet replaced.
+	QuarantinedCount int64 `json:"quarantined_count,omitempty" since:"4"`
 	// LacksInodes means that the volume can hold no further file.
 	LacksInodes bool `json:"lacks_inodes,omitempty" since:"4"`
 	// ReservedBytes is the free space that uploads leave.

@@ -161,6 +161,15 @@ func (o *Observation) addStartupProblems(list *problemList, groups []*Group) {
 	o.addRollbackProblem(list, groups)
 }
 
+// summarizeCallError reduces a dial error to its innermost cause. NodeStatus.Error has the whole text.
+func summarizeCallError(text string) string {
+	causes := strings.Split(strings.ReplaceAll(text, "\n", ": "), ": ")
+	if strings.Contains(text, "dial tcp ") {
+		causes = causes[len(causes)-1:]
+	}
+	return strings.Join(causes, ": ")
+}
+
 func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatus) {
 	if !node.IsAnswering && node.State != cluster.NodeGone.String() {
 		action := fmt.Sprintf("Start it. If other nodes can take its replicas, they are rebuilt after %s of absence, or immediately with `kavrel node remove %s`.",
@@ -175,7 +184,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 		case node.IsGatewayOnly || node.State == cluster.NodeLost.String():
 			action = fmt.Sprintf("Start it, or run `kavrel node remove %s`.", node.Name)
 		}
-		list.add(adminapi.SeverityWarning, "node_down", fmt.Sprintf("%s does not answer: %s.", node.Name, strings.ReplaceAll(node.Error, "\n", ": ")), action)
+		list.add(adminapi.SeverityWarning, "node_down", fmt.Sprintf("%s does not answer: %s.", node.Name, summarizeCallError(node.Error)), action)
 	}
 	if node.IsMetadataDiskHung {
 		list.add(adminapi.SeverityWarning, "node_down", node.Name+" counts as down, because its metadata disk hangs.",

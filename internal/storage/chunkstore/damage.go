@@ -144,6 +144,7 @@ func (v *volume) quarantineBadRows(rows []indexRow) error {
 			return err
 		}
 	}
+	v.badCopyCount.Add(int64(len(badRows)))
 	return v.catalog.dropRows(tableIndex, badRows, true)
 }
 

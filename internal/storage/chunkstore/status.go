@@ -52,6 +52,8 @@ type DiskStatus struct {
 	OccupiedBytes int64
 	// QuarantinedCount is the number of copies that failed verification and are not yet replaced.
 	QuarantinedCount int64
+	// BadCopyCount is the number of copies that failed verification since Open, including the replaced ones.
+	BadCopyCount int64
 	// WriteDuration is the median time to write and sync a recent client batch, or zero if it is unknown.
 	WriteDuration time.Duration
 }
@@ -66,6 +68,7 @@ func (v *volume) getStatus() DiskStatus {
 		UsedBytes: v.usage.CapacityBytes - v.usage.FreeBytes, ReservedBytes: v.usage.FreeBytes - v.getAvailableBytes(v.usage, ClassClient),
 		InodeCount: v.usage.InodeCount, FreeInodeCount: v.usage.FreeInodeCount,
 		LiveBytes: totals.liveBytes, OccupiedBytes: totals.occupiedBytes, BodyCount: totals.bodyCount, QuarantinedCount: totals.quarantinedCount,
+		BadCopyCount: v.badCopyCount.Load(),
 	}
 	if v.readError != nil && time.Since(v.readErrorTime) < statusLifetime {
 		status.Error = v.readError.Error()

@@ -126,6 +126,7 @@ func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row i
 // handleBadCopy reports a quarantined copy, and has its whole segment checked if the file is gone or short.
 func (v *volume) handleBadCopy(row indexRow, cause error) {
 	v.metrics.lostBodies.Inc()
+	v.badCopyCount.Add(1)
 	v.config.Logger.Warn("body failed verification", "shard", row.key.space.GetShard(), "disk", row.entry.DiskID, "error", cause)
 	if segment := v.catalog.getSegment(row.entry.segment); segment != nil && isFileDamage(cause) {
 		v.reportDamage(segment)

@@ -22,6 +22,8 @@ type volume struct {
 	bindLock chan struct{}
 	// diskID is set by catalog.claimDisk, and only while the volume is out of service.
 	diskID atomic.Uint64
+	// badCopyCount is DiskStatus.BadCopyCount.
+	badCopyCount atomic.Int64
 	// isInService is written under mutex.
 	isInService, isDraining atomic.Bool
 	// isDiskAbsent means that the volume is out of service and did not find its disk, which another volume may then claim.

@@ -1,5 +1,5 @@
 // Login and polling of the overview.
-import { formatBytes, formatCount, formatSeconds, getElement } from "./format.js";
+import { createProse, formatBytes, formatCount, formatSeconds, getElement, updateChildren } from "./format.js";
 import { clearLookup, clearOutdatedLookup } from "./lookup.js";
 import { renderMaps } from "./maps.js";
 import { drawPlot, plotWindowMillis } from "./plot.js";
@@ -28,6 +28,7 @@ function renderAge() {
   const ageMillis = Math.max(0, Date.now() - receivedTime);
   const isStale = document.body.classList.toggle("stale", ageMillis > pollIntervalMillis + staleAfterMillis);
   const age = ageMillis < 10000 ? `${Math.floor(ageMillis / 1000)} s` : formatSeconds(ageMillis / 1000);
+  getElement("unknown-health").hidden = !isStale || getElement("overview").hidden;
   getElement("age").textContent = isStale ? `out of date: ${age} old` : `updated ${age} ago`;
 }
 
@@ -45,7 +46,7 @@ function renderOverview() {
 function showError(source, text) {
   errorMessages[source] = text;
   const message = errorMessages.session || errorMessages.poll;
-  getElement("error").textContent = message;
+  updateChildren(getElement("error"), [...createProse("p", message).childNodes]);
   getElement("error").hidden = !message;
 }
 
@@ -55,6 +56,16 @@ function setLoggedIn(isLoggedIn) {
   getElement("login").hidden = isLoggedIn;
   for (const id of ["overview", "logout", "health", "age"]) getElement(id).hidden = !isLoggedIn;
   if (!isLoggedIn) clearLookup();
+}
+
+// describeFailure replaces the browser's own text for a request that got no response.
+const describeFailure = (error) => (error instanceof TypeError || error instanceof DOMException ? "the node does not answer." : error.message);
+
+// suggestOtherNodes names nodes that answered last. The cluster does not know their admin addresses, only their hosts.
+function suggestOtherNodes() {
+  const nodes = overview?.status.nodes.filter((node) => node.answering && node.name !== overview.status.asked_node) ?? [];
+  const names = nodes.slice(0, 3).map((node) => `${node.name} (${node.peer_address.replace(/:\d+$/, "")})`);
+  return names.length > 0 ? ` Open the console of another node, such as ${names.join(", ")}: \`kavrel console --admin-addr HOST:PORT\` prints its link.` : "";
 }
 
 async function pollOverview() {
@@ -76,7 +87,7 @@ async function pollOverview() {
       renderOverview();
     }
   } catch (error) {
-    showError("poll", `This node does not answer, so the page is out of date: ${error.message}`);
+    showError("poll", `The page is out of date: ${describeFailure(error)}${suggestOtherNodes()}`);
   }
   clearTimeout(pollTimer);
   pollTimer = setTimeout(pollOverview, pollIntervalMillis);
@@ -90,7 +101,7 @@ async function changeSession(method, body) {
     showError("session", "");
     await pollOverview();
   } catch (error) {
-    showError("session", method === "DELETE" ? `The logout failed, so the session may still be valid: ${error.message}` : error.message);
+    showError("session", method === "DELETE" ? `The logout failed, so the session may still be valid: ${describeFailure(error)}` : describeFailure(error));
   }
 }
 
@@ -108,7 +119,7 @@ getElement("login").onsubmit = (event) => {
   changeSession("POST", new URLSearchParams(new FormData(event.target)));
 };
 getElement("logout").onclick = () => changeSession("DELETE");
-for (const id of ["nodes", "buckets", "keys"]) getElement(`${id}-filter`).oninput = () => renderTables(overview);
+for (const id of ["nodes", "disks", "buckets", "keys"]) getElement(`${id}-filter`).oninput = () => renderTables(overview);
 window.onresize = document.onvisibilitychange = renderOverview;
 setInterval(renderAge, 500);
 // Elsewhere the secret key would cross the network as plain text.

@@ -22,6 +22,13 @@ export function updateChildren(parent, children) {
 
 export const updateText = (element, text) => updateChildren(element, [document.createTextNode(text)]);
 
+// createProse returns an element in which each command between backticks is a code element.
+export function createProse(tag, text, className) {
+  const element = createElement(tag, "", className);
+  element.append(...text.split(/`(kavrel [^`]*|df [^`]*)`/).map((part, index) => (index % 2 ? createElement("code", part) : part)));
+  return element;
+}
+
 export const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
@@ -45,14 +52,15 @@ export function formatSeconds(seconds) {
 
 const maxRowCount = 100;
 
-// fillTable replaces the table's content. columns maps each heading to a function from an item to its text.
+// fillTable replaces the table's content. columns maps each heading to a function from an item to its text or element.
+// The severity of an item becomes the class of its row.
 export function fillTable(table, columns, items) {
-  const createRow = (tag, texts) => {
-    const row = createElement("tr");
-    row.append(...texts.map((text) => createElement(tag, text)));
+  const createRow = (tag, contents, className) => {
+    const row = createElement("tr", "", className);
+    for (const content of contents) row.appendChild(createElement(tag)).append(content ?? "");
     return row;
   };
-  const rows = items.slice(0, maxRowCount).map((item) => createRow("td", Object.values(columns).map((getText) => getText(item))));
+  const rows = items.slice(0, maxRowCount).map((item) => createRow("td", Object.values(columns).map((getText) => getText(item)), item.severity));
   if (items.length === 0) rows.push(createElement("caption", "None"));
   if (items.length > maxRowCount) rows.push(createElement("caption", `First ${maxRowCount} of ${formatCount(items.length)}. The filter finds the others.`));
   updateChildren(table, [createRow("th", Object.keys(columns)), ...rows]);

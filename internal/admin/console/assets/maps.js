@@ -1,4 +1,5 @@
 // The maps of nodes and shards, and the selection that links them.
+import { listDisks } from "./disks.js";
 import { createElement, formatCount, formatHealth, getElement, updateText } from "./format.js";
 import { drawGrid } from "./grid.js";
 
@@ -8,9 +9,9 @@ export const cellStates = ["lost", "unavailable", "at_risk", "healing", "moving"
 // Each is undefined, {nodeID} or {shardIndex}. The hovered cell is shown instead of the selected one.
 let selected, hovered;
 
-export function getNodeState(node) {
+export function getNodeState(node, hasDefectiveDisk) {
   if (!node.answering || node.metadata_disk_hung) return "unavailable";
-  if (node.full || node.disks?.some((disk) => !disk.in_service)) return "at_risk";
+  if (node.full || hasDefectiveDisk) return "at_risk";
   if (node.missing_bodies > 0) return "healing";
   return node.incoming_bodies > 0 || (node.state === "draining" && node.replica_count > 0) ? "moving" : "healed";
 }
@@ -18,13 +19,13 @@ export function getNodeState(node) {
 const getShardState = (shard) => (shard.health === "healed" && shard.moving ? "moving" : shard.health);
 
 export const describeNodeState = (node) =>
-  [node.state, !node.answering && "not answering", node.metadata_disk_hung && "down", node.slow && "slow", node.full && "full",
+  [node.safe_to_remove ? "drained, safe to stop and remove" : node.state, !node.answering && "not answering", node.metadata_disk_hung && "down", node.slow && "slow", node.full && "full",
     node.in_maintenance && "maintenance", node.gateway_only && "gateway only"]
     .filter(Boolean).join(", ");
 
 const describeNode = (node) =>
   `Node ${node.name} in zone ${node.zone}: ${describeNodeState(node)}; ${node.replica_count} replicas; ` +
-  `${node.answering ? `${formatCount(node.missing_bodies)} missing bodies` : (node.error ?? "no report")}.`;
+  `${node.answering ? `${formatCount(node.missing_bodies)} missing bodies` : `no report from ${node.peer_address}`}.`;
 
 export function describeShard(shard) {
   const replicas = shard.replicas.map((replica) => `${replica.node} (${replica.answering && replica.node === shard.leader ? "leader" : replica.role})`);
@@ -38,6 +39,7 @@ export function renderMaps(status) {
   const { nodeID, shardIndex = -1 } = hovered ?? selected ?? {};
   const nodeIndex = nodes.findIndex((node) => node.id === nodeID);
   const [shownNode, shownShard] = [nodes[nodeIndex], status.shards[shardIndex]];
+  const nodesWithDefects = new Set(listDisks(status).filter((disk) => disk.severity).map((disk) => disk.node));
   const hasReplica = (shard, node) => shard.replicas.some((replica) => replica.node_id === node.id);
   const createHandlers = (getCell) => ({
     onHover(index) {
@@ -52,7 +54,7 @@ export function renderMaps(status) {
     },
   });
   drawGrid(getElement("node-map"),
-    nodes.map((node) => ({ state: getNodeState(node), label: node.name, section: node.zone, isDimmed: shownShard && !hasReplica(shownShard, node) })),
+    nodes.map((node) => ({ state: getNodeState(node, nodesWithDefects.has(node)), label: node.name, section: node.zone, isDimmed: shownShard && !hasReplica(shownShard, node) })),
     nodeIndex, createHandlers((index) => ({ nodeID: nodes[index].id })));
   drawGrid(getElement("shard-map"),
     status.shards.map((shard) => ({ state: shard.full ? "unavailable" : getShardState(shard), label: shard.group, isDimmed: shownNode && !hasReplica(shard, shownNode) })),

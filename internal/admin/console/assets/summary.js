@@ -1,5 +1,21 @@
 // The health badge, the figures and the list of problems.
-import { createElement, formatBytes, formatCount, formatHealth, formatSeconds, getElement, updateChildren, updateText } from "./format.js";
+import { describeDiskState, formatPercent, listDisks } from "./disks.js";
+import { createElement, createProse, formatBytes, formatCount, formatHealth, formatSeconds, getElement, updateChildren, updateText } from "./format.js";
+
+// These problems stop clients whatever the health of the shards is, so each has its own badge.
+const blockingProblemLabels = { excluded: "nodes excluded", upgrade_pending: "upgrade pending" };
+
+function buildDiskFigure(status) {
+  const disks = listDisks(status);
+  const [worst, defectiveCount] = [disks[0], disks.filter((disk) => disk.severity).length];
+  if (!worst) return undefined;
+  const fullestFraction = disks.reduce((maximum, disk) => Math.max(maximum, disk.usedFraction), 0);
+  return {
+    label: "Healthy disks", value: `${formatCount(disks.length - defectiveCount)} / ${formatCount(disks.length)}`, isPartial: status.space.partial,
+    note: defectiveCount > 0 ? `${worst.node.name}: ${describeDiskState(worst)}` : `the fullest is ${formatPercent(fullestFraction)} used`,
+    severity: worst.severity,
+  };
+}
 
 // listFigures returns objects of the form {label, value, note, isPartial, severity}.
 function listFigures(status) {
@@ -17,6 +33,7 @@ function listFigures(status) {
       label: "Shards healed", value: `${formatCount(status.shard_counts.healed ?? 0)} / ${formatCount(status.shard_count)}`,
       note: redundancy.two_copy_shard_count > 0 && `${formatCount(redundancy.two_copy_shard_count)} with two copies`,
     },
+    buildDiskFigure(status),
     { label: "Objects", value: formatCount(status.object_count), isPartial },
     {
       label: "Data", value: formatBytes(status.logical_bytes), isPartial,
@@ -24,7 +41,8 @@ function listFigures(status) {
     },
     {
       label: "Free for uploads", value: formatBytes(space.upload_bytes), isPartial: space.partial,
-      note: `${formatBytes(space.available_bytes)} of ${formatBytes(space.capacity_bytes)} raw`, severity: space.full_shard_count > 0 && "critical",
+      note: space.capacity_bytes > 0 && `${formatPercent(1 - space.free_bytes / space.capacity_bytes)} of ${formatBytes(space.capacity_bytes)} used`,
+      severity: space.full_shard_count > 0 && "critical",
     },
     { label: "Missing bodies", value: formatCount(missingCount), isPartial, note: missingNotes.filter(Boolean).join(", "), severity: missingCount > 0 && "warning" },
     moves.running_count + moves.waiting_count > 0 && {
@@ -32,6 +50,7 @@ function listFigures(status) {
       note: `${formatBytes(moves.remaining_bytes)} of ${formatBytes(moves.total_bytes)} left` +
         (moves.waiting_count > 0 ? `, at least ${formatCount(moves.waiting_count)} more to start` : ""),
     },
+    status.scrub.paused && { label: "Scrub", value: "paused", note: "only reads find corruption", severity: "warning" },
     repair.unreachable_chunks > 0 && { label: "Unreachable chunks", value: formatCount(repair.unreachable_chunks), note: "on absent nodes", severity: "critical" },
     repair.unreadable_chunks > 0 && { label: "Unreadable chunks", value: formatCount(repair.unreadable_chunks), note: "on failing disks", severity: "critical" },
     {
@@ -41,12 +60,19 @@ function listFigures(status) {
   ].filter(Boolean);
 }
 
+function createHealthBadge({ health, repair, answering_node_count, node_count, problems }) {
+  const isStalled = problems.some((problem) => problem.code === "repair_stalled") && !(repair.bytes_per_second > 0);
+  const isWaiting = answering_node_count < node_count && repair.missing_bodies === 0;
+  if (health !== "healing" || !(isStalled || isWaiting)) return createElement("span", formatHealth(health), `badge ${health}`);
+  return createElement("span", isStalled ? "degraded, repair stalled" : "degraded, not rebuilding", "badge at_risk");
+}
+
 export function renderSummary(status) {
-  const badges = [createElement("span", formatHealth(status.health), `badge ${status.health}`)];
-  if (status.space.full_shard_count > 0) {
-    if (status.healed) badges.pop();
-    badges.push(createElement("span", "uploads refused", "badge unavailable"));
-  }
+  const codes = new Set(status.problems.map((problem) => problem.code));
+  const blockingLabels = [status.space.full_shard_count > 0 && "uploads refused", ...[...codes].map((code) => blockingProblemLabels[code])].filter(Boolean);
+  const badges = status.healed && blockingLabels.length > 0 ? [] : [createHealthBadge(status)];
+  badges.push(...blockingLabels.map((label) => createElement("span", label, "badge unavailable")));
+  if (codes.has("unproven_writes")) badges.push(createElement("span", "unproven writes", "badge at_risk"));
   if (status.moves.running_count + status.moves.waiting_count > 0) badges.push(createElement("span", "moving", "badge moving"));
   updateChildren(getElement("health"), badges);
   updateText(getElement("origin"), status.cluster_id ? `cluster ${status.cluster_id}, seen from ${status.asked_node}` : status.asked_node);
@@ -57,8 +83,8 @@ export function renderSummary(status) {
     return figure;
   }));
   updateChildren(getElement("problems"), status.problems.map((problem) => {
-    const item = createElement("li", problem.message, problem.severity);
-    if (problem.action) item.append(createElement("div", problem.action, "muted"));
+    const item = createProse("li", problem.message, problem.severity);
+    if (problem.action) item.append(createProse("div", problem.action, "muted"));
     return item;
   }));
 }

@@ -1,5 +1,6 @@
-// The tables of nodes, buckets and access keys.
-import { fillTable, formatBytes, formatCount, getElement } from "./format.js";
+// The tables of nodes, disks, buckets and access keys.
+import { describeDiskErrors, describeDiskState, formatPercent, listDisks } from "./disks.js";
+import { createElement, fillTable, formatBytes, formatCount, getElement } from "./format.js";
 import { cellStates, describeNodeState, getNodeState } from "./maps.js";
 
 const sumDisks = (disks, property) => (disks ?? []).reduce((total, disk) => total + disk[property], 0);
@@ -11,6 +12,12 @@ const formatDate = (unixMilli) => (unixMilli ? new Date(unixMilli).toLocaleStrin
 const describeAccess = (key) =>
   [key.read_only ? "read-only" : key.no_delete ? "no-delete" : "read-write", key.publish && "publish", key.configure && "configure"].filter(Boolean).join(", ");
 
+function createFullnessBar(fraction) {
+  const bar = createElement("span", formatPercent(fraction));
+  bar.prepend(Object.assign(createElement("progress"), { value: Math.round(100 * fraction) / 100, ariaHidden: true }));
+  return bar;
+}
+
 // fillFilteredTable shows the items whose getText contains the value of the table's filter.
 function fillFilteredTable(id, items, getText, columns) {
   const filter = getElement(`${id}-filter`).value.trim().toLowerCase();
@@ -18,7 +25,9 @@ function fillFilteredTable(id, items, getText, columns) {
 }
 
 export function renderTables({ status, buckets, keys }) {
-  const getRank = (node) => cellStates.indexOf(getNodeState(node));
+  const disks = listDisks(status);
+  const worstDisks = new Map(disks.toReversed().map((disk) => [disk.node, disk]));
+  const getRank = (node) => cellStates.indexOf(getNodeState(node, worstDisks.get(node)?.severity));
   const requireAnswer = (getText) => (node) => (node.answering ? getText(node) : "–");
   fillFilteredTable("nodes", status.nodes.toSorted((a, b) => getRank(a) - getRank(b)), (node) => `${node.name} ${node.zone}`, {
     Name: (node) => node.name,
@@ -30,7 +39,20 @@ export function renderTables({ status, buckets, keys }) {
     "Incoming bodies": requireAnswer((node) => formatCount(node.incoming_bodies)),
     Stored: requireAnswer((node) => formatBytes(sumDisks(node.disks, "live_bytes"))),
     Free: requireAnswer((node) => formatBytes(sumDisks(selectDiskPerFileSystem(node.disks), "free_bytes"))),
+    "Fullest disk": requireAnswer((node) => {
+      const fractions = (node.disks ?? []).filter((disk) => disk.capacity_bytes > 0).map((disk) => disk.used_bytes / disk.capacity_bytes);
+      return fractions.length > 0 ? formatPercent(Math.max(...fractions)) : "–";
+    }),
     Version: requireAnswer((node) => node.version ?? ""),
+  });
+  fillFilteredTable("disks", disks, (disk) => `${disk.node.name} ${disk.directory}`, {
+    Disk: (disk) => `${disk.node.name} ${disk.directory}`,
+    Used: (disk) => (disk.capacity_bytes > 0 ? createFullnessBar(disk.usedFraction) : "–"),
+    State: describeDiskState,
+    Errors: (disk) => describeDiskErrors(disk) || "none",
+    Stored: (disk) => formatBytes(disk.live_bytes),
+    Free: (disk) => formatBytes(disk.free_bytes),
+    Capacity: (disk) => formatBytes(disk.capacity_bytes),
   });
   const markPartial = (text) => (status.usage.partial ? `${text} (partial)` : text);
   fillFilteredTable("buckets", buckets.toSorted((a, b) => b.usage.bytes - a.usage.bytes), (bucket) => bucket.name, {
