@@ -16,6 +16,7 @@ func (s *Server) newConsole() *console.Console {
 	}
 	return console.New(s.config.Name, credentials, map[string]http.HandlerFunc{
 		"GET /console/overview": s.serveOverview,
+		"GET /console/history":  s.serveHistory,
 		"POST /console/object":  s.serveLookup,
 	})
 }

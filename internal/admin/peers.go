@@ -9,6 +9,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
+	"github.com/kavrel/kavrel/internal/admin/history"
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -21,7 +22,7 @@ import (
 
 // The parts of operations that run on the node concerned.
 var (
-	trafficMethod     = peer.Method[peer.Empty, traffic]{Name: "admin.traffic", Class: transport.ClassMetadata}
+	trafficMethod     = peer.Method[peer.Empty, history.Counters]{Name: "admin.traffic", Class: transport.ClassMetadata}
 	skipMethod        = peer.Method[skipRequest, adminapi.SkipResult]{Name: "admin.skip", Class: transport.ClassMetadata}
 	drainDiskMethod   = peer.Method[adminapi.DiskRequest, peer.Empty]{Name: "admin.drain-disk", Class: transport.ClassMetadata}
 	checkCopiesMethod = peer.Method[checkRequest, []adminapi.CopyState]{Name: "admin.check-copies", Class: transport.ClassMetadata}
@@ -44,6 +45,7 @@ func (s *Server) registerPeerMethods() {
 	endpoint := s.config.Endpoint
 	observer.ReportMethod.Handle(endpoint, s.handleReport)
 	trafficMethod.Handle(endpoint, s.handleTraffic)
+	historyMethod.Handle(endpoint, s.handleHistory)
 	usageMethod.Handle(endpoint, s.handleUsage)
 	skipMethod.Handle(endpoint, s.handleSkip)
 	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)

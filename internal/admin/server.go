@@ -13,6 +13,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/console"
+	"github.com/kavrel/kavrel/internal/admin/history"
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/admin/recovery"
 	"github.com/kavrel/kavrel/internal/admin/unproven"
@@ -56,6 +57,8 @@ type Config struct {
 	RootKeys []cluster.AccessKey
 	// Registry is served at /metrics.
 	Registry *prometheus.Registry
+	// Activity has the metrics of S3, the gateway and repair. Unlike Registry, it reads no disk.
+	Activity prometheus.Gatherer
 	// LabelsBuckets gives the usage metrics the names of buckets.
 	LabelsBuckets bool
 	Logger        *slog.Logger
@@ -74,6 +77,7 @@ type Server struct {
 	verifier  sigv4.Verifier
 	nonces    nonceSet
 	overviews singleflight.Group
+	history   *history.Recorder
 
 	// lifetime ends in Close, under mutex, so that no request is added to requests afterwards.
 	lifetime context.Context
@@ -97,6 +101,8 @@ func New(config Config) *Server {
 		})
 		s.requests.Go(func() { s.unproven.Run(s.lifetime) })
 	}
+	s.history = history.NewRecorder(config.Name, config.Clock.Now())
+	s.requests.Go(s.recordHistory)
 	s.handler = s.buildRoutes()
 	s.registerPeerMethods()
 	config.Registry.MustRegister(newCollector(s), newUsageCollector(s))

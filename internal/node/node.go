@@ -44,6 +44,9 @@ type Node struct {
 	Shards   *shardclient.Client
 	Gateway  *gateway.Gateway
 	Admin    *admin.Server
+
+	// activity is the part of Registry that the history samples.
+	activity *prometheus.Registry
 	Bodies   *chunkstore.Store
 	Host     *multiraft.Host
 	Repair   *repair.Service
@@ -97,10 +100,10 @@ func IsRestartRequired(err error) bool {
 
 func newNode(config Config, environment Environment) *Node {
 	n := &Node{
-		Registry: prometheus.NewRegistry(), config: config, environment: environment,
+		Registry: prometheus.NewRegistry(), activity: prometheus.NewRegistry(), config: config, environment: environment,
 		repairLimiter: rate.NewLimiter(rate.Inf, 0), serveErrors: make(chan error, 3), formerSaveLock: make(chan struct{}, 1),
 	}
-	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Registry.MustRegister(n.activity, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Space = freespace.NewGuard(freespace.Config{
 		FileSystem: environment.MetadataFileSystem, DataDirectory: config.DataDirectory, Reserve: config.Reserve,
 		Logger: config.Logger, ExitProcess: environment.ExitProcess,
@@ -207,7 +210,7 @@ func (n *Node) openStorage() (err error) {
 	n.Repair = repair.New(repair.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control,
 		UploadLimiter: n.repairLimiter, UploadBytesPerSecond: config.RepairBytesPerSecond,
-		MemoryBytes: n.getMemoryShare(repairMemoryPercent), Logger: config.Logger, Registerer: n.Registry,
+		MemoryBytes: n.getMemoryShare(repairMemoryPercent), Logger: config.Logger, Registerer: n.activity,
 		IsCompleteVoter: func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool {
 			return replica.IsCompleteVoter(ctx, n.Endpoint, node, shard)
 		},
@@ -280,7 +283,7 @@ func (n *Node) startServices() error {
 	n.deferClose(n.Shards.Close)
 	gatewayConfig := gateway.Config{
 		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent), Shards: n.Shards,
-		Spool: uploadSpool, Logger: n.config.Logger, Registerer: n.Registry,
+		Spool: uploadSpool, Logger: n.config.Logger, Registerer: n.activity,
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
@@ -297,7 +300,7 @@ func (n *Node) startServices() error {
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
-		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Logger: n.config.Logger,
+		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Activity: n.activity, Logger: n.config.Logger,
 		Shards: n.Shards, ResumeBucketOperation: n.Gateway.ResumeBucketOperation, LabelsBuckets: n.config.canLabelBuckets(),
 		MetadataEncryption: n.encryption,
 	})

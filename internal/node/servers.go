@@ -36,7 +36,7 @@ func (n *Node) startS3Server() (err error) {
 		CheckMap: n.Control.CheckRequest, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
 		MaxConnections:      min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
 		DocumentMemoryBytes: n.getMemoryShare(documentMemoryPercent),
-		Logger:              config.Logger, Registerer: n.Registry,
+		Logger:              config.Logger, Registerer: n.activity,
 	})
 	if err != nil {
 		return err

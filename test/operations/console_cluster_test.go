@@ -107,7 +107,8 @@ func TestConsolePlotsNothingAcrossATimeWithoutData(t *testing.T) {
 		const [first, last] = [0, 60000].map((time) => ({ unix_milli: time, status, commit_bounds: [], traffic: {} }));
 		const canvas = document.querySelector("#backlog-plot");
 		const [empty, drawn] = ["absent", "missing"].map((property) => {
-			drawPlot(canvas, [computeSample(undefined, first), computeSample(first, last, intervalMillis)], { label: property }, String);
+			const samples = [computeSample(undefined, first), computeSample(first, last, intervalMillis)];
+			drawPlot(canvas, { samples, endTime: 60000, spanMillis: 60000 }, { label: property }, String);
 			return canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2, 1, canvas.height / 2).data;
 		});
 		return drawn.filter((value, index) => value !== empty[index]).length;
@@ -348,4 +349,29 @@ func TestConsoleShowsACorruptDiskAndAPausedScrub(t *testing.T) {
 
 	f.GetNode(0).Kill()
 	f.waitForText("#error", "the node does not answer. Open the console of another node, such as node1 (")
+}
+
+func TestConsoleShowsARebuildAfterAReload(t *testing.T) {
+	t.Parallel()
+	f := startConsoleFixture(t, 3, 6, nil)
+	// A node's first events of the map follow its first tick as a member.
+	f.waitFor(`fetch("console/history?range=5m").then((r) => r.json()).then((d) => window.points = d.points), window.points?.some((p) => p.requests > 0 && p.nodeCount === 3)`)
+	f.openURL("about:blank")
+	wiped := f.GetNode(2)
+	require.NoError(t, errors.Join(wiped.Wipe(), wiped.Start(t.Context()), f.WaitHealed(t.Context(), waitTimeout)))
+
+	f.openURL("https://" + f.GetNode(0).AdminAddress)
+	for _, text := range []string{"node2 lost its data", "node2 joined the cluster", "node2 fetched"} {
+		f.waitForText("#events", text)
+	}
+	f.waitForText("#coverage", " of 3 nodes")
+	f.openURL("https://" + f.GetNode(0).AdminAddress)
+	f.waitForText("#events", "node2 fetched")
+	f.resize(1280, 1300)
+	f.saveScreenshot("history")
+	for _, period := range []string{"5m", "1h", "1d"} {
+		f.waitFor(fmt.Sprintf("(e => (e.value = %q, e.onchange(), true))(document.querySelector('#range'))", period))
+		f.waitFor(fmt.Sprintf(`import("./assets/history.js").then((m) => window["range%[1]s"] = m.selectSamples([], Date.now()).samples),
+			["repairBytes", "received", "p50", "requestP99"].every((name) => window["range%[1]s"]?.some((sample) => sample[name] > 0))`, period))
+	}
 }

@@ -1,5 +1,6 @@
 // Login and polling of the overview.
 import { createProse, formatBytes, formatCount, formatSeconds, getElement, updateChildren } from "./format.js";
+import { refreshHistory, renderHistory, selectSamples } from "./history.js";
 import { clearLookup, clearOutdatedLookup } from "./lookup.js";
 import { renderMaps } from "./maps.js";
 import { drawPlot, plotWindowMillis } from "./plot.js";
@@ -17,10 +18,13 @@ let samples = [];
 const errorMessages = { session: "", poll: "" };
 
 function renderPlots() {
-  drawPlot(getElement("requests-plot"), samples, { all: "requests", "5xx": "errors" }, (rate) => `${formatCount(rate)}/s`);
-  drawPlot(getElement("throughput-plot"), samples, { in: "received", out: "sent", repair: "repairBytes" }, (rate) => `${formatBytes(rate)}/s`);
-  drawPlot(getElement("latency-plot"), samples, { p50: "p50", p99: "p99" }, formatSeconds);
-  drawPlot(getElement("backlog-plot"), samples, { "missing bodies": "missing" }, formatCount);
+  const timeline = selectSamples(samples, overview.unix_milli);
+  renderHistory(overview.status);
+  drawPlot(getElement("request-latency-plot"), timeline, { p50: "requestP50", p99: "requestP99" }, formatSeconds);
+  drawPlot(getElement("requests-plot"), timeline, { all: "requests", "5xx": "errors" }, (rate) => `${formatCount(rate)}/s`);
+  drawPlot(getElement("throughput-plot"), timeline, { in: "received", out: "sent", repair: "repairBytes" }, (rate) => `${formatBytes(rate)}/s`);
+  drawPlot(getElement("latency-plot"), timeline, { p50: "p50", p99: "p99" }, formatSeconds);
+  drawPlot(getElement("backlog-plot"), timeline, { "missing bodies": "missing" }, formatCount);
 }
 
 function renderAge() {
@@ -68,6 +72,10 @@ function suggestOtherNodes() {
   return names.length > 0 ? ` Open the console of another node, such as ${names.join(", ")}: \`kavrel console --admin-addr HOST:PORT\` prints its link.` : "";
 }
 
+async function updateHistory(intervalMillis) {
+  if (await refreshHistory(intervalMillis)) renderPlots();
+}
+
 async function pollOverview() {
   try {
     // A hidden tab does not ask, because each answer costs a request to every node.
@@ -85,6 +93,7 @@ async function pollOverview() {
       pollIntervalMillis = Math.max(pollIntervalMillis, 10 * current.status.node_count);
       setLoggedIn(true);
       renderOverview();
+      updateHistory(5 * pollIntervalMillis);
     }
   } catch (error) {
     showError("poll", `The page is out of date: ${describeFailure(error)}${suggestOtherNodes()}`);
@@ -120,6 +129,10 @@ getElement("login").onsubmit = (event) => {
 };
 getElement("logout").onclick = () => changeSession("DELETE");
 for (const id of ["nodes", "disks", "buckets", "keys"]) getElement(`${id}-filter`).oninput = () => renderTables(overview);
+getElement("range").onchange = () => {
+  renderPlots();
+  updateHistory(0);
+};
 window.onresize = document.onvisibilitychange = renderOverview;
 setInterval(renderAge, 500);
 // Elsewhere the secret key would cross the network as plain text.

@@ -1,5 +1,5 @@
-// Line plots of the last five minutes.
-import { getColor, prepareCanvas } from "./format.js";
+// Line plots.
+import { formatSeconds, getColor, prepareCanvas } from "./format.js";
 
 export const plotWindowMillis = 5 * 60 * 1000;
 
@@ -15,17 +15,16 @@ function splitAtGaps(samples, property) {
 }
 
 // drawPlot draws one line for each entry of series, which maps a label to a property of the samples.
-export function drawPlot(canvas, samples, series, formatValue) {
+export function drawPlot(canvas, { samples, endTime, spanMillis }, series, formatValue) {
   const [left, top, bottom] = [68, 24, 124];
   const context = prepareCanvas(canvas, bottom + 18);
   const right = canvas.clientWidth - 2;
-  const latest = samples.at(-1) ?? { time: 0 };
+  const latest = samples.at(-1) ?? {};
   const values = samples.flatMap((sample) => Object.values(series).map((property) => sample[property] ?? 0));
   const maximum = Math.max(0, ...values) * 1.1;
-  const spanMillis = Math.max(60000, latest.time - (samples[0]?.time ?? 0));
 
   context.fillStyle = getColor("muted");
-  context.fillText(`${Math.round(spanMillis / 1000)} s ago`, left, bottom + 14);
+  context.fillText(`${formatSeconds(spanMillis / 1000)} ago`, left, bottom + 14);
   context.textAlign = "right";
   context.fillText("now", right, bottom + 14);
   for (const fraction of maximum > 0 ? [0, 0.5, 1] : [0]) {
@@ -44,7 +43,7 @@ export function drawPlot(canvas, samples, series, formatValue) {
     context.beginPath();
     for (const run of splitAtGaps(samples, property)) {
       const points = run.map((sample) => [
-        right - ((latest.time - sample.time) / spanMillis) * (right - left),
+        right - ((endTime - sample.time) / spanMillis) * (right - left),
         bottom - (sample[property] / (maximum || 1)) * (bottom - top),
       ]);
       // The offset makes a single sample visible.

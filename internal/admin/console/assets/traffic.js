@@ -7,8 +7,6 @@ export function computeSample(previous, current, maxIntervalMillis) {
   const sample = { time: current.unix_milli, missing: repair.missing_bodies + redundancy.absent_bodies, repairBytes: repair.bytes_per_second };
   if (!previous || current.unix_milli - previous.unix_milli > maxIntervalMillis) return { ...sample, followsGap: true };
   const seconds = (current.unix_milli - previous.unix_milli) / 1000;
-  const counts = current.commit_bounds.map(() => 0);
-  let commitCount = 0;
   Object.assign(sample, { requests: 0, errors: 0, received: 0, sent: 0 });
   for (const [node, after] of Object.entries(current.traffic)) {
     const before = previous.traffic[node];
@@ -18,15 +16,23 @@ export function computeSample(previous, current, maxIntervalMillis) {
     sample.errors += getRate("server_errors");
     sample.received += getRate("received_bytes");
     sample.sent += getRate("sent_bytes");
-    if (after.commits <= before.commits) continue;
-    commitCount += after.commits - before.commits;
-    counts.forEach((_, index) => (counts[index] += (after.commit_counts?.[index] ?? 0) - (before.commit_counts?.[index] ?? 0)));
   }
-  if (commitCount > 0) {
-    sample.p50 = computeQuantile(current.commit_bounds, counts, 0.5 * commitCount);
-    sample.p99 = computeQuantile(current.commit_bounds, counts, 0.99 * commitCount);
-  }
+  [sample.p50, sample.p99] = computeLatency(previous, current, current.commit_bounds, "commits", "commit_counts");
+  [sample.requestP50, sample.requestP99] = computeLatency(previous, current, current.request_bounds ?? [], "timed_requests", "request_counts");
   return sample;
+}
+
+// computeLatency returns the p50 and p99 of the histogram that has the properties totalName and countsName, or no value.
+function computeLatency(previous, current, bounds, totalName, countsName) {
+  const counts = bounds.map(() => 0);
+  let totalCount = 0;
+  for (const [node, after] of Object.entries(current.traffic)) {
+    const before = previous.traffic[node];
+    if (!before || after[totalName] <= before[totalName]) continue;
+    totalCount += after[totalName] - before[totalName];
+    counts.forEach((_, index) => (counts[index] += (after[countsName]?.[index] ?? 0) - (before[countsName]?.[index] ?? 0)));
+  }
+  return totalCount > 0 ? [0.5, 0.99].map((quantile) => computeQuantile(bounds, counts, quantile * totalCount)) : [];
 }
 
 // computeQuantile interpolates within the cumulative histogram bucket that holds rank.

@@ -1,0 +1,129 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+const (
+	maxNodeEventCount = 16
+	// maxEventCount bounds a node's list of map changes, and a merged list.
+	maxEventCount = 200
+)
+
+// Event is something that happened within the TickInterval before UnixMilli.
+type Event struct {
+	UnixMilli int64  `cbor:"1,keyasint,omitempty" json:"unix_milli"`
+	Message   string `cbor:"2,keyasint,omitempty" json:"message"`
+	IsWarning bool   `cbor:"3,keyasint,omitempty" json:"warning"`
+}
+
+// State is what a node knows at one time.
+type State struct {
+	Counters *Counters
+	// Map is nil until the node has joined.
+	Map *cluster.Map
+	// Disks is keyed by directory.
+	Disks map[string]Disk
+}
+
+// Disk is the part of a body disk's status whose changes are events.
+type Disk struct {
+	// Condition is empty for a disk that takes writes.
+	Condition    string
+	BadCopyCount int64
+}
+
+func appendEvent(events []Event, maxCount int, event Event) []Event {
+	return append(slices.Delete(events, 0, max(len(events)+1-maxCount, 0)), event)
+}
+
+func (r *Recorder) addNodeEvent(now time.Time, isWarning bool, format string, values ...any) {
+	r.nodeEvents = appendEvent(r.nodeEvents, maxNodeEventCount, Event{now.UnixMilli(), fmt.Sprintf(format, values...), isWarning})
+}
+
+// recordRepair reports a repair once a tick has passed without a fetch, so continual small ones are one event.
+func (r *Recorder) recordRepair(sample Sample) {
+	r.repairedBytes += sample.RepairedBytes
+	if r.repairedBytes > 0 && sample.RepairedBytes == 0 && sample.Millis >= TickInterval.Milliseconds()/2 {
+		r.addNodeEvent(r.previousTime, false, "%s fetched %s of missing bodies.", r.name, humanize.IBytes(uint64(r.repairedBytes)))
+		r.repairedBytes = 0
+	}
+}
+
+func (r *Recorder) recordDisks(now time.Time, disks map[string]Disk) {
+	for _, directory := range slices.Sorted(maps.Keys(disks)) {
+		before, after := r.previous.Disks[directory], disks[directory]
+		if after.Condition != before.Condition && after.Condition == "" {
+			r.addNodeEvent(now, false, "Disk %s of %s is active again.", directory, r.name)
+		} else if after.Condition != before.Condition {
+			r.addNodeEvent(now, true, "Disk %s of %s is %s.", directory, r.name, after.Condition)
+		}
+		if count := after.BadCopyCount - before.BadCopyCount; count > 0 {
+			r.addNodeEvent(now, true, "Disk %s of %s had %s.", directory, r.name, english.Plural(int(count), "bad copy", "bad copies"))
+		}
+	}
+}
+
+func (r *Recorder) recordMap(now time.Time, after *cluster.Map) {
+	before := r.previous.Map
+	if before == nil || after == nil || before == after {
+		return
+	}
+	addEvent := func(message string, isWarning bool) {
+		r.clusterEvents = appendEvent(r.clusterEvents, maxEventCount, Event{now.UnixMilli(), message, isWarning})
+	}
+	// A wiped incarnation precedes the one that replaces it.
+	var joinedNames []string
+	for _, id := range slices.Sorted(maps.Keys(after.Nodes)) {
+		node := after.Nodes[id]
+		if before.Nodes[id] == nil && node.State != cluster.NodeGone {
+			joinedNames = append(joinedNames, node.Name)
+		} else if change, isWarning := describeNodeChange(before.Nodes[id], node); change != "" {
+			addEvent(node.Name+" "+change+".", isWarning)
+		}
+	}
+	for _, name := range joinedNames {
+		addEvent(name+" joined the cluster.", false)
+	}
+	if after.ClusterVersion != before.ClusterVersion {
+		addEvent(fmt.Sprintf("The cluster version became %d.", after.ClusterVersion), false)
+	}
+	if after.RecoveryID != before.RecoveryID {
+		addEvent("The cluster was recovered by force.", true)
+	}
+}
+
+// describeNodeChange returns the most important change, or "". before may be nil if after is gone.
+func describeNodeChange(before, after *cluster.Node) (change string, isWarning bool) {
+	switch {
+	case before != nil && before.State == cluster.NodeGone:
+		return "", false
+	case after.State == cluster.NodeGone && after.IsRemoved:
+		return "was removed", false
+	case after.State == cluster.NodeGone:
+		return "lost its data, so its replicas are rebuilt", true
+	case after.State == cluster.NodeLost && before.State != cluster.NodeLost:
+		return "was absent for too long, and counts as lost", true
+	case after.IsDown && !before.IsDown:
+		return "went down", true
+	case !after.IsDown && before.IsDown:
+		return "is back", false
+	case after.IsDrainRequested && !before.IsDrainRequested:
+		return "began to drain", false
+	case !after.IsDrainRequested && before.IsDrainRequested:
+		return "is no longer draining", false
+	case after.IsInMaintenance && !before.IsInMaintenance:
+		return "entered maintenance", false
+	case !after.IsInMaintenance && before.IsInMaintenance:
+		return "left maintenance", false
+	}
+	return "", false
+}
