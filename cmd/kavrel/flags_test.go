@@ -215,6 +215,9 @@ func TestManualNamesEveryServerFlagAndSetting(t *testing.T) {
 	for _, command := range newSilentParser(&commandLine{}).Model.Leaves(true) {
 		for _, flag := range command.Flags {
 			require.True(t, command.Name != "server" || strings.Contains(string(manual), "`--"+flag.Name+"`"), flag.Name)
+			if command.Name == "server" && flag.Default != "" {
+				require.True(t, strings.Contains(string(manual), "| `--"+flag.Name+"` | `"+flag.Default+"` |"), "expected the default %s of --%s", flag.Default, flag.Name)
+			}
 		}
 	}
 	for _, setting := range listSettings(&adminapi.Settings{}) {
