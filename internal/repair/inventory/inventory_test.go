@@ -82,7 +82,7 @@ func TestOnlyARequiredScanResetsTheLogIndexOfAMissingBody(t *testing.T) {
 		var resumeID chunk.ID
 		require.True(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{Last: 8}, &resumeID))
 		require.False(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{First: 9, Last: 9}, &resumeID))
-		require.Equal(t, absent.Reference.ID, resumeID)
+		require.Equal(t, absent.ID, resumeID)
 		scanAll(t, f, true)
 		require.False(t, f.IsMissingSetEmpty(t.Context(), inventory.LogRange{}, &resumeID), "the only row is not after resumeID")
 	})
