@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 const (
@@ -31,10 +32,12 @@ type guardedFileSystem struct{ vfs.FS }
 
 func (f guardedFileSystem) Unwrap() vfs.FS { return f.FS }
 
-// Open presents the options file as empty. It holds no row, but Pebble would refuse the database if it is damaged.
+// Open verifies a log, and presents the options file as empty. That holds no row, but Pebble would refuse the database if it is damaged.
 func (f guardedFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if isOptionsName(f.PathBase(path)) {
 		return vfs.NewMemFile(nil), nil
+	} else if number, _, isLog := wal.ParseLogFilename(f.PathBase(path)); isLog {
+		return openVerifiedLog(f.FS, path, number)
 	}
 	return f.FS.Open(path, options...)
 }
@@ -58,6 +61,18 @@ func SyncDirectory(fileSystem vfs.FS, directory string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// createDirectory durably creates directory and its parents. It leaves any error of an existing one to the first use.
+func createDirectory(fileSystem vfs.FS, directory string) error {
+	parent := fileSystem.PathDir(directory)
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
+		return nil
+	}
+	if err := errors.Join(createDirectory(fileSystem, parent), fileSystem.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
 }
 
 // manifestFile records a checksum after each sync, and so before Pebble deletes what the manifest has made obsolete.

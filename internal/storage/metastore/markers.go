@@ -22,7 +22,7 @@ const (
 	pebbleFormat = pebble.FormatValueSeparation
 )
 
-// restoreMarkers replaces a lost or outdated marker file of Pebble, and returns ErrCorrupt if the other files do not
+// restoreMarkers creates directory if it is absent. It replaces a lost or outdated marker file of Pebble, and returns ErrCorrupt if the other files do not
 // determine it. Without its manifest marker, Pebble would create a database, delete the tables and replay the logs.
 //
 // The newest manifest with a checksum is the current one, even if a crash preceded its marker: its first sync includes
@@ -30,8 +30,9 @@ const (
 func restoreMarkers(fileSystem vfs.FS, directory string) error {
 	names, err := fileSystem.List(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+		err = createDirectory(fileSystem, directory)
+	}
+	if err != nil {
 		return err
 	}
 	var syncedName string
@@ -51,10 +52,10 @@ func restoreMarkers(fileSystem vfs.FS, directory string) error {
 		}
 		return "", nil
 	})
-	// Pebble writes its options once a new database has reached pebbleFormat.
-	if err != nil || !slices.ContainsFunc(names, isOptionsName) {
+	if err != nil {
 		return err
 	}
+	// A new database needs the marker too. Pebble would create its first log in an earlier format, without sync offsets.
 	return updateMarker(fileSystem, directory, formatMarkerName, func(version string) (string, error) {
 		if number, _ := strconv.ParseUint(version, 10, 64); number > uint64(pebbleFormat) {
 			return version, nil

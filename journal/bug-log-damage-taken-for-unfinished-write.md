@@ -1,0 +1,33 @@
+# Damage in a write-ahead log was taken for an unfinished write
+
+## Problem
+
+A new single node took 50 PUTs and was killed. With 512 bytes zeroed in the middle of its 73 KB log, it started without a warning, deleted that log, reported HEALED,
+and answered NoSuchKey for 27 objects. After one earlier restart, the same damage quarantined the directory.
+
+Beside intact voters, the start-up check treats such a node as it does any rollback. But the damaged log, with all records after the damage, was deleted instead of being set aside.
+
+Pebble tells damage from a torn write by the sync offset in later chunks. Its source (v2.1.7) shows three gaps, and a test reproduces each:
+
+| Gap | Damage that was missed |
+|---|---|
+| A new database creates its first log before it raises its format, so that log has no sync offsets. A salvage's database is new too. | anywhere in that log |
+| The search for a later chunk starts at the next block. | anywhere in the last 32 KiB |
+| The sync offset omits each write that completes a block. | with records of 33,000 bytes, even in the first of seven |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Flush a new database before its first row | Tried first. Pebble panics with an unlocked mutex if a log rotation gets an I/O error, as it did in one of 20 simulated schedules, during a salvage. Rejected. |
+| Write the format marker before Pebble creates the database | The code that restores a lost marker does that once a condition is removed. The directory must exist by then. Chosen. |
+| Record the synced size in a file name | Finds truncation too, but puts a rename on the path of commits. Rejected. |
+| Count any valid chunk after an invalid one as damage | A power loss may keep a later unsynced page without an earlier one, so one power loss of all nodes could quarantine all of them. Rejected. |
+| Search from the invalid byte on, and count distinct sync offsets | Needs no write, no new format, and no correct offset. Chosen for the other two gaps. |
+
+Two distinct offsets are too few, because the second's sync may have begun before the invalid chunk was written. Pebble runs one sync at a time, so that of a third began after it.
+
+## What remains
+
+Truncation, and damage that fewer than three synced writes follow, can still look like an unfinished write. So does damage in the first log of a database that an earlier release created.
+The start-up check handles those as a rollback.
