@@ -61,4 +61,14 @@ So a node whose map is below version 4 refuses the flag. A node without a map ha
 - The first 100 simulated schedules with keys passed. The scenarios of salvage, space and snapshots were also run once with a key on every node.
   The two that still failed search a log for plain text, and list the names in a directory.
 - A test that zeroed a sector among synced log records found no corruption, and the cipher was the first suspect. It failed without the cipher too:
-  Pebble creates a new database's first log before it raises the format, so that log has no sync offsets, and damage in it looks like an unfinished write. Every later log has them.
+  Pebble creates a new database's first log before it raises the format, so that log has no sync offsets, and damage in it looks like an unfinished write. [Later logs had gaps too](bug-log-damage-taken-for-unfinished-write.md).
+
+## Following the manual on real processes
+
+Adding and rotating a key passed with 36 kills at random moments of a start, on a full volume, and with wipes, copies, damaged headers and a recovery. No data file had a name, a metadata value or a secret.
+Key files with a newline, CRLF, a byte order mark or UTF-16 gave the same key. Three things were wrong:
+
+- The manual said to remove the old key once the status counts the node again. With the two flags swapped, the node rewrote nothing and was counted, as is a node that the rolling restart missed.
+  Destroying the old key then loses its metadata. The node cannot tell swapped flags from a second start after a rotation, so the manual now requires a changed `key_id` and a start without the old key.
+- With a key, any `quarantine/` or `metadata.suspect-*` that could not be listed prevented the start. `metadata.suspect-1.tar` was enough. It is now counted like a file that cannot be rewritten.
+- One unreadable file in any directory made every file without a header count as plain. A log that had lost both headers was then replayed as noise, and so as empty. This was found by reading.

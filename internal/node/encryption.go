@@ -52,12 +52,8 @@ func (n *Node) checkMetadataKeys() error {
 	if err == nil {
 		_, err = cryptfs.CheckKeys(config)
 	}
-	switch {
-	case errors.Is(err, cryptfs.ErrWrongKey):
+	if errors.Is(err, cryptfs.ErrWrongKey) {
 		return fmt.Errorf("%w; the metadata is unchanged: pass its key as --metadata-key-file, or as --previous-metadata-key-file during a rotation", err)
-	case len(n.config.MetadataKeys) == 0:
-		// Pebble refuses an encrypted database by its marker, and an unreadable quarantine must not prevent the start.
-		return nil
 	}
 	return err
 }

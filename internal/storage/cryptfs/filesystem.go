@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,14 +74,14 @@ func (f *FileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil {
 		return nil, err
 	}
-	input, err := f.wrapInput(file)
+	input, err := f.wrapInput(path, file)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), file.Close())
 	}
 	return input, nil
 }
 
-func (f *FileSystem) wrapInput(file vfs.File) (vfs.File, error) {
+func (f *FileSystem) wrapInput(path string, file vfs.File) (vfs.File, error) {
 	h, err := readHeader(file)
 	if err == nil {
 		key, err := findKey(f.keys, h.keyID)
@@ -90,7 +91,7 @@ func (f *FileSystem) wrapInput(file vfs.File) (vfs.File, error) {
 		return &inputFile{contentFile: contentFile{file}, block: key.newFileCipher(h)}, nil
 	} else if !errors.Is(err, errNoHeader) {
 		return nil, err
-	} else if f.hasPlainFiles {
+	} else if f.mayBePlain(path) {
 		return file, nil
 	}
 	// The header is durable before any content is written, so only a file without content may lack it.
@@ -100,6 +101,19 @@ func (f *FileSystem) wrapInput(file vfs.File) (vfs.File, error) {
 		return nil, fmt.Errorf("%w: %w", pebble.ErrCorruption, errNoHeader)
 	}
 	return vfs.NewMemFile(nil), file.Close()
+}
+
+// mayBePlain excludes the logs of a complete directory, because Pebble would take their ciphertext for an unfinished write.
+func (f *FileSystem) mayBePlain(path string) bool {
+	if !f.hasPlainFiles || !strings.HasSuffix(path, logSuffix) {
+		return f.hasPlainFiles
+	}
+	_, err := f.FS.Stat(f.PathJoin(f.PathDir(path), partialMarkerName))
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = f.FS.Stat(f.PathJoin(f.PathDir(path), completeMarkerName))
+		return err != nil
+	}
+	return true
 }
 
 func findKey(keys []Key, id KeyID) (Key, error) {
@@ -118,7 +132,7 @@ func (f *FileSystem) Stat(path string) (vfs.FileInfo, error) {
 	if err != nil || info.IsDir() {
 		return info, err
 	}
-	if f.hasPlainFiles {
+	if f.mayBePlain(path) {
 		if _, err := readFileHeader(f.FS, path); errors.Is(err, errNoHeader) {
 			return info, nil
 		} else if err != nil {

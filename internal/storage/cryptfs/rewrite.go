@@ -41,6 +41,8 @@ type directoryState struct {
 	// isEncrypted is set by a marker or a header.
 	isEncrypted, isComplete bool
 	outdatedFiles           []outdatedFile
+	// listError is set if the directory's files are unknown.
+	listError error
 }
 
 // outdatedFile is not known to have the current key.
@@ -67,10 +69,10 @@ func CheckKeys(config Config) (encryptedDirectories []string, err error) {
 func (c Config) scanDirectories(directories []string) (states []directoryState, err error) {
 	for _, directory := range directories {
 		state, subdirectories, err := c.scanDirectory(directory)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return nil, err
+		} else if errors.Is(state.listError, fs.ErrNotExist) {
+			continue
 		}
 		nested, err := c.scanDirectories(subdirectories)
 		if err != nil {
@@ -84,7 +86,7 @@ func (c Config) scanDirectories(directories []string) (states []directoryState, 
 func (c Config) scanDirectory(directory string) (state directoryState, subdirectories []string, err error) {
 	names, err := c.FileSystem.List(directory)
 	state = directoryState{
-		path: directory, isEncrypted: slices.ContainsFunc(names, isMarkerName),
+		path: directory, listError: err, isEncrypted: slices.ContainsFunc(names, isMarkerName),
 		isComplete: slices.Contains(names, completeMarkerName) && !slices.Contains(names, partialMarkerName),
 	}
 	for _, name := range names {
@@ -112,7 +114,7 @@ func (c Config) scanDirectory(directory string) (state directoryState, subdirect
 			state.outdatedFiles = append(state.outdatedFiles, outdatedFile{path: path, mayBePlain: true})
 		}
 	}
-	return state, subdirectories, err
+	return state, subdirectories, nil
 }
 
 // EncryptDirectories rewrites each file that is plain or has an earlier key, and returns the file system through which
@@ -120,6 +122,7 @@ func (c Config) scanDirectory(directory string) (state directoryState, subdirect
 // After ErrWrongKey nothing has changed.
 //
 // A file whose rewrite fails stays readable and is counted, so that neither a bad sector nor a full volume prevents a start.
+// A directory that cannot be listed or changed counts as one file.
 func EncryptDirectories(config Config) (_ *FileSystem, outdatedCount int, err error) {
 	states, err := config.scanDirectories(config.Directories)
 	if err != nil {
@@ -128,25 +131,37 @@ func EncryptDirectories(config Config) (_ *FileSystem, outdatedCount int, err er
 	rewriter := NewReader(config.FileSystem, config.Keys)
 	result := &FileSystem{FS: config.FileSystem, keys: config.Keys}
 	for _, state := range states {
-		if err := errors.Join(rewriter.markDirectory(state.path), rewriter.RemoveAll(rewriter.PathJoin(state.path, temporaryName))); err != nil {
-			return nil, 0, err
-		}
-		remaining := rewriter.rewriteFiles(config, state)
-		outdatedCount += len(remaining)
-		if slices.ContainsFunc(remaining, func(file outdatedFile) bool { return file.mayBePlain }) {
-			result.hasPlainFiles = true
-		} else if !state.isComplete {
-			err = rewriter.markComplete(state.path)
-		}
-		if err == nil && len(state.outdatedFiles) > 0 {
-			// The operator may now discard the earlier key.
-			err = rewriter.syncDirectory(state.path)
-		}
+		remaining, err := rewriter.rewriteDirectory(config, state)
 		if err != nil {
-			return nil, 0, err
+			config.Logger.Warn("could not encrypt a directory with the current key; the next start tries again", "directory", state.path, "error", err)
+			remaining = []outdatedFile{{path: state.path, mayBePlain: true}}
 		}
+		outdatedCount += len(remaining)
+		result.hasPlainFiles = result.hasPlainFiles || includesPlainFile(remaining)
 	}
 	return result, outdatedCount, nil
+}
+
+func includesPlainFile(files []outdatedFile) bool {
+	return slices.ContainsFunc(files, func(file outdatedFile) bool { return file.mayBePlain })
+}
+
+// rewriteDirectory returns an error if any file of the directory may still be outdated after a power loss.
+func (f *FileSystem) rewriteDirectory(config Config, state directoryState) (remaining []outdatedFile, err error) {
+	if state.listError != nil {
+		return nil, state.listError
+	}
+	if err := errors.Join(f.markDirectory(state.path), f.RemoveAll(f.PathJoin(state.path, temporaryName))); err != nil {
+		return nil, err
+	}
+	remaining = f.rewriteFiles(config, state)
+	if !state.isComplete && !includesPlainFile(remaining) {
+		return remaining, f.markComplete(state.path)
+	} else if len(state.outdatedFiles) > 0 {
+		// The operator may now discard the earlier key.
+		return remaining, f.syncDirectory(state.path)
+	}
+	return remaining, nil
 }
 
 func (f *FileSystem) rewriteFiles(config Config, state directoryState) (remaining []outdatedFile) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -128,6 +129,40 @@ func TestFileThatCannotBeRewrittenStaysReadableAndIsCounted(t *testing.T) {
 			requireTestFiles(t, encryptDisk(t, disk, secondKey))
 		}
 	}
+}
+
+func TestDirectoryThatCannotBeListedOrChangedIsCounted(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpList, errorfs.OpCreate, errorfs.OpOpenDir} {
+		disk := newFilledDisk(t)
+		fileSystem, outdatedCount, err := EncryptDirectories(makeConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind && strings.HasPrefix(op.Path, "/db/snapshots") {
+				return syscall.EIO
+			}
+			return nil
+		})), firstKey))
+		require.NoError(t, err)
+		require.Equal(t, 1, outdatedCount)
+		require.NotContains(t, string(readFile(t, disk, "/db/2.sst")), "secret")
+		requireTestFiles(t, fileSystem)
+		requireTestFiles(t, encryptDisk(t, disk, firstKey))
+	}
+}
+
+func TestLogWithoutAHeaderIsCorruptionBesideAPlainFile(t *testing.T) {
+	disk := newFilledDisk(t, firstKey)
+	stored := readFile(t, disk, "/db/1.log")
+	clear(stored[:ContentOffset])
+	writeFile(t, disk, "/db/1.log", stored)
+	fileSystem, outdatedCount, err := EncryptDirectories(makeConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == "/db/snapshots/4.sst" {
+			return syscall.EIO
+		}
+		return nil
+	})), firstKey))
+	require.NoError(t, err)
+	require.Equal(t, 1, outdatedCount)
+	_, err = fileSystem.Open("/db/1.log")
+	require.True(t, pebble.IsCorruptionError(err), "error: %v", err)
 }
 
 func BenchmarkRewrite(b *testing.B) {
