@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
 
 // A replica keeps the views of its newest maxCheckpointCount checkpoints, each for at most checkpointLifetime,
@@ -31,7 +32,7 @@ type Checkpoint struct {
 // checkpointView offers a snapshot to one reader until ctx ends.
 type checkpointView struct {
 	index  uint64
-	rows   chan *pebble.Snapshot
+	rows   chan *metastore.PrefixSnapshot
 	ctx    context.Context
 	cancel context.CancelFunc
 }
@@ -44,7 +45,7 @@ func (g *Group) ProposeCheckpoint(ctx context.Context) (Checkpoint, error) {
 	return checkpoint, err
 }
 
-// ReadCheckpoint passes the node's rows as of the committed checkpoint at index to read. Each can be read once.
+// ReadCheckpoint passes the group's rows as of the committed checkpoint at index to read. Each can be read once.
 func (g *Group) ReadCheckpoint(ctx context.Context, index uint64, read func(pebble.Reader) error) error {
 	if _, err := g.ReadIndex(ctx); err != nil {
 		return err
@@ -86,10 +87,10 @@ func (g *Group) takeCheckpointView() {
 		g.checkpoints[0].cancel()
 		g.checkpoints = slices.Delete(g.checkpoints, 0, 1)
 	}
-	view := checkpointView{index: g.storage.applied.Index, rows: make(chan *pebble.Snapshot)}
+	view := checkpointView{index: g.storage.applied.Index, rows: make(chan *metastore.PrefixSnapshot)}
 	view.ctx, view.cancel = context.WithTimeout(g.ctx, checkpointLifetime)
 	g.checkpoints = append(g.checkpoints, view)
-	rows := g.host.config.Metadata.NewSnapshot()
+	rows := g.openStateSnapshot()
 	g.tasks.Go(func() {
 		defer view.cancel()
 		select {

@@ -172,7 +172,7 @@ func (g *Group) sumRows(ctx context.Context, prepare func() error) (_ *rowdigest
 			results <- result
 			return
 		}
-		rows, layout := g.host.config.Metadata.NewSnapshot(), g.digest.tracker.GetLayout()
+		rows, layout := g.openStateSnapshot(), g.digest.tracker.GetLayout()
 		g.tasks.Go(func() {
 			nextPauseBytes := int64(sumStepBytes)
 			result.err = errors.Join(metastore.ScanPrefix(rows, metastore.SpaceState.MakeGroupKey(g.id), func(key, value []byte) error {

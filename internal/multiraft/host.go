@@ -77,6 +77,8 @@ type Config struct {
 	// DelaysSnapshots, unless nil, reports whether a replica must pause between two snapshots, because one may not fit.
 	// LacksSpace implies it. It must not block.
 	DelaysSnapshots func() bool
+	// HasSpace, unless nil, reports whether the state that a snapshot replaces may keep its space until a compaction. It must not block.
+	HasSpace func() bool
 	// RuntimeFileSystem and RuntimeDirectory hold the sync marker, which is valid only for BootID.
 	RuntimeFileSystem vfs.FS
 	RuntimeDirectory  string

@@ -66,10 +66,26 @@ func (g *Group) ingestSnapshot(row installRow) error {
 	if err := g.host.syncMetadata(); err != nil {
 		return err
 	}
-	if err := g.host.config.Metadata.Ingest(context.Background(), []string{path, g.receivedSnapshotPath}); err != nil {
+	paths := []string{path, g.receivedSnapshotPath}
+	if hasSpace := g.host.config.HasSpace; hasSpace != nil && !hasSpace() {
+		// A replica that has fallen behind was not asked for these views, which would delay the excision.
+		for _, view := range g.checkpoints {
+			view.cancel()
+		}
+		// This delays the snapshots that other groups open, so a node with space leaves the old state to compactions.
+		err = g.host.config.Metadata.IngestReplacement(context.Background(), paths, metastore.SpaceState.MakeGroupKey(g.id))
+	} else {
+		err = g.host.config.Metadata.Ingest(context.Background(), paths)
+	}
+	if err != nil {
 		return err
 	}
 	return finishInstall(g.host.config.Metadata, g.id)
+}
+
+// openStateSnapshot returns a snapshot that is valid for the state of no other group, and so delays no ingestion of one.
+func (g *Group) openStateSnapshot() *metastore.PrefixSnapshot {
+	return g.host.config.Metadata.NewPrefixSnapshot(metastore.SpaceState.MakeGroupKey(g.id))
 }
 
 // finishInstall replaces the group's installRow, if it has one, with the rows that it stands for.

@@ -119,7 +119,7 @@ func (g *Group) startSnapshotTransfer(target cluster.ReplicaID, isNeeded func(tr
 	if g.digest.isComplete() {
 		page.Sum = new(g.digest.Digest.GetSum())
 	}
-	rows, digest := g.host.config.Metadata.NewSnapshot(), g.digest.Digest
+	rows, digest := g.openStateSnapshot(), g.digest.Digest
 	g.tasks.Go(func() {
 		defer close(done)
 		status := raft.SnapshotFinish

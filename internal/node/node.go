@@ -238,6 +238,7 @@ func (n *Node) openStorage() (err error) {
 		AcceptsBlockingEntries: n.Space.HasSpaceForBlockingEntries,
 		OnEntriesAccepted:      n.Space.RecordEntries,
 		LacksSpace:             n.Space.LacksSpace,
+		HasSpace:               n.Space.HasSpace,
 		DelaysSnapshots:        func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
 		RuntimeFileSystem:      n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory, IsCopy: n.isMetadataCopied(),
 		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount, IsTruncationSuspended: n.isTruncationSuspended,

@@ -248,6 +248,31 @@ func TestFollowerWithACriticalMetadataVolumeCatchesUpAfterDeletions(t *testing.T
 	})
 }
 
+// The volume has space for the snapshot, but not for the second copy that a compaction would write.
+func TestSnapshotFreesTheStateThatItReplacesOnACriticalVolume(t *testing.T) {
+	const objectCount, keptCount, usableBytes = 3000, 600, 4 << 20
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, full, _ := f.getShardMachines()
+		for index := range objectCount {
+			require.Equal(t, http.StatusOK, f.putEmptyObject(leader, index))
+		}
+		f.requireHealed()
+		require.NoError(t, full.GetNode().Metadata.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		time.Sleep(5 * time.Second)
+		ballastBytes := full.GetNode().Space.GetStatus().BallastBytes
+		full.Stop()
+		for index := keptCount; index < objectCount; index++ {
+			f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, fmt.Sprint("empty", index), nil)
+		}
+		time.Sleep(time.Minute)
+		full.FillMetadataVolume(usableBytes - ballastBytes)
+		f.startMachines(full)
+		f.requireHealed()
+		time.Sleep(time.Minute)
+		require.NotEqual(t, freespace.LevelCritical, getSpaceLevel(full))
+	})
+}
+
 func TestShardThatDoesNotFitOnAVolumeLeavesTheOtherShardsComplete(t *testing.T) {
 	config := simcluster.Config{ShardCount: 4, ConfigureNode: func(_ *machine, config *node.Config) { config.Reserve = disk.Reserve{Bytes: 1 << 20} }}
 	runScenario(t, config, func(t *testing.T, f *fixture) {

@@ -49,6 +49,10 @@ type Store struct {
 	Directory string
 
 	corruption corruptionReport
+	// excisionLock has an element while a snapshot is being opened or rows are being excised. The latter waits for I/O.
+	// It guards prefixSnapshots.
+	excisionLock    chan struct{}
+	prefixSnapshots []*PrefixSnapshot
 }
 
 // Open opens or creates the database.
@@ -104,7 +108,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	options.FS = guardedFileSystem{backoffFileSystem{logs}}
-	store := &Store{Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)}}
+	store := &Store{Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)}, excisionLock: make(chan struct{}, 1)}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !isSalvage {
 			store.handleCorruptBlock(info)
