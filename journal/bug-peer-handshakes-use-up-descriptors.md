@@ -8,7 +8,9 @@
 
 **Fix.** It admits a quarter of the descriptors above 2,048, and at most 2,048. The same test now peaks near 2,620 descriptors.
 
-**Cost.** Below 10,240 descriptors, fewer idle connections keep new peers out for the 10 s of a handshake: 511 at the lowest limit.
-Authenticated peer connections are still not limited by the descriptors.
+**Second fix.** That let 511 idle connections keep new peers out for the 10 s of a handshake. At the limit, a new connection now closes the oldest one that has waited 0.5 s for its peer.
+Closing the oldest regardless was not tried: in a burst of real peers, that is the one nearest to its end, so none might finish. A handshake that waits for this node's processor is never idle.
 
-**Test.** `process.TestPeerHandshakesAreLimitedByTheDescriptors`. `transport.TestKnownIssueIdleConnectionsBlockNewPeerConnections` shows the cost.
+**Cost.** More than twice the limit in new connections per second still competes with new peers. Authenticated peer connections are not limited by the descriptors.
+
+**Tests.** `process.TestPeerHandshakesAreLimitedByTheDescriptors`, `transport.TestNewPeerConnectionClosesTheOldestIdleConnection` and `transport.TestNewPeerConnectionClosesNoRecentHandshake`.

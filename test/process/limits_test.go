@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -76,21 +77,25 @@ func TestClientsCannotUseUpTheDescriptors(t *testing.T) {
 
 func TestPeerHandshakesAreLimitedByTheDescriptors(t *testing.T) {
 	runWrappedCluster(t, "ulimit -n 4096", func(_ context.Context, bed *testbed.Testbed) error {
-		var last net.Conn
-		// The limit is a quarter of the descriptors above 2,048.
-		for range 600 {
+		connections := make([]net.Conn, 600)
+		for index := range connections {
 			connection, err := net.Dial("tcp", bed.GetNode(0).PeerAddress)
 			require.NoError(t, err)
 			defer connection.Close()
-			last = connection
+			connections[index] = connection
 		}
-		// An admitted connection would get a TLS alert for this record, which holds an empty ClientHello.
-		require.NoError(t, last.SetDeadline(time.Now().Add(time.Minute)))
-		_, err := last.Write([]byte{22, 3, 1, 0, 4, 1, 0, 0, 0})
-		require.NoError(t, err)
-		response, err := io.ReadAll(last)
-		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-		require.Empty(t, response)
+		admittedCount := 0
+		// The node has accepted or closed every connection once it has answered or closed the last one.
+		for _, connection := range slices.Backward(connections) {
+			require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+			// An admitted connection gets a TLS alert for this record, which holds an empty ClientHello. For another, the write may fail.
+			_, _ = connection.Write([]byte{22, 3, 1, 0, 4, 1, 0, 0, 0})
+			response, err := io.ReadAll(connection)
+			require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+			admittedCount += min(len(response), 1)
+		}
+		// The limit is a quarter of the descriptors above 2,048.
+		require.LessOrEqual(t, admittedCount, 512)
 		return nil
 	})
 }

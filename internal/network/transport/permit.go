@@ -4,6 +4,7 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 // permitsPerCore lets handshakes take about 2 ms of each round of the scheduler. With one permit, a node that is
@@ -12,13 +13,15 @@ const permitsPerCore = 8
 
 // handshakePermit bounds the TLS handshakes that compute concurrently, so that a burst of them queues in the semaphore
 // instead of ahead of heartbeats in the scheduler. It is never held across I/O, so a stalled peer delays no other.
-// Except for isWaiting, it belongs to the connection's goroutine.
+// Except for isWaiting and grantTime, it belongs to the connection's goroutine.
 type handshakePermit struct {
 	// semaphore is nil outside the TLS handshake.
 	semaphore chan struct{}
 	closed    <-chan struct{}
 	isHeld    bool
 	isWaiting atomic.Bool
+	// grantTime is when acquire last succeeded.
+	grantTime atomic.Pointer[time.Time]
 }
 
 // acquire waits in order of arrival. It returns net.ErrClosed if the connection closes first.
@@ -28,6 +31,7 @@ func (p *handshakePermit) acquire() error {
 	select {
 	case p.semaphore <- struct{}{}:
 		p.isHeld = true
+		p.grantTime.Store(new(time.Now()))
 		// A step is shorter than a time slice. Without this yield, each would end before the next begins,
 		// and the queue would form in the scheduler.
 		runtime.Gosched()

@@ -60,8 +60,8 @@ type Transport struct {
 	unrestrictedMethods registry[bool]
 	foreignNodes        foreignNodeTable
 	// remoteNodes maps cluster.NodeID to *remoteNode.
-	remoteNodes    sync.Map
-	handshakeCount atomic.Int32
+	remoteNodes       sync.Map
+	pendingHandshakes pendingHandshakes
 	// handshakeSemaphore has an element for each handshakePermit that is held.
 	handshakeSemaphore chan struct{}
 	// uploadWindow bounds the ClassRepair bytes of each second.
@@ -242,13 +242,13 @@ func (t *Transport) acceptConnections() {
 		c := t.newConnection(ClassMetadata, nil)
 		c.isInbound = true
 		c.attach(raw)
-		if int(t.handshakeCount.Load()) >= t.config.MaxHandshakeCount {
-			_ = c.close(ErrOverloaded)
-			continue
+		if removed := t.pendingHandshakes.add(c, t.config.MaxHandshakeCount); removed != nil {
+			if _ = removed.close(ErrOverloaded); removed == c {
+				continue
+			}
 		}
-		t.handshakeCount.Add(1)
 		t.startConnection(c, func() error {
-			defer t.handshakeCount.Add(-1)
+			defer t.pendingHandshakes.remove(c)
 			return c.accept()
 		})
 	}

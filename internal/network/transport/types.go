@@ -82,7 +82,8 @@ type Config struct {
 	// MemoryBytes bounds the requests that are being handled and, separately, the queued responses.
 	// Zero selects 256 MiB.
 	MemoryBytes int64
-	// MaxHandshakeCount bounds the accepted connections that have not authenticated yet. Further ones are closed.
+	// MaxHandshakeCount bounds the accepted connections that have not authenticated yet. A further one closes the oldest
+	// idle one, or is closed itself.
 	// Zero, or a value above 2,048, selects 2,048.
 	MaxHandshakeCount int
 	// RepairLimiter paces every byte that this node writes to ClassRepair connections. Nil is unlimited.
