@@ -12,7 +12,7 @@ The 20 s, and the 45 s after which a hung stop exits, now run from the last time
 for either. The keep-alive spaces of a long copy count too. So a stop with a hung disk and no transfer ends as early as before.
 
 The wait ends after 10 minutes, and the service files allow 11. Without a bound, a client that sends a byte per minute could prevent every restart.
-A longer transfer is therefore still cut.
+The right bound depends on the clients, so `--stop-transfer-timeout` sets it.
 
 ## Cost
 
@@ -21,4 +21,4 @@ With an earlier service file, such a stop ends with SIGKILL after 60 s, as a cra
 
 ## Tests
 
-`TestStopWaitsForASlowTransfer`, `TestSlowTransferDelaysAStopByAtMostTenMinutes` and `node.TestStopTimeoutStartsAfterTheLastTransfer`.
+`TestStopWaitsForASlowTransfer`, `TestSlowTransferDelaysAStopByAtMostTenMinutes`, `TestStopWaitsForATransferUpToTheConfiguredTimeout` and `node.TestStopTimeoutStartsAfterTheLastTransfer`.

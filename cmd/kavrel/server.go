@@ -35,28 +35,29 @@ const (
 )
 
 type serverCommand struct {
-	DataDir            string      `required:"" placeholder:"DIR" help:"Directory for the metadata. Put it on an SSD."`
-	BodyDir            []string    `placeholder:"DIR" help:"Directory for bodies, once per disk. An unmounted disk stays out of service. Default: DIR/bodies under --data-dir."`
-	RuntimeDir         string      `placeholder:"DIR" help:"Directory for the marker that reveals a restored disk. It must be outside --data-dir. Default: under /dev/shm."`
-	Name               string      `help:"Unique name of the node, which it keeps after a wipe. Default: the host name."`
-	Zone               string      `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`
-	GatewayOnly        bool        `help:"Serve S3 and store nothing."`
-	Memory             byteSize    `default:"2GiB" help:"Memory budget for caches, buffers and the heap; at least 128MiB."`
-	RepairRate         byteSize    `default:"2GiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
-	Reserve            reserveFlag `placeholder:"SIZE" help:"Free space that repair leaves on each volume, as a size or a percentage such as 5%. Uploads leave twice that. Default: 1/32 of the volume, at most 4GiB."`
-	StopDelay          duration    `default:"0s" help:"Time for which a stopping node still accepts requests while /readyz fails, so that a load balancer can notice."`
-	LogLevel           string      `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`
-	PeerAddr           string      `default:":11000" group:"Network" help:"Address to listen on for other nodes."`
-	AdvertiseAddr      string      `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr. If that names no host: the local IP that reaches the first --join address, if that is an IP, or else the host name."`
-	S3Addr             string      `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
-	AdminAddr          string      `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on. Beyond loopback it needs --tls-cert or --admin-insecure."`
-	AdminInsecure      bool        `group:"Network" help:"Let other hosts use --admin-addr without TLS. An observer of the network can then read answers and copy a console login."`
-	MetricsAddr        string      `placeholder:"HOST:PORT" group:"Network" help:"Further address that serves only /metrics, /healthz and /readyz, over plain HTTP."`
-	MetricsBucketNames bool        `group:"Network" help:"Name buckets in the usage metrics even if other hosts can read them."`
-	Join               nameList    `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
-	S3Domain           nameList    `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
-	TLSCert            string      `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS on the S3 and admin addresses. It is reread when it changes."`
-	TLSKey             string      `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
+	DataDir             string      `required:"" placeholder:"DIR" help:"Directory for the metadata. Put it on an SSD."`
+	BodyDir             []string    `placeholder:"DIR" help:"Directory for bodies, once per disk. An unmounted disk stays out of service. Default: DIR/bodies under --data-dir."`
+	RuntimeDir          string      `placeholder:"DIR" help:"Directory for the marker that reveals a restored disk. It must be outside --data-dir. Default: under /dev/shm."`
+	Name                string      `help:"Unique name of the node, which it keeps after a wipe. Default: the host name."`
+	Zone                string      `help:"Failure domain, such as a rack. A shard's replicas go to different zones. Default: the host name."`
+	GatewayOnly         bool        `help:"Serve S3 and store nothing."`
+	Memory              byteSize    `default:"2GiB" help:"Memory budget for caches, buffers and the heap; at least 128MiB."`
+	RepairRate          byteSize    `default:"2GiB" help:"Cap on this node's repair upload per second, unless the cluster's repair-rate is set."`
+	Reserve             reserveFlag `placeholder:"SIZE" help:"Free space that repair leaves on each volume, as a size or a percentage such as 5%. Uploads leave twice that. Default: 1/32 of the volume, at most 4GiB."`
+	StopDelay           duration    `default:"0s" help:"Time for which a stopping node still accepts requests while /readyz fails, so that a load balancer can notice."`
+	StopTransferTimeout duration    `default:"10m" help:"Time for which a stopping node then waits for running uploads and downloads. The service manager must allow a minute more."`
+	LogLevel            string      `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`
+	PeerAddr            string      `default:":11000" group:"Network" help:"Address to listen on for other nodes."`
+	AdvertiseAddr       string      `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr. If that names no host: the local IP that reaches the first --join address, if that is an IP, or else the host name."`
+	S3Addr              string      `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
+	AdminAddr           string      `default:"127.0.0.1:13000" group:"Network" help:"Address to serve the admin API, console, metrics and probes on. Beyond loopback it needs --tls-cert or --admin-insecure."`
+	AdminInsecure       bool        `group:"Network" help:"Let other hosts use --admin-addr without TLS. An observer of the network can then read answers and copy a console login."`
+	MetricsAddr         string      `placeholder:"HOST:PORT" group:"Network" help:"Further address that serves only /metrics, /healthz and /readyz, over plain HTTP."`
+	MetricsBucketNames  bool        `group:"Network" help:"Name buckets in the usage metrics even if other hosts can read them."`
+	Join                nameList    `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
+	S3Domain            nameList    `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
+	TLSCert             string      `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS on the S3 and admin addresses. It is reread when it changes."`
+	TLSKey              string      `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
 
 	ClusterSecretFile string `placeholder:"FILE" group:"Secrets" help:"File with the secret that all nodes share, at least 32 characters. Overrides KAVREL_CLUSTER_SECRET."`
 	rootKeyFlags
@@ -133,6 +134,8 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 		S3Domains: c.S3Domain, TLSCertificateFile: c.TLSCert, TLSKeyFile: c.TLSKey,
 		MemoryBytes: int64(c.Memory), RepairBytesPerSecond: int64(c.RepairRate),
 		Reserve: disk.Reserve(c.Reserve), StopDelay: time.Duration(c.StopDelay),
+		// Zero would select the default.
+		StopTransferTimeout: max(time.Duration(c.StopTransferTimeout), time.Nanosecond),
 	}
 	problems := []error{
 		checkName("--name", config.Name), checkName("--zone", config.Zone), checkMemory(c.Memory), checkRate("--repair-rate", c.RepairRate),

@@ -43,6 +43,8 @@ type Config struct {
 	MaxS3Connections int
 	// StopDelay is how long a stopping node still accepts S3 requests while /readyz fails.
 	StopDelay time.Duration
+	// StopTransferTimeout bounds the wait for running S3 requests after StopDelay. Zero selects the default.
+	StopTransferTimeout time.Duration
 	// RetainedEntryCount is the length of each Raft log after truncation. Zero selects the default.
 	RetainedEntryCount uint64
 	// MaxClusterVersion, unless zero, keeps a simulated cluster at that version.

@@ -21,9 +21,9 @@ const (
 	leadershipTransferTimeout = 3 * time.Second
 	// requestDrainTimeout is how long a graceful stop lets S3 requests run while none of them transfers a body.
 	requestDrainTimeout = 20 * time.Second
-	// maxDrainDuration bounds the wait for transfers. The stop timeouts in deploy/ exceed it by stopTimeout.
-	maxDrainDuration     = 10 * time.Minute
-	transferPollInterval = time.Second
+	// defaultStopTransferTimeout is the default of Config.StopTransferTimeout. The stop timeouts in deploy/ exceed it by stopTimeout.
+	defaultStopTransferTimeout = 10 * time.Minute
+	transferPollInterval       = time.Second
 )
 
 // Run serves on the operating system's disks and network until ctx ends, and then stops gracefully.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -47,9 +48,9 @@ func (n *Node) leaveLoadBalancers() {
 }
 
 // drainRequests closes the S3 server. It cancels the remaining requests requestDrainTimeout after the last transfer,
-// or after maxDrainDuration.
+// or after Config.StopTransferTimeout.
 func (n *Node) drainRequests() error {
-	ctx, cancel := context.WithTimeout(context.Background(), maxDrainDuration)
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(n.config.StopTransferTimeout, defaultStopTransferTimeout))
 	defer cancel()
 	go func() {
 		timer := time.AfterFunc(requestDrainTimeout, cancel)

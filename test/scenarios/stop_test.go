@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -28,9 +29,15 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// stopDuringTransfer stops a node during a PUT or GET that needs duration of simulated time.
-func stopDuringTransfer(t *testing.T, method string, duration time.Duration) (isComplete bool, stopDuration time.Duration) {
-	runScenario(t, configureLargeChunks(128<<20), func(t *testing.T, f *fixture) {
+// stopDuringTransfer stops a node during a PUT or GET that needs duration of simulated time. A zero timeout selects the default.
+func stopDuringTransfer(t *testing.T, method string, duration, timeout time.Duration) (isComplete bool, stopDuration time.Duration) {
+	config := configureLargeChunks(128 << 20)
+	configureMemory := config.ConfigureNode
+	config.ConfigureNode = func(m *machine, config *node.Config) {
+		configureMemory(m, config)
+		config.StopTransferTimeout = timeout
+	}
+	runScenario(t, config, func(t *testing.T, f *fixture) {
 		m, results := f.GetMachine(0), make(chan bool, 1)
 		f.putObject(m, "key", slowTransferSize)
 		f.SetInterceptor(func(next http.RoundTripper, request *http.Request) (*http.Response, error) {
@@ -64,7 +71,7 @@ func stopDuringTransfer(t *testing.T, method string, duration time.Duration) (is
 func TestStopWaitsForASlowTransfer(t *testing.T) {
 	for _, method := range []string{http.MethodPut, http.MethodGet} {
 		t.Run(method, func(t *testing.T) {
-			isComplete, _ := stopDuringTransfer(t, method, 2*time.Minute)
+			isComplete, _ := stopDuringTransfer(t, method, 2*time.Minute, 0)
 			require.True(t, isComplete)
 		})
 	}
@@ -72,6 +79,14 @@ func TestStopWaitsForASlowTransfer(t *testing.T) {
 
 // The files in deploy/ allow a stop 11 minutes.
 func TestSlowTransferDelaysAStopByAtMostTenMinutes(t *testing.T) {
-	_, stopDuration := stopDuringTransfer(t, http.MethodPut, 12*time.Minute)
+	_, stopDuration := stopDuringTransfer(t, http.MethodPut, 12*time.Minute, 0)
 	require.Equal(t, 10*time.Minute, stopDuration.Round(time.Minute))
+}
+
+func TestStopWaitsForATransferUpToTheConfiguredTimeout(t *testing.T) {
+	isComplete, _ := stopDuringTransfer(t, http.MethodPut, 12*time.Minute, 15*time.Minute)
+	require.True(t, isComplete)
+	isComplete, stopDuration := stopDuringTransfer(t, http.MethodPut, 12*time.Minute, time.Minute)
+	require.False(t, isComplete)
+	require.Equal(t, time.Minute, stopDuration.Round(time.Minute))
 }
