@@ -52,12 +52,20 @@ func (f *fixture) repeatDelete(leader *machine, fullFollowers []*machine, keyCou
 	}
 }
 
+// countUnappliedEntries returns the highest count of any replica.
+func (f *fixture) countUnappliedEntries() (entryCount uint64) {
+	for _, m := range f.ListMachines() {
+		outline, err := m.GetNode().Host.GetGroup(onlyShard).GetLogOutline(f.t.Context())
+		require.NoError(f.t, err)
+		entryCount = max(entryCount, outline.GetLast().Index-outline.GetApplied().Index)
+	}
+	return entryCount
+}
+
 func TestRetriedDeletesDoNotAccumulateOnTheLeader(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
-		leader, _, _ := f.repeatDeleteWithFullFollowers(200, 30)
-		outline, err := leader.GetNode().Host.GetGroup(onlyShard).GetLogOutline(t.Context())
-		require.NoError(t, err)
-		require.LessOrEqual(t, outline.GetLast().Index-outline.GetApplied().Index, uint64(15), "unapplied entries after 30 attempts of one delete")
+		f.repeatDeleteWithFullFollowers(200, 30)
+		require.LessOrEqual(t, f.countUnappliedEntries(), uint64(15), "unapplied entries after 30 attempts of one delete")
 	})
 }
 
@@ -93,6 +101,8 @@ func TestExpiryWaitsForTheSpaceThatDeletesNeed(t *testing.T) {
 		time.Sleep(70 * time.Minute)
 		require.Negative(t, leader.GetNode().Space.GetDeleteBudget())
 		f.requireStatus(http.StatusOK, leader, http.MethodGet, "key", nil)
+		// The followers would refuse the entry too, but it would then block the log.
+		require.Zero(t, f.countUnappliedEntries())
 		for _, m := range f.ListMachines() {
 			m.ClearMetadataVolume()
 		}
