@@ -21,6 +21,6 @@ counts the recent entries but not the one that it admits, and the leader's limit
 
 **Fix.** From cluster version 4, a node that is short of space reports its budget for deletes with its level, twice a second. A leader admits a delete only within its own budget and that of a quorum,
 and subtracts what it admits until the next report. A follower counts the entry that it is about to accept, at four times its keys where a leader counts twelve, so it accepts what was admitted for it.
-The run on real volumes was not repeated.
+On real volumes, retries still cost too much until [commands were split](bug-large-delete-never-fits.md).
 
 **Tests.** `TestRetriedDeletesDoNotAccumulateOnTheLeader`, `TestLargeDeleteExhaustsNoFullFollower` and `TestLargeDeleteExhaustsNoFollowerOutsideItsQuorum`.

@@ -119,7 +119,7 @@ func (s *Server) purgeShard(ctx context.Context, shard cluster.GroupID, bucket c
 				total.LockedCount++
 			}
 		}
-		if query.List.After = page.Entries[len(page.Entries)-1].GetMarker(); !page.IsTruncated {
+		if query.List.After = page.Entries[len(result.Deleted)-1].GetMarker(); !page.IsTruncated && result.OmittedCount == 0 {
 			return total, nil
 		}
 	}

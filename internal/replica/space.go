@@ -27,6 +27,9 @@ const (
 	spaceReportInterval = 500 * time.Millisecond
 	// spaceReportLifetime is how long a node counts as full if it restarts or its last report is lost.
 	spaceReportLifetime = 4 * spaceReportInterval
+	// minDeletePartBytes bounds the number of parts of a Delete, each of which needs records of its result.
+	minDeletePartBytes      = 16 * object.MaxKeyLength
+	minFirstDeletePartBytes = 4 * minDeletePartBytes
 )
 
 type spaceReport struct {
@@ -239,16 +242,49 @@ func (s *Service) getDeleteBudget(membership cluster.Membership) int {
 }
 
 // admitDelete reports whether command, which need not be a delete, is within getDeleteBudget, and counts it if so.
+// From cluster.Version4 on, it first truncates a Delete to the items that fit, whose sender continues with the rest.
 func (s *Service) admitDelete(membership cluster.Membership, command *object.Command) bool {
 	byteCount := shard.GetSpaceUse(command).DeletedKeyBytes
 	if byteCount == 0 {
 		return true
-	} else if byteCount > s.getDeleteBudget(membership) {
-		return false
+	}
+	if budget := s.getDeleteBudget(membership); byteCount > budget {
+		itemCount := countAdmittedItems(command, budget)
+		if itemCount == 0 {
+			return false
+		}
+		command.Delete = command.Delete.Truncate(itemCount)
+		byteCount = shard.GetSpaceUse(command).DeletedKeyBytes
 	}
 	s.config.Space.RecordEntries(byteCount)
 	s.spaceReports.chargeDeletes(membership, byteCount)
 	return true
+}
+
+// countAdmittedItems returns the length of the part of command, which exceeds budget, to execute now.
+func countAdmittedItems(command *object.Command, budget int) (itemCount int) {
+	if command.Delete == nil || command.Version < cluster.Version4 {
+		return 0
+	}
+	items, minBudget := command.Delete.Items, minDeletePartBytes
+	switch call := command.Call; {
+	case command.Delete.IsContinuation:
+	case call != nil && call.Kind == object.AttemptOfUniqueCall:
+		// One item finds the record of another attempt, so retries leave the budget to the parts that have none.
+		items, minBudget = items[:1], 0
+	default:
+		// A retry would start again, so requests that have begun go first.
+		minBudget = minFirstDeletePartBytes
+	}
+	if budget < minBudget {
+		return 0
+	}
+	for _, item := range items {
+		if budget -= len(item.Key); budget >= 0 {
+			itemCount++
+		}
+	}
+	return itemCount
 }
 
 // NewEntryFilter returns a multiraft.Config.AcceptsEntry that keeps the last space of a node for deletes, and the very last for restarts.

@@ -13,7 +13,7 @@ func (t *transaction) deleteItems(operation *object.Delete) *object.Result {
 	for index := range operation.Items {
 		results[index] = t.deleteItem(&operation.Items[index], operation.BypassesGovernance)
 	}
-	return &object.Result{Deleted: results}
+	return &object.Result{Deleted: results, OmittedCount: operation.OmittedCount}
 }
 
 func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance bool) object.DeleteResult {

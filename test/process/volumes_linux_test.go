@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -44,9 +45,11 @@ func runInMountNamespace(t *testing.T, test func()) {
 	require.NoError(t, command.Wait())
 }
 
-func mountVolume(t *testing.T, directory string) {
+func mountVolume(t *testing.T, directory string) { mountVolumeWithSize(t, directory, "256m") }
+
+func mountVolumeWithSize(t *testing.T, directory, size string) {
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	prerequisite.Require(t, "a tmpfs mount", syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=256m"))
+	prerequisite.Require(t, "a tmpfs mount", syscall.Mount("tmpfs", directory, "tmpfs", 0, "size="+size))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 }
 
@@ -139,5 +142,49 @@ func TestFullVolumesRefuseNewDataAndServeReadsAndDeletesAfterRestarts(t *testing
 		}
 		require.NoError(t, waitUntil("uploads resume", func() (bool, error) { return putBody(0) == nil, cluster.CheckCrashes() }))
 		require.NoError(t, errors.Join(cluster.WaitHealed(ctx, healTimeout), cluster.Verify(ctx)))
+	})
+}
+
+// Twelve times the keys of this request exceed the ballast of 8 MiB.
+func TestDeleteOfManyLongKeysSucceedsOnSmallFullVolumes(t *testing.T) {
+	runInMountNamespace(t, func() {
+		config := localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, ShardCount: 1}
+		require.NoError(t, config.ChooseFreeAddresses())
+		cluster, err := localcluster.New(config)
+		require.NoError(t, err)
+		defer cluster.Close()
+		for _, node := range cluster.ListNodes() {
+			mountVolumeWithSize(t, node.DataDirectory, "64m")
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*healTimeout)
+		defer cancel()
+		require.NoError(t, cluster.Start(ctx))
+		client, bucket := newSDKClient(cluster, cluster.GetNode(0).GetEndpoint()), new("full")
+		_, err = client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket})
+		require.NoError(t, err)
+		putObject := func(key *string) error {
+			_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key})
+			return err
+		}
+		deletion := &types.Delete{}
+		for range 1000 {
+			text := make([]byte, 450)
+			rand.Read(text)
+			key := new("long/" + hex.EncodeToString(text))
+			require.NoError(t, putObject(key))
+			deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: key})
+		}
+		for _, node := range cluster.ListNodes() {
+			fillVolume(t, node)
+		}
+		repeatUntilRefused(t, func(int) error { return putObject(new("short")) })
+
+		require.NoError(t, waitUntil("the delete succeeds", func() (bool, error) {
+			output, err := client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: bucket, Delete: deletion})
+			return err == nil && len(output.Deleted) == len(deletion.Objects), cluster.CheckCrashes()
+		}))
+		listing, err := client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: bucket, Prefix: new("long/")})
+		require.NoError(t, err)
+		require.Empty(t, listing.Contents)
 	})
 }

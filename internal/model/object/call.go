@@ -30,7 +30,8 @@ type CallKey struct {
 	_ struct{} `cbor:",toarray"`
 	// ID is a digest of the invocation ID, the caller, the target, the headers and any XML document.
 	ID [16]byte
-	// Content is a digest of uploaded data. It is zero until the data has ended, and for all other operations.
+	// Content is a digest of uploaded data, and zero until the data has ended. For a part of a Delete it is the
+	// index of its first item, and for all other operations zero.
 	Content uint64
 }
 
@@ -82,6 +83,21 @@ func (c *Call) CheckResult(result *Result) *Result {
 		return result
 	}
 	return &Result{Error: ErrAmbiguousCall, IsRepeated: true, IsFromOtherAttempt: true, CallExpiryGeneration: result.CallExpiryGeneration}
+}
+
+// ContinueAt returns the call of the part of a Delete that begins at itemIndex, after the part of c, which may be nil,
+// got the result previous. Each attempt continues where the recorded part ends, so all use the same keys.
+func (c *Call) ContinueAt(itemIndex int, previous *Result) *Call {
+	if c == nil {
+		return nil
+	}
+	next := *c
+	next.Key.Content = uint64(itemIndex)
+	if previous.IsFromOtherAttempt && next.Kind == FirstAttemptWithSharedID {
+		// This attempt may execute a part of a later call with its ID, whose own attempt must then match the record.
+		next.Kind = OtherAttemptWithSharedID
+	}
+	return &next
 }
 
 // MarkOnlyRequest records that no other request of the call has been sent.

@@ -183,6 +183,16 @@ type ReserveVersion struct{}
 type Delete struct {
 	Items              []DeleteItem `cbor:"1,keyasint,omitempty"`
 	BypassesGovernance bool         `cbor:"2,keyasint,omitempty"`
+	// OmittedCount is the number of the request's items that follow Items and are left to later commands.
+	OmittedCount int `cbor:"186,keyasint,omitempty" since:"4"`
+	// IsContinuation means that an earlier command has executed the request's items before Items.
+	IsContinuation bool `cbor:"187,keyasint,omitempty" since:"4"`
+}
+
+// Truncate returns a copy of d that omits the items after the first itemCount.
+func (d Delete) Truncate(itemCount int) *Delete {
+	d.Items, d.OmittedCount = d.Items[:itemCount], d.OmittedCount+len(d.Items)-itemCount
+	return &d
 }
 
 // DeleteItem names a key or one of its versions. Deleting an absent one succeeds, whatever the conditions,
