@@ -66,9 +66,10 @@ So a node whose map is below version 4 refuses the flag. A node without a map ha
 ## Following the manual on real processes
 
 Adding and rotating a key passed with 36 kills at random moments of a start, on a full volume, and with wipes, copies, damaged headers and a recovery. No data file had a name, a metadata value or a secret.
-Key files with a newline, CRLF, a byte order mark or UTF-16 gave the same key. Three things were wrong:
+Key files with a newline, CRLF, a byte order mark or UTF-16 gave the same key. Four things were wrong:
 
 - The manual said to remove the old key once the status counts the node again. With the two flags swapped, the node rewrote nothing and was counted, as is a node that the rolling restart missed.
   Destroying the old key then loses its metadata. The node cannot tell swapped flags from a second start after a rotation, so the manual now requires a changed `key_id` and a start without the old key.
 - With a key, any `quarantine/` or `metadata.suspect-*` that could not be listed prevented the start. `metadata.suspect-1.tar` was enough. It is now counted like a file that cannot be rewritten.
 - One unreadable file in any directory made every file without a header count as plain. A log that had lost both headers was then replayed as noise, and so as empty. This was found by reading.
+- A symbolic link hid a key file inside `--data-dir` from the check.
