@@ -101,6 +101,8 @@ func (c *controller) hasClients() bool { return len(c.reports) > 0 }
 // updateRate integrates the feedback since its previous call. Only a rate that delays a job grows.
 func (c *controller) updateRate(now time.Time, floorBytesPerSecond float64, backlogCostBytes int64) {
 	report, elapsed, hasWaitingJob := c.mergeReports(now), max(now.Sub(c.updateTime), 0), c.hasWaitingJob
+	// A job that has waited for the end of a pause does not show that the rate is too low.
+	wasPaused := c.updateTime.Before(c.pauseEndTime)
 	minBytesPerSecond := max(minStartBytesPerSecond, floorBytesPerSecond)
 	c.bytesPerSecond, c.updateTime, c.hasWaitingJob = max(c.bytesPerSecond, minBytesPerSecond), now, false
 	if hasWaitingJob {
@@ -121,7 +123,7 @@ func (c *controller) updateRate(now time.Time, floorBytesPerSecond float64, back
 	lateSeconds := min(report.LateShare*elapsed.Seconds(), math.Log(c.bytesPerSecond/minBytesPerSecond)/backoffGain)
 	c.overloadSeconds = max(c.overloadSeconds+lateSeconds-targetLateShare*elapsed.Seconds(), 0)
 	growth := 0.0
-	if hasWaitingJob {
+	if hasWaitingJob && !wasPaused {
 		growth = c.getGrowth(report, backlogCostBytes)
 	}
 	c.bytesPerSecond *= math.Exp(growth*elapsed.Seconds() - backoffGain*lateSeconds)
