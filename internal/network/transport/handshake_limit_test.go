@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -35,7 +36,7 @@ func TestNewPeerConnectionClosesTheOldestIdleConnection(t *testing.T) {
 		for index, raw := range idle {
 			require.NoError(t, raw.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
 			_, err := raw.Read(make([]byte, 1))
-			require.Equal(t, index == 0, err == io.EOF, "connection %d: %v", index, err)
+			require.Equal(t, index == 0, errors.Is(err, io.EOF), "connection %d: %v", index, err)
 		}
 	})
 }
