@@ -47,6 +47,9 @@ func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
 	if err := errors.Join(binaryErr, accessKeyErr, secretKeyErr, clusterSecretErr, checkMemory(c.Memory), directoryErr); err != nil {
 		return err
 	}
+	if err := localcluster.CheckNodeDirectories(directory); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
 	local, err := localcluster.New(localcluster.Config{
 		Binary: binary, Directory: directory, NodeCount: c.Nodes, ShardCount: c.Shards, BasePort: c.BasePort,
 		Credentials: localcluster.Credentials{AccessKey: accessKey, SecretKey: secretKey, ClusterSecret: clusterSecret},

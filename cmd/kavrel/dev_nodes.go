@@ -5,33 +5,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
-// devWipeTimeout is how long the wipe command waits for a healed cluster.
-const devWipeTimeout = 15 * time.Second
+const (
+	// devWipeTimeout is how long the wipe command waits for a healed cluster.
+	devWipeTimeout        = 15 * time.Second
+	devInputRetryInterval = 250 * time.Millisecond
+)
 
 // superviseDevNodes executes the commands from standard input until ctx ends. A node that exits stays down.
 func superviseDevNodes(ctx context.Context, t *terminal, local *localcluster.Cluster) {
 	// Otherwise a read would suspend a `kavrel dev` that runs as a background job of a terminal.
 	signal.Ignore(syscall.SIGTTIN)
 	lines := make(chan string)
-	go func() {
-		for scanner := bufio.NewScanner(t.stdin); scanner.Scan(); {
-			select {
-			case lines <- scanner.Text():
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
+	inputErrors := make(chan error, 1)
+	go func() { inputErrors <- readDevCommands(ctx, t.stdin, lines) }()
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
@@ -39,6 +37,10 @@ func superviseDevNodes(ctx context.Context, t *terminal, local *localcluster.Clu
 		case line := <-lines:
 			if err := runDevNodeCommand(ctx, t, local, strings.Fields(line)); err != nil {
 				t.printNotice("Error: %v", err)
+			}
+		case err := <-inputErrors:
+			if errors.Is(err, bufio.ErrTooLong) {
+				t.printNotice("Error: a line of standard input exceeds %d bytes, so no further command is read", bufio.MaxScanTokenSize)
 			}
 		case <-ticks:
 			for _, node := range local.ListNodes() {
@@ -49,6 +51,26 @@ func superviseDevNodes(ctx context.Context, t *terminal, local *localcluster.Clu
 			}
 		}
 	}
+}
+
+// readDevCommands sends each line of input to lines, until input or ctx ends.
+func readDevCommands(ctx context.Context, input io.Reader, lines chan<- string) error {
+	for ctx.Err() == nil {
+		scanner := bufio.NewScanner(input)
+		for scanner.Scan() {
+			select {
+			case lines <- scanner.Text():
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		// A terminal returns EIO to a background job, which `fg` can bring to the foreground later.
+		if err := scanner.Err(); !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		async.Sleep(ctx, devInputRetryInterval)
+	}
+	return nil
 }
 
 func runDevNodeCommand(ctx context.Context, t *terminal, local *localcluster.Cluster, words []string) error {

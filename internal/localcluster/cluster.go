@@ -23,6 +23,8 @@ const (
 	joinAddressCount = 3
 	startParallelism = 64
 	httpTimeout      = 10 * time.Second
+	// initializedMarkerName is the file that exists once `cluster init` has succeeded.
+	initializedMarkerName = "initialized"
 	// repeatedInitMessage is in the error of a `cluster init` whose seeds have a cluster.
 	repeatedInitMessage = "cluster is already initialized: node "
 )
@@ -57,7 +59,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.runOnNodes(ctx, (*Node).Start); err != nil {
 		return err
 	}
-	markerPath := filepath.Join(c.config.Directory, "initialized")
+	markerPath := filepath.Join(c.config.Directory, initializedMarkerName)
 	if _, err := os.Stat(markerPath); err != nil {
 		arguments := []string{"cluster", "init", "--nodes", strconv.Itoa(c.config.NodeCount), "--shards", strconv.Itoa(c.config.ShardCount)}
 		// An earlier start may have been interrupted between the init and its marker.

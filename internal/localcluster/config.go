@@ -7,7 +7,7 @@
 //	run/nodeN/        runtime directory, which Wipe and RestoreSnapshot preserve
 //	logs/nodeN.log    standard output and standard error, appended across restarts
 //	snapshots/NAME/   copies made by SaveSnapshot
-//	trash/            directories replaced by Wipe and RestoreSnapshot
+//	.kavrel-trash/    directories replaced by Wipe and RestoreSnapshot
 //	credentials.json  generated secrets
 //	initialized       exists once `cluster init` has succeeded
 package localcluster

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 )
 
 // Wipe kills the node and moves its data directory to the trash, so that the deletion's disk traffic does not
@@ -31,7 +32,27 @@ func (n *Node) Wipe() error {
 // DeleteTrash deletes the directories that Wipe and RestoreSnapshot have replaced.
 func (c *Cluster) DeleteTrash() error { return os.RemoveAll(c.getTrashDirectory()) }
 
-func (c *Cluster) getTrashDirectory() string { return filepath.Join(c.config.Directory, "trash") }
+// getTrashDirectory returns a name that no user's directory has, because Close deletes it.
+func (c *Cluster) getTrashDirectory() string {
+	return filepath.Join(c.config.Directory, ".kavrel-trash")
+}
+
+var nodeNamePattern = regexp.MustCompile(`^node\d+$`)
+
+// CheckNodeDirectories returns an error if directory has a nodeN entry that no local cluster created, which Wipe would delete.
+func CheckNodeDirectories(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, initializedMarkerName)); err == nil {
+		return nil
+	}
+	entries, _ := os.ReadDir(directory) // New creates a missing directory, and reports an unusable one.
+	for _, entry := range entries {
+		// Start creates a node's runtime directory before its data directory.
+		if _, err := os.Stat(filepath.Join(directory, "run", entry.Name())); err != nil && nodeNamePattern.MatchString(entry.Name()) {
+			return fmt.Errorf("%s exists, but is not a node of a local cluster; choose another directory", filepath.Join(directory, entry.Name()))
+		}
+	}
+	return nil
+}
 
 // SaveSnapshot copies the data directory, replacing the node's snapshot of the same name.
 // The node must be stopped or paused, so that the copy is a state that a crash could have left.

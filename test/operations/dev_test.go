@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,6 +25,8 @@ func TestDevStopsStartsAndWipesANode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*waitTimeout)
 	directory, addresses := t.TempDir(), localcluster.Config{NodeCount: 3}
 	require.NoError(t, addresses.ChooseFreeAddresses())
+	userFilePath := filepath.Join(directory, "trash", "photo.jpg")
+	require.NoError(t, errors.Join(os.Mkdir(filepath.Dir(userFilePath), 0o700), os.WriteFile(userFilePath, nil, 0o600)))
 	command := exec.CommandContext(ctx, binaryPath, "dev", "--json", "--nodes", "3", "--shards", "3", "--data-dir", directory, "--base-port", strconv.Itoa(addresses.BasePort))
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	input, output := requireResult(command.StdinPipe())(t), requireResult(command.StdoutPipe())(t)
@@ -32,6 +35,7 @@ func TestDevStopsStartsAndWipesANode(t *testing.T) {
 	defer func() {
 		cancel()
 		require.ErrorIs(t, command.Wait(), context.Canceled)
+		require.FileExists(t, userFilePath)
 	}()
 	var connection struct {
 		Endpoints []string
@@ -69,4 +73,16 @@ func TestDevStopsStartsAndWipesANode(t *testing.T) {
 		_, err := wipedClient.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucketName), Key: new("key")})
 		return err
 	})
+}
+
+func TestDevRefusesANodeDirectoryThatItDidNotCreate(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	directory, addresses := t.TempDir(), localcluster.Config{NodeCount: 2}
+	require.NoError(t, errors.Join(addresses.ChooseFreeAddresses(), os.Mkdir(filepath.Join(directory, "node1"), 0o700)))
+	output, err := exec.CommandContext(ctx, binaryPath, "dev", "--nodes", "2", "--data-dir", directory, "--base-port", strconv.Itoa(addresses.BasePort)).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "node1 exists, but is not a node of a local cluster")
+	require.Len(t, requireResult(os.ReadDir(directory))(t), 1)
 }
