@@ -1,5 +1,7 @@
 # Pauses raised the repair rate without a bound
 
+This concerns a controller that [was removed](repair-controller.md). Commit 4884ca0 has it, with the tests named here.
+
 Fixed. Found by reading the controller.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # The usual latency tails of many sources slow a rebuild
 
+This concerns a controller that [was removed](repair-controller.md). Commit 4884ca0 has it, with the tests named here.
+
 Open. Found by giving the controller latencies that do not depend on repair.
 
 ## Symptom

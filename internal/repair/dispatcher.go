@@ -59,8 +59,9 @@ func (d *dispatcher) mergeClock(peerUnixNano int64) int64 {
 func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	s := d.service
 	conditions := schedule.Conditions{
-		BacklogBodyCount: s.missingBodies.Load(), BacklogBytes: s.missingBytes.Load(), Latency: s.GetLatencyReport(),
+		BacklogBytes:  s.missingBytes.Load(),
 		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
+		CommitSlowdown: s.GetCommitSlowdown(),
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -68,12 +68,11 @@ func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, pace *
 	s.RecordProbe()
 	pacer := s.config.Endpoint.GetRepairPacer(receiver)
 	bytesPerSecond, share := s.applyPace(receiver, *pace)
-	latency := s.GetLatencyReport()
 	return &schedule.ProbeResponse{
 		Share: share, SentBytes: pacer.TakeSentBytes(), HasWaited: pacer.TakeHasWaited() && bytesPerSecond == pace.BytesPerSecond,
 		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
-		Latency: latency, CommitSlowdown: latency.GetCommitSlowdown(),
-		ClockUnixNano: s.dispatcher.mergeClock(pace.ClockUnixNano),
+		CommitSlowdown: s.GetCommitSlowdown(),
+		ClockUnixNano:  s.dispatcher.mergeClock(pace.ClockUnixNano),
 	}, nil
 }
 

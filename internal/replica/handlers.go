@@ -14,7 +14,6 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
-	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
@@ -86,6 +85,7 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	} else if err != nil {
 		return nil, nil, err
 	}
+	s.config.Repair.RecordClientRequest()
 	return &shardrpc.StoreResponse{Receipt: status.ID}, nil, nil
 }
 
@@ -95,12 +95,7 @@ func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, request *s
 		return fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
 	return s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
-		startTime := time.Now()
-		err := s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: body})
-		if err == nil {
-			s.config.Repair.RecordClientOperation(schedule.OperationBodyWrite, startTime)
-		}
-		return err
+		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: body})
 	})
 }
 
@@ -116,7 +111,6 @@ func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request 
 
 // readBody returns the body or its ranges, or none and an error. It moves a missing body to the front of the backfill.
 func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (bodies []*buffer.Buffer, err error) {
-	startTime := time.Now()
 	if len(request.Ranges) > 0 {
 		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, chunkstore.GetShardSpace(request.Shard), request.ID, request.Ranges)
 	} else {
@@ -132,7 +126,7 @@ func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (
 			body.MarkCiphertext()
 		}
 	}
-	s.config.Repair.RecordClientOperation(schedule.OperationBodyRead, startTime)
+	s.config.Repair.RecordClientRequest()
 	return bodies, nil
 }
 
@@ -162,7 +156,7 @@ func (s *Service) handlePropose(ctx context.Context, gateway cluster.NodeID, req
 	} else if err != nil {
 		return nil, err
 	}
-	s.config.Repair.RecordClientOperation(schedule.OperationCommit, startTime)
+	s.config.Repair.RecordClientCommit(time.Since(startTime))
 	return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: result}, nil
 }
 

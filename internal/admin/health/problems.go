@@ -224,7 +224,7 @@ func (o *Observation) addRepairProblems(list *problemList, groups []*Group) {
 		action := "If the network has spare bandwidth, raise the cap with `kavrel config set repair-rate`."
 		for _, report := range o.Reports {
 			if report.Repair.IsThrottled {
-				action = "Repair is yielding to client requests. It runs as fast as their latency allows."
+				action = "Repair is yielding to client requests. It starts slowly, and speeds up as far as their latency allows."
 			}
 		}
 		list.add(adminapi.SeverityWarning, "repair_slow",

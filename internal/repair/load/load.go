@@ -28,7 +28,7 @@ type pingResponse struct {
 	HasRepairLoad bool `cbor:"1,keyasint,omitempty"`
 }
 
-// Monitor knows whether the node serves clients, how long their requests take, and how long a round trip takes between nodes without repair.
+// Monitor knows whether the node serves clients, how long their commits take, and how long a round trip takes between nodes without repair.
 type Monitor struct {
 	endpoint  *peer.Endpoint
 	startTime time.Time
@@ -37,8 +37,8 @@ type Monitor struct {
 	clientLoadBegan              chan struct{}
 	ambientRoundTrip             atomic.Int64
 
-	latencyMutex sync.Mutex
-	latency      schedule.LatencyMeter
+	commitMutex sync.Mutex
+	commits     schedule.CommitMeter
 }
 
 // NewMonitor returns a monitor that has seen no load, and answers the pings of its peers.
@@ -67,20 +67,19 @@ func (m *Monitor) RecordClientRequest() {
 	}
 }
 
-// RecordClientOperation is RecordClientRequest for an operation that began at startTime and has just succeeded.
-func (m *Monitor) RecordClientOperation(operation schedule.Operation, startTime time.Time) {
+// RecordClientCommit is RecordClientRequest for a proposal that was committed and applied after latency.
+func (m *Monitor) RecordClientCommit(latency time.Duration) {
 	m.RecordClientRequest()
-	m.latencyMutex.Lock()
-	defer m.latencyMutex.Unlock()
-	now := time.Now()
-	m.latency.AddSample(now, operation, now.Sub(startTime), m.hasRepairLoad())
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	m.commits.AddCommit(time.Now(), latency, m.hasRepairLoad())
 }
 
-// GetLatencyReport returns the result of the node's schedule.LatencyMeter.
-func (m *Monitor) GetLatencyReport() *schedule.LatencyReport {
-	m.latencyMutex.Lock()
-	defer m.latencyMutex.Unlock()
-	return m.latency.GetReport(time.Now())
+// GetCommitSlowdown returns the result of the node's schedule.CommitMeter.
+func (m *Monitor) GetCommitSlowdown() float64 {
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	return m.commits.GetSlowdown(time.Now())
 }
 
 // HasClientLoad reports whether the node has served a client within clientLoadTimeout.

@@ -70,7 +70,7 @@ func (s *Scheduler) GetProgress(now time.Time) Progress {
 	if m.seconds > 0 {
 		progress.BytesPerSecond, progress.BodiesPerSecond = m.bytes/m.seconds, m.bodies/m.seconds
 	}
-	progress.IsThrottled = m.jobCount > 0 && s.controller.hasWaitingJob ||
+	progress.IsThrottled = m.jobCount > 0 && s.startRate.hasWaitingJob ||
 		slices.ContainsFunc(s.activeLinks, func(l *link) bool { return now.Sub(l.lastThrottledTime) < rateLifetime })
 	return progress
 }

@@ -75,27 +75,8 @@ type hardware struct {
 	coreBytesPerSecond                 float64
 	delay, jitter, seekTime, clockSkew time.Duration
 	memoryBytes                        int64
-	burstDisk                          burstDisk
 	// hasNoFloor hides the backlog from the scheduler.
 	hasNoFloor bool
-}
-
-// burstDisk serves at the host's diskBytesPerSecond while it has tokens, and then at sustainedBytesPerSecond.
-type burstDisk struct {
-	burstBytes, sustainedBytesPerSecond float64
-	usedBytes                           float64
-	updateTime                          time.Duration
-}
-
-// useDisk queues a request that transfers byteCount bytes after fixedTime.
-func (h *host) useDisk(fixedTime time.Duration, byteCount float64, done func()) {
-	duration := fixedTime + getDuration(byteCount, h.diskBytesPerSecond)
-	if d := &h.burstDisk; d.burstBytes > 0 {
-		startTime := max(h.disk, h.model.now)
-		d.usedBytes = max(d.usedBytes-(startTime-d.updateTime).Seconds()*d.sustainedBytesPerSecond, 0) + byteCount
-		duration, d.updateTime = max(duration, getDuration(d.usedBytes-d.burstBytes, d.sustainedBytesPerSecond)), startTime
-	}
-	h.model.occupy(&h.disk, duration, done)
 }
 
 type host struct {
@@ -108,7 +89,7 @@ type host struct {
 
 	uploads UploadAllocator
 	ambient AmbientMeter
-	latency LatencyMeter
+	commits CommitMeter
 	// repairLoadEnd is 100 ms after the latest probe that the host sent or answered.
 	repairLoadEnd time.Duration
 	connections   map[*host]*connection
@@ -206,7 +187,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 
 func (h *host) advance() {
 	m := h.model
-	conditions := Conditions{BacklogBytes: h.backlogBytes, HasClientLoad: h.hasClients, AmbientRoundTrip: h.ambient.GetRoundTrip(), Latency: h.latency.GetReport(h.getTime())}
+	conditions := Conditions{h.backlogBytes, h.hasClients, h.ambient.GetRoundTrip(), h.commits.GetSlowdown(h.getTime())}
 	if h.hasNoFloor {
 		conditions.BacklogBytes = 0
 	}
@@ -235,7 +216,7 @@ func (h *host) sendProbe(probe Probe) {
 	h.send(source, 0, func() {
 		c, share := source.applyPace(h, probe.Pace)
 		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientRoundTrip: source.ambient.GetRoundTrip()}
-		response.Latency = source.latency.GetReport(source.getTime())
+		response.CommitSlowdown = source.commits.GetSlowdown(source.getTime())
 		h.repairLoadEnd, source.repairLoadEnd = m.now+100*time.Millisecond, m.now+100*time.Millisecond
 		response.ClockUnixNano = source.scheduler.MergeClock(source.getTime(), probe.Pace.ClockUnixNano)
 		response.HasWaited, c.sentBytes, c.hasWaited = c.hasWaited && c.bytesPerSecond == probe.Pace.BytesPerSecond, 0, false
@@ -288,7 +269,7 @@ func (h *host) applyPace(receiver *host, pace Pace) (c *connection, share float6
 // serveFetch seeks to each body, because the bodies of other shards lie between them.
 func (h *host) serveFetch(receiver *host, fetch Fetch) {
 	c, _ := h.applyPace(receiver, fetch.Pace)
-	h.useDisk(batchBytes/bodyBytes*h.seekTime, batchBytes, func() {
+	h.model.occupy(&h.disk, batchBytes/bodyBytes*h.seekTime+getDuration(batchBytes, h.diskBytesPerSecond), func() {
 		if c.responses = append(c.responses, fetch.Job); len(c.responses) == 1 {
 			c.sendSlice(batchBytes)
 		}
@@ -334,7 +315,7 @@ func (h *host) storeBatch(job *Job, source *host) {
 	h.supplied[job] = true
 	h.scheduler.EndFetch(h.getTime(), job, source.id, SuppliedAll)
 	h.advance()
-	h.useDisk(2*h.seekTime, batchBytes, func() {
+	m.occupy(&h.disk, 2*h.seekTime+getDuration(batchBytes, h.diskBytesPerSecond), func() {
 		m.remainingCount, h.storedCount, h.backlogBytes = m.remainingCount-1, h.storedCount+1, h.backlogBytes-batchBytes
 		h.finishTimes[job.Priority] = m.now
 		h.scheduler.Finish(h.getTime(), job, batchBytes/bodyBytes, batchBytes)

@@ -63,10 +63,8 @@ type ProbeResponse struct {
 	HasWaited bool `cbor:"5,keyasint,omitempty"`
 	// ClockUnixNano is the result of the source's MergeClock.
 	ClockUnixNano int64 `cbor:"6,keyasint,omitempty"`
-	// CommitSlowdown replaces Latency at cluster version 3. It is a mean latency over that without repair, or zero without clients.
+	// CommitSlowdown is the result of the source's CommitMeter.
 	CommitSlowdown float64 `cbor:"7,keyasint,omitempty"`
-	// Latency is the result of the source's LatencyMeter.
-	Latency *LatencyReport `cbor:"190,keyasint,omitempty" since:"4"`
 }
 
 // pacing is the congestion control of one link.
@@ -113,7 +111,7 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		return
 	}
 	s.MergeClock(now, response.ClockUnixNano)
-	s.controller.recordReport(now, source, response.getLatencyReport())
+	s.startRate.recordSlowdown(now, response.CommitSlowdown)
 	if roundTrip = max(roundTrip, time.Microsecond); p.response == nil {
 		p.ambientRoundTrip, p.minRoundTrip, p.meanRoundTrip = max(response.AmbientRoundTrip, s.ambientRoundTrip), roundTrip, roundTrip
 		p.windowScale = max(p.windowScale, initialBytesPerSecond*p.ambientRoundTrip.Seconds()/guaranteedBytes)
@@ -169,7 +167,7 @@ func (p *pacing) updatePace(floorBytesPerSecond float64, isCalibrating bool) {
 func (s *Scheduler) updateWeights(now time.Time) (totalWeight float64) {
 	s.activeLinks = slices.DeleteFunc(s.activeLinks, func(l *link) bool {
 		// A link keeps its calibrated round trip through a pause of all starts.
-		wasIdle := min(now.Sub(l.lastBusyTime), now.Sub(s.controller.pauseEndTime)) > activityTimeout
+		wasIdle := min(now.Sub(l.lastBusyTime), now.Sub(s.startRate.pauseEndTime)) > activityTimeout
 		if wasIdle {
 			l.response, l.calibration = nil, calibration{}
 		}

@@ -81,12 +81,12 @@ type Actions struct {
 
 // Conditions is the state of the node that the scheduler does not learn from events.
 type Conditions struct {
-	BacklogBodyCount, BacklogBytes int64
-	HasClientLoad                  bool
+	BacklogBytes  int64
+	HasClientLoad bool
 	// AmbientRoundTrip is the result of the node's AmbientMeter.
 	AmbientRoundTrip time.Duration
-	// Latency is the result of the node's LatencyMeter.
-	Latency *LatencyReport
+	// CommitSlowdown is the result of the node's CommitMeter.
+	CommitSlowdown float64
 }
 
 // Scheduler holds the backfill decisions of one node.
@@ -96,26 +96,25 @@ type Scheduler struct {
 	jobs  []*Job
 	links map[cluster.NodeID]*link
 	// activeLinks have had a fetch in flight within activityTimeout.
-	activeLinks []*link
-	// peakBacklogBytes is the largest backlog of this rebuild, and peakCostBytes its getCostBytes.
-	peakBacklogBytes, peakCostBytes int64
-	ambientRoundTrip                time.Duration
+	activeLinks      []*link
+	peakBacklogBytes int64
+	ambientRoundTrip time.Duration
 	// clockOffset is the lead of the calibration clock over the wall clock.
 	clockOffset time.Duration
 	meter       meter
-	controller  controller
+	startRate   startRate
 }
 
 // New returns a scheduler whose jobs hold at most memoryBytes, unless a single job is larger.
 // Jobs of PriorityReader never wait, so the caller bounds their number.
 func New(memoryBytes int64) *Scheduler {
-	return &Scheduler{memoryLimitBytes: memoryBytes, links: map[cluster.NodeID]*link{}, controller: controller{reports: map[cluster.NodeID]timedReport{}}}
+	return &Scheduler{memoryLimitBytes: memoryBytes, links: map[cluster.NodeID]*link{}}
 }
 
 // Submit queues a job, which has at least one source or fallback.
 func (s *Scheduler) Submit(now time.Time, job *Job) {
 	if job.Priority != PriorityReader && s.meter.beginJob(now) {
-		s.peakBacklogBytes, s.peakCostBytes = 0, 0
+		s.peakBacklogBytes = 0
 	}
 	index := len(s.jobs)
 	for index > 0 && s.jobs[index-1].Priority > job.Priority {
@@ -171,9 +170,6 @@ func (s *Scheduler) Finish(now time.Time, job *Job, storedCount, storedBytes int
 		s.usedMemoryBytes -= job.MemoryBytes
 	}
 	if job.Priority != PriorityReader {
-		if job.hasMemory {
-			s.controller.runningCount--
-		}
 		s.meter.endJob(now, storedCount, storedBytes)
 	}
 	index := slices.Index(s.jobs, job)
@@ -186,23 +182,18 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 		return actions
 	}
 	s.peakBacklogBytes = max(s.peakBacklogBytes, conditions.BacklogBytes)
-	s.peakCostBytes = max(s.peakCostBytes, getCostBytes(conditions.BacklogBodyCount, conditions.BacklogBytes))
-	floorBytesPerSecond := startFloorFactor * s.getFloor()
-	s.controller.updateRate(now, floorBytesPerSecond, s.peakCostBytes)
-	s.controller.recordReport(now, localNode, conditions.Latency)
+	s.startRate.updateRate(now)
 	s.pauseStartsIfDue(now)
-	actions.Fetches = append(s.startJobs(now, floorBytesPerSecond), s.startHedges(now)...)
+	s.startRate.recordSlowdown(now, conditions.CommitSlowdown)
+	actions.Fetches = append(s.startJobs(now, s.getFloor()), s.startHedges(now)...)
 	s.ambientRoundTrip = conditions.AmbientRoundTrip
 	s.updatePaces(now, conditions)
 	for index := range actions.Fetches {
 		actions.Fetches[index].Pace = s.links[actions.Fetches[index].Source].pace
 	}
 	actions.WakeTime = now.Add(minHedgeAge)
-	if s.controller.hasWaitingJob && s.controller.nextStartTime.Before(actions.WakeTime) {
-		actions.WakeTime = s.controller.nextStartTime
-	}
-	if endTime := s.controller.backoffEndTime; s.controller.hasFullWindow(now, s.peakCostBytes) && endTime.Before(actions.WakeTime) {
-		actions.WakeTime = endTime
+	if s.startRate.hasWaitingJob && s.startRate.nextStartTime.Before(actions.WakeTime) {
+		actions.WakeTime = s.startRate.nextStartTime
 	}
 	for _, l := range s.activeLinks {
 		if l.fetchCount == 0 || l.isProbing {
@@ -244,12 +235,11 @@ func (s *Scheduler) startJobs(now time.Time, floorBytesPerSecond float64) (fetch
 		case l.countFetches(job.Priority) >= l.window:
 		case !job.hasMemory && s.usedMemoryBytes > 0 && s.usedMemoryBytes+job.MemoryBytes > limitBytes:
 			isMemoryFull = true
-		case !job.hasMemory && s.controller.hasFullWindow(now, s.peakCostBytes):
-		case !job.hasMemory && s.controller.isDelaying(now):
-			s.controller.hasWaitingJob = true
+		case !job.hasMemory && s.startRate.isDelaying(now):
+			s.startRate.hasWaitingJob = true
 		default:
 			if !job.hasMemory {
-				s.controller.recordStart(now, job, floorBytesPerSecond, s.peakCostBytes)
+				s.startRate.recordStart(now, job, floorBytesPerSecond, s.peakBacklogBytes)
 			}
 			fetches = append(fetches, s.startFetch(now, job, l))
 		}

@@ -70,11 +70,6 @@ func (a *admission) getPieceSize(kind iosched.Kind) (size int64) {
 	return size
 }
 
-func (a *admission) isLimitedByWriter() (isLimited bool) {
-	a.update(func(now time.Time) { isLimited = a.scheduler.IsLimitedByWriter(now) })
-	return isLimited
-}
-
 func (a *admission) getBatchDelay() (delay time.Duration) {
 	a.update(func(now time.Time) { delay = a.scheduler.GetBatchDelay(now) })
 	return delay

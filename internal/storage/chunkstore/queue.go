@@ -15,8 +15,6 @@ const (
 	maxClientBatchBytes = 8 << 20
 	// piecesPerBatch bounds a background batch, because a client's sync also flushes it from the disk's cache.
 	piecesPerBatch = 8
-	// minBytesPerWriter is the unfinished background work per busy writer beyond which another one starts.
-	minBytesPerWriter = 4 << 20
 )
 
 // A disk has one queue for clients and one for all background classes, which share their syncs.
@@ -27,18 +25,7 @@ const (
 )
 
 // writerCounts holds the number of batches in flight, each in its own segment.
-var writerCounts = [queueCount]int{clientQueue: 2, backgroundQueue: 4}
-
-// shouldStartWriter reports whether an idle writer should take the pending bodies of class. The caller holds v.mutex.
-// Background writers beyond the first would make a hard disk seek between their segments.
-func (v *volume) shouldStartWriter(class Class) bool {
-	queue := v.getQueue(class)
-	if len(queue.idleWriters) == 0 {
-		return false
-	}
-	busyCount := int64(writerCounts[backgroundQueue] - len(queue.idleWriters))
-	return class == ClassClient || busyCount == 0 || queue.unfinishedBytes > busyCount*minBytesPerWriter && v.device.admission.isLimitedByWriter()
-}
+var writerCounts = [queueCount]int{clientQueue: 2, backgroundQueue: 1}
 
 func (v *volume) getQueue(class Class) *writeQueue {
 	if class == ClassClient {
@@ -118,7 +105,7 @@ func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finis
 		queue.pending = slices.Insert(queue.pending, position+index, pending)
 		queue.unfinishedBytes += int64(body.Reference.Size)
 	}
-	if last := len(queue.idleWriters) - 1; v.shouldStartWriter(class) {
+	if last := len(queue.idleWriters) - 1; last >= 0 {
 		v.tasks.Go(queue.idleWriters[last].run)
 		queue.idleWriters = queue.idleWriters[:last]
 	}

@@ -270,14 +270,6 @@ func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 	return max(int64(math.Round(size/minPieceSize)), 1) * minPieceSize
 }
 
-// IsLimitedByWriter reports whether the disk syncs so quickly that it neither seeks nor is at a limit.
-// The CPU time of a single background writer then bounds its throughput.
-func (s *Scheduler) IsLimitedByWriter(now time.Time) bool {
-	cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: DurableWrite, Size: minPieceSize, IOCount: 1})
-	model := &s.models[DurableWrite]
-	return cappedCost == 0 && model.sampleCount == sampleWindow && model.getCost(minPieceSize) < minClientWait/2
-}
-
 // GetBatchDelay returns how long client writes should accumulate before the next sync.
 // It is zero unless the disk is close to a known limit of requests per second.
 func (s *Scheduler) GetBatchDelay(now time.Time) time.Duration { return s.throttle.getBatchDelay(now) }
