@@ -28,6 +28,13 @@ Real processes on tmpfs volumes of 256, 64 and 64 MiB, with four shards and abou
 | The first part takes the budget | 7 of 24 in 158 s | 2,235 | 76 MiB |
 | The first part has one item | 24 of 24 in 20 s | 195 | 6 MiB |
 
-**Still open.** Without invocation IDs, 13 of 25 requests succeeded in 131 s, and 10 of 23 in 136 s before the split.
+**A third bug, found by reading.** The new fields had the tag `since:"4"`. A leader whose map was still at version 3 would truncate the command of a gateway at version 4, and then omit the count
+from its answer. The client would get 400 although some keys were deleted. The fields are zero until a shard has version 4, so they now have no tag.
+`shardrpc.TestNodeWithAnOlderMapSendsTheBoundsOfADeletePart` fails with it.
+
+**An empty listing.** One script saw no keys in a bucket of 23,103 objects, and did not record the status. A listing fails if any shard does, so that was probably an error document.
+`TestListingOnFullVolumesIsCompleteOrFailsWhileShardsAreUnavailable` gets only complete pages and 503.
+
+**Still open.** Without invocation IDs, 13 of 25 requests succeeded in 131 s, and 10 of 23 in 136 s before the split. In `known_delete_retries_test.go`, six to eight of eight fail for two minutes, and none with IDs.
 
 **Tests.** `TestDeleteThatExceedsTheBudgetSucceedsAndItsRetryChangesNothing`, `TestConcurrentAttemptsOfASplitDeleteAddOneMarkerPerKey` and `process.TestDeleteOfManyLongKeysSucceedsOnSmallFullVolumes`.

@@ -184,9 +184,11 @@ type Delete struct {
 	Items              []DeleteItem `cbor:"1,keyasint,omitempty"`
 	BypassesGovernance bool         `cbor:"2,keyasint,omitempty"`
 	// OmittedCount is the number of the request's items that follow Items and are left to later commands.
-	OmittedCount int `cbor:"186,keyasint,omitempty" since:"4"`
+	// It and IsContinuation are zero until a shard has reached cluster.Version4. They have no since tag, because the
+	// map of their sender may be older than that shard.
+	OmittedCount int `cbor:"186,keyasint,omitempty"`
 	// IsContinuation means that an earlier command has executed the request's items before Items.
-	IsContinuation bool `cbor:"187,keyasint,omitempty" since:"4"`
+	IsContinuation bool `cbor:"187,keyasint,omitempty"`
 }
 
 // Truncate returns a copy of d that omits the items after the first itemCount.

@@ -15,7 +15,8 @@ type Result struct {
 	Upload            *Upload        `cbor:"8,keyasint,omitempty"`
 	Deleted           []DeleteResult `cbor:"9,keyasint,omitempty"`
 	// OmittedCount is the Delete.OmittedCount of the command that executed. A leader that is short of space raises it.
-	OmittedCount int `cbor:"186,keyasint,omitempty" since:"4"`
+	// Like that field, it has no since tag.
+	OmittedCount int `cbor:"186,keyasint,omitempty"`
 	// IsRepeated means that an earlier command had this result, and that the chunks of this one were not referenced.
 	IsRepeated bool `cbor:"10,keyasint,omitempty"`
 	// IsFromOtherAttempt adds to IsRepeated that the earlier command was no proposal of the same request.
