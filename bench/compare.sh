@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # Runs the same checked S3 workloads on a six-node cluster of one store on this machine.
 #
-# Usage: bench/compare.sh kavrel|ceph|seaweedfs|garage|minio DIRECTORY [WORKLOAD...]
+# Usage: bench/compare.sh kavrel|ceph|seaweedfs|garage|minio|floor DIRECTORY [WORKLOAD...]
 #
 # DIRECTORY selects the disk. kavrel-bench and the store's programs must be on PATH; each file in bench/stores
 # names its packages. Prints one line per workload: store, workload, operations per second, MiB/s, p50 and p99 in
 # milliseconds, errors, and the servers' CPU milliseconds per operation.
 set -euo pipefail
 
-store=${1:?usage: compare.sh kavrel|ceph|seaweedfs|garage|minio DIRECTORY [WORKLOAD...]}
+store=${1:?usage: compare.sh kavrel|ceph|seaweedfs|garage|minio|floor DIRECTORY [WORKLOAD...]}
 directory=$(mktemp -d "$(realpath "${2:?name a directory on the disk to test}")/$store-XXXXXX")
 shift 2
 (($#)) || set -- put-latency put-4k get-zipf put put-4m
@@ -16,8 +16,8 @@ duration=${DURATION:-10s}
 object_count=${OBJECT_COUNT:-40000}
 
 node_indexes=(0 1 2 3 4 5)
-s3_port=24000
-endpoints=$(printf "http://127.0.0.1:%d\n" "${node_indexes[@]/#/${s3_port%0}}" | paste -sd,)
+s3_port=${S3_PORT:-24000}
+endpoints=$(printf "http://127.0.0.1:%d\n" $(seq "$s3_port" $((s3_port + 5))) | paste -sd,)
 # Credentials for servers that listen only on the loopback address.
 export AWS_ACCESS_KEY_ID=BENCHMARKACCESSKEY00 AWS_SECRET_ACCESS_KEY=benchmark-secret-key-for-loopback-only-00
 server_pids=()
@@ -59,6 +59,12 @@ measure_workload() {
         '{printf "%s %s/s %s MiB/s p50 %s p99 %s errors %d cpu %.2f\n", name, $3, $4, $5, $7, $13 + $14, cpu_ms / $2}' <<<"$row"
 }
 
+# measure_reads NAME LOAD_FLAG... first writes the objects and fills the caches.
+measure_reads() {
+    send_load "${@:2}" --duration 2s >/dev/null
+    measure_workload "$@" --assume-preloaded
+}
+
 region=us-east-1
 source "$(dirname "$0")/stores/$store.sh"
 trap stop_servers EXIT
@@ -71,13 +77,11 @@ for workload; do
     put-latency) measure_workload put-latency --put-rate 500 ;;
     put-4k) measure_workload put-4k --put-workers 128 --size 4KiB ;;
     put-4m) measure_workload put-4m --put-workers 32 --size 4MiB ;;
-    get-zipf)
-        # The first reads fill the caches.
-        send_load --seed 1 --preload "$object_count" --get-workers 128 --duration 2s >/dev/null
-        measure_workload get-zipf --seed 1 --preload "$object_count" --assume-preloaded --get-workers 128
-        ;;
+    get-zipf) measure_reads get-zipf --seed 1 --preload "$object_count" --get-workers 128 ;;
+    get-uniform) measure_reads get-uniform --seed 2 --preload "$object_count" --get-workers 128 --zipf 0 ;;
+    get-4m) measure_reads get-4m --seed 3 --preload $((object_count / 25)) --get-workers 32 --zipf 0 --size 4MiB ;;
     *)
-        echo "unknown workload $workload; choose put, put-latency, put-4k, put-4m or get-zipf" >&2
+        echo "unknown workload $workload; choose put, put-latency, put-4k, put-4m, get-zipf, get-uniform or get-4m" >&2
         exit 2
         ;;
     esac

@@ -1,7 +1,7 @@
 # kubectl create secret generic kavrel --from-literal=access-key=root \
 #   --from-literal=secret-key=$(openssl rand -hex 20) --from-literal=cluster-secret=$(openssl rand -hex 32)
 # kubectl apply -f kubernetes.yaml
-# kubectl exec kavrel-0 -- kavrel cluster init --nodes 3 --shards 48
+# kubectl exec kavrel-0 -- kavrel cluster init --nodes 3
 # The console: kubectl port-forward kavrel-0 13000
 apiVersion: v1
 kind: Service

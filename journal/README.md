@@ -9,10 +9,24 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [baseline](baseline.md) | the first working version and its figures |
 | | [design-review](design-review.md) | duplicates, dead code and import direction |
 | | [tokens-audit-webhooks](tokens-audit-webhooks.md) | a key for each token; counted drops; delivery without a queue |
+| | [change-feed](change-feed.md) | a queue for each subscription; one record for each message; states with stamps |
+| | [second-site](second-site.md) | one write with stamps; hidden versions; terms; what a stolen key can do |
+| | [failback-and-transfers](failback-and-transfers.md) | update terms and tombstones; terms for each approval; resumable transfers; a promotion in one step |
+| | [recorded-promises](recorded-promises.md) | histories of real processes for coding, events and a second site; the soak |
 | | [metadata-encryption](metadata-encryption.md) | AES-CTR under Pebble; a wrong key must not look like corruption |
+| | [released-logs](released-logs.md) | recorded logs of every release |
+| | [repair-has-one-package-for-each-job](repair-has-one-package-for-each-job.md) | repair has one package for each job, and one function decides deletions |
 | Healing | [repair-pacing](repair-pacing.md) | how fast a receiver fetches; the fetch window; inline, unlimited and fixed-rate alternatives |
 | | [repair-scheduling](repair-scheduling.md) | order by risk, hedged fetches and links paced by queueing delay, which replace the pacer |
+| | [pace-on-capped-machines](pace-on-capped-machines.md) | five rebuilds on six machines with capped disks or links |
+| | [repair-cpu](repair-cpu.md) | the profile of a repaired GiB, and the plain copy that bounds it |
+| | [repair-estimate](repair-estimate.md) | one receiver on modelled caps, and the estimate of the remaining time |
 | | [rebuild-on-90-machines](rebuild-on-90-machines.md) | the headline rebuild: full nodes, jitter and changed targets |
+| | [late-rebuild-targets](late-rebuild-targets.md) | starved machines set the time on 90 machines; probes before the choice of targets |
+| | [where-the-time-goes-one-replica](where-the-time-goes-one-replica.md) | the phases and the limit of one replica's rebuild on one machine; what each change gained, and what stands in the way |
+| | [where-the-time-goes](where-the-time-goes.md) | the phases, the limit and the tail of a rebuild on 90 machines |
+| | [thousand-nodes](thousand-nodes.md) | a wiped machine and a wiped zone among 1,000 nodes |
+| | [history-on-90-machines](history-on-90-machines.md) | the promises under power losses, partitions, wipes and the loss of the site |
 | | [repair-window](repair-window.md) | a window of bytes in flight, sized relative to the usual round trip |
 | | [rebuild-matrix](rebuild-matrix.md) | every hardware profile and three repair rates on one build |
 | | [large-clusters](large-clusters.md) | the repair window and the parallel commit on 90 machines; 2,880 shards; 1,000 nodes under load |
@@ -23,8 +37,18 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [placement](placement.md) | zones, balance and spread rebuilds |
 | | [capacity](capacity.md) | unequal nodes, full nodes and drains that do not fit |
 | | [map-distribution](map-distribution.md) | how the cluster map reaches 1,000 nodes |
+| | [rebuild-tail](rebuild-tail.md) | slow receivers and sources: who takes over, and when |
+| | [pace-on-noisy-hosts](pace-on-noisy-hosts.md) | the pacer took other hosts' latency for its own harm |
+| | [pace](pace.md) | one controller on each node, on the tail of its own clients' latency |
+| | [repair-controller](repair-controller.md) | a controller on the tail of client latency, tried and removed |
+| | [scrub-by-period](scrub-by-period.md) | the scrub follows a period |
 | Erasure coding | [erasure-codec](erasure-codec.md), [erasure-code-choice](erasure-code-choice.md) | decoding in bounded memory; the automatic code |
 | | [fragment-holders](fragment-holders.md), [stripe-selection](stripe-selection.md) | holders; whole chunks against coding each chunk, and the cost of deletes |
+| | [stripe-commit](stripe-commit.md), [fragment-healing](fragment-healing.md) | the transition and its evidence; cursors, moves and decoding on other nodes |
+| | [coding-measurements](coding-measurements.md) | latency, rebuild rate, CPU time and space with the pacing |
+| | [coding-latency](coding-latency.md) | why a transition raised p99, and the slow start for new stripes |
+| | [where-the-time-goes-coding](where-the-time-goes-coding.md) | waits and CPU time of a fragment rebuild and a transition, and what stands in the way of each goal |
+| | [coding-under-faults](coding-under-faults.md) | recoveries that forget stripes, full holders, and the limits of memory |
 | Requests | [write-path](write-path.md), [read-path](read-path.md) | quorums, admission, hedging and caching |
 | | [parallel-commit](parallel-commit.md) | the log entry beside the body |
 | | [upload-epochs](upload-epochs.md) | orphans and retries without clocks |
@@ -35,24 +59,46 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [s3-front-end](s3-front-end.md), [s3-compatibility](s3-compatibility.md) | wire forms, and what real clients found |
 | | [input-without-effect](input-without-effect.md) | which input is ignored, and writes whose client has left |
 | | [access-control](access-control.md) | strict XML, key rights, public objects and restores |
+| | [ambiguous-sigv2-urls](ambiguous-sigv2-urls.md) | ambiguous SigV2 URLs need a key option |
+| | [application-example](application-example.md) | the application example, and a walk through the manual |
+| | [bucket-acl-allows-listing](bucket-acl-allows-listing.md) | a bucket's ACL allows only listing |
+| | [dates-of-slow-uploads](dates-of-slow-uploads.md) | every version is dated at the start of its upload |
+| | [one-authorization-function](one-authorization-function.md) | one function authorizes |
+| | [policies-sessions-quotas](policies-sessions-quotas.md) | policies, sessions and quotas on the request path |
 | Storage | [segment-io](segment-io.md), [huge-pages](huge-pages.md) | direct I/O and group commit |
 | | [disk-scheduler](disk-scheduler.md) | learned costs, capped disks, writes per sync, start-up |
 | | [capped-disks](capped-disks.md) | declared and measured limits, rebuilds and closed-loop writes under a cap |
 | | [shared-disk](shared-disk.md) | repair beside the log's syncs and other nodes on one disk |
 | | [disk-faults](disk-faults.md) | hung, read-only and unmounted disks |
-| | [space-reclamation](space-reclamation.md) | hole punching or recycled segments |
+| | [space-reclamation](space-reclamation.md), [segment-compaction](segment-compaction.md) | hole punching or recycled segments; audits and compaction |
+| | [parallel-background-writers](parallel-background-writers.md) | repair at 7 GB/s on tmpfs; zeros only where they save requests |
+| | [hard-disks](hard-disks.md), [burst-disks](burst-disks.md) | twelve slow disks; a disk that slows down without pausing |
 | | [body-hash](body-hash.md) | the BLAKE3 implementation |
 | | [sealed-blocks](sealed-blocks.md) | the body format, encrypting once, and windows for downloads |
+| | [erasure-of-deleted-names](erasure-of-deleted-names.md) | erasing a deleted version's name and keys |
+| | [segments-name-their-owner](segments-name-their-owner.md) | segments name their owner, and are opened through a directory handle |
 | Speed | [transport](transport.md) | framing, TLS and connection classes |
 | | [slow-uploads](slow-uploads.md) | the spool, forwarding and early refusals |
 | | [large-body-cost](large-body-cost.md) | passes over each byte, the queue of streams, and even forwarding |
 | | [cpu-per-operation](cpu-per-operation.md), [small-object-cpu](small-object-cpu.md) | where a request's CPU time goes |
+| | [request-cost-limit](request-cost-limit.md) | the work per byte that bounds it; processors, collector, MD5 lanes and zero-copy sends |
+| | [request-cost-floor](request-cost-floor.md) | a program with only the required work; hand-offs; `verify` in batches |
+| | [where-the-time-goes-requests](where-the-time-goes-requests.md) | each step of a PUT and a GET beside the floor; traffic that was handled badly |
+| | [copy-of-sealed-bodies](copy-of-sealed-bodies.md) | a copy keeps its ciphertext, ETag and parts |
+| | [performance-of-version-3](performance-of-version-3.md) | every figure of the manual before cluster version 4 |
 | | [performance-trade-offs](performance-trade-offs.md) | designs that were built both ways |
 | | [peers](peers.md) | four other stores in the same run |
 | | [scale](scale.md) | what broke at 90 and 1,000 nodes |
+| | [scale-runs](scale-runs.md) | the figures of earlier releases on up to 1,000 nodes |
+| | [many-shards](many-shards.md) | shared heartbeats, paced rebuilds, the election storm, and where a failover's time goes |
+| | [cheap-rebuilt-replicas](cheap-rebuilt-replicas.md) | the messages and reads of a rebuilt replica; the control leader at 1,000 nodes |
 | | [slow-nodes](slow-nodes.md) | finding a slow or silent node without faster heartbeats |
 | | [tail-latency](tail-latency.md) | where p99 goes at peak load; weak machines, faults and saturation |
+| | [stalled-nodes](stalled-nodes.md) | the slowest requests of a kill, a pause and a catch-up; a failover in 40 ms whose timeout learns |
 | | [cost-at-scale](cost-at-scale.md), [cold-start](cold-start.md), [shard-count](shard-count.md) | predicted routes, kept connections, idle nodes and cold starts; whether splits would pay |
+| | [overload-limit](overload-limit.md) | what refusals cost, and writes that queue for memory |
+| | [online-splits](online-splits.md) | rows through the child's log, and links to bodies |
+| | [automatic-splits](automatic-splits.md) | when to split, the defaults, and balance by range |
 | | [load-generator](load-generator.md) | checked load and the history checker |
 | Safety | [simulation](simulation.md), [fault-tests](fault-tests.md) | the faults that the tests found |
 | | [safety-review](safety-review.md), [promise-check](promise-check.md), [version-2-review](version-2-review.md), [version-2-promise-check](version-2-promise-check.md), [version-3-promise-check](version-3-promise-check.md), [fast-path-review](fast-path-review.md), [parallel-commit-promise-check](parallel-commit-promise-check.md) | independent checks |
@@ -67,6 +113,16 @@ time of their writing. Current figures are in [docs/performance.md](../docs/perf
 | | [obsolete-versions](obsolete-versions.md) | the data of versions 1 and 2 opens after a stop of all nodes, and nothing serves at them |
 | | [full-volumes](full-volumes.md), [restarts](restarts.md) | the ballast and who refuses; changed addresses, the lock and nginx |
 | | [usage-and-console](usage-and-console.md) | counting per bucket, logout, and what the status hid |
+| | [clean-stop-witnesses](clean-stop-witnesses.md) | witnesses of a clean stop |
+| | [skip-absent-after](skip-absent-after.md) | skipping an absent voter without an operator |
+| | [map-hash-chain](map-hash-chain.md) | each version of the map has a hash |
+| | [recovery-ids](recovery-ids.md) | a recovery has an ID, and keeps one history |
+| | [recovery-simulation](recovery-simulation.md) | random schedules for recoveries, and four bugs around them |
+| | [one-source-of-time](one-source-of-time.md) | one clock for a node, from current samples only |
+| | [console-history](console-history.md) | the console's history and disks |
+| | [console-privileges](console-privileges.md) | what a console login may do, and how objects reach the browser |
+| | [dev-directory-and-background-input](dev-directory-and-background-input.md) | `kavrel dev` deleted a user's files, and ignored commands after `fg` |
+| | [unreproduced-observations](unreproduced-observations.md) | observations that were not reproduced |
 
 ## Bugs
 
@@ -74,8 +130,11 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 
 ### Replication
 
+- [Overload dropped third copies and caused timeouts](bug-overload-drops-third-copies.md)
+- [Queues outlasted Raft's timeouts, and elections did not end](bug-queues-outlast-timeouts.md)
 - [Saturation alone causes elections](bug-saturation-causes-elections.md)
 - [A peer refused a restored node forever](bug-peer-refuses-restored-node-forever.md)
+- [A scenario restored a majority of the control group by chance](bug-witness-test-restores-a-control-majority.md)
 - [A former peer restarted a restored node](bug-former-peer-restarts-restored-node.md)
 - [Two moved nodes refused each other for good](bug-moved-nodes-refuse-each-other.md)
 - [The simulation's client spent its attempts on reset connections](bug-simulation-retries-on-reset-connections.md)
@@ -101,6 +160,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A stalled marker write counted as a copy](bug-stalled-marker-write-counts-as-a-copy.md)
 - [A gateway kept relaying through a follower that could not reach the leader](bug-relay-never-changes.md)
 - [The control leader took a relay for the caller](bug-relay-is-taken-for-the-caller.md)
+- [A slow leader stayed if only one follower had compared it](bug-one-follower-compares-a-slow-leader.md)
+- [A schedule stalled while a metadata read was repeated](bug-simulation-stalls-in-a-media-retry.md)
 
 ### Commits and retries
 
@@ -154,14 +215,19 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [An interrupted salvage kept its quarantine files](bug-interrupted-salvage-keeps-quarantine-files.md)
 - [One unreadable record header kept a body disk out of service](bug-segment-header-bad-sector.md)
 - [A drained node warned of lost bodies](bug-empty-segment-is-logged-as-lost.md)
+- [An empty segment was never removed](bug-empty-segment-is-never-removed.md)
 - [A full leader refused writes although both followers had space](bug-full-leader-refuses-writes.md)
 - [A quarantine file had a stale applied index](bug-lost-install-row-leaves-stale-index.md)
 - [A return to 1d27b62 deleted the quarantine files of an interrupted salvage](bug-rollback-deletes-staged-quarantine.md)
 - [The entries that blocked the log used up a follower's ballast](bug-entry-backlog-exhausts-ballast.md)
 - [A shard that did not fit kept its node's other shards behind](bug-oversized-shard-keeps-node-critical.md)
 - [Bulk deletes on full metadata volumes ended every node](bug-bulk-deletes-exhaust-full-volumes.md)
+- [A compaction without ballast could leave no space for its manifest record](bug-compaction-leaves-no-space-for-its-manifest-record.md)
 - [A large DeleteObjects never fits on a small full volume](bug-large-delete-never-fits.md)
 - [Retried bulk deletes fill a leader whose followers are full](bug-retried-deletes-fill-the-leader.md)
+- [Damage in a write-ahead log was taken for an unfinished write](bug-log-damage-taken-for-unfinished-write.md)
+- [A medium error stopped a node instead of starting a salvage](bug-medium-error-stops-a-node.md)
+- [The state that a snapshot replaced kept a volume critical](bug-replaced-state-keeps-a-volume-critical.md)
 
 ### Recovery, backup and upgrade
 
@@ -176,6 +242,10 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Nodes that had removed the survivor miss its recovery](bug-nodes-that-removed-the-survivor-miss-its-recovery.md)
 - [The merge of two maps dropped a bucket or its change without naming it](bug-merge-drops-changes.md)
 - [A later membership destroyed the history of restored voters](bug-restore-before-a-move-splits-a-shard.md)
+- [A former holder deleted the fragments of a split shard, and four more bugs around splits](bug-splits-and-rebuilt-indexes.md)
+- [A child linked the bad copies of its ancestors again and again](bug-child-links-a-bad-copy-again.md)
+- [A parent deleted garbage that its child had not linked](bug-parent-collects-before-the-child-links.md)
+- [A child was complete with inherited bodies that it had not hashed](bug-child-is-complete-with-unhashed-links.md)
 - [Equal term records ended the wait of restored voters](bug-equal-term-records-lose-writes.md)
 - [Removed voters with a higher generation replaced recovered shards](bug-discarded-generation-replaces-a-recovery.md)
 - [Restored voters served as a second cluster](bug-restored-voters-serve-as-a-second-cluster.md)
@@ -216,6 +286,11 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The documented restore returned deleted objects, and a remote could merge keys](bug-restore-returns-deleted-objects.md)
 - [The list of lost objects waited for each shard](bug-list-of-lost-objects-times-out.md)
 - [The procedure for replicas that differ could wait for ever](bug-mismatch-procedure-never-ends.md)
+- [Recoveries and membership changes beside wrong rows](bug-recovery-of-wrong-rows.md)
+- [An unacknowledged write of release 0.2.0 blocked its key after the upgrade](bug-unacknowledged-intent-blocks-its-key.md)
+- [Three answers of MinIO were taken at face value](bug-other-stores-changed-keys-and-tags.md)
+- [A promotion did not fence a failing source, and kept its grant of anonymous deletion](bug-promotion-left-two-ways-to-lose-data.md)
+- [An empty replica was reported as complete](bug-rebuilt-replica-reported-complete.md)
 
 ### Access
 
@@ -248,6 +323,9 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A SigV2 URL for a bucket's ACL could set a public policy](bug-sigv2-acl-url-sets-a-policy.md)
 - [A gateway with a slow clock accepted expired signatures and keys](bug-slow-gateway-accepts-expired-signature.md)
 - [A slow gateway let an expired key finish a bucket call](bug-slow-gateway-lets-expired-key-change-bucket.md)
+- [Expired access keys filled the cluster map](bug-expired-keys-fill-the-map.md)
+- [Gaps in policies and quotas](bug-gaps-in-policies-and-quotas.md)
+- [A quota was exceeded during a split](bug-quota-is-exceeded-during-a-split.md)
 
 ### S3 requests
 
@@ -273,6 +351,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Five small faults of the S3 API](bug-small-s3-faults.md)
 - [A gateway that missed a bucket's recreation answered 503](bug-stale-gateway-fails-recreated-bucket.md)
 - [A long upload into a recreated bucket got 503 after its last byte](bug-long-upload-expires-in-a-former-shard.md)
+- [A move deleted the chunks of a running upload](bug-move-deletes-the-chunks-of-a-running-upload.md)
+- [An unreadable member made a shard code one stripe without end](bug-recoding-repeats-without-end.md)
 - [A resumed leader could backdate versions](bug-suspend-backdates-version.md)
 - [`aws s3 sync` missed an edit that was made during a multipart upload](bug-sync-misses-edit-during-upload.md)
 - [Overlapping uploads got a date that was too late, or that of another version](bug-overlapping-uploads-get-wrong-dates.md)
@@ -309,6 +389,7 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [The first nodes back in a wiped zone got far too many replicas](bug-wiped-zone-overloads-first-nodes.md)
 - [A voter without space blocked moves and rebuilds](bug-full-voter-blocks-moves.md)
 - [A cluster map over 64 MiB kept a wiped node out](bug-large-map-blocks-wiped-node.md)
+- [`cluster recover` called a running, wiped node absent](bug-recovery-names-a-running-node.md)
 - [Repair did not notice a log on another partition](bug-log-on-another-partition.md)
 - [`pause-rebalance` kept a voter on a critical metadata volume](bug-pause-keeps-a-critical-voter.md)
 - [Nothing took a planned move off a slow target](bug-planned-move-keeps-a-draining-target.md)
@@ -320,12 +401,18 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [Two blocked writes stopped all repair upload at a low cap](bug-blocked-writes-stop-repair-upload.md)
 - [Repair pacing kept a stale baseline, and lost its limit after a stop](bug-repair-pacing-keeps-a-stale-baseline.md)
 - [Hedged reads suppressed the examination of a slow leader](bug-hedged-reads-hide-a-slow-leader.md)
+- [Handshakes hid the late nodes from the choice of rebuild targets](bug-handshakes-hide-late-nodes.md)
+- [An early 503, and a verification that failed just after a partition](bug-two-rare-scenario-failures.md)
 - [The remaining time in `status` was wrong](bug-remaining-time-is-wrong.md)
 - [`replace-after` started again with each control leader](bug-replace-after-restarts.md)
 - [Some returns of a node needed an operator](bug-returns-that-need-an-operator.md)
 - [A small metadata volume caused endless moves](bug-small-metadata-volume-causes-endless-moves.md)
 - [A replica limit blocked the evacuation of a critical volume](bug-replica-limit-blocks-an-evacuation.md)
 - [`status` said UNAVAILABLE during a leadership transfer](bug-transfer-looks-unavailable.md)
+- [One failed link left shards with two copies](bug-failed-link-leaves-two-copies.md)
+- [The latency variance of many sources holds a rebuild at its floor](bug-latency-variance-slows-a-rebuild.md)
+- [Pauses raised the repair rate without a bound](bug-pauses-raise-the-repair-rate.md)
+- [The usual latency tails of many sources slow a rebuild](bug-usual-tails-of-sources-add-up.md)
 
 ### Commands and the console
 
@@ -342,6 +429,11 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [SIGHUP ended a node for good](bug-sighup-ends-a-node.md)
 - [A timed fuzz run failed without an input](bug-timed-fuzz-run-fails.md)
 - [`verify` took a new learner for the former voter](bug-verify-reads-a-returned-replica.md)
+- [The console drew a backlog of zero across a time without data](bug-console-plots-across-gaps.md)
+- [`kavrel debug profile trace` hung](bug-execution-trace-hangs.md)
+- [`replication verify` never ended during continual deletions](bug-verify-never-ends-during-deletions.md)
+- [`status` blamed space for unmounted disks](bug-status-blames-space-for-unmounted-disks.md)
+- [`status` said that uploads fit on volumes without inodes](bug-status-ignores-inodes.md)
 
 ### Resources and proxies
 

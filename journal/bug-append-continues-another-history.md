@@ -16,3 +16,7 @@ A follower that has other data at that term and index appends nothing and stops 
 **Limit.** One entry is compared, and not the log before it. Two histories can have an equal empty entry there. The metadata scrub finds that case.
 
 **Test.** `multiraft.TestFollowerAppendsNothingToAnotherHistory`.
+
+**The limit in the simulation.** One recovery schedule failed 2 of 48 runs, and 1 of 96 at eea5d30. A shard had not stopped, and its first comparison came only after another voter had been restored.
+No majority was left then, so it needed the operator. The manual now ends that recovery with `verify`, and so does the schedule, which then passed 160 of 160 runs.
+A hash chain over the log would find the case at once. It was not built, because memory images are outside the fault model.

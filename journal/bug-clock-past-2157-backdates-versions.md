@@ -1,6 +1,6 @@
 # A clock past 2157 backdated versions after its correction
 
-Found by a tester, with a clock offset per process. Release 1d27b62 has it too.
+Found by an independent test, with a clock offset per process. Release 1d27b62 has it too.
 
 ## Symptom
 

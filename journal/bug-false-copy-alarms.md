@@ -1,6 +1,6 @@
 # Copy detection stopped or drained healthy clusters
 
-Found by a tester of [copy detection](copy-detection.md), on real processes except for the first case. No release has these.
+Found by an independent test of [copy detection](copy-detection.md), on real processes except for the first case. No release has these.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The latency variance of many sources holds a rebuild at its floor
 
-Open. Found by giving the start rate commit latencies that do not depend on repair.
+Fixed by [a controller on each node](pace.md). Found by giving the start rate commit latencies that do not depend on repair.
 
 ## Symptom
 
@@ -21,11 +21,11 @@ The floor holds, and with it P5 at its stated size. A larger backlog can stay at
 A node's slowdown is the mean of one short window over its usual latency, so it has a sampling error. `recordSlowdown` keeps the
 highest of all nodes. With many nodes, that maximum stays near or above the target of 1.25 without any effect of repair.
 
-## Why it is open
+## Why the start rate could not be repaired
 
 Longer windows would delay the backoff, and a mean over the nodes would hide one overloaded source. Neither was tried: their effect on P4
 needs measurements on real disks. A controller on the tail of latency [had the same defect](bug-usual-tails-of-sources-add-up.md).
 
 ## Test
 
-`schedule.TestKnownIssueLatencyVarianceOfManySourcesSlowsARebuild` is expected to fail. It also checks the floor.
+`pace.TestWorkThatDelaysNoClientRunsAtFullSpeedOnEachOfManyNodes` has the same latencies and backlog, and allows 9 s for each of 16 sources.

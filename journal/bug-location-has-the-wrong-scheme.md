@@ -13,4 +13,4 @@ changes only the response to its sender.
 
 ## Test
 
-`s3api.TestLocationHasTheSchemeOfTheProxysClient`. The tester's script checked it with nginx and TLS.
+`s3api.TestLocationHasTheSchemeOfTheProxysClient`. A script checked it with nginx and TLS.

@@ -1,6 +1,6 @@
 # A long upload into a recreated bucket got 503 after its last byte
 
-Found by a tester. It came from the [lookup in a deleted bucket's shards](bug-late-attempt-after-bucket-recreation.md). No release has it.
+Found by an independent test. It came from the [lookup in a deleted bucket's shards](bug-late-attempt-after-bucket-recreation.md). No release has it.
 
 **Symptom.** A bucket replaced one with another prefix depth. Of 8 uploads that then started and took 73 minutes, 7 got 503 "signed too long ago".
 

@@ -8,4 +8,6 @@
 
 **Fix.** The leaders of a node share one median for 1.5 s. An epoch lasts far longer. No other task of a group lists all groups.
 
+A node with too little CPU had [a second cause](many-shards.md#the-election-storm).
+
 **Test.** `replica.TestLeadersShareOneMedianEpochPerRound` counts the listings.

@@ -1,6 +1,6 @@
 # A jump of both clocks of a leader postdated versions
 
-Found by a tester. Release 1d27b62 has it too.
+Found by an independent test. Release 1d27b62 has it too.
 
 ## Symptom
 

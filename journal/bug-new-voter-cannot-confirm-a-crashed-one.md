@@ -1,6 +1,6 @@
 # A new voter could not confirm one that had crashed before the move
 
-**Found by** a tester. Release 1d27b62 has it too.
+**Found by** an independent test. Release 1d27b62 has it too.
 
 **Symptom.** B crashed as a drain began to replace C with D. Later A failed, and B started without a reboot. B, C and D ran, but answered 503 until A returned.
 

@@ -1,6 +1,6 @@
 # Nodes that had removed the survivor miss its recovery
 
-**Found by** a tester of the map's branches, with real processes. It is open, and release 1d27b62 has it too.
+**Found by** an independent test of the map's branches, with real processes. It is open, and release 1d27b62 has it too.
 
 **Symptom.** A node was removed while it was down, and two new nodes became the control majority. After an outage, `cluster recover` continued from the removed node.
 When the new nodes started before it, they served as a second cluster and returned an overwritten object.

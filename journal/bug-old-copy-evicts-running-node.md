@@ -1,6 +1,6 @@
 # An old copy of a data directory evicted the running node
 
-Found by a tester. It came from the rule that [only a durable record excludes a process](bug-two-processes-share-a-node-id.md). No release has it.
+Found by an independent test. It came from the rule that [only a durable record excludes a process](bug-two-processes-share-a-node-id.md). No release has it.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # One zone's fast clocks made correct gateways refuse requests
 
-Found by a tester. It came with the [comparison of clocks](bug-slow-gateway-accepts-expired-signature.md), and is in no release.
+Found by an independent test. It came with the [comparison of clocks](bug-slow-gateway-accepts-expired-signature.md), and is in no release.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A follower whose clocks stood still backdated versions
 
-**Found by** a tester. It was a regression from the [fix for monotonic jumps](bug-monotonic-jump-postdates-versions.md), and no release has it.
+**Found by** an independent test. It was a regression from the [fix for monotonic jumps](bug-monotonic-jump-postdates-versions.md), and no release has it.
 
 **Symptom.** One voter was down. A follower was paused three times for 20 s, with both its clocks. A leader with correct clocks then backdated new versions by 40 s.
 

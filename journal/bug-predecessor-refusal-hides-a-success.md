@@ -1,6 +1,6 @@
 # The retry of a committed write got NoSuchBucket from an existing bucket
 
-Found by a tester. It came from the [lookup in a deleted bucket's shards](bug-late-attempt-after-bucket-recreation.md). No release has it.
+Found by an independent test. It came from the [lookup in a deleted bucket's shards](bug-late-attempt-after-bucket-recreation.md). No release has it.
 
 **Symptom.** A PUT committed, and its second attempt arrived while the bucket was deleted. The bucket was then created twice,
 with other prefix depths. The third attempt got 404 for about half of the keys.

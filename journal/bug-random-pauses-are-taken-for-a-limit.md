@@ -1,6 +1,6 @@
 # Random pauses of a disk can be taken for a limit
 
-Open. Found by a review of a weakened test.
+Fixed. Found by a review of a weakened test.
 
 ## Symptom
 
@@ -20,7 +20,7 @@ Ten seeds ran for two minutes at each mean interval. Only pauses that cease afte
 Two successive intervals between pauses had nearly the same duration and work by chance. That is all the [evidence](disk-scheduler.md) that a limit needs.
 `TestRandomPausesAreNotTakenForALimit` checked only a minimum rate, which had been lowered for that seed.
 
-## Why it is open
+## Rules that failed
 
 Three stricter rules were tried in the simulation. Each only makes the error rarer, and delays the measurement of a real limit, whose pauses decide the clients' p99.
 False limits are counted over ten seeds of one minute, with a pause every 300 ms. The p99 is that of clients in the first 20 s of a repair, over 20 seeds.
@@ -34,6 +34,23 @@ False limits are counted over ten seeds of one minute, with a pause every 300 ms
 
 A disk with declared limits measures none.
 
+## Fix
+
+Those rules made every disk pay for the evidence. Now only a disk that has behaved as no token bucket does needs more than one match, up to seven in a row:
+
+- one more for each isolated pause of the last two minutes. A disk at its limit pauses again within 250 ms;
+- all seven if one of the last three seconds moved more than the supposed limit allows.
+
+| Mean interval | False limits in 20 runs of two minutes | MiB/s | Seconds until a real cap beside these pauses is learned |
+|---|---|---|---|
+| 300 ms | 70, now 0 | 1,041, now 1,081 | 0.4 to 0.8, now 1.0 to 5.2 |
+| 1 s | 3, now 0 | 1,315, now 1,319 | 0.3 to 0.7, now 0.9 to 3.6 |
+| 5 s | 0 | 1,424 | 0.4, now 0.6 to 1.7 |
+
+The tests of capped disks without random pauses pass unchanged. The two rules were not measured separately.
+If a disk's first three pauses are evenly spaced and fall into the first second of a repair, nothing tells them from a cap. Five further pauses or the hold end that limit.
+
 ## Tests
 
-`iosched.TestKnownIssueRandomPausesAreTakenForALimit` is expected to fail. `TestFurtherRandomPausesEndAFalseLimit` bounds the hold.
+`iosched.TestRandomPausesAreNotTakenForALimit` and `TestFewEvenPausesOfAFasterDiskSetNoLimit` fail without the fix. `TestLimitIsLearnedBesideRandomPauses` bounds its cost.
+`TestFurtherRandomPausesEndAFalseLimit` now gets its false limit from a cap that disappears.

@@ -102,7 +102,7 @@ The manual's figures before those: `single-replica` at 89b2081 healed in 22 to 2
 | PUT p50 at 500 PUT/s, ms | 2.5, 2.8, 2.7, 3.1, 3.0 | 3.6, 4.4, 3.5, 4.0, 4.0 |
 | PUT/s | 3,739, 4,157, 4,103, 4,046, 3,832 | 3,921, 4,222, 4,250, 4,597, 4,250 |
 | GET/s, uniform | 19,161, 17,782, 20,510, 18,985, 19,663 | 17,390, 19,117, 17,989, 19,474, 17,960 |
-| The [rebuild on tmpfs](#healing) after each run: healed, s | 3.2, 1.2, 1.9, 1.2, 1.9 | 11 to 14 |
+| The [rebuild on tmpfs](performance-of-version-3.md#healing) after each run: healed, s | 3.2, 1.2, 1.9, 1.2, 1.9 | 11 to 14 |
 | Its PUT p99 ratio | 4.9, 3.2, 7.8, 10.1, 7.5 | 1.1 to 1.4 |
 
 ## Earlier figures of the manual

@@ -15,7 +15,7 @@ Such a request is read to its end, costs up to 17 commits for each key, and gets
 
 An unauthenticated request must not write a record. So a write with an attempt number above 1 gets 503 for an unknown key, a wrong signature or a skewed time,
 with the cause in the message. The client's next call gets the 403.
-An independent tester then found a final 403 for the retry of a `public-read` PUT whose bucket had become private. Refusals that depend on a bucket's
+An independent test then found a final 403 for the retry of a `public-read` PUT whose bucket had become private. Refusals that depend on a bucket's
 ACL, lifecycle rules or object lock now follow the same rule.
 
 ## What remains

@@ -1,6 +1,6 @@
 # Removed voters evicted the survivor of a recovery
 
-**Found by** a tester of the map's branches, with real processes. No release had this cause.
+**Found by** an independent test of the map's branches, with real processes. No release had this cause.
 
 **Symptom.** The branch that a recovery discarded had removed or replaced its survivor. When the removed voters started before the recovered nodes, the survivor
 exited as removed, or quarantined its metadata and joined them. Every node then answered 404 for a write of the recovered cluster.

@@ -1,6 +1,6 @@
 # A replaced peer that started with an old copy evicted the moved node
 
-Fixed for a replaced peer, and open for one that is still a voter. Found by a tester, in the [fix for former peers](bug-old-copy-evicts-running-node.md). No release has it.
+Fixed for a replaced peer, and open for one that is still a voter. Found by an independent test, in the [fix for former peers](bug-old-copy-evicts-running-node.md). No release has it.
 
 ## Symptom
 

@@ -11,7 +11,7 @@ A stopping node gives its requests 20 s. `deploy/nginx.conf` forbade temporary f
 nginx keeps a response of up to 128 MiB in a temporary file. That costs space on the proxy, which then holds plaintext, and reads for downloads
 that a client abandons. A larger download is still cut off, and the manual says so: a stop that waited for every client would have no bound.
 
-The first fix only allowed a file of 1 GiB. An independent tester then saw it cut off 1,088 MiB at 12 MiB/s without any fault: nginx reads nothing while it sends
+The first fix only allowed a file of 1 GiB. An independent test then saw it cut off 1,088 MiB at 12 MiB/s without any fault: nginx reads nothing while it sends
 a full file, and the node closed the connection as stalled. Nodes now send `X-Accel-Buffering: no` with a response over 128 MiB, so the file never fills.
 
 ## Tests

@@ -1,6 +1,6 @@
 # One restored node stopped a healthy control group
 
-**Found by** a tester of the map's branches, with real processes. [An earlier fix](bug-recovery-supersedes-a-restored-branch.md) caused it, and no release had it.
+**Found by** an independent test of the map's branches, with real processes. [An earlier fix](bug-recovery-supersedes-a-restored-branch.md) caused it, and no release had it.
 
 **Symptom.** A storage node was restored from a copy with map changes that a later recovery had discarded. The control group stopped, and the advised
 `cluster recover` merged those changes, so a discarded key worked again.

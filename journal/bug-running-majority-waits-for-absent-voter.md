@@ -37,6 +37,10 @@ So only one can work. The first stays, since a reboot beside a failed node takes
 ones in turn. `startupmodel.TestEveryRuleIsNecessary/a_marker_does_not_bypass_a_token` finds the loss if both do. Nodes that receive
 SIGTERM together leave no tokens, and any two of them serve.
 
+More nodes do not help. Shut all down, copy every disk, start all, and commit a write. Then stop all, and start all but A from the copies.
+Those nodes are in the state that follows a shutdown from which A does not return, whatever they wrote at the stop. If they serve there, they serve here without a write that A has.
+So a witness is useful only if it cannot have been restored, and after a reboot of all nodes each can. [Tickets](clean-stop-witnesses.md) cover the case in which enough nodes keep running.
+
 ## After a restart of the token's holder
 
 B leaves a token with C, and C then starts under a new lineage. B needs A too, because C may have been restored and have forgotten an earlier use of the token.

@@ -1,6 +1,6 @@
 # A slow clock let a late attempt take effect in a recreated bucket
 
-Found by a tester, in the [lookup in a deleted bucket's shards](bug-late-attempt-after-bucket-recreation.md).
+Found by an independent test, in the [lookup in a deleted bucket's shards](bug-late-attempt-after-bucket-recreation.md).
 
 **Symptom.** The control leader, two hours slow, served a DeleteBucket. The bucket was created again with another prefix depth.
 Late attempts of earlier PUTs then replaced 7 of 8 newer objects.

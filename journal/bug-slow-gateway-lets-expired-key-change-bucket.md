@@ -1,6 +1,6 @@
 # A slow gateway let an expired key finish a bucket call
 
-Found by a tester.
+Found by an independent test.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A voter that returned with a slow clock stopped all writes
 
-**Found by** a tester. It was a regression from the [fix for monotonic jumps](bug-monotonic-jump-postdates-versions.md), and no release has it.
+**Found by** an independent test. It was a regression from the [fix for monotonic jumps](bug-monotonic-jump-postdates-versions.md), and no release has it.
 
 **Symptom.** One voter was down. A second stopped for 75 s and started with a clock 70 s slow, as does a machine that resumes from its last saved time.
 All PUTs then got 503, although the third node had read all three clocks.

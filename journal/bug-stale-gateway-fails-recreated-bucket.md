@@ -1,6 +1,6 @@
 # A gateway that missed a bucket's recreation answered 503
 
-An independent tester saw it twice during rolling restarts. A simulated gateway that is cut off during the recreation shows it at each request that precedes its next map.
+An independent test saw it twice during rolling restarts. A simulated gateway that is cut off during the recreation shows it at each request that precedes its next map.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A resumed leader could backdate versions
 
-An independent tester found it by reading the code. No machine was suspended to show it, and the simulation has one monotonic clock for all nodes.
+Code review found it. No machine was suspended to show it, and the simulation has one monotonic clock for all nodes.
 
 ## Cause
 

@@ -28,3 +28,17 @@ The existing count of quarantined copies is zero again as soon as repair has rep
 Each disk now also counts its bad copies since the start. A fixed threshold misses one disk at 75% among empty ones, so the page also compares with the median.
 
 The first column of each table is sticky, which keeps names beside sizes on a phone without a second layout.
+
+## Quotas and feeds
+
+A run of nine nodes with coding, a replication, a dead webhook and a bucket at 96% of its quota showed what was missing. The quota had no warning, metric or alert.
+The lag was only in the last table, which called a replication with a gap "active". The webhook's warning had a raw dial error.
+
+- A gauge of the limit could not be compared with `usage_bytes`, whose label is `(other)` on a node that may not name buckets. Each node therefore exports
+  its leaders' share of the ratio, by name or ID, and the alert sums them.
+- Prefix quotas get no warning: finding the fullest prefix would scan one row per user at each refresh.
+
+## 200 nodes
+
+With 200 processes and 200 shards on one busy machine, one node wiped and one stopped, an overview had 270 kB and took 74 to 270 ms in five requests. A listing took 80 ms
+and the preview of a drain 78 ms. The only defect was an axis that read "1/s, 1/s, 0/s", so values below ten now have two digits.

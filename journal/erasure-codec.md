@@ -10,3 +10,5 @@ The verifier therefore decodes the full length and requires zeros there. `TestAn
 
 **Cost.** Encoding and verifying take 1.6 to 2.5 CPU-seconds per GiB with 4 MiB members, and 1.2 with 64 KiB. The goal for all of coding is 3, and the holders' hashes and the transport must still fit, so it is not yet shown.
 A wrong guess was that steps of 32 KiB would keep a member in the cache: 1.09 to 1.30 for encoding, against 0.87 to 1.41 without, in alternating runs on a busy machine. They were dropped.
+
+**Later.** Every caller held all sources anyway, so the codec now [passes over them together](where-the-time-goes-coding.md#changes-and-the-gain-of-each).

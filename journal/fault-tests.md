@@ -130,7 +130,7 @@ A later series ran three to seven test processes at once on two cores of a loade
 
 ## A second review of changed tests
 
-The reviewer had written none of these changes.
+It was independent of these changes.
 
 | Test | Change | Result |
 |---|---|---|

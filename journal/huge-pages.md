@@ -34,3 +34,6 @@ of a small PUT and 7 to 12% of a GET in runs of 5 to 15 s ([small-object-cpu](sm
 Part of the gain is fewer page faults while the heap grows, which a long-running node does not have. At `--memory 256MiB`,
 where the heap is full within a second, one run gave 0.98 for a small PUT and 1.00 for a 4 MiB PUT and a GET. Peak memory
 in those runs rose from 189, 205 and 201 MiB to 206, 215 and 204. Compaction stalls on a fragmented machine were not measured.
+
+One allocation of the whole range was a mistake. The runtime clears all of an allocation if any part of it has been used, which happened in about half of the starts:
+a peak of 916 MB and 1.5 to 3 CPU-seconds at `--memory 2GiB`, against 56 MB and 0.2. A restarted node paid that before it could rejoin. The range is now allocated in pieces of 16 MiB.

@@ -3,6 +3,8 @@
 Commit 86e5f07 has the controller with its tests, and 1cd2862 the additional background writers. Both were removed: they passed the model and slowed real rebuilds.
 The default cap of 2 GiB/s, a floor of at most 100 MiB/s whatever the cap, and the resumed search of the missing set remain.
 
+[A controller on each node](pace.md) has since replaced the start rate.
+
 ## Problem
 
 300,000 bodies take 44 s on tmpfs at ff7e82e. The [start rate](bug-rebuild-exceeds-latency-bound.md) begins below its floor and needs 20 s to reach the cap.

@@ -43,7 +43,7 @@ already buy it, and it costs a fourfold chance of loss under simultaneous failur
 
 They pay for a cluster that grows to several times its plan. At 720 shards, 360 nodes have six replicas each: a rebuild has
 six receivers, and one replica is a sixth of a node's space. Until then, choosing the count for the largest planned size
-costs little. So splits are not built.
+costs little. So splits came later, with [another design](online-splits.md) than the one below.
 
 ## A design
 

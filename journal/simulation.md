@@ -148,3 +148,18 @@ Two first tests passed without the fix: a corrupt properties block and a corrupt
 estimate of how much of a lower table a range deletion covers. Left: by its source, the job also spins while a read fails with an I/O error.
 
 At 74caebf, the same 10,080 seeds pass, and none is skipped.
+
+## Automatic splits
+
+With `-simulation.auto-split`, a coding schedule takes about 20 s of CPU, against 8 s without. 136 of 137 passed. The other, with 8 nodes and over 64 shards, reached the timeout of four minutes
+after 187 s of CPU with its clock advancing, and passed when run without that timeout. So CI does not set the flag.
+
+## Repeating CI's seeds
+
+A seed does not fix a run, so a seed that fails one run in twenty needs dozens of passes to show. Repeats found two bugs of the product, in
+[seed 130](bug-child-links-a-bad-copy-again.md) and [seed 196](bug-parent-collects-before-the-child-links.md). They and schedules with forced kinds of fault also found these mistakes in the checks:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Seed 148: a replica's sum differed from its rows | A wrong row was written to a pending child, whose reset then deleted it. That subtracts its hash, so that the replica stays suspect, as designed. | For a child on that machine, the check also accepts exactly that difference. With the fault aimed at pending children, 36 of 93 schedules had it, and all healed. |
+| A check's own read got an injected error | A wiped node starts during an outage of its metadata device, because it reads nothing. | The checks skip that node during the outage. |

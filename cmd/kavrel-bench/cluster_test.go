@@ -32,9 +32,14 @@ func TestLocalClusterCommands(t *testing.T) {
 			"media --workloads video,range,refusal --clients 3 --duration 1s --dataset 8MB --rebuild --rebuild-objects 10",
 			`slow_failed 0(?s:.*)\nrange +disk_bytes_per_byte [1-9](?s:.*) rebuilds [1-9](?s:.*)existing_key_sent_bytes 0\s+aborted_part_sent_bytes 0\s`,
 		},
+		"growth":     {"growth --grow-to 4 --objects 500 --rate 20", `\n4 nodes: shards 48, seconds \d+, share_deviation 0\.\d+, moved_ratio [01]\.\d+\nreceivers [1-4]\n$`},
 		"throughput": {"throughput --workloads put-4k --workers 2 --duration 500ms --settle 0s", `put-4k +[1-9]`},
 		"large-node": {"large-node --references 5000 --put-rate 50 --baseline 200ms", `\nreferences 15000\n(?s:.*)snapshot_seconds [0-9.]+\n$`},
-		"faults":     {"faults --kinds kill --seed 1 --duration 2s --delay 200ms --clients 4", `faults [1-9](?s:.*)verdict pass\n$`},
+		"feed": {
+			"feed --workloads events,replication --put-rate 100 --size 1KiB --duration 1s",
+			`events lost_events 0\n(?s:.*)replication lag_p99_ms [1-9]`,
+		},
+		"faults": {"faults --kinds kill --seed 1 --duration 2s --delay 200ms --clients 4", `faults [1-9](?s:.*)verdict pass\n$`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -10,10 +10,11 @@ import (
 )
 
 type healCommand struct {
-	Scenario string `default:"wiped-node" enum:"single-replica,wiped-node,overflow,rate-cap,bad-source,saturation" help:"Preset: ${enum}."`
+	Scenario string `default:"wiped-node" enum:"single-replica,wiped-node,overflow,rate-cap,bad-source,saturation,many-shards" help:"Preset: ${enum}."`
 	clusterFlags
 	outputFlags
 	Series      bool          `help:"Print latency, backlog and repair upload for each second."`
+	Timeline    bool          `help:"Scrape all nodes every 50 ms during the rebuild, and print its milestones and the time in each stage."`
 	Baseline    time.Duration `default:"10s" help:"Duration of the load without repair."`
 	Settle      time.Duration `default:"5s" help:"Idle time before the baseline."`
 	DeleteWiped bool          `help:"Delete the wiped node's data before the rebuild, to need less disk space."`
@@ -64,7 +65,7 @@ func (c *healCommand) Run(ctx context.Context, terminal console) error {
 	result, err := heal.Run(ctx, heal.Config{
 		Testbed: c.buildConfig(terminal), Scenario: scenario,
 		BaselineSeconds: int(c.Baseline / time.Second), SettleTime: c.Settle, ShouldDeleteWipedData: c.DeleteWiped,
-		ShouldAwaitRefill: c.Refill, ControlSeconds: int(c.Control / time.Second),
+		ShouldAwaitRefill: c.Refill, ControlSeconds: int(c.Control / time.Second), ShouldRecordTimeline: c.Timeline,
 	})
 	if result == nil {
 		return err

@@ -28,7 +28,11 @@ type commands struct {
 	Throughput throughputCommand `cmd:"" help:"Measure PUT and GET rates and their CPU cost on temporary local clusters."`
 	Media      mediaCommand      `cmd:"" help:"Measure slow clients, range reads and large bodies on temporary local clusters."`
 	Failover   failoverCommand   `cmd:"" help:"Measure failed requests and stalls when one node of a temporary local cluster fails under load."`
+	Feed       feedCommand       `cmd:"" help:"Measure the delay of notifications and the lag of replication on temporary local clusters."`
+	Coding     codingCommand     `cmd:"" help:"Measure the transition, reads, rebuilds and space of erasure coding on a temporary local cluster."`
 	LargeNode  largeNodeCommand  `cmd:"" help:"Measure start-up, memory, the reference scan and a snapshot on a node with synthetic references."`
+	Split      splitCommand      `cmd:"" help:"Measure the split of one large shard under load."`
+	Growth     growthCommand     `cmd:"" help:"Measure the splits and moves of a temporary local cluster that grows under load."`
 	Disk       diskCommand       `cmd:"" help:"Measure the direct write and read limits of a disk."`
 	History    historyCommand    `cmd:"" help:"Record concurrent operations against any S3 endpoints and check their linearizability."`
 	Check      checkCommand      `cmd:"" help:"Check a recorded history."`

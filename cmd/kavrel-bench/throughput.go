@@ -15,14 +15,14 @@ import (
 const defaultThroughputNodeCount = 6
 
 type throughputCommand struct {
-	Workloads []string `default:"put,put-latency,put-4k,put-4m,get-zipf,get-uniform" enum:"put,put-latency,put-4k,put-4m,get-zipf,get-uniform,overload" help:"Workloads, each on a new cluster: ${enum}."`
+	Workloads []string `default:"put,put-latency,put-4k,put-4m,get-zipf,get-uniform" enum:"put,put-latency,put-4k,put-4m,get-zipf,get-uniform,get-4m,overload" help:"Workloads, each on a new cluster: ${enum}."`
 	clusterFlags
 	outputFlags
 	Duration   time.Duration `default:"10s" help:"Duration of each workload."`
-	Workers    int           `help:"Closed-loop concurrency. Default: 128, or 32 for put-4m."`
-	Objects    int           `default:"40000" help:"Objects that a GET workload reads from."`
+	Workers    int           `help:"Closed-loop concurrency. Default: 128, or 32 for put-4m and get-4m."`
+	Objects    int           `default:"40000" help:"Objects that a GET workload reads from. get-4m reads from a 25th as many."`
 	Settle     time.Duration `default:"5s" help:"Idle time before each workload."`
-	ProfileDir string        `type:"path" help:"Save a CPU profile of one node per workload in this directory."`
+	ProfileDir string        `type:"path" help:"Save the CPU and allocation profiles of one node per workload in this directory."`
 }
 
 func (c *throughputCommand) Run(ctx context.Context, terminal console) error {

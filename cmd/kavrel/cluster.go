@@ -24,20 +24,22 @@ type clusterCommands struct {
 	Import  importCommand  `cmd:"" help:"Restore the settings, missing buckets and selected keys from an export."`
 	Recover recoverCommand `cmd:"" help:"Make the groups that lost their majority serve again."`
 
+	EraseDeleted         eraseDeletedCommand         `cmd:"" help:"Erase deleted versions from the files of every node now, and confirm it."`
 	ResumeOrphanDeletion resumeOrphanDeletionCommand `cmd:"" help:"Delete the unreferenced bodies that a recovery has kept."`
 }
 
 type initCommand struct {
 	adminFlags
 	Nodes     int      `required:"" help:"Number of storage nodes to wait for."`
-	Shards    int      `required:"" help:"Number of shards, which cannot change. Choose 8 per node of the largest cluster that you plan."`
+	Shards    int      `help:"Number of shards. Default: enough for the nodes, and at least 32."`
+	AutoSplit string   `placeholder:"on|off|NODES" help:"Whether shards are split as the cluster grows, or from how many storage nodes. Default: on, or with --shards from twice the first nodes."`
 	ChunkSize byteSize `default:"4MiB" help:"Largest piece of an object that is stored as one body."`
 	Timeout   duration `default:"10m" help:"How long to wait for the nodes and the shards."`
 }
 
 func (*initCommand) Help() string {
 	return formatHelp("Run it once, against any node. It returns when every shard serves. Nodes that start later join by themselves.",
-		"kavrel cluster init --nodes 6 --shards 48")
+		"kavrel cluster init --nodes 6")
 }
 
 func (c *initCommand) Run(ctx context.Context, t *terminal) error {
@@ -55,7 +57,9 @@ func (c *initCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	var summary *adminapi.Summary
-	request := adminapi.InitRequest{NodeCount: c.Nodes, ShardCount: c.Shards, ChunkSize: int(c.ChunkSize), TimeoutMillis: max(time.Until(deadline).Milliseconds(), 1)}
+	request := adminapi.InitRequest{
+		NodeCount: c.Nodes, ShardCount: c.Shards, ChunkSize: int(c.ChunkSize), AutoSplit: c.AutoSplit, TimeoutMillis: max(time.Until(deadline).Milliseconds(), 1),
+	}
 	if err := runWithProgress(ctx, t, c.describeProgress, func() (err error) {
 		summary, err = callWithTimeout(ctx, &c.adminFlags, time.Until(deadline)+requestTimeout, adminapi.InitCluster, request)
 		return err

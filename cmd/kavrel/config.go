@@ -35,6 +35,10 @@ func listSettings(s *adminapi.Settings) []setting {
 		newRateSetting("scrub-rate", "Rate of the background scrub of each disk, unless scrub-period requires more; 0 pauses it.", &s.ScrubBytesPerSecond),
 		newDurationSetting("scrub-period", "Time within which the scrub rereads every body; 0 makes scrub-rate a cap.", &s.ScrubPeriodMillis),
 		newDurationSetting("replace-after", "Absence after which a node's replicas are rebuilt elsewhere.", &s.ReplaceAfterMillis),
+		newDurationSetting("skip-absent-after", "Wait after which a rebooted node starts without an absent voter, unless its disk may be restored; 0 is off.", &s.SkipAbsentAfterMillis),
+		newTextSetting("erasure-code", "Code of new stripes of STANDARD_IA: auto, or K+M for K data and M parity fragments.", &s.ErasureCode),
+		newSizeSetting("feed-limit", "Space for undelivered events on an average node; beyond it, consumers get gaps or scans.", &s.MaxFeedBytes),
+		newTextSetting("auto-split", "Whether the cluster splits shards as it grows: on, off, or the number of storage nodes from which it does.", &s.AutoSplit),
 		newSwitchSetting("pause-rebalance", "Stops the moves that even out the nodes.", &s.IsRebalancePaused),
 		newSwitchSetting("hold-upgrade", "Keeps the cluster version, so that nodes can be downgraded.", &s.IsUpgradeHeld),
 	}
@@ -55,6 +59,16 @@ func newRateSetting(name, meaning string, field **int64) setting {
 	}, func() any { return **field }}
 }
 
+func newSizeSetting(name, meaning string, field **int64) setting {
+	getBytes := func() int64 { return *cmp.Or(*field, new(int64)) }
+	return setting{name, meaning, func(text string) error {
+		var size byteSize
+		err := size.UnmarshalText([]byte(text))
+		*field = new(int64(size))
+		return err
+	}, func() string { return formatBytes(getBytes()) }, func() any { return getBytes() }}
+}
+
 func newDurationSetting(name, meaning string, field **int64) setting {
 	// A node of the previous release omits a setting that it lacks.
 	getMillis := func() int64 { return *cmp.Or(*field, new(int64)) }
@@ -64,6 +78,15 @@ func newDurationSetting(name, meaning string, field **int64) setting {
 		*field = new(time.Duration(value).Milliseconds())
 		return err
 	}, func() string { return (time.Duration(getMillis()) * time.Millisecond).String() }, func() any { return getMillis() }}
+}
+
+// newTextSetting leaves the check of the value to the cluster.
+func newTextSetting(name, meaning string, field **string) setting {
+	getText := func() string { return *cmp.Or(*field, new(string)) }
+	return setting{name, meaning, func(text string) error {
+		*field = &text
+		return nil
+	}, getText, func() any { return getText() }}
 }
 
 func newSwitchSetting(name, meaning string, field **bool) setting {

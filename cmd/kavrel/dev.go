@@ -16,7 +16,7 @@ const devStartTimeout = 5 * time.Minute
 
 type devCommand struct {
 	Nodes    int      `default:"6" help:"Number of nodes."`
-	Shards   int      `help:"Number of shards of a new cluster. Default: 8 per node."`
+	Shards   int      `help:"Number of shards of a new cluster. Default: that of cluster init."`
 	DataDir  string   `default:"./kavrel-data" help:"Directory for the data, logs and generated credentials of all nodes."`
 	BasePort int      `default:"9000" help:"S3 port of the first node. Peer ports start 2000 above it and admin ports 4000 above it."`
 	Memory   byteSize `default:"512MiB" help:"Memory budget of each node."`
@@ -51,7 +51,7 @@ func (c *devCommand) Run(ctx context.Context, t *terminal) (err error) {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
 	local, err := localcluster.New(localcluster.Config{
-		Binary: binary, Directory: directory, NodeCount: c.Nodes, ShardCount: c.Shards, BasePort: c.BasePort,
+		Binary: binary, Directory: directory, NodeCount: c.Nodes, ShardCount: c.Shards, AllowsSplits: true, BasePort: c.BasePort,
 		Credentials: localcluster.Credentials{AccessKey: accessKey, SecretKey: secretKey, ClusterSecret: clusterSecret},
 		ServerFlags: []string{"--memory", strconv.FormatInt(int64(c.Memory), 10)},
 	})

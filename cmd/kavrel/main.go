@@ -30,22 +30,26 @@ const (
 type commandLine struct {
 	JSON bool `name:"json" help:"Print the result as JSON. Progress and errors stay on standard error."`
 
-	Dev        devCommand        `cmd:"" help:"Run a cluster on this machine."`
-	Server     serverCommand     `cmd:"" help:"Run one node."`
-	Status     statusCommand     `cmd:"" help:"Show what is lost, at risk or healing."`
-	Console    consoleCommand    `cmd:"" help:"Print a link that logs in to the web console."`
-	WaitHealed waitHealedCommand `cmd:"" help:"Wait until every replica is complete."`
-	Verify     verifyCommand     `cmd:"" help:"Reread and rehash every copy."`
-	Cluster    clusterCommands   `cmd:"" help:"Create, export, import or recover the cluster."`
-	Node       nodeCommands      `cmd:"" help:"List, stop, drain and remove nodes."`
-	Disk       diskCommands      `cmd:"" help:"List and drain body disks."`
-	Bucket     bucketCommands    `cmd:"" help:"Create and list buckets; save and restore their attributes."`
-	Key        keyCommands       `cmd:"" help:"Create, list and revoke access keys."`
-	Object     objectCommands    `cmd:"" help:"Locate objects, and list or write off damaged ones."`
-	Unproven   unprovenCommands  `cmd:"" help:"List or discard the writes that only former replicas have."`
-	Config     configCommands    `cmd:"" help:"Show and change the settings of the running cluster."`
-	Debug      debugCommands     `cmd:"" help:"Fetch runtime profiles."`
-	Version    versionCommand    `cmd:"" help:"Show the version of this binary."`
+	Dev         devCommand          `cmd:"" help:"Run a cluster on this machine."`
+	Server      serverCommand       `cmd:"" help:"Run one node."`
+	Status      statusCommand       `cmd:"" help:"Show what is lost, at risk or healing."`
+	Console     consoleCommand      `cmd:"" help:"Print a link that logs in to the web console."`
+	WaitHealed  waitHealedCommand   `cmd:"" help:"Wait until every replica is complete."`
+	Verify      verifyCommand       `cmd:"" help:"Reread and rehash every copy."`
+	Cluster     clusterCommands     `cmd:"" help:"Create, export, import or recover the cluster."`
+	Node        nodeCommands        `cmd:"" help:"List, stop, drain and remove nodes."`
+	Disk        diskCommands        `cmd:"" help:"List and drain body disks."`
+	Bucket      bucketCommands      `cmd:"" help:"Create and list buckets; save and restore their attributes."`
+	Key         keyCommands         `cmd:"" help:"Create, list and revoke access keys."`
+	Webhook     webhookCommands     `cmd:"" help:"Add, list and remove the targets of bucket notifications."`
+	Remote      remoteCommands      `cmd:"" help:"Add, list and remove other clusters and S3 stores."`
+	Replication replicationCommands `cmd:"" help:"Replicate a bucket to a second site."`
+	Object      objectCommands      `cmd:"" help:"Locate objects, and list or write off damaged ones."`
+	Shard       shardCommands       `cmd:"" help:"List and split the shards."`
+	Unproven    unprovenCommands    `cmd:"" help:"List or discard the writes that only former replicas have."`
+	Config      configCommands      `cmd:"" help:"Show and change the settings of the running cluster."`
+	Debug       debugCommands       `cmd:"" help:"Fetch runtime profiles."`
+	Version     versionCommand      `cmd:"" help:"Show the version of this binary."`
 }
 
 func main() {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -74,8 +75,12 @@ func printLocation(t *terminal, location *adminapi.Location) {
 		for _, state := range chunk.Copies {
 			cells = append(cells, state)
 		}
+		if chunk.Stripe != nil {
+			cells = append(cells, slices.Repeat([]any{"coded"}, len(location.Shard.Replicas))...)
+		}
 		return cells
 	})
+	printStripes(t, location.Chunks)
 	if location.NextOffset > 0 {
 		t.printLine("More chunks follow at --offset %d.", location.NextOffset)
 	}

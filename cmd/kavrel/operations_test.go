@@ -366,9 +366,32 @@ func TestKeysSettingsAndExport(t *testing.T) {
 	require.Regexp(t, `"commits":[1-9]`, string(overview))
 }
 
+// replicateToOwnBucket replicates a new bucket to another one of the same cluster.
+func (c testCluster) replicateToOwnBucket() {
+	node, key := c.GetNode(0), c.getRootKey()
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPut, node.GetEndpoint()+"/replicated", nil)
+	require.NoError(c.t, err)
+	request.Header.Set("X-Amz-Bucket-Object-Lock-Enabled", "true")
+	require.NoError(c.t, (&sigv4.Signer{AccessKeyID: key.AccessKey, Secret: key.SecretKey}).Sign(request, sigv4.UnsignedPayload, time.Now()))
+	c.readResponse(http.DefaultClient.Do(request))
+	client, err := adminapi.NewClient(node.AdminAddress, key.AccessKey, key.SecretKey, nil)
+	require.NoError(c.t, err)
+	_, err = adminapi.AddRemote.Call(c.t.Context(), client, &adminapi.Remote{Name: "own", Endpoint: node.GetEndpoint(), AccessKey: key.AccessKey, SecretKey: key.SecretKey})
+	require.NoError(c.t, err)
+	c.runCommand("replication add replicated --remote own --remote-bucket replica")
+}
+
 func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 	c := startTestCluster(t, 1)
-	_, metrics := c.readResponse(http.Get("http://" + c.GetNode(0).AdminAddress + "/metrics"))
+	// No bucket names the webhook, so it gets no request.
+	c.runCommand("webhook add unused --url http://" + c.GetNode(0).AdminAddress)
+	c.replicateToOwnBucket()
+	c.runCommand("bucket quota replicated --bytes 1GiB")
+	var metrics []byte
+	require.Eventually(t, func() bool {
+		_, metrics = c.readResponse(http.Get("http://" + c.GetNode(0).AdminAddress + "/metrics"))
+		return bytes.Contains(metrics, []byte("kavrel_replication_lag_seconds"))
+	}, testTimeout, 100*time.Millisecond)
 	for _, path := range []string{"../../deploy/prometheus-alerts.yaml", "../../deploy/grafana-dashboard.json"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)

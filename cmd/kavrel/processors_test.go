@@ -21,7 +21,17 @@ func TestProcessorCountRisesImmediatelyAndFallsAfterADelay(t *testing.T) {
 	for range usageSampleCount - 1 {
 		require.Equal(t, 32, governor.addSample(4, 0))
 	}
-	require.Equal(t, 6, governor.addSample(4, 0))
+	require.Equal(t, 5, governor.addSample(4, 0))
+}
+
+func TestBurstGetsProcessorsAtOnceAndWithinTheLimit(t *testing.T) {
+	require.Equal(t, 8, (&processorGovernor{limit: 8}).addBurst())
+	governor := processorGovernor{limit: 32}
+	require.Equal(t, burstProcessorCount, governor.addBurst())
+	for range burstSampleCount - 1 {
+		require.Equal(t, burstProcessorCount, governor.addSample(1, 0))
+	}
+	require.Equal(t, minProcessorCount, governor.addSample(1, 0))
 }
 
 func TestBlockedSystemCallsGetProcessorsOfTheirOwn(t *testing.T) {
@@ -40,5 +50,9 @@ func TestBlockedSystemCallsGetProcessorsOfTheirOwn(t *testing.T) {
 	}()
 	require.Eventually(t, func() bool { return countSystemCalls() >= blockedCount }, time.Minute, time.Millisecond)
 	governor := processorGovernor{limit: 32}
+	require.Equal(t, 3+blockedCount/systemCallSampleCount, governor.addSample(2, blockedCount), "one sample may be a burst")
+	for range systemCallSampleCount - 2 {
+		governor.addSample(2, blockedCount)
+	}
 	require.Equal(t, 3+blockedCount, governor.addSample(2, blockedCount))
 }

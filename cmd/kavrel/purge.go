@@ -23,9 +23,9 @@ func (c *listOrphanedCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printResult(buckets, func() {
-		printTable(t.stdout, "ID\tOBJECTS\tSIZE", *buckets, func(bucket adminapi.OrphanedBucket) []any {
+		printTable(t.stdout, "ID\tOBJECTS\tSIZE\tHIDDEN VERSIONS", *buckets, func(bucket adminapi.OrphanedBucket) []any {
 			usage := bucket.Usage
-			return []any{bucket.ID, markPartial(formatCount(usage.ObjectCount), usage.IsPartial), markPartial(formatBytes(usage.Bytes), usage.IsPartial)}
+			return []any{bucket.ID, markPartial(formatCount(usage.ObjectCount), usage.IsPartial), markPartial(formatBytes(usage.Bytes), usage.IsPartial), bucket.HasHiddenVersions}
 		})
 	})
 }
@@ -50,7 +50,7 @@ func (c *purgeOrphanedCommand) Run(ctx context.Context, t *terminal) error {
 		return fmt.Errorf("no orphaned bucket has the ID %q; see `kavrel bucket list-orphaned`", c.ID)
 	}
 	usage := (*buckets)[index].Usage
-	if err := c.confirm(ctx, t, "This deletes %s objects of %s, which no import can restore afterwards.",
+	if err := c.confirm(ctx, t, "This deletes %s objects of %s and any hidden versions, which no import can restore afterwards.",
 		markPartial(formatCount(usage.ObjectCount), usage.IsPartial), formatBytes(usage.Bytes)); err != nil {
 		return err
 	}

@@ -5,15 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 type bucketCommands struct {
 	Create            bucketCreateCommand      `cmd:"" help:"Create a bucket."`
+	Delete            bucketDeleteCommand      `cmd:"" help:"Delete an empty bucket."`
 	List              bucketListCommand        `cmd:"" help:"List the buckets with their usage and public access."`
+	Usage             bucketUsageCommand       `cmd:"" help:"Show what a bucket or one of its top-level prefixes stores."`
+	Quota             bucketQuotaCommand       `cmd:"" help:"Limit the size of a bucket and of each of its top-level prefixes."`
+	Import            bucketImportCommand      `cmd:"" help:"Copy every version of a remote's bucket, to restore or migrate it."`
 	ListOrphaned      listOrphanedCommand      `cmd:"" help:"List the buckets that a recovery lost, whose objects still use space."`
 	PurgeOrphaned     purgeOrphanedCommand     `cmd:"" help:"Delete the objects of such a bucket."`
 	SaveAttributes    saveAttributesCommand    `cmd:"" help:"Write a bucket's ACLs, policy, object tags and locks to a file."`
@@ -40,10 +46,31 @@ func (c *bucketCreateCommand) Run(ctx context.Context, t *terminal) error {
 	return t.printMessage(bucket, "Created bucket %s.", bucket.Name)
 }
 
+type bucketDeleteCommand struct {
+	adminFlags
+	confirmFlags
+	Name string `arg:"" help:"Name of the bucket."`
+}
+
+func (*bucketDeleteCommand) Help() string {
+	return formatHelp("Like DeleteBucket of S3, it is refused while the bucket has any version of an object.", "kavrel bucket delete photos")
+}
+
+func (c *bucketDeleteCommand) Run(ctx context.Context, t *terminal) error {
+	if err := c.confirm(ctx, t, "This deletes bucket %s and its settings.", c.Name); err != nil {
+		return err
+	}
+	request := adminapi.DeleteBucketRequest{Name: c.Name}
+	if _, err := callAdmin(ctx, &c.adminFlags, adminapi.DeleteBucket, request); err != nil {
+		return err
+	}
+	return t.printMessage(request, "Deleted bucket %s.", c.Name)
+}
+
 type bucketListCommand struct{ adminFlags }
 
 func (*bucketListCommand) Help() string {
-	return formatHelp("OBJECTS and SIZE include noncurrent versions. Use an S3 client to configure or delete a bucket.", "kavrel bucket list")
+	return formatHelp("OBJECTS and SIZE include noncurrent versions. Use an S3 client to configure a bucket.", "kavrel bucket list")
 }
 
 func (c *bucketListCommand) Run(ctx context.Context, t *terminal) error {
@@ -52,11 +79,12 @@ func (c *bucketListCommand) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	return t.printResult(buckets, func() {
-		printTable(t.stdout, "NAME\tOBJECTS\tSIZE\tPREFIX DEPTH\tCREATED\tPUBLIC ACCESS", *buckets, func(bucket adminapi.Bucket) []any {
+		printTable(t.stdout, "NAME\tOBJECTS\tSIZE\tPREFIX DEPTH\tCREATED\tPUBLIC ACCESS\tQUOTA", *buckets, func(bucket adminapi.Bucket) []any {
 			usage := cmp.Or(bucket.Usage, &adminapi.BucketUsage{IsPartial: true})
 			return []any{
 				bucket.Name, markPartial(formatCount(usage.ObjectCount), usage.IsPartial), markPartial(formatBytes(usage.Bytes), usage.IsPartial),
 				bucket.PrefixDepth, formatUnixMilli(bucket.CreatedUnixMilli), cmp.Or(strings.Join(bucket.PublicAccess, ", "), "none"),
+				describeQuota(bucket.QuotaBytes, bucket.PrefixQuotaBytes),
 			}
 		})
 	})
@@ -77,7 +105,11 @@ type keyCreateCommand struct {
 	NoDelete       bool      `help:"Forbid deletes, and overwrites that versioning would not keep."`
 	Publish        bool      `help:"Allow the object ACL public-read."`
 	Configure      bool      `help:"Allow deleting a bucket and changing its settings, including public access and expiry. Implies --publish."`
+	Replicate      bool      `help:"Allow an approved source to write to its replica. The key is read-only otherwise."`
 	AmbiguousSigV2 bool      `name:"ambiguous-sigv2" env:"KAVREL_AMBIGUOUS_SIGV2" help:"Accept SigV2 URLs that their holder could use for another request: with metadata or tags, or for a bucket with object lock."`
+	Policy         *string   `placeholder:"FILE" help:"File with a policy in JSON that narrows the key's rights. In a session, $${aws:username} is its user."`
+	OIDCIssuer     string    `name:"oidc-issuer" env:"KAVREL_OIDC_ISSUER" placeholder:"URL" help:"Let the users of this OpenID Connect provider get sessions of the key. Needs --oidc-audience and --policy."`
+	OIDCAudience   string    `name:"oidc-audience" env:"KAVREL_OIDC_AUDIENCE" placeholder:"CLIENT-ID" help:"Client ID for which their ID tokens are issued."`
 	ExpiresIn      *duration `help:"Lifetime, such as 12h or 90d. Default: unlimited."`
 }
 
@@ -90,6 +122,17 @@ func (c *keyCreateCommand) Run(ctx context.Context, t *terminal) error {
 	request := adminapi.Key{
 		Name: c.Name, Buckets: c.Bucket, Prefixes: c.Prefix,
 		IsReadOnly: c.ReadOnly, IsDeleteDenied: c.NoDelete, CanPublish: c.Publish, CanConfigure: c.Configure, AllowsAmbiguousSigV2: c.AmbiguousSigV2,
+	}
+	request.OIDCIssuer, request.OIDCAudience = c.OIDCIssuer, c.OIDCAudience
+	request.CanReplicate, request.IsReadOnly = c.Replicate, c.ReadOnly || c.Replicate
+	if c.Policy != nil {
+		text, err := os.ReadFile(*c.Policy)
+		if err == nil {
+			request.Policy, err = policy.CompactIdentityPolicy(strings.TrimPrefix(string(text), "\uFEFF"))
+		}
+		if err != nil {
+			return fmt.Errorf("--policy: %w", err)
+		}
 	}
 	// An unset shell variable must not turn a scoped key into one for all buckets.
 	if c.Bucket != nil && len(c.Bucket) == 0 {
@@ -122,6 +165,9 @@ func describeAccess(key adminapi.Key) string {
 	case key.IsDeleteDenied:
 		access = "no-delete"
 	}
+	if key.CanReplicate {
+		access += ",replicate"
+	}
 	if key.CanPublish {
 		access += ",publish"
 	}
@@ -130,6 +176,12 @@ func describeAccess(key adminapi.Key) string {
 	}
 	if key.AllowsAmbiguousSigV2 {
 		access += ",ambiguous-sigv2"
+	}
+	if key.Policy != "" {
+		access += ",policy"
+	}
+	if key.OIDCIssuer != "" {
+		access += ",oidc"
 	}
 	return access
 }

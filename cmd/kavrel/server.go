@@ -47,6 +47,7 @@ type serverCommand struct {
 	StopDelay           duration    `default:"0s" help:"Time for which a stopping node still accepts requests while /readyz fails, so that a load balancer can notice."`
 	StopTransferTimeout duration    `default:"10m" help:"Time for which a stopping node then waits for running uploads and downloads. The service manager must allow a minute more."`
 	LogLevel            string      `default:"info" enum:"debug,info,warn,error" help:"Least severe level to log: ${enum}."`
+	AuditLog            string      `placeholder:"FILE" help:"File to which a JSON line is appended for each request, deleted key and admin command. SIGHUP reopens it."`
 	PeerAddr            string      `default:":11000" group:"Network" help:"Address to listen on for other nodes."`
 	AdvertiseAddr       string      `placeholder:"HOST:PORT" group:"Network" help:"Address at which other nodes reach this one. Default: --peer-addr. If that names no host: the local IP that reaches the first --join address, if that is an IP, or else the host name."`
 	S3Addr              string      `name:"s3-addr" env:"KAVREL_S3_ADDR" default:":9000" group:"Network" help:"Address to serve S3 on."`
@@ -56,6 +57,7 @@ type serverCommand struct {
 	MetricsBucketNames  bool        `group:"Network" help:"Name buckets in the usage metrics even if other hosts can read them."`
 	Join                nameList    `placeholder:"HOST:PORT" group:"Network" help:"Peer addresses of a few nodes. Use the same list on every node."`
 	S3Domain            nameList    `name:"s3-domain" env:"KAVREL_S3_DOMAIN" placeholder:"DOMAIN" group:"Network" help:"Domain under which BUCKET.DOMAIN names a bucket."`
+	TrustedProxy        nameList    `placeholder:"NETWORK" group:"Network" help:"Addresses or networks of the proxies whose X-Forwarded-For and X-Forwarded-Proto count in policies and the audit log."`
 	TLSCert             string      `name:"tls-cert" placeholder:"FILE" and:"tls" group:"Network" help:"PEM certificate chain for HTTPS on the S3 and admin addresses. It is reread when it changes."`
 	TLSKey              string      `name:"tls-key" placeholder:"FILE" and:"tls" group:"Network" help:"PEM private key of --tls-cert."`
 
@@ -102,6 +104,16 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 	queue := &logQueue{output: t.stderr, directLogger: newLogger(t.stderr)}
 	defer queue.flushRecords()
 	config.Logger = newLogger(queue)
+	if c.AuditLog != "" {
+		if config.AuditLog, err = openAuditLog(c.AuditLog, config.Logger); err != nil {
+			return err
+		}
+		defer func() {
+			if err := node.CloseAuditLog(config.AuditLog); err != nil {
+				config.Logger.Error("the audit log may lack its last records", "error", err)
+			}
+		}()
+	}
 	if config.MaxS3Connections, err = node.ReadS3ConnectionLimit(); err != nil {
 		return err
 	}
@@ -113,7 +125,7 @@ func (c *serverCommand) Run(ctx context.Context, t *terminal) error {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		go adjustProcessorCount(ctx)
+		config.OnMoveStart = startProcessorGovernor(ctx)
 	}
 	return node.Run(ctx, config, func(status int) {
 		queue.flushRecords()
@@ -151,6 +163,8 @@ func (c *serverCommand) buildConfig() (node.Config, error) {
 	for _, domain := range c.S3Domain {
 		problems = append(problems, checkDomain(domain))
 	}
+	config.TrustedProxies, err = parseTrustedProxies(c.TrustedProxy)
+	problems = append(problems, err)
 	config.AdvertiseAddress, err = c.resolveAdvertiseAddress(hostName, config.JoinAddresses)
 	problems = append(problems, err)
 	if c.RepairRate == 0 {

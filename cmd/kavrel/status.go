@@ -69,8 +69,14 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 		t.printLine("Shards   %s", strings.Join(shardCounts, ", "))
 		printUsage(t, s)
 		t.printLine("Repair   %s", describeRepair(s))
+		if s.Coding != nil {
+			t.printLine("Coding   %s", describeCoding(s.Coding))
+		}
 		if !s.Moves.IsIdle() {
 			t.printLine("Moves    %s; `kavrel wait-healed --moves` waits for them", describeMoves(s.Moves))
+		}
+		if !s.Splits.IsIdle() {
+			t.printLine("Splits   %s", describeSplits(s.Splits))
 		}
 		if s.EncryptedNodeCount > 0 {
 			t.printLine("Metadata encrypted on %s of %s nodes, with no plain file or earlier key left on those", formatCount(s.EncryptedNodeCount), formatCount(s.NodeCount))
@@ -81,6 +87,7 @@ func printSummary(t *terminal, s *adminapi.Summary) {
 			t.printLine("Scrub    one pass takes about %s", formatSeconds(max(s.Scrub.EstimatedPassSeconds, 1)))
 		}
 	}
+	printFeed(t, s)
 	if names := strings.Join(s.PublicBuckets, ", "); names != "" {
 		if omittedCount := s.PublicBucketCount - len(s.PublicBuckets); omittedCount > 0 {
 			names += " and " + formatCount(omittedCount) + " more"
@@ -103,6 +110,17 @@ func describeMoves(moves adminapi.MoveSummary) string {
 	return text
 }
 
+func describeSplits(splits adminapi.SplitSummary) string {
+	text := formatCount(splits.RunningCount) + " running"
+	if splits.MissingShardCount > 0 {
+		text += fmt.Sprintf(", and %s shards to add", formatCount(splits.MissingShardCount))
+	}
+	if splits.Obstacle != "" {
+		text += "; they wait because " + escapeText(splits.Obstacle)
+	}
+	return text
+}
+
 func describeRepair(s *adminapi.Summary) string {
 	repair := s.Repair
 	switch {
@@ -115,7 +133,9 @@ func describeRepair(s *adminapi.Summary) string {
 	}
 	description := fmt.Sprintf("%s bodies (%s) left at %s bodies/s (%s/s)", formatCount(repair.MissingBodies), formatBytes(repair.MissingBytes),
 		formatCount(int64(repair.BodiesPerSecond)), formatBytes(int64(repair.BytesPerSecond)))
-	if repair.MinimumSeconds > 0 {
+	if repair.EstimatedSeconds > 0 {
+		description += ", about " + formatSeconds(repair.EstimatedSeconds) + " to go"
+	} else if repair.MinimumSeconds > 0 {
 		description += ", at least " + formatSeconds(repair.MinimumSeconds) + " to go"
 	}
 	return description
@@ -149,7 +169,7 @@ func printGroups(t *terminal, groups []adminapi.GroupStatus, maxCount int) {
 type waitHealedCommand struct {
 	adminFlags
 	Timeout duration `default:"10m" help:"How long to wait."`
-	Moves   bool     `help:"Also wait until the moves of a drain or an added node have ended."`
+	Moves   bool     `help:"Also wait until the splits and moves of a drain or an added node have ended."`
 }
 
 func (*waitHealedCommand) Help() string {
@@ -171,7 +191,8 @@ func (c *waitHealedCommand) Run(ctx context.Context, t *terminal) error {
 		if err != nil {
 			return false, "", err
 		}
-		summary, request.ContinuationToken, request.MaxWaitMillis = &latest.Summary, latest.ContinuationToken, 1000
+		summary = &latest.Summary
+		request.ContinueAfter(latest)
 		return request.IsSatisfiedBy(summary), describeHealing(summary), nil
 	})
 	if summary == nil {
@@ -194,6 +215,8 @@ func describeHealing(s *adminapi.Summary) string {
 	switch {
 	case s.Health == adminapi.HealthUninitialized:
 		return s.Problems[0].Message
+	case s.IsHealed && !s.Splits.IsIdle():
+		return "Splits: " + describeSplits(s.Splits)
 	case s.IsHealed:
 		return "Moves: " + describeMoves(s.Moves)
 	case len(s.Problems) > 0:

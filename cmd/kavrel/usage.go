@@ -33,6 +33,16 @@ func printUsage(t *terminal, s *adminapi.Summary) {
 		}
 		t.printLine("Buckets  %s", markPartial(strings.Join(sizes, ", "), usage.IsPartial))
 	}
+	if usage := s.Usage; usage != nil && usage.QuotaBucketCount > 0 {
+		var quotas []string
+		for _, bucket := range usage.QuotaBuckets {
+			quotas = append(quotas, fmt.Sprintf("%s has %s, limit %s", bucket.Name, formatBytes(bucket.Usage.Bytes), describeQuota(bucket.QuotaBytes, bucket.PrefixQuotaBytes)))
+		}
+		if omittedCount := usage.QuotaBucketCount - len(quotas); omittedCount > 0 {
+			quotas = append(quotas, "and "+formatCount(omittedCount)+" more")
+		}
+		t.printLine("Quotas   %s", markPartial(strings.Join(quotas, "; "), usage.IsPartial))
+	}
 	if usage := s.Usage; usage != nil && usage.UnreleasedBytes > 0 {
 		t.printLine("Deleted  %s of the data is deleted but not yet freed, or in unfinished uploads", markPartial(formatBytes(usage.UnreleasedBytes), usage.IsPartial))
 	}

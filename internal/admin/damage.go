@@ -44,6 +44,9 @@ func (s *Server) ListDamage(ctx context.Context, request *adminapi.DamageRequest
 		if len(exactNodes) <= request.MaxCopyCount {
 			list.Shards = append(list.Shards, shard.BuildStatus())
 		}
+		if err := s.addDamagedMembers(ctx, list, request, o.Map, shard, bucket); err != nil {
+			return nil, err
+		}
 		if list.IsTruncated || len(exactNodes)-len(incompleteNodes) > request.MaxCopyCount {
 			continue
 		}

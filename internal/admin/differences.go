@@ -45,6 +45,10 @@ func listDifferentSettings(first, second *cluster.Bucket) (names []string) {
 			return cluster.Bucket{IsPublicList: b.IsPublicList, IsPublicRead: b.IsPublicRead}
 		}},
 		{"policy", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Policy: b.Policy} }},
+		{"public access block", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{PublicAccessBlock: b.PublicAccessBlock} }},
+		{"object ownership", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{ObjectOwnership: b.ObjectOwnership} }},
+		{"encryption", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{EncryptsByDefault: b.EncryptsByDefault} }},
+		{"quota", func(b *cluster.Bucket) cluster.Bucket { return cluster.Bucket{Quota: b.Quota} }},
 	} {
 		if !bytes.Equal(codec.Marshal(new(setting.extract(first))), codec.Marshal(new(setting.extract(second)))) {
 			names = append(names, setting.name)

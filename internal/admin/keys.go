@@ -9,6 +9,8 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
+	"github.com/kavrel/kavrel/internal/s3/webidentity"
 )
 
 // CreateKey creates an access key with the request's name, scope, rights and expiry, and returns it with its secret.
@@ -16,10 +18,21 @@ func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminap
 	if err := validateKey(request); err != nil {
 		return nil, err
 	}
+	if m := s.config.Control.GetMap(); request.CanReplicate && (m == nil || m.ClusterVersion < cluster.Version4) {
+		return nil, newBadRequest("--replicate requires cluster version %d", cluster.Version4)
+	}
+	var compactPolicy string
+	if request.Policy != "" {
+		var err error
+		if compactPolicy, err = policy.CompactIdentityPolicy(request.Policy); err != nil {
+			return nil, newBadRequest("--policy: %v", err)
+		}
+	}
 	key, err := s.config.Control.CreateAccessKey(ctx, cluster.AccessKey{
 		Name: request.Name, Buckets: request.Buckets, Prefixes: request.Prefixes, ExpiresUnixMilli: request.ExpiresUnixMilli,
 		IsReadOnly: request.IsReadOnly, IsDeleteDenied: request.IsDeleteDenied, CanPublish: request.CanPublish, CanConfigure: request.CanConfigure,
-		AllowsAmbiguousSigV2: request.AllowsAmbiguousSigV2,
+		Policy: compactPolicy, WebIdentity: cluster.WebIdentity{Issuer: request.OIDCIssuer, Audience: request.OIDCAudience},
+		AllowsAmbiguousSigV2: request.AllowsAmbiguousSigV2, CanReplicate: request.CanReplicate,
 	})
 	if err != nil {
 		return nil, err
@@ -35,9 +48,16 @@ func validateKey(key *adminapi.Key) error {
 			return err
 		}
 	}
+	if err := webidentity.CheckURL(key.OIDCIssuer); err != nil && key.OIDCIssuer+key.OIDCAudience != "" {
+		return newBadRequest("--oidc-issuer: %v", err)
+	}
 	switch {
+	case key.OIDCIssuer != "" && (key.OIDCAudience == "" || key.Policy == ""):
+		return newBadRequest("--oidc-issuer needs --oidc-audience and --policy, because each user of the provider gets the key's rights")
 	case slices.Contains(key.Prefixes, ""):
 		return newBadRequest("an empty prefix matches every object key; omit --prefix if that is intended")
+	case key.CanReplicate && (!key.IsReadOnly || key.CanPublish || key.CanConfigure || len(key.Prefixes) > 0 || key.Policy != ""):
+		return newBadRequest("--replicate is read-only otherwise, and excludes --publish, --configure, --prefix and --policy")
 	case key.IsReadOnly && (key.CanPublish || key.CanConfigure):
 		return newBadRequest("--read-only excludes --publish and --configure")
 	case key.CanConfigure && (key.IsDeleteDenied || len(key.Prefixes) > 0):
@@ -82,6 +102,8 @@ func describeKey(key *cluster.AccessKey) adminapi.Key {
 	return adminapi.Key{
 		AccessKey: key.ID, Name: key.Name, Buckets: key.Buckets, Prefixes: key.Prefixes,
 		IsReadOnly: key.IsReadOnly, IsDeleteDenied: key.IsDeleteDenied, CanPublish: key.CanPublish, CanConfigure: key.CanConfigure,
+		Policy: key.Policy, OIDCIssuer: key.WebIdentity.Issuer, OIDCAudience: key.WebIdentity.Audience,
 		AllowsAmbiguousSigV2: key.AllowsAmbiguousSigV2, CreatedUnixMilli: key.CreatedUnixMilli, ExpiresUnixMilli: key.ExpiresUnixMilli,
+		CanReplicate: key.CanReplicate,
 	}
 }

@@ -25,12 +25,22 @@ func AcceptTLS(listener net.Listener, getCertificate func(*tls.ClientHelloInfo) 
 // SkipsTLS reports whether connection, from a listener of AcceptTLS, is plain HTTP from another host although the
 // node has a certificate. It must be called after the first Read.
 func SkipsTLS(connection net.Conn) bool {
-	dual, hasCertificate := connection.(*dualConn)
-	if !hasCertificate {
+	if _, hasCertificate := connection.(*dualConn); !hasCertificate {
 		return false
 	}
-	_, isEncrypted := dual.getStream().(*tls.Conn)
+	isEncrypted := GetTLSState(connection) != nil
 	return !isEncrypted && !IsLoopback(connection.RemoteAddr().String())
+}
+
+// GetTLSState returns the http.Request.TLS of connection, which net/http cannot see behind AcceptTLS.
+// It must be called after the first Read.
+func GetTLSState(connection net.Conn) *tls.ConnectionState {
+	if dual, hasCertificate := connection.(*dualConn); hasCertificate {
+		if encrypted, isEncrypted := dual.getStream().(*tls.Conn); isEncrypted {
+			return new(encrypted.ConnectionState())
+		}
+	}
+	return nil
 }
 
 // IsLoopback reports whether only this host can reach address, which is HOST:PORT.

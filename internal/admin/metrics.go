@@ -3,6 +3,7 @@ package admin
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kavrel/kavrel/internal/control/splitplan"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
@@ -10,7 +11,7 @@ import (
 type collector struct {
 	server                                                          *Server
 	build, nodes, unsettledGroups, localReplicas, unavailableChunks *prometheus.Desc
-	isSlow, elections                                               *prometheus.Desc
+	isSlow, failedLinks, elections, splits, targetShards            *prometheus.Desc
 }
 
 func newCollector(server *Server) *collector {
@@ -21,16 +22,20 @@ func newCollector(server *Server) *collector {
 			"Nodes in this node's map. A node that does not answer is maintenance, lost or down.", []string{"state"}, nil),
 		unsettledGroups: prometheus.NewDesc("kavrel_cluster_unsettled_groups",
 			"Groups whose voters are moving in this node's map, to rebuild a lost voter or as planned.", []string{"reason"}, nil),
+		splits: prometheus.NewDesc("kavrel_cluster_splits",
+			"All splits in this node's map: pending, inheriting, finished or abandoned.", []string{"phase"}, nil),
+		targetShards: prometheus.NewDesc("kavrel_cluster_target_shards", "The least shard count that balances the storage nodes and spreads a rebuild.", nil, nil),
 		localReplicas: prometheus.NewDesc("kavrel_node_replicas",
 			"Replicas on this node: leader, follower, leaderless, or waiting in the start-up check.", []string{"state"}, nil),
 		isSlow:            prometheus.NewDesc("kavrel_node_slow", "1 while this node's peers consider it slow.", nil, nil),
+		failedLinks:       prometheus.NewDesc("kavrel_node_failed_links", "Nodes that are up, and with which this node cannot exchange full-sized packets.", nil, nil),
 		elections:         prometheus.NewDesc("kavrel_node_elections_won_total", "Times that a replica on this node became a leader.", nil, nil),
 		unavailableChunks: prometheus.NewDesc("kavrel_node_unavailable_chunks", "Chunks that this node lacks and no peer supplied in the latest pass.", nil, nil),
 	}
 }
 
 func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{c.build, c.nodes, c.unsettledGroups, c.localReplicas, c.unavailableChunks, c.isSlow, c.elections} {
+	for _, description := range []*prometheus.Desc{c.build, c.nodes, c.unsettledGroups, c.localReplicas, c.unavailableChunks, c.isSlow, c.failedLinks, c.elections, c.splits, c.targetShards} {
 		descriptions <- description
 	}
 }
@@ -54,8 +59,11 @@ func (c *collector) Collect(samples chan<- prometheus.Metric) {
 	samples <- prometheus.MustNewConstMetric(c.isSlow, prometheus.GaugeValue, isSlow)
 	samples <- prometheus.MustNewConstMetric(c.elections, prometheus.CounterValue, electionCount)
 	if m := c.server.config.Control.GetMap(); m != nil {
+		samples <- prometheus.MustNewConstMetric(c.failedLinks, prometheus.GaugeValue, float64(c.server.config.Control.GetLinks().CountFailed()))
 		sendCounts(c.nodes, countNodes(m))
 		sendCounts(c.unsettledGroups, countUnsettledGroups(m))
+		sendCounts(c.splits, countSplits(m))
+		samples <- prometheus.MustNewConstMetric(c.targetShards, prometheus.GaugeValue, float64(splitplan.ComputeTargetCount(splitplan.CountStorageNodes(m.Nodes))))
 	}
 }
 
@@ -108,6 +116,16 @@ func countUnsettledGroups(m *cluster.Map) map[string]int {
 			counts["rebuild"]++
 		} else if !placement.IsSettled() {
 			counts["planned"]++
+		}
+	}
+	return counts
+}
+
+func countSplits(m *cluster.Map) map[string]int {
+	counts := map[string]int{"pending": 0, "inheriting": 0, "finished": 0, "abandoned": 0}
+	for _, shard := range m.Shards {
+		if shard.Split != nil {
+			counts[shard.Split.Phase.String()]++
 		}
 	}
 	return counts

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -109,6 +110,9 @@ func (s *Server) checkRemoval(ctx context.Context, name string) error {
 			return nil
 		}
 		if time.Now().After(deadline) || !async.Sleep(ctx, pageRetryDelay) {
+			if _, isStartupWait := errors.AsType[*health.StartupWaitError](err); isStartupWait {
+				return fmt.Errorf("%w: remove %q: %w", control.ErrUnsafe, name, err)
+			}
 			return fmt.Errorf("%w: remove %q: %w; wait until that has ended, or pass --force to accept the loss", control.ErrUnsafe, name, err)
 		}
 	}

@@ -48,7 +48,7 @@ func (k *keyShard) runQuery(ctx context.Context, query *object.Query) (*object.Q
 	if k.GetLeader() == 0 {
 		return nil, k.newNoLeaderError()
 	}
-	result, err := k.server.config.Shards.Query(ctx, shardclient.SelectShard(k.ID), query)
+	result, err := k.server.config.Shards.Query(ctx, shardclient.SelectRange(k.clusterMap, k.ID), query)
 	if err != nil {
 		return nil, fmt.Errorf("query shard %s: %w", k.ID, err)
 	}
@@ -100,20 +100,31 @@ func (s *Server) LocateObject(ctx context.Context, request *adminapi.LocateReque
 		return location, nil
 	}
 	location.VersionID, location.Size = result.Version.GetVersionID().String(), result.Version.Size
+	stripes, err := shard.locateStripes(ctx, result.Extents)
+	if err != nil {
+		return nil, err
+	}
 	var ids []chunk.ID
 	for _, extent := range result.Extents {
-		ids = append(ids, extent.Reference.ID)
+		if stripes[extent.Reference.ID] == nil {
+			ids = append(ids, extent.Reference.ID)
+		}
 	}
 	statesByChunk := shard.checkCopies(ctx, shard.ListNodes(), ids)
 	formerReplicas := shard.addFormerCopies(ctx, ids, statesByChunk)
 	location.Shard = shard.BuildCheckedStatus(statesByChunk)
 	location.Shard.Replicas = append(location.Shard.Replicas, formerReplicas...)
-	for index, states := range statesByChunk {
-		extent := result.Extents[index]
-		location.Chunks = append(location.Chunks, adminapi.ChunkLocation{
-			ChunkID: ids[index].String(), Offset: extent.Offset, Size: int64(extent.Reference.GetContentSize()), Copies: states,
-		})
-		if index == len(ids)-1 && extent.GetEnd() < location.Size {
+	for index, extent := range result.Extents {
+		row := adminapi.ChunkLocation{
+			ChunkID: extent.Reference.ID.String(), Offset: extent.Offset, Size: int64(extent.Reference.GetContentSize()),
+			Copies: []adminapi.CopyState{}, Stripe: stripes[extent.Reference.ID],
+		}
+		if row.Stripe == nil {
+			row.Copies, statesByChunk = statesByChunk[0], statesByChunk[1:]
+		} else if !row.Stripe.IsReadable && location.Shard.Health.Compare(adminapi.HealthUnavailable) < 0 {
+			location.Shard.Health, location.Shard.Reason = adminapi.HealthUnavailable, "too few fragments of a chunk can be read"
+		}
+		if location.Chunks = append(location.Chunks, row); index == len(result.Extents)-1 && extent.GetEnd() < location.Size {
 			location.NextOffset = extent.GetEnd()
 		}
 	}
@@ -230,6 +241,13 @@ func (k *keyShard) findLostOwners(ctx context.Context, request *adminapi.WriteOf
 			return nil, err
 		}
 	}
+	if err := k.rescueCopies(ctx); err != nil {
+		return nil, err
+	}
+	lostIDs, err := k.listLostMembers(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	members := k.ListNodes()
 	otherNodes := holders.ListCandidates(k.clusterMap, members)
 	nodes := slices.Concat(otherNodes, members)
@@ -257,7 +275,19 @@ func (k *keyShard) findLostOwners(ctx context.Context, request *adminapi.WriteOf
 			return nil, newError(http.StatusConflict, "%[1]s may have a copy that it cannot read; make its disk readable (see `kavrel status`), "+
 				"or give that disk up by mounting an empty one or dropping its --body-dir", health.GetNodeName(k.clusterMap, nodes[index]))
 		}
-		result, err := k.runQuery(ctx, &object.Query{ChunkOwner: &missing.ID})
+		if k.clusterMap.ClusterVersion >= cluster.Version4 {
+			// Its copies may have been released since the missing set was read.
+			result, err := k.runQuery(ctx, &object.Query{ChunkStripe: &missing.ID})
+			if err != nil {
+				return nil, err
+			} else if result.Stripe != nil {
+				continue
+			}
+		}
+		lostIDs = append(lostIDs, missing.ID)
+	}
+	for _, id := range lostIDs {
+		result, err := k.runQuery(ctx, &object.Query{ChunkOwner: &id})
 		if err != nil {
 			return nil, err
 		}
@@ -269,7 +299,7 @@ func (k *keyShard) findLostOwners(ctx context.Context, request *adminapi.WriteOf
 }
 
 func (k *keyShard) proposeWriteOff(ctx context.Context, owner object.ChunkOwner) error {
-	result, err := k.server.config.Shards.ProposeCommand(ctx, k.ID, &object.Command{WriteOff: &owner})
+	result, err := k.server.config.Shards.ProposeCommand(ctx, shardclient.SelectRange(k.clusterMap, k.ID), &object.Command{WriteOff: &owner})
 	if err != nil {
 		return fmt.Errorf("write off %q in shard %s: %w", owner.Key, k.ID, err)
 	}

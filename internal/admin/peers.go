@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/admin/health"
@@ -47,6 +48,7 @@ func (s *Server) registerPeerMethods() {
 	trafficMethod.Handle(endpoint, s.handleTraffic)
 	historyMethod.Handle(endpoint, s.handleHistory)
 	usageMethod.Handle(endpoint, s.handleUsage)
+	importMethod.Handle(endpoint, s.handleImport)
 	skipMethod.Handle(endpoint, s.handleSkip)
 	drainDiskMethod.Handle(endpoint, s.handleDrainDisk)
 	checkCopiesMethod.Handle(endpoint, s.handleCheckCopies)
@@ -64,9 +66,13 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 	defer func() { report.ClockUnixMilli = s.config.Clock.Now().UnixMilli() }()
 	if m := s.config.Control.GetMap(); m != nil {
 		report.MapVersion, report.ForeignNodes = m.Version, s.config.Endpoint.ListForeignNodes()
+		report.FailedLinks = s.config.Control.GetLinks().ListFailed()
 		report.IsExcluded = s.config.Control.GetExclusion() != nil
 	}
 	report.MetadataEncryption = s.config.MetadataEncryption
+	if s.config.AuditLog != nil {
+		report.RecentAuditDropCount = s.config.AuditLog.CountRecentDrops()
+	}
 	space := s.config.Space.GetStatus()
 	report.MetadataVolume = &adminapi.MetadataVolume{
 		Level: space.Level.String(), CapacityBytes: space.CapacityBytes, FreeBytes: space.FreeBytes, BallastBytes: space.BallastBytes,
@@ -77,7 +83,17 @@ func (s *Server) handleReport(ctx context.Context, _ cluster.NodeID, request *ob
 	report.Usage, report.IsMetadataDiskHung = s.config.Control.GetUsage(), s.config.Host.IsDiskHung()
 	// A failed read starts a salvage, after which the value differs in any case.
 	report.LatestSalvage, _ = scrub.GetLatestSalvage(s.config.Metadata)
-	report.Replicas, report.Repair = s.config.Replicas.GetReplicaReports(ctx, request.RequiredIndexes), s.config.Repair.GetStatus()
+	var slots sync.WaitGroup
+	slots.Go(func() { report.Slots = s.config.Holder.BuildReports(ctx) })
+	var err error
+	report.Replicas, err = s.config.Replicas.GetReplicaReports(ctx, request.RequiredIndexes)
+	report.Repair = s.config.Repair.GetStatus()
+	if slots.Wait(); err != nil {
+		return nil, err
+	}
+	if report.CodedShards, err = s.config.Encoder.BuildReports(); err != nil {
+		return nil, err
+	}
 	if spaces, err := s.config.Bodies.ListSpaces(); err == nil {
 		for _, space := range spaces {
 			report.BodyShards = append(report.BodyShards, space.GetShard())
@@ -132,7 +148,7 @@ func (s *Server) handleCheckCopies(ctx context.Context, _ cluster.NodeID, reques
 	}
 	states := make([]adminapi.CopyState, len(request.Chunks))
 	for index, id := range request.Chunks {
-		switch err := s.config.Bodies.Verify(ctx, chunkstore.GetShardSpace(request.Shard), id); {
+		switch err := s.config.Repair.GetStore().GetShard(request.Shard).VerifyBody(ctx, id); {
 		case err == nil:
 			states[index] = adminapi.CopyGood
 		case errors.Is(err, chunk.ErrUnreadable):

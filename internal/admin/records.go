@@ -14,8 +14,11 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/control/splitplan"
+	"github.com/kavrel/kavrel/internal/erasure"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 // CreateBucket creates a bucket with the request's Name and PrefixDepth.
@@ -28,6 +31,14 @@ func (s *Server) CreateBucket(ctx context.Context, request *adminapi.Bucket) (*a
 		return nil, err
 	}
 	return new(describeBucket(bucket)), nil
+}
+
+// DeleteBucket deletes an empty bucket, as the S3 operation does.
+func (s *Server) DeleteBucket(ctx context.Context, request *adminapi.DeleteBucketRequest) (*adminapi.Empty, error) {
+	if err := s.config.Control.CheckMap(); err != nil {
+		return nil, err
+	}
+	return &adminapi.Empty{}, s.config.Gateway.DeleteBucket(ctx, nil, request.Name)
 }
 
 // ListBuckets returns the buckets in name order, with their usage.
@@ -52,7 +63,10 @@ func describeRecords[Record, Description any](records map[string]*Record, descri
 }
 
 func describeBucket(bucket *cluster.Bucket) adminapi.Bucket {
-	return adminapi.Bucket{Name: bucket.Name, PrefixDepth: bucket.PrefixDepth, CreatedUnixMilli: bucket.CreatedUnixMilli, PublicAccess: bucket.ListPublicAccess()}
+	return adminapi.Bucket{
+		Name: bucket.Name, PrefixDepth: bucket.PrefixDepth, CreatedUnixMilli: bucket.CreatedUnixMilli, PublicAccess: bucket.ListPublicAccess(),
+		QuotaBytes: bucket.Quota.BucketBytes, PrefixQuotaBytes: bucket.Quota.PrefixBytes,
+	}
 }
 
 // GetSettings returns the cluster-wide settings.
@@ -71,8 +85,17 @@ func (s *Server) UpdateSettings(ctx context.Context, request *adminapi.Settings)
 		assignIfSet(&settings.ScrubBytesPerSecond, request.ScrubBytesPerSecond)
 		assignIfSet(&settings.IsRebalancePaused, request.IsRebalancePaused)
 		assignIfSet(&settings.IsUpgradeHeld, request.IsUpgradeHeld)
+		if err := s.setFeedLimit(settings, request.MaxFeedBytes); err != nil {
+			return err
+		}
+		if err := s.setSkipAbsentAfter(settings, request.SkipAbsentAfterMillis); err != nil {
+			return err
+		}
 		if millis := request.ReplaceAfterMillis; millis != nil {
 			settings.ReplaceAfter = time.Duration(*millis) * time.Millisecond
+		}
+		if err := cmp.Or(s.setErasureCode(settings, request.ErasureCode), s.setAutoSplit(settings, request.AutoSplit)); err != nil {
+			return err
 		}
 		if millis := request.ScrubPeriodMillis; millis != nil {
 			return s.setScrubPeriod(settings, *millis)
@@ -80,6 +103,49 @@ func (s *Server) UpdateSettings(ctx context.Context, request *adminapi.Settings)
 		return nil
 	})
 	return describeSettings(settings), err
+}
+
+// setErasureCode accepts a code for which the cluster is too small, because it may grow. A nil text changes nothing.
+func (s *Server) setErasureCode(settings *cluster.Settings, text *string) (err error) {
+	if text == nil {
+		return nil
+	}
+	if settings.ErasureCode, err = erasure.ParseSetting(*text); err != nil {
+		return newBadRequest("%v", err)
+	}
+	if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version4 && settings.ErasureCode != 0 {
+		return newError(http.StatusConflict, "erasure-code requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	}
+	return nil
+}
+
+// setAutoSplit changes nothing if text is nil.
+func (s *Server) setAutoSplit(settings *cluster.Settings, text *string) (err error) {
+	if text == nil {
+		return nil
+	}
+	if settings.AutoSplitNodeCount, err = splitplan.ParseSetting(*text); err != nil {
+		return newBadRequest("%v", err)
+	}
+	if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version4 && settings.AutoSplitNodeCount != 0 {
+		return newError(http.StatusConflict, "auto-split requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	}
+	return nil
+}
+
+// setSkipAbsentAfter changes nothing if millis is nil.
+func (s *Server) setSkipAbsentAfter(settings *cluster.Settings, millis *int64) error {
+	const minTimeout, maxTimeout = cluster.MinSkipAbsentAfter, 30 * 24 * time.Hour
+	switch version := s.config.Control.GetMap().ClusterVersion; {
+	case millis == nil:
+	case *millis != 0 && (*millis < minTimeout.Milliseconds() || *millis > maxTimeout.Milliseconds()):
+		return newBadRequest("skip-absent-after is %d ms, expected 0, or from 30 seconds to 30 days", *millis)
+	case *millis != 0 && version < cluster.Version4:
+		return newError(http.StatusConflict, "skip-absent-after requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	default:
+		settings.SkipAbsentAfter = time.Duration(*millis) * time.Millisecond
+	}
+	return nil
 }
 
 func (s *Server) setScrubPeriod(settings *cluster.Settings, millis int64) error {
@@ -105,8 +171,12 @@ func assignIfSet[Value any](target, value *Value) {
 func describeSettings(settings cluster.Settings) *adminapi.Settings {
 	return &adminapi.Settings{
 		RepairBytesPerSecond: &settings.RepairBytesPerSecond, ScrubBytesPerSecond: &settings.ScrubBytesPerSecond,
+		ErasureCode:       new(erasure.FormatSetting(settings.ErasureCode)),
 		ScrubPeriodMillis: new(settings.GetScrubPeriod().Milliseconds()), ReplaceAfterMillis: new(settings.ReplaceAfter.Milliseconds()),
 		IsRebalancePaused: &settings.IsRebalancePaused, IsUpgradeHeld: &settings.IsUpgradeHeld,
+		SkipAbsentAfterMillis: new(settings.SkipAbsentAfter.Milliseconds()),
+		MaxFeedBytes:          new(cmp.Or(settings.MaxFeedBytes, cluster.DefaultMaxFeedBytes)),
+		AutoSplit:             new(splitplan.FormatSetting(settings.AutoSplitNodeCount)),
 	}
 }
 
@@ -163,6 +233,9 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if exported.ClusterVersion >= cluster.Version4 && current.ClusterVersion < cluster.Version4 {
+		return nil, newError(http.StatusConflict, "the export has cluster version %d, and version %d would drop its restrictions; finish the upgrade", exported.ClusterVersion, current.ClusterVersion)
+	}
 	result := &adminapi.ImportResult{
 		RestoredKeys: []adminapi.Key{}, SkippedKeys: []adminapi.Key{},
 		DifferentBuckets: listDifferentBuckets(exported.Buckets, current.Buckets, exported.ClusterID == current.ClusterID),
@@ -179,7 +252,7 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	// A bucket may have become private since the export, and objects that are copied back lack the ACL private.
 	for _, bucket := range exported.Buckets {
 		if bucket != nil {
-			bucket.RevokePublicAccess()
+			policy.RevokeGrants(bucket)
 			bucket.Predecessors = nil
 		}
 	}

@@ -8,11 +8,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/admin/console"
+	"github.com/kavrel/kavrel/internal/base/audit"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
@@ -45,14 +49,16 @@ func (s *Server) buildRoutes() http.Handler {
 	r := router{s, mux}
 	addRoute(r, adminapi.GetStatus, s.GetStatus, kindRead)
 	addRoute(r, adminapi.WaitHealed, s.WaitHealed, kindRead)
-	addRoute(r, adminapi.CreateConsoleLink, s.CreateConsoleLink, kindRead)
+	addRoute(r, adminapi.CreateConsoleLink, s.CreateConsoleLink, kindSecretRead)
 	addRoute(r, adminapi.ListWaitingNodes, s.ListWaitingNodes, kindRead)
 	addRoute(r, adminapi.InitCluster, s.InitCluster, kindLongChange)
-	addRoute(r, adminapi.Export, s.Export, kindRead)
-	addRoute(r, adminapi.ExportDiscarded, s.ExportDiscarded, kindRead)
+	addRoute(r, adminapi.Export, s.Export, kindSecretRead)
+	addRoute(r, adminapi.ExportDiscarded, s.ExportDiscarded, kindSecretRead)
 	addRoute(r, adminapi.Import, s.Import, kindChange)
 	addRoute(r, adminapi.ResumeOrphanDeletion, s.recovery.ResumeOrphanDeletion, kindChange)
 	addRoute(r, adminapi.Recover, s.recovery.Recover, kindLongChange)
+	addRoute(r, adminapi.StartErasure, s.StartErasure, kindChange)
+	addRoute(r, adminapi.PollErasure, s.PollErasure, kindRead)
 	addRoute(r, adminapi.StartVerify, s.StartVerify, kindRead)
 	addRoute(r, adminapi.ContinueVerify, s.ContinueVerify, kindLongRead)
 	addRoute(r, adminapi.PreviewDrain, s.PreviewDrain, kindRead)
@@ -63,6 +69,9 @@ func (s *Server) buildRoutes() http.Handler {
 	addRoute(r, adminapi.CheckStop, s.CheckStop, kindRead)
 	addRoute(r, adminapi.SkipNode, s.SkipNode, kindChange)
 	addRoute(r, adminapi.DrainDisk, s.DrainDisk, kindLongChange)
+	addRoute(r, adminapi.ListShards, s.ListShards, kindRead)
+	addRoute(r, adminapi.SplitShard, s.SplitShard, kindChange)
+	addRoute(r, adminapi.GetSplit, s.GetSplit, kindRead)
 	addRoute(r, adminapi.LocateObject, s.LocateObject, kindLongRead)
 	addRoute(r, adminapi.ListDamage, s.ListDamage, kindLongRead)
 	addRoute(r, adminapi.WriteOff, s.WriteOff, kindLongChange)
@@ -70,12 +79,34 @@ func (s *Server) buildRoutes() http.Handler {
 	addRoute(r, adminapi.ListUnprovenWrites, s.ListUnprovenWrites, kindRead)
 	addRoute(r, adminapi.DiscardUnprovenLog, s.DiscardUnprovenLog, kindChange)
 	addRoute(r, adminapi.CreateBucket, s.CreateBucket, kindChange)
+	addRoute(r, adminapi.DeleteBucket, s.DeleteBucket, kindChange)
 	addRoute(r, adminapi.ListBuckets, s.ListBuckets, kindRead)
+	addRoute(r, adminapi.SetQuota, s.SetQuota, kindLongChange)
+	addRoute(r, adminapi.GetUsage, s.GetUsage, kindLongRead)
 	addRoute(r, adminapi.ListOrphanedBuckets, s.ListOrphanedBuckets, kindRead)
 	addRoute(r, adminapi.PurgeBucket, s.PurgeBucket, kindLongChange)
 	addRoute(r, adminapi.CreateKey, s.CreateKey, kindChange)
 	addRoute(r, adminapi.ListKeys, s.ListKeys, kindRead)
 	addRoute(r, adminapi.RevokeKey, s.RevokeKey, kindChange)
+	addRoute(r, adminapi.AddWebhook, s.AddWebhook, kindChange)
+	addRoute(r, adminapi.ListWebhooks, s.ListWebhooks, kindRead)
+	addRoute(r, adminapi.RemoveWebhook, s.RemoveWebhook, kindChange)
+	addRoute(r, adminapi.AddReplication, s.AddReplication, kindChange)
+	addRoute(r, adminapi.GetReplication, s.GetReplication, kindRead)
+	addRoute(r, adminapi.WaitReplication, s.WaitReplication, kindRead)
+	addRoute(r, adminapi.ResyncReplication, s.ResyncReplication, kindChange)
+	addRoute(r, adminapi.ListExtraVersions, s.ListExtraVersions, kindRead)
+	addRoute(r, adminapi.RemoveReplication, s.RemoveReplication, kindChange)
+	addRoute(r, adminapi.AddRemote, s.AddRemote, kindChange)
+	addRoute(r, adminapi.ListRemotes, s.ListRemotes, kindRead)
+	addRoute(r, adminapi.RemoveRemote, s.RemoveRemote, kindChange)
+	addRoute(r, adminapi.ApproveSource, s.ApproveSource, kindChange)
+	addRoute(r, adminapi.PromoteBucket, s.PromoteBucket, kindChange)
+	addRoute(r, adminapi.DemoteBucket, s.DemoteBucket, kindChange)
+	addRoute(r, adminapi.SetUndeletePeriod, s.SetUndeletePeriod, kindChange)
+	addRoute(r, adminapi.UndeleteVersions, s.UndeleteVersions, kindLongChange)
+	addRoute(r, adminapi.PrepareImport, s.PrepareImport, kindChange)
+	addRoute(r, adminapi.ImportPage, s.ImportPage, kindLongChange)
 	addRoute(r, adminapi.GetSettings, s.GetSettings, kindRead)
 	addRoute(r, adminapi.UpdateSettings, s.UpdateSettings, kindChange)
 	return mux
@@ -107,16 +138,44 @@ const (
 	kindChange
 	kindLongRead
 	kindLongChange
+	// kindSecretRead is a kindRead that is logged, because its response has credentials.
+	kindSecretRead
 )
 
 func (k routeKind) isChange() bool { return k == kindChange || k == kindLongChange }
 
 func addRoute[Request, Response any](r router, operation adminapi.Operation[Request, Response],
 	method func(context.Context, *Request) (*Response, error), kind routeKind) {
+	execute := func(httpRequest *http.Request, accessKey string, request *Request) (*Response, error) {
+		ctx := context.WithValue(httpRequest.Context(), signerKey{}, accessKey)
+		if kind != kindLongRead && kind != kindLongChange {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, operationTimeout)
+			defer cancel()
+		}
+		response, err := method(ctx, request)
+		if kind.isChange() || kind == kindSecretRead {
+			r.server.logChange(httpRequest, accessKey, request, response, err)
+		}
+		return response, err
+	}
+	if slices.Contains(consoleOperationPaths, operation.Path) {
+		r.server.console.HandlePrivileged("POST /console/"+strings.TrimPrefix(operation.Path, adminapi.PathPrefix),
+			newJSONHandler(func(httpRequest *http.Request, request *Request, session console.Session) (any, error) {
+				if err := checkConsoleRequest(request); err != nil {
+					r.server.auditAuthentication(httpRequest, false)
+					return nil, err
+				}
+				return execute(httpRequest, session.AccessKey, request)
+			}))
+	}
 	run := func(w http.ResponseWriter, httpRequest *http.Request) ([]byte, error) {
 		body, rootKey, err := r.server.readSignedBody(w, httpRequest)
 		if err == nil && kind.isChange() {
-			err = r.server.nonces.consumeNonce(httpRequest)
+			// A client's first attempt has no nonce. Any other that is refused may be a replay.
+			if err = r.server.nonces.consumeNonce(httpRequest); err != nil && httpRequest.URL.Query().Has(adminapi.NonceParameter) {
+				r.server.auditRequest(httpRequest, audit.Record{AccessKeyID: rootKey.ID, Status: http.StatusPreconditionRequired, ErrorCode: "InvalidNonce"})
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -128,16 +187,7 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 		if err != nil {
 			return nil, newError(http.StatusBadRequest, "decode request: %v", err)
 		}
-		ctx := httpRequest.Context()
-		if kind == kindRead || kind == kindChange {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, operationTimeout)
-			defer cancel()
-		}
-		response, err := method(ctx, request)
-		if kind.isChange() {
-			r.server.logChange(httpRequest, rootKey.ID, request, response, err)
-		}
+		response, err := execute(httpRequest, rootKey.ID, request)
 		if err == nil {
 			body, err = json.Marshal(response)
 		}
@@ -165,12 +215,14 @@ func addRoute[Request, Response any](r router, operation adminapi.Operation[Requ
 func (s *Server) readSignedBody(w http.ResponseWriter, r *http.Request) (body []byte, rootKey *cluster.AccessKey, err error) {
 	payloadHash, rootKey, err := s.verifySignature(r)
 	if err != nil {
+		s.auditAuthentication(r, false)
 		return nil, nil, newError(http.StatusForbidden, "access denied: %v", err)
 	}
 	if body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes)); err != nil {
 		return nil, nil, newError(http.StatusBadRequest, "read request body: %v", err)
 	}
 	if sigv4.HashPayload(body) != payloadHash {
+		s.auditAuthentication(r, false)
 		return nil, nil, newError(http.StatusForbidden, "access denied: the signature does not cover the request body")
 	}
 	return body, rootKey, nil

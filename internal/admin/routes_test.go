@@ -132,6 +132,7 @@ func TestOnePortServesPlainAndTLS(t *testing.T) {
 
 func TestConfidentialDocumentsAreEncryptedWithoutTLS(t *testing.T) {
 	s, mux := newBareServer(), http.NewServeMux()
+	s.console = s.newConsole()
 	addRoute(router{s, mux}, adminapi.CreateKey, func(_ context.Context, request *adminapi.Key) (*adminapi.Key, error) {
 		return &adminapi.Key{SecretKey: "secret of " + request.Name}, nil
 	}, kindChange)

@@ -17,12 +17,20 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/admin/recovery"
 	"github.com/kavrel/kavrel/internal/admin/unproven"
+	"github.com/kavrel/kavrel/internal/base/audit"
+	"github.com/kavrel/kavrel/internal/coding/encoder"
+	"github.com/kavrel/kavrel/internal/coding/fragments"
+	"github.com/kavrel/kavrel/internal/coding/holder"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/feed"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/repair"
 	"github.com/kavrel/kavrel/internal/replica"
+	"github.com/kavrel/kavrel/internal/replication/remote"
+	"github.com/kavrel/kavrel/internal/s3/s3api"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
 	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
@@ -35,13 +43,18 @@ type Config struct {
 	// Name is the node's name.
 	Name string
 	// BootID is equal for the nodes of one machine.
-	BootID   string
-	Endpoint *peer.Endpoint
-	Metadata *metastore.Store
-	Control  *control.Agent
-	Shards   *shardclient.Client
-	Clock    cluster.Clock
-	Space    *freespace.Guard
+	BootID    string
+	Endpoint  *peer.Endpoint
+	Metadata  *metastore.Store
+	Control   *control.Agent
+	Shards    *shardclient.Client
+	Feed      *feed.Service
+	Clock     cluster.Clock
+	Space     *freespace.Guard
+	Fragments *fragments.Client
+	// Holder and Encoder are nil on a gateway-only node.
+	Holder  *holder.Service
+	Encoder *encoder.Service
 	// MetadataEncryption is nil on a node without a metadata key.
 	MetadataEncryption *adminapi.MetadataEncryption
 	// Host, Replicas, Repair and Bodies may be nil on a gateway-only node.
@@ -51,8 +64,15 @@ type Config struct {
 	Bodies   *chunkstore.Store
 	// WaitForFormerReplicas returns nil once Host lists the replicas in every quarantined metadata directory.
 	WaitForFormerReplicas func(context.Context) error
+	// AuditLog, unless nil, gets a record of each change.
+	AuditLog *audit.Log
 	// ResumeBucketOperation finishes the operation that a bucket's record has in progress.
 	ResumeBucketOperation func(context.Context, *cluster.Bucket) error
+	// UpdateBucket changes a bucket's record and delivers it to every shard.
+	UpdateBucket func(ctx context.Context, call *object.Call, name string, update func(*cluster.Bucket) error) error
+	// Gateway serves the console's objects, and stores what an import reads over the connections of Dial.
+	Gateway s3api.Backend
+	Dial    remote.Dialer
 	// RootKeys may sign requests and log in to the console.
 	RootKeys []cluster.AccessKey
 	// Registry is served at /metrics.

@@ -11,6 +11,7 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/health"
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -28,12 +29,14 @@ func (s *Server) GetStatus(ctx context.Context, _ *adminapi.Empty) (*adminapi.St
 }
 
 func (s *Server) buildStatusWithUsage(ctx context.Context) (status *adminapi.Status, buckets []adminapi.Bucket) {
+	addFeed := s.startFeedSurvey(ctx)
 	status, o := s.buildStatus(ctx, nil)
-	if o == nil {
+	if addFeed(status); o == nil {
 		return status, []adminapi.Bucket{}
 	}
 	markDrainedNodes(status, o)
 	buckets, status.Usage = s.describeUsage(ctx, o)
+	health.AddQuotaProblems(status, buckets)
 	status.ObjectCount = max(status.ObjectCount-status.Usage.OrphanedObjectCount, 0)
 	return status, buckets
 }
@@ -57,7 +60,9 @@ func (s *Server) buildStatus(ctx context.Context, requests observer.ReportReques
 	if err != nil {
 		return health.BuildUninitializedStatus(s.config.Name), nil
 	}
-	return o.BuildStatus(s.config.Name), o
+	status := o.BuildStatus(s.config.Name)
+	o.AddSplits(status)
+	return status, o
 }
 
 // ListWaitingNodes names the nodes from which InitCluster would create a cluster now.
@@ -75,7 +80,8 @@ func (s *Server) ListWaitingNodes(ctx context.Context, _ *adminapi.Empty) (*admi
 func (s *Server) InitCluster(ctx context.Context, request *adminapi.InitRequest) (*adminapi.Summary, error) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(request.TimeoutMillis)*time.Millisecond, defaultInitTimeout))
 	defer cancel()
-	if _, err := s.config.Control.InitCluster(ctx, request.NodeCount, request.ShardCount, request.ChunkSize); err != nil {
+	options := control.InitOptions{NodeCount: request.NodeCount, ShardCount: request.ShardCount, ChunkSize: request.ChunkSize, AutoSplit: request.AutoSplit}
+	if _, err := s.config.Control.InitCluster(ctx, options); err != nil {
 		return nil, err
 	}
 	for {

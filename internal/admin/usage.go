@@ -45,13 +45,13 @@ func (s *Server) readUsage(shards []cluster.GroupID) (*usageTotals, error) {
 			continue
 		}
 		hasOpenIntents := intents.GetTable(group).HasOpenIntents()
-		state, err := shard.AddUsage(s.config.Metadata, group.ID(), totals.Buckets)
+		state, codedBytes, err := shard.AddUsage(s.config.Metadata, group.ID(), totals.Buckets)
 		if err != nil {
 			return nil, err
 		}
-		totals.UnreleasedBytes += state.ChunkBytes - state.ObjectBytes
+		totals.UnreleasedBytes += state.ChunkBytes + codedBytes - state.ObjectBytes
 		// The rows of a replica that has stopped meanwhile may have been deleted.
-		if state.IsUsageExact() && !hasOpenIntents && group.Context().Err() == nil {
+		if state.IsUsageExact() && !state.Split.HasForeignRows() && !hasOpenIntents && group.Context().Err() == nil {
 			totals.ExactShardCount++
 		}
 	}
@@ -79,7 +79,7 @@ func (s *Server) collectUsage(ctx context.Context, o *health.Observation) (total
 			totals.Buckets[id] = totals.Buckets[id].Add(usage)
 		}
 	}
-	return totals, isPartial || totals.ExactShardCount < len(o.Map.Shards)
+	return totals, isPartial || totals.ExactShardCount < o.Map.CountShards()
 }
 
 // describeUsage returns the buckets in name order, each with its usage, and their summary.
@@ -91,15 +91,26 @@ func (s *Server) describeUsage(ctx context.Context, o *health.Observation) ([]ad
 		return described
 	})
 	bySize := slices.SortedStableFunc(slices.Values(buckets), func(a, b adminapi.Bucket) int { return cmp.Compare(b.Usage.Bytes, a.Usage.Bytes) })
+	byQuotaUse := slices.DeleteFunc(slices.Clone(bySize), func(b adminapi.Bucket) bool { return b.QuotaBytes == 0 && b.PrefixQuotaBytes == 0 })
+	slices.SortStableFunc(byQuotaUse, func(a, b adminapi.Bucket) int { return cmp.Compare(computeQuotaUse(b), computeQuotaUse(a)) })
 	var orphaned shard.Usage
 	for _, usage := range s.selectOrphanedUsage(o, totals) {
 		orphaned = orphaned.Add(usage)
 	}
 	return buckets, &adminapi.UsageSummary{
 		BucketCount: len(buckets), LargestBuckets: append([]adminapi.Bucket{}, bySize[:min(len(bySize), largestBucketCount)]...),
+		QuotaBucketCount: len(byQuotaUse), QuotaBuckets: byQuotaUse[:min(len(byQuotaUse), largestBucketCount)],
 		UnreleasedBytes: totals.UnreleasedBytes, IsPartial: isPartial,
 		OrphanedObjectCount: orphaned.ObjectCount, OrphanedBytes: orphaned.ObjectBytes,
 	}
+}
+
+// computeQuotaUse returns the fraction of bucket.QuotaBytes that its versions use, or zero without that quota.
+func computeQuotaUse(bucket adminapi.Bucket) float64 {
+	if bucket.QuotaBytes == 0 {
+		return 0
+	}
+	return float64(bucket.Usage.Bytes) / float64(bucket.QuotaBytes)
 }
 
 // selectOrphanedUsage returns the buckets of totals that the map had neither before nor after their collection.

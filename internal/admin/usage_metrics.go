@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -22,6 +23,7 @@ const (
 type usageCollector struct {
 	server                                               *Server
 	objects, bytes, unreleasedBytes, exactShards, shards *prometheus.Desc
+	quotaRatio                                           *prometheus.Desc
 }
 
 func newUsageCollector(server *Server) *usageCollector {
@@ -34,12 +36,13 @@ func newUsageCollector(server *Server) *usageCollector {
 		bytes:           describeGauge("bytes", "Size of the current and noncurrent versions", "bucket"),
 		unreleasedBytes: describeGauge("unreleased_bytes", "Size of the deleted versions that are not yet freed and of unfinished uploads"),
 		exactShards:     describeGauge("exact_shards", "Those that have counted all their versions"),
+		quotaRatio:      describeGauge("quota_ratio", "Part of a bucket's quota that its versions use", "bucket"),
 		shards:          prometheus.NewDesc("kavrel_cluster_shards", "Shards in this node's map.", nil, nil),
 	}
 }
 
 func (c *usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{c.objects, c.bytes, c.unreleasedBytes, c.exactShards, c.shards} {
+	for _, description := range []*prometheus.Desc{c.objects, c.bytes, c.unreleasedBytes, c.exactShards, c.quotaRatio, c.shards} {
 		descriptions <- description
 	}
 }
@@ -63,7 +66,7 @@ func (c *usageCollector) Collect(samples chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value int64, labels ...string) {
 		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
 	}
-	usageByLabel := map[string]shard.Usage{}
+	usageByLabel, quotaCount := map[string]shard.Usage{}, 0
 	for index, bucket := range slices.SortedFunc(maps.Values(m.Buckets), func(a, b *cluster.Bucket) int {
 		return cmp.Or(cmp.Compare(a.CreatedUnixMilli, b.CreatedUnixMilli), cmp.Compare(a.Name, b.Name))
 	}) {
@@ -72,6 +75,14 @@ func (c *usageCollector) Collect(samples chan<- prometheus.Metric) {
 			label = bucket.Name
 		}
 		usageByLabel[label] = usageByLabel[label].Add(totals.Buckets[bucket.ID])
+		if bucket.Quota.BucketBytes > 0 && quotaCount < maxLabeledBucketCount {
+			quotaCount++
+			if label = bucket.Name; !c.server.config.LabelsBuckets {
+				label = fmt.Sprintf("%016x", uint64(bucket.ID))
+			}
+			ratio := float64(totals.Buckets[bucket.ID].ObjectBytes) / float64(bucket.Quota.BucketBytes)
+			samples <- prometheus.MustNewConstMetric(c.quotaRatio, prometheus.GaugeValue, ratio, label)
+		}
 	}
 	for label, usage := range usageByLabel {
 		sendGauge(c.objects, usage.ObjectCount, label)
@@ -79,5 +90,5 @@ func (c *usageCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	sendGauge(c.unreleasedBytes, totals.UnreleasedBytes)
 	sendGauge(c.exactShards, int64(totals.ExactShardCount))
-	sendGauge(c.shards, int64(len(m.Shards)))
+	sendGauge(c.shards, int64(m.CountShards()))
 }

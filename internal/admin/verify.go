@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,14 +68,49 @@ func (s *Server) StartVerify(ctx context.Context, request *adminapi.VerifyReques
 		v.Pending = append(v.Pending, listMetadataCursors(o, request.Node)...)
 	}
 	for _, shard := range o.ListGroups()[1:] {
-		for _, cursor := range listCursors(o.Map, shard) {
-			if request.Node == "" || request.Node == cursor.Node {
-				v.Pending = append(v.Pending, cursor)
-				v.ExpectedCopyCount += shard.GetNewestReport().ChunkCount
-			}
-		}
+		addShardCursors(v, o.Map, shard)
 	}
 	return v, nil
+}
+
+// addShardCursors adds the bodies and the fragments of shard to v.
+func addShardCursors(v *adminapi.Verification, m *cluster.Map, shard *health.Group) {
+	if shard.Placement.Split != nil {
+		v.ChildShards = append(v.ChildShards, uint32(shard.ID))
+	}
+	addFragmentCursors(v, m, shard)
+	for _, cursor := range listCursors(m, shard) {
+		if v.Node == "" || v.Node == cursor.Node {
+			v.Pending = append(v.Pending, cursor)
+			v.ExpectedCopyCount += shard.GetNewestReport().ChunkCount
+		}
+	}
+}
+
+// followSplits follows the last page. It adds the shards that were split off meanwhile, whose chunks their parents may have removed unread.
+func (s *Server) followSplits(ctx context.Context, v *adminapi.Verification) error {
+	m, _, err := s.observer.GetNewestMap(ctx)
+	isNew := func(id cluster.GroupID) bool {
+		return m.GetPlacement(id).GetSplitPhase() != 0 && !slices.Contains(v.ChildShards, uint32(id))
+	}
+	if err != nil || !slices.ContainsFunc(m.ListShards(), isNew) {
+		return err
+	}
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
+	if err != nil {
+		return err
+	}
+	for _, cursor := range listMetadataCursors(o, v.Node) {
+		if v.HasMetadata && cursor.Kind == adminapi.VerifyState && isNew(cluster.GroupID(cursor.Shard)) {
+			v.Pending = append(v.Pending, cursor)
+		}
+	}
+	for _, shard := range o.ListGroups()[1:] {
+		if isNew(shard.ID) {
+			addShardCursors(v, o.Map, shard)
+		}
+	}
+	return nil
 }
 
 // listCursors returns a cursor at the start of each replica of shard that is expected to be complete.
@@ -108,6 +144,9 @@ func (s *Server) followMoves(ctx context.Context, v *adminapi.Verification) {
 		cursorsByShard[uint32(shard.ID)] = listCursors(o.Map, shard)
 	}
 	v.Failed = slices.DeleteFunc(v.Failed, func(failed adminapi.VerifyCursor) (hasMoved bool) {
+		if failed.Kind == adminapi.VerifyFragments && int(failed.Shard) < len(o.Map.Shards) {
+			return followHolderMove(v, failed, listFragmentCursors(o.Map, o.GetGroup(cluster.GroupID(failed.Shard))))
+		}
 		if failed.Kind != adminapi.VerifyBodies {
 			return failed.Kind == adminapi.VerifyFiles && o.Map.IsGone(cluster.NodeID(failed.NodeID))
 		}
@@ -153,7 +192,10 @@ func (s *Server) ContinueVerify(ctx context.Context, v *adminapi.Verification) (
 	if len(v.Failed) > failedCount {
 		s.followMoves(ctx, v)
 	}
-	return v, ctx.Err()
+	if len(v.Pending) == 0 {
+		err = s.followSplits(ctx, v)
+	}
+	return v, cmp.Or(err, ctx.Err())
 }
 
 type verifyStep struct {
@@ -218,6 +260,8 @@ func (step *verifyStep) advanceCursor(ctx context.Context, cursor *adminapi.Veri
 	switch cursor.Kind {
 	case adminapi.VerifyBodies:
 		return step.verifyBodies(ctx, cursor)
+	case adminapi.VerifyFragments:
+		return step.verifyFragments(ctx, cursor)
 	case adminapi.VerifyFiles:
 		return step.verifyFile(ctx, cursor)
 	case adminapi.VerifyState:
@@ -247,19 +291,7 @@ func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.Verif
 	v.CopyCount += page.ChunkCount
 	v.ByteCount += page.ByteCount
 	for _, damage := range page.Damaged {
-		bad := adminapi.BadCopy{ChunkName: step.namer.nameChunk(cluster.GroupID(cursor.Shard), damage), Node: cursor.Node, State: adminapi.CopyMissing}
-		if damage.IsCorrupt {
-			bad.State = adminapi.CopyCorrupt
-			v.CorruptCount++
-		} else if damage.IsUnreadable {
-			bad.State = adminapi.CopyUnreadable
-			v.UnreadableCount++
-		} else {
-			v.MissingCount++
-		}
-		if len(v.BadCopies) < adminapi.MaxListedBadCopies {
-			v.BadCopies = append(v.BadCopies, bad)
-		}
+		step.addDamage(cursor, damage)
 	}
 	if cursor.After = page.Last[:]; page.IsDone && cursor.IsUnconfirmed {
 		// A resumed verification reads the replica again.
@@ -267,6 +299,24 @@ func (step *verifyStep) verifyBodies(ctx context.Context, cursor *adminapi.Verif
 		return false, errUnconfirmedReplica
 	}
 	return page.IsDone, nil
+}
+
+// addDamage records a bad copy or fragment. The caller holds step.mutex.
+func (step *verifyStep) addDamage(cursor *adminapi.VerifyCursor, damage inventory.Damage) {
+	v := step.verification
+	bad := adminapi.BadCopy{ChunkName: step.namer.nameChunk(cluster.GroupID(cursor.Shard), damage), Node: cursor.Node, State: adminapi.CopyMissing}
+	if damage.IsCorrupt {
+		bad.State = adminapi.CopyCorrupt
+		v.CorruptCount++
+	} else if damage.IsUnreadable {
+		bad.State = adminapi.CopyUnreadable
+		v.UnreadableCount++
+	} else {
+		v.MissingCount++
+	}
+	if len(v.BadCopies) < adminapi.MaxListedBadCopies {
+		v.BadCopies = append(v.BadCopies, bad)
+	}
 }
 
 // waitUntilCurrent reports whether the node's replica of shard has applied every entry that was committed before the call.

@@ -58,11 +58,16 @@ func (step *verifyStep) compareState(ctx context.Context, cursor *adminapi.Verif
 	group := cluster.GroupID(cursor.Shard)
 	electionDeadline := time.Now().Add(electionTimeout)
 	page, err := retryPage(ctx, func(ctx context.Context) (scrub.Comparison, error) {
-		page, err := step.server.compareOnLeader(ctx, group, cursor.Start, electionDeadline)
-		if err != nil {
-			return nil, err
+		for {
+			page, err := step.server.compareOnLeader(ctx, group, cursor.Start, electionDeadline)
+			if err != nil {
+				return nil, err
+			}
+			err = step.recordComparison(cursor, page)
+			if err == nil || !page.HasLeaderlessVoter() || !time.Now().Before(electionDeadline) || !async.Sleep(ctx, pageRetryDelay) {
+				return page, err
+			}
 		}
-		return page, step.recordComparison(cursor, page)
 	})
 	if err != nil {
 		return false, err

@@ -13,18 +13,23 @@ import (
 	"github.com/kavrel/kavrel/internal/admin/observer"
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 const (
 	pollInterval = 25 * time.Millisecond
-	// roundIntervalPerNode spaces out the rounds that ask every node, so their cost does not grow with the cluster.
-	roundIntervalPerNode = 2 * time.Millisecond
+	// holderPollInterval replaces it for rounds in which holders check their slots.
+	holderPollInterval = 250 * time.Millisecond
 	// maxWatchedGroupCount bounds the groups that are polled between two rounds.
 	maxWatchedGroupCount = 32
 )
 
 func getRoundInterval(status *adminapi.Status) time.Duration {
-	return max(pollInterval, time.Duration(status.NodeCount)*roundIntervalPerNode)
+	interval := max(pollInterval, status.GetRoundInterval())
+	if status.Coding != nil {
+		return max(interval, holderPollInterval)
+	}
+	return interval
 }
 
 // WaitHealed returns as soon as a round finds the cluster healed, or with the latest summary after MaxWaitMillis.
@@ -55,12 +60,15 @@ func (s *Server) WaitHealed(ctx context.Context, request *adminapi.WaitRequest) 
 
 // waitForGroups returns when ctx ends, or when those of groups with the largest backlogs have no defect.
 // It polls the slowest one, and asks the others again each time that one has healed.
-func (s *Server) waitForGroups(ctx context.Context, groups []*health.Group, requests observer.ReportRequests) {
+func (s *Server) waitForGroups(ctx context.Context, allGroups []*health.Group, requests observer.ReportRequests) {
 	refreshGroup := func(group *health.Group) *health.Group {
 		return s.observer.ObserveGroup(ctx, s.config.Control.GetMap(), group.ID, requests)
 	}
 	isHealed := func(group *health.Group) bool { return group.FindDefect() == "" }
-	for ctx.Err() == nil {
+	for groups := slices.Clone(allGroups); ctx.Err() == nil; {
+		if m := s.waitForLargeRebuild(ctx); m != nil {
+			groups = slices.DeleteFunc(slices.Clone(allGroups), func(group *health.Group) bool { return !isRebuilding(m.GetPlacement(group.ID)) })
+		}
 		if groups = slices.DeleteFunc(groups, isHealed); len(groups) == 0 {
 			return
 		}
@@ -75,5 +83,27 @@ func (s *Server) waitForGroups(ctx context.Context, groups []*health.Group, requ
 			}
 		}
 		groups = async.Map(groups[1:min(len(groups), maxWatchedGroupCount)], refreshGroup)
+	}
+}
+
+func isRebuilding(placement *cluster.Placement) bool {
+	return placement != nil && placement.Reason == cluster.MoveRebuild
+}
+
+// waitForLargeRebuild waits, without a request, while the node's map has over maxWatchedGroupCount groups in a rebuild.
+// It returns the last map if it has waited, and otherwise nil.
+func (s *Server) waitForLargeRebuild(ctx context.Context) *cluster.Map {
+	for hasWaited := false; ; hasWaited = true {
+		m, mapChanged := s.config.Control.WatchMap()
+		if countUnsettledGroups(m)["rebuild"] <= maxWatchedGroupCount || ctx.Err() != nil {
+			if hasWaited {
+				return m
+			}
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-mapChanged:
+		}
 	}
 }

@@ -66,7 +66,8 @@ func NewAgent(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{localNode: node, syncRequests: make(chan chan error)}
+	node.links = liveness.NewLinks(node)
+	client := &Client{localNode: node, syncRequests: make(chan chan error), settlementRequests: make(chan settlementRequest)}
 	return &Agent{
 		localNode:   node,
 		Client:      client,
@@ -82,7 +83,7 @@ func (a *Agent) NewStateMachine() multiraft.StateMachine {
 }
 
 // Start registers the peer methods and begins to join, follow the map, probe and reconcile.
-// Only GetMap, WatchMap, NewStateMachine and Close may be called before it.
+// Only GetMap, WatchMap, GetLinks, NewStateMachine and Close may be called before it.
 func (a *Agent) Start(services Services) {
 	a.services = services
 	a.self.PeerAddress = services.Endpoint.Address()
@@ -91,11 +92,12 @@ func (a *Agent) Start(services Services) {
 		a.self.CapacityBytes = services.GetUsage(false).CapacityBytes
 	}
 	a.leader.detector = liveness.NewDetector(liveness.Config{
-		Endpoint: services.Endpoint, Maps: a, HasUsableDisk: services.HasUsableDisk,
+		Endpoint: services.Endpoint, Maps: a, Links: a.links, HasUsableDisk: services.HasUsableDisk,
 		Report: a.reportLiveness, OnReplaced: a.inviteSuccessor,
 	})
 	a.registerHandlers()
 	a.goroutines.Go(a.runSyncs)
+	a.goroutines.Go(a.runSettlements)
 	a.goroutines.Go(func() {
 		wasMember := a.GetMap() != nil
 		if !wasMember && !a.join() {
@@ -131,3 +133,6 @@ func (a *Agent) Close() {
 	a.goroutines.Wait()
 	a.storeLock <- struct{}{}
 }
+
+// GetLinks returns the state of this node's links to the other nodes.
+func (a *Agent) GetLinks() *liveness.Links { return a.links }

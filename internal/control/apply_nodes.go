@@ -1,7 +1,10 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/erasure/holderplan"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
@@ -33,7 +36,7 @@ func checkAdmission(m *cluster.Map, self *cluster.Node, hasJoined bool) *refusal
 }
 
 func checkDrain(m *cluster.Map, node *cluster.Node) *refusal {
-	if err := placement.CheckDrain(m, node.ID); err != nil {
+	if err := cmp.Or(placement.CheckDrain(m, node.ID), holderplan.CheckDrain(m, listHolderSets(m, nil), node.ID)); err != nil {
 		return newRefusal(ErrUnsafe, "drain %q: %v", node.Name, err)
 	}
 	return nil

@@ -40,7 +40,7 @@ func (u *update) replacePlacement(group cluster.GroupID, next *cluster.Placement
 func (u *update) startMoves(moves []placement.Move) *refusal {
 	for _, move := range moves {
 		current := u.m.GetPlacement(move.Group)
-		if current == nil || current.Version != move.Version {
+		if !current.IsServing() || current.Version != move.Version {
 			continue
 		}
 		isUsable := func(node *cluster.Node) bool {
@@ -83,6 +83,9 @@ func (u *update) supersedeDiscardedUpdates(knownMapVersion uint64) {
 	full := newFullDelta(u.applyTo(u.m))
 	full.Header.Version = max(u.m.Version, knownMapVersion) + recoveryVersionGap
 	for group, current := range full.Placements {
+		if current.GetSplitPhase() == cluster.SplitAbandoned {
+			continue
+		}
 		next := current.Retarget(current.Nodes, max(current.Reason, cluster.MoveRebuild))
 		next.Version = current.Version + recoveryVersionGap
 		full.Placements[group] = next

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/erasure"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
@@ -20,6 +22,9 @@ func (u *update) createBucket(bucket *cluster.Bucket) *refusal {
 func (u *update) updateBucket(bucket *cluster.Bucket) *refusal {
 	if current := u.m.Buckets[bucket.Name]; current == nil || current.ID != bucket.ID || current.Revision+1 != bucket.Revision {
 		return newRefusal(ErrConflict, "bucket %q is no longer at revision %d", bucket.Name, bucket.Revision-1)
+	}
+	if refused := u.checkSubscriptions(bucket); refused != nil {
+		return refused
 	}
 	u.Buckets[bucket.Name] = bucket
 	return nil
@@ -71,7 +76,18 @@ func (u *update) putSettings(settings cluster.Settings) *refusal {
 	}
 	if u.m.ClusterVersion < cluster.Version4 {
 		// An export may have a field that the previous release skips.
-		settings.ScrubPeriod = 0
+		settings.ScrubPeriod, settings.MaxFeedBytes, settings.SkipAbsentAfter, settings.AutoSplitNodeCount = 0, 0, 0, 0
+	}
+	if u.m.ClusterVersion < cluster.Version4 {
+		settings.ErasureCode = 0
+	} else if err := erasure.NewCode(settings.ErasureCode).Validate(); err != nil && settings.ErasureCode != 0 {
+		return newRefusal(ErrInvalidArgument, "%v", err)
+	}
+	if timeout := settings.SkipAbsentAfter; timeout != 0 && timeout < cluster.MinSkipAbsentAfter {
+		return newRefusal(ErrInvalidArgument, "skip-absent-after is %v, expected 0 or at least %v", timeout, cluster.MinSkipAbsentAfter)
+	}
+	if settings.AutoSplitNodeCount < 0 {
+		return newRefusal(ErrInvalidArgument, "auto-split is %d, expected a positive node count", settings.AutoSplitNodeCount)
 	}
 	u.Header.Settings = settings
 	return nil
@@ -87,10 +103,10 @@ func (u *update) importMap(exported *cluster.Map) *refusal {
 			u.AccessKeys[id] = key
 		}
 	}
-	if refused := u.importBuckets(exported.Buckets); refused != nil {
+	if refused := cmp.Or(u.importWebhooks(exported.Webhooks), u.importRemotes(exported.Remotes), u.importBuckets(exported.Buckets)); refused != nil {
 		return refused
 	}
-	if exported.ClusterID == u.m.ClusterID && len(exported.Shards) == len(u.m.Shards) {
+	if exported.ClusterID == u.m.ClusterID && len(exported.Shards) <= len(u.m.Shards) {
 		u.importPlacements(exported.Shards)
 	}
 	return u.putSettings(exported.Settings)
@@ -124,7 +140,7 @@ func (u *update) importPlacements(shards []*cluster.Placement) {
 	for index, exported := range shards {
 		current := u.m.Shards[index]
 		// A placement that is not older than the export already reflects it or a later decision.
-		if exported == nil || exported.Version%recoveryVersionGap <= current.Version%recoveryVersionGap {
+		if !exported.IsServing() || !current.IsServing() || exported.Version%recoveryVersionGap <= current.Version%recoveryVersionGap {
 			continue
 		}
 		if !slices.Equal(exported.Nodes, current.Nodes) && areStorageNodes(u.m, exported.Nodes, isActive) {

@@ -35,7 +35,8 @@ var (
 // concurrent use. A change that returns nil is visible in GetMap. After ErrUnavailable its outcome is unknown.
 type Client struct {
 	*localNode
-	syncRequests chan chan error
+	syncRequests       chan chan error
+	settlementRequests chan settlementRequest
 
 	mu sync.Mutex
 	// leaderHint is the node that last answered for the control group.
@@ -69,20 +70,9 @@ func (c *Client) SyncMap(ctx context.Context) (*cluster.Map, error) {
 // the next, because this one may miss a change that the caller knows about.
 func (c *Client) runSyncs() {
 	for {
-		var results []chan error
-		select {
-		case <-c.ctx.Done():
+		results := receiveAll(c.ctx, c.syncRequests)
+		if results == nil {
 			return
-		case result := <-c.syncRequests:
-			results = append(results, result)
-		}
-		for isDrained := false; !isDrained; {
-			select {
-			case result := <-c.syncRequests:
-				results = append(results, result)
-			default:
-				isDrained = true
-			}
 		}
 		err := c.callLeader(c.ctx, leaderRequest{})
 		for _, result := range results {
@@ -94,7 +84,7 @@ func (c *Client) runSyncs() {
 // execute commits change exactly once, however often it has to be sent, and returns its refusal.
 func (c *Client) execute(ctx context.Context, change *command) error {
 	// Settlements are idempotent, and too many to remember.
-	if change.Settle == nil {
+	if change.Settle == nil && change.SettleMany == nil {
 		change.RequestID = rand.Uint64N(math.MaxUint64) + 1
 	}
 	err := c.callLeader(ctx, leaderRequest{Command: change})

@@ -79,7 +79,7 @@ func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *testClus
 func (c *testCluster) initialize(shardCount int) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
-	_, err := c.nodes[0].InitCluster(ctx, len(c.nodes), shardCount, 0)
+	_, err := c.nodes[0].InitCluster(ctx, InitOptions{NodeCount: len(c.nodes), ShardCount: shardCount, AutoSplit: "off"})
 	require.NoError(c.t, err)
 	c.waitForMaps(c.nodes, func(*cluster.Map) bool { return true })
 }

@@ -39,11 +39,17 @@ type command struct {
 	RaiseVersion    *uint32            `cbor:"20,keyasint,omitempty"`
 	Import          *cluster.Map       `cbor:"21,keyasint,omitempty"`
 
+	SettleMany        []settlement             `cbor:"195,keyasint,omitempty"`
+	ChangeHolders     []holderChange           `cbor:"200,keyasint,omitempty"`
 	SetOrphanDeletion *orphanDeletionChange    `cbor:"40,keyasint,omitempty"`
 	SetCapacities     map[cluster.NodeID]int64 `cbor:"45,keyasint,omitempty"`
 	DeleteExpiredKeys *keyExpiry               `cbor:"185,keyasint,omitempty"`
 	RecordCall        *CallResult              `cbor:"61,keyasint,omitzero"`
+	SetWebhook        *webhookChange           `cbor:"215,keyasint,omitempty"`
+	SetRemote         *remoteChange            `cbor:"222,keyasint,omitempty"`
 
+	RequestSplits []cluster.GroupID `cbor:"245,keyasint,omitempty"`
+	AdvanceSplit  *SplitStep        `cbor:"246,keyasint,omitempty"`
 	// ConfirmRecovery is proposed only by the release of cluster.Version3.
 	ConfirmRecovery *recoveryConfirmation `cbor:"72,keyasint,omitempty"`
 	RecordRecovery  *recoveryRecord       `cbor:"150,keyasint,omitempty"`
@@ -118,6 +124,8 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).startMoves, c.Moves)
 	case c.Settle != nil:
 		return bindAction((*update).settle, c.Settle)
+	case c.SettleMany != nil:
+		return bindAction((*update).settleMany, c.SettleMany)
 	case c.ResetPlacement != nil:
 		return bindAction((*update).resetPlacement, c.ResetPlacement)
 	case c.CreateBucket != nil:
@@ -132,12 +140,22 @@ func (c *command) getAction() func(*update) *refusal {
 		return bindAction((*update).revokeAccessKey, *c.RevokeAccessKey)
 	case c.DeleteExpiredKeys != nil:
 		return bindAction((*update).deleteExpiredKeys, c.DeleteExpiredKeys)
+	case c.SetRemote != nil:
+		return bindAction((*update).setRemote, c.SetRemote)
+	case c.SetWebhook != nil:
+		return bindAction((*update).setWebhook, c.SetWebhook)
 	case c.SetSettings != nil:
 		return bindAction((*update).setSettings, c.SetSettings)
 	case c.RaiseVersion != nil:
 		return bindAction((*update).raiseVersion, *c.RaiseVersion)
 	case c.SetOrphanDeletion != nil:
 		return bindAction((*update).setOrphanDeletion, c.SetOrphanDeletion)
+	case c.ChangeHolders != nil:
+		return bindAction((*update).changeHolders, c.ChangeHolders)
+	case c.RequestSplits != nil:
+		return bindAction((*update).requestSplits, c.RequestSplits)
+	case c.AdvanceSplit != nil:
+		return bindAction((*update).advanceSplit, c.AdvanceSplit)
 	case c.SetCapacities != nil:
 		return bindAction((*update).setCapacities, c.SetCapacities)
 	case c.ConfirmRecovery != nil:

@@ -2,7 +2,6 @@ package control
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -50,6 +49,8 @@ type delta struct {
 	Ancestor    cluster.MapLink                          `cbor:"151,keyasint,omitzero"`
 	Recoveries  map[cluster.RecoveryID]*cluster.Recovery `cbor:"152,keyasint,omitempty"`
 	Revocations map[string]*cluster.Revocation           `cbor:"153,keyasint,omitempty"`
+	Webhooks    map[string]*cluster.Webhook              `cbor:"215,keyasint,omitempty"`
+	Remotes     map[string]*cluster.Remote               `cbor:"222,keyasint,omitempty"`
 }
 
 func newDelta(baseVersion uint64, target header) *delta {
@@ -64,20 +65,28 @@ func newDelta(baseVersion uint64, target header) *delta {
 		Changes:     map[string]*cluster.RecordChange{},
 		Recoveries:  map[cluster.RecoveryID]*cluster.Recovery{},
 		Revocations: map[string]*cluster.Revocation{},
+		Webhooks:    map[string]*cluster.Webhook{},
+		Remotes:     map[string]*cluster.Remote{},
 	}
 }
 
 func newFullDelta(m *cluster.Map) *delta {
+	placements := map[cluster.GroupID]*cluster.Placement{cluster.ControlGroup: m.Control}
+	for index, placement := range m.Shards {
+		placements[cluster.GroupID(index)] = placement
+	}
 	return &delta{
 		Header:      getHeader(m),
 		Nodes:       m.Nodes,
-		Placements:  maps.Collect(m.IteratePlacements),
+		Placements:  placements,
 		Buckets:     m.Buckets,
 		AccessKeys:  m.AccessKeys,
 		Epochs:      m.Epochs,
 		Changes:     m.Changes,
 		Recoveries:  m.Recoveries,
 		Revocations: m.Revocations,
+		Webhooks:    m.Webhooks,
+		Remotes:     m.Remotes,
 	}
 }
 
@@ -88,7 +97,7 @@ func (d *delta) getPosition() cluster.MapPosition {
 }
 
 func (d *delta) countRecords() int {
-	return len(d.Nodes) + len(d.Placements) + len(d.Buckets) + len(d.AccessKeys)
+	return len(d.Nodes) + len(d.Placements) + len(d.Buckets) + len(d.AccessKeys) + len(d.Webhooks) + len(d.Remotes)
 }
 
 // mergeDeltas combines one or more consecutive deltas. The caller owns the result and sets its Chain, but shares its maps.
@@ -107,6 +116,8 @@ func mergeDeltas(deltas []*delta) *delta {
 		maps.Copy(merged.Changes, d.Changes)
 		maps.Copy(merged.Recoveries, d.Recoveries)
 		maps.Copy(merged.Revocations, d.Revocations)
+		maps.Copy(merged.Webhooks, d.Webhooks)
+		maps.Copy(merged.Remotes, d.Remotes)
 	}
 	return merged
 }
@@ -124,17 +135,17 @@ func (d *delta) applyTo(base *cluster.Map) *cluster.Map {
 	next.Nodes = applyRecords(next.Nodes, d.Nodes)
 	next.Buckets = applyRecords(next.Buckets, d.Buckets)
 	next.AccessKeys = applyRecords(next.AccessKeys, d.AccessKeys)
+	next.Webhooks = applyRecords(next.Webhooks, d.Webhooks)
+	next.Remotes = applyRecords(next.Remotes, d.Remotes)
 	next.Epoch, next.Epochs, next.Changes = d.Header.Epoch, applyRecords(next.Epochs, d.Epochs), applyRecords(next.Changes, d.Changes)
 	next.Hash, next.RecoveryID = d.Header.Hash, d.Header.RecoveryID
 	next.Recoveries, next.Revocations = applyRecords(next.Recoveries, d.Recoveries), applyRecords(next.Revocations, d.Revocations)
 	if len(d.Placements) == 0 {
 		return &next
 	}
-	if d.isFull() {
-		next.Shards = make([]*cluster.Placement, d.Header.ShardCount)
-	} else {
-		next.Shards = slices.Clone(next.Shards)
-	}
+	shards := make([]*cluster.Placement, d.Header.ShardCount)
+	copy(shards, next.Shards)
+	next.Shards = shards
 	for group, placement := range d.Placements {
 		if group == cluster.ControlGroup {
 			next.Control = placement

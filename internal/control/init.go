@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/control/splitplan"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -34,20 +36,29 @@ const (
 	ballotNonceBits = 40
 )
 
-// InitCluster waits until nodeCount storage nodes have offered themselves to the seeds, creates the cluster from
+// InitOptions describes a new cluster. Each zero field but NodeCount selects a default.
+type InitOptions struct {
+	NodeCount, ShardCount, ChunkSize int
+	// AutoSplit is a text for splitplan.ParseSetting. By default, a chosen ShardCount stays until the nodes have doubled.
+	AutoSplit string
+}
+
+// InitCluster waits until options.NodeCount storage nodes have offered themselves to the seeds, creates the cluster from
 // all that have, and returns its map once the control group serves. It returns ErrAlreadyInitialized if a seed
 // or its body disk belongs to a cluster, or if an interrupted or concurrent call with other parameters came first.
 //
 // The seeds choose the first map by single-decree Paxos, so calls can be repeated and can race.
-func (b *Bootstrap) InitCluster(ctx context.Context, nodeCount, shardCount, chunkSize int) (*cluster.Map, error) {
-	if chunkSize == 0 {
-		chunkSize = defaultChunkSize
+func (b *Bootstrap) InitCluster(ctx context.Context, options InitOptions) (*cluster.Map, error) {
+	options.ChunkSize = cmp.Or(options.ChunkSize, defaultChunkSize)
+	nodeCount, shardCount, chunkSize := options.NodeCount, options.ShardCount, options.ChunkSize
+	if _, err := splitplan.ParseSetting(cmp.Or(options.AutoSplit, "on")); err != nil {
+		return nil, newRefusal(ErrInvalidArgument, "%v", err)
 	}
-	if nodeCount < 1 || shardCount < 1 || shardCount > maxShardCount || chunkSize < minChunkSize || chunkSize > maxChunkSize {
+	if nodeCount < 1 || shardCount < 0 || shardCount > maxShardCount || chunkSize < minChunkSize || chunkSize > maxChunkSize {
 		return nil, newRefusal(ErrInvalidArgument, "got %d nodes, %d shards and chunk size %d, expected at least 1, 1 to %d, and %d to %d",
 			nodeCount, shardCount, chunkSize, maxShardCount, minChunkSize, maxChunkSize)
 	}
-	initializer := &initializer{localNode: b.localNode, nodeCount: nodeCount, shardCount: shardCount, chunkSize: chunkSize}
+	initializer := &initializer{localNode: b.localNode, options: options}
 	var first *cluster.Map
 	err := retryUnlessRefused(ctx, func() (err error) {
 		first, err = initializer.createCluster(ctx)
@@ -56,7 +67,7 @@ func (b *Bootstrap) InitCluster(ctx context.Context, nodeCount, shardCount, chun
 	if err != nil {
 		return nil, err
 	}
-	if len(first.Shards) != shardCount || first.ChunkSize != chunkSize {
+	if shardCount != 0 && len(first.Shards) != shardCount || first.ChunkSize != chunkSize {
 		return nil, newRefusal(ErrAlreadyInitialized, "completed an earlier init with %d shards and chunk size %d", len(first.Shards), first.ChunkSize)
 	}
 	err = retryUnlessRefused(ctx, func() (err error) {
@@ -102,8 +113,8 @@ func retryUnlessRefused(ctx context.Context, attempt func() error) error {
 // initializer is the Paxos proposer of one InitCluster call.
 type initializer struct {
 	*localNode
-	nodeCount, shardCount, chunkSize int
-	highestBallot                    uint64
+	options       InitOptions
+	highestBallot uint64
 }
 
 // createCluster runs one round. Every reachable seed must vote for it, and those include a majority of this
@@ -189,18 +200,26 @@ func (i *initializer) collectNodes(seeds map[string]*inspection) (map[cluster.No
 			}
 		}
 	}
-	if storageCount < i.nodeCount {
-		return nil, fmt.Errorf("%d storage nodes are waiting, expected %d", storageCount, i.nodeCount)
+	if storageCount < i.options.NodeCount {
+		return nil, fmt.Errorf("%d storage nodes are waiting, expected %d", storageCount, i.options.NodeCount)
 	}
 	return nodes, nil
 }
 
 func (i *initializer) buildFirstMap(nodes map[cluster.NodeID]*cluster.Node) *cluster.Map {
 	first := &cluster.Map{
-		Version: 1, ClusterID: cluster.ID(rand.Uint64N(math.MaxUint64) + 1), ChunkSize: i.chunkSize,
+		Version: 1, ClusterID: cluster.ID(rand.Uint64N(math.MaxUint64) + 1), ChunkSize: i.options.ChunkSize,
 		Settings: getDefaultSettings(), Nodes: nodes, ClusterVersion: getCommonVersion(nodes),
 	}
-	first.Control, first.Shards = placement.BuildInitial(nodes, i.shardCount)
+	nodeCount := splitplan.CountStorageNodes(nodes)
+	first.Control, first.Shards = placement.BuildInitial(nodes, cmp.Or(i.options.ShardCount, splitplan.ComputeInitialCount(nodeCount)))
+	switch {
+	case first.ClusterVersion < cluster.Version4:
+	case i.options.AutoSplit == "" && i.options.ShardCount != 0:
+		first.Settings.AutoSplitNodeCount = 2 * nodeCount
+	default:
+		first.Settings.AutoSplitNodeCount, _ = splitplan.ParseSetting(cmp.Or(i.options.AutoSplit, "on"))
+	}
 	return first
 }
 

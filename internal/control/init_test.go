@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -26,7 +27,7 @@ func TestInitBootstrapsEveryGroup(t *testing.T) {
 	runWithNodes(t, 7, 3, func(t *testing.T, c *testCluster) {
 		time.Sleep(20 * time.Second)
 		require.Nil(t, c.nodes[0].GetMap(), "empty nodes started a cluster by themselves")
-		m, err := c.nodes[6].InitCluster(t.Context(), 7, 14, 0)
+		m, err := c.nodes[6].InitCluster(t.Context(), InitOptions{NodeCount: 7, ShardCount: 14})
 		require.NoError(t, err)
 		require.Len(t, m.Control.Nodes, 5)
 		require.Equal(t, defaultChunkSize, m.ChunkSize)
@@ -41,14 +42,35 @@ func TestInitBootstrapsEveryGroup(t *testing.T) {
 			}
 			return leaderCount == 14+1
 		})
-		_, err = c.nodes[1].InitCluster(t.Context(), 7, 14, 0)
+		_, err = c.nodes[1].InitCluster(t.Context(), InitOptions{NodeCount: 7, ShardCount: 14})
 		require.ErrorIs(t, err, ErrAlreadyInitialized)
 	})
 }
 
+func TestChosenShardCountStaysUntilTheNodesHaveDoubled(t *testing.T) {
+	for options, expected := range map[InitOptions]struct{ shardCount, autoSplitNodeCount int }{
+		{}:                               {32, 1},
+		{ShardCount: 2}:                  {2, 6},
+		{ShardCount: 2, AutoSplit: "on"}: {2, 1},
+		{AutoSplit: "off"}:               {32, 0},
+	} {
+		t.Run(fmt.Sprint(options), func(t *testing.T) {
+			runWithNodes(t, 3, 3, func(t *testing.T, c *testCluster) {
+				_, err := c.nodes[0].InitCluster(t.Context(), InitOptions{NodeCount: 3, AutoSplit: "maybe"})
+				require.ErrorIs(t, err, ErrInvalidArgument)
+				options.NodeCount = 3
+				m, err := c.nodes[0].InitCluster(t.Context(), options)
+				require.NoError(t, err)
+				require.Len(t, m.Shards, expected.shardCount)
+				require.Equal(t, expected.autoSplitNodeCount, m.Settings.AutoSplitNodeCount)
+			})
+		})
+	}
+}
+
 func TestSingleNodeNeedsNoSeed(t *testing.T) {
 	runWithNodes(t, 1, 0, func(t *testing.T, c *testCluster) {
-		_, err := c.nodes[0].InitCluster(t.Context(), 1, 0, 0)
+		_, err := c.nodes[0].InitCluster(t.Context(), InitOptions{NodeCount: 1, ShardCount: -1})
 		require.ErrorIs(t, err, ErrInvalidArgument)
 		c.initialize(2)
 		second := c.addNode(1)
@@ -63,7 +85,9 @@ func TestConcurrentInitsCreateOneCluster(t *testing.T) {
 		var calls sync.WaitGroup
 		results := make([]error, len(c.nodes))
 		for index, node := range c.nodes {
-			calls.Go(func() { _, results[index] = node.InitCluster(t.Context(), 3, 1+index, 0) })
+			calls.Go(func() {
+				_, results[index] = node.InitCluster(t.Context(), InitOptions{NodeCount: 3, ShardCount: 1 + index})
+			})
 		}
 		calls.Wait()
 		requireOneCluster(t, c)
@@ -78,7 +102,7 @@ func TestConcurrentInitsCreateOneCluster(t *testing.T) {
 func TestRepeatedInitAdoptsAnAcceptedMap(t *testing.T) {
 	runWithNodes(t, 3, 3, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
-		interrupted := &initializer{localNode: c.nodes[0].localNode, nodeCount: 3, shardCount: 4, chunkSize: defaultChunkSize}
+		interrupted := &initializer{localNode: c.nodes[0].localNode, options: InitOptions{NodeCount: 3, ShardCount: 4, ChunkSize: defaultChunkSize}}
 		seeds, err := interrupted.inspectSeeds(t.Context())
 		require.NoError(t, err)
 		nodes, err := interrupted.collectNodes(seeds)
@@ -101,7 +125,7 @@ func TestInitWaitsForNodesAndForMostSeeds(t *testing.T) {
 		requireTimeout := func(nodeCount int, expectedMessage string) {
 			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 			defer cancel()
-			_, err := c.nodes[0].InitCluster(ctx, nodeCount, 4, 0)
+			_, err := c.nodes[0].InitCluster(ctx, InitOptions{NodeCount: nodeCount, ShardCount: 4})
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			require.ErrorContains(t, err, expectedMessage)
 			require.Nil(t, c.nodes[0].GetMap())
@@ -117,7 +141,7 @@ func TestInitOnAnEmptyNodeOfAClusterIsRefused(t *testing.T) {
 		c.nodes[1].stop()
 		c.wipe(c.nodes[0])
 		c.start(c.nodes[0])
-		_, err := c.nodes[0].InitCluster(t.Context(), 1, 4, 0)
+		_, err := c.nodes[0].InitCluster(t.Context(), InitOptions{NodeCount: 1, ShardCount: 4})
 		require.ErrorIs(t, err, ErrAlreadyInitialized)
 	})
 }
@@ -127,7 +151,7 @@ func TestInitRefusesDuplicateNames(t *testing.T) {
 		duplicate := c.addNode(1)
 		duplicate.config.Name = "node1"
 		c.start(duplicate)
-		_, err := c.nodes[0].InitCluster(t.Context(), 3, 4, 0)
+		_, err := c.nodes[0].InitCluster(t.Context(), InitOptions{NodeCount: 3, ShardCount: 4})
 		require.ErrorIs(t, err, ErrDuplicateName)
 	})
 }
@@ -136,7 +160,7 @@ func TestInitPassesTheMapDownTheTree(t *testing.T) {
 	const nodeCount = 2 * treeFanOut
 	runWithNodes(t, nodeCount, 3, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
-		_, err := c.nodes[0].InitCluster(t.Context(), nodeCount, 1, 0)
+		_, err := c.nodes[0].InitCluster(t.Context(), InitOptions{NodeCount: nodeCount, ShardCount: 1})
 		require.NoError(t, err)
 		start := time.Now()
 		c.waitForMaps(c.nodes, func(*cluster.Map) bool { return true })
@@ -168,7 +192,7 @@ func TestInitReachesTheChildrenOfAStoppedParent(t *testing.T) {
 		// The control group may need the stopped voters for its first election, so init may time out.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, _ = c.nodes[0].InitCluster(ctx, nodeCount, 1, 0)
+		_, _ = c.nodes[0].InitCluster(ctx, InitOptions{NodeCount: nodeCount, ShardCount: 1})
 		<-stopping
 		require.NotEmpty(t, parents)
 		c.waitForMaps(c.listNodesExcept(parents...), func(*cluster.Map) bool { return true })

@@ -217,16 +217,36 @@ func (b *Bootstrap) updateRegistration() {
 	}
 }
 
-// bootstrapGroups creates this node's replicas of the groups that still have their first placement.
+// bootstrapGroups creates this node's replicas of the groups that still have their first placement, and then that of each pending child.
 func (b *Bootstrap) bootstrapGroups() {
-	for group, placement := range b.GetMap().IteratePlacements {
-		if placement.Version != 0 || !slices.Contains(placement.Nodes, b.self.ID) || b.ctx.Err() != nil {
-			continue
+	m, changed := b.WatchMap()
+	for group, placement := range m.IteratePlacements {
+		b.bootstrapGroup(group, placement)
+	}
+	for ; ; m, changed = b.WatchMap() {
+		for index, placement := range m.Shards {
+			if placement.GetSplitPhase() == cluster.SplitPending {
+				b.bootstrapGroup(cluster.GroupID(index), placement)
+			}
 		}
-		err := b.services.Host.Bootstrap(group, cluster.NewMembership(placement.Nodes), nil)
-		if err != nil && !errors.Is(err, multiraft.ErrStopped) {
-			b.fail(fmt.Errorf("bootstrap group %s: %w", group, err))
+		select {
+		case <-b.ctx.Done():
 			return
+		case <-changed:
 		}
+	}
+}
+
+func (b *Bootstrap) bootstrapGroup(group cluster.GroupID, placement *cluster.Placement) {
+	if placement.Version != 0 || !slices.Contains(placement.Nodes, b.self.ID) || b.ctx.Err() != nil {
+		return
+	}
+	nodes := placement.Nodes
+	if placement.Split != nil {
+		// Each history of a fork may create a child with this ID on these nodes, whose replicas must then agree on the voters.
+		nodes = slices.Sorted(slices.Values(nodes))
+	}
+	if err := b.services.Host.Bootstrap(group, cluster.NewMembership(nodes), nil); err != nil && !errors.Is(err, multiraft.ErrStopped) {
+		b.fail(fmt.Errorf("bootstrap group %s: %w", group, err))
 	}
 }

@@ -21,13 +21,13 @@ func (c *Client) CreateAccessKey(ctx context.Context, template cluster.AccessKey
 	template.ID = cmp.Or(template.ID, ("KV" + rand.Text())[:accessKeyIDLength])
 	template.Secret = cmp.Or(template.Secret, (rand.Text() + rand.Text())[:secretLength])
 	template.CreatedUnixMilli = time.Now().UnixMilli()
-	if template.AllowsAmbiguousSigV2 {
+	if template.AllowsAmbiguousSigV2 || template.Policy != "" || template.WebIdentity != (cluster.WebIdentity{}) {
 		m, err := c.SyncMap(ctx)
 		if err != nil {
 			return nil, err
 		}
 		if m.ClusterVersion < cluster.Version4 {
-			return nil, newRefusal(ErrUnsupported, "a key for ambiguous SigV2 URLs needs version %d, and the cluster has %d", cluster.Version4, m.ClusterVersion)
+			return nil, newRefusal(ErrUnsupported, "a key with a policy, an identity provider or ambiguous SigV2 URLs needs version %d, and the cluster has %d", cluster.Version4, m.ClusterVersion)
 		}
 	}
 	if err := c.executeAndConfirm(ctx, &command{CreateAccessKey: &template}); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
+	"github.com/kavrel/kavrel/internal/network/liveness"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -21,6 +22,7 @@ type localNode struct {
 	config   Config
 	services Services
 	self     cluster.Node
+	links    *liveness.Links
 
 	ctx     context.Context
 	cancel  context.CancelFunc

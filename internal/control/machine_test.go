@@ -28,7 +28,7 @@ func newTestMap(nodeCount, shardCount int) *cluster.Map {
 	for id := cluster.NodeID(1); int(id) <= nodeCount; id++ {
 		nodes[id] = new(newTestNode(id))
 	}
-	return (&initializer{shardCount: shardCount, chunkSize: defaultChunkSize}).buildFirstMap(nodes)
+	return (&initializer{options: InitOptions{ShardCount: shardCount, ChunkSize: defaultChunkSize, AutoSplit: "off"}}).buildFirstMap(nodes)
 }
 
 type testMachine struct {

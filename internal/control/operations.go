@@ -1,12 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/control/placement"
+	"github.com/kavrel/kavrel/internal/erasure/holderplan"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
@@ -43,7 +45,8 @@ func (c *Client) PreviewDrain(ctx context.Context, name string) ([]placement.Tra
 		return nil, refused
 	}
 	usages := c.fetchUsages(ctx, m, callTimeout)
-	if err := placement.CheckDrainSpace(m, node.ID, usages); err != nil {
+	fragmentErr := holderplan.CheckDrainSpace(m, listHolderSets(m, usages), node.ID, listFreeBytes(usages, true))
+	if err := cmp.Or(placement.CheckDrainSpace(m, node.ID, usages), fragmentErr); err != nil {
 		return nil, newRefusal(ErrUnsafe, "drain %q: %v", name, err)
 	}
 	return placement.PreviewDrain(m, node.ID, usages), nil
@@ -77,12 +80,6 @@ func (c *Client) RemoveNode(ctx context.Context, name string, isForced bool) err
 		return nil
 	}
 	return err
-}
-
-// ReportSettled records that the membership of group matches the placement with the given version and that no
-// other node hosts a member. A report for another version is ignored.
-func (c *Client) ReportSettled(ctx context.Context, group cluster.GroupID, placementVersion uint64) error {
-	return c.execute(ctx, &command{Settle: &settlement{Group: group, Version: placementVersion}})
 }
 
 // ResetPlacement records that voters are the only members of shard after recovery from a lost majority.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -37,17 +38,29 @@ type reconciler struct {
 	// idleMap and idleOptions are the latest inputs for which the planner had nothing to do.
 	idleMap     *cluster.Map
 	idleOptions placement.Options
+	// waitingMap is that of the latest plan, at waitingTime, if that had no move while a rebuild ran.
+	waitingMap  *cluster.Map
+	waitingTime time.Time
 	// usages is the round of reports that ended at usageTime.
 	usages    map[cluster.NodeID]*placement.Usage
 	usageTime time.Time
+	// idleHolderInputs are the latest for which no holder had to change.
+	idleHolderInputs holderPlanInputs
 	// keyScanTime is the time of the last search for expired access keys.
 	keyScanTime time.Time
 	// replicaLimits result from all rounds of this term.
 	replicaLimits placement.ReplicaLimits
 	// receiveRates were measured in the latest rebuild.
 	receiveRates map[cluster.NodeID]float64
+	// progress was last sampled at progressTime.
+	progress     placement.RebuildProgress
+	progressTime time.Time
+	// lateNodes were found at latenessTime.
+	lateNodes    map[cluster.NodeID]bool
+	latenessTime time.Time
 	// hasPlannedRebuild is false while any running rebuild is that of an earlier leader, whose receiveRates are lost.
 	hasPlannedRebuild bool
+	splits            splitTracker
 	// hasPeerOutages means that a peer has reported how long it has known each outage.
 	hasPeerOutages bool
 }
@@ -64,7 +77,9 @@ func (t *rebuildTracker) observeMap(m *cluster.Map) {
 	wasRunning := t.isRunning
 	if m != nil && m.Version != t.mapVersion {
 		t.mapVersion = m.Version
-		t.isRunning = slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool { return shard.Reason == cluster.MoveRebuild })
+		t.isRunning = slices.ContainsFunc(m.Shards, func(shard *cluster.Placement) bool {
+			return shard.Reason == cluster.MoveRebuild || slices.ContainsFunc(shard.HolderSets, cluster.HolderSet.IsRebuilding)
+		})
 	}
 	if wasRunning || t.isRunning {
 		t.lastTime = time.Now()
@@ -81,22 +96,26 @@ func (l *leader) runReconciler() {
 		rebuilds.observeMap(localMap)
 		l.outages.observeMap(localMap)
 		var statusChanged <-chan struct{}
+		var progressDue <-chan time.Time
 		if group := l.getControlGroup(); group != nil {
 			status := group.GetStatus()
 			statusChanged = status.Changed
 			if !status.IsLeader {
 				current = nil
 			} else {
+				var m *cluster.Map
+				m, mapChanged = getMachineHistory(group).watch()
 				if current == nil || current.group != group {
 					current = &reconciler{
 						leader: l, group: group, rebuilds: &rebuilds,
-						receiveRates: map[cluster.NodeID]float64{}, replicaLimits: placement.ReplicaLimits{},
+						receiveRates: map[cluster.NodeID]float64{}, replicaLimits: placement.ReplicaLimits{}, progress: placement.InheritProgress(m, time.Now()),
 					}
 				}
-				var m *cluster.Map
-				m, mapChanged = getMachineHistory(group).watch()
 				if err := current.reconcile(l.ctx, m); err != nil && l.ctx.Err() == nil {
 					l.config.Logger.Warn("reconcile the cluster map", "error", err)
+				}
+				if targets, dueTime := current.getProgressRound(m); len(targets) > 0 && time.Until(dueTime) > 0 {
+					progressDue = time.After(time.Until(dueTime))
 				}
 			}
 		}
@@ -104,6 +123,7 @@ func (l *leader) runReconciler() {
 		case <-l.ctx.Done():
 		case <-mapChanged:
 		case <-statusChanged:
+		case <-progressDue:
 		case <-time.After(async.GetTickDelay(reconcileInterval)):
 		}
 	}
@@ -122,7 +142,12 @@ func (r *reconciler) reconcile(ctx context.Context, m *cluster.Map) error {
 		return r.raiseObsoleteVersion(ctx, m)
 	}
 	r.outages.observeMap(m)
-	if err := r.moveReplicas(ctx, m); err != nil {
+	// A failed request for splits must not delay a rebuild.
+	m, splitErr := r.splitShards(ctx, m)
+	if err := errors.Join(splitErr, r.moveReplicas(ctx, m)); err != nil {
+		return err
+	}
+	if err := r.moveHolders(ctx, m); err != nil {
 		return err
 	}
 	r.adoptPeerOutages(ctx, m)
@@ -147,8 +172,9 @@ func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 	}
 	options := placement.Options{
 		ReplicaLimits:       r.replicaLimits,
+		Progress:            r.progress,
 		StalledNodes:        map[cluster.NodeID]bool{},
-		IsRebalanceDeferred: time.Since(r.rebuilds.lastTime) < rebalanceDelay,
+		IsRebalanceDeferred: r.isRebalanceDeferred(),
 	}
 	for _, id := range r.outages.listDownNodes(retargetAfter) {
 		options.StalledNodes[id] = true
@@ -157,9 +183,13 @@ func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 		maps.Equal(options.StalledNodes, r.idleOptions.StalledNodes) && !r.isUsageRoundRequested.Load() {
 		return nil
 	}
+	if isSampled := r.refreshProgress(ctx, m); !isSampled && r.isAwaitingRebuild(m) {
+		return nil
+	}
+	r.waitingMap = nil
 	options.Successors, options.ReceiveRates = r.findSuccessors(ctx, m), r.receiveRates
 	// A rebuild does not wait for reports. The next round corrects a target that lacks space.
-	if moves := placement.PlanRepairs(m, options); len(moves) > 0 {
+	if moves := r.planAroundLateNodes(ctx, m, options, placement.PlanRepairs); len(moves) > 0 {
 		// A node that was too slow to get a shard would otherwise never be measured again.
 		clear(r.receiveRates)
 		r.hasPlannedRebuild = true
@@ -174,7 +204,21 @@ func (r *reconciler) moveReplicas(ctx context.Context, m *cluster.Map) error {
 		return propose(ctx, r.group, command{SetCapacities: capacities})
 	}
 	options.Usages = r.usages
-	return r.startMoves(ctx, placement.Plan(m, options))
+	moves := r.planAroundLateNodes(ctx, m, options, placement.Plan)
+	if len(moves) == 0 && r.rebuilds.isRunning {
+		r.waitingMap, r.waitingTime = m, time.Now()
+	}
+	return r.startMoves(ctx, moves)
+}
+
+// isAwaitingRebuild reports whether the next plan can wait, because the previous one is recent and only the placements
+// of a running rebuild may have changed. Each settlement is a map change, and a plan compares each rebuild with each node.
+func (r *reconciler) isAwaitingRebuild(m *cluster.Map) bool {
+	return r.waitingMap != nil && r.rebuilds.isRunning && time.Since(r.waitingTime) < reconcileInterval/2 && maps.Equal(m.Nodes, r.waitingMap.Nodes)
+}
+
+func (r *reconciler) isRebalanceDeferred() bool {
+	return time.Since(r.rebuilds.lastTime) < rebalanceDelay || r.splits.hasPrecedence()
 }
 
 func (r *reconciler) startMoves(ctx context.Context, moves []placement.Move) error {

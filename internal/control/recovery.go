@@ -232,6 +232,9 @@ func (s *recoveryMachine) computeFirstMap(m *cluster.Map) (*cluster.Map, error) 
 	recovery := s.recovery
 	m, _ = MergeRestrictions(m, recovery.Discarded)
 	m = AddAnsweringNodes(m, recovery.Discarded, func(node cluster.NodeID) bool { return slices.Contains(recovery.AnsweringNodes, node) })
+	for _, other := range recovery.Discarded {
+		m = mergeSplits(m, other)
+	}
 	// No earlier version can record a recovery.
 	changes := listForcedUpgradeCommands(m)
 	for _, node := range recovery.AnsweringNodes {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
 // maxRevocationCount bounds cluster.Map.Revocations. A merge misses a revocation that this many have followed.
@@ -20,7 +21,10 @@ const maxRevocationCount = 4096
 var restrictionMergers = []func(m, other *cluster.Map) []string{
 	mergeRevocations,
 	mergePrivateBuckets,
+	mergePolicies,
+	mergeAccessBlocks,
 	mergeLifecycleRules,
+	mergeReplicaRoles,
 	mergeOrphanSuspensions,
 }
 
@@ -69,8 +73,41 @@ func mergePrivateBuckets(m, other *cluster.Map) (effects []string) {
 	for name, own := range m.Buckets {
 		if theirs := other.Buckets[name]; theirs != nil && theirs.ID == own.ID && grantsMoreAccess(own, theirs) {
 			m.Buckets[name] = new(*own)
-			m.Buckets[name].RevokePublicAccess()
-			effects = append(effects, fmt.Sprintf("Bucket %q loses its public ACL and policy, because the other history grants less.", name))
+			policy.RevokeGrants(m.Buckets[name])
+			effects = append(effects, fmt.Sprintf("Bucket %q loses its public ACL and the grants of its policy, because the other history grants less.", name))
+		}
+	}
+	return effects
+}
+
+// mergePolicies keeps each Deny of either history, and each Allow that both have.
+func mergePolicies(m, other *cluster.Map) (effects []string) {
+	for name, own := range m.Buckets {
+		theirs := other.Buckets[name]
+		if theirs == nil || theirs.ID != own.ID || own.PolicyKind == cluster.PrefixPolicy && theirs.PolicyKind == cluster.PrefixPolicy {
+			continue
+		}
+		if merged := *own; policy.Intersect(&merged, theirs.Policy) {
+			m.Buckets[name] = &merged
+			effects = append(effects, fmt.Sprintf("The policy of bucket %q gets each Deny of the other history, and loses each Allow which that lacks.", name))
+		}
+	}
+	return effects
+}
+
+func mergeAccessBlocks(m, other *cluster.Map) (effects []string) {
+	for name, own := range m.Buckets {
+		theirs := other.Buckets[name]
+		if theirs == nil || theirs.ID != own.ID {
+			continue
+		}
+		merged := *own
+		if merged.PublicAccessBlock = own.PublicAccessBlock.Merge(theirs.PublicAccessBlock); theirs.ObjectOwnership == cluster.OwnerEnforced {
+			merged.ObjectOwnership = cluster.OwnerEnforced
+		}
+		if merged.PublicAccessBlock != own.PublicAccessBlock || merged.ObjectOwnership != own.ObjectOwnership {
+			m.Buckets[name] = &merged
+			effects = append(effects, fmt.Sprintf("Bucket %q gets the public access block and the enforced ownership of the other history.", name))
 		}
 	}
 	return effects

@@ -24,6 +24,8 @@ const (
 	tagChange     = 'c'
 	tagRecovery   = 'r'
 	tagRevocation = 'v'
+	tagWebhook    = 'w'
+	tagRemote     = 'o'
 	// tagLink rows map a version to its hash. They are stored with the map, but are no part of it.
 	tagLink = 'l'
 )
@@ -53,6 +55,8 @@ func writeDelta(batch *pebble.Batch, prefix []byte, change *delta) error {
 		writeRecords(batch, appendTag(prefix, tagChange), change.Changes),
 		writeRecords(batch, appendTag(prefix, tagRecovery), change.Recoveries),
 		writeRecords(batch, appendTag(prefix, tagRevocation), change.Revocations),
+		writeRecords(batch, appendTag(prefix, tagWebhook), change.Webhooks),
+		writeRecords(batch, appendTag(prefix, tagRemote), change.Remotes),
 	)
 }
 
@@ -125,6 +129,8 @@ func readMap(reader pebble.Reader, prefix []byte) (*cluster.Map, error) {
 		readRecords(reader, appendTag(prefix, tagChange), full.Changes),
 		readRecords(reader, appendTag(prefix, tagRecovery), full.Recoveries),
 		readRecords(reader, appendTag(prefix, tagRevocation), full.Revocations),
+		readRecords(reader, appendTag(prefix, tagWebhook), full.Webhooks),
+		readRecords(reader, appendTag(prefix, tagRemote), full.Remotes),
 	)
 	if err != nil {
 		return nil, fmt.Errorf("read map version %d: %w", full.Header.Version, err)

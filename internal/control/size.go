@@ -19,7 +19,7 @@ func getBucketSize(bucket *cluster.Bucket) int {
 	if bucket == nil {
 		return 0
 	}
-	return bucketBaseBytes + len(codec.Marshal([]any{bucket.LifecycleRules, bucket.CORSRules, bucket.Tags, bucket.Policy, bucket.PublicPrefixes}))
+	return bucketBaseBytes + len(codec.Marshal([]any{bucket.LifecycleRules, bucket.CORSRules, bucket.Tags, bucket.Policy, bucket.PublicPrefixes, bucket.Notifications}))
 }
 
 // getKeySize returns zero for nil.

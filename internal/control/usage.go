@@ -29,13 +29,23 @@ func (n *localNode) handleUsage(context.Context, cluster.NodeID, *peer.Empty) (*
 }
 
 // GetUsage returns what this storage node reports to the control leader.
-func (n *localNode) GetUsage() *placement.Usage { return n.services.GetUsage(true) }
+func (n *localNode) GetUsage() *placement.Usage {
+	usage := n.services.GetUsage(true)
+	if m := n.GetMap(); m != nil {
+		usage.UnreachableNodes = n.links.ListFailedFor(m.Settings.ReplaceAfter)
+	}
+	return usage
+}
 
 func isStorageNodeUp(node *cluster.Node) bool { return !node.IsGatewayOnly && !node.IsDown }
 
 // fetchUsages returns the usage of each storage node that answers within timeout.
 func (n *localNode) fetchUsages(ctx context.Context, m *cluster.Map, timeout time.Duration) map[cluster.NodeID]*placement.Usage {
-	nodes := slices.DeleteFunc(listNodes(m, isStorageNodeUp), n.services.Endpoint.IsSuspected)
+	return n.fetchUsagesOf(ctx, listNodes(m, isStorageNodeUp), timeout)
+}
+
+func (n *localNode) fetchUsagesOf(ctx context.Context, nodes []cluster.NodeID, timeout time.Duration) map[cluster.NodeID]*placement.Usage {
+	nodes = slices.DeleteFunc(nodes, n.services.Endpoint.IsSuspected)
 	usages := map[cluster.NodeID]*placement.Usage{}
 	for index, usage := range async.Map(nodes, func(node cluster.NodeID) *placement.Usage {
 		usage, _ := callNode(ctx, n, usageMethod, node, timeout, &peer.Empty{})
@@ -48,13 +58,13 @@ func (n *localNode) fetchUsages(ctx context.Context, m *cluster.Map, timeout tim
 	return usages
 }
 
-// requestUsageRounds asks the control leader to measure the nodes while this one is short of space or its capacity
-// differs from its record.
+// requestUsageRounds asks the control leader to measure the nodes while this one is short of space, has a failed link
+// or its capacity differs from its record.
 func (c *Client) requestUsageRounds() {
 	for async.WaitForTick(c.ctx, usageCheckInterval) {
 		m, usage := c.GetMap(), c.services.GetUsage(false)
 		record := m.Nodes[c.self.ID]
-		if record.IsDown || !usage.IsShortOfSpace() && !usage.IsMetadataCritical && !usage.IsCapacityOutdated(record) {
+		if record.IsDown || !usage.IsShortOfSpace() && !usage.IsMetadataCritical && !usage.IsCapacityOutdated(record) && len(c.links.ListFailedFor(0)) == 0 {
 			continue
 		}
 		if _, err := c.tryControlNodes(c.ctx, leaderRequest{NeedsUsageRound: true}); err != nil {
@@ -87,7 +97,14 @@ func (r *reconciler) refreshUsages(ctx context.Context, m *cluster.Map) map[clus
 		return nil
 	}
 	r.isUsageRoundRequested.Store(false)
+	requestTime := time.Now()
 	usages := r.fetchUsages(ctx, m, usageTimeout)
+	r.progress.RecordUsages(usages, requestTime)
+	r.progressTime = time.Now()
+	// The nodes that this one cannot reach send no report, so its own has to name those links.
+	probeCtx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	r.links.FindFailed(probeCtx, listNodes(m, isStorageNodeUp), nil)
 	capacities := map[cluster.NodeID]int64{}
 	for id, usage := range usages {
 		if usage.IsCapacityOutdated(m.Nodes[id]) {
@@ -110,8 +127,8 @@ func (r *reconciler) refreshUsages(ctx context.Context, m *cluster.Map) map[clus
 // findSuccessors returns the wiped nodes whose new incarnation has adopted their bodies, and so needs no transfer.
 func (r *reconciler) findSuccessors(ctx context.Context, m *cluster.Map) map[cluster.NodeID]cluster.NodeID {
 	var wiped []cluster.NodeID
-	for _, shard := range m.Shards {
-		for _, id := range shard.Nodes {
+	for _, shard := range m.IterateShards {
+		for _, id := range append(shard.ListHolders(), shard.Nodes...) {
 			if m.IsGone(id) && !slices.Contains(wiped, id) {
 				wiped = append(wiped, id)
 			}

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -66,4 +67,37 @@ func (t Topology) ChooseCode() (Code, error) {
 	}
 	code.DataCount = min(slotCount-code.ParityCount, maxAutoDataCount)
 	return code, nil
+}
+
+// SelectCode returns the code of new stripes under the settings of m. The error tells an operator why there is none.
+func SelectCode(m *cluster.Map) (Code, error) {
+	topology := NewTopology(m)
+	if m.Settings.ErasureCode == 0 {
+		return topology.ChooseCode()
+	}
+	code := NewCode(m.Settings.ErasureCode)
+	if _, err := topology.ComputeZoneLimit(code); err != nil {
+		return Code{}, err
+	}
+	return code, nil
+}
+
+// autoSetting is the text of the setting whose code ID is zero.
+const autoSetting = "auto"
+
+// ParseSetting returns the cluster.Settings.ErasureCode for "auto" or K+M.
+func ParseSetting(text string) (cluster.CodeID, error) {
+	if strings.EqualFold(text, autoSetting) {
+		return 0, nil
+	}
+	code, err := ParseCode(text)
+	return code.GetID(), err
+}
+
+// FormatSetting is the inverse of ParseSetting.
+func FormatSetting(id cluster.CodeID) string {
+	if id == 0 {
+		return autoSetting
+	}
+	return id.String()
 }

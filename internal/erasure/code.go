@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/klauspost/reedsolomon"
 )
 
@@ -23,6 +24,16 @@ const CodecCauchy Codec = 1
 type Code struct {
 	Codec                  Codec
 	DataCount, ParityCount int
+}
+
+// NewCode is the inverse of GetID.
+func NewCode(id cluster.CodeID) Code {
+	return Code{Codec(id.GetCodec()), id.GetDataCount(), id.GetParityCount()}
+}
+
+// GetID returns the form in which a valid code is stored.
+func (c Code) GetID() cluster.CodeID {
+	return cluster.NewCodeID(uint8(c.Codec), c.DataCount, c.ParityCount)
 }
 
 // ParseCode parses K+M, and returns that code with the codec for new stripes.
@@ -67,6 +78,10 @@ func (c Code) GetOverhead() float64 { return float64(c.GetSlotCount()) / float64
 
 // newReedSolomon returns the implementation of a valid code. It runs on the calling goroutine, so that the caller's
 // limits on background work hold.
-func (c Code) newReedSolomon() (reedsolomon.Encoder, error) {
-	return reedsolomon.New(c.DataCount, c.ParityCount, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))
+func (c Code) newReedSolomon() (reedsolomon.Extensions, error) {
+	encoder, err := reedsolomon.New(c.DataCount, c.ParityCount, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))
+	if err != nil {
+		return nil, err
+	}
+	return encoder.(reedsolomon.Extensions), nil
 }

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,8 +19,8 @@ type Read struct {
 	Ranges []chunk.Range
 }
 
-// accumulator sums the contributions of Code.DataCount source slots to the same ranges of each target slot. It holds
-// only its outputs, so sources may arrive in any order and be released at once. It is not safe for concurrent use.
+// accumulator collects Code.DataCount source slots in any order, and then computes the same ranges of each target slot.
+// It is not safe for concurrent use.
 type accumulator struct {
 	stripe      Stripe
 	reedSolomon reedsolomon.Extensions
@@ -28,8 +29,8 @@ type accumulator struct {
 	isWhole     bool
 	isSource    []bool
 	pending     []Read
-	// outputs has one buffer for each range of each target, ordered by target.
-	outputs []*buffer.Buffer
+	// sources has the retained answer of each slot. It is nil after Release.
+	sources [][]*buffer.Buffer
 }
 
 // newAccumulator takes the sources from the start of available. A slot that stores nothing of ranges is known to be
@@ -60,23 +61,18 @@ func newAccumulator(stripe Stripe, targets []int, ranges []chunk.Range, isWhole 
 	if missingCount > 0 {
 		return nil, fmt.Errorf("decode slots %v from slots %v: %d more are needed: %w", targets, available, missingCount, ErrTooFewFragments)
 	}
-	reedSolomon, err := stripe.Code.newReedSolomon()
-	if err != nil {
+	var err error
+	if a.reedSolomon, err = stripe.Code.newReedSolomon(); err != nil {
 		return nil, err
 	}
-	a.reedSolomon = reedSolomon.(reedsolomon.Extensions)
-	for range targets {
-		for _, part := range ranges {
-			a.outputs = append(a.outputs, getZeroedBuffer(part.End-part.Start))
-		}
-	}
+	a.sources = make([][]*buffer.Buffer, len(stripe.Fragments))
 	return a, nil
 }
 
 // ListReads returns the reads that AddSource has not accepted yet.
 func (a *accumulator) ListReads() []Read { return slices.Clone(a.pending) }
 
-// AddSource borrows the answer to the read of slot: one body for each range, or the whole fragment, which it verifies.
+// AddSource retains the answer to the read of slot: one body for each range, or the whole fragment.
 // A *FragmentError leaves the read pending.
 func (a *accumulator) AddSource(slot int, bodies ...*buffer.Buffer) error {
 	readIndex := slices.IndexFunc(a.pending, func(read Read) bool { return read.Slot == slot })
@@ -86,16 +82,8 @@ func (a *accumulator) AddSource(slot int, bodies ...*buffer.Buffer) error {
 	if err := a.checkAnswer(a.pending[readIndex], bodies); err != nil {
 		return err
 	}
-	inputs, outputs := make([][]byte, len(a.isSource)), make([][]byte, len(a.isSource))
-	for rangeIndex, body := range bodies {
-		size := min(body.Len(), a.outputs[rangeIndex].Len())
-		inputs[slot] = body.Bytes()[:size]
-		for targetIndex, target := range a.targets {
-			outputs[target] = a.outputs[targetIndex*len(a.ranges)+rangeIndex].Bytes()[:size]
-		}
-		if err := a.reedSolomon.DecodeIdx(outputs, a.isSource, inputs); err != nil {
-			return fmt.Errorf("decode from slot %d: %w", slot, err)
-		}
+	for _, body := range bodies {
+		a.sources[slot] = append(a.sources[slot], body.Retain())
 	}
 	a.pending = slices.Delete(a.pending, readIndex, readIndex+1)
 	return nil
@@ -111,29 +99,53 @@ func (a *accumulator) checkAnswer(read Read, bodies []*buffer.Buffer) error {
 	}) {
 		return &FragmentError{read.Slot, fmt.Errorf("the sizes of %d parts differ from ranges %v: %w", len(bodies), expected, chunk.ErrCorrupt)}
 	}
-	if a.isWhole {
-		return a.stripe.VerifyFragment(read.Slot, bodies[0])
+	return nil
+}
+
+// verifySources returns a *FragmentError for the first source, which is whole, that lacks its committed hash.
+func (a *accumulator) verifySources() error {
+	for slot, bodies := range a.sources {
+		for _, body := range bodies {
+			if err := a.stripe.VerifyFragment(slot, body); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// takeOutputs transfers the outputs to the caller once no read is pending.
-func (a *accumulator) takeOutputs() ([]*buffer.Buffer, error) {
-	if a.outputs == nil {
-		panic("erasure: Finish of a finished or released decoder")
+// computeOutputs returns one buffer for each range of each target, ordered by range, once no read is pending.
+func (a *accumulator) computeOutputs() (outputs []*buffer.Buffer, err error) {
+	if a.sources == nil {
+		panic("erasure: Finish of a released decoder")
 	}
 	if len(a.pending) > 0 {
 		return nil, fmt.Errorf("slot %d was not added: %w", a.pending[0].Slot, ErrTooFewFragments)
 	}
-	outputs := a.outputs
-	a.outputs = nil
+	for rangeIndex, part := range a.ranges {
+		inputs := make([]*buffer.Buffer, len(a.sources))
+		for slot, bodies := range a.sources {
+			if rangeIndex < len(bodies) {
+				inputs[slot] = bodies[rangeIndex]
+			}
+		}
+		// A decode of ranges is for a client, which should not wait.
+		computed, err := computeSlots(a.reedSolomon, a.isSource, inputs, a.targets, part.End-part.Start, a.isWhole)
+		if err != nil {
+			buffer.ReleaseAll(outputs)
+			return nil, err
+		}
+		outputs = append(outputs, computed...)
+	}
 	return outputs, nil
 }
 
-// Release frees the buffers that Finish has not returned.
+// Release drops the references to the sources.
 func (a *accumulator) Release() {
-	buffer.ReleaseAll(a.outputs)
-	a.outputs = nil
+	for _, bodies := range a.sources {
+		buffer.ReleaseAll(bodies)
+	}
+	a.sources = nil
 }
 
 func checkTarget(stripe Stripe, slot int) error {
@@ -170,10 +182,10 @@ func NewRangeDecoder(stripe Stripe, slot int, ranges []chunk.Range, available []
 
 // Finish returns one body for each range, as the fragment's holder would. They are NOT verified: the caller checks
 // them with a chunk.Opener, and releases them. After a mismatch, a Rebuilder names the corrupt source.
-func (d RangeDecoder) Finish() ([]*buffer.Buffer, error) { return d.takeOutputs() }
+func (d RangeDecoder) Finish() ([]*buffer.Buffer, error) { return d.computeOutputs() }
 
-// Rebuilder decodes one whole fragment. It verifies each source, so the *FragmentError of AddSource names a corrupt
-// one. The caller then starts another Rebuilder without that slot.
+// Rebuilder decodes one whole fragment. It hashes the sources only if the result is wrong. A *FragmentError then names
+// a corrupt one, and the caller starts another Rebuilder without that slot.
 type Rebuilder struct{ *accumulator }
 
 // NewRebuilder returns a decoder for the fragment in slot. available lists slots in the order of preference.
@@ -186,15 +198,16 @@ func NewRebuilder(stripe Stripe, slot int, available []int) (Rebuilder, error) {
 	return Rebuilder{a}, err
 }
 
-// Finish returns the fragment, which the caller releases. It has the committed hash, or the error is ErrInconsistent.
+// Finish returns the fragment, which the caller releases. It has the committed hash, or the error is a
+// *FragmentError or ErrInconsistent.
 func (r Rebuilder) Finish() (*buffer.Buffer, error) {
-	outputs, err := r.takeOutputs()
+	outputs, err := r.computeOutputs()
 	if err != nil {
 		return nil, err
 	}
 	if err := checkDecoded(r.stripe, r.targets[0], outputs[0].Bytes()); err != nil {
 		outputs[0].Release()
-		return nil, err
+		return nil, cmp.Or(r.verifySources(), err)
 	}
 	outputs[0].SetHash(r.stripe.Fragments[r.targets[0]].Hash)
 	return outputs[0], nil
@@ -231,9 +244,12 @@ func NewParityVerifier(stripe Stripe) (ParityVerifier, error) {
 	return ParityVerifier{a}, err
 }
 
-// Finish returns nil if the parity is right, and ErrInconsistent if it is wrong.
+// Finish returns nil if the parity is right, a *FragmentError if a source is corrupt, and otherwise ErrInconsistent.
 func (v ParityVerifier) Finish() error {
-	outputs, err := v.takeOutputs()
+	if err := v.verifySources(); err != nil {
+		return err
+	}
+	outputs, err := v.computeOutputs()
 	defer buffer.ReleaseAll(outputs)
 	for index, output := range outputs {
 		if err := checkDecoded(v.stripe, v.targets[index], output.Bytes()); err != nil {

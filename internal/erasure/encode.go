@@ -9,13 +9,13 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
-// Encoder computes the parity of one stripe from its members, which arrive in any order. It holds only the parity.
-// It is not safe for concurrent use.
+// Encoder computes the parity of one stripe from its members, which arrive in any order. It is not safe for concurrent use.
 type Encoder struct {
 	stripe      Stripe
-	reedSolomon reedsolomon.Encoder
+	reedSolomon reedsolomon.Extensions
 	isPending   []bool
-	parity      []*buffer.Buffer
+	// members has the retained body of each slot. It is nil after Release.
+	members []*buffer.Buffer
 }
 
 // NewEncoder returns an encoder for members, which is indexed by slot and may be shorter than code.DataCount.
@@ -42,14 +42,11 @@ func NewEncoder(code Code, members []Fragment) (*Encoder, error) {
 	if e.reedSolomon, err = code.newReedSolomon(); err != nil {
 		return nil, err
 	}
-	for range code.ParityCount {
-		e.parity = append(e.parity, getZeroedBuffer(int(paritySize)))
-	}
+	e.members = make([]*buffer.Buffer, code.GetSlotCount())
 	return e, nil
 }
 
-// AddMember verifies body, which it borrows, and adds it to the parity. After a *FragmentError, the caller may
-// supply another copy.
+// AddMember verifies and retains body. After a *FragmentError, the caller may supply another copy.
 func (e *Encoder) AddMember(slot int, body *buffer.Buffer) error {
 	if slot < 0 || slot >= len(e.isPending) || !e.isPending[slot] {
 		return fmt.Errorf("slot %d has no pending member", slot)
@@ -57,30 +54,31 @@ func (e *Encoder) AddMember(slot int, body *buffer.Buffer) error {
 	if err := e.stripe.VerifyFragment(slot, body); err != nil {
 		return err
 	}
-	outputs := make([][]byte, len(e.parity))
-	for index, parity := range e.parity {
-		outputs[index] = parity.Bytes()[:body.Len()]
-	}
-	if err := e.reedSolomon.EncodeIdx(body.Bytes(), slot, outputs); err != nil {
-		return fmt.Errorf("encode slot %d: %w", slot, err)
-	}
-	e.isPending[slot] = false
+	e.members[slot], e.isPending[slot] = body.Retain(), false
 	return nil
 }
 
 // Finish returns the stripe and its parity bodies, which the caller releases. Parity is as confidential as the
 // members: that of a body of format 1 is no ciphertext.
 func (e *Encoder) Finish() (Stripe, []*buffer.Buffer, error) {
-	if e.parity == nil {
-		panic("erasure: Finish of a finished or released Encoder")
+	if e.members == nil {
+		panic("erasure: Finish of a released Encoder")
 	}
 	for slot, isPending := range e.isPending {
 		if isPending {
 			return Stripe{}, nil, fmt.Errorf("member in slot %d was not added: %w", slot, ErrTooFewFragments)
 		}
 	}
-	parity := e.parity
-	e.parity = nil
+	isSource, targets := make([]bool, len(e.members)), []int(nil)
+	for slot := range isSource {
+		if isSource[slot] = slot < e.stripe.Code.DataCount; !isSource[slot] {
+			targets = append(targets, slot)
+		}
+	}
+	parity, err := computeSlots(e.reedSolomon, isSource, e.members, targets, e.stripe.getSize(targets[0]), true)
+	if err != nil {
+		return Stripe{}, nil, err
+	}
 	for index, body := range parity {
 		hash := chunk.ComputeHash(body.Bytes())
 		body.SetHash(hash)
@@ -89,8 +87,8 @@ func (e *Encoder) Finish() (Stripe, []*buffer.Buffer, error) {
 	return e.stripe, parity, nil
 }
 
-// Release frees the buffers that Finish has not returned.
+// Release drops the references to the members.
 func (e *Encoder) Release() {
-	buffer.ReleaseAll(e.parity)
-	e.parity = nil
+	buffer.ReleaseAll(e.members)
+	e.members = nil
 }

@@ -96,9 +96,3 @@ func (s Stripe) ClipRanges(slot int, ranges []chunk.Range) (clipped []chunk.Rang
 	}
 	return clipped
 }
-
-func getZeroedBuffer(size int) *buffer.Buffer {
-	result := buffer.Get(size)
-	clear(result.Bytes())
-	return result
-}

@@ -101,11 +101,14 @@ func (g *Gateway) adoptShardVersioning(ctx context.Context, bucket *cluster.Buck
 		return nil
 	}
 	query := &object.Query{Bucket: bucket.ID, IncludesBucketState: true, List: &object.ListQuery{Kind: object.ListUploads, Limit: 1}}
-	queries := make([]shardclient.ShardQuery, len(clusterMap.Shards))
-	for index := range queries {
-		queries[index] = shardclient.ShardQuery{Shard: cluster.GroupID(index), Query: query}
-	}
-	if err := g.shards.QueryShards(ctx, queries); err != nil {
+	var queries []shardclient.ShardQuery
+	if err := g.shards.RunAcrossSplits(func(m *cluster.Map) error {
+		queries = nil
+		for shard := range m.IterateShards {
+			queries = append(queries, shardclient.ShardQuery{Target: shardclient.SelectRange(m, shard), Query: query})
+		}
+		return g.shards.QueryShards(ctx, queries)
+	}); err != nil {
 		return err
 	}
 	var states []*object.BucketState
@@ -130,7 +133,7 @@ func (g *Gateway) adoptShardVersioning(ctx context.Context, bucket *cluster.Buck
 // deliverSettings returns once every shard has applied bucket.Revision.
 func (g *Gateway) deliverSettings(ctx context.Context, bucket *cluster.Bucket) error {
 	for deliveryCount := 1; bucket.NeedsDelivery(); deliveryCount++ {
-		if err := g.broadcastCommand(ctx, bucket, object.Command{SyncBucket: &object.SyncBucket{}}); err != nil {
+		if err := g.broadcastCommand(ctx, bucket, object.Command{SyncBucket: object.NewSyncBucket(bucket)}); err != nil {
 			return err
 		}
 		if err := g.control.FinishBucketDelivery(ctx, bucket); !errors.Is(err, control.ErrConflict) || deliveryCount == maxDeliveryCount {
@@ -158,15 +161,16 @@ func (g *Gateway) broadcastCommand(ctx context.Context, bucket *cluster.Bucket, 
 	var group errgroup.Group
 	group.SetLimit(shardclient.MaxParallelShardCount)
 	var isAborted atomic.Bool
-	for shard := range cluster.GroupID(len(g.GetMap().Shards)) {
+	for _, target := range g.shards.BroadcastCommand(ctx, template) {
 		if isAborted.Load() {
 			break
 		}
 		group.Go(func() error {
-			command := template
-			if err := getResultError(g.shards.ProposeCommand(ctx, shard, &command)); err != nil {
+			if err := g.shards.RunOnParts(target, func(part shardclient.Target) error {
+				return getResultError(g.shards.ProposeCommand(ctx, part, new(template)))
+			}); err != nil {
 				isAborted.Store(template.UnsealBucket == nil)
-				return fmt.Errorf("update bucket %q in shard %s: %w", bucket.Name, shard, err)
+				return fmt.Errorf("update bucket %q in shard %s: %w", bucket.Name, g.shards.Resolve(target).GetShard(), err)
 			}
 			return nil
 		})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
 )
 
 func TestDeleteObjectsAndBucket(t *testing.T) {
@@ -73,7 +74,7 @@ func TestResumedDeletionOfNonEmptyBucketIsUndone(t *testing.T) {
 		require.NoError(t, err)
 		for shard := range cluster.GroupID(8) {
 			seal := &object.Command{Bucket: object.NewBucketState(pending), SealBucket: &object.SealBucket{Attempt: pending.DeletionAttempt}}
-			_, err := c.gateway.shards.ProposeCommand(t.Context(), shard, seal)
+			_, err := c.gateway.shards.ProposeCommand(t.Context(), shardclient.SelectShard(shard), seal)
 			require.NoError(t, err)
 		}
 		const writeCount = 20

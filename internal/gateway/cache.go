@@ -24,6 +24,8 @@ type chunkCache struct {
 	// entries admits and evicts the pieces of a chunk together, because a read does not skip scattered pieces.
 	entries *otter.Cache[chunk.ID, *cacheEntry]
 	openers *otter.Cache[chunk.ID, *chunk.Opener]
+	// runningReads covers the time from a miss to its result, which a full cache may not admit.
+	runningReads sharedReads
 }
 
 // contentPosition is the start of a block.

@@ -67,6 +67,9 @@ func (g *Gateway) findDeletionTarget(ctx context.Context, call *object.Call, nam
 		page, err := g.listEntries(ctx, bucket, object.ListQuery{Kind: object.ListVersions})
 		if refusal = err; err == nil && page.IsTruncated {
 			refusal = object.ErrBucketNotEmpty
+		} else if err == nil && bucket.Replication != nil {
+			// Its last deletions may still be queued.
+			refusal = object.ErrBucketReplicated
 		}
 	}
 	offer := control.CallResult{Bucket: bucket.ID}

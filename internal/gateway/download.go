@@ -77,18 +77,25 @@ func (g *Gateway) Download(ctx context.Context, bucket *cluster.Bucket, query *o
 		if d.offset == d.end {
 			return nil
 		}
-		page, err := g.shards.Query(ctx, d.target, &object.Query{
-			Bucket: query.Bucket, Key: query.Key,
-			Extents: &object.ExtentsQuery{Pin: result.Pin, Offset: d.offset, Length: d.end - d.offset},
-		})
-		if err == nil {
-			err = page.Error.AsError()
+		if extents, err = g.queryExtents(ctx, bucket, query.Key, result, d.offset); err != nil {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("query extents of key %q at offset %d: %w", query.Key, d.offset, err)
-		}
-		extents = page.Extents
 	}
+}
+
+// queryExtents returns the page of extents at offset of the bytes that result, of a Get query for key, has selected.
+func (g *Gateway) queryExtents(ctx context.Context, bucket *cluster.Bucket, key string, result *object.QueryResult, offset int64) ([]object.Extent, error) {
+	page, err := g.shards.Query(ctx, shardclient.SelectKey(bucket, key), &object.Query{
+		Bucket: bucket.ID, Key: key,
+		Extents: &object.ExtentsQuery{Pin: result.Pin, Offset: offset, Length: result.Offset + result.Length - offset},
+	})
+	if err == nil {
+		err = page.Error.AsError()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("query extents of key %q at offset %d: %w", key, offset, err)
+	}
+	return page.Extents, nil
 }
 
 // endAdmission is called before the first byte is sent. The window memory bounds the download from then on: of

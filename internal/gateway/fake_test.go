@@ -82,9 +82,12 @@ type fakeNode struct {
 	bodies map[chunk.ID][]byte
 	// delays is keyed by method name.
 	delays map[string]time.Duration
-	stager atomic.Pointer[replica.Stager]
-	isFull bool
-	term   uint64
+	// Each StoreBody call occupies the node for storeTime. busyUntil is the end of that queue.
+	storeTime time.Duration
+	busyUntil time.Time
+	stager    atomic.Pointer[replica.Stager]
+	isFull    bool
+	term      uint64
 }
 
 func runCluster(t *testing.T, shardCount, chunkSize int, test func(*testing.T, *fakeCluster)) {
@@ -222,7 +225,12 @@ func wrapHandler[Request, Response any](
 	return func(ctx context.Context, _ cluster.NodeID, request *Request, bodies []*buffer.Buffer) (*Response, []*buffer.Buffer, error) {
 		c.mu.Lock()
 		c.callCounts[method.Name]++
-		delay := c.nodes[endpoint.Node()].delays[method.Name]
+		node := c.nodes[endpoint.Node()]
+		delay := node.delays[method.Name]
+		if method.Name == shardrpc.StoreBody.Name {
+			queueDelay := max(time.Until(node.busyUntil), 0) + node.storeTime
+			node.busyUntil, delay = time.Now().Add(queueDelay), delay+queueDelay
+		}
 		response, parts, err := handler(request, bodies)
 		var responseBodies []*buffer.Buffer
 		for _, part := range parts {
@@ -349,6 +357,8 @@ func (c *fakeCluster) serveNode(endpoint *peer.Endpoint) {
 type fakeControl struct{ maps *transporttest.MapSource }
 
 func (f *fakeControl) GetMap() *cluster.Map { return f.maps.GetMap() }
+
+func (f *fakeControl) WatchMap() (*cluster.Map, <-chan struct{}) { return f.maps.WatchMap() }
 
 func (f *fakeControl) SyncMap(context.Context) (*cluster.Map, error) { return f.GetMap(), nil }
 

@@ -35,9 +35,20 @@ func runOnShards[Shard any](ctx context.Context, g *Gateway, shards iter.Seq[Sha
 }
 
 // targetSet has one target for each of a set of shards.
-type targetSet map[*shardclient.Router]shardclient.Target
+type targetSet map[cluster.GroupID]shardclient.Target
 
-func (s targetSet) addKey(g *Gateway, bucket *cluster.Bucket, key string) {
-	target := shardclient.SelectKey(bucket, key)
-	s[g.shards.Resolve(target)] = target
+// addKey extends the target of the key's shard in m, which is the same in all calls, so that no two targets overlap.
+func (s targetSet) addKey(m *cluster.Map, bucket *cluster.Bucket, key string) {
+	target, shard := shardclient.SelectKey(bucket, key), m.LocateKey(bucket, key)
+	if other, isPresent := s[shard]; isPresent {
+		target = target.Extend(other)
+	}
+	s[shard] = target
+}
+
+// runOnTargets is runOnShards for the values of a targetSet, of which a split may divide some meanwhile.
+func (g *Gateway) runOnTargets(ctx context.Context, targets iter.Seq[shardclient.Target], run func(context.Context, shardclient.Target) error) error {
+	return runOnShards(ctx, g, targets, func(ctx context.Context, target shardclient.Target) error {
+		return g.shards.RunOnParts(target, func(part shardclient.Target) error { return run(ctx, part) })
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/coding/fragments"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
@@ -18,12 +19,16 @@ import (
 // bodyRead describes a read from any replica.
 type bodyRead struct {
 	reference chunk.Reference
+	// location is a hint, which is zero unless the chunk was coded at its lookup.
+	location chunk.Location
 	// ranges is nil for the whole body.
 	ranges []chunk.Range
 	// holders may have the body in addition to the hosts of the shard.
 	holders []cluster.ReplicaID
 	// preferredSource, unless zero, is asked first among equally near sources, so that its disk reads sequentially.
 	preferredSource cluster.NodeID
+	// isBackground makes the read yield to those of clients.
+	isBackground bool
 	// verify checks the answer of one source, which has at least one body. It borrows bodies, and may run concurrently.
 	verify func(bodies []*buffer.Buffer) (readResult, error)
 }
@@ -43,14 +48,15 @@ type readResult struct {
 	source cluster.NodeID
 }
 
-// fetchBody returns the verified, stored bytes of reference from any host of target or any of holders.
-func (g *Gateway) fetchBody(ctx context.Context, target shardclient.Target, reference chunk.Reference, holders []cluster.ReplicaID) (*buffer.Buffer, error) {
-	result, err := g.fetchVerified(ctx, target, &bodyRead{reference: reference, holders: holders, verify: func(bodies []*buffer.Buffer) (readResult, error) {
-		if err := reference.Verify(bodies[0].Bytes()); err != nil {
+// fetchBody returns the verified, stored bytes of a whole body. read has neither ranges nor verify.
+func (g *Gateway) fetchBody(ctx context.Context, target shardclient.Target, read bodyRead) (*buffer.Buffer, error) {
+	read.verify = func(bodies []*buffer.Buffer) (readResult, error) {
+		if err := read.reference.Verify(bodies[0].Bytes()); err != nil {
 			return readResult{}, err
 		}
 		return readResult{pieces: []*buffer.Buffer{bodies[0].Retain()}}, nil
-	}})
+	}
+	result, err := g.fetchVerified(ctx, target, &read)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +65,11 @@ func (g *Gateway) fetchBody(ctx context.Context, target shardclient.Target, refe
 
 // fetchVerified returns the first answer to read that passes its verification.
 func (g *Gateway) fetchVerified(ctx context.Context, target shardclient.Target, read *bodyRead) (readResult, error) {
+	if read.location.IsCoded() {
+		if result, err := g.fetchCoded(ctx, target, read); !errors.Is(err, fragments.ErrNotCoded) {
+			return result, err
+		}
+	}
 	retry, reference := g.shards.NewRetry(target), &read.reference
 	for isRouteRefreshed := false; ; isRouteRefreshed = true {
 		router := g.shards.Resolve(target)
@@ -69,7 +80,12 @@ func (g *Gateway) fetchVerified(ctx context.Context, target shardclient.Target, 
 		if ctx.Err() != nil {
 			return readResult{}, ctx.Err()
 		}
-		if isRouteRefreshed && isBodyRefusal(err) {
+		if g.mayBeCoded(router.GetShard(), err) {
+			if result, err := g.fetchCoded(ctx, target, read); !errors.Is(err, fragments.ErrNotCoded) {
+				return result, err
+			}
+		}
+		if isRouteRefreshed && isBodyRefusal(err) && g.shards.Resolve(target) == router {
 			g.metrics.unreadableChunks.Inc()
 			if errors.Is(err, chunk.ErrUnreadable) {
 				return readResult{}, object.ErrServiceUnavailable.WithMessage("The remaining copies of chunk %s of shard %s cannot be read now.", reference.ID, router.GetShard())
@@ -101,6 +117,9 @@ func (g *Gateway) fetchFromSources(
 	}
 	outcomes := make(chan outcome)
 	hedgeDelay := g.hedges.getDelay(read.getSize())
+	if read.isBackground {
+		hedgeDelay = backgroundHedgeDelay
+	}
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	failure := chunk.ErrMissing
@@ -131,7 +150,9 @@ func (g *Gateway) fetchFromSources(
 		select {
 		case result := <-outcomes:
 			if pendingCount--; result.err == nil {
-				g.hedges.recordRead(result.latency, result.source != lastSource)
+				if !read.isBackground {
+					g.hedges.recordRead(result.latency, result.source != lastSource)
+				}
 				return result.readResult, nil
 			}
 			if isBodyRefusal(failure) && (!errors.Is(failure, chunk.ErrUnreadable) || !isBodyRefusal(result.err)) {
@@ -152,7 +173,7 @@ func (g *Gateway) fetchFromSources(
 
 func (g *Gateway) readBody(ctx context.Context, shard cluster.GroupID, node cluster.NodeID, read *bodyRead) (readResult, error) {
 	response, bodies, err := shardrpc.ReadBody.CallWithBodies(ctx, g.endpoint, node, &shardrpc.ReadRequest{
-		Shard: shard, ID: read.reference.ID, Ranges: read.ranges, IsSealed: read.reference.IsSealed(),
+		Shard: shard, ID: read.reference.ID, Ranges: read.ranges, IsSealed: read.reference.IsSealed(), IsBackground: read.isBackground,
 	})
 	if err != nil {
 		return readResult{}, err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/coding/fragments"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/gateway/admission"
 	"github.com/kavrel/kavrel/internal/gateway/spool"
@@ -25,7 +26,7 @@ const leaderWaitBytes = 128 << 10
 
 // Control is the part of *control.Agent that a gateway uses.
 type Control interface {
-	GetMap() *cluster.Map
+	cluster.MapSource
 	SyncMap(ctx context.Context) (*cluster.Map, error)
 	RecordCall(ctx context.Context, call *object.Call, result control.CallResult) error
 	CreateBucket(ctx context.Context, call *object.Call, template cluster.Bucket) (*cluster.Bucket, error)
@@ -43,6 +44,8 @@ type Config struct {
 	Control  Control
 	Spool    *spool.Spool
 	Shards   *shardclient.Client
+	// Fragments may be nil if no chunk is coded.
+	Fragments *fragments.Client
 	// MemoryBytes is divided among uploads (3/8), downloads and their cache (7/16), listings (1/16) and
 	// background copies (1/8). Each share but the cache may be exceeded by one chunk.
 	MemoryBytes int64
@@ -52,14 +55,16 @@ type Config struct {
 
 // Gateway implements s3api.Backend. Its methods are safe for concurrent use.
 type Gateway struct {
-	endpoint *peer.Endpoint
-	control  Control
-	shards   *shardclient.Client
-	logger   *slog.Logger
-	metrics  *metrics
-	tasks    *async.TaskGroup
+	endpoint  *peer.Endpoint
+	control   Control
+	shards    *shardclient.Client
+	fragments *fragments.Client
+	logger    *slog.Logger
+	metrics   *metrics
+	tasks     *async.TaskGroup
 
 	reads, writes      *admission.Limiter
+	writeWindow        *admission.WriteWindow
 	maxLeaderWaitCount int64
 	transferMemory     *admission.TransferBudget
 	spool              *spool.Spool
@@ -71,6 +76,7 @@ type Gateway struct {
 	windowMemory       *windowMemory
 	streams            *streamQueue
 	cache              *chunkCache
+	quotas             *quotaKeeper
 	hints              *lookupHints
 	hedges             hedgePolicy
 	lookups            *async.Coalescer[lookupKey, *object.QueryResult]
@@ -83,6 +89,7 @@ func New(config Config) *Gateway {
 		endpoint:       config.Endpoint,
 		control:        config.Control,
 		shards:         config.Shards,
+		fragments:      config.Fragments,
 		logger:         config.Logger,
 		metrics:        metrics,
 		tasks:          tasks,
@@ -96,10 +103,15 @@ func New(config Config) *Gateway {
 		hints:          newLookupHints(),
 		lookups:        async.NewCoalescer[lookupKey, *object.QueryResult](tasks),
 	}
+	g.quotas = newQuotaKeeper(tasks, func(ctx context.Context, bucket *cluster.Bucket, prefix string) (object.UsageResult, error) {
+		return g.shards.QueryUsage(ctx, bucket, object.UsageQuery{Prefix: prefix, MayScan: true})
+	}, func() int { return len(g.GetMap().Nodes) })
 	g.cache = g.windowMemory.cache
 	metrics.registerGauge("kavrel_gateway_download_window_bytes", "Content that downloads hold for their clients.", nil, g.windowMemory.usedBytes.Load)
 	g.maxLeaderWaitCount = config.MemoryBytes / leaderWaitBytes
 	g.reads, g.writes = g.newLimiter("read", eighth/2), g.newLimiter("write", 3*eighth/2)
+	g.writeWindow = admission.NewWriteWindow(g.writes.Memory.GetWaiterCount, metrics.rejections.WithLabelValues("write"))
+	metrics.registerGauge("kavrel_gateway_write_window", "Writes that may run at once in a saturated cluster, or 0 below saturation.", nil, g.writeWindow.GetLimit)
 	metrics.registerGauge("kavrel_gateway_transfer_buffer_bytes", "Memory into which uploads read from their clients.", nil, g.transferMemory.GetUsedBytes)
 	metrics.registerGauge("kavrel_gateway_spool_bytes", "Size of the files that hold the incomplete chunks of slow uploads.", nil, g.spool.GetFileBytes)
 	metrics.registerGauge("kavrel_gateway_background_copy_bytes", "Bytes of acknowledged chunks that are still on their way to a replica.",
@@ -111,6 +123,19 @@ func (g *Gateway) newLimiter(direction string, memoryBytes int64) *admission.Lim
 	limiter := admission.NewLimiter(memoryBytes, g.getExemptRequestCount, g.metrics.rejections.WithLabelValues(direction))
 	g.metrics.registerAdmission(direction, limiter)
 	return limiter
+}
+
+// runInWindow runs commit once the write window has room for it.
+func (g *Gateway) runInWindow(ctx context.Context, commit func() (*object.Result, error)) (*object.Result, error) {
+	write, err := g.writeWindow.StartWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isCommitted := false
+	defer func() { write.Finish(isCommitted) }()
+	result, err := commit()
+	isCommitted = getResultError(result, err) == nil
+	return result, err
 }
 
 // getExemptRequestCount returns how many requests do not count as active, because they wait for a silent leader to be

@@ -91,7 +91,7 @@ func (c *incomingChunk) appendPiece(ctx context.Context, piece []byte, duration 
 		c.length += len(piece)
 		return c.runInactive(func() error { return convertSpoolError(c.spooled.Append(ctx, piece)) })
 	}
-	c.appendToBody(piece)
+	c.appendToBody(piece, false)
 	if c.forwarder != nil {
 		c.forwarder.sendFragments(c.body.Bytes()[:c.sealedLength])
 	}
@@ -118,8 +118,7 @@ func (c *incomingChunk) appendLastPiece(ctx context.Context, piece []byte) error
 			return convertSpoolError(err)
 		}
 	}
-	c.appendToBody(piece)
-	c.sealPrefix(c.length)
+	c.appendToBody(piece, true)
 	var trailer []byte
 	c.reference, trailer = c.sealer.Finish(chunk.ID{})
 	copy(c.body.Bytes()[c.length:], trailer)
@@ -160,13 +159,17 @@ func (c *incomingChunk) startStore(ctx context.Context) *bodyStore {
 	return c.gateway.startStore(ctx, c.target, c.body, c.reference, c.forwarder)
 }
 
-// appendToBody seals all whole blocks. It copies only the plaintext of blocks that piece has a part of.
-func (c *incomingChunk) appendToBody(piece []byte) {
-	body := c.body.Bytes()
+// appendToBody seals all whole blocks, or all bytes if piece is the last. It copies only the plaintext of blocks that
+// are divided between pieces.
+func (c *incomingChunk) appendToBody(piece []byte, isLast bool) {
+	body, unsealedMask := c.body.Bytes(), chunk.BlockSize-1
+	if isLast {
+		unsealedMask = 0
+	}
 	headSize := copy(body[c.length:], piece[:min(len(piece), -c.length&(chunk.BlockSize-1))])
 	c.length, piece = c.length+headSize, piece[headSize:]
-	c.sealPrefix(c.length &^ (chunk.BlockSize - 1))
-	blocksSize := len(piece) &^ (chunk.BlockSize - 1)
+	c.sealPrefix(c.length &^ unsealedMask)
+	blocksSize := len(piece) &^ unsealedMask
 	c.sealer.SealBlocks(body[c.length:], piece[:blocksSize])
 	c.length, c.sealedLength, piece = c.length+blocksSize, c.sealedLength+blocksSize, piece[blocksSize:]
 	c.length += copy(body[c.length:], piece)

@@ -17,13 +17,14 @@ const (
 	// maxBufferedEntryCount bounds the sum of the page sizes of one listing, unless it spans very many shards.
 	maxBufferedEntryCount = 16 << 10
 	minPageSizeLimit      = 4
+	manyShardCount        = 1000
 	// listEntryBytes approximates the memory of a decoded entry.
 	listEntryBytes = 256
 )
 
 // listCursor is the position of a listing in one shard.
 type listCursor struct {
-	shard   cluster.GroupID
+	target  shardclient.Target
 	entries []object.ListEntry
 	// hasMore means that the shard has entries after marker.
 	hasMore  bool
@@ -85,16 +86,29 @@ func (g *Gateway) listEntries(ctx context.Context, bucket *cluster.Bucket, query
 	return g.listEntriesForCaller(ctx, bucket, query, object.Caller{})
 }
 
-func (g *Gateway) listEntriesForCaller(ctx context.Context, bucket *cluster.Bucket, query object.ListQuery, caller object.Caller) (*object.QueryResult, error) {
+func (g *Gateway) listEntriesForCaller(ctx context.Context, bucket *cluster.Bucket, query object.ListQuery, caller object.Caller) (page *object.QueryResult, err error) {
+	// A marker is a key, so a split restarts only the page that it interrupts.
+	err = g.shards.RunAcrossSplits(func(m *cluster.Map) (err error) {
+		page, err = g.mergeShardPages(ctx, m, bucket, query, caller)
+		return err
+	})
+	return page, err
+}
+
+func (g *Gateway) mergeShardPages(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, query object.ListQuery, caller object.Caller) (*object.QueryResult, error) {
 	query.Limit = min(max(query.Limit, 0), object.MaxPageSize)
 	l := &listing{gateway: g, bucket: bucket, caller: caller, query: query, memory: g.reads.Memory.NewReservation()}
 	defer l.memory.Release()
-	shards := g.GetMap().ListShardsForPrefix(bucket, query.Prefix)
+	shards := m.ListShardsForPrefix(bucket, query.Prefix)
 	// A shard's share of a page is about Poisson distributed. With this margin few shards need a second round.
 	mean := float64(query.Limit+1) / float64(len(shards))
 	pageSize := int(mean+3*math.Sqrt(mean)) + 2
+	if mean < 1 && len(shards) >= manyShardCount {
+		// Among so many shards one needs a second round in any case, and most entries of the first are discarded.
+		pageSize = int(mean+2*math.Sqrt(mean)) + 1
+	}
 	for _, shard := range shards {
-		l.cursors = append(l.cursors, &listCursor{shard: shard, hasMore: true, marker: query.After, pageSize: pageSize})
+		l.cursors = append(l.cursors, &listCursor{target: shardclient.SelectRange(m, shard), hasMore: true, marker: query.After, pageSize: pageSize})
 	}
 	for {
 		if err := l.refillCursors(ctx); err != nil {
@@ -150,7 +164,7 @@ func (l *listing) refillCursors(ctx context.Context) error {
 		bufferedCount += page.Limit
 		cursors = append(cursors, cursor)
 		query := &object.Query{Bucket: l.bucket.ID, BucketRevision: l.bucket.Revision, Caller: l.caller, List: &page}
-		queries = append(queries, shardclient.ShardQuery{Shard: cursor.shard, Query: query})
+		queries = append(queries, shardclient.ShardQuery{Target: cursor.target, Query: query})
 	}
 	if err := l.memory.Grow(ctx, bufferedCount*listEntryBytes); err != nil {
 		return err

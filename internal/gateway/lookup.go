@@ -73,7 +73,9 @@ func (h *lookupHints) recordWindow(slot *atomic.Pointer[contentPosition], window
 func (g *Gateway) lookUpVersion(ctx context.Context, target shardclient.Target, query *object.Query, d *download) (*object.QueryResult, error) {
 	key := newLookupKey(query)
 	slot := g.hints.getSlot(key)
+	// No query checks the expiry, so the sessions of one key share their lookups.
 	key.caller = query.Caller
+	key.caller.ExpiresUnixMilli = 0
 	return g.lookups.Call(ctx, key, func(ctx context.Context, isShared bool) (*object.QueryResult, error) {
 		var answer shardclient.QueryAnswer
 		var err error

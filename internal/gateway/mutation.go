@@ -4,21 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"slices"
-	"sync/atomic"
-	"time"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/shardclient"
 )
-
-// deletePartRetryInterval is that at which followers report their space for deletes.
-const deletePartRetryInterval = 500 * time.Millisecond
-
-var errOtherKeys = object.ErrInvalidRequest.WithMessage("The invocation ID belongs to a request with other keys.")
 
 // mutation is a proposal that follows the changes of its bucket.
 type mutation struct {
@@ -107,82 +98,12 @@ func (g *Gateway) Mutate(ctx context.Context, bucket *cluster.Bucket, command *o
 	if result, err := g.findPredecessorResult(ctx, bucket, command, nil); result != nil || err != nil {
 		return result, err
 	}
-	if command.Delete != nil {
-		return g.deleteItems(ctx, bucket, command)
-	}
-	return g.newMutation(shardclient.SelectKey(bucket, command.Key), bucket, command).commit(ctx)
-}
-
-// deleteItems deletes in each shard separately. If any command has an unknown outcome, so does the request.
-// A final refusal concerns only the items of its shard, unless every shard refuses.
-func (g *Gateway) deleteItems(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
-	items := command.Delete.Items
-	indexesByShard := map[cluster.GroupID][]int{}
-	clusterMap := g.GetMap()
-	for index := range items {
-		shard := clusterMap.LocateKey(bucket, items[index].Key)
-		indexesByShard[shard] = append(indexesByShard[shard], index)
-	}
-	deleted := make([]object.DeleteResult, len(items))
-	var refusalCount atomic.Int32
-	err := runOnShards(ctx, g, maps.Keys(indexesByShard), func(ctx context.Context, shard cluster.GroupID) error {
-		share, indexes := *command, indexesByShard[shard]
-		share.Delete = &object.Delete{BypassesGovernance: command.Delete.BypassesGovernance}
-		for _, index := range indexes {
-			share.Delete.Items = append(share.Delete.Items, items[index])
+	return g.runInWindow(ctx, func() (*object.Result, error) {
+		if command.Delete != nil {
+			return g.deleteItems(ctx, bucket, command)
 		}
-		target := shardclient.SelectShard(shard)
-		if len(indexes) == 1 {
-			target = shardclient.SelectKey(bucket, share.Delete.Items[0].Key)
-		}
-		results, err := g.deleteInParts(ctx, target, bucket, share)
-		if err != nil {
-			refusal, isCoded := errors.AsType[*object.Error](err)
-			if !isCoded || refusal.IsRetryable() || refusal == errOtherKeys || len(results) == 0 && int(refusalCount.Add(1)) == len(indexesByShard) {
-				return err
-			}
-			results = append(results, slices.Repeat([]object.DeleteResult{{Error: refusal}}, len(indexes)-len(results))...)
-		}
-		for position, index := range indexes {
-			deleted[index] = results[position]
-		}
-		return nil
+		return g.newMutation(shardclient.SelectKey(bucket, command.Key), bucket, command).commit(ctx)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return &object.Result{Deleted: deleted}, nil
-}
-
-// deleteInParts commits command, a Delete of one shard. A leader that is short of space executes only a prefix of the
-// items, and the rest follow in further commands. With an error, it returns the results of the parts that have committed.
-func (g *Gateway) deleteInParts(ctx context.Context, target shardclient.Target, bucket *cluster.Bucket, command object.Command) ([]object.DeleteResult, error) {
-	var results []object.DeleteResult
-	for remainder := *command.Delete; ; {
-		part := command
-		m := g.newMutation(target, bucket, &part)
-		result, err := m.commit(ctx)
-		// The previous part has used the space, and a client's retries would end before compactions free enough for all parts.
-		for deadline := time.Now().Add(shardclient.RetryTimeout); len(results) > 0 && err == nil && !result.IsRepeated &&
-			result.Error.Is(object.ErrServiceUnavailable) && time.Now().Before(deadline) && async.Sleep(ctx, deletePartRetryInterval); {
-			result, err = m.commit(ctx)
-		}
-		if err := getResultError(result, err); err != nil {
-			return results, err
-		}
-		if len(result.Deleted)+result.OmittedCount != len(remainder.Items) {
-			return nil, errOtherKeys
-		}
-		if results = append(results, result.Deleted...); result.OmittedCount == 0 {
-			return results, nil
-		}
-		remainder.Items, remainder.IsContinuation = remainder.Items[len(result.Deleted):], true
-		command.Call, command.Delete = command.Call.ContinueAt(len(results), result), remainder.Truncate(len(remainder.Items))
-		if result.IsFromOtherAttempt && !command.Call.MayShareID() {
-			// The next part probably has a record too. One item finds it, and leaves the space to the parts that have none.
-			command.Delete = remainder.Truncate(1)
-		}
-	}
 }
 
 // getResultError returns err or, if that is nil, the error of result.

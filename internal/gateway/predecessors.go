@@ -20,16 +20,16 @@ const predecessorCheckPeriod = time.Hour
 // listPredecessorShards returns the shards in which one of bucket.Predecessors may have recorded call, which is on items.
 // For a single item, it omits the current shard.
 func (g *Gateway) listPredecessorShards(bucket *cluster.Bucket, call *object.Call, items []object.DeleteItem) []shardclient.Target {
-	shards := targetSet{}
+	shards, m := targetSet{}, g.GetMap()
 	for _, predecessor := range bucket.Predecessors {
 		if call.SignedUnixMilli < predecessor.DeletedUnixMilli+predecessorCheckPeriod.Milliseconds() {
 			for _, item := range items {
-				shards.addKey(g, predecessor.MakeBucket(bucket.Name), item.Key)
+				shards.addKey(m, predecessor.MakeBucket(bucket.Name), item.Key)
 			}
 		}
 	}
 	if len(items) == 1 {
-		delete(shards, g.shards.Resolve(shardclient.SelectKey(bucket, items[0].Key)))
+		delete(shards, m.LocateKey(bucket, items[0].Key))
 	}
 	return slices.Collect(maps.Values(shards))
 }
@@ -42,7 +42,7 @@ func (g *Gateway) findPredecessorResult(ctx context.Context, bucket *cluster.Buc
 	}
 	items := listCommandItems(command)
 	var found, absence atomic.Pointer[object.Result]
-	err := runOnShards(ctx, g, slices.Values(g.listPredecessorShards(bucket, command.Call, items)), func(ctx context.Context, target shardclient.Target) error {
+	err := g.runOnTargets(ctx, slices.Values(g.listPredecessorShards(bucket, command.Call, items)), func(ctx context.Context, target shardclient.Target) error {
 		lookup := &object.Command{Key: command.Key, Call: renewals.makeShardCall(target, *command.Call), Caller: command.Caller, RenewCall: &object.RenewCall{}}
 		result, err := g.newMutation(target, bucket, lookup).proposeUntilDecided(ctx)
 		if err != nil || !result.IsFromOtherAttempt {

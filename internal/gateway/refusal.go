@@ -18,7 +18,7 @@ func findUnrecordedRefusal(call *object.Call, result *object.Result, err error) 
 		return nil
 	}
 	refusal, _ := errors.AsType[*object.Error](getResultError(result, err))
-	if refusal != nil && (refusal.Is(object.ErrInsufficientStorage) || refusal.Is(object.ErrNoSuchBucket)) {
+	if refusal != nil && (refusal.Is(object.ErrInsufficientStorage) || refusal.Is(object.ErrQuotaExceeded) || refusal.Is(object.ErrNoSuchBucket)) {
 		return refusal
 	}
 	return nil
@@ -52,14 +52,14 @@ func (u *upload) recordRefusal(ctx context.Context, source *chunker, refusal *ob
 // refuseAbsentBucket records object.ErrNoSuchBucket as the result of the call of command, in each shard that a bucket with
 // name may have used or may use for its keys. It returns the result of another attempt if that has succeeded.
 func (g *Gateway) refuseAbsentBucket(ctx context.Context, name string, command *object.Command) (*object.Result, error) {
-	items, shards := listCommandItems(command), targetSet{}
+	items, shards, m := listCommandItems(command), targetSet{}, g.GetMap()
 	for _, item := range items {
 		for depth := range object.MaxPrefixDepth + 1 {
-			shards.addKey(g, &cluster.Bucket{Name: name, IsRoutedByName: true, PrefixDepth: depth}, item.Key)
+			shards.addKey(m, &cluster.Bucket{Name: name, IsRoutedByName: true, PrefixDepth: depth}, item.Key)
 		}
 	}
 	var success atomic.Pointer[object.Result]
-	err := runOnShards(ctx, g, maps.Values(shards), func(ctx context.Context, target shardclient.Target) error {
+	err := g.runOnTargets(ctx, maps.Values(shards), func(ctx context.Context, target shardclient.Target) error {
 		result, err := g.recordRefusal(ctx, target, command, object.ErrNoSuchBucket)
 		if err != nil || result.Error != nil && result.Error.IsRetryable() {
 			return getResultError(result, err)

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
@@ -20,6 +21,8 @@ const (
 	pipelineDepth = 1
 	// maxBatchDelay bounds the time from a chunk's receipts to the commit of its reference, far below an epoch.
 	maxBatchDelay = 3 * time.Second
+	// transferBatchDelay replaces it in an object.Transfer, whose interruption loses the chunks without a reference.
+	transferBatchDelay = 100 * time.Millisecond
 	// maxRestoreCount bounds how often one command's chunks are stored again after a refusal.
 	maxRestoreCount = 8
 )
@@ -34,47 +37,82 @@ type upload struct {
 	content  object.Content
 	chunks   []storedChunk
 	renewals callRenewals
+	quota    quotaReservation
 	// startTime is zero unless the version is dated at the start of the upload.
 	startTime time.Time
 }
 
 // Upload stores body and commits command, a Put or PutPart. It implements s3api.Backend.
-func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (*object.Result, error) {
+func (g *Gateway) Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (result *object.Result, err error) {
 	if err := g.writes.AdmitRequest(); err != nil {
 		return nil, err
 	}
 	defer g.writes.FinishRequest()
 	u := &upload{gateway: g, bucket: bucket, command: command, target: shardclient.SelectKey(bucket, command.Key)}
-	source := &chunker{gateway: g, target: u.target, body: body, chunkSize: g.GetMap().ChunkSize, digest: md5.New()}
-	defer source.finishHashing()
+	u.content = object.Content{Attempt: body.Transfer.Attempt, Offset: body.Transfer.Offset, TransferID: body.Transfer.ID}
 	defer u.startCallRenewal(ctx)()
-	if bucket.ID == 0 {
-		return u.recordRefusal(ctx, source, object.ErrNoSuchBucket)
+	defer u.quota.release()
+	if body.Source == nil {
+		result, err = u.storeBody(ctx, body)
+	} else if err = u.reserveQuota(ctx, &body); err == nil {
+		result, err = u.copyContent(ctx, body.Source)
 	}
-	result, err := u.run(ctx, source)
-	// A copy need not be read to its end. Its caller records the refusal.
-	if refusal := findUnrecordedRefusal(command.Call, result, err); refusal != nil && err != nil && !body.IsCopy {
-		result, err = u.recordRefusal(ctx, source, refusal)
-	}
-	if u.content.Attempt != 0 && (getResultError(result, err) != nil || result.IsFromOtherAttempt) {
+	if u.content.Attempt != 0 && u.content.TransferID == 0 && (getResultError(result, err) != nil || result.IsFromOtherAttempt) {
 		u.abortAttempt()
 	}
 	return result, err
 }
 
+func (u *upload) storeBody(ctx context.Context, body object.Body) (*object.Result, error) {
+	source := &chunker{gateway: u.gateway, target: u.target, body: body, chunkSize: u.gateway.GetMap().ChunkSize, digest: md5.New()}
+	defer source.finishHashing()
+	if u.bucket.ID == 0 {
+		return u.recordRefusal(ctx, source, object.ErrNoSuchBucket)
+	}
+	result, err := u.run(ctx, source)
+	// A copy need not be read to its end. Its caller records the refusal.
+	if refusal := findUnrecordedRefusal(u.command.Call, result, err); refusal != nil && err != nil && !body.IsCopy {
+		return u.recordRefusal(ctx, source, refusal)
+	}
+	return result, err
+}
+
 func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, error) {
+	if err := u.reserveQuota(ctx, &source.body); err != nil {
+		return nil, err
+	}
 	if u.command.Put != nil && !source.body.IsCopy {
 		u.startTime = time.Now()
 	}
 	last, err := source.readChunk(ctx)
-	if err == nil && !source.isFinished {
+	isStreamed := err == nil && !source.isFinished
+	if isStreamed {
 		last, err = u.streamChunks(ctx, source, last)
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer last.release()
+	if err := u.confirmQuota(ctx, &source.body); err != nil {
+		return nil, err
+	}
 	receivedTime := time.Now()
+	commit := func() (*object.Result, error) { return u.storeLastChunk(ctx, source, last) }
+	var result *object.Result
+	if isStreamed {
+		// Memory bounds the uploads of several chunks, and a refusal would waste the stored ones.
+		result, err = commit()
+	} else {
+		result, err = u.gateway.runInWindow(ctx, commit)
+	}
+	if getResultError(result, err) == nil {
+		u.gateway.metrics.commitDuration.Observe(time.Since(receivedTime).Seconds())
+	}
+	return result, err
+}
+
+// storeLastChunk stores last, the final chunk of source, and commits u.command.
+func (u *upload) storeLastChunk(ctx context.Context, source *chunker, last *incomingChunk) (*object.Result, error) {
 	store := &bodyStore{}
 	if last.body != nil {
 		store = last.startStore(ctx)
@@ -85,19 +123,17 @@ func (u *upload) run(ctx context.Context, source *chunker) (*object.Result, erro
 		store.abandon()
 		return nil, err
 	}
-	result, err := u.commitLastChunk(ctx, store)
-	if getResultError(result, err) == nil {
-		u.gateway.metrics.commitDuration.Observe(time.Since(receivedTime).Seconds())
-	}
-	return result, err
+	return u.commitLastChunk(ctx, store)
 }
 
 // commitLastChunk waits for store, which has no body if the last chunk is empty, and commits u.command.
 func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object.Result, error) {
 	if store.body != nil {
-		if err := u.finishChunk(ctx, store); err != nil {
+		stored, err := store.waitForQuorum(ctx)
+		if err != nil {
 			return nil, err
 		}
+		u.chunks = append(u.chunks, stored)
 	}
 	if result, err := u.gateway.findPredecessorResult(ctx, u.bucket, u.command, &u.renewals); result != nil || err != nil {
 		return result, err
@@ -105,61 +141,78 @@ func (u *upload) commitLastChunk(ctx context.Context, store *bodyStore) (*object
 	return u.commitContent(ctx, u.gateway.newMutation(u.target, u.bucket, u.command), store.body)
 }
 
-// pendingChunk is a chunk in flight from the reader to the committer.
-type pendingChunk struct {
-	incoming *incomingChunk
-	store    *bodyStore
-}
+// pendingChunk waits for the quorum of a chunk, and releases its memory. It is called once, and returns promptly if ctx has ended.
+type pendingChunk func(ctx context.Context) (storedChunk, error)
 
-// streamChunks stores first and every later chunk but the last, which it returns.
-func (u *upload) streamChunks(ctx context.Context, source *chunker, first *incomingChunk) (*incomingChunk, error) {
+// commitInOrder adds the chunks that produce sends to the upload. At most depth of them wait for an earlier one.
+// The context of produce ends at the first failure.
+func (u *upload) commitInOrder(ctx context.Context, depth int, produce func(context.Context, chan<- pendingChunk) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	pending, finished := make(chan pendingChunk, pipelineDepth), make(chan struct{})
+	pending, finished := make(chan pendingChunk, depth), make(chan struct{})
 	go func() {
 		defer close(finished)
 		if err := u.commitBatches(ctx, pending); err != nil {
 			cancel(err)
 		}
 		for next := range pending {
-			next.store.abandon()
-			next.incoming.release()
+			_, _ = next(ctx)
 		}
 	}()
-	incoming := first
-	for ctx.Err() == nil && !source.isFinished {
-		pending <- pendingChunk{incoming, incoming.startStore(ctx)}
-		var err error
-		if incoming, err = source.readChunk(ctx); err != nil {
-			cancel(err)
-		}
+	if err := produce(ctx, pending); err != nil {
+		cancel(err)
 	}
 	close(pending)
 	<-finished
-	if err := context.Cause(ctx); err != nil {
-		if incoming != nil {
-			incoming.release()
+	return context.Cause(ctx)
+}
+
+// streamChunks stores first and every later chunk but the last, which it returns.
+func (u *upload) streamChunks(ctx context.Context, source *chunker, first *incomingChunk) (*incomingChunk, error) {
+	latest := first
+	err := u.commitInOrder(ctx, pipelineDepth, func(ctx context.Context, pending chan<- pendingChunk) (err error) {
+		for err == nil && ctx.Err() == nil && !source.isFinished {
+			incoming, store := latest, latest.startStore(ctx)
+			pending <- func(ctx context.Context) (storedChunk, error) {
+				defer incoming.release()
+				return store.waitForQuorum(ctx)
+			}
+			latest, err = source.readChunk(ctx)
 		}
-		return nil, err
+		return err
+	})
+	if err == nil {
+		return latest, nil
 	}
-	return incoming, nil
+	if latest != nil {
+		latest.release()
+	}
+	return nil, err
 }
 
 // commitBatches consumes pending until it is closed. It leaves capacity in u.chunks for the last chunk.
 func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk) error {
 	var batchDue <-chan time.Time
 	for {
+		m, mapChanged := u.gateway.control.WatchMap()
+		if u.hasChunkOfMovingShard(m) {
+			batchDue = time.After(0)
+		}
 		select {
+		case <-mapChanged:
+			continue
 		case next, isOpen := <-pending:
 			if !isOpen {
 				return nil
 			}
-			err := u.finishChunk(ctx, next.store)
-			next.incoming.release()
+			stored, err := next(ctx)
 			if err != nil {
 				return err
 			}
-			if batchDue == nil {
+			u.chunks = append(u.chunks, stored)
+			if batchDue == nil && u.content.TransferID != 0 {
+				batchDue = time.After(transferBatchDelay)
+			} else if batchDue == nil {
 				batchDue = time.After(maxBatchDelay)
 			}
 			if len(u.chunks) < object.MaxChunksPerCommand {
@@ -174,13 +227,12 @@ func (u *upload) commitBatches(ctx context.Context, pending <-chan pendingChunk)
 	}
 }
 
-// finishChunk waits for the quorum of store and adds its chunk to u.chunks.
-func (u *upload) finishChunk(ctx context.Context, store *bodyStore) error {
-	stored, err := store.waitForQuorum(ctx)
-	if err == nil {
-		u.chunks = append(u.chunks, stored)
-	}
-	return err
+// hasChunkOfMovingShard reports whether a move may delete a chunk of u.chunks. It copies only the bodies that have a reference.
+func (u *upload) hasChunkOfMovingShard(m *cluster.Map) bool {
+	return slices.ContainsFunc(u.chunks, func(stored storedChunk) bool {
+		placement := m.GetPlacement(stored.shard.GetShard())
+		return placement != nil && !placement.IsSettled()
+	})
 }
 
 func (u *upload) appendChunks(ctx context.Context) error {
@@ -193,7 +245,7 @@ func (u *upload) appendChunks(ctx context.Context) error {
 	for _, stored := range u.chunks {
 		offset += int64(stored.Reference.GetContentSize())
 	}
-	u.content, u.chunks = object.Content{Attempt: result.Attempt, Offset: offset}, nil
+	u.content, u.chunks = object.Content{Attempt: result.Attempt, Offset: offset, TransferID: u.content.TransferID}, nil
 	return nil
 }
 
@@ -267,7 +319,7 @@ func (u *upload) restoreChunk(ctx context.Context, stored storedChunk, body *buf
 		defer memory.Release()
 		err := memory.Grow(ctx, int(stored.Reference.Size))
 		if err == nil {
-			body, err = u.gateway.fetchBody(ctx, u.target, stored.Reference, stored.Receipts)
+			body, err = u.gateway.fetchBody(ctx, u.target, bodyRead{reference: stored.Reference, holders: stored.Receipts})
 		}
 		if err != nil {
 			return storedChunk{}, err

@@ -100,11 +100,13 @@ func (g *Gateway) fetchWindow(ctx context.Context, target shardclient.Target, wi
 			return readResult{}, err
 		}
 	}
-	result, err := g.fetchVerified(ctx, target, &bodyRead{
-		reference: window.Reference, ranges: read.ranges, preferredSource: previous.source, verify: read.openBodies,
+	return g.cache.runningReads.readWindow(ctx, &window, func() (readResult, error) {
+		result, err := g.fetchVerified(ctx, target, &bodyRead{
+			reference: window.Reference, location: window.Location, ranges: read.ranges, preferredSource: previous.source, verify: read.openBodies,
+		})
+		if err == nil {
+			g.cache.addWindow(&window, result)
+		}
+		return result, err
 	})
-	if err == nil {
-		g.cache.addWindow(&window, result)
-	}
-	return result, err
 }

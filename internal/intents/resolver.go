@@ -93,7 +93,7 @@ func Start(config Config) *Resolver {
 	WriteOff.Handle(config.Endpoint, r.handleWriteOff)
 	inspectBody.Handle(config.Endpoint, r.handleInspectBody)
 	storeBody.HandleWithBodies(config.Endpoint, r.handleStoreBody)
-	r.tasks.Go(func() { config.Host.RunForEachGroup(ctx, r.resolveGroup) })
+	r.tasks.Go(func() { config.Host.RunTasks(ctx, r.startTask) })
 	return r
 }
 
@@ -149,21 +149,28 @@ func (r *Resolver) handleStoreBody(ctx context.Context, from cluster.NodeID, req
 }
 
 // resolveGroup starts the resolution of each open intent while this replica leads its shard.
-func (r *Resolver) resolveGroup(ctx context.Context, group *multiraft.Group) {
-	if group.ID() == cluster.ControlGroup {
-		return
+func (r *Resolver) startTask(task *multiraft.Task) multiraft.Step {
+	if task.Group.ID() == cluster.ControlGroup {
+		return func() time.Duration { return 0 }
 	}
-	table := GetTable(group)
+	table := GetTable(task.Group)
+	table.task.Store(task)
+	return func() time.Duration {
+		r.resolveGroup(task.Context, task.Group, table)
+		return 0
+	}
+}
+
+// resolveGroup returns when table has no open intent.
+func (r *Resolver) resolveGroup(ctx context.Context, group *multiraft.Group, table *Table) {
 	var resolutions sync.WaitGroup
 	defer resolutions.Wait()
 	// runningIDs is the set of object.IntentID with a goroutine in resolutions.
 	var runningIDs sync.Map
-	for ctx.Err() == nil {
-		// statusChanged stays nil for a shard without intents.
-		var statusChanged <-chan struct{}
+	for open := table.listOpen(); len(open) > 0 && ctx.Err() == nil; open = table.listOpen() {
 		status := group.GetStatus()
-		for _, intent := range table.listOpen() {
-			if statusChanged = status.Changed; !status.IsLeader {
+		for _, intent := range open {
+			if !status.IsLeader {
 				break
 			}
 			if _, isRunning := runningIDs.LoadOrStore(intent.GetID(), true); !isRunning {
@@ -176,7 +183,7 @@ func (r *Resolver) resolveGroup(ctx context.Context, group *multiraft.Group) {
 		}
 		select {
 		case <-ctx.Done():
-		case <-statusChanged:
+		case <-status.Changed:
 		case <-table.opened:
 		}
 	}

@@ -26,6 +26,8 @@ type Table struct {
 	open atomic.Pointer[[]*shard.OpenIntent]
 	// opened signals that intents are open.
 	opened chan struct{}
+	// task is nil until the resolver has started.
+	task atomic.Pointer[multiraft.Task]
 	// decisionIndex is that of the latest entry with decisions.
 	decisionIndex atomic.Uint64
 	// undecided is from the latest failed round of a resolution that still runs.
@@ -55,6 +57,9 @@ func (t *Table) Publish(open []*shard.OpenIntent) {
 	}
 	t.open.Store(new(open))
 	async.Signal(t.opened)
+	if task := t.task.Load(); task != nil {
+		task.Wake()
+	}
 }
 
 func (t *Table) listOpen() []*shard.OpenIntent {

@@ -10,7 +10,8 @@ import (
 const (
 	// Random base ports keep all three ranges below the ephemeral ports, which outgoing connections may take between
 	// the probe and a node's start. Linux starts those at 32768 by default, and some systems at 16384.
-	minRandomBasePort        = 2000
+	// Browsers refuse some ports, of which 10080 is the highest.
+	minRandomBasePort        = 10081
 	maxRandomBasePort        = 16384 - 3*PortRangeSize
 	maxAddressAttempts       = 20
 	portRangeCount           = 3

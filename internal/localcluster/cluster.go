@@ -173,6 +173,10 @@ func (c *Cluster) buildEnvironment() []string {
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "KAVREL_") && !strings.HasPrefix(variable, "KAVREL_LOG_LEVEL=")
 	})
+	if !c.config.AllowsSplits {
+		// An earlier release would refuse the flag.
+		inherited = append(inherited, "KAVREL_AUTO_SPLIT=off")
+	}
 	credentials := c.config.Credentials
 	return slices.Concat(inherited, c.config.Environment, []string{
 		"KAVREL_ACCESS_KEY=" + credentials.AccessKey,

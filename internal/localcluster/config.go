@@ -43,6 +43,8 @@ type Config struct {
 	NodeCount int
 	// ShardCount defaults to eight per node.
 	ShardCount int
+	// AllowsSplits leaves auto-split, and a zero ShardCount, to the defaults of `cluster init`. Otherwise auto-split is off.
+	AllowsSplits bool
 	// Host is the IP address of every listener. It defaults to 127.0.0.1.
 	Host string
 	// BasePort defaults to 9000. Node i serves S3 on BasePort+i, peers on BasePort+PortRangeSize+i
@@ -52,6 +54,8 @@ type Config struct {
 	Credentials Credentials
 	// ServerFlags are appended to every `kavrel server` command.
 	ServerFlags []string
+	// ServerLauncher, unless empty, is a program with its arguments that executes each `kavrel server` command.
+	ServerLauncher []string
 	// InitFlags are appended to `kavrel cluster init`.
 	InitFlags []string
 	// Environment holds NAME=VALUE pairs that are added to the inherited environment of every process.
@@ -75,7 +79,9 @@ func (c *Config) resolveDefaults() error {
 	}
 	c.Host = cmp.Or(c.Host, defaultHost)
 	c.BasePort = cmp.Or(c.BasePort, defaultBasePort)
-	c.ShardCount = cmp.Or(c.ShardCount, defaultShardsPerNode*c.NodeCount)
+	if !c.AllowsSplits {
+		c.ShardCount = cmp.Or(c.ShardCount, defaultShardsPerNode*c.NodeCount)
+	}
 	if err := c.checkNodeCount(c.NodeCount); err != nil {
 		return err
 	}

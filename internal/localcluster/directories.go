@@ -29,6 +29,12 @@ func (n *Node) Wipe() error {
 	return nil
 }
 
+// WipeBodies kills the node and deletes its default body directory. The node stays stopped.
+func (n *Node) WipeBodies() error {
+	n.Kill()
+	return os.RemoveAll(filepath.Join(n.DataDirectory, "bodies"))
+}
+
 // DeleteTrash deletes the directories that Wipe and RestoreSnapshot have replaced.
 func (c *Cluster) DeleteTrash() error { return os.RemoveAll(c.getTrashDirectory()) }
 

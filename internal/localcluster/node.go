@@ -61,12 +61,13 @@ func (n *Node) Start(ctx context.Context) error {
 		return fmt.Errorf("open log of %s: %w", n.Name, err)
 	}
 	defer logFile.Close()
-	command := exec.Command(n.Binary, slices.Concat([]string{
-		"server", "--name", n.Name, "--zone", n.Zone,
+	arguments := slices.Concat(n.cluster.config.ServerLauncher, []string{
+		n.Binary, "server", "--name", n.Name, "--zone", n.Zone,
 		"--data-dir", n.DataDirectory, "--runtime-dir", n.RuntimeDirectory,
 		"--s3-addr", n.S3Address, "--peer-addr", n.PeerAddress, "--admin-addr", n.AdminAddress,
 		"--join", n.cluster.formatJoinAddresses(),
-	}, n.cluster.config.ServerFlags, n.ExtraFlags)...)
+	}, n.cluster.config.ServerFlags, n.ExtraFlags)
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = append(n.cluster.buildEnvironment(), n.ExtraEnvironment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	started, err := startProcess(command)

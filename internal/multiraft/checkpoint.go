@@ -47,10 +47,14 @@ func (g *Group) ProposeCheckpoint(ctx context.Context) (Checkpoint, error) {
 
 // ReadCheckpoint passes the group's rows as of the committed checkpoint at index to read. Each can be read once.
 func (g *Group) ReadCheckpoint(ctx context.Context, index uint64, read func(pebble.Reader) error) error {
-	if _, err := g.ReadIndex(ctx); err != nil {
-		return err
+	listViews := func() []checkpointView { return slices.Clone(g.checkpoints) }
+	// The leader's commit notice usually precedes the request, and the replica applies it before this task.
+	views, err := callInGroup(ctx, g, listViews)
+	if err == nil && (len(views) == 0 || views[len(views)-1].index < index) {
+		if _, err = g.ReadIndex(ctx); err == nil {
+			views, err = callInGroup(ctx, g, listViews)
+		}
 	}
-	views, err := callInGroup(ctx, g, func() []checkpointView { return slices.Clone(g.checkpoints) })
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -110,7 +111,7 @@ func TestReceiverRefusesRowsThatDifferFromTheirSum(t *testing.T) {
 			Group: testGroup, From: sender.replica, To: receiver.replica, Term: status.Term, Membership: status.Membership,
 			Entry: EntryID{Term: status.Term, Index: 100}, IsLast: true, Sum: new(c.waitForSum(leader)),
 		}
-		require.ErrorContains(t, sender.sendSnapshotPage(page, appendField(appendField(nil, []byte("key")), nil)), ErrWrongRows.Error())
+		require.ErrorContains(t, sender.sendSnapshotPage(page, buffer.Copy(appendField(appendField(nil, []byte("key")), nil))), ErrWrongRows.Error())
 		require.Equal(t, []string{"value"}, c.readValues((leader+1)%3))
 	})
 }

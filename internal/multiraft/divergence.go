@@ -30,7 +30,7 @@ const (
 // leader, so the digest of such an entry continues with its predecessors, as far as the log holds them.
 func (s *storage) computeEntryDigest(index uint64) (digest []byte) {
 	for offset := range min(index, maxDigestEntryCount) {
-		entries, err := s.Entries(index-offset, index-offset+1, 0)
+		entries, err := s.getEntries(index-offset, index-offset+1, 0)
 		if err != nil {
 			break
 		}
@@ -83,9 +83,7 @@ func (g *Group) isForeignAcknowledgement(message *raftpb.Message) bool {
 // addPreviousEntryDigest stores, in the context of an append that probes a follower's log, the digest of the entry that
 // it continues. Raft compares only the term of that entry, and ignores the context.
 func (g *Group) addPreviousEntryDigest(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgApp && !g.isReplicating(message.GetTo()) {
-		message.Context = g.storage.computeEntryDigest(message.GetIndex())
-	}
+	message.Context = g.storage.computeEntryDigest(message.GetIndex())
 }
 
 // isForeignAppend reports whether message continues an entry whose term and index this log has with other data.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
@@ -24,16 +25,25 @@ const (
 	campaignStagger = 25 * time.Millisecond
 	// preVoteTimeout is how long a campaign counts as running without an answer.
 	preVoteTimeout = voteTimeout / 2
-	// maxCampaignBackoff bounds the wait between failed campaigns.
-	maxCampaignBackoff = time.Second
+	// maxCampaignBackoff bounds the wait between failed campaigns. campaignBackoffPerGroup for each replica of the node
+	// that knows no leader replaces it if that is longer, so that repeated campaigns cannot saturate the node.
+	maxCampaignBackoff      = time.Second
+	campaignBackoffPerGroup = 4 * time.Millisecond
+	// stallGracePeriod is how long a node that was paused or got no CPU reads its messages before it suspects a leader.
+	stallGracePeriod = 250 * time.Millisecond
+	// maxGraceCount bounds the consecutive grace periods.
+	maxGraceCount = 8
 	// maxCaughtUpLag is how many committed entries a follower may lack and still count as caught up.
 	maxCaughtUpLag = 256
 )
 
-// election drives campaigns. Followers never tick Raft, so an idle follower costs one timer.
+// election drives campaigns. Followers never tick Raft, and have no timer while they know a leader.
 type election struct {
-	timer         *time.Timer
-	leaderContact time.Time
+	// timer is nil before the first campaign. deadline is zero unless it is armed.
+	timer    *time.Timer
+	deadline time.Time
+	// isTransferring means that Raft may have a transfer of leadership in progress.
+	isTransferring bool
 	// campaignCount is the number of campaigns since a leader was last known.
 	campaignCount int
 	// lastLeader is the replica that this one followed last. The others do not wait for its campaign delay.
@@ -54,9 +64,14 @@ type election struct {
 func (g *Group) TransferLeadership(target cluster.ReplicaID) {
 	g.post(func() {
 		if g.status.Load().IsLeader {
-			g.raft.TransferLeader(uint64(target))
+			g.startTransfer(target)
 		}
 	})
+}
+
+func (g *Group) startTransfer(target cluster.ReplicaID) {
+	g.election.isTransferring = true
+	g.raft.TransferLeader(uint64(target))
 }
 
 // ListCaughtUpMembers returns the other members that are receiving the log and lack few committed entries.
@@ -82,20 +97,58 @@ func (g *Group) isSlow(member cluster.ReplicaID) bool {
 }
 
 func (g *Group) tickLeader() {
-	if g.raft.BasicStatus().RaftState != raft.StateLeader {
+	status := g.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader {
 		return
 	}
-	g.unansweredHeartbeatCount.Store(int32(len(g.storage.membership.ListMembers()) - 1))
+	g.election.isTransferring = status.LeadTransferee != raft.None
 	g.raft.Tick()
 	if g.host.writer.isStalled() {
 		candidates := g.listCaughtUpMembers()
 		if index := slices.IndexFunc(candidates, g.storage.membership.IsVoter); index >= 0 && !g.isSlow(candidates[index]) {
-			g.raft.TransferLeader(uint64(candidates[index]))
+			g.startTransfer(candidates[index])
 		}
 	}
 }
 
-func (g *Group) recordLeaderContact() { g.election.leaderContact = time.Now() }
+func (g *Group) recordLeaderContact() { g.leaderContact.Store(int64(g.host.getUptime())) }
+
+// getLeaderTimeLeft returns the time until the leader counts as silent.
+func (g *Group) getLeaderTimeLeft(uptime time.Duration) time.Duration {
+	return time.Duration(g.leaderContact.Load()) + leaderTimeout + g.host.queueDelays.getAllowance(g.status.Load().Leader.Node()) - uptime
+}
+
+// runLeaderTimeouts makes each follower suspect a leader that has been silent for leaderTimeout, plus the allowance for queues.
+func (h *Host) runLeaderTimeouts() {
+	for delay, graceCount := leaderTimeout, 0; ; {
+		deadline := h.getUptime() + delay
+		if !async.Sleep(h.ctx, delay) {
+			return
+		}
+		uptime := h.getUptime()
+		if graceCount++; uptime-deadline > stallGracePeriod && graceCount <= maxGraceCount {
+			delay = stallGracePeriod
+			continue
+		}
+		delay, graceCount = leaderTimeout, 0
+		for _, group := range h.ListGroups() {
+			if status := group.status.Load(); status.Leader == 0 || status.IsLeader {
+				continue
+			}
+			if timeLeft := group.getLeaderTimeLeft(uptime); timeLeft > 0 {
+				delay = min(delay, max(timeLeft, campaignStagger))
+			} else {
+				group.post(group.suspectSilentLeader)
+			}
+		}
+	}
+}
+
+func (g *Group) suspectSilentLeader() {
+	if status := g.status.Load(); status.Leader != 0 && !status.IsLeader && g.getLeaderTimeLeft(g.host.getUptime()) <= 0 {
+		g.suspectLeader(status.Leader.Node())
+	}
+}
 
 // suspectLeader clears the known leader if it is on node, so that this replica grants pre-votes and soon campaigns.
 // After a false suspicion, the other follower ignores the pre-vote and the next heartbeat restores the leader.
@@ -137,12 +190,12 @@ func getLastEntryOfCandidate(request *raftpb.Message) EntryID {
 func (g *Group) resetElectionTimer(state *raft.SoftState) {
 	switch {
 	case state.RaftState == raft.StateLeader:
-		g.election.campaignCount = 0
-		g.election.timer.Stop()
+		g.election.campaignCount, g.election.isTransferring = 0, false
+		g.election.stopTimer()
 		g.host.wonElectionCount.Add(1)
 	case state.Lead != raft.None:
 		g.election.campaignCount, g.election.lastLeader = 0, cluster.ReplicaID(state.Lead)
-		g.election.timer.Reset(leaderTimeout)
+		g.election.stopTimer()
 	case state.RaftState == raft.StateFollower && g.election.campaignCount == 0 && !g.isAwaitingWinner():
 		g.scheduleCampaign(getCampaignDelay(g.storage.membership, g.replica, g.election.lastLeader))
 	default:
@@ -164,18 +217,30 @@ func (g *Group) isAwaitingWinner() bool {
 
 // scheduleCampaign arms the timer for delay, plus jitter that grows with each failed campaign.
 func (g *Group) scheduleCampaign(delay time.Duration) {
-	jitter := min(campaignStagger/2<<min(2*g.election.campaignCount, 16), maxCampaignBackoff)
-	g.election.timer.Reset(delay + jitter/2 + rand.N(jitter/2))
+	e := &g.election
+	maxBackoff := max(maxCampaignBackoff, time.Duration(g.host.leaderlessCount.Load())*campaignBackoffPerGroup)
+	jitter := min(campaignStagger/2<<min(2*e.campaignCount, 16), maxBackoff)
+	if e.campaignCount > 0 || delay >= voteTimeout {
+		// A campaign is running, and takes two round trips. No heartbeat may have told the delays of the voters.
+		jitter += 4 * g.host.queueDelays.getAllowance(g.host.node)
+	}
+	delay += jitter/2 + rand.N(jitter/2)
+	if e.deadline = time.Now().Add(delay); e.timer == nil {
+		e.timer = time.AfterFunc(delay, func() { g.enqueue(func(in *inbox) { in.isElectionTimerDue = true }) })
+	} else {
+		e.timer.Reset(delay)
+	}
+}
+
+func (e *election) stopTimer() {
+	if e.deadline = (time.Time{}); e.timer != nil {
+		e.timer.Stop()
+	}
 }
 
 func (g *Group) handleElectionTimer() {
-	status := g.status.Load()
-	switch remaining := leaderTimeout - time.Since(g.election.leaderContact); {
-	case status.IsLeader:
-	case status.Leader != 0 && remaining > 0:
-		g.election.timer.Reset(remaining)
-	case status.Leader != 0:
-		g.suspectLeader(status.Leader.Node())
+	switch deadline := g.election.deadline; {
+	case deadline.IsZero() || time.Now().Before(deadline) || g.status.Load().Leader != 0:
 	case g.pendingWriteCount.Load() > 0:
 		// A vote that is not durable yet has not been sent, so a slow disk must not start another term.
 		g.scheduleCampaign(0)

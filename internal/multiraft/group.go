@@ -11,14 +11,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
-
-// maxInboxLength bounds a group's queued peer messages (dropped on overflow), proposals and reads (refused).
-const maxInboxLength = 8192
 
 // Status is a replica's view of its group.
 type Status struct {
@@ -32,6 +28,8 @@ type Status struct {
 	// Membership has generation zero until a new replica has installed its first snapshot.
 	Membership   cluster.Membership
 	AppliedIndex uint64
+	// SnapshotIndex is the result of GetSnapshotIndex. It changes after the rows, and before AppliedIndex.
+	SnapshotIndex uint64
 	// QuarantinedMembers have asked to be replaced. Some may have left Membership since.
 	QuarantinedMembers []cluster.ReplicaID
 	// AwaitedNodes are the voters without whose answer or log the start-up check cannot finish.
@@ -45,15 +43,6 @@ type Status struct {
 	Changed chan struct{}
 }
 
-// inbox is the work that other goroutines have queued for a group.
-type inbox struct {
-	messages, storageResponses []*raftpb.Message
-	proposals                  []*proposal
-	reads                      []*readRequest
-	tasks                      []func()
-	isTickDue                  bool
-}
-
 // Group is the node's replica of one Raft group.
 type Group struct {
 	host    *Host
@@ -64,7 +53,7 @@ type Group struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
-	// exited is closed when the group's goroutine has returned.
+	// exited is closed when the group has run for the last time.
 	exited chan struct{}
 
 	status            atomic.Pointer[Status]
@@ -73,27 +62,36 @@ type Group struct {
 	pendingWriteCount atomic.Int32
 	lineage           atomic.Pointer[lineageState]
 	plannedToken      atomic.Pointer[token]
+	// isExecuting means that run has begun and has not become idle. The group may then be blocked.
+	isExecuting atomic.Bool
 	// isTentative mirrors startupCheck.isTentative.
 	isTentative  atomic.Bool
 	refusedEntry atomic.Pointer[refusedEntry]
 	// isComparingHistory means that the goroutine of startHistoryComparison runs.
 	isComparingHistory atomic.Bool
-	// unansweredHeartbeatCount is the number of other members minus the heartbeat responses since the leader's last tick.
-	unansweredHeartbeatCount atomic.Int32
+	// leaderContact is the Host.getUptime of the latest message from the leader.
+	leaderContact atomic.Int64
 	// lastLeaderNode is the sender of the latest leader message that arrived during the start-up check.
 	lastLeaderNode atomic.Uint64
 	writesDone     chan struct{}
-	wakeup         chan struct{}
+	// runFunction is run, allocated once.
+	runFunction func()
 	// incomingSnapshot holds the transfer in progress, or nil. Taking the value locks it.
 	incomingSnapshot chan *incomingSnapshot
 	// nextShrinkTime is the earliest start of a snapshot while the node lacks space. incomingSnapshot guards it.
 	nextShrinkTime time.Time
 
-	mutex        sync.Mutex
-	inbox        inbox
+	mutex   sync.Mutex
+	inbox   inbox
+	summary summary
+	// isRunning means that the group is queued or has a goroutine, has not started or has stopped.
+	isRunning    bool
 	skippedNodes []cluster.NodeID
+	// statusTasks is immutable.
+	statusTasks []*Task
 
 	// Only the group's goroutine uses the remaining fields.
+	round     inbox
 	raft      *raft.RawNode
 	storage   storage
 	check     *startupCheck
@@ -112,6 +110,8 @@ type Group struct {
 	isRemoved bool
 	// comparedSenders are outside the membership, and have shown no other history since it changed.
 	comparedSenders []cluster.ReplicaID
+	// registrations has the lineage of this replica that some members have recorded.
+	registrations map[cluster.ReplicaID]uint64
 	// cancelRegistration ends the goroutines of registerWithMembers.
 	cancelRegistration context.CancelFunc
 	// checkpoints are the newest views, some of which may have ended.
@@ -122,12 +122,15 @@ type Group struct {
 	sentSnapshots map[cluster.ReplicaID]sentSnapshot
 	// memberPositions has the latest samples of OfferSnapshot.
 	memberPositions map[cluster.ReplicaID]memberPosition
-	// receivedSnapshotPath names the rows of the snapshot message that is being stepped.
-	receivedSnapshotPath string
+	// received has the rows of the snapshot message that is being stepped.
+	received *incomingSnapshot
 	// receivedTerms and receivedDigest belong to the same snapshot.
 	receivedTerms  termHistory
 	receivedDigest *rowdigest.Digest
 	scratch        []byte
+	// otherMembers caches listOtherMembers for the membership of otherMembersGeneration.
+	otherMembers           []cluster.ReplicaID
+	otherMembersGeneration uint32
 }
 
 func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
@@ -137,26 +140,29 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 		machine:            host.config.NewStateMachine(id),
 		exited:             make(chan struct{}),
 		writesDone:         make(chan struct{}, 1),
-		wakeup:             make(chan struct{}, 1),
+		isRunning:          true,
 		incomingSnapshot:   make(chan *incomingSnapshot, 1),
 		storage:            storage{host: host, group: id},
 		queuedSnapshots:    map[cluster.ReplicaID]bool{},
 		sentSnapshots:      map[cluster.ReplicaID]sentSnapshot{},
 		memberPositions:    map[cluster.ReplicaID]memberPosition{},
 		restartedVoters:    map[cluster.ReplicaID]bool{},
+		registrations:      map[cluster.ReplicaID]uint64{},
 		cancelRegistration: func() {},
 	}
 	g.incomingSnapshot <- nil
+	g.runFunction = g.run
 	g.digest.tracker = newTracker(id, g.machine)
 	if err := finishInstall(host.config.Metadata, id); err != nil {
 		return nil, fmt.Errorf("install snapshot of group %s: %w", id, err)
 	}
 	var check *checkRow
 	var lineage *lineageRow
+	var snapshotIndex uint64
 	for _, row := range []namedRow{
 		{rowReplica, &g.replica}, {rowHardState, &g.storage.state}, {rowApplied, &g.storage.applied},
 		{rowTruncated, &g.storage.truncated}, {rowMembership, &g.storage.membership}, {rowCheck, &check}, {rowLineage, &lineage},
-		{rowTerms, &g.storage.terms}, {rowCopiedLog, &g.copiedLog},
+		{rowTerms, &g.storage.terms}, {rowCopiedLog, &g.copiedLog}, {rowSnapshot, &snapshotIndex},
 	} {
 		if _, err := metastore.GetRow(host.config.Metadata, makeRowKey(id, row.name), row.value); err != nil {
 			return nil, fmt.Errorf("load group %s: %w", id, err)
@@ -170,7 +176,7 @@ func loadGroup(host *Host, id cluster.GroupID) (*Group, error) {
 	g.logger = host.config.Logger.With("group", id.String(), "replica", g.replica.String())
 	g.ctx, g.cancel = context.WithCancel(host.ctx)
 	g.appliedIndex.Store(g.storage.applied.Index)
-	g.status.Store(&Status{ID: g.replica, Membership: g.storage.membership, Changed: make(chan struct{})})
+	g.status.Store(&Status{ID: g.replica, Membership: g.storage.membership, SnapshotIndex: snapshotIndex, Changed: make(chan struct{})})
 	if err := g.loadDigest(); err != nil {
 		return nil, fmt.Errorf("load digest of group %s: %w", id, err)
 	}
@@ -201,9 +207,8 @@ func (g *Group) updateStatus(update func(*Status)) {
 	status.Changed = make(chan struct{})
 	g.status.Store(&status)
 	close(previous.Changed)
+	g.wakeTasks()
 }
-
-func (g *Group) start() { g.tasks.Go(g.run) }
 
 // stop returns once the group has no goroutine and, unless the host is closing, no write in progress.
 func (g *Group) stop() {
@@ -223,103 +228,6 @@ func (g *Group) waitForWrites() bool {
 		}
 	}
 	return true
-}
-
-func (g *Group) enqueue(add func(*inbox)) {
-	g.mutex.Lock()
-	add(&g.inbox)
-	g.mutex.Unlock()
-	async.Signal(g.wakeup)
-}
-
-func (g *Group) deliver(message *raftpb.Message) {
-	g.enqueue(func(in *inbox) { in.messages, _ = appendBounded(in.messages, message) })
-}
-
-func appendBounded[T any](queue []T, item T) (_ []T, isAdded bool) {
-	if len(queue) >= maxInboxLength {
-		return queue, false
-	}
-	return append(queue, item), true
-}
-
-// post runs task on the group's goroutine.
-func (g *Group) post(task func()) { g.enqueue(func(in *inbox) { in.tasks = append(in.tasks, task) }) }
-
-// callInGroup runs task on the group's goroutine and returns its result.
-func callInGroup[T any](ctx context.Context, g *Group, task func() T) (T, error) {
-	result := make(chan T, 1)
-	g.post(func() { result <- task() })
-	return awaitResult(ctx, g, result)
-}
-
-func awaitResult[T any](ctx context.Context, g *Group, result <-chan T) (value T, err error) {
-	select {
-	case value = <-result:
-		return value, nil
-	case <-ctx.Done():
-		return value, ctx.Err()
-	case <-g.ctx.Done():
-		return value, ErrStopped
-	}
-}
-
-func (g *Group) run() {
-	defer close(g.exited)
-	g.election.timer = time.NewTimer(leaderTimeout)
-	defer g.election.timer.Stop()
-	g.notices.timer = time.NewTimer(maxNoticeDelay)
-	defer g.notices.timer.Stop()
-	g.restartRaft()
-	g.resumeCheck()
-	g.startFirstSum()
-	var in inbox
-	for {
-		g.processReady()
-		select {
-		case <-g.ctx.Done():
-			return
-		case <-g.election.timer.C:
-			g.handleElectionTimer()
-		case <-g.notices.timer.C:
-			g.sendNotices()
-		case <-g.wakeup:
-			g.mutex.Lock()
-			in, g.inbox = g.inbox, in
-			g.mutex.Unlock()
-			g.processInbox(&in)
-		}
-	}
-}
-
-// processInbox handles the queued work and leaves in empty.
-func (g *Group) processInbox(in *inbox) {
-	for _, response := range in.storageResponses {
-		// Raft returns an error only for a replica that is no longer a member.
-		_ = g.raft.Step(response)
-	}
-	for _, message := range in.messages {
-		g.stepPeerMessage(message)
-	}
-	if in.isTickDue {
-		g.tickLeader()
-	}
-	g.propose(in.proposals)
-	g.reads.add(in.reads)
-	for _, task := range in.tasks {
-		// A task sees a storage and a status that reflect every message stepped so far.
-		g.processReady()
-		task()
-	}
-	*in = inbox{
-		messages: resetSlice(in.messages), storageResponses: resetSlice(in.storageResponses),
-		proposals: resetSlice(in.proposals), reads: resetSlice(in.reads),
-	}
-}
-
-func resetSlice[T any](items []T) []T {
-	clear(items)
-	return items[:0]
 }
 
 func (g *Group) stepPeerMessage(message *raftpb.Message) {
@@ -345,7 +253,7 @@ func (g *Group) stepPeerMessage(message *raftpb.Message) {
 	if isLeaderMessage(message) && message.GetTerm() >= g.storage.state.Term {
 		g.recordLeaderContact()
 	} else if message.GetType() == raftpb.MsgHeartbeatResp {
-		g.unansweredHeartbeatCount.Add(-1)
+		g.notices.isProbing = true
 		delete(g.restartedVoters, cluster.ReplicaID(message.GetFrom()))
 	}
 }
@@ -373,11 +281,23 @@ func (g *Group) restartRaft() {
 		Logger:                    newRaftLogger(g.logger),
 	})
 	g.host.requireNoError(err)
-	g.raft = node
+	g.raft, g.notices = node, commitNotices{}
 	g.handleRoleChange(&raft.SoftState{RaftState: raft.StateFollower})
 }
 
-// newRaftLogger logs at debug level, because elections are routine. Panics keep their message.
+// raftLogger logs at debug level, because elections are routine. Panics keep their message.
+type raftLogger struct {
+	*raft.DefaultLogger
+	isEnabled bool
+}
+
 func newRaftLogger(logger *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	return raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}, logger.Enabled(context.Background(), slog.LevelDebug)}
+}
+
+// Infof formats nothing that the handler would discard. Raft calls it about ten times for each election or membership change.
+func (l raftLogger) Infof(format string, values ...any) {
+	if l.isEnabled {
+		l.DefaultLogger.Infof(format, values...)
+	}
 }

@@ -2,20 +2,22 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
@@ -41,7 +43,7 @@ var (
 
 // Entry is a committed proposal.
 type Entry struct {
-	Index uint64
+	Index, Term uint64
 	// Membership is the configuration in force at Index.
 	Membership cluster.Membership
 	Data       []byte
@@ -85,8 +87,12 @@ type Config struct {
 	BootID            string
 	// IsCopy means that the metadata was copied since its last use. Open records that durably.
 	IsCopy bool
+	// IsOriginal means that the metadata is known to be no copy. Without birth times, neither field is set.
+	IsOriginal bool
 	// RetainedEntryCount is the number of applied entries that truncation keeps, if they are small. Zero selects the default.
 	RetainedEntryCount uint64
+	// RetainedLogBytes, unless zero, lowers RetainedEntryCount so that all logs together retain no more.
+	RetainedLogBytes uint64
 	// IsTruncationSuspended, unless nil, reports whether group must keep its whole log.
 	IsTruncationSuspended func(group *Group) bool
 	Logger                *slog.Logger
@@ -102,10 +108,25 @@ type Host struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	// workers run the groups.
+	workers     async.Queue
+	startTime   time.Time
+	unanswered  unansweredCounts
+	notices     noticeQueue
+	queueDelays queueDelays
+	// tickCount belongs to runTicker.
+	tickCount uint64
+	// leaderlessCount is the number of replicas that knew no leader at the latest tick.
+	leaderlessCount atomic.Int32
 	// hasLostReplicas means that the node may have had a replica of a group of which it has no row.
 	hasLostReplicas bool
 
-	// isStopping is set by PrepareStop.
+	// ticketLock is held during updateTicket.
+	ticketLock chan struct{}
+	redeemer   ticketRedeemer
+	beacons    beaconState
+	skips      skipState
+	// isStopping is set by AnnounceStop.
 	isStopping       atomic.Bool
 	wonElectionCount atomic.Int64
 	// creations holds leaders' messages for replicas that do not exist yet. On overflow they are dropped.
@@ -127,8 +148,10 @@ type Host struct {
 
 	mutex  sync.RWMutex
 	groups map[cluster.GroupID]*Group
-	// groupAdded is closed and replaced whenever a replica is created.
-	groupAdded chan struct{}
+	// sortedGroups has the values of groups in the order of their IDs. Each change replaces it.
+	sortedGroups []*Group
+	// watchers are called for each new replica, under mutex.
+	watchers map[*func(*Group)]struct{}
 }
 
 // Open loads the node's replicas, registers the peer methods and starts the groups.
@@ -145,7 +168,9 @@ func Open(config Config) (*Host, error) {
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount),
 		firstSumSlot:  make(chan struct{}, 1),
 		holderWrite:   make(chan struct{}, 1),
-		groupAdded:    make(chan struct{}),
+		watchers:      map[*func(*Group)]struct{}{},
+		startTime:     time.Now(),
+		notices:       noticeQueue{wakeup: make(chan struct{}, 1)},
 		groups:        map[cluster.GroupID]*Group{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -154,13 +179,26 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	config.Endpoint.Receive(raftMethod, h.receiveMessage)
+	config.Endpoint.Receive(heartbeatMethod, h.receiveHeartbeat)
+	config.Endpoint.Receive(heartbeatAnswerMethod, h.receiveHeartbeatAnswer)
 	config.Endpoint.OnDisconnect(h.handleDisconnect)
-	config.Endpoint.SetLogHooks(transport.LogHooks{MeasureSync: h.writer.measureSync, OnSlowNode: h.handleSlowNode, OnLateRequest: h.queueComparison})
+	config.Endpoint.SetLogHooks(transport.LogHooks{
+		MeasureSync: h.writer.measureSync, OnSlowNode: h.handleSlowNode, OnLateRequest: h.queueComparison, GetQueueAllowance: h.queueDelays.getAllowance,
+	})
+	termsMethod.HandleInline(config.Endpoint, h.handleTerms)
+	readIndexesMethod.Handle(config.Endpoint, h.handleReadIndexes)
 	probeMethod.Handle(config.Endpoint, h.handleProbe)
+	h.registerTicketHandlers()
+	config.Endpoint.Receive(beaconMethod, h.receiveBeacon)
+	lastBeaconMethod.Handle(config.Endpoint, h.handleLastBeacon)
 	quarantinedLogMethod.Handle(config.Endpoint, h.handleQuarantinedLog)
 	snapshotMethod.HandleWithBodies(config.Endpoint, h.handleSnapshotPage)
 	h.tasks.Go(func() { h.writer.run(h.ctx) })
 	h.tasks.Go(h.runTicker)
+	h.tasks.Go(h.runBeacons)
+	h.tasks.Go(h.runSkips)
+	h.tasks.Go(h.runNotices)
+	h.tasks.Go(h.runLeaderTimeouts)
 	h.tasks.Go(h.runCreations)
 	h.tasks.Go(h.runComparisons)
 	h.tasks.Go(h.runRemovalChecks)
@@ -187,6 +225,9 @@ func (h *Host) load() error {
 	if err := h.resetSnapshotDirectory(); err != nil {
 		return err
 	}
+	if err := h.loadSkipState(ids); err != nil {
+		return err
+	}
 	marker, err := openMarker(h.config, h.node, ids)
 	if err != nil {
 		return err
@@ -196,6 +237,7 @@ func (h *Host) load() error {
 		if h.groups[id], err = loadGroup(h, id); err != nil {
 			return errors.Join(err, marker.close())
 		}
+		h.sortedGroups = append(h.sortedGroups, h.groups[id])
 	}
 	return nil
 }
@@ -208,6 +250,7 @@ func (h *Host) Close() error {
 		group.stop()
 	}
 	h.tasks.Wait()
+	h.workers.Close()
 	return errors.Join(h.writeTokens(), h.writer.marker.close())
 }
 
@@ -224,46 +267,64 @@ func (h *Host) getEntryCacheShare() int64 {
 	return entryCacheBytes / int64(max(len(h.groups), 1))
 }
 
-// ListGroups returns the node's replicas in group order.
+// ListGroups returns the node's replicas in group order. The caller must not modify the slice.
 func (h *Host) ListGroups() []*Group {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	groups := make([]*Group, 0, len(h.groups))
-	for _, id := range slices.Sorted(maps.Keys(h.groups)) {
-		groups = append(groups, h.groups[id])
-	}
-	return groups
+	return h.sortedGroups
 }
 
-// RunForEachGroup calls run once for each present and future replica, on a goroutine of its own and with a context
+// setGroup makes group the node's replica of id, or removes that replica if group is nil.
+func (h *Host) setGroup(id cluster.GroupID, group *Group) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	index, isFound := slices.BinarySearchFunc(h.sortedGroups, id, func(other *Group, id cluster.GroupID) int { return cmp.Compare(other.id, id) })
+	earlier, later := h.sortedGroups[:index], h.sortedGroups[index:]
+	if isFound {
+		later = later[1:]
+	}
+	if group == nil {
+		delete(h.groups, id)
+		h.sortedGroups = slices.Concat(earlier, later)
+		return
+	}
+	h.groups[id], h.sortedGroups = group, slices.Concat(earlier, []*Group{group}, later)
+	for watcher := range h.watchers {
+		(*watcher)(group)
+	}
+}
+
+// RunForEachGroup costs a goroutine for each replica, so work that is usually idle uses RunTasks. It calls run once for
+// each present and future replica, on a goroutine of its own and with a context
 // that ends with ctx or with the replica. It returns when ctx has ended and every call has returned.
 func (h *Host) RunForEachGroup(ctx context.Context, run func(context.Context, *Group)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	started := map[cluster.GroupID]context.Context{}
-	for {
-		h.mutex.RLock()
-		groupAdded := h.groupAdded
-		h.mutex.RUnlock()
-		for _, group := range h.ListGroups() {
-			if started[group.id] == group.ctx {
-				continue
-			}
-			started[group.id] = group.ctx
-			calls.Go(func() {
-				groupCtx, cancel := context.WithCancel(group.ctx)
-				defer cancel()
-				defer context.AfterFunc(ctx, cancel)()
-				run(groupCtx, group)
-			})
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-groupAdded:
-		}
-	}
+	h.watchGroups(ctx, func(group *Group) {
+		calls.Go(func() {
+			groupCtx, cancel := context.WithCancel(group.ctx)
+			defer cancel()
+			defer context.AfterFunc(ctx, cancel)()
+			run(groupCtx, group)
+		})
+	})
 }
+
+// watchGroups calls watcher, which must not block, for each present and future replica. It returns when ctx has ended.
+func (h *Host) watchGroups(ctx context.Context, watcher func(*Group)) {
+	h.mutex.Lock()
+	h.watchers[&watcher] = struct{}{}
+	for _, group := range h.sortedGroups {
+		watcher(group)
+	}
+	h.mutex.Unlock()
+	<-ctx.Done()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.watchers, &watcher)
+}
+
+func (h *Host) getUptime() time.Duration { return time.Since(h.startTime) }
 
 // IsDiskStalled reports whether a log sync has been running for diskStallTimeout.
 func (h *Host) IsDiskStalled() bool { return h.writer.isStalled() }

@@ -131,11 +131,7 @@ func (h *Host) startReplica(id cluster.GroupID) error {
 	if err != nil {
 		return err
 	}
-	h.mutex.Lock()
-	h.groups[id] = group
-	close(h.groupAdded)
-	h.groupAdded = make(chan struct{})
-	h.mutex.Unlock()
+	h.setGroup(id, group)
 	group.start()
 	return nil
 }
@@ -143,9 +139,7 @@ func (h *Host) startReplica(id cluster.GroupID) error {
 // destroyReplica deletes the log and the state of a removed replica. The caller holds h.lifecycle.
 func (h *Host) destroyReplica(group *Group) error {
 	group.stop()
-	h.mutex.Lock()
-	delete(h.groups, group.id)
-	h.mutex.Unlock()
+	h.setGroup(group.id, nil)
 	batch := h.config.Metadata.NewBatch()
 	defer batch.Close()
 	if err := errors.Join(deleteReplicaRows(batch, group.id), setRow(batch, group.id, rowTombstone, group.replica.Generation())); err != nil {
@@ -194,7 +188,7 @@ func (h *Host) destroyRemovedReplica(group *Group) {
 // isSettledElsewhere is only a reason to ask, because the node's map may be old.
 func (h *Host) isSettledElsewhere(group cluster.GroupID) bool {
 	placement := h.getPlacement(group)
-	return placement != nil && placement.IsSettled() && !slices.Contains(placement.Nodes, h.node)
+	return placement != nil && placement.IsSettled() && !slices.Contains(placement.Nodes, h.node) || placement.GetSplitPhase() == cluster.SplitAbandoned
 }
 
 func (g *Group) isExcludedBy(membership cluster.Membership) bool {
@@ -203,7 +197,8 @@ func (g *Group) isExcludedBy(membership cluster.Membership) bool {
 
 func (h *Host) isRemoved(group *Group) bool {
 	status := group.GetStatus()
-	if group.isExcludedBy(status.Membership) {
+	// An abandoned child has served nothing.
+	if group.isExcludedBy(status.Membership) || h.getPlacement(group.id).GetSplitPhase() == cluster.SplitAbandoned {
 		return true
 	}
 	return (status.Leader == 0 || h.isSettledElsewhere(group.id)) && slices.ContainsFunc(h.ListPeers(group.id, status.Membership), func(node cluster.NodeID) bool {

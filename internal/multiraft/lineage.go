@@ -122,16 +122,24 @@ func (g *Group) registerWithMembers() {
 	g.cancelRegistration()
 	ctx, cancel := context.WithCancel(g.ctx)
 	g.cancelRegistration = cancel
+	maps.DeleteFunc(g.registrations, func(member cluster.ReplicaID, lineage uint64) bool {
+		return lineage != state.ID || g.check != nil || !g.isMember(member) || row.Records[member.Node()] == 0
+	})
 	for _, member := range membership.ListMembers() {
-		if node := member.Node(); node != g.host.node {
-			g.tasks.Go(func() { g.registerWithNode(ctx, node) })
+		// A member that loses its record, by a restart or by an earlier membership, registers with this replica in turn.
+		if node := member.Node(); node != g.host.node && g.registrations[member] == 0 {
+			g.tasks.Go(func() { g.registerWithMember(ctx, member) })
 		}
 	}
 }
 
-func (g *Group) registerWithNode(ctx context.Context, node cluster.NodeID) {
+func (g *Group) registerWithMember(ctx context.Context, member cluster.ReplicaID) {
 	for interval := minProbeRetryInterval; ; interval = min(2*interval, maxProbeRetryInterval) {
-		if _, err := g.probeWithLineage(ctx, node, 0); err == nil || !async.Sleep(ctx, interval) {
+		answer, err := g.probeWithLineage(ctx, member.Node(), 0)
+		if err == nil && answer.Record != 0 && answer.RemovedGeneration == member.Generation()-1 {
+			g.post(func() { g.registrations[member] = answer.Record })
+		}
+		if err == nil || !async.Sleep(ctx, interval) {
 			return
 		}
 	}

@@ -45,6 +45,8 @@ type logWriter struct {
 	marker  *marker
 	wakeup  chan struct{}
 	scratch []byte
+	// readSlot, a semaphore of one, serializes the reads of the log for lagging followers.
+	readSlot chan struct{}
 
 	mutex sync.Mutex
 	queue []logWrite
@@ -60,7 +62,7 @@ type logWriter struct {
 }
 
 func newLogWriter(host *Host, marker *marker) *logWriter {
-	return &logWriter{host: host, marker: marker, wakeup: make(chan struct{}, 1), lastSyncEnd: time.Now().Add(-maxSyncSampleAge)}
+	return &logWriter{host: host, marker: marker, wakeup: make(chan struct{}, 1), readSlot: make(chan struct{}, 1), lastSyncEnd: time.Now().Add(-maxSyncSampleAge)}
 }
 
 func (w *logWriter) submit(write logWrite) {
@@ -149,7 +151,7 @@ func (w *logWriter) complete(write logWrite) {
 			w.scratch, _ = w.host.send(group.id, response, w.scratch)
 		}
 	}
-	group.enqueue(func(in *inbox) { in.storageResponses = append(in.storageResponses, local...) })
+	group.deliverStorageResponses(local)
 	if group.pendingWriteCount.Add(-1) == 0 {
 		async.Signal(group.writesDone)
 	}

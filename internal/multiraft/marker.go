@@ -45,18 +45,25 @@ const maxMarkerWriteCount = 3
 
 func makeSyncPositionKey() []byte { return metastore.SpaceNode.MakeNamedKey("sync-position") }
 
-// openMarker compares the disk with the marker. It durably records how each of groups starts, before it makes
-// the marker match the disk.
-func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_ *marker, err error) {
+func openMarkerFile(config Config, name string) (*marker, error) {
 	fileSystem := config.RuntimeFileSystem
 	if err := fileSystem.MkdirAll(config.RuntimeDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create runtime directory: %w", err)
 	}
-	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(config.RuntimeDirectory, node.String()+".marker"), vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(config.RuntimeDirectory, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, fmt.Errorf("open sync marker: %w", err)
 	}
-	m := &marker{file: file, bootID: config.BootID}
+	return &marker{file: file, bootID: config.BootID}, nil
+}
+
+// openMarker compares the disk with the marker. It durably records how each of groups starts, before it makes
+// the marker match the disk.
+func openMarker(config Config, node cluster.NodeID, groups []cluster.GroupID) (_ *marker, err error) {
+	m, err := openMarkerFile(config, node.String()+".marker")
+	if err != nil {
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -117,6 +124,7 @@ func planStart(config Config, batch *pebble.Batch, group cluster.GroupID, isMatc
 		state = max(state, StateCopied)
 	case check != nil || isRolledBack:
 	case lineage != nil && (isMatched || lineage.Token.IsSealed):
+		lineage.Token.HasMarker = len(lineage.Token.Tickets) > 0 && isMatched && (lineage.ID == 0 || lineage.Token.HasMarker)
 		if lineage.ID == 0 || !isMatched {
 			lineage.ID = drawLineageID()
 		}

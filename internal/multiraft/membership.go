@@ -15,7 +15,7 @@ import (
 )
 
 // skippedTermCount takes a recovery past the terms in which the lost replicas may have led.
-const skippedTermCount = 1 << 16
+const skippedTermCount = cluster.RecoveryTermGap
 
 // computeRecoveryTerm returns the term at which a recovery starts a history that outranks those of earlierTerms.
 func computeRecoveryTerm(earlierTerms ...uint64) uint64 {
@@ -40,8 +40,10 @@ type membershipChange struct {
 // a joint configuration and then leaving it. Raft ignores a change while another is pending, so ctx needs a deadline.
 func (g *Group) ChangeMembership(ctx context.Context, next cluster.Membership) error {
 	// Raft treats every entry that a new leader has not applied yet as a pending change.
-	if _, err := g.ReadIndex(ctx); err != nil {
-		return err
+	if !g.GetTermView().IsLeading {
+		if _, err := g.ReadIndex(ctx); err != nil {
+			return err
+		}
 	}
 	change := membershipChange{ProposalID: rand.Uint64(), Next: next}
 	entry, err := change.makeEntry(g.status.Load().Membership.IsJoint())
@@ -187,7 +189,12 @@ func listRaftSteps(current, next cluster.Membership) (steps []*raftpb.ConfChange
 		steps = append(steps, &raftpb.ConfChangeV2{})
 	}
 	for _, change := range changes {
-		steps = append(steps, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+		member := cluster.ReplicaID(change.GetNodeId())
+		keepsRole := slices.Contains(current.Voters, member) && slices.Contains(next.Voters, member) ||
+			slices.Contains(nonVoters, member) && (slices.Contains(current.Learners, member) || slices.Contains(current.Retiring, member))
+		if !keepsRole {
+			steps = append(steps, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+		}
 	}
 	return steps
 }

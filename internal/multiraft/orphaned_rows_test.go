@@ -21,11 +21,14 @@ import (
 
 const orphanNodeIndex = 3
 
-// newClusterWithOrphanedSnapshot stops the node at orphanNodeIndex after it has ingested the value "before", and zeroes
+// ingestedValue makes a snapshot too large for a batch.
+var ingestedValue = strings.Repeat("b", maxBatchSnapshotBytes)
+
+// newClusterWithOrphanedSnapshot stops the node at orphanNodeIndex after it has ingested ingestedValue, and zeroes
 // its write-ahead log from the creation of its replica on. It also returns the path of the table with the state.
 func newClusterWithOrphanedSnapshot(t *testing.T) (c *testCluster, stateTablePath string) {
 	c = newTestCluster(t, 4, 3)
-	c.write("before")
+	c.write(ingestedValue)
 	node := c.nodes[orphanNodeIndex]
 	names, err := node.disk.List("metadata")
 	require.NoError(t, err)
@@ -37,7 +40,7 @@ func newClusterWithOrphanedSnapshot(t *testing.T) (c *testCluster, stateTablePat
 
 	learner := cluster.NewReplicaID(c.Endpoints[orphanNodeIndex].Node(), 2)
 	require.NoError(t, c.changeMembership(func(next *cluster.Membership) { next.Learners = []cluster.ReplicaID{learner} }))
-	require.Equal(t, []string{"before"}, c.readValues(orphanNodeIndex))
+	require.Equal(t, []string{ingestedValue}, c.readValues(orphanNodeIndex))
 	levels, err := node.store.SSTables(pebble.WithKeyRangeFilter([]byte{byte(metastore.SpaceState)}, []byte{byte(metastore.SpaceState) + 1}))
 	require.NoError(t, err)
 	tables := slices.Concat(levels...)
@@ -71,7 +74,7 @@ func TestSalvageLeavesNoPartOfAnOrphanedSnapshot(t *testing.T) {
 
 		c.startNode(orphanNodeIndex)
 		c.write("after")
-		require.Equal(t, []string{"before", "after"}, c.readValues(orphanNodeIndex))
+		require.Equal(t, []string{ingestedValue, "after"}, c.readValues(orphanNodeIndex))
 		require.False(t, isInstallPending, "SaveFormerReplicas would save the incomplete state as intact")
 	})
 }

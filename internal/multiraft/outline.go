@@ -12,6 +12,9 @@ type LogOutline []EntryID
 
 // GetLogOutline returns the outline of the replica's log.
 func (g *Group) GetLogOutline(ctx context.Context) (LogOutline, error) {
+	if summary, isRunning := g.getSummary(); !isRunning && summary.leader != 0 && summary.last.Index == g.appliedIndex.Load() {
+		return LogOutline{summary.last}, nil
+	}
 	return callInGroup(ctx, g, func() LogOutline {
 		applied, outline := g.storage.applied, LogOutline{}
 		getTerm := func(index uint64) uint64 {

@@ -58,9 +58,13 @@ type probeAnswer struct {
 }
 
 func (h *Host) probe(ctx context.Context, node cluster.NodeID, request probeRequest) (*probeAnswer, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+h.queueDelays.getAllowance(node))
 	defer cancel()
-	return probeMethod.Call(ctx, h.config.Endpoint, node, &request)
+	answer, err := probeMethod.Call(ctx, h.config.Endpoint, node, &request)
+	if err == nil {
+		h.skips.answeredNodes.LoadOrStore(node, nil)
+	}
+	return answer, err
 }
 
 func (h *Host) probeAddress(ctx context.Context, address string, group cluster.GroupID) (*probeAnswer, error) {

@@ -41,6 +41,9 @@ type readQueue struct {
 // ReadIndex returns once the local state includes every entry that was committed before the call.
 // It works on any member, and returns ErrNotLeader if no leader confirms the read.
 func (g *Group) ReadIndex(ctx context.Context) (uint64, error) {
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
 	request := &readRequest{ctx: ctx, done: make(chan struct{})}
 	var isAdded bool
 	g.enqueue(func(in *inbox) { in.reads, isAdded = appendBounded(in.reads, request) })
@@ -83,6 +86,10 @@ func (g *Group) requestReadIndex() {
 		q.startRound()
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.round))
 	}
+}
+
+func (q *readQueue) isEmpty() bool {
+	return len(q.waiting)+len(q.inFlight)+len(q.confirmed)+len(q.peerRequests) == 0
 }
 
 func (q *readQueue) startRound() {

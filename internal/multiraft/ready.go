@@ -46,7 +46,6 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
 		g.queueSnapshotTransfer(cluster.ReplicaID(message.GetTo()), isAwaitingSnapshot)
 	} else if !g.deferNotice(message) {
-		g.addPreviousEntryDigest(message)
 		g.transmit(message)
 	}
 }
@@ -123,6 +122,8 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 		g.comparedSenders = nil
 		g.sendNotices()
 		g.registerWithMembers()
+	} else if isCheckpoint(entries[len(entries)-1]) {
+		g.sendNotices()
 	}
 	g.proposals.notifyApplied()
 	g.storage.evictAppliedEntries()
@@ -143,7 +144,7 @@ func (g *Group) applyEntry(batch *pebble.Batch, entry *raftpb.Entry) error {
 	if len(data) < proposalIDSize {
 		return fmt.Errorf("group %s: entry %d has %d bytes and no proposal ID", g.id, entry.GetIndex(), len(data))
 	}
-	result, err := g.machine.Apply(batch, Entry{Index: entry.GetIndex(), Membership: g.storage.membership, Data: data[proposalIDSize:]})
+	result, err := g.machine.Apply(batch, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Membership: g.storage.membership, Data: data[proposalIDSize:]})
 	if err != nil {
 		return fmt.Errorf("group %s: apply entry %d: %w", g.id, entry.GetIndex(), err)
 	}

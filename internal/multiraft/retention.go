@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"sort"
 
@@ -16,6 +18,7 @@ const (
 	maxRetentionFactor = 32
 	// criticalRetainedWeight replaces a higher Config.RetainedEntryCount while Config.LacksSpace is true.
 	criticalRetainedWeight = 128
+	minRetainedWeight      = 32
 	// An entry weighs one, plus one for each entryWeightBytes of its data. So a limit on weight also limits bytes.
 	entryWeightBytes = 2 << 10
 )
@@ -67,11 +70,21 @@ type sentSnapshot struct {
 
 func (s sentSnapshot) isRunning() bool { return s.index != 0 && s.deliveryIndex == 0 }
 
-// truncateLog keeps applied entries that weigh RetainedEntryCount. For a member that is not retiring, a leader also keeps
+// getRetainedWeight divides Config.RetainedLogBytes among the replicas. Writes are divided likewise, so the logs
+// cover the same time at any shard count. A log exceeds the result by up to a quarter.
+func (h *Host) getRetainedWeight() uint64 {
+	if h.config.RetainedLogBytes == 0 {
+		return h.config.RetainedEntryCount
+	}
+	share := h.config.RetainedLogBytes * 4 / 5 / entryWeightBytes / uint64(max(len(h.ListGroups()), 1))
+	return min(h.config.RetainedEntryCount, max(share, minRetainedWeight))
+}
+
+// truncateLog keeps applied entries that weigh getRetainedWeight. For a member that is not retiring, a leader also keeps
 // the entries that are written during a snapshot's transfer, and maxRetentionFactor times that weight while it catches up.
 // Without space, it keeps only criticalRetainedWeight of the entries that no member is known to need.
 func (g *Group) truncateLog(batch *pebble.Batch) error {
-	retainedWeight, getPosition := g.host.config.RetainedEntryCount, g.storage.weights.getPosition
+	retainedWeight, getPosition := g.host.getRetainedWeight(), g.storage.weights.getPosition
 	truncated, applied := g.storage.truncated.Index, g.storage.applied.Index
 	getWeightAfter := func(index uint64) uint64 { return getPosition(applied) - getPosition(index) }
 	minWeight := retainedWeight
@@ -108,10 +121,34 @@ func (g *Group) truncateLog(batch *pebble.Batch) error {
 	if index <= truncated || getWeightAfter(truncated)-getWeightAfter(index) < stepWeight {
 		return nil
 	}
+	return g.truncateUnlessSuspended(batch, index)
+}
+
+func (g *Group) truncateUnlessSuspended(batch *pebble.Batch, index uint64) error {
 	if isSuspended := g.host.config.IsTruncationSuspended; isSuspended != nil && isSuspended(g) {
 		return nil
 	}
 	// The last element through index stays, because later positions include its sum.
 	g.storage.weights = g.storage.weights[max(g.storage.weights.countThrough(index), 1)-1:]
 	return g.storage.truncate(batch, index)
+}
+
+// ReadAppliedIndex returns an index that includes every row which a reader has seen. Status.AppliedIndex follows the rows.
+func (g *Group) ReadAppliedIndex(ctx context.Context) (uint64, error) {
+	return callInGroup(ctx, g, func() uint64 { return g.storage.applied.Index })
+}
+
+// TruncateLogThrough deletes the entries through index, so a member that lacks one of them needs a snapshot. It reports false,
+// and deletes nothing, while index is not applied, the start-up check or the transfer of a snapshot runs, or truncation is suspended.
+func (g *Group) TruncateLogThrough(ctx context.Context, index uint64) (isTruncated bool, err error) {
+	return callInGroup(ctx, g, func() bool {
+		isSending := slices.ContainsFunc(slices.Collect(maps.Values(g.sentSnapshots)), sentSnapshot.isRunning)
+		if g.storage.truncated.Index < index && index <= g.storage.applied.Index && g.check == nil && !g.isRemoved && !isSending {
+			batch := g.host.config.Metadata.NewBatch()
+			defer batch.Close()
+			g.host.requireNoError(g.truncateUnlessSuspended(batch, index))
+			g.host.requireNoError(batch.Commit(pebble.NoSync))
+		}
+		return g.storage.truncated.Index >= index
+	})
 }

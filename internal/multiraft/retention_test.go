@@ -142,3 +142,23 @@ func TestNodeWithoutSpaceRetainsOnlyTheEntriesThatAMemberNeeds(t *testing.T) {
 		require.GreaterOrEqual(t, writeEntries(), uint64(entryCount))
 	})
 }
+
+func TestReplicasShareTheRetainedLogBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const groupCount, retainedCount = 4, 50
+		c := newTestCluster(t, 1, 1)
+		c.addGroups(groupCount-1, 0)
+		group := c.getGroup(0)
+		_, err := callInGroup(t.Context(), group, func() bool {
+			group.host.config.RetainedEntryCount, group.host.config.RetainedLogBytes = defaultRetainedEntryCount, groupCount*retainedCount*entryWeightBytes
+			return true
+		})
+		require.NoError(t, err)
+		for range 3 * retainedCount {
+			c.write("entry")
+			truncatedIndex, err := group.GetTruncatedIndex(t.Context())
+			require.NoError(t, err)
+			require.LessOrEqual(t, group.GetStatus().AppliedIndex-truncatedIndex, uint64(retainedCount))
+		}
+	})
+}

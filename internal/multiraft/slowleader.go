@@ -10,11 +10,16 @@ import (
 )
 
 // handleSlowNode makes this node's replicas campaign against a leader on node. They need the pre-votes of a
-// majority, each of which must consider that leader slow too, and nothing from the leader.
+// majority, each of which must consider that leader slow or stalled too, and nothing from the leader.
 func (h *Host) handleSlowNode(node cluster.NodeID) {
 	for _, group := range h.ListGroups() {
 		if status := group.status.Load(); status.Leader.Node() == node {
-			time.AfterFunc(getCampaignDelay(status.Membership, status.ID, status.Leader), func() {
+			var delay time.Duration
+			// Two candidates need no campaignStagger, because one yields to the other.
+			if len(status.Membership.Voters) > 3 {
+				delay = getCampaignDelay(status.Membership, status.ID, status.Leader)
+			}
+			time.AfterFunc(delay, func() {
 				group.post(func() {
 					if group.hasSlowLeader() && !group.supportEarlierCampaign() {
 						group.startCampaign()
@@ -30,7 +35,8 @@ func (g *Group) hasSlowLeader() bool {
 	leader := cluster.ReplicaID(g.raft.BasicStatus().Lead)
 	// A slow replica ignores the comparison, because two of them in one distant site would replace every other leader.
 	isSlower := leader == g.election.slowerLeader && time.Since(g.election.comparisonTime) < comparisonLifetime && !g.isSlow(g.replica)
-	return leader != 0 && leader != g.replica && (isSlower || g.host.config.Endpoint.IsStillLate(leader.Node()))
+	endpoint := g.host.config.Endpoint
+	return leader != 0 && leader != g.replica && (isSlower || endpoint.IsStillLate(leader.Node()) || endpoint.IsStalled(leader.Node()))
 }
 
 // isAdmittedByElection reports whether Raft should receive message, for which a refusal is a lost message.
@@ -47,9 +53,12 @@ func (g *Group) isAdmittedByElection(message *raftpb.Message) bool {
 		// Each further message of that leader would end the election.
 		e.rejectedTerm, e.rejectionTime = g.raft.BasicStatus().GetTerm(), time.Now()
 		_ = g.raft.ForgetLeader()
+	} else if leader := cluster.ReplicaID(g.raft.BasicStatus().Lead); leader != 0 && leader != g.replica {
+		// The sender may have found the leader slow, and this node may see no late request to it.
+		g.host.queueComparison(leader.Node())
 	}
 	// Of two simultaneous campaigns with equal logs, which would split the vote, only that of the lower ID continues.
-	isTie := g.raft.BasicStatus().RaftState == raft.StatePreCandidate && time.Since(e.campaignTime) < preVoteTimeout &&
-		g.storage.state.Last == getLastEntryOfCandidate(message)
+	isTie := g.raft.BasicStatus().RaftState == raft.StatePreCandidate &&
+		time.Since(e.campaignTime) < preVoteTimeout+g.host.queueDelays.getAllowance(sender.Node()) && g.storage.state.Last == getLastEntryOfCandidate(message)
 	return !isTie || sender < g.replica
 }

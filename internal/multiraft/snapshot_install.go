@@ -38,6 +38,7 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 	var membership cluster.Membership
 	g.host.requireNoError(codec.Unmarshal(snapshot.GetData(), &membership))
 	g.host.requireNoError(g.ingestSnapshot(installRow{Entry: entry, State: g.storage.state, Membership: membership, Terms: g.receivedTerms, Digest: g.receivedDigest}))
+	g.updateStatus(func(status *Status) { status.SnapshotIndex = entry.Index })
 	g.storage.applied, g.storage.truncated, g.storage.state.Last = entry, entry, entry
 	g.storage.membership, g.storage.terms, g.storage.cache, g.storage.weights = membership, g.receivedTerms, nil, nil
 	g.host.requireNoError(g.machine.Load(g.host.config.Metadata))
@@ -51,7 +52,18 @@ func (g *Group) installSnapshot(snapshot *raftpb.Snapshot) bool {
 	return true
 }
 
+// commitSnapshot installs the rows of a small first snapshot. The log write that acknowledges it makes them durable.
+func (g *Group) commitSnapshot(row installRow, batch *pebble.Batch) error {
+	if err := addInstalledRows(batch, g.id, row); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
 func (g *Group) ingestSnapshot(row installRow) error {
+	if g.received.batch != nil {
+		return g.commitSnapshot(row, g.received.batch)
+	}
 	path, writer, err := g.host.createTable(vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -66,7 +78,7 @@ func (g *Group) ingestSnapshot(row installRow) error {
 	if err := g.host.syncMetadata(); err != nil {
 		return err
 	}
-	paths := []string{path, g.receivedSnapshotPath}
+	paths := []string{path, g.received.path}
 	if hasSpace := g.host.config.HasSpace; hasSpace != nil && !hasSpace() {
 		// A replica that has fallen behind was not asked for these views, which would delay the excision.
 		for _, view := range g.checkpoints {
@@ -98,6 +110,14 @@ func finishInstall(store *metastore.Store, group cluster.GroupID) error {
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
+	if err := errors.Join(addInstalledRows(batch, group, row), batch.Delete(key, nil), metastore.DeletePrefix(batch, metastore.SpaceLog.MakeGroupKey(group))); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// addInstalledRows writes the rows that row stands for.
+func addInstalledRows(batch *pebble.Batch, group cluster.GroupID, row installRow) error {
 	err := errors.Join(batch.Delete(makeRowKey(group, rowTerms), nil), batch.Delete(makeRowKey(group, rowDigest), nil))
 	if row.Digest != nil {
 		err = errors.Join(err, setRow(batch, group, rowDigest, digestRow{Digest: row.Digest}))
@@ -105,11 +125,7 @@ func finishInstall(store *metastore.Store, group cluster.GroupID) error {
 	if row.Terms.BaseTerm != 0 {
 		err = errors.Join(err, setRow(batch, group, rowTerms, row.Terms))
 	}
-	if err := errors.Join(err, setInitialRows(batch, group, row.Entry, row.State, row.Membership), batch.Delete(key, nil),
-		metastore.DeletePrefix(batch, metastore.SpaceLog.MakeGroupKey(group))); err != nil {
-		return err
-	}
-	return batch.Commit(pebble.NoSync)
+	return errors.Join(err, setInitialRows(batch, group, row.Entry, row.State, row.Membership))
 }
 
 // hasLostInstallRow reports whether the state may be that of a snapshot beyond appliedIndex, whose installRow is unreadable.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,15 +20,28 @@ import (
 	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
-// incomingSnapshot is a table file that is being filled. A group has at most one; a new transfer replaces it.
+// maxBatchSnapshotBytes is the size up to which a replica's first snapshot is a batch instead of a table. An ingestion costs
+// four syncs, and thousands of small tables slow every read.
+const maxBatchSnapshotBytes = 32 << 10
+
+// abandonedSnapshotTimeout exceeds the pause between two pages at the lowest repair rate.
+const abandonedSnapshotTimeout = 5 * time.Minute
+
+// incomingSnapshot is a table file or a batch that is being filled. A group has at most one; a new transfer replaces it.
 type incomingSnapshot struct {
 	transferID, nextSequence uint64
 	path                     string
 	// writer is nil once the file is complete.
 	writer *sstable.Writer
+	// batch, unless nil, replaces path and writer.
+	batch *pebble.Batch
 	// limitBytes is the result of computeSnapshotLimit at startTime.
 	limitBytes uint64
 	startTime  time.Time
+	// pageTime is that of the latest page.
+	pageTime time.Time
+	// pageError is the failure to write that page. It is the answer to the next.
+	pageError error
 	// digest covers the rows so far.
 	digest rowdigest.Digest
 	layout rowdigest.Layout
@@ -44,6 +58,24 @@ func (h *Host) resetSnapshotDirectory() error {
 		return err
 	}
 	return fileSystem.MkdirAll(h.getSnapshotDirectory(), 0o700)
+}
+
+// DiscardAbandonedSnapshots ends the transfers that have had no page for abandonedSnapshotTimeout, and reports whether
+// the file of any other remains.
+func (h *Host) DiscardAbandonedSnapshots() (hasFiles bool, err error) {
+	for _, group := range h.ListGroups() {
+		select {
+		case incoming := <-group.incomingSnapshot:
+			if incoming != nil && time.Since(incoming.pageTime) > abandonedSnapshotTimeout {
+				group.discardSnapshot(incoming)
+				incoming = nil
+			}
+			group.incomingSnapshot <- incoming
+		default:
+		}
+	}
+	names, err := h.config.Metadata.Options.FS.List(h.getSnapshotDirectory())
+	return len(names) > 0, err
 }
 
 func (h *Host) createTable(category vfs.DiskWriteCategory) (path string, writer *sstable.Writer, err error) {
@@ -76,40 +108,71 @@ func (h *Host) handleSnapshotPage(ctx context.Context, from cluster.NodeID, page
 	if err != nil {
 		return nil, nil, err
 	}
-	defer func() { group.incomingSnapshot <- incoming }()
-	if page.Sequence == 0 {
-		group.discardSnapshot(incoming)
-		if incoming, err = group.beginSnapshot(page.TransferID); err != nil {
-			return nil, nil, err
-		}
+	if incoming, err = group.selectTransfer(incoming, page, bodies[0].Len()); err != nil {
+		group.incomingSnapshot <- incoming
+		return nil, nil, err
 	}
-	if incoming == nil || incoming.transferID != page.TransferID || incoming.nextSequence != page.Sequence {
-		return nil, nil, fmt.Errorf("page %d belongs to no running snapshot transfer", page.Sequence)
+	incoming.pageTime = time.Now()
+	if !page.IsLast && incoming.pageError == nil {
+		// The next page travels while this one is written. The group's exit waits for incomingSnapshot.
+		body := bodies[0].Retain()
+		go func() {
+			incoming.pageError = incoming.addPage(page.Group, body.Bytes())
+			body.Release()
+			group.incomingSnapshot <- incoming
+		}()
+		return &peer.Empty{}, nil, nil
 	}
-	if err = incoming.addPage(page.Group, bodies[0].Bytes()); err == nil && page.IsLast {
+	if err = incoming.pageError; err == nil {
+		err = incoming.addPage(page.Group, bodies[0].Bytes())
+	}
+	if err == nil {
 		err = group.finishSnapshot(incoming, page)
 	}
-	if err != nil || page.IsLast {
-		group.delayNextShrink(incoming)
-		group.discardSnapshot(incoming)
-		incoming = nil
-	}
+	group.delayNextShrink(incoming)
+	group.discardSnapshot(incoming)
+	group.incomingSnapshot <- nil
 	return &peer.Empty{}, nil, err
 }
 
-func (g *Group) beginSnapshot(transferID uint64) (*incomingSnapshot, error) {
+// selectTransfer returns the transfer that is in progress after the arrival of page, and an error unless page continues it.
+func (g *Group) selectTransfer(current *incomingSnapshot, page *snapshotPage, pageBytes int) (*incomingSnapshot, error) {
+	if page.Sequence == 0 {
+		g.discardSnapshot(current)
+		return g.beginSnapshot(page.TransferID, page.IsLast && pageBytes <= maxBatchSnapshotBytes)
+	}
+	if current == nil || current.transferID != page.TransferID || current.nextSequence != page.Sequence {
+		return current, fmt.Errorf("page %d belongs to no running snapshot transfer", page.Sequence)
+	}
+	return current, nil
+}
+
+func (g *Group) beginSnapshot(transferID uint64, isSmall bool) (*incomingSnapshot, error) {
 	limitBytes, err := g.computeSnapshotLimit()
 	if err != nil {
 		return nil, err
 	}
-	path, writer, err := g.host.createTable(freespace.CategorySnapshot)
-	if err != nil {
+	incoming := &incomingSnapshot{transferID: transferID, limitBytes: limitBytes, startTime: time.Now(), layout: g.digest.tracker.GetLayout()}
+	if hasSpace := g.host.config.HasSpace; isSmall && g.isEmpty() && (hasSpace == nil || hasSpace()) {
+		incoming.batch = g.host.config.Metadata.NewBatch()
+		return incoming, nil
+	}
+	if incoming.path, incoming.writer, err = g.host.createTable(freespace.CategorySnapshot); err != nil {
 		return nil, err
 	}
 	// The range deletion removes the previous state, but not the rows of its own table.
 	prefix := metastore.SpaceState.MakeGroupKey(g.id)
-	return &incomingSnapshot{transferID: transferID, path: path, writer: writer, limitBytes: limitBytes, startTime: time.Now(), layout: g.digest.tracker.GetLayout()},
-		writer.DeleteRange(prefix, metastore.GetPrefixEnd(prefix))
+	return incoming, incoming.writer.DeleteRange(prefix, metastore.GetPrefixEnd(prefix))
+}
+
+// isEmpty reports whether the replica has no log and no state that a snapshot must delete. It is false after a read error.
+func (g *Group) isEmpty() bool {
+	iterator, err := metastore.NewPrefixIterator(g.host.config.Metadata, metastore.SpaceState.MakeGroupKey(g.id))
+	if err != nil {
+		return false
+	}
+	hasRow := iterator.First()
+	return iterator.Close() == nil && !hasRow && g.appliedIndex.Load() == 0
 }
 
 func (s *incomingSnapshot) addPage(group cluster.GroupID, encoded []byte) (err error) {
@@ -125,7 +188,12 @@ func (s *incomingSnapshot) addPage(group cluster.GroupID, encoded []byte) (err e
 		}
 		key = append(key[:metastore.GroupPrefixSize], suffix...)
 		s.digest.AddRow(s.layout, key, value)
-		if err := s.writer.Set(key, value); err != nil {
+		if s.batch != nil {
+			err = s.batch.Set(key, value, nil)
+		} else {
+			err = s.writer.Set(key, value)
+		}
+		if err != nil {
 			return fmt.Errorf("write snapshot row: %w", err)
 		}
 	}
@@ -141,22 +209,23 @@ func (g *Group) finishSnapshot(incoming *incomingSnapshot, page *snapshotPage) e
 	} else if page.Sum == nil && g.host.config.Endpoint.GetClusterVersion() < cluster.Version4 {
 		digest = nil
 	}
-	writer := incoming.writer
-	incoming.writer = nil
-	if err := writer.Close(); err != nil {
-		return fmt.Errorf("finish snapshot table: %w", err)
+	if writer := incoming.writer; writer != nil {
+		incoming.writer = nil
+		if err := writer.Close(); err != nil {
+			return fmt.Errorf("finish snapshot table: %w", err)
+		}
 	}
 	// Neither the caller's cancellation nor a stop may delete the file while it is being ingested.
 	done := make(chan struct{})
 	g.post(func() {
 		defer close(done)
-		g.receivedSnapshotPath, g.receivedTerms, g.receivedDigest = incoming.path, page.Terms, digest
+		g.received, g.receivedTerms, g.receivedDigest = incoming, page.Terms, digest
 		g.stepPeerMessage(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: new(uint64(page.From)), To: new(uint64(page.To)), Term: new(page.Term),
 			Snapshot: makeSnapshot(page.Entry, page.Membership),
 		})
 		g.processReady()
-		g.receivedSnapshotPath, g.receivedTerms, g.receivedDigest = "", termHistory{}, nil
+		g.received, g.receivedTerms, g.receivedDigest = nil, termHistory{}, nil
 	})
 	select {
 	case <-done:
@@ -169,6 +238,10 @@ func (g *Group) finishSnapshot(incoming *incomingSnapshot, page *snapshotPage) e
 // discardSnapshot deletes what is left of a transfer. The next start removes any file that this fails to.
 func (g *Group) discardSnapshot(incoming *incomingSnapshot) {
 	if incoming == nil {
+		return
+	}
+	if incoming.batch != nil {
+		_ = incoming.batch.Close()
 		return
 	}
 	if incoming.writer != nil {

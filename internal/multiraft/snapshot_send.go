@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/buffer"
@@ -151,6 +153,9 @@ func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage, digest *rowd
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var encoded []byte
 	var sent rowdigest.Digest
+	// One page is in flight while the next is read.
+	var inFlight errgroup.Group
+	defer func() { err = cmp.Or(inFlight.Wait(), err) }()
 	for iterator.First(); !page.IsLast; page.Sequence++ {
 		for encoded = encoded[:0]; iterator.Valid() && len(encoded) < snapshotPageSize; iterator.Next() {
 			value, err := iterator.ValueAndErr()
@@ -170,20 +175,24 @@ func (g *Group) sendSnapshot(rows pebble.Reader, page snapshotPage, digest *rowd
 			g.post(func() { g.recordWrongRows(digest, sent.GetSum(), *page.Sum) })
 			return ErrWrongRows
 		}
-		if err := g.sendSnapshotPage(page, encoded); err != nil {
-			return fmt.Errorf("send page %d: %w", page.Sequence, err)
+		if err := inFlight.Wait(); err != nil {
+			return err
 		}
+		header, body := page, buffer.Copy(encoded)
+		inFlight.Go(func() error { return g.sendSnapshotPage(header, body) })
 	}
 	return nil
 }
 
-func (g *Group) sendSnapshotPage(page snapshotPage, encoded []byte) error {
+// sendSnapshotPage releases body.
+func (g *Group) sendSnapshotPage(page snapshotPage, body *buffer.Buffer) error {
 	ctx, cancel := context.WithTimeout(g.ctx, snapshotPageTimeout)
 	defer cancel()
-	body := buffer.Copy(encoded)
 	defer body.Release()
-	_, _, err := snapshotMethod.CallWithBodies(ctx, g.host.config.Endpoint, page.To.Node(), &page, body)
-	return err
+	if _, _, err := snapshotMethod.CallWithBodies(ctx, g.host.config.Endpoint, page.To.Node(), &page, body); err != nil {
+		return fmt.Errorf("send page %d: %w", page.Sequence, err)
+	}
+	return nil
 }
 
 func appendField(encoded, field []byte) []byte {

@@ -74,7 +74,10 @@ func (g *Group) computeSnapshotLimit() (limitBytes uint64, err error) {
 }
 
 func (s *incomingSnapshot) checkSize() error {
-	if size := s.writer.Raw().EstimatedSize(); s.limitBytes > 0 && size > s.limitBytes {
+	if s.limitBytes == 0 || s.batch != nil {
+		return nil
+	}
+	if size := s.writer.Raw().EstimatedSize(); size > s.limitBytes {
 		return fmt.Errorf("the snapshot has %d bytes or more, expected at most %d: %w", size, s.limitBytes, disk.ErrNoSpace)
 	}
 	return nil

@@ -36,6 +36,7 @@ type storage struct {
 	weights            logWeights
 	// isProbing limits the result of Entries to one entry.
 	isProbing bool
+	catchUp   catchUpState
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -50,27 +51,41 @@ func (s *storage) LastIndex() (uint64, error) { return s.state.Last.Index, nil }
 func (s *storage) getFirstCachedIndex() uint64 { return s.state.Last.Index + 1 - uint64(len(s.cache)) }
 
 func (s *storage) Term(index uint64) (uint64, error) {
-	for _, known := range [...]EntryID{s.state.Last, s.applied, s.truncated} {
-		if index == known.Index {
+	for _, known := range [...]EntryID{s.state.Last, s.applied, s.truncated, s.catchUp.lastEntry} {
+		if index == known.Index && index >= s.truncated.Index {
 			return known.Term, nil
 		}
 	}
-	entries, err := s.Entries(index, index+1, 0)
+	entries, err := s.getEntries(index, index+1, 0)
 	if err != nil {
 		return 0, err
 	}
 	return entries[0].GetTerm(), nil
 }
 
+// Entries reads no applied entry from the disk, except for a probe. Raft needs those only for a lagging follower,
+// and then accepts an empty result.
 func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if s.isProbing {
+		high = min(high, low+1)
+	} else if s.isEvicted(low) {
+		return s.catchUp.getPageFrom(low), nil
+	}
+	return s.getEntries(low, high, maxBytes)
+}
+
+// isEvicted reports whether the entry at index is applied, and only on the disk.
+func (s *storage) isEvicted(index uint64) bool {
+	return s.truncated.Index < index && index <= s.applied.Index && index < s.getFirstCachedIndex()
+}
+
+// getEntries returns the entries in [low, high), of which all but the first fit in maxBytes.
+func (s *storage) getEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.truncated.Index {
 		return nil, raft.ErrCompacted
 	}
 	if high > s.state.Last.Index+1 || low >= high {
 		return nil, raft.ErrUnavailable
-	}
-	if s.isProbing {
-		high = low + 1
 	}
 	var entries []*raftpb.Entry
 	var byteCount uint64

@@ -67,6 +67,8 @@ type survey struct {
 	fenceTerm uint64
 	// isCopied means that the replica is in StateCopied.
 	isCopied bool
+	// hasRedeemedTickets means that this node has redeemed a majority of the token's tickets.
+	hasRedeemedTickets bool
 }
 
 func (g *Group) newSurvey(membership cluster.Membership) *survey {
@@ -89,6 +91,9 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for interval := minProbeRetryInterval; ; interval = min(2*interval, maxProbeRetryInterval) {
+		if tickets := s.lineage.Token.Tickets; len(tickets) > 0 && !s.hasRedeemedTickets {
+			s.hasRedeemedTickets = s.group.host.redeemTickets(tickets)
+		}
 		result := s.summarize()
 		if result.isFenceRequired && s.fenceTerm == 0 {
 			s.fenceTerm = result.term + 1
@@ -119,7 +124,7 @@ func (s *survey) run(ctx context.Context, report func(surveyResult)) {
 			}
 			report(s.summarize())
 		}
-		if !async.Sleep(ctx, interval) {
+		if host := s.group.host; !async.Sleep(ctx, interval+host.queueDelays.getAllowance(host.node)) {
 			return
 		}
 	}
@@ -282,6 +287,11 @@ func (s *survey) checkVoterSet(voters []cluster.ReplicaID, result *surveyResult)
 // isConfirmed reports whether the voters that have recorded the replica's lineage are a majority with it, and include
 // every holder of its token. A later lineage would have replaced the record of one of them before it took part.
 func (s *survey) isConfirmed() bool {
+	if token := s.lineage.Token; len(token.Tickets) > 0 {
+		return s.hasConfirmingQuorum(func(node cluster.NodeID) bool {
+			return token.Holders[node] != 0 && s.isConfirmedBy(node) && (token.HasMarker || s.answers[node].Lineage == token.Holders[node])
+		})
+	}
 	for holder, lineage := range s.lineage.Token.Holders {
 		if s.answers[holder] == nil || s.answers[holder].Lineage != lineage {
 			return false
@@ -291,6 +301,7 @@ func (s *survey) isConfirmed() bool {
 }
 
 // hasConfirmingQuorum reports whether the nodes that isCounted accepts are a majority with the replica, and include every holder.
+// A majority of the token's tickets replaces the second condition.
 func (s *survey) hasConfirmingQuorum(isCounted func(cluster.NodeID) bool) bool {
 	for _, membership := range []cluster.Membership{s.localMembership, s.membership} {
 		if !slices.Contains(membership.OutgoingVoters, s.group.replica) {
@@ -301,6 +312,9 @@ func (s *survey) hasConfirmingQuorum(isCounted func(cluster.NodeID) bool) bool {
 		})) {
 			return false
 		}
+	}
+	if len(s.lineage.Token.Tickets) > 0 {
+		return s.hasRedeemedTickets
 	}
 	for holder := range s.lineage.Token.Holders {
 		if !isCounted(holder) {

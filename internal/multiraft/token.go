@@ -15,7 +15,8 @@ const stopProbeTimeout = time.Second
 //
 // It states that Lineage has ended with this disk. The next start replaces Lineage in the records of all Holders,
 // which only one copy of the disk can do. No other voter can confirm that start, not even with the marker,
-// because that would leave the token usable.
+// because that would leave the token usable. With Tickets, their witnesses admit only one start, so the holders
+// that are a majority with the replica suffice.
 type token struct {
 	Lineage uint64 `cbor:"1,keyasint,omitempty"`
 	// Holders has the lineage that each holder had at the stop. A holder counts only while that lineage is confirmed,
@@ -23,22 +24,31 @@ type token struct {
 	Holders map[cluster.NodeID]uint64 `cbor:"2,keyasint,omitempty"`
 	// IsSealed means that the marker was written after the token, so no earlier copy of the disk can continue Lineage.
 	IsSealed bool `cbor:"3,keyasint,omitempty"`
+	// Tickets needs cluster.Version4. It is empty if a voter was absent at the stop.
+	Tickets ticketSet `cbor:"190,keyasint,omitempty"`
+	// HasMarker means that the token has Tickets, and that every start of this disk since the stop has matched the marker.
+	// A holder then counts in any lineage, as it does for a marker alone.
+	HasMarker bool `cbor:"191,keyasint,omitempty"`
 }
 
+// AnnounceStop makes this node decline to hold tokens and to issue tickets.
+func (h *Host) AnnounceStop() { h.isStopping.Store(true) }
+
 // PrepareStop selects the replicas for which Close leaves a token: those whose full check would now wait for an
-// absent voter. The others keep their marker, which any voter can confirm.
+// absent voter, and with enough witnesses all that a majority confirms. The others keep their marker, which any voter can confirm.
 func (h *Host) PrepareStop() {
-	h.isStopping.Store(true)
+	h.AnnounceStop()
+	tickets := h.requestTickets()
 	ctx, cancel := context.WithTimeout(h.ctx, stopProbeTimeout)
 	defer cancel()
 	async.Map(h.ListGroups(), func(group *Group) struct{} {
-		group.plannedToken.Store(group.planToken(ctx))
+		group.plannedToken.Store(group.planToken(ctx, tickets))
 		return struct{}{}
 	})
 }
 
 // planToken returns nil if the replica needs no token or cannot leave one.
-func (g *Group) planToken(ctx context.Context) *token {
+func (g *Group) planToken(ctx context.Context, tickets ticketSet) *token {
 	survey := g.newSurvey(g.status.Load().Membership)
 	nodes := survey.listNodesToProbe()
 	for index, answer := range async.Map(nodes, func(node cluster.NodeID) *probeAnswer {
@@ -50,7 +60,8 @@ func (g *Group) planToken(ctx context.Context) *token {
 			survey.record(nodes[index], answer, nil)
 		}
 	}
-	if result := survey.summarize(); !result.isVoter || result.hasEnoughAnswers() || !survey.isConfirmed() {
+	result := survey.summarize()
+	if !result.isVoter || !survey.isConfirmed() {
 		return nil
 	}
 	planned := &token{Lineage: survey.lineage.ID, Holders: map[cluster.NodeID]uint64{}}
@@ -59,6 +70,14 @@ func (g *Group) planToken(ctx context.Context) *token {
 			planned.Holders[node] = answer.Lineage
 		}
 	}
+	if !result.hasEnoughAnswers() {
+		return planned
+	}
+	// A sole holder is needed in any case.
+	if len(planned.Holders) < 2 || tickets == nil {
+		return nil
+	}
+	planned.Tickets = tickets
 	return planned
 }
 

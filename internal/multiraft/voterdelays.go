@@ -58,10 +58,11 @@ func (s *Status) listThirdVoters(subject cluster.ReplicaID) (nodes []cluster.Nod
 }
 
 // isSlowerThanMajority reports whether the replica of status forms a majority with voters that answer much sooner than subject.
-func (r nodeDelays) isSlowerThanMajority(status *Status, subject cluster.ReplicaID) bool {
+// The queue allowance of those voters counts, because their shortest delay understates their queues. That of subject does not.
+func (r nodeDelays) isSlowerThanMajority(status *Status, subject cluster.ReplicaID, queues *queueDelays) bool {
 	faster := slices.DeleteFunc(slices.Clone(status.Membership.Voters), func(voter cluster.ReplicaID) bool {
 		duration, isMeasured := r[voter.Node()]
-		return voter != status.ID && (!isMeasured || r[subject.Node()] <= transport.ComputeDelayLimit(duration))
+		return voter != status.ID && (!isMeasured || r[subject.Node()] <= transport.ComputeDelayLimit(duration)+queues.getAllowance(voter.Node()))
 	})
 	return r != nil && status.Membership.HasQuorum(faster)
 }
@@ -69,7 +70,7 @@ func (r nodeDelays) isSlowerThanMajority(status *Status, subject cluster.Replica
 // IsSlowerThanMajority reports whether the followers would replace voter if it became the leader. It sends probes.
 func (g *Group) IsSlowerThanMajority(ctx context.Context, voter cluster.ReplicaID) bool {
 	status := g.GetStatus()
-	return g.host.measureDelays(ctx, voter.Node(), status.listThirdVoters(voter), transferRoundCount).isSlowerThanMajority(status, voter)
+	return g.host.measureDelays(ctx, voter.Node(), status.listThirdVoters(voter), transferRoundCount).isSlowerThanMajority(status, voter, &g.host.queueDelays)
 }
 
 // queueComparison runs when a request to node is late. On overflow it is dropped, and the next late request repeats it.
@@ -112,7 +113,7 @@ func (h *Host) compareLeader(node cluster.NodeID) {
 		return
 	}
 	for _, group := range h.ListGroups() {
-		if status := group.status.Load(); status.Leader.Node() == node && measured.isSlowerThanMajority(status, status.Leader) {
+		if status := group.status.Load(); status.Leader.Node() == node && measured.isSlowerThanMajority(status, status.Leader, &h.queueDelays) {
 			group.post(func() { group.election.slowerLeader, group.election.comparisonTime = status.Leader, time.Now() })
 		}
 	}

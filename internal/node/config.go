@@ -2,13 +2,18 @@
 package node
 
 import (
+	"context"
 	"log/slog"
+	"net"
+	"net/netip"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kavrel/kavrel/internal/base/audit"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport"
+	"github.com/kavrel/kavrel/internal/replication/destination"
 	"github.com/kavrel/kavrel/internal/storage/cryptfs"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 )
@@ -32,6 +37,10 @@ type Config struct {
 	IsAdminInsecure bool
 	// PublishesBucketNames labels metrics with bucket names even if other hosts can read them.
 	PublishesBucketNames bool
+	// TrustedProxies may forward the address and the scheme of a client.
+	TrustedProxies []netip.Prefix
+	// AuditLog may be nil.
+	AuditLog *audit.Log
 	// S3Domains are the base domains of virtual-host addressing.
 	S3Domains                      []string
 	TLSCertificateFile, TLSKeyFile string
@@ -47,8 +56,14 @@ type Config struct {
 	StopTransferTimeout time.Duration
 	// RetainedEntryCount is the length of each Raft log after truncation. Zero selects the default.
 	RetainedEntryCount uint64
+	// ErasePassInterval, unless zero, replaces that of eraser.Config in a simulated cluster.
+	ErasePassInterval time.Duration
 	// MaxClusterVersion, unless zero, keeps a simulated cluster at that version.
 	MaxClusterVersion uint32
+	// Destinations gives a simulated cluster models in place of the remotes with those names.
+	Destinations map[string]destination.Destination
+	// OnMoveStart, unless nil, is called when a rebuild or move of one of the node's shards starts, and before each background operation on a fragment.
+	OnMoveStart func()
 	// Clock is the node's wall clock.
 	Clock cluster.Clock
 	// ClusterSecrets and RootKeys list the current value first and then the others that are accepted.
@@ -62,7 +77,9 @@ type Config struct {
 // Environment is everything that a node uses outside its own memory. Run uses the operating system's.
 type Environment struct {
 	// Network carries peer traffic, and ServerNetwork provides the S3 and admin listeners.
-	Network, ServerNetwork                transport.Network
+	Network, ServerNetwork transport.Network
+	// Dial, unless nil, replaces TCP for the connections to webhooks and remotes.
+	Dial                                  func(ctx context.Context, network, address string) (net.Conn, error)
 	MetadataFileSystem, RuntimeFileSystem vfs.FS
 	BodyFileSystem                        disk.FileSystem
 	// ReadBirthTime returns the creation time of a file of MetadataFileSystem, or errors.ErrUnsupported.

@@ -26,24 +26,28 @@ func (n *Node) getRowFileSystem() vfs.FS {
 	return metastore.GuardLogSyncs(n.environment.MetadataFileSystem, n.environment.ExitProcess)
 }
 
-// makeEncryptionConfig lists the database first, and then its salvages, its quarantined predecessors and the tables beside it.
 func (n *Node) makeEncryptionConfig() (cryptfs.Config, error) {
-	config := cryptfs.Config{
+	directories, err := n.listRowDirectories()
+	return cryptfs.Config{
 		FileSystem: n.getRowFileSystem(), Keys: n.config.MetadataKeys, RewriteCategory: freespace.CategoryEncryption, Logger: n.config.Logger,
-		PlainNames: []string{originFileName, originFileName + ".new", linkedSourceFileName},
-	}
-	names, err := config.FileSystem.List(n.config.DataDirectory)
+		PlainNames: []string{originFileName, originFileName + ".new", linkedSourceFileName}, Directories: directories,
+	}, err
+}
+
+// listRowDirectories lists the database first, and then its salvages, its quarantined predecessors and the tables beside it.
+func (n *Node) listRowDirectories() (directories []string, err error) {
+	names, err := n.getRowFileSystem().List(n.config.DataDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return config, nil
+		return nil, nil
 	}
 	slices.Sort(names)
 	for _, name := range names {
 		if slices.Contains(multiraft.ListTableDirectoryNames(), name) || strings.HasPrefix(name, quarantinedDirectoryPrefix) ||
 			name == metadataDirectoryName || name == finishedSalvageDirectoryName {
-			config.Directories = append(config.Directories, n.getDataPath(name))
+			directories = append(directories, n.getDataPath(name))
 		}
 	}
-	return config, err
+	return directories, err
 }
 
 // checkMetadataKeys precedes every change to the metadata, and every read that could take ciphertext for corruption.

@@ -18,6 +18,12 @@ const unmanagedMemoryBytes = 48 << 20
 
 func (n *Node) getMemoryShare(percent int64) int64 { return n.config.MemoryBytes / 100 * percent }
 
+// getRepairMemoryBytes adds a queue for each further body disk, because the rate of a hard disk follows its queue.
+func (n *Node) getRepairMemoryBytes() int64 {
+	const bytesPerDisk, maxPercent = 48 << 20, 10
+	return min(n.getMemoryShare(repairMemoryPercent)+bytesPerDisk*int64(max(len(n.config.BodyDirectories)-1, 0)), n.getMemoryShare(maxPercent))
+}
+
 // GetRuntimeMemoryLimit returns the limit for the Go runtime that keeps a node's process within memoryBytes.
 func GetRuntimeMemoryLimit(memoryBytes int64) int64 {
 	limit := memoryBytes - min(unmanagedMemoryBytes, memoryBytes/4)

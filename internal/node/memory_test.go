@@ -16,3 +16,10 @@ func TestRuntimeMemoryLimitExcludesWhatPebbleAllocatesWithCgo(t *testing.T) {
 	}
 	require.Equal(t, expectedMiB, GetRuntimeMemoryLimit(1000<<20)>>20)
 }
+
+func TestRepairMemoryGrowsWithTheDisksUpToATenthOfTheBudget(t *testing.T) {
+	for diskCount, expectedMiB := range map[int]int64{0: 30, 1: 30, 2: 78, 12: 100} {
+		n := &Node{config: Config{MemoryBytes: 1000 << 20, BodyDirectories: make([]string, diskCount)}}
+		require.Equal(t, expectedMiB, n.getRepairMemoryBytes()>>20, "diskCount=%d", diskCount)
+	}
+}

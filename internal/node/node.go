@@ -14,7 +14,11 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin"
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/coding/encoder"
+	"github.com/kavrel/kavrel/internal/coding/fragments"
+	"github.com/kavrel/kavrel/internal/coding/holder"
 	"github.com/kavrel/kavrel/internal/control"
+	"github.com/kavrel/kavrel/internal/feed"
 	"github.com/kavrel/kavrel/internal/gateway"
 	"github.com/kavrel/kavrel/internal/gateway/spool"
 	"github.com/kavrel/kavrel/internal/intents"
@@ -24,10 +28,12 @@ import (
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/replica"
 	"github.com/kavrel/kavrel/internal/s3/s3api"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/shardclient"
+	"github.com/kavrel/kavrel/internal/split"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/cryptfs"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
@@ -36,14 +42,16 @@ import (
 
 // Node is one running server. The storage components are nil on a gateway-only node.
 type Node struct {
-	Registry *prometheus.Registry
-	Space    *freespace.Guard
-	Metadata *metastore.Store
-	Endpoint *peer.Endpoint
-	Control  *control.Agent
-	Shards   *shardclient.Client
-	Gateway  *gateway.Gateway
-	Admin    *admin.Server
+	Registry  *prometheus.Registry
+	Space     *freespace.Guard
+	Metadata  *metastore.Store
+	Endpoint  *peer.Endpoint
+	Control   *control.Agent
+	Shards    *shardclient.Client
+	Fragments *fragments.Client
+	Gateway   *gateway.Gateway
+	Feed      *feed.Service
+	Admin     *admin.Server
 
 	// activity is the part of Registry that the history samples.
 	activity *prometheus.Registry
@@ -51,6 +59,8 @@ type Node struct {
 	Host     *multiraft.Host
 	Repair   *repair.Service
 	Replicas *replica.Service
+	Holder   *holder.Service
+	Encoder  *encoder.Service
 
 	config        Config
 	environment   Environment
@@ -116,7 +126,7 @@ func newNode(config Config, environment Environment) *Node {
 func (n *Node) start() error {
 	for _, step := range []func() error{
 		n.checkMetadataKeys, n.installSalvagedMetadata, n.encryptMetadata, n.openMetadata,
-		n.openTransport, n.checkPeers, n.openStorage, n.startServices, n.startServers,
+		n.openTransport, n.checkPeers, n.openFragmentClient, n.openStorage, n.startServices, n.startServers,
 	} {
 		if err := step(); err != nil {
 			if n.Metadata != nil && n.Metadata.IsCorrupt() {
@@ -179,14 +189,14 @@ func (n *Node) openTransport() error {
 	if err != nil {
 		return err
 	}
-	holder, err := n.createHolder()
+	identityHolder, err := n.createHolder()
 	if err != nil {
 		return err
 	}
 	peers, err := transport.New(transport.Config{
 		Network: n.environment.Network, ListenAddress: config.PeerAddress,
 		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.PeerAddress),
-		Node:             id, Name: config.Name, Holder: holder, Secrets: config.ClusterSecrets, Maps: n.Control,
+		Node:             id, Name: config.Name, Holder: identityHolder, Secrets: config.ClusterSecrets, Maps: n.Control,
 		MemoryBytes: n.getMemoryShare(transportMemoryPercent), RepairLimiter: n.repairLimiter,
 		MaxHandshakeCount: config.MaxS3Connections, Logger: config.Logger, Registerer: n.Registry,
 	})
@@ -210,11 +220,12 @@ func (n *Node) openStorage() (err error) {
 	n.Repair = repair.New(repair.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Maps: n.Control,
 		UploadLimiter: n.repairLimiter, UploadBytesPerSecond: config.RepairBytesPerSecond,
-		MemoryBytes: n.getMemoryShare(repairMemoryPercent), Logger: config.Logger, Registerer: n.activity,
+		MemoryBytes: n.getRepairMemoryBytes(), Logger: config.Logger, Registerer: n.activity,
 		IsCompleteVoter: func(ctx context.Context, node cluster.NodeID, shard cluster.GroupID) bool {
 			return replica.IsCompleteVoter(ctx, n.Endpoint, node, shard)
 		},
 	})
+	n.createFragmentHolder()
 	directories := config.BodyDirectories
 	if len(directories) == 0 {
 		directories = []string{n.environment.MetadataFileSystem.PathJoin(config.DataDirectory, defaultBodyDirectoryName)}
@@ -224,8 +235,11 @@ func (n *Node) openStorage() (err error) {
 	n.Bodies, err = chunkstore.Open(chunkstore.Config{
 		FileSystem: n.environment.BodyFileSystem, Directories: directories, Node: n.Endpoint.Node(), NodeName: config.Name, Maps: n.Control,
 		Reserve: config.Reserve, Metadata: n.Metadata, Logger: config.Logger, Registerer: n.Registry,
-		OnBodyLost: n.Repair.RecordLostBody, OnBodiesLost: n.Repair.RecordLostBodies, OnBodyAdopted: n.Repair.RecordAdoptedBody,
-		MetadataDeviceNumber: dataVolume.DeviceNumber,
+		OnBodyLost: n.recordLostBody, OnBodiesLost: n.recordLostBodies, OnBodyAdopted: n.recordAdoptedBody,
+		MetadataDeviceNumber: dataVolume.DeviceNumber, LacksMetadataSpace: n.Space.LacksSpace,
+		PaceMove: func(ctx context.Context, class chunkstore.Class, byteCount, bodyCount int64, move func() error) error {
+			return n.Repair.Pacer.Run(ctx, pace.Work{Class: class, ByteCount: byteCount, BodyCount: bodyCount, MaxDelay: pace.MaxDelay}, move)
+		},
 	})
 	if err != nil {
 		return err
@@ -241,7 +255,8 @@ func (n *Node) openStorage() (err error) {
 		HasSpace:               n.Space.HasSpace,
 		DelaysSnapshots:        func() bool { return n.Space.GetStatus().Level == freespace.LevelCritical },
 		RuntimeFileSystem:      n.environment.RuntimeFileSystem, RuntimeDirectory: config.RuntimeDirectory, IsCopy: n.isMetadataCopied(),
-		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount, IsTruncationSuspended: n.isTruncationSuspended,
+		BootID: n.environment.BootID, RetainedEntryCount: config.RetainedEntryCount, RetainedLogBytes: uint64(config.MemoryBytes),
+		IsTruncationSuspended: n.isTruncationSuspended, IsOriginal: n.getOriginFile(metadataDirectoryName).isOriginal(),
 		Logger: config.Logger, OnFatalError: n.environment.OnFatalError,
 	})
 	if err != nil {
@@ -249,16 +264,18 @@ func (n *Node) openStorage() (err error) {
 	}
 	n.closers = append(n.closers, n.Host.Close)
 	n.startOriginRenewals()
+	n.startMoveNotifications()
 	n.Repair.Start(n.Host)
 	n.deferClose(n.Repair.Close)
 	n.Replicas = replica.Start(replica.Config{
 		Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Bodies: n.Bodies, Repair: n.Repair, Space: n.Space,
 		Control: n.Control, Clock: n.clock, Logger: config.Logger, StagingBytes: n.getMemoryShare(stagingMemoryPercent),
-		RowCacheBytes: n.getMemoryShare(rowCacheMemoryPercent),
+		RowCacheBytes: n.getMemoryShare(rowCacheMemoryPercent), AuditLog: config.AuditLog,
 	})
 	n.deferClose(n.Replicas.Close)
 	n.deferClose(intents.Start(intents.Config{Endpoint: n.Endpoint, Host: n.Host, Metadata: n.Metadata, Bodies: n.Bodies, Maps: n.Control, Logger: config.Logger}).Close)
 	n.deferClose(scrub.Start(scrub.Config{Endpoint: n.Endpoint, Metadata: n.Metadata, Host: n.Host, Maps: n.Control, Logger: config.Logger}).Close)
+	n.startEraser()
 	return nil
 }
 
@@ -284,7 +301,7 @@ func (n *Node) startServices() error {
 	n.deferClose(n.Shards.Close)
 	gatewayConfig := gateway.Config{
 		Endpoint: n.Endpoint, Control: n.Control, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent), Shards: n.Shards,
-		Spool: uploadSpool, Logger: n.config.Logger, Registerer: n.activity,
+		Fragments: n.Fragments, Spool: uploadSpool, Logger: n.config.Logger, Registerer: n.activity,
 	}
 	n.Gateway = gateway.New(gatewayConfig)
 	n.deferClose(n.Gateway.Close)
@@ -296,16 +313,34 @@ func (n *Node) startServices() error {
 	}
 	n.Control.Start(services)
 	n.deferClose(n.Control.Close)
+	n.startCoding()
+	n.startSplits()
 	n.Gateway.StartResumer(n.Control)
+	n.Feed = feed.Start(feed.Config{
+		Objects: n.Gateway, OpenDestination: n.openDestination, MemoryBytes: n.getMemoryShare(gatewayMemoryPercent) / 8,
+		Control: n.Control, Shards: n.Shards, Host: n.Host, Replicas: n.Replicas, WaitForTime: n.clock.WaitForTime,
+		Dial: n.environment.Dial, LabelsBuckets: n.config.canLabelBuckets(), Logger: n.config.Logger, Registerer: n.Registry,
+	})
+	n.deferClose(n.Feed.Close)
 	n.deferClose(n.formerSaves.Wait)
 	n.Admin = admin.New(admin.Config{
 		Name: n.config.Name, Endpoint: n.Endpoint, Control: n.Control, Host: n.Host, Replicas: n.Replicas, Repair: n.Repair,
 		Metadata: n.Metadata, Space: n.Space, Bodies: n.Bodies, RootKeys: n.config.RootKeys, WaitForFormerReplicas: n.waitForFormerReplicas,
 		BootID: n.environment.BootID, Clock: n.config.Clock, Registry: n.Registry, Activity: n.activity, Logger: n.config.Logger,
 		Shards: n.Shards, ResumeBucketOperation: n.Gateway.ResumeBucketOperation, LabelsBuckets: n.config.canLabelBuckets(),
-		MetadataEncryption: n.encryption,
+		MetadataEncryption: n.encryption, AuditLog: n.config.AuditLog, Fragments: n.Fragments, Holder: n.Holder, Encoder: n.Encoder, Feed: n.Feed, UpdateBucket: n.Gateway.UpdateBucket,
+		Gateway: n.Gateway, Dial: n.environment.Dial,
 	})
 	n.deferClose(n.Admin.Close)
 	n.Endpoint.Start()
 	return nil
+}
+
+// startSplits follows the start of the control agent and of the holder, which a split asks.
+func (n *Node) startSplits() {
+	if n.Host != nil {
+		n.deferClose(split.Start(split.Config{
+			Endpoint: n.Endpoint, Host: n.Host, Metadata: n.Metadata, Replicas: n.Replicas, Control: n.Control, Pacer: n.Repair.Pacer, Logger: n.config.Logger,
+		}).Close)
+	}
 }

@@ -38,15 +38,26 @@ func (o originFile) getPath() string { return o.fileSystem.PathJoin(o.directory,
 
 // isCopy is false without evidence, as for an absent or unreadable file.
 func (o originFile) isCopy() bool {
+	isEqual, isKnown := o.compareBirthTime()
+	return isKnown && !isEqual
+}
+
+// isOriginal is false without evidence too.
+func (o originFile) isOriginal() bool {
+	isEqual, isKnown := o.compareBirthTime()
+	return isKnown && isEqual
+}
+
+func (o originFile) compareBirthTime() (isEqual, isKnown bool) {
 	file, err := o.fileSystem.Open(o.getPath())
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer file.Close()
 	var recordedUnixNano int64
 	_, scanErr := fmt.Fscanf(io.LimitReader(file, maxOriginFileBytes), originFormat, &recordedUnixNano)
 	birthTime, err := o.readBirthTime(o.getPath())
-	return scanErr == nil && err == nil && birthTime.UnixNano() != recordedUnixNano
+	return birthTime.UnixNano() == recordedUnixNano, scanErr == nil && err == nil
 }
 
 // renew leaves no file that isCopy accepts, because each later start would take that for a new copy.

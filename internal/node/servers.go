@@ -31,10 +31,13 @@ func (n *Node) startServers() error {
 
 func (n *Node) startS3Server() (err error) {
 	config := n.config
+	n.registerAuditMetrics()
 	n.s3, err = s3api.NewServer(s3api.Config{
-		Backend: n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: n.clock.WaitForTime,
+		PrepareReplication: n.Feed.PrepareReplication,
+		Backend:            n.Gateway, RootKeys: config.RootKeys, Domains: config.S3Domains, Clock: config.Clock, WaitForTime: n.clock.WaitForTime,
 		CheckMap: n.Control.CheckRequest, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile,
-		MaxConnections:      min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
+		MaxConnections: min(int(config.MemoryBytes/memoryPerS3Connection), cmp.Or(config.MaxS3Connections, s3api.DefaultMaxConnections)),
+		TrustedProxies: config.TrustedProxies, AuditLog: config.AuditLog,
 		DocumentMemoryBytes: n.getMemoryShare(documentMemoryPercent),
 		Logger:              config.Logger, Registerer: n.activity,
 	})
@@ -64,7 +67,8 @@ func (n *Node) startAdminServers() error {
 	}
 	servePlainRequest := admin.RestrictToOpenPaths(n.serveAdminRequest, "use https://, because the node has a certificate")
 	n.startAdminServer(admin.AcceptTLS(listener, n.s3.GetCertificateSource()), connections, func(w http.ResponseWriter, r *http.Request) {
-		if connection := r.Context().Value(connectionKey{}).(*headerlimit.Connection); admin.SkipsTLS(connection.Conn) && !n.config.IsAdminInsecure {
+		connection := r.Context().Value(connectionKey{}).(*headerlimit.Connection).Conn
+		if r.TLS = admin.GetTLSState(connection); admin.SkipsTLS(connection) && !n.config.IsAdminInsecure {
 			servePlainRequest(w, r)
 		} else {
 			n.serveAdminRequest(w, r)

@@ -16,10 +16,16 @@ func (n *Node) getUsage(includesReplicas bool) *placement.Usage {
 		return usage
 	}
 	usage.Replicas = n.Replicas.GetReplicaUsages(space.OverheadBytesPerBody)
+	for _, slot := range n.Holder.ListLatestReports() {
+		usage.Slots = append(usage.Slots, placement.SlotUsage{
+			Shard: slot.Shard, Code: slot.Code, ByteCount: slot.ByteCount, MissingBytes: slot.Backlog.MissingBytes, IsComplete: slot.IsComplete,
+		})
+	}
 	if status := n.Repair.GetStatus(); status.BytesPerSecond > 0 {
 		usage.ReceiveBytesPerSecond = status.MeasuredBytesPerSecond
 		n.latestReceiveRate.Store(int64(status.MeasuredBytesPerSecond))
 	}
+	usage.IsThrottled = n.Repair.Pacer.IsThrottled()
 	usage.LatestReceiveBytesPerSecond = float64(n.latestReceiveRate.Load())
 	return usage
 }

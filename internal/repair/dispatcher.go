@@ -61,7 +61,6 @@ func (d *dispatcher) applyEvent(event func(now time.Time)) {
 	conditions := schedule.Conditions{
 		BacklogBytes:  s.missingBytes.Load(),
 		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
-		CommitSlowdown: s.GetCommitSlowdown(),
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

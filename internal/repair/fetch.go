@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
@@ -22,6 +25,8 @@ const (
 	// fetchTimeout allows for the wait behind other receivers at a source's rate limit.
 	fetchTimeout   = 5 * time.Minute
 	recheckTimeout = 10 * time.Second
+	// hashStepBytes is the hashing after which a fetch yields its core.
+	hashStepBytes = 256 << 10
 )
 
 // batch obtains some bodies of one shard, from the sources that the scheduler names.
@@ -39,6 +44,14 @@ type batch struct {
 	// hasAnswer means that a peer said which of the chunks it has, and hasSilentSource that one did not.
 	hasAnswer, hasSilentSource bool
 	fetchError, storeError     error
+	// stagedWrites have been written, but may not be durable yet.
+	stagedWrites []stagedWrite
+}
+
+type stagedWrite struct {
+	ids         []chunk.ID
+	byteCount   int64
+	waitForSync func(context.Context) error
 }
 
 func (w *worker) newBatch(list peerList, location chunkLocation) *batch {
@@ -60,7 +73,7 @@ func getMemoryBytes(row inventory.Body) int64 { return int64(buffer.AlignUp(int(
 func (b *batch) addChunk(row inventory.Body) {
 	b.chunks = append(b.chunks, row)
 	b.job.MemoryBytes += getMemoryBytes(row)
-	b.job.BodyCount, b.job.ByteCount = b.job.BodyCount+1, b.job.ByteCount+int64(row.Size)
+	b.job.ByteCount += int64(row.Size)
 }
 
 // fetchResult is the answer of one source.
@@ -79,12 +92,32 @@ func (r *fetchResult) release() {
 }
 
 // run returns when every body is stored, every node has been asked, or a store has failed.
-// It calls onStart before each fetch.
+// It calls onStart before the first fetch.
 func (b *batch) run(ctx context.Context, onStart func()) {
+	stopwatch := async.StartStopwatch()
+	b.fetchAndStage(ctx, sync.OnceFunc(func() {
+		stopwatch.EndLap(b.service.metrics.queueSeconds)
+		onStart()
+	}))
+	stopwatch = async.StartStopwatch()
+	defer stopwatch.EndLap(b.service.metrics.syncSeconds)
+	for _, write := range b.stagedWrites {
+		b.storeError = cmp.Or(b.storeError, b.finishWrite(ctx, write))
+	}
+}
+
+// fetchAndStage is the part of run that holds the job's memory.
+func (b *batch) fetchAndStage(ctx context.Context, onStart func()) {
 	s := b.service
 	nodeCount := len(b.job.Sources) + len(b.job.Fallbacks)
 	fetches, results := s.dispatcher.submit(b.job), make(chan fetchResult)
-	defer func() { s.dispatcher.finish(b.job, b.storedCount, b.storedBytes) }()
+	defer func() {
+		var bodyCount, byteCount int64
+		for _, write := range b.stagedWrites {
+			bodyCount, byteCount = bodyCount+int64(len(write.ids)), byteCount+write.byteCount
+		}
+		s.dispatcher.finish(b.job, bodyCount, byteCount)
+	}()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	fetchCtx, cancelFetches := context.WithCancel(ctx)
@@ -113,7 +146,7 @@ func (b *batch) run(ctx context.Context, onStart func()) {
 			if len(b.chunks) == 0 {
 				cancelFetches()
 			}
-			b.storeError = b.storeBodies(ctx, bodies)
+			b.storeError = b.stageBodies(ctx, bodies, result.fetch.DueTime)
 			result.release()
 		}
 	}
@@ -167,25 +200,43 @@ func (b *batch) acceptResult(result fetchResult) (bodies []chunkstore.Body) {
 
 func compareRowID(row inventory.Body, id chunk.ID) int { return row.ID.Compare(id) }
 
-func (b *batch) storeBodies(ctx context.Context, bodies []chunkstore.Body) error {
+// stageBodies holds the job's memory while it waits for its turn, which delays further fetches.
+func (b *batch) stageBodies(ctx context.Context, bodies []chunkstore.Body, dueTime time.Time) error {
 	if len(bodies) == 0 {
 		return nil
 	}
 	s := b.service
-	if err := s.store.Bodies.Put(ctx, getDiskClass(b.job.Priority), bodies...); err != nil {
+	write := stagedWrite{ids: make([]chunk.ID, len(bodies))}
+	for index, body := range bodies {
+		write.ids[index], write.byteCount = body.Reference.ID, write.byteCount+int64(body.Reference.Size)
+	}
+	work := pace.Work{Class: getDiskClass(b.job.Priority), ByteCount: write.byteCount, BodyCount: int64(len(bodies)), MaxDelay: time.Until(dueTime)}
+	stopwatch := async.StartStopwatch()
+	err := s.Pacer.Run(ctx, work, func() (err error) {
+		stopwatch.EndLap(s.metrics.paceSeconds)
+		defer stopwatch.EndLap(s.metrics.writeSeconds)
+		write.waitForSync, err = s.store.Bodies.Stage(ctx, work.Class, bodies...)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("store fetched bodies: %w", err)
 	}
-	ids, byteCount := make([]chunk.ID, len(bodies)), int64(0)
-	for index, body := range bodies {
-		ids[index], byteCount = body.Reference.ID, byteCount+int64(body.Reference.Size)
+	b.stagedWrites = append(b.stagedWrites, write)
+	return nil
+}
+
+func (b *batch) finishWrite(ctx context.Context, write stagedWrite) error {
+	if err := write.waitForSync(ctx); err != nil {
+		return fmt.Errorf("sync fetched bodies: %w", err)
 	}
-	b.storedCount, b.storedBytes = b.storedCount+int64(len(bodies)), b.storedBytes+byteCount
-	s.metrics.fetchedBodies.Add(float64(len(bodies)))
-	s.metrics.fetchedBytes.Add(float64(byteCount))
+	metrics, bodyCount := b.service.metrics, int64(len(write.ids))
+	b.storedCount, b.storedBytes = b.storedCount+bodyCount, b.storedBytes+write.byteCount
+	metrics.fetchedBodies.Add(float64(bodyCount))
+	metrics.fetchedBytes.Add(float64(write.byteCount))
 	if b.job.Priority == schedule.PriorityOneCopy {
-		s.metrics.oneCopyBodies.Add(float64(len(bodies)))
+		metrics.oneCopyBodies.Add(float64(bodyCount))
 	}
-	return b.inventory.ClearMissing(ids)
+	return b.inventory.ClearMissing(write.ids)
 }
 
 // shouldAbortPass reports whether further batches would fail too, because no source answers or no disk takes bodies.
@@ -196,18 +247,28 @@ func (b *batch) shouldAbortPass() bool {
 func (s *Service) fetchBodies(ctx context.Context, fetch schedule.Fetch, target inventory.Inventory, chunks []inventory.Body) fetchResult {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	request := &fetchRequest{Shard: target.Group, IDs: inventory.ListIDs(chunks), Priority: fetch.Job.Priority, Pace: fetch.Pace}
+	request := &fetchRequest{
+		Shard: target.Group, IDs: inventory.ListIDs(chunks), Priority: fetch.Job.Priority, Pace: fetch.Pace,
+		ByteCount: inventory.SumSizes(chunks), MaxDelay: time.Until(fetch.DueTime),
+	}
 	request.IsCiphertext = !slices.ContainsFunc(chunks, func(row inventory.Body) bool { return !row.IsCiphertext })
+	stopwatch := async.StartStopwatch()
 	response, bodies, err := fetchMethod.CallWithBodies(ctx, s.config.Endpoint, fetch.Source, request)
+	stopwatch.EndLap(s.metrics.fetchSeconds)
+	defer stopwatch.EndLap(s.metrics.hashSeconds)
 	defer buffer.ReleaseAll(bodies)
 	if err == nil && len(bodies) != len(chunks) {
 		err = fmt.Errorf("response has %d bodies, expected %d", len(bodies), len(chunks))
 	}
 	result := fetchResult{fetch: fetch, response: response, err: err}
-	for index := 0; index < len(chunks) && result.err == nil; index++ {
+	for index, hashedBytes := 0, 0; index < len(chunks) && result.err == nil; index++ {
 		row, body := chunks[index], bodies[index]
 		if body == nil || body.Len() == 0 {
 			continue
+		}
+		if hashedBytes += body.Len(); hashedBytes >= hashStepBytes {
+			hashedBytes = 0
+			async.YieldCore()
 		}
 		if err := row.Verify(body.Bytes()); err != nil {
 			s.reportBadBody(fetch.Source, shardrpc.BodyRequest{Shard: target.Group, ID: row.ID}, err)

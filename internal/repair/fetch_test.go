@@ -31,6 +31,9 @@ type testNode struct {
 func runWithNodes(t *testing.T, nodeCount int, test func(*testing.T, []testNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := transporttest.NewCluster(t, nodeCount)
+		clusterMap := *c.Maps.GetMap()
+		clusterMap.Version, clusterMap.ClusterVersion = clusterMap.Version+1, cluster.Version4
+		c.Maps.SetMap(&clusterMap)
 		var nodes []testNode
 		for _, endpoint := range c.Endpoints {
 			f := inventorytest.New(t, "/a")

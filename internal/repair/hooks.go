@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
@@ -32,16 +31,23 @@ func (s *Service) RecordLostBody(batch *pebble.Batch, space chunkstore.SpaceID, 
 
 // RecordLostBodies is the chunk store's OnBodiesLost hook. It makes every replica require a scan.
 func (s *Service) RecordLostBodies(batch *pebble.Batch) {
+	s.indexEventCount.Add(1)
 	s.logError("record lost bodies", inventory.RecordLostBodies(batch))
 	for _, w := range s.listWorkers() {
-		async.Signal(w.wakeup)
+		w.requestPass()
 	}
 }
 
 // RecordAdoptedBody is the chunk store's OnBodyAdopted hook.
 func (s *Service) RecordAdoptedBody(batch *pebble.Batch, space chunkstore.SpaceID, id chunk.ID) {
 	s.logError("record an adopted body", s.store.GetShard(space.GetShard()).AddUnverified(batch, id))
-	if w := s.getWorker(space.GetShard()); w != nil {
-		async.Signal(w.adopted)
+	s.announceUnverifiedBody(space.GetShard())
+}
+
+// announceUnverifiedBody must be called before the commit of the index update that makes the body count.
+func (s *Service) announceUnverifiedBody(shard cluster.GroupID) {
+	s.indexEventCount.Add(1)
+	if w := s.getWorker(shard); w != nil {
+		w.verifierTask.Wake()
 	}
 }

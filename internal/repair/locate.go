@@ -63,7 +63,7 @@ type chunkLocation struct {
 func (w *worker) planBatches(ctx context.Context, chunks []inventory.Body) (batches []*batch) {
 	s, list := w.service, w.listPeers()
 	request := &holders.Request{Shard: w.group.ID(), IDs: inventory.ListIDs(chunks)}
-	responses, hasAnswer := holders.Locate(ctx, s.config.Endpoint, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
+	responses, hasAnswer := w.locatePage(ctx, list.peers[:min(len(list.peers), maxLocatedPeerCount)], request)
 	// A node whose peers are all silent is probably cut off, and would only dial the whole cluster.
 	if hasAnswer || len(list.peers) == 0 {
 		list.lastResorts = append(s.findFormerHolders(ctx, list, request, responses), list.lastResorts...)
@@ -80,6 +80,14 @@ func (w *worker) planBatches(ctx context.Context, chunks []inventory.Body) (batc
 		b.addChunk(row)
 	}
 	return batches
+}
+
+// locatePage does not let a slow peer limit a long walk to one page for each of its round trips.
+func (w *worker) locatePage(ctx context.Context, peers []cluster.NodeID, request *holders.Request) ([]*holders.Response, bool) {
+	if len(request.IDs) < maxBatchBodyCount {
+		return holders.Locate(ctx, w.service.config.Endpoint, peers, request)
+	}
+	return w.predictor.Locate(ctx, w.service.config.Endpoint, peers, request)
 }
 
 // findFormerHolders returns the storage nodes outside list that have a body of request which none of peerResponses has.

@@ -8,6 +8,8 @@ import (
 type metrics struct {
 	fetchedBodies, fetchedBytes, oneCopyBodies, rejectedBodies, lostBodies prometheus.Counter
 	probeDuration                                                          prometheus.Histogram
+	// These divide the time of batches. A source's readSeconds are part of its receiver's fetchSeconds.
+	queueSeconds, fetchSeconds, readSeconds, hashSeconds, paceSeconds, writeSeconds, syncSeconds prometheus.Counter
 }
 
 func newMetrics(s *Service) *metrics {
@@ -20,7 +22,13 @@ func newMetrics(s *Service) *metrics {
 	}
 	newGauge("missing_bodies", "Referenced bodies that this node's replicas lack.", s.missingBodies.Load)
 	newGauge("missing_bytes", "Size of the referenced bodies that this node's replicas lack.", s.missingBytes.Load)
+	stageSeconds := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "kavrel_repair_batch_seconds_total", Help: "Time that batches of bodies have spent in each stage on this node.",
+	}, []string{"stage"})
+	getStage := stageSeconds.WithLabelValues
 	return &metrics{
+		queueSeconds: getStage("queue"), fetchSeconds: getStage("fetch"), readSeconds: getStage("read"), hashSeconds: getStage("hash"),
+		paceSeconds: getStage("pace"), writeSeconds: getStage("write"), syncSeconds: getStage("sync"),
 		probeDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kavrel_repair_probe_duration_seconds", Help: "Round trips to the sources of running fetches, which set their pace.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 12),

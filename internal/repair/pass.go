@@ -44,28 +44,73 @@ func (w *worker) countMissing(indexes inventory.LogRange) (bodyCount, byteCount 
 	return bodyCount, byteCount, err
 }
 
-func (w *worker) runPass() (passResult, error) {
+// startScan starts the reference scan if the replica requires one. If that finds over a page of missing bodies, it returns
+// at once, and adds them to the backlog as it continues. Otherwise waitForScan is nil, and the scan has ended.
+func (p *pass) startScan() (waitForScan func() error, err error) {
+	w := p.worker
+	if w.isChecked() {
+		return nil, nil
+	}
+	basis, isRequired, err := w.service.readScanBasis(w.group)
+	if err != nil || !isRequired {
+		return nil, err
+	}
+	w.setBacklog(0, 0)
+	var scan errgroup.Group
+	hasBacklog := make(chan bool, 1)
+	scan.Go(func() error {
+		defer close(hasBacklog)
+		return w.runRequiredScan(basis, func(page inventory.ScannedPage) {
+			w.addBacklog(page.MissingCount, page.MissingBytes)
+			if p.bodyCount += page.MissingCount; p.bodyCount > inventory.PageSize {
+				async.TrySend(hasBacklog, true)
+			}
+		})
+	})
+	if <-hasBacklog {
+		return scan.Wait, nil
+	}
+	return nil, scan.Wait()
+}
+
+func (p *pass) fetchAll() error {
+	w := p.worker
+	waitForScan, err := p.startScan()
+	if err != nil {
+		return err
+	}
 	indexes := inventory.LogRange{Last: w.settledIndex.Load()}
+	if waitForScan != nil {
+		return p.fetchByRisk(indexes, waitForScan)
+	}
 	bodyCount, byteCount, err := w.countMissing(indexes)
 	if err != nil {
-		return passStalled, err
+		return err
 	}
 	w.setBacklog(bodyCount, byteCount)
-	p := &pass{worker: w, bodyCount: bodyCount}
-	if bodyCount > inventory.PageSize {
-		err = p.fetchByRisk(indexes)
+	if p.bodyCount = bodyCount; bodyCount > inventory.PageSize {
+		return p.fetchByRisk(indexes, func() error { return nil })
 	} else if bodyCount > 0 {
-		err = p.fetchMissing(indexes, func(*batch) bool { return true })
+		return p.fetchMissing(indexes, func(*batch) bool { return true })
+	}
+	return nil
+}
+
+func (w *worker) runPass() (passResult, error) {
+	p := &pass{worker: w}
+	err := p.fetchAll()
+	if err != nil && p.bodyCount == 0 {
+		return passStalled, err
 	}
 	result := passAdvanced
 	switch remainingCount := w.missingBodies.Load(); {
 	case err != nil || remainingCount > 0 && remainingCount == p.bodyCount:
 		result = passStalled
-	case bodyCount == 0:
+	case p.bodyCount == 0:
 		result = passFinished
 	case p.failures.UnavailableCount == 0 && !p.isAborted.Load():
 		// Both walks skip a chunk whose priority changes between them, so only a count of zero ends the backfill.
-		async.Signal(w.wakeup)
+		w.requestPass()
 	}
 	if result != passStalled {
 		p.failures.StallReason = ""
@@ -77,10 +122,14 @@ func (w *worker) runPass() (passResult, error) {
 }
 
 // fetchByRisk gives the chunks with one copy a walk of their own, which finds them however far behind the others they are.
-func (p *pass) fetchByRisk(indexes inventory.LogRange) error {
+// That walk needs the whole missing set, and the other follows a running scan.
+func (p *pass) fetchByRisk(indexes inventory.LogRange, waitForScan func() error) error {
 	var walks errgroup.Group
 	walks.Go(func() error {
 		defer p.hasOneCopyWalkEnded.Store(true)
+		if err := waitForScan(); err != nil {
+			return err
+		}
 		return p.fetchOneCopyChunks(indexes)
 	})
 	err := p.fetchMissing(indexes, func(b *batch) bool { return !b.hasOneCopy() || p.hasOneCopyWalkEnded.Load() })
@@ -130,7 +179,8 @@ func (p *pass) fetchMissing(indexes inventory.LogRange, isSelected func(*batch) 
 			if !isSelected(b) {
 				continue
 			}
-			if queued <- struct{}{}; p.isAborted.Load() {
+			// A target that has lost its rebuild would compete with its successor for the sources.
+			if queued <- struct{}{}; p.isAborted.Load() || !w.isBodyTarget() {
 				return inventory.ErrStopWalk
 			}
 			batches.Go(func() {

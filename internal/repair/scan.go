@@ -21,25 +21,18 @@ const (
 )
 
 func (s *Service) readScanBasis(group *multiraft.Group) (basis inventory.ScanBasis, isScanRequired bool, err error) {
-	snapshotIndex, err := multiraft.GetSnapshotIndex(s.store.Metadata, group.ID())
-	if err != nil {
-		return basis, true, err
-	}
-	return s.store.GetShard(group.ID()).ReadScanBasis(group.GetStatus().ID, snapshotIndex)
+	status := group.GetStatus()
+	return s.store.GetShard(group.ID()).ReadScanBasis(status.ID, status.SnapshotIndex)
 }
 
-// scanIfRequired runs the reference scan if bodies may be missing without a row in the missing set.
-func (w *worker) scanIfRequired() error {
+// runRequiredScan finds the bodies that are missing without a row in the missing set. It passes each page to onPage.
+func (w *worker) runRequiredScan(basis inventory.ScanBasis, onPage func(inventory.ScannedPage)) error {
 	s := w.service
-	basis, isRequired, err := s.readScanBasis(w.group)
-	if err != nil || !isRequired {
-		return err
-	}
 	if err := s.scans.Acquire(w.ctx, 1); err != nil {
 		return err
 	}
 	defer s.scans.Release(1)
-	if err := w.scan(true); err != nil {
+	if err := w.scan(true, onPage); err != nil {
 		return err
 	}
 	return w.inventory.FinishScan(basis)
@@ -52,20 +45,21 @@ func (s *Service) runPeriodicScans() {
 		for _, w := range s.listWorkers() {
 			if w.isBodyTarget() {
 				appliedIndex := w.group.GetStatus().AppliedIndex
-				s.logError("scan shard "+w.group.ID().String(), w.scan(false))
+				s.logError("scan shard "+w.group.ID().String(), w.scan(false, func(inventory.ScannedPage) {}))
 				w.endGracePeriod(appliedIndex)
-				async.Signal(w.wakeup)
+				w.requestPass()
 			}
 		}
 		delay = minScanInterval - time.Since(start)
 	}
 }
 
-func (w *worker) scan(isRequired bool) (err error) {
+func (w *worker) scan(isRequired bool, onPage func(inventory.ScannedPage)) (err error) {
 	for page := (inventory.ScannedPage{}); !page.IsDone && err == nil; {
 		start := time.Now()
 		if err = w.ctx.Err(); err == nil {
 			page, err = w.inventory.ScanPage(page.Last, isRequired)
+			onPage(page)
 			err = errors.Join(err, w.service.Deleter.DeleteOrphans(w.ctx, w.group, page.Unreferenced))
 		}
 		if !isRequired {

@@ -1,23 +1,27 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/repair/holders"
+	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
 const (
 	// readsPerDisk bounds the fetches of each class that a source reads at once from each of its disks.
-	readsPerDisk = 4
+	readsPerDisk = 8
 	// sourceReadTimeout bounds a fetch's wait for its turn at the source's disks, and then its reads.
 	sourceReadTimeout = 15 * time.Second
 )
@@ -35,6 +39,9 @@ type fetchRequest struct {
 	Pace     schedule.Pace     `cbor:"5,keyasint"`
 	// IsCiphertext means that every body is sealed, so that the link need not encrypt them.
 	IsCiphertext bool `cbor:"6,keyasint,omitempty"`
+	// ByteCount and MaxDelay are those of the source's pace.Work.
+	ByteCount int64         `cbor:"190,keyasint,omitempty" since:"4"`
+	MaxDelay  time.Duration `cbor:"191,keyasint,omitempty" since:"4"`
 }
 
 // fetchResponse comes with one body per requested ID, which is empty if the source lacks it or cannot read it.
@@ -64,24 +71,34 @@ func (s *Service) handleLocate(_ context.Context, _ cluster.NodeID, request *hol
 	return response, err
 }
 
-func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, pace *schedule.Pace) (*schedule.ProbeResponse, error) {
+func (s *Service) handleProbe(_ context.Context, receiver cluster.NodeID, requested *schedule.Pace) (*schedule.ProbeResponse, error) {
 	s.RecordProbe()
 	pacer := s.config.Endpoint.GetRepairPacer(receiver)
-	bytesPerSecond, share := s.applyPace(receiver, *pace)
+	bytesPerSecond, share := s.applyPace(receiver, *requested)
 	return &schedule.ProbeResponse{
-		Share: share, SentBytes: pacer.TakeSentBytes(), HasWaited: pacer.TakeHasWaited() && bytesPerSecond == pace.BytesPerSecond,
+		Share: share, SentBytes: pacer.TakeSentBytes(), HasWaited: pacer.TakeHasWaited() && bytesPerSecond == requested.BytesPerSecond,
 		HasClientLoad: s.HasClientLoad(), AmbientRoundTrip: s.GetAmbientRoundTrip(),
-		CommitSlowdown: s.GetCommitSlowdown(),
-		ClockUnixNano:  s.dispatcher.mergeClock(pace.ClockUnixNano),
+		ClockUnixNano: s.dispatcher.mergeClock(requested.ClockUnixNano),
 	}, nil
 }
 
+// paceLifetime ends the rate of a receiver that no longer fetches or probes. Fragments share its connection, and would
+// otherwise keep the last rate of a backfill for ever.
+const paceLifetime = 5 * time.Second
+
 // applyPace returns the receiver's rate, and its share of this node's upload.
-func (s *Service) applyPace(receiver cluster.NodeID, pace schedule.Pace) (bytesPerSecond int64, share float64) {
+func (s *Service) applyPace(receiver cluster.NodeID, requested schedule.Pace) (bytesPerSecond int64, share float64) {
 	s.uploadMutex.Lock()
 	defer s.uploadMutex.Unlock()
-	bytesPerSecond, share = s.uploads.Allocate(time.Now(), receiver, pace, s.getUploadLimit())
-	s.config.Endpoint.GetRepairPacer(receiver).SetRate(bytesPerSecond)
+	bytesPerSecond, share = s.uploads.Allocate(time.Now(), receiver, requested, s.getUploadLimit())
+	pacer := s.config.Endpoint.GetRepairPacer(receiver)
+	pacer.SetRate(bytesPerSecond)
+	if timer := s.paceTimers[receiver]; timer != nil {
+		timer.Stop()
+	} else if s.paceTimers == nil {
+		s.paceTimers = map[cluster.NodeID]*time.Timer{}
+	}
+	s.paceTimers[receiver] = time.AfterFunc(paceLifetime, func() { pacer.SetRate(0) })
 	return bytesPerSecond, share
 }
 
@@ -91,7 +108,16 @@ func (s *Service) handleFetch(ctx context.Context, receiver cluster.NodeID, requ
 		return nil, nil, fmt.Errorf("fetch of %d bodies exceeds the limit of %d", len(request.IDs), maxBatchBodyCount)
 	}
 	s.applyPace(receiver, request.Pace)
-	response, bodies, err := s.readForFetch(ctx, request)
+	var response *fetchResponse
+	var bodies []*buffer.Buffer
+	work := pace.Work{Class: getDiskClass(request.Priority), ByteCount: request.ByteCount, BodyCount: int64(len(request.IDs)), MaxDelay: request.MaxDelay}
+	stopwatch := async.StartStopwatch()
+	err := s.Pacer.Run(ctx, work, func() (err error) {
+		stopwatch.EndLap(s.metrics.paceSeconds)
+		defer stopwatch.EndLap(s.metrics.readSeconds)
+		response, bodies, err = s.readForFetch(ctx, request)
+		return err
+	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: the body disks did not answer within %s: %w", transport.ErrOverloaded, sourceReadTimeout, err)
 	}
@@ -109,6 +135,9 @@ func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fet
 	defer s.reads[class].Release(1)
 	ctx, cancel := context.WithTimeout(ctx, sourceReadTimeout)
 	defer cancel()
+	if _, err := s.store.GetShard(request.Shard).InheritBodies(request.IDs); err != nil {
+		return nil, nil, err
+	}
 	bodies, errs := s.store.Bodies.GetMany(ctx, class, chunkstore.GetShardSpace(request.Shard), request.IDs)
 	if err := ctx.Err(); err != nil {
 		buffer.ReleaseAll(bodies)
@@ -116,6 +145,10 @@ func (s *Service) readForFetch(ctx context.Context, request *fetchRequest) (*fet
 	}
 	response := &fetchResponse{}
 	for index, err := range errs {
+		if errors.Is(err, chunk.ErrMissing) && chunkstore.IsAbsentOrCorrupt(err) {
+			// The next fetch gets a copy that this has linked.
+			err = cmp.Or(s.store.GetShard(request.Shard).VerifyAncestorCopies(ctx, request.IDs[index]), err)
+		}
 		if err == nil && request.IsCiphertext {
 			bodies[index].MarkCiphertext()
 		} else if err != nil && !chunkstore.IsAbsentOrCorrupt(err) {

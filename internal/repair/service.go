@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -26,6 +27,7 @@ import (
 	"github.com/kavrel/kavrel/internal/repair/inspection"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/load"
+	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/repair/schedule"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
@@ -60,6 +62,8 @@ type Config struct {
 // Service runs backfill and the reference scan for the replicas of one node.
 type Service struct {
 	*load.Monitor
+	// Pacer spaces all background work of the node.
+	Pacer     *pace.Pacer
 	Deleter   *deletion.Deleter
 	Inspector *inspection.Inspector
 
@@ -81,20 +85,24 @@ type Service struct {
 	workers sync.Map
 	// missingBodies and missingBytes are the sums over the workers.
 	missingBodies, missingBytes atomic.Int64
+	// indexEventCount counts the calls of the hooks that can make a replica require a scan or a verification.
+	indexEventCount atomic.Uint64
 
 	uploadMutex sync.Mutex
 	uploads     schedule.UploadAllocator
+	// paceTimers end the rate of each receiver.
+	paceTimers map[cluster.NodeID]*time.Timer
 }
 
 // New returns a service whose loss hooks can be given to the chunk store. It does nothing until Start.
 func New(config Config) *Service {
 	config.MemoryBytes = max(config.MemoryBytes, maxBatchBytes)
 	s := &Service{
-		config: config, Monitor: load.NewMonitor(config.Endpoint),
+		config: config, Monitor: load.NewMonitor(config.Endpoint), Pacer: pace.New(config.Registerer),
 		scans: semaphore.NewWeighted(maxScanCount), urgent: make(chan shardrpc.BodyRequest, urgentQueueLength),
 	}
 	s.dispatcher = newDispatcher(s)
-	s.store = &inventory.Store{Metadata: config.Metadata, GetTable: inventory.GetChunkTable, OnMissing: s.Wake}
+	s.store = &inventory.Store{Metadata: config.Metadata, GetTable: inventory.GetChunkTable, Maps: config.Maps, OnMissing: s.Wake, OnUnverified: s.announceUnverifiedBody}
 	s.Deleter = deletion.New(deletion.Config{
 		Node: config.Endpoint.Node(), Store: s.store, Maps: config.Maps, IsCompleteVoter: config.IsCompleteVoter,
 		Logger: config.Logger, Registerer: config.Registerer,
@@ -121,7 +129,7 @@ func (s *Service) SetBodies(bodies *chunkstore.Store) {
 func (s *Service) Start(host *multiraft.Host) {
 	s.host = host
 	s.registerPeerMethods()
-	s.tasks.Go(func() { host.RunForEachGroup(s.ctx, s.runWorker) })
+	s.tasks.Go(func() { host.RunTasks(s.ctx, s.startWorker) })
 	s.tasks.Go(s.runPeriodicScans)
 	s.tasks.Go(func() { s.RunAmbientMeter(s.ctx, s.drawPeer) })
 	s.tasks.Go(s.followSettings)
@@ -145,6 +153,12 @@ func (s *Service) Close() {
 	s.tasks.Wait()
 }
 
+// RecordClientOperation is RecordClientRequest for an operation that began at startTime and has just succeeded.
+func (s *Service) RecordClientOperation(operation pace.Operation, startTime time.Time) {
+	s.Pacer.RecordLatency(operation, time.Since(startTime))
+	s.RecordClientRequest()
+}
+
 // Prioritize asks for a body ahead of the backlog. It is a hint and never blocks.
 func (s *Service) Prioritize(shard cluster.GroupID, id chunk.ID) {
 	async.TrySend(s.urgent, shardrpc.BodyRequest{Shard: shard, ID: id})
@@ -153,7 +167,7 @@ func (s *Service) Prioritize(shard cluster.GroupID, id chunk.ID) {
 // Wake makes the replica of a shard check whether it lacks bodies, as it must after a snapshot. It never blocks.
 func (s *Service) Wake(shard cluster.GroupID) {
 	if w := s.getWorker(shard); w != nil {
-		async.Signal(w.wakeup)
+		w.requestPass()
 	}
 }
 
@@ -169,8 +183,8 @@ func (s *Service) GetSettledIndex(shard cluster.GroupID) (uint64, bool) {
 func (s *Service) GetStatus() Status {
 	progress := s.dispatcher.getProgress()
 	status := Status{
-		BytesPerSecond: progress.BytesPerSecond, BodiesPerSecond: progress.BodiesPerSecond, IsThrottled: progress.IsThrottled,
-		MeasuredBytesPerSecond: progress.MeasuredBytesPerSecond, UploadLimitBytesPerSecond: s.getUploadLimit(),
+		BytesPerSecond: progress.BytesPerSecond, BodiesPerSecond: progress.BodiesPerSecond, IsThrottled: progress.IsThrottled || s.Pacer.IsThrottled(),
+		MeasuredBytesPerSecond: progress.MeasuredBytesPerSecond, UploadLimitBytesPerSecond: s.getUploadLimit(), SampleDuration: progress.SampleDuration,
 	}
 	status.LastScrubUnixMilli, status.ScrubPassDuration = s.scrubber.GetProgress()
 	return status

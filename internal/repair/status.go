@@ -57,4 +57,6 @@ type Status struct {
 	ScrubPassDuration time.Duration `cbor:"6,keyasint,omitempty"`
 	// MeasuredBytesPerSecond is BytesPerSecond in the node's latest backfill of a second or more. It is zero before the first.
 	MeasuredBytesPerSecond float64 `cbor:"7,keyasint,omitempty"`
+	// SampleDuration is the time over which BytesPerSecond is averaged. It is zero while the node is idle.
+	SampleDuration time.Duration `cbor:"190,keyasint,omitempty" since:"4"`
 }

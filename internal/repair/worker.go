@@ -36,14 +36,24 @@ type worker struct {
 	inventory inventory.Inventory
 	// ctx ends with the replica.
 	ctx context.Context
-	// wakeup asks for a pass. referenced tells runGraceTimer that pendingIndex has risen.
-	wakeup, referenced chan struct{}
-	// adopted wakes runVerifier.
-	adopted chan struct{}
+	// Waking graceTask says that pendingIndex has risen.
+	backfillTask, graceTask, verifierTask *multiraft.Task
+	// isPassRequested is set by requestPass.
+	isPassRequested atomic.Bool
+	// finishedRole is that of the latest pass if it has left no body missing, and otherwise nil.
+	finishedRole *replicaRole
+	// checkedBasis is the latest one at which the replica required no scan and had no unverified body, or nil.
+	checkedBasis atomic.Pointer[checkBasis]
+	// retryDelay is zero unless the latest pass has stalled. Until retryTime, only a status other than that of
+	// statusChanged then starts another.
+	retryDelay    time.Duration
+	retryTime     time.Time
+	statusChanged chan struct{}
 	// missingBodies and missingBytes are counted at the start of a pass and reduced as it stores bodies.
 	missingBodies, missingBytes atomic.Int64
 	// settledIndex bounds the references that backfill fetches. Later ones, up to pendingIndex, are in their grace period.
 	settledIndex, pendingIndex atomic.Uint64
+	predictor                  holders.Predictor
 
 	mutex sync.Mutex
 	// failures belongs to the latest finished pass. Only its fields about unavailable chunks and stalls are set.
@@ -52,120 +62,123 @@ type worker struct {
 	resumeID chunk.ID
 }
 
-func (s *Service) runWorker(ctx context.Context, group *multiraft.Group) {
+// replicaRole is the part of a replica's status on which its missing bodies depend.
+type replicaRole struct {
+	isBodyTarget  bool
+	snapshotIndex uint64
+}
+
+func (s *Service) startWorker(task *multiraft.Task) multiraft.Step {
+	group := task.Group
 	if group.ID() == cluster.ControlGroup {
-		return
+		return func() time.Duration { return 0 }
 	}
-	w := &worker{
-		service: s, group: group, inventory: s.store.GetShard(group.ID()), ctx: ctx,
-		wakeup: make(chan struct{}, 1), referenced: make(chan struct{}, 1), adopted: make(chan struct{}, 1),
-	}
+	w := &worker{service: s, group: group, inventory: s.store.GetShard(group.ID()), ctx: task.Context, backfillTask: task}
+	w.graceTask, w.verifierTask = task.NewSubtask(w.runGracePeriod), task.NewSubtask(w.runVerifier)
 	s.workers.Store(group.ID(), w)
-	defer s.workers.CompareAndDelete(group.ID(), w)
-	defer w.setBacklog(0, 0)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(w.runGraceTimer)
-	tasks.Go(w.runVerifier)
+	task.OnEnd(func() {
+		w.setBacklog(0, 0)
+		s.workers.CompareAndDelete(group.ID(), w)
+	})
 	raiseIndex(&w.settledIndex, group.GetStatus().AppliedIndex)
 	// The entries that were being applied during the worker's registration have not told it.
-	async.Signal(w.referenced)
-	w.run()
+	w.graceTask.Wake()
+	w.verifierTask.Wake()
+	return w.runStep
 }
 
-func (w *worker) run() {
-	for retryDelay := time.Duration(0); w.ctx.Err() == nil; {
-		changed := w.group.GetStatus().Changed
-		wakeup, retry := w.wakeup, (<-chan time.Time)(nil)
-		switch w.backfill() {
-		case passFinished:
-			retryDelay = 0
-		case passAdvanced:
-			retryDelay, retry = 0, time.After(minRetryDelay)
-		case passStalled:
-			retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
-			wakeup, retry = nil, time.After(retryDelay)
-		}
-		select {
-		case <-w.ctx.Done():
-		case <-changed:
-		case <-wakeup:
-		case <-retry:
-		}
+// requestPass makes a pass start after the call, or after the retry delay. It never blocks.
+func (w *worker) requestPass() {
+	w.isPassRequested.Store(true)
+	w.backfillTask.Wake()
+}
+
+func (w *worker) runStep() time.Duration {
+	status := w.group.GetStatus()
+	changed, role := status.Changed, replicaRole{w.isBodyTarget(), status.SnapshotIndex}
+	// A replica's status changes about ten times in a rebuild, and twice in each election.
+	if !w.isPassRequested.Swap(false) && w.finishedRole != nil && *w.finishedRole == role {
+		return 0
 	}
+	if delay := time.Until(w.retryTime); w.retryDelay > 0 && changed == w.statusChanged && delay > 0 {
+		return delay
+	}
+	w.statusChanged, w.finishedRole = changed, nil
+	switch w.backfill() {
+	case passFinished:
+		w.retryDelay, w.finishedRole = 0, &role
+	case passAdvanced:
+		w.retryDelay = 0
+		return minRetryDelay
+	case passStalled:
+		w.retryDelay = min(max(2*w.retryDelay, minRetryDelay), maxRetryDelay)
+		w.retryTime = time.Now().Add(w.retryDelay)
+	}
+	return w.retryDelay
 }
 
-// backfill runs the reference scan if the replica requires one, and then a pass.
+// backfill runs a pass if the replica stores bodies.
 func (w *worker) backfill() passResult {
 	if !w.isBodyTarget() {
 		w.setBacklog(0, 0)
 		return passFinished
 	}
+	basis, isChecked := w.getCheckBasis(), w.isChecked()
 	// The loss hooks wake the worker before their batch is committed.
 	w.inventory.Bodies.WaitForIndexUpdate(w.ctx)
-	isAdopted, err := w.inventory.AdoptStoredBodies(w.ctx, w.group.GetStatus().ID)
+	var isAdopted bool
+	var err error
+	if !isChecked {
+		isAdopted, err = w.inventory.AdoptStoredBodies(w.ctx, w.group.GetStatus().ID)
+	}
 	if isAdopted {
-		async.Signal(w.adopted)
+		w.verifierTask.Wake()
 	}
 	result := passStalled
 	if err == nil {
-		err = w.scanIfRequired()
-	}
-	if err == nil {
 		result, err = w.runPass()
+	}
+	if err == nil && !isChecked && w.ctx.Err() == nil {
+		w.updateCheckedBasis(basis)
 	}
 	w.service.logError("backfill shard "+w.group.ID().String(), err)
 	return result
 }
 
 // runVerifier empties the unverified set. It runs beside backfill, which is more urgent.
-func (w *worker) runVerifier() {
-	for w.ctx.Err() == nil {
-		var retry <-chan time.Time
-		// The hook signals before its batch is committed.
-		w.inventory.Bodies.WaitForIndexUpdate(w.ctx)
-		if w.inventory.HasUnverifiedBodies() {
-			w.service.logError("verify the adopted bodies of shard "+w.group.ID().String(), w.service.scrubber.VerifyAdoptedBodies(w.ctx, w.inventory))
-			retry = time.After(maxRetryDelay)
-		}
-		select {
-		case <-w.ctx.Done():
-		case <-w.adopted:
-		case <-retry:
-		}
+func (w *worker) runVerifier() time.Duration {
+	// The hook wakes it before its batch is committed.
+	w.inventory.Bodies.WaitForIndexUpdate(w.ctx)
+	if !w.inventory.HasUnverifiedBodies() {
+		return 0
 	}
+	w.service.logError("verify the adopted bodies of shard "+w.group.ID().String(), w.service.scrubber.VerifyAdoptedBodies(w.ctx, w.inventory))
+	return maxRetryDelay
 }
 
-// runGraceTimer passes each reference without a body to backfill, one to two grace periods after it was applied.
-func (w *worker) runGraceTimer() {
-	for {
-		select {
-		case <-w.ctx.Done():
-			return
-		case <-w.referenced:
-		}
-		index := w.pendingIndex.Load()
-		if !async.Sleep(w.ctx, inFlightGracePeriod) {
-			return
-		}
+// runGracePeriod passes each reference without a body to backfill, one to two grace periods after it was applied.
+func (w *worker) runGracePeriod() time.Duration {
+	index := w.pendingIndex.Load()
+	if async.Sleep(w.ctx, inFlightGracePeriod) {
 		appliedIndex := w.group.GetStatus().AppliedIndex
 		if appliedIndex < index {
-			async.Signal(w.referenced)
+			w.graceTask.Wake()
 		}
 		w.endGracePeriod(min(cmp.Or(index, appliedIndex), appliedIndex))
 	}
+	return 0
 }
 
 // beginGracePeriod notes that the entry at logIndex has referenced a chunk without a body.
 func (w *worker) beginGracePeriod(logIndex uint64) {
 	raiseIndex(&w.pendingIndex, logIndex)
-	async.Signal(w.referenced)
+	w.graceTask.Wake()
 }
 
 // endGracePeriod lets backfill fetch the chunks that were referenced up to logIndex, which has been applied.
 func (w *worker) endGracePeriod(logIndex uint64) {
 	if raiseIndex(&w.settledIndex, logIndex) {
-		async.Signal(w.wakeup)
+		w.requestPass()
 	}
 }
 

@@ -22,3 +22,19 @@ func waitForElection(ctx context.Context, group *multiraft.Group, timeout time.D
 		}
 	}
 }
+
+// waitForStallCheck returns once the leader of group has changed or has answered, or after maxElectionWait.
+func (s *Service) waitForStallCheck(ctx context.Context, group *multiraft.Group) {
+	status := group.GetStatus()
+	if status.Leader == 0 {
+		return
+	}
+	if ended := s.config.Endpoint.WatchStallCheck(status.Leader.Node()); ended != nil {
+		select {
+		case <-ended:
+		case <-status.Changed:
+		case <-time.After(maxElectionWait):
+		case <-ctx.Done():
+		}
+	}
+}

@@ -5,19 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
+	"github.com/kavrel/kavrel/internal/repair/pace"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 	"github.com/kavrel/kavrel/internal/storage/freespace"
 )
+
+// queriesPerWorker is the number of the confirmed queries of a QueryMany that run in sequence.
+const queriesPerWorker = 32
 
 // getShard returns the node's replica of a shard, or nil if it has none or that replica has no state yet.
 func (s *Service) getShard(id cluster.GroupID) (*multiraft.Group, *multiraft.Status) {
@@ -37,7 +41,9 @@ func (s *Service) canServe(group *multiraft.Group, status *multiraft.Status) boo
 
 func buildRoute(group *multiraft.Group) *shardrpc.Route {
 	status, state := group.GetStatus(), getShardState(group)
-	return &shardrpc.Route{Membership: status.Membership, Leader: status.Leader, Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch}
+	return &shardrpc.Route{
+		Membership: status.Membership, Leader: status.Leader, Epoch: state.Epoch, OldestOpenEpoch: state.OldestOpenEpoch, AwaitedNodes: status.AwaitedNodes,
+	}
 }
 
 func (s *Service) handleGetRoute(ctx context.Context, _ cluster.NodeID, request *shardrpc.RouteRequest) (*shardrpc.RouteResponse, error) {
@@ -45,6 +51,7 @@ func (s *Service) handleGetRoute(ctx context.Context, _ cluster.NodeID, request 
 	if group == nil {
 		return &shardrpc.RouteResponse{Refusal: shardrpc.RefusalNoReplica}, nil
 	}
+	s.waitForStallCheck(ctx, group)
 	waitForElection(ctx, group, maxElectionWait)
 	return &shardrpc.RouteResponse{Route: buildRoute(group)}, nil
 }
@@ -85,7 +92,6 @@ func (s *Service) handleStoreBody(ctx context.Context, from cluster.NodeID, requ
 	} else if err != nil {
 		return nil, nil, err
 	}
-	s.config.Repair.RecordClientRequest()
 	return &shardrpc.StoreResponse{Receipt: status.ID}, nil, nil
 }
 
@@ -95,7 +101,12 @@ func (s *Service) storeBody(ctx context.Context, from cluster.NodeID, request *s
 		return fmt.Errorf("store request has %d bodies, expected 1", len(bodies))
 	}
 	return s.stager.StoreVerified(ctx, from, request, bodies[0], func(body *buffer.Buffer) error {
-		return s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: body})
+		startTime := time.Now()
+		err := s.config.Bodies.Put(ctx, chunkstore.ClassClient, chunkstore.Body{Space: chunkstore.GetShardSpace(request.Shard), Reference: request.Reference, Data: body})
+		if err == nil {
+			s.config.Repair.RecordClientOperation(pace.BodyWrite, startTime)
+		}
+		return err
 	})
 }
 
@@ -111,11 +122,18 @@ func (s *Service) handleReadBody(ctx context.Context, _ cluster.NodeID, request 
 
 // readBody returns the body or its ranges, or none and an error. It moves a missing body to the front of the backfill.
 func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (bodies []*buffer.Buffer, err error) {
+	startTime, class := time.Now(), chunkstore.ClassClient
+	if request.IsBackground {
+		class = chunkstore.ClassRepair
+	}
 	if len(request.Ranges) > 0 {
-		bodies, err = s.config.Bodies.GetRanges(ctx, chunkstore.ClassClient, chunkstore.GetShardSpace(request.Shard), request.ID, request.Ranges)
+		bodies, err = s.config.Bodies.GetRanges(ctx, class, chunkstore.GetShardSpace(request.Shard), request.ID, request.Ranges)
 	} else {
 		bodies = make([]*buffer.Buffer, 1)
-		bodies[0], err = s.config.Bodies.Get(ctx, chunkstore.ClassClient, chunkstore.GetShardSpace(request.Shard), request.ID)
+		bodies[0], err = s.config.Bodies.Get(ctx, class, chunkstore.GetShardSpace(request.Shard), request.ID)
+	}
+	if errors.Is(err, chunk.ErrMissing) && s.config.Repair.GetStore().GetShard(request.Shard).InheritBody(request.ID) {
+		return s.readBody(ctx, request)
 	}
 	if err != nil {
 		s.config.Repair.Prioritize(request.Shard, request.ID)
@@ -126,7 +144,23 @@ func (s *Service) readBody(ctx context.Context, request *shardrpc.ReadRequest) (
 			body.MarkCiphertext()
 		}
 	}
-	s.config.Repair.RecordClientRequest()
+	if request.IsBackground {
+		return s.paceBackgroundRead(ctx, bodies)
+	}
+	s.config.Repair.RecordClientOperation(pace.BodyRead, startTime)
+	return bodies, nil
+}
+
+// paceBackgroundRead returns bodies after their turn. It delays the response, because the request has no size.
+func (s *Service) paceBackgroundRead(ctx context.Context, bodies []*buffer.Buffer) ([]*buffer.Buffer, error) {
+	work := pace.Work{Class: chunkstore.ClassRepair, BodyCount: 1, MaxDelay: time.Second}
+	for _, body := range bodies {
+		work.ByteCount += int64(body.Len())
+	}
+	if err := s.config.Repair.Pacer.Run(ctx, work, func() error { return nil }); err != nil {
+		buffer.ReleaseAll(bodies)
+		return nil, err
+	}
 	return bodies, nil
 }
 
@@ -156,11 +190,16 @@ func (s *Service) handlePropose(ctx context.Context, gateway cluster.NodeID, req
 	} else if err != nil {
 		return nil, err
 	}
-	s.config.Repair.RecordClientCommit(time.Since(startTime))
+	s.config.Repair.RecordClientOperation(pace.Commit, startTime)
 	return &shardrpc.ProposeResponse{Route: buildRoute(group), Result: result}, nil
 }
 
 func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *shardrpc.QueryRequest) (*shardrpc.QueryResponse, error) {
+	return s.answerQuery(ctx, request, nil)
+}
+
+// answerQuery needs no ReadIndex on the replica confirmed, which may be nil.
+func (s *Service) answerQuery(ctx context.Context, request *shardrpc.QueryRequest, confirmed *multiraft.Group) (*shardrpc.QueryResponse, error) {
 	group, status := s.getShard(request.Shard)
 	switch {
 	case group == nil:
@@ -175,10 +214,12 @@ func (s *Service) handleQuery(ctx context.Context, _ cluster.NodeID, request *sh
 	var unconfirmedTerm uint64
 	if view := group.GetTermView(); view.IsLeading && request.AcceptsUnconfirmed {
 		unconfirmedTerm = view.Term
-	} else if _, err := group.ReadIndex(ctx); errors.Is(err, multiraft.ErrNotLeader) {
-		return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
-	} else if err != nil {
-		return nil, err
+	} else if group != confirmed {
+		if _, err := group.ReadIndex(ctx); errors.Is(err, multiraft.ErrNotLeader) {
+			return &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNotLeader, Route: buildRoute(group)}, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	result, err := s.runQuery(group, request.Query)
 	if errors.Is(err, multiraft.ErrNotLeader) {
@@ -214,16 +255,39 @@ func (s *Service) handleQueryWithBody(ctx context.Context, from cluster.NodeID, 
 	return response, bodies, nil
 }
 
-func (s *Service) handleQueryMany(ctx context.Context, from cluster.NodeID, request *shardrpc.QueryManyRequest) (*shardrpc.QueryManyResponse, error) {
-	return &shardrpc.QueryManyResponse{Responses: async.Map(request.Requests, func(query shardrpc.QueryRequest) shardrpc.QueryResponse {
-		response, err := s.handleQuery(ctx, from, &query)
+func (s *Service) handleQueryMany(ctx context.Context, _ cluster.NodeID, request *shardrpc.QueryManyRequest) (*shardrpc.QueryManyResponse, error) {
+	groups, responses := make([]*multiraft.Group, len(request.Requests)), make([]shardrpc.QueryResponse, len(request.Requests))
+	for index, query := range request.Requests {
+		if group := s.config.Host.GetGroup(query.Shard); group != nil && group.GetTermView().IsLeading {
+			groups[index] = group
+		}
+	}
+	answer := func(index int, confirmed *multiraft.Group) {
+		response, err := s.answerQuery(ctx, &request.Requests[index], confirmed)
 		if err != nil {
 			// The gateway retries this shard alone.
-			return shardrpc.QueryResponse{Refusal: shardrpc.RefusalNoReplica}
-		}
-		if response.Refusal == shardrpc.RefusalNone {
+			response = &shardrpc.QueryResponse{Refusal: shardrpc.RefusalNoReplica}
+		} else if response.Refusal == shardrpc.RefusalNone {
 			response.Route = nil
 		}
-		return *response
-	})}, nil
+		responses[index] = *response
+	}
+	var workers sync.WaitGroup
+	var confirmedIndexes []int
+	for index, readIndex := range s.config.Host.ReadIndexes(ctx, groups) {
+		if readIndex != 0 {
+			confirmedIndexes = append(confirmedIndexes, index)
+		} else {
+			workers.Go(func() { answer(index, nil) })
+		}
+	}
+	for indexes := range slices.Chunk(confirmedIndexes, queriesPerWorker) {
+		workers.Go(func() {
+			for _, index := range indexes {
+				answer(index, groups[index])
+			}
+		})
+	}
+	workers.Wait()
+	return &shardrpc.QueryManyResponse{Responses: responses}, nil
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync/atomic"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/intents"
@@ -8,6 +10,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/repair"
+	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/shard"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
 )
@@ -15,12 +18,15 @@ import (
 // stateMachine connects a shard's references to the node's bodies. It never waits for a body.
 type stateMachine struct {
 	*shard.Machine
-	writes  *writeTracker
-	shard   cluster.GroupID
-	repair  *repair.Service
-	intents *intents.Table
+	writes   *writeTracker
+	shard    cluster.GroupID
+	repair   *repair.Service
+	intents  *intents.Table
+	mismatch scrub.MismatchCache
 	// changes are those of the current batch.
-	changes shard.ChunkChanges
+	changes     shard.ChunkChanges
+	journal     atomic.Pointer[Journal]
+	feedWatcher atomic.Pointer[func([]object.FeedQueueID)]
 }
 
 // NewStateMachine returns the state machine of the node's replica of a shard.
@@ -31,6 +37,7 @@ func NewStateMachine(id cluster.GroupID, repairService *repair.Service) multiraf
 // Load wakes repair, because a snapshot brings references without their bodies.
 func (m *stateMachine) Load(reader pebble.Reader) error {
 	m.writes.recordWriteOfAllRows()
+	m.journal.Load().markIncomplete()
 	defer m.repair.Wake(m.shard)
 	defer m.publishIntents()
 	return m.Machine.Load(reader)
@@ -38,6 +45,7 @@ func (m *stateMachine) Load(reader pebble.Reader) error {
 
 func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, error) {
 	defer m.writes.recordWrites(batch, batch.Len())
+	defer m.journal.Load().recordWrites(batch, batch.Len())
 	command, err := object.DecodeEntry(entry.Data)
 	if err == nil && command.Version > m.GetState().Version {
 		// The entry may arrive before the map that has its version.
@@ -46,6 +54,7 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 	if err != nil {
 		return nil, err
 	}
+	m.SetTerm(entry.Term)
 	result, changes, err := m.Machine.Apply(batch, entry.Index, entry.Membership, command)
 	if err != nil {
 		return nil, err
@@ -57,12 +66,17 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 
 func (m *stateMachine) publishIntents() { m.intents.Publish(m.ListOpenIntents()) }
 
+// GetMismatchCache serves scrub.HasMismatch.
+func (m *stateMachine) GetMismatchCache() *scrub.MismatchCache { return &m.mismatch }
+
 // GetIntentTable serves intents.GetTable.
 func (m *stateMachine) GetIntentTable() *intents.Table { return m.intents }
 
 // NotifyCommitted hints that bodies are garbage. The reference scan deletes those whose hint is dropped.
 func (m *stateMachine) NotifyCommitted() {
 	m.writes.finishBatch()
+	m.journal.Load().finishBatch()
+	m.notifyFeedWatcher()
 	m.publishIntents()
 	if len(m.changes.Removed) > 0 {
 		m.repair.Deleter.QueueReleased(m.shard, m.changes.Removed)

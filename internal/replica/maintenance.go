@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -22,56 +21,77 @@ const (
 	proposalTimeout  = 5 * time.Second
 )
 
-// runMaintenance proposes epoch advances, garbage collection and expiry while this replica leads its shard.
-func (s *Service) runMaintenance(ctx context.Context, group *multiraft.Group) {
-	if group.ID() == cluster.ControlGroup {
-		return
+// maintainer proposes epoch advances, garbage collection and expiry while its replica leads its shard.
+type maintainer struct {
+	*Service
+	task          *multiraft.Task
+	planner       *shard.Planner
+	plannedTerm   uint64
+	nextRoundTime time.Time
+}
+
+func (s *Service) startMaintenance(task *multiraft.Task) multiraft.Step {
+	m := &maintainer{Service: s, task: task, planner: shard.NewPlanner(task.Group.ID()), nextRoundTime: task.GetNextTickTime(maintenanceInterval)}
+	return m.runStep
+}
+
+func (m *maintainer) runStep() time.Duration {
+	if group := m.task.Group; group.ID() == cluster.ControlGroup || !group.GetStatus().IsLeader {
+		return 0
 	}
-	planner := shard.NewPlanner(group.ID())
-	var plannedTerm uint64
-	for delay := async.GetTickDelay(maintenanceInterval); async.Sleep(ctx, delay) && waitForLeadership(ctx, group) != nil; {
-		// A scan before a new leader has applied its log would miss rows until the next one.
-		if term := group.GetStatus().Term; term != plannedTerm {
+	if time.Until(m.nextRoundTime) <= 0 {
+		hasMore := m.runRound(m.task.Context, m.task.Group)
+		if m.nextRoundTime = m.task.GetNextTickTime(maintenanceInterval); hasMore {
+			m.nextRoundTime = time.Now().Add(maintenancePause)
+		}
+	}
+	return max(time.Until(m.nextRoundTime), 1)
+}
+
+// runRound reports whether it has finished a step of a longer task.
+func (m *maintainer) runRound(ctx context.Context, group *multiraft.Group) bool {
+	// A scan before a new leader has applied its log would miss rows until the next one.
+	if term := group.GetStatus().Term; term != m.plannedTerm {
+		if view := group.GetTermView(); !view.IsLeading || view.Term != term {
 			if _, err := group.ReadIndex(ctx); err != nil {
-				continue
+				return false
 			}
-			plannedTerm = term
 		}
-		now, err := s.waitForShardTime(ctx, group, time.Time{})
-		if err != nil {
-			continue
+		m.plannedTerm = term
+	}
+	now, err := m.waitForShardTime(ctx, group, time.Time{})
+	if err != nil {
+		return false
+	}
+	planner := m.planner
+	planner.UsualEpoch = m.medianEpoch.getMedian(m.listEpochs)
+	planner.MaxDeletedKeyBytes = m.getDeleteBudget(group.GetStatus().Membership)
+	planner.SkipsDeleteMarkers = m.hasReachedLevel(group.GetStatus().Membership, freespace.LevelCritical)
+	commands, hasMore, err := planner.Plan(m.config.Metadata, m.config.Control.GetMap(), now.Earliest)
+	if err != nil {
+		m.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
+	}
+	proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	for index := 0; index < len(commands) && err == nil; index++ {
+		if !m.admitDelete(group.GetStatus().Membership, commands[index]) {
+			// Other deletes have used the budget since the plan.
+			err = disk.ErrNoSpace
+			break
 		}
-		planner.UsualEpoch = s.medianEpoch.getMedian(s.listEpochs)
-		planner.MaxDeletedKeyBytes = s.getDeleteBudget(group.GetStatus().Membership)
-		planner.SkipsDeleteMarkers = s.hasReachedLevel(group.GetStatus().Membership, freespace.LevelCritical)
-		commands, hasMore, err := planner.Plan(s.config.Metadata, s.config.Control.GetMap(), now.Earliest)
-		if err != nil {
-			s.config.Logger.Error("could not plan shard maintenance", "shard", group.ID().String(), "error", err)
-		}
-		proposalCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
-		for index := 0; index < len(commands) && err == nil; index++ {
-			if !s.admitDelete(group.GetStatus().Membership, commands[index]) {
-				// Other deletes have used the budget since the plan.
-				err = disk.ErrNoSpace
+		if commands[index].Expire != nil {
+			// Its delete markers start the periods of noncurrent versions.
+			if now, err = m.waitForShardTime(proposalCtx, group, time.Now()); err != nil {
 				break
 			}
-			if commands[index].Expire != nil {
-				// Its delete markers start the periods of noncurrent versions.
-				if now, err = s.waitForShardTime(proposalCtx, group, time.Now()); err != nil {
-					break
-				}
-				stampCommand(commands[index], now)
-			}
-			_, err = s.proposeCommand(proposalCtx, group, commands[index])
+			stampCommand(commands[index], now)
 		}
-		cancel()
-		if err != nil && len(commands) > 0 {
-			planner.RewindScans()
-		}
-		if delay = async.GetTickDelay(maintenanceInterval); hasMore && err == nil {
-			delay = maintenancePause
-		}
+		_, err = m.proposeOwnCommand(proposalCtx, group, commands[index])
 	}
+	if err != nil && len(commands) > 0 {
+		planner.RewindScans()
+	}
+	return hasMore && err == nil
 }
 
 // medianEpochCache shares one median among the leaders of a node. One median each would cost the square of the shard count.

@@ -24,11 +24,23 @@ func (s *Service) proposeCommand(ctx context.Context, group *multiraft.Group, co
 		return nil, err
 	}
 	result := outcome.(*object.Result)
+	s.auditExpiry(command, result)
 	// A new leader may not have applied the intent before the proposal.
 	if errors.Is(result.Error.AsError(), object.ErrIntentOpen) {
 		return nil, errUpgrading
 	}
 	return result, nil
+}
+
+// proposeOwnCommand is proposeCommand for the leader's maintenance, which concerns whatever the shard serves.
+func (s *Service) proposeOwnCommand(ctx context.Context, group *multiraft.Group, command *object.Command) (*object.Result, error) {
+	if !s.OpenShard(group).IsServing() {
+		return nil, object.ErrWrongShard
+	}
+	if getShardState(group).Split != (shard.SplitState{}) {
+		command.Position = object.OwnPosition
+	}
+	return s.proposeCommand(ctx, group, command)
 }
 
 // runQuery answers query on a leader that has applied an entry of its term.
@@ -40,5 +52,10 @@ func (s *Service) runQuery(group *multiraft.Group, query *object.Query) (*object
 	if query.Caller.IsRevoked(clusterMap) {
 		return &object.QueryResult{Error: object.ErrInvalidAccessKeyID}, nil
 	}
-	return shard.Query(s.newQueryReader(group), group.ID(), query)
+	result, err := shard.Query(s.newQueryReader(group), group.ID(), query)
+	// The state is published before the batch of a cut, so this covers the rows that the query has read (I12).
+	if !getShardState(group).Split.Admits(query.Position) || s.lacksRange(group) {
+		return &object.QueryResult{Error: object.ErrWrongShard}, nil
+	}
+	return result, err
 }

@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,10 +20,17 @@ const (
 	// minStepInterval and maxStepInterval bound the backoff while a membership step is not possible yet.
 	minStepInterval = 4 * time.Millisecond
 	maxStepInterval = 500 * time.Millisecond
+	// stepIntervalPerGroup for each unsettled group of the node replaces maxStepInterval if that is longer.
+	stepIntervalPerGroup = 10 * time.Millisecond
 	// leaderCheckInterval is how often a leader considers a transfer to a better voter.
 	leaderCheckInterval = 5 * time.Second
 	// maxLeaderBacklog is the number of missing bodies above which a leader transfers leadership to a complete voter.
 	maxLeaderBacklog = 256
+)
+
+var (
+	errUnsettled = errors.New("the placement is not settled")
+	errNeedsSlot = errors.New("the next step needs a rebuild slot")
 )
 
 // listRecordedNodes returns multiraft.Group.ListRecordedNodes of the node's replica of a group.
@@ -38,57 +47,112 @@ func (s *Service) handleListRecordedNodes(_ context.Context, _ cluster.NodeID, i
 	return &recordedNodes{}, nil
 }
 
-// runReconciler moves the membership and the leadership of group to its placement while this replica leads it.
-func (s *Service) runReconciler(ctx context.Context, group *multiraft.Group) {
-	interval, lastLeaderCheck := minStepInterval, time.Now()
-	var preferredLeader cluster.NodeID
-	var completeness completenessCheck
-	for {
-		status := waitForLeadership(ctx, group)
-		if status == nil {
-			return
-		}
+// followPlacements wakes the reconcilers of the leaders that a map change concerns.
+func (s *Service) followPlacements(ctx context.Context) {
+	for previous := (&cluster.Map{}); ; {
 		clusterMap, mapChanged := s.config.Control.WatchMap()
-		delay := leaderCheckInterval
-		if clusterMap != nil && clusterMap.GetPlacement(group.ID()) != nil {
-			placement := clusterMap.GetPlacement(group.ID())
-			if !s.reconcileMembership(ctx, group, status, clusterMap, &completeness) {
-				delay, interval = interval, min(2*interval, maxStepInterval)
-			} else {
-				interval = minStepInterval
+		if clusterMap != nil {
+			haveNodesChanged, unsettledCount := !maps.Equal(previous.Nodes, clusterMap.Nodes), int64(0)
+			for key, task := range s.reconcilers.Range {
+				group := key.(*multiraft.Group)
+				placement := clusterMap.GetPlacement(group.ID())
+				if placement == nil || placement.IsSettled() && !haveNodesChanged && placement == previous.GetPlacement(group.ID()) || !group.GetStatus().IsLeader {
+					continue
+				}
+				if !placement.IsSettled() {
+					unsettledCount++
+				}
+				if haveNodesChanged || placement != previous.GetPlacement(group.ID()) {
+					task.(*multiraft.Task).Wake()
+				}
 			}
-			preferredLeader = cmp.Or(preferredLeader, placement.Nodes[0])
-			// A transfer would abort the snapshot of a learner.
-			isPreferenceDue := group.ID() != cluster.ControlGroup && preferredLeader != placement.Nodes[0] &&
-				transition{current: status.Membership, placement: placement}.hasTargetVoters()
-			if time.Since(lastLeaderCheck) >= leaderCheckInterval || isPreferenceDue {
-				lastLeaderCheck, preferredLeader = time.Now(), placement.Nodes[0]
-				s.balanceLeadership(ctx, group, placement)
-			}
+			s.unsettledCount.Store(unsettledCount)
+			previous = clusterMap
 		}
 		select {
 		case <-ctx.Done():
-		case <-status.Changed:
-			interval = minStepInterval
+			return
 		case <-mapChanged:
-		case <-time.After(delay):
 		}
 	}
 }
 
-// reconcileMembership takes at most one step. It reports whether the placement is settled and needs none.
-func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Group, status *multiraft.Status, clusterMap *cluster.Map,
-	completeness *completenessCheck) bool {
+// reconciler moves the membership and the leadership of a group to its placement while its replica leads it.
+type reconciler struct {
+	*Service
+	task *multiraft.Task
+	// statusChanged identifies the status of the previous step.
+	statusChanged   chan struct{}
+	interval        time.Duration
+	leaderCheckTime time.Time
+	preferredLeader cluster.NodeID
+	completeness    completenessCheck
+	slot            rebuildSlot
+}
+
+func (s *Service) startReconciler(task *multiraft.Task) multiraft.Step {
+	s.reconcilers.Store(task.Group, task)
+	context.AfterFunc(task.Context, func() { s.reconcilers.Delete(task.Group) })
+	r := &reconciler{Service: s, task: task, leaderCheckTime: time.Now().Add(leaderCheckInterval)}
+	return r.runStep
+}
+
+func (r *reconciler) runStep() time.Duration {
+	ctx, group := r.task.Context, r.task.Group
+	status, clusterMap := group.GetStatus(), r.config.Control.GetMap()
+	if status.Changed != r.statusChanged {
+		r.statusChanged, r.interval = status.Changed, minStepInterval
+		if !status.IsLeader || len(status.Membership.Learners) == 0 {
+			r.slot.release()
+		}
+	}
+	if !status.IsLeader {
+		return 0
+	}
+	if clusterMap == nil || clusterMap.GetPlacement(group.ID()) == nil {
+		return leaderCheckInterval
+	}
+	placement, delay := clusterMap.GetPlacement(group.ID()), leaderCheckInterval
+	switch err := r.reconcileMembership(ctx, group, status, clusterMap); {
+	case err == nil:
+		r.interval = minStepInterval
+	case errors.Is(err, errNeedsSlot):
+		// The next step decides again, because the wait may be long.
+		r.slot = r.rebuildSlots.acquire(ctx, status.Changed)
+		r.task.Wake()
+	default:
+		delay, r.interval = r.interval, min(2*r.interval, max(maxStepInterval, time.Duration(r.unsettledCount.Load())*stepIntervalPerGroup))
+	}
+	r.preferredLeader = cmp.Or(r.preferredLeader, placement.Nodes[0])
+	// A transfer would abort the snapshot of a learner.
+	isPreferenceDue := group.ID() != cluster.ControlGroup && r.preferredLeader != placement.Nodes[0] &&
+		transition{current: status.Membership, placement: placement}.hasTargetVoters()
+	if time.Until(r.leaderCheckTime) <= 0 || isPreferenceDue {
+		r.leaderCheckTime, r.preferredLeader = r.task.GetNextTickTime(leaderCheckInterval), placement.Nodes[0]
+		r.balanceLeadership(ctx, group, placement)
+	}
+	return max(min(delay, time.Until(r.leaderCheckTime)), 1)
+}
+
+// reconcileMembership takes at most one step. It returns nil if the placement is settled and needs none,
+// and otherwise errNeedsSlot or errUnsettled.
+func (r *reconciler) reconcileMembership(ctx context.Context, group *multiraft.Group, status *multiraft.Status, clusterMap *cluster.Map) error {
+	s, completeness := r.Service, &r.completeness
 	step := transition{current: status.Membership, placement: clusterMap.GetPlacement(group.ID()), clusterMap: clusterMap}
 	step.leader, step.quarantined = status.ID, status.QuarantinedMembers
 	if step.isFinished() && step.placement.IsSettled() {
-		return true
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
 	completeness.setGeneration(status.Membership.Generation)
 	step.areComplete = func(replicas ...cluster.ReplicaID) bool {
-		return completeness.checkReports(s.fetchReports(ctx, group.ID(), replicas, completeness.requiredIndexes), replicas)
+		checkReplicas := func(replicas ...cluster.ReplicaID) bool {
+			return completeness.checkReports(s.fetchReports(ctx, group, replicas, completeness.requiredIndexes), replicas)
+		}
+		// The newest replica is usually the last to become complete.
+		newest := slices.MaxFunc(replicas, func(first, second cluster.ReplicaID) int { return cmp.Compare(first.Generation(), second.Generation()) })
+		return checkReplicas(newest) && checkReplicas(subtract(replicas, []cluster.ReplicaID{newest})...)
 	}
 	step.canConfirm = func(learner cluster.ReplicaID, voters []cluster.ReplicaID) bool {
 		recorded, err := listRecordedNodes.Call(ctx, s.config.Endpoint, learner.Node(), new(group.ID()))
@@ -101,18 +165,20 @@ func (s *Service) reconcileMembership(ctx context.Context, group *multiraft.Grou
 			err = s.config.Control.ReportSettled(ctx, group.ID(), step.placement.Version)
 		}
 	} else if step.caughtUp, err = group.ListCaughtUpMembers(ctx); err == nil {
-		step.caughtUp = subtract(step.caughtUp, s.listUnreliableLearners(ctx, group.ID(), step))
-		err = s.takeStep(ctx, group, status.ID, step)
+		step.caughtUp = subtract(step.caughtUp, s.listUnreliableLearners(ctx, group, step))
+		err = r.takeStep(ctx, group, status.ID, step)
 	}
-	if err != nil {
+	if errors.Is(err, errNeedsSlot) {
+		return err
+	} else if err != nil {
 		s.config.Logger.Debug("membership step failed", "group", group.ID().String(), "error", err)
 	}
-	return false
+	return errUnsettled
 }
 
 // listUnreliableLearners returns the learners that may be quarantining themselves, if the group has fewer voters than
 // its placement. Its quorum can then come to depend on a learner, while that leaves as a replica without a vote.
-func (s *Service) listUnreliableLearners(ctx context.Context, group cluster.GroupID, step transition) (unreliable []cluster.ReplicaID) {
+func (s *Service) listUnreliableLearners(ctx context.Context, group *multiraft.Group, step transition) (unreliable []cluster.ReplicaID) {
 	if len(step.current.Voters) >= len(step.placement.Nodes) {
 		return nil
 	}
@@ -125,10 +191,13 @@ func (s *Service) listUnreliableLearners(ctx context.Context, group cluster.Grou
 	return unreliable
 }
 
-func (s *Service) takeStep(ctx context.Context, group *multiraft.Group, self cluster.ReplicaID, step transition) error {
+func (r *reconciler) takeStep(ctx context.Context, group *multiraft.Group, self cluster.ReplicaID, step transition) error {
 	next, hasStep := step.planStep()
 	if !hasStep {
 		return nil
+	}
+	if len(subtract(next.Learners, step.current.ListMembers())) > 0 && group.ID() != cluster.ControlGroup && !r.slot.isHeld() {
+		return errNeedsSlot
 	}
 	if !slices.Contains(next.Voters, self) {
 		// A leader that demoted itself would leave the group without one until the next election.
@@ -142,22 +211,26 @@ func (s *Service) takeStep(ctx context.Context, group *multiraft.Group, self clu
 	return group.ChangeMembership(ctx, next)
 }
 
-// balanceLeadership transfers leadership to the placement's preferred leader or, while this replica backfills or is slow, to any voter.
+// balanceLeadership transfers leadership to the placement's preferred leader or, while this replica backfills, is slow or
+// has a failed link to a member, to any voter.
 // Only the candidate's report tells whether it is slow too: a node with a slow link has no verdicts on its peers.
 func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group, placement *cluster.Placement) {
 	status := group.GetStatus()
 	candidates := []cluster.ReplicaID{status.Membership.FindMember(placement.Nodes[0])}
 	isSlow := s.config.Endpoint.IsSlow(s.config.Endpoint.Node())
+	if !isSlow && s.config.Host.IsBacklogged() {
+		return
+	}
 	if isSlow {
 		// An error means that the replica has stopped.
 		candidates, _ = group.ListCaughtUpMembers(ctx)
-	} else if group.ID() != cluster.ControlGroup && s.config.Repair.GetBacklog(group).BodyCount > maxLeaderBacklog {
+	} else if group.ID() != cluster.ControlGroup && s.config.Repair.CountMissingBodies(group.ID()) > maxLeaderBacklog {
 		candidates = append(candidates, status.Membership.Voters...)
 	}
 	candidates = removeMatching(candidates, func(candidate cluster.ReplicaID) bool {
 		return candidate == status.ID || !slices.Contains(status.Membership.Voters, candidate)
 	})
-	for _, report := range s.fetchReports(ctx, group.ID(), candidates, nil) {
+	for _, report := range s.fetchReports(ctx, group, s.selectByLinks(ctx, status, candidates), nil) {
 		if (report.IsComplete || isSlow) && report.CanLead && !group.IsSlowerThanMajority(ctx, report.ID) {
 			group.TransferLeadership(report.ID)
 			return
@@ -166,7 +239,10 @@ func (s *Service) balanceLeadership(ctx context.Context, group *multiraft.Group,
 }
 
 // AnnounceStop makes the node decline leaderships, and report that no group may depend on it.
-func (s *Service) AnnounceStop() { s.isStopping.Store(true) }
+func (s *Service) AnnounceStop() {
+	s.isStopping.Store(true)
+	s.config.Host.AnnounceStop()
+}
 
 // TransferLeaderships transfers every group that this node leads to another voter before a graceful stop.
 // It returns when none is left that has a successor, or when ctx ends.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
@@ -34,6 +35,9 @@ type ReportRequest struct {
 	// RequiredIndex is zero, or that of an earlier Report. A caller that waits for IsComplete repeats it, because under
 	// write load a replica may always lack the newest body.
 	RequiredIndex uint64 `cbor:"2,keyasint,omitempty"`
+	// Leader, unless nil, is the caller. A replica that has applied its index in its term needs no ReadIndex.
+	// The caller must confirm its leadership before a decision takes effect: by a commit, or by the reports of a quorum.
+	Leader *multiraft.ReplicaTerm `cbor:"190,keyasint,omitzero" since:"4"`
 }
 
 // Report describes one replica of a shard or of the control group.
@@ -87,10 +91,26 @@ type Report struct {
 
 // GetReplicaReports reports on every replica of this node. It takes at most reportTimeout.
 // requiredIndexes has the ReportRequest.RequiredIndex of some groups.
-func (s *Service) GetReplicaReports(ctx context.Context, requiredIndexes map[cluster.GroupID]uint64) []Report {
-	return async.Map(s.config.Host.ListGroups(), func(group *multiraft.Group) Report {
-		return s.buildReport(ctx, group, requiredIndexes[group.ID()])
-	})
+// It fails as soon as callerCtx ends, so that the reports of abandoned requests do not accumulate on a saturated node.
+func (s *Service) GetReplicaReports(callerCtx context.Context, requiredIndexes map[cluster.GroupID]uint64) ([]Report, error) {
+	ctx, cancel := context.WithTimeout(callerCtx, reportTimeout)
+	defer cancel()
+	groups := s.config.Host.ListGroups()
+	readIndexes, reports := s.config.Host.ReadIndexes(ctx, groups), make([]Report, len(groups))
+	var calls sync.WaitGroup
+	var workers async.Queue
+	defer workers.Close()
+	calls.Add(len(groups))
+	for index, group := range groups {
+		workers.Go(func() {
+			defer calls.Done()
+			if callerCtx.Err() == nil {
+				reports[index] = s.buildReport(ctx, group, &ReportRequest{RequiredIndex: requiredIndexes[group.ID()]}, readIndexes[index])
+			}
+		})
+	}
+	calls.Wait()
+	return reports, callerCtx.Err()
 }
 
 // GetReplicaUsages returns the size and the backlog of each replica that knows which bodies it lacks. It asks no peer.
@@ -98,12 +118,20 @@ func (s *Service) GetReplicaReports(ctx context.Context, requiredIndexes map[clu
 func (s *Service) GetReplicaUsages(overheadBytesPerBody int64) map[cluster.GroupID]placement.ReplicaUsage {
 	usages := map[cluster.GroupID]placement.ReplicaUsage{}
 	for _, group := range s.config.Host.ListGroups() {
-		if state := getShardState(group); state.ChunkBytes > 0 {
+		if state := getShardState(group); state.ChunkBytes > 0 || state.ObjectCount > 0 {
 			if backlog := s.config.Repair.GetBacklog(group); !backlog.IsScanRequired {
-				usages[group.ID()] = placement.ReplicaUsage{
-					ByteCount:    state.ChunkBytes + state.ChunkCount*overheadBytesPerBody,
-					MissingBytes: backlog.ByteCount + backlog.BodyCount*overheadBytesPerBody,
+				usage := placement.ReplicaUsage{
+					ByteCount:      state.ChunkBytes + state.ChunkCount*overheadBytesPerBody,
+					MissingBytes:   backlog.ByteCount + backlog.BodyCount*overheadBytesPerBody,
+					IsStalled:      backlog.StallReason != "" || backlog.UnavailableCount > 0,
+					ReferenceCount: max(state.ChunkCount, state.ObjectCount),
+					LastPosition:   state.Split.Range.Last, HasForeignRows: state.Split.HasForeignRows(),
 				}
+				if usage.HasForeignRows && state.Split.HasRange() {
+					// Both sides count the bodies that they share, and the node would seem to be full.
+					usage.ByteCount, usage.MissingBytes = usage.ByteCount/2, usage.MissingBytes/2
+				}
+				usages[group.ID()] = usage
 			}
 		}
 	}
@@ -115,10 +143,16 @@ func (s *Service) handleGetReport(ctx context.Context, _ cluster.NodeID, request
 	if group == nil {
 		return &Report{Group: request.Shard}, nil
 	}
-	return new(s.buildReport(ctx, group, request.RequiredIndex)), nil
+	report := s.buildReport(ctx, group, request, 0)
+	if m := s.config.Control.GetMap(); report.IsComplete && m != nil && m.GetPlacement(request.Shard).IsUnfinishedChild() {
+		// After this report the parent releases the bodies, so their links must survive a power loss (I7).
+		return &report, s.config.Metadata.Sync()
+	}
+	return &report, nil
 }
 
-func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requiredIndex uint64) Report {
+// buildReport takes the group's result of multiraft.Host.ReadIndexes, or zero.
+func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, request *ReportRequest, readIndex uint64) Report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	// lastEntry and truncatedIndex stay zero if the replica does not answer in time.
@@ -131,7 +165,12 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 	if group.GetStatus().HasWrongRows {
 		truncatedIndex, _ = group.GetTruncatedIndex(ctx)
 	}
-	readIndex, err := readIndexAcrossElection(ctx, group)
+	if readIndex == 0 && err == nil && request.Leader != nil && group.HasApplied(*request.Leader) {
+		readIndex = request.Leader.Index
+	}
+	if readIndex == 0 {
+		readIndex, err = readIndexAcrossElection(ctx, group)
+	}
 	report := Report{
 		Group: group.ID(), LastEntry: lastEntry, LogOutline: outline, TruncatedIndex: truncatedIndex, IsCurrent: err == nil, IsComplete: err == nil,
 		CanLead: !s.isStopping.Load() && !s.config.Host.IsDiskStalled() && s.config.Space.HasSpace() && !s.config.Endpoint.IsSlow(s.config.Endpoint.Node()),
@@ -143,8 +182,8 @@ func (s *Service) buildReport(ctx context.Context, group *multiraft.Group, requi
 		if err == nil {
 			report.RequiredIndex = readIndex
 			// A stalled backfill will not fetch the newer bodies either.
-			if requiredIndex > 0 && s.config.Repair.GetBacklog(group).StallReason == "" {
-				report.RequiredIndex = min(requiredIndex, readIndex)
+			if request.RequiredIndex > 0 && s.config.Repair.GetBacklog(group).StallReason == "" {
+				report.RequiredIndex = min(request.RequiredIndex, readIndex)
 			}
 		}
 		report.IsComplete = err == nil && s.config.Repair.HasAllBodies(ctx, group, report.RequiredIndex)
@@ -178,11 +217,17 @@ func readIndexAcrossElection(ctx context.Context, group *multiraft.Group) (uint6
 
 // fetchReports returns the report of each replica. That of one which does not answer as that replica is zero.
 // requiredIndexes has the ReportRequest.RequiredIndex of some replicas.
-func (s *Service) fetchReports(ctx context.Context, group cluster.GroupID, replicas []cluster.ReplicaID, requiredIndexes map[cluster.ReplicaID]uint64) []Report {
+// The caller leads group, and must confirm that as ReportRequest.Leader describes.
+func (s *Service) fetchReports(ctx context.Context, group *multiraft.Group, replicas []cluster.ReplicaID, requiredIndexes map[cluster.ReplicaID]uint64) []Report {
 	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
 	defer cancel()
+	var leader *multiraft.ReplicaTerm
+	// Before a member leaves, the replicas' later indexes also cover the uploads that were running at the last change.
+	if membership := group.GetStatus().Membership; len(membership.Learners)+len(membership.Retiring) == 0 {
+		leader = group.GetLeaderTerm()
+	}
 	return async.Map(replicas, func(replica cluster.ReplicaID) Report {
-		report, err := GetReport.Call(ctx, s.config.Endpoint, replica.Node(), &ReportRequest{Shard: group, RequiredIndex: requiredIndexes[replica]})
+		report, err := GetReport.Call(ctx, s.config.Endpoint, replica.Node(), &ReportRequest{Shard: group.ID(), RequiredIndex: requiredIndexes[replica], Leader: leader})
 		if err != nil || report.ID != replica {
 			return Report{}
 		}

@@ -7,9 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kavrel/kavrel/internal/base/audit"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/clustertime"
+	"github.com/kavrel/kavrel/internal/network/liveness"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/repair"
@@ -23,6 +25,7 @@ type Control interface {
 	cluster.MapSource
 	// ReportSettled records that the membership of group matches that version of its placement.
 	ReportSettled(ctx context.Context, group cluster.GroupID, placementVersion uint64) error
+	GetLinks() *liveness.Links
 }
 
 // Config configures Start.
@@ -36,6 +39,8 @@ type Config struct {
 	Control  Control
 	Clock    *clustertime.Clock
 	Logger   *slog.Logger
+	// AuditLog, unless nil, gets a record of each expiry.
+	AuditLog *audit.Log
 	// StagingBytes bounds the memory of the bodies that are arriving in fragments.
 	StagingBytes int64
 	// RowCacheBytes bounds the memory of the rows that queries have read.
@@ -50,8 +55,13 @@ type Service struct {
 	stager *Stager
 	rows   rowCache
 
-	spaceReports spaceReports
-	medianEpoch  medianEpochCache
+	rebuildSlots rebuildSlots
+	// reconcilers maps each running *multiraft.Group to the *multiraft.Task of its reconciler.
+	reconcilers sync.Map
+	// unsettledCount is the number of unsettled groups that this node led at the latest map change.
+	unsettledCount atomic.Int64
+	spaceReports   spaceReports
+	medianEpoch    medianEpochCache
 	// isStopping makes the node transfer its leaderships and decline new ones.
 	isStopping atomic.Bool
 }
@@ -59,22 +69,25 @@ type Service struct {
 // Start registers the peer methods and starts the leaders' duties.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, cancel: cancel, rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
+	s := &Service{config: config, cancel: cancel, rebuildSlots: newRebuildSlots(), rows: newRowCache(config.RowCacheBytes), stager: StartStager(config.Endpoint, config.StagingBytes)}
 	shardrpc.GetRoute.Handle(config.Endpoint, s.handleGetRoute)
 	shardrpc.GetTerm.HandleInline(config.Endpoint, s.handleGetTerm)
 	shardrpc.StoreBody.HandleWithBodies(config.Endpoint, s.handleStoreBody)
 	shardrpc.ReadBody.HandleWithBodies(config.Endpoint, s.handleReadBody)
 	shardrpc.Propose.Handle(config.Endpoint, s.handlePropose)
+	shardrpc.ProposeMany.Handle(config.Endpoint, s.handleProposeMany)
 	shardrpc.Query.Handle(config.Endpoint, s.handleQuery)
 	shardrpc.QueryWithBody.HandleWithBodies(config.Endpoint, s.handleQueryWithBody)
 	shardrpc.QueryMany.Handle(config.Endpoint, s.handleQueryMany)
 	GetReport.Handle(config.Endpoint, s.handleGetReport)
 	VerifyChunks.Handle(config.Endpoint, s.handleVerifyChunks)
+	listFailedLinks.Handle(config.Endpoint, s.handleListFailedLinks)
 	listRecordedNodes.Handle(config.Endpoint, s.handleListRecordedNodes)
 	config.Endpoint.Receive(spaceMethod, s.spaceReports.receiveReport)
 	s.tasks.Go(func() { s.runSpaceReports(ctx) })
-	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runReconciler) })
-	s.tasks.Go(func() { config.Host.RunForEachGroup(ctx, s.runMaintenance) })
+	s.tasks.Go(func() { config.Host.RunTasks(ctx, s.startReconciler) })
+	s.tasks.Go(func() { s.followPlacements(ctx) })
+	s.tasks.Go(func() { config.Host.RunTasks(ctx, s.startMaintenance) })
 	return s
 }
 
@@ -91,19 +104,4 @@ func (s *Service) getActiveVersion(group *multiraft.Group) uint32 {
 		return max(version, clusterMap.ClusterVersion)
 	}
 	return version
-}
-
-// waitForLeadership returns the status of group once this replica leads it, or nil when ctx ends.
-func waitForLeadership(ctx context.Context, group *multiraft.Group) *multiraft.Status {
-	for ctx.Err() == nil {
-		status := group.GetStatus()
-		if status.IsLeader {
-			return status
-		}
-		select {
-		case <-ctx.Done():
-		case <-status.Changed:
-		}
-	}
-	return nil
 }

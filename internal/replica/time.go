@@ -60,6 +60,9 @@ func (s *Service) proposeAtShardTime(ctx context.Context, group *multiraft.Group
 	if command.Caller.HasEnded(s.config.Control.GetMap(), now.Latest.UnixMilli()) {
 		return &object.Result{Error: object.ErrInvalidAccessKeyID}, nil
 	}
+	if s.lacksRange(group) {
+		return &object.Result{Error: object.ErrWrongShard}, nil
+	}
 	command.Caller = object.Caller{}
 	stampCommand(&command, now)
 	return s.proposeCommand(ctx, group, &command)

@@ -70,7 +70,12 @@ func (t transition) planStep() (next cluster.Membership, hasStep bool) {
 	}
 	next = t.current
 	next.Generation, next.PlacementVersion, next.OutgoingVoters = next.Generation+1, t.placement.Version, nil
-	return next, t.current.IsJoint() || t.removeQuarantined(&next) || t.adjustLearners(&next) || t.swapVoters(&next) || t.removeRetiring(&next)
+	if t.current.IsJoint() {
+		// Gone members leave with the joint configuration, which saves a rebuild one of its four changes.
+		next.Retiring = removeMatching(t.current.Retiring, t.isGone)
+		return next, true
+	}
+	return next, t.removeQuarantined(&next) || t.adjustLearners(&next) || t.swapVoters(&next) || t.removeRetiring(&next)
 }
 
 // adjustLearners makes the learners those target nodes that have no voter. It reports whether that is a change.

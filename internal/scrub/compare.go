@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/multiraft"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/transport"
 )
@@ -46,6 +49,20 @@ type Comparison []Digest
 // Every replica in ListSuspects of the result has recorded its mismatch or its wrong rows.
 func ComparePage(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.NodeID, group cluster.GroupID, start []byte) (Comparison, error) {
 	return requestComparison(ctx, endpoint, hosts, &compareRequest{Group: group, Start: start})
+}
+
+// ConfirmSums has this node, which leads group, compare the sums that the voters maintain. It fails unless all that answer are
+// equal and intact, and a majority of witnesses is among them.
+func ConfirmSums(ctx context.Context, endpoint *peer.Endpoint, group cluster.GroupID) error {
+	comparison, err := requestComparison(ctx, endpoint, []cluster.NodeID{endpoint.Node()}, &compareRequest{Group: group, ComparesSums: true})
+	if err != nil {
+		return err
+	}
+	if intact := comparison.listIntact(); len(intact) == 0 || len(intact) < len(comparison.listAnswers()) ||
+		!comparison.isUncontradicted(intact[0]) || comparison.decideVerdict(intact[0]) != verdictConfirmed {
+		return fmt.Errorf("the voters of group %s do not confirm each other's rows", group)
+	}
+	return nil
 }
 
 func requestComparison(ctx context.Context, endpoint *peer.Endpoint, hosts []cluster.NodeID, request *compareRequest) (Comparison, error) {
@@ -99,6 +116,11 @@ func (s *Service) handleCompare(ctx context.Context, _ cluster.NodeID, request *
 		_, err := mismatchMethod.Call(ctx, s.config.Endpoint, voter.Node(), makeRequest(voter))
 		return err
 	})...)
+}
+
+// HasLeaderlessVoter reports whether a voter gave no digest because it knew no leader, as just after a partition.
+func (c Comparison) HasLeaderlessVoter() bool {
+	return slices.ContainsFunc(c, func(digest Digest) bool { return strings.Contains(digest.Error, multiraft.ErrNotLeader.Error()) })
 }
 
 // GetNext returns the start of the next page, which skips no row of any voter. It is empty after the last page.

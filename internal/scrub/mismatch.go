@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/multiraft"
@@ -29,9 +29,29 @@ func makeMismatchKey(group *multiraft.Group) []byte {
 	return metastore.SpaceMismatch.MakeGroupKey(group.ID())
 }
 
+// MismatchCache saves each request the read of a row that almost no replica has. A state machine offers one through the
+// method GetMismatchCache.
+type MismatchCache struct {
+	isAbsent, wasWritten atomic.Bool
+	// checkedIndex is that of the latest snapshot that is known not to be snapshotUnchecked, or zero.
+	checkedIndex atomic.Uint64
+}
+
+func getMismatchCache(group *multiraft.Group) *MismatchCache {
+	if machine, hasCache := group.GetStateMachine().(interface{ GetMismatchCache() *MismatchCache }); hasCache {
+		return machine.GetMismatchCache()
+	}
+	return &MismatchCache{}
+}
+
 // readMismatch returns the zero row unless the node's present replica has an unresolved mismatch.
 func readMismatch(reader pebble.Reader, group *multiraft.Group) (row mismatchRow, err error) {
+	cache := getMismatchCache(group)
+	if cache.isAbsent.Load() && !cache.wasWritten.Load() {
+		return mismatchRow{}, nil
+	}
 	if _, err = metastore.GetRow(reader, makeMismatchKey(group), &row); row.Replica != group.GetStatus().ID {
+		cache.isAbsent.Store(err == nil)
 		return mismatchRow{}, err
 	}
 	return row, err
@@ -54,7 +74,8 @@ func (s *Service) handleMismatch(_ context.Context, _ cluster.NodeID, request *c
 	}
 	defer func() {
 		if r := s.findResolver(group); r != nil {
-			async.Signal(r.wakeup)
+			r.isComparisonDue.Store(true)
+			r.task.Wake()
 		}
 	}()
 	return &peer.Empty{}, s.updateMismatch(group, func(row mismatchRow) mismatchRow {
@@ -85,7 +106,10 @@ func (s *Service) updateMismatch(group *multiraft.Group, update func(mismatchRow
 	s.mismatchMutex.Lock()
 	row, err := readMismatch(s.config.Metadata, group)
 	if err == nil {
-		err = s.config.Metadata.Set(makeMismatchKey(group), codec.Marshal(update(row)), pebble.NoSync)
+		if row = update(row); row.Replica != 0 {
+			getMismatchCache(group).wasWritten.Store(true)
+		}
+		err = s.config.Metadata.Set(makeMismatchKey(group), codec.Marshal(row), pebble.NoSync)
 	}
 	s.mismatchMutex.Unlock()
 	if err != nil {

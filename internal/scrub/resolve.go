@@ -24,45 +24,60 @@ var ErrDiverged = errors.New("the state differed from its digest or from that of
 type resolver struct {
 	service *Service
 	group   *multiraft.Group
-	wakeup  chan struct{}
+	task    *multiraft.Task
+	// isComparisonDue means that a mismatch has been reported since the last attempt.
+	isComparisonDue atomic.Bool
+	// status is that of the last attempt. retryTime is zero unless that has failed.
+	status      *multiraft.Status
+	retryTime   time.Time
+	backoff     time.Duration
+	hasMismatch bool
 	// isLeaving is Digest.IsLeaving.
 	isLeaving atomic.Bool
+	// confirmedIndex is that of the latest snapshot that is known to be confirmed, or zero.
+	confirmedIndex uint64
 	// checkedIndex is the FirstIndex of the latest mismatch for which the replica has checked its rows.
 	checkedIndex uint64
 }
 
-func (s *Service) runResolver(ctx context.Context, group *multiraft.Group) {
-	r := &resolver{service: s, group: group, wakeup: make(chan struct{}, 1)}
-	s.resolvers.Store(group, r)
-	defer s.resolvers.Delete(group)
-	for backoff := minBackoff; ctx.Err() == nil; {
-		status, wakeup := group.GetStatus(), r.wakeup
-		mismatch, mismatchErr := readMismatch(s.config.Metadata, group)
-		snapshot, err := readSnapshotRow(s.config.Metadata, group)
-		hasMismatch := mismatch.Replica != 0 || status.HasWrongRows
-		if err = errors.Join(err, mismatchErr); err == nil && snapshot.Index > 0 && (hasMismatch || snapshot.Status != snapshotConfirmed) {
-			err = r.resolve(ctx, mismatch, hasMismatch)
-		}
-		var retry <-chan time.Time
-		if err != nil {
-			s.config.Logger.Debug("the state of a replica remains unconfirmed", "group", group.ID().String(), "error", err)
-			if hasMismatch {
-				// Each comparison records the mismatch again.
-				wakeup = nil
-			} else if snapshot.Status == snapshotUnchecked {
-				backoff = min(backoff, maxUncheckedBackoff)
-			}
-			retry, backoff = time.After(backoff/2+rand.N(backoff/2)), min(2*backoff, maxBackoff)
-		}
-		select {
-		case <-ctx.Done():
-		case <-retry:
-		case <-wakeup:
-			backoff = minBackoff
-		case <-status.Changed:
-			backoff = minBackoff
-		}
+func (s *Service) startResolver(task *multiraft.Task) multiraft.Step {
+	r := &resolver{service: s, group: task.Group, task: task, status: &multiraft.Status{}}
+	s.resolvers.Store(task.Group, r)
+	context.AfterFunc(task.Context, func() { s.resolvers.Delete(task.Group) })
+	return r.runAttempt
+}
+
+func (r *resolver) runAttempt() time.Duration {
+	s, group, status := r.service, r.group, r.group.GetStatus()
+	// Each comparison records a mismatch again, which must not end the backoff.
+	isReported := r.isComparisonDue.Swap(false) && !r.hasMismatch
+	if delay := time.Until(r.retryTime); status.Changed != r.status.Changed || isReported || r.retryTime.IsZero() {
+		r.backoff = minBackoff
+	} else if delay > 0 {
+		return delay
 	}
+	mismatch, mismatchErr := readMismatch(s.config.Metadata, group)
+	r.status, r.retryTime, r.hasMismatch = status, time.Time{}, mismatch.Replica != 0 || status.HasWrongRows
+	if mismatchErr == nil && !r.hasMismatch && status.SnapshotIndex == r.confirmedIndex {
+		return 0
+	}
+	snapshot, err := readSnapshotRow(s.config.Metadata, group)
+	if snapshot.Status == snapshotConfirmed {
+		r.confirmedIndex = snapshot.Index
+	}
+	if err = errors.Join(err, mismatchErr); err == nil && snapshot.Index > 0 && (r.hasMismatch || snapshot.Status != snapshotConfirmed) {
+		err = r.resolve(r.task.Context, mismatch, r.hasMismatch)
+	}
+	if err == nil {
+		return 0
+	}
+	s.config.Logger.Debug("the state of a replica remains unconfirmed", "group", group.ID().String(), "error", err)
+	if !r.hasMismatch && snapshot.Status == snapshotUnchecked {
+		r.backoff = min(r.backoff, maxUncheckedBackoff)
+	}
+	delay := r.backoff/2 + rand.N(r.backoff/2)
+	r.retryTime, r.backoff = time.Now().Add(delay), min(2*r.backoff, maxBackoff)
+	return delay
 }
 
 func (s *Service) findResolver(group *multiraft.Group) *resolver {

@@ -62,7 +62,14 @@ func storeSnapshotStatus(writer pebble.Writer, group *multiraft.Group, own *Dige
 // It is false after a read error.
 func IsStateTrusted(reader pebble.Reader, group *multiraft.Group) bool {
 	// A comparison ends only after any mismatch that it found is recorded.
-	row, rowErr := readSnapshotRow(reader, group)
+	cache := getMismatchCache(group)
+	if index := cache.checkedIndex.Load(); index == 0 || index != group.GetStatus().SnapshotIndex {
+		row, err := readSnapshotRow(reader, group)
+		if err != nil || row.Status == snapshotUnchecked {
+			return false
+		}
+		cache.checkedIndex.Store(row.Index)
+	}
 	hasMismatch, err := HasMismatch(reader, group)
-	return errors.Join(err, rowErr) == nil && !hasMismatch && row.Status != snapshotUnchecked
+	return err == nil && !hasMismatch
 }

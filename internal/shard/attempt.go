@@ -16,6 +16,8 @@ type attemptRow struct {
 	Key       string           `cbor:"2,keyasint,omitempty"`
 	Size      int64            `cbor:"3,keyasint,omitempty"`
 	LastEpoch chunk.Epoch      `cbor:"4,keyasint,omitempty"`
+	// TransferID needs cluster.Version4.
+	TransferID object.TransferID `cbor:"222,keyasint,omitempty"`
 }
 
 func (r *attemptRow) isIdle(epoch chunk.Epoch) bool { return epoch-r.LastEpoch >= attemptIdleEpochs }
@@ -28,11 +30,13 @@ func (v *view) makeAttemptKey(id object.AttemptID) []byte {
 func (t *transaction) checkContent(content *object.Content) (int64, *object.Error) {
 	var attempt attemptRow
 	if content.Attempt != 0 {
-		if !t.get(t.makeAttemptKey(content.Attempt), &attempt) || (name{attempt.Bucket, attempt.Key}) != t.name {
+		if !t.get(t.makeAttemptKey(content.Attempt), &attempt) || (name{attempt.Bucket, attempt.Key}) != t.name || attempt.TransferID != content.TransferID {
 			return 0, object.ErrNoSuchAttempt
 		}
 	}
-	if content.Offset != attempt.Size {
+	if content.Offset != attempt.Size && content.TransferID != 0 {
+		return 0, object.ErrTransferOffset
+	} else if content.Offset != attempt.Size {
 		return 0, object.ErrInvalidArgument.WithMessage("The chunks start at offset %d, expected %d.", content.Offset, attempt.Size)
 	}
 	size, failure := t.checkChunks(content.Chunks)
@@ -72,8 +76,20 @@ func (t *transaction) appendChunks(content *object.Content) *object.Result {
 		return newFailure(failure)
 	}
 	id := t.addExtents(content)
-	t.set(t.makeAttemptKey(id), attemptRow{Bucket: t.name.bucket, Key: t.name.key, Size: size, LastEpoch: t.state.Epoch})
+	t.set(t.makeAttemptKey(id), attemptRow{Bucket: t.name.bucket, Key: t.name.key, Size: size, LastEpoch: t.state.Epoch, TransferID: content.TransferID})
 	return &object.Result{Attempt: id}
+}
+
+// queryTransfer reads all pending attempts of the shard, which are those of its running and recently interrupted uploads.
+func (v *view) queryTransfer(n name, id object.TransferID) *object.QueryResult {
+	longest := &object.Transfer{ID: id}
+	for key, value := range v.scan(tableAttempt.makeKey(v.shard), nil) {
+		var attempt attemptRow
+		if v.decode(value, &attempt) && attempt.TransferID == id && (name{attempt.Bucket, attempt.Key}) == n && attempt.Size > longest.Offset {
+			longest.Attempt, longest.Offset = object.AttemptID(parseNumber(key, 0)), attempt.Size
+		}
+	}
+	return &object.QueryResult{Transfer: longest}
 }
 
 // abortAttempt releases an attempt if it is still pending.

@@ -71,6 +71,22 @@ func BenchmarkApplyPut(b *testing.B) {
 	}
 }
 
+// BenchmarkApplyDelete deletes one key per iteration, in the commands that a DeleteObjects request sends to one of 48 shards.
+func BenchmarkApplyDelete(b *testing.B) {
+	const itemCount = 20
+	f := newBenchmarkFixture(b)
+	f.applyInBatches(b.N+itemCount, func(index int) *object.Command { return f.newBenchmarkPut(makeBenchmarkKey(index)) })
+	b.ResetTimer()
+	f.applyInBatches((b.N+itemCount-1)/itemCount, func(commandIndex int) *object.Command {
+		command := f.newCommand("", object.Command{Delete: &object.Delete{}})
+		command.Call = &object.Call{Key: object.CallKey{ID: command.RequestID, Content: 1}, Kind: object.FirstAttemptWithSharedID}
+		for index := range itemCount {
+			command.Delete.Items = append(command.Delete.Items, object.DeleteItem{Key: makeBenchmarkKey(commandIndex*itemCount + index)})
+		}
+		return command
+	})
+}
+
 func BenchmarkQuery(b *testing.B) {
 	const keyCount, versionCount = 1000000, 100000
 	f := newBenchmarkFixture(b)

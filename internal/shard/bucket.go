@@ -18,6 +18,16 @@ type bucketRow struct {
 	SealMapVersion uint64 `cbor:"5,keyasint,omitempty"`
 	// DeliveredRevision is the highest revision of a SyncBucket. It is not above Revision.
 	DeliveredRevision uint64 `cbor:"6,keyasint,omitempty"`
+	// ReplicationID, unless zero, is the target of the queue of the bucket's replication.
+	ReplicationID uint32 `cbor:"215,keyasint,omitempty"`
+	// SequenceBase is added to the sequence of each new version.
+	SequenceBase uint64 `cbor:"222,keyasint,omitempty"`
+	// CompleteTime counts only in the shard of object.CompleteTimeKey.
+	CompleteTime object.CompleteTime `cbor:"223,keyasint,omitzero"`
+	// Term is the highest cluster.Bucket.Term of a command.
+	Term uint32 `cbor:"224,keyasint,omitempty"`
+	// FencedReplicationID is the target of the bucket's latest queue with IsFenced, which may be gone.
+	FencedReplicationID uint32 `cbor:"225,keyasint,omitempty"`
 }
 
 func (r bucketRow) isSealed() bool { return r.SealedAttempt > r.UndoneAttempt }
@@ -46,6 +56,17 @@ func (t *transaction) loadBucket() {
 		}
 		t.storeBucket()
 	}
+	t.raiseTerm(t.command.Term)
+}
+
+// raiseTerm makes the first command of a term refuse all earlier revisions, as their delivery does. So no call of a
+// former source follows a client's write, even in a shard that the promotion has not reached.
+func (t *transaction) raiseTerm(term uint32) {
+	if term > t.bucket.Term {
+		t.bucket.Term, t.bucket.SequenceBase = term, max(t.bucket.SequenceBase, uint64(term)<<object.TermShift)
+		t.bucket.DeliveredRevision = max(t.bucket.DeliveredRevision, t.command.Bucket.Revision)
+		t.storeBucket()
+	}
 }
 
 func (t *transaction) storeBucket() {
@@ -54,6 +75,10 @@ func (t *transaction) storeBucket() {
 }
 
 func (t *transaction) syncBucket() *object.Result {
+	if t.state.Version >= cluster.Version4 && t.command.Bucket.Revision >= t.bucket.DeliveredRevision {
+		t.syncSubscriptions(t.command.SyncBucket)
+		t.raiseTerm(t.command.SyncBucket.Term)
+	}
 	if t.state.Version >= cluster.Version2 && t.command.Bucket.Revision > t.bucket.DeliveredRevision {
 		t.bucket.DeliveredRevision = t.command.Bucket.Revision
 		t.storeBucket()
@@ -69,7 +94,7 @@ func (t *transaction) sealBucket(operation *object.SealBucket) *object.Result {
 		return &object.Result{}
 	}
 	for _, versions := range listVersionTables() {
-		if t.getFirst(versions.makeKey(t.shard, uint64(t.name.bucket)), nil, nil) {
+		if t.hasOwnRow(versions, t.name.bucket) {
 			return newFailure(object.ErrBucketNotEmpty)
 		}
 	}

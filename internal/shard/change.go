@@ -6,18 +6,23 @@ type versionChange struct {
 	name name
 	// before is nil for an addition, and after is nil for a removal.
 	before, after *versionRow
+	// isSilent makes the change no event of the feed.
+	isSilent bool
 }
 
 // changeVersion is the only writer of the tables of versions. Whatever is derived from versions is updated here,
 // in the batch of the change.
 func (t *transaction) changeVersion(change versionChange) {
+	t.recordEvents(change)
 	if change.before != nil && (change.after == nil || change.after.isInHistory() != change.before.isInHistory()) {
 		t.unlinkVersion(change.name, change.before)
 	}
 	if change.after != nil {
+		change.after.StorageClass = change.after.Attributes.StorageClass
 		t.storeVersion(change.name, change.after)
 	}
 	t.updateUsage(change)
+	t.updateCodingQueue(change)
 }
 
 // storeVersion writes row into the table that its flags select.

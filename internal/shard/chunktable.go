@@ -123,12 +123,19 @@ func (t *transaction) checkChunks(chunks []chunk.Stored) (totalSize int64, failu
 		case !t.membership.HasQuorum(chunks[index].Receipts):
 			return 0, object.ErrNoReceiptQuorum
 		case containsChunk(chunks[:index], reference.ID),
-			t.getInEpoch(reference.ID.Epoch(), makeChunkKey(t.shard, reference.ID), nil):
+			t.isChunkReferenced(reference.ID):
 			return 0, object.ErrChunkReferenced
 		}
 		totalSize += int64(reference.GetContentSize())
 	}
 	return totalSize, nil
+}
+
+// isChunkReferenced takes an ID of an open epoch, whose filter keeps the key of a chunk that has been coded since.
+func (t *transaction) isChunkReferenced(id chunk.ID) bool {
+	key := makeChunkKey(t.shard, id)
+	return t.getInEpoch(id.Epoch(), key, nil) ||
+		t.state.Coding.CommitCount > 0 && t.filters[id.Epoch()].mayContain(key) && t.get(tableCodedChunk.makeIDKey(t.shard, id), nil)
 }
 
 func containsChunk(chunks []chunk.Stored, id chunk.ID) bool {
@@ -149,8 +156,16 @@ func (t *transaction) addChunk(reference chunk.Reference, attempt object.Attempt
 }
 
 func (t *transaction) removeChunk(reference chunk.Reference) {
-	t.delete(makeChunkKey(t.shard, reference.ID))
+	t.unlinkChunk(reference.ID, reference.GetContentSize())
+}
+
+// unlinkChunk removes a chunk from its stripe or, if it has none, from the chunk table, which releases its copies.
+func (t *transaction) unlinkChunk(id chunk.ID, contentSize int) {
+	if t.removeMember(id) {
+		return
+	}
+	t.delete(makeChunkKey(t.shard, id))
 	t.state.ChunkCount--
-	t.state.ChunkBytes -= int64(reference.GetContentSize())
-	t.changes.Removed = append(t.changes.Removed, reference.ID)
+	t.state.ChunkBytes -= int64(contentSize)
+	t.changes.Removed = append(t.changes.Removed, id)
 }

@@ -15,6 +15,8 @@ type manifestPart struct {
 	Attempt  object.AttemptID `cbor:"1,keyasint,omitempty"`
 	Size     int64            `cbor:"2,keyasint,omitempty"`
 	Checksum object.Checksum  `cbor:"3,keyasint,omitempty"`
+	// AttemptOffset is where the part starts in Attempt. Only the parts of one Put share an attempt.
+	AttemptOffset int64 `cbor:"190,keyasint,omitempty"`
 }
 
 // manifestPage is one row of tableManifest. Its key is valid until the scan continues.
@@ -174,7 +176,7 @@ func (v *view) listExtents(row *versionRow, offset, length int64) []object.Exten
 			if part.offset+part.Size <= page.nextOffset {
 				continue
 			}
-			if part.offset > page.nextOffset || !page.addAttempt(v, part.Attempt, part.offset) {
+			if part.offset > page.nextOffset || !page.addAttempt(v, part.Attempt, part.offset-part.AttemptOffset) {
 				break
 			}
 		}

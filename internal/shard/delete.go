@@ -13,7 +13,7 @@ func (t *transaction) deleteItems(operation *object.Delete) *object.Result {
 	for index := range operation.Items {
 		results[index] = t.deleteItem(&operation.Items[index], operation.BypassesGovernance)
 	}
-	return &object.Result{Deleted: results, OmittedCount: operation.OmittedCount}
+	return &object.Result{Deleted: results, OmittedCount: operation.OmittedCount, Range: t.state.Split.Range}
 }
 
 func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance bool) object.DeleteResult {
@@ -21,7 +21,7 @@ func (t *transaction) deleteItem(item *object.DeleteItem, bypassesGovernance boo
 		return object.DeleteResult{Error: newKeyError(item.Key)}
 	}
 	n := name{t.name.bucket, item.Key}
-	row := t.findByID(n, item.VersionID)
+	row := t.findNamedVersion(n, item.VersionID)
 	switch {
 	case row != nil && !item.Conditions.Match(&row.Summary):
 		return object.DeleteResult{Error: object.ErrPreconditionFailed, VersionID: item.VersionID}
@@ -41,7 +41,11 @@ func (t *transaction) deleteVersion(n name, row *versionRow, bypassesGovernance 
 	if !row.Attributes.Lock.AllowsDeletion(t.getReachedUnixMilli(), bypassesGovernance) {
 		return errLocked
 	}
-	t.removeVersion(n, row, t.getRetentionEnd(row))
+	if t.bucket.Versioning == cluster.VersioningOff {
+		t.removeRow(n, row, t.getRetentionEnd(row))
+	} else {
+		t.removeVersion(n, row, t.getRetentionEnd(row))
+	}
 	return nil
 }
 
@@ -71,24 +75,31 @@ func (t *transaction) expire(operation *object.Expire) *object.Result {
 		return newFailure(object.ErrStaleCommand)
 	}
 	var noncurrent noncurrentCursor
+	result := &object.Result{}
 	for _, version := range operation.Versions {
 		n := name{t.name.bucket, version.Key}
 		switch row := t.findBySequence(n, version.Sequence); {
-		case row == nil || row.Revision != version.Revision:
+		case row == nil || row.Revision != version.Revision || t.isForeign(n):
+		case t.awaitsReplication(n, row):
 		case !t.hasNewerNoncurrent(&noncurrent, n, row.Sequence, version.KeptNoncurrentCount):
 		case !row.isInHistory():
-			t.deleteCurrent(n, row, false)
+			if t.deleteCurrent(n, row, false).Error == nil {
+				result.AddExpiry(object.Expiry{Key: n.key, VersionID: row.GetVersionID()})
+			}
 		case row.IsNoncurrent || t.findInHistory(n, row.Sequence) == nil:
 			// A version that object lock protects stays, and a later scan selects it again.
-			_ = t.deleteVersion(n, row, false)
+			if t.deleteVersion(n, row, false) == nil {
+				result.AddExpiry(object.Expiry{Key: n.key, VersionID: row.GetVersionID()})
+			}
 		}
 	}
 	budget := object.MaxPartCount
 	for _, expired := range operation.Uploads {
 		n := name{t.name.bucket, expired.Key}
-		if upload := t.findUpload(n, expired.ID); budget > 0 && upload != nil && upload.LastEpoch == expired.LastEpoch {
+		if upload := t.findUpload(n, expired.ID); budget > 0 && upload != nil && upload.LastEpoch == expired.LastEpoch && !t.isForeign(n) {
 			budget -= t.removeUpload(n, upload)
+			result.AddExpiry(object.Expiry{Key: n.key, IsUpload: true})
 		}
 	}
-	return &object.Result{}
+	return result
 }

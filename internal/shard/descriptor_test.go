@@ -39,7 +39,7 @@ func TestEveryTableHasADescriptor(t *testing.T) {
 
 func TestEveryOperationHasADescriptor(t *testing.T) {
 	// These pointer fields of a command accompany an operation.
-	modifiers := []string{"PastRetentionUnixMilli", "Intent", "Call"}
+	modifiers := []string{"PastRetentionUnixMilli", "Intent", "Call", "Origin"}
 	operationNames := map[*operationDescriptor]string{&unknownOperation: "an unknown operation"}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[object.Command]()) {
 		if field.Type.Kind() != reflect.Pointer || !field.IsExported() || slices.Contains(modifiers, field.Name) {

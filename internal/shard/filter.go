@@ -70,7 +70,8 @@ func (v *view) loadFilters(state State) epochFilters {
 	filters := epochFilters{}
 	for epoch := state.OldestOpenEpoch; epoch <= state.Epoch; epoch++ {
 		chunkPrefix := binary.BigEndian.AppendUint32(MakeChunkTablePrefix(v.shard), uint32(epoch))
-		if !v.getFirst(tableRequest.makeKey(v.shard, uint64(epoch)), nil, nil) && !v.getFirst(chunkPrefix, nil, nil) {
+		hasCodedChunk := state.Coding.CommitCount > 0 && v.getFirst(binary.BigEndian.AppendUint32(tableCodedChunk.makeKey(v.shard), uint32(epoch)), nil, nil)
+		if !v.getFirst(tableRequest.makeKey(v.shard, uint64(epoch)), nil, nil) && !v.getFirst(chunkPrefix, nil, nil) && !hasCodedChunk {
 			filters[epoch] = &keyFilter{}
 		}
 	}

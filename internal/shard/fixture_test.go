@@ -41,10 +41,14 @@ type fixture struct {
 	counter    uint64
 	// version is that of every entry. A test of an earlier version sets it before the first one.
 	version uint32
+	// position is that of every command and query.
+	position uint64
 	// digest is maintained as a replica does.
 	digest rowdigest.Digest
 	// onApply, if not nil, observes every entry.
 	onApply func(*object.Command, *object.Result, ChunkChanges)
+	// onCommit, if not nil, observes every batch.
+	onCommit func(*pebble.Batch)
 }
 
 func openStore(t testingT, fileSystem vfs.FS, directory string, memoryBytes int64) *metastore.Store {
@@ -114,6 +118,9 @@ func (f *fixture) beginBatch() *pebble.Batch {
 }
 
 func (f *fixture) commitBatch(batch *pebble.Batch) {
+	if f.onCommit != nil {
+		f.onCommit(batch)
+	}
 	_, err := f.machine.GetTracker().FinishBatch(f.store, &f.digest)
 	require.NoError(f.t, errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()))
 }
@@ -130,7 +137,7 @@ func (f *fixture) requireCorrectDigest() {
 func (f *fixture) applyWithChanges(command *object.Command) (*object.Result, ChunkChanges) {
 	f.t.Helper()
 	f.index++
-	command.Version = f.version
+	command.Version, command.Position = f.version, f.position
 	batch := f.beginBatch()
 	result, changes, err := f.machine.Apply(batch, f.index, f.membership, command)
 	require.NoError(f.t, err)
@@ -220,7 +227,7 @@ func (f *fixture) runMaintenance() {
 
 func (f *fixture) query(key string, query object.Query) *object.QueryResult {
 	f.t.Helper()
-	query.Bucket, query.Key = f.bucket.ID, key
+	query.Bucket, query.Key, query.Position = f.bucket.ID, key, f.position
 	result, err := Query(f.store, testShard, &query)
 	require.NoError(f.t, err)
 	return result
@@ -293,25 +300,28 @@ func (f *fixture) requireConsistentRows() {
 	expected, err := ReadState(f.store, testShard)
 	require.NoError(f.t, err)
 	require.Equal(f.t, expected, f.machine.GetState())
-	actual := State{Version: expected.Version, Epoch: expected.Epoch, OldestOpenEpoch: expected.OldestOpenEpoch}
+	actual := State{Version: expected.Version, Epoch: expected.Epoch, OldestOpenEpoch: expected.OldestOpenEpoch, Split: expected.Split}
 	actual.CountedObjectCount = f.requireConsistentUsage()
+	f.countFeed(&actual)
 	var owned []chunk.Reference
 	var attempts []object.AttemptID
 	addManifest := func(id uint64) {
 		for part := range v.scanPartsByOffset(id, 0) {
-			attempts = append(attempts, part.Attempt)
+			if part.AttemptOffset == 0 {
+				attempts = append(attempts, part.Attempt)
+			}
 		}
 	}
 	for key, value := range v.scan(metastore.SpaceState.MakeGroupKey(testShard), nil) {
 		switch table(key[metastore.GroupPrefixSize]) {
-		case tableObject, tableHistory:
+		case tableObject, tableHistory, tableHidden:
 			row := v.decodeVersion(value)
 			if owned = append(owned, row.Chunks...); row.Pin.IsMultipart {
 				addManifest(row.Pin.ContentID)
 			} else {
 				attempts = append(attempts, object.AttemptID(row.Pin.ContentID))
 			}
-			if !row.IsDeleteMarker {
+			if !row.IsDeleteMarker && row.HiddenUnixMilli == 0 {
 				actual.ObjectCount, actual.ObjectBytes = actual.ObjectCount+1, actual.ObjectBytes+row.Size
 			}
 		case tableAttempt:

@@ -116,7 +116,9 @@ func (t *transaction) collectRow(row *garbageRow, budget *int) bool {
 func (t *transaction) takeManifestPage(row *garbageRow) {
 	for page := range t.scanManifest(row.ManifestID, 0) {
 		for _, part := range page.parts {
-			row.Attempts = append(row.Attempts, part.Attempt)
+			if part.AttemptOffset == 0 {
+				row.Attempts = append(row.Attempts, part.Attempt)
+			}
 		}
 		t.delete(page.key)
 		return

@@ -85,6 +85,10 @@ func FindIntent(intents []*OpenIntent, id object.IntentID) *OpenIntent {
 
 // executeEntry applies the decisions of the command, and then the command unless an open intent conflicts with it.
 func (t *transaction) executeEntry() *object.Result {
+	// This precedes the search for a remembered result, which is incomplete for a position that the shard has given up.
+	if t.command.Split == nil && !t.state.Split.Admits(t.command.Position) {
+		return newFailure(object.ErrWrongShard)
+	}
 	if t.state.Version < cluster.Version2 {
 		return t.executeOnce()
 	}

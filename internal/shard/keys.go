@@ -16,6 +16,8 @@ type table byte
 // Tables, with the fields of their keys. A name is a bucket ID followed by an escaped object key.
 // Each table has an element of tableDescriptors.
 const (
+	// tableRoute maps (bucket ID) to a cluster.Routing, from the first split on. It needs cluster.Version4.
+	tableRoute table = 'R'
 	// tableDeletion maps (slot) to a deletionRow. It needs cluster.Version4.
 	tableDeletion table = 'T'
 	// tableAttempt maps (attempt ID) to an attemptRow.
@@ -28,12 +30,23 @@ const (
 	tableCompletion table = 'd'
 	// tableExtent maps (attempt ID, end offset) to a chunk reference.
 	tableExtent table = 'e'
+	// tableEvent maps (bucket ID, target, position) to an object.FeedEvent. It needs cluster.Version4.
+	tableEvent table = 'f'
 	// tableGarbage maps (due epoch, sequence) to a garbageRow.
 	tableGarbage table = 'g'
 	// tableHistory maps (name, inverted sequence) to the versionRow of a delete marker or noncurrent version.
 	tableHistory table = 'h'
 	// tablePin maps (content ID) to the object.Pin of a version's content, until its collection starts.
 	tablePin table = 'i'
+	// tableQueue maps (bucket ID, target) to an object.FeedQueue, and (bucket ID, subscriptionsTarget) to the bucket's
+	// subscriptions. It needs cluster.Version4.
+	tableQueue table = 'k'
+	// tableStripe maps (stripe ID) to an object.Stripe. It and the three other tables of erasure coding need
+	// cluster.Version4.
+	tableStripe table = 'j'
+	// tableHidden maps (name, sequence) to the versionRow of a version that a replica's source has deleted. It needs
+	// cluster.Version4.
+	tableHidden table = 'l'
 	// tableManifest maps (content ID, end offset, page index) to a page of a multipart version's parts.
 	tableManifest table = 'm'
 	// tableNull maps (name) to the sequence of the key's null version, while that is in tableHistory. If a null
@@ -43,6 +56,9 @@ const (
 	tableObject table = 'o'
 	// tablePart maps (upload ID, part number) to a partRow.
 	tablePart table = 'p'
+	// tablePrefixUsage maps (first position, last position, bucket ID) to a countRow, and those and a top-level prefix
+	// to an object.Usage. It needs cluster.Version4.
+	tablePrefixUsage table = 'q'
 	// tableRequest maps (epoch, request ID) to an object.Result.
 	tableRequest table = 'r'
 	// tableState has one row, the stateRow.
@@ -55,6 +71,12 @@ const (
 	tableCall table = 'v'
 	// tableUsage maps (bucket ID) to the Usage of a bucket that has a counted version.
 	tableUsage table = 'w'
+	// tableCodedChunk maps (chunk ID) to a codedChunkRow.
+	tableCodedChunk table = 'x'
+	// tableCodingQueue maps (name, sequence) to a queueRow.
+	tableCodingQueue table = 'y'
+	// tableStripeUsage maps (code ID) to a StripeUsage.
+	tableStripeUsage table = 'z'
 )
 
 const (
@@ -108,6 +130,8 @@ func appendNumbers(key []byte, numbers ...uint64) []byte {
 func parseNumber(key []byte, index int) uint64 {
 	return binary.BigEndian.Uint64(key[tablePrefixSize+index*numberSize:])
 }
+
+func parseLastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-numberSize:]) }
 
 // parseName returns the name in a key made by table.makeNameKey.
 func parseName(key []byte) name {

@@ -66,7 +66,7 @@ func (p *plan) visitUpload(key, value []byte) scanStep {
 func (p *plan) visitVersion(key, value []byte) scanStep {
 	n := parseName(key)
 	bucket := p.findBucket(n.bucket)
-	if bucket == nil || !slices.ContainsFunc(bucket.LifecycleRules, canExpireVersions) {
+	if bucket == nil || !slices.ContainsFunc(bucket.LifecycleRules, canExpireVersions) && !slices.ContainsFunc(bucket.LifecycleRules, hasTransitions) {
 		return stepNextBucket
 	}
 	row := p.decodeVersion(value)
@@ -81,6 +81,10 @@ func (p *plan) visitVersion(key, value []byte) scanStep {
 		expired.KeptNoncurrentCount = keptCount
 	} else {
 		isExpired = p.isVersionExpired(bucket.LifecycleRules, n, row)
+	}
+	isExpired = isExpired && bucket.Replica == nil
+	if !isExpired && !p.planner.SkipsDeleteMarkers {
+		p.planTransition(bucket, n, row)
 	}
 	state := object.NewBucketState(bucket)
 	if !isExpired || p.planner.SkipsDeleteMarkers && !row.isInHistory() && state.Versioning == cluster.VersioningEnabled {

@@ -125,6 +125,10 @@ func (l *listing) isOmitted(iterator *pebble.Iterator) bool {
 	if !l.query.OmitsPrivate {
 		return false
 	}
+	if l.query.Kind == object.ListUploads {
+		var upload uploadRow
+		return l.decode(iterator.Value(), &upload) && upload.Attributes.IsPrivate
+	}
 	row := l.decodeVersion(iterator.Value())
 	return row != nil && row.Attributes.IsPrivate
 }
@@ -134,6 +138,10 @@ func (l *listing) readPage() *object.QueryResult {
 	limit := min(max(l.query.Limit, 1), object.MaxPageSize)
 	omittedCount := 0
 	for iterator := l.findLowestIterator(); iterator != nil && l.err == nil; iterator = l.findLowestIterator() {
+		if l.ownership.served != (cluster.PositionRange{}) && l.isForeign(parseName(iterator.Key())) {
+			iterator.Next()
+			continue
+		}
 		if l.isOmitted(iterator) {
 			if omittedCount++; omittedCount <= maxOmittedRowCount {
 				iterator.Next()

@@ -2,9 +2,9 @@
 //
 // Invariants:
 //   - The chunk table holds exactly the chunks of versions, parts, pending attempts and uncollected garbage,
-//     and each chunk has one such owner.
-//   - A chunk enters the table only in an open epoch and with receipts from a quorum. It leaves only after its
-//     epoch has closed, so it never enters again.
+//     and each chunk has one such owner. A coded chunk is in tableCodedChunk instead, and is a member of one stripe.
+//   - A chunk enters the table only in an open epoch and with receipts from a quorum. It leaves both tables only
+//     after its epoch has closed, so it never enters again.
 //   - An open intent has no effect, and the result that it would have does not change.
 //   - The rows after an entry depend only on the rows before it and on the entry.
 package shard
@@ -40,11 +40,13 @@ type ChunkChanges struct {
 type Machine struct {
 	shard   cluster.GroupID
 	tracker *rowdigest.Tracker
-	// buckets and usage each cache up to maxCachedBuckets rows, of tableBucket and tableUsage.
+	// buckets, usage and counts each cache up to maxCachedBuckets rows, of tableBucket, tableUsage and tablePrefixUsage.
 	buckets     map[cluster.BucketID]bucketRow
 	usage       map[cluster.BucketID]Usage
+	counts      map[countID]countRow
 	filters     epochFilters
 	callFilters callFilters
+	feed        feedCache
 	// intents are all rows of tableIntent. The slice is replaced, never modified.
 	intents []*OpenIntent
 
@@ -58,6 +60,7 @@ func NewMachine(shard cluster.GroupID) *Machine {
 	return &Machine{
 		shard: shard, tracker: rowdigest.NewTracker(shard, getSectionLength),
 		buckets: map[cluster.BucketID]bucketRow{}, usage: map[cluster.BucketID]Usage{}, filters: epochFilters{}, callFilters: callFilters{},
+		feed: newFeedCache(), counts: map[countID]countRow{},
 	}
 }
 
@@ -69,6 +72,8 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	v := view{reader: reader, shard: m.shard}
 	clear(m.buckets)
 	clear(m.usage)
+	clear(m.counts)
+	clear(m.feed.subscriptions)
 	m.setState(v.getState())
 	v.check(object.CheckVersion(m.state.Version))
 	m.filters, m.callFilters = v.loadFilters(m.state.State), v.loadCallFilters(&m.state.Calls)
@@ -99,14 +104,16 @@ func (m *Machine) Apply(
 ) (*object.Result, ChunkChanges, error) {
 	t := m.newTransaction(batch, membership)
 	t.batch, t.command, t.name = batch, command, name{command.Bucket.ID, command.Key}
-	t.lastSequence = uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID)
+	t.lastSequence = t.state.Split.SequenceBase + uint64(membership.Generation)<<generationShift + index<<sequenceBits + uint64(object.NullVersionID)
 	if command.Version > max(t.state.Version, cluster.Version1) {
 		t.state.Version = command.Version
 	}
+	t.loadOwnership(&t.state.Split)
+	t.detectRecovery()
 	result := t.executeEntry()
 	if content := command.GetContent(); content != nil && isFinal(result) {
-		// A repeated AppendChunks belongs to an upload that is still running.
-		if result.Error != nil || (result.IsRepeated && command.AppendChunks == nil) {
+		// A repeated AppendChunks belongs to an upload that is still running, and so does a transfer with another offset.
+		if result.Error != nil && !result.Error.Is(object.ErrTransferOffset) || (result.IsRepeated && command.AppendChunks == nil) {
 			t.abortAttempt(content.Attempt)
 		}
 	}
@@ -128,7 +135,7 @@ func (m *Machine) Apply(
 func (m *Machine) newTransaction(reader pebble.Reader, membership cluster.Membership) *transaction {
 	return &transaction{
 		view: view{reader: reader, shard: m.shard, tracker: m.tracker}, membership: membership, state: m.state, intents: m.intents,
-		buckets: m.buckets, usage: m.usage, filters: m.filters, callFilters: m.callFilters,
+		buckets: m.buckets, usage: m.usage, counts: m.counts, filters: m.filters, callFilters: m.callFilters, feed: &m.feed,
 	}
 }
 
@@ -145,8 +152,10 @@ type transaction struct {
 	bucket       bucketRow
 	buckets      map[cluster.BucketID]bucketRow
 	usage        map[cluster.BucketID]Usage
+	counts       map[countID]countRow
 	filters      epochFilters
 	callFilters  callFilters
+	feed         *feedCache
 	lastSequence uint64
 	changes      ChunkChanges
 	intents      []*OpenIntent

@@ -84,6 +84,7 @@ func (t *transaction) createUpload(operation *object.CreateUpload) *object.Resul
 	upload := &uploadRow{Attributes: operation.Attributes, Upload: object.Upload{
 		InitiatedUnixMilli:   t.command.UnixMilli,
 		ChecksumAlgorithm:    algorithm,
+		StorageClass:         operation.Attributes.StorageClass,
 		IsFullObjectChecksum: operation.IsFullObjectChecksum || algorithm == object.ChecksumCRC64NVME,
 	}}
 	upload.Conditions, upload.OwnerKeyID, upload.InheritsPrivate = operation.Conditions, operation.OwnerKeyID, operation.InheritsPrivate
@@ -129,7 +130,9 @@ func (t *transaction) putPart(operation *object.PutPart) *object.Result {
 	var replaced partRow
 	if t.get(key, &replaced) {
 		t.releaseAttempts(replaced.Attempt)
+		t.countParts(t.name, upload.ID, -1, -replaced.Size)
 	}
+	t.countParts(t.name, upload.ID, 1, size)
 	t.set(key, &partRow{Attempt: t.commitAttempt(&operation.Content), Part: object.Part{
 		Number:            operation.Number,
 		Size:              size,
@@ -160,11 +163,13 @@ func (t *transaction) abortUpload(operation *object.AbortUpload) *object.Result 
 // removeUpload deletes an upload, releases its parts and returns their number.
 func (t *transaction) removeUpload(n name, upload *uploadRow) int {
 	var attempts []object.AttemptID
+	var size int64
 	for part := range t.scanUploadParts(upload.ID, 0) {
-		attempts = append(attempts, part.Attempt)
+		attempts, size = append(attempts, part.Attempt), size+part.Size
 		t.delete(t.makePartKey(upload.ID, part.Number))
 	}
 	t.releaseAttempts(attempts...)
+	t.countParts(n, upload.ID, -int64(len(attempts)), -size)
 	t.delete(tableUpload.makeNameKey(t.shard, n, upload.ID[:]...))
 	return len(attempts)
 }
@@ -203,11 +208,12 @@ func (t *transaction) completeUpload(operation *object.CompleteUpload) *object.R
 	for index := range listed {
 		t.delete(t.makePartKey(upload.ID, listed[index].Number))
 	}
+	t.countParts(t.name, upload.ID, -int64(len(listed)), -row.Size)
 	t.removeUpload(t.name, upload)
 	row.Pin, row.Epoch = t.storeManifest(manifest), upload.LastEpoch
 	write.dates = t.getUploadDateCandidates(upload, write.current)
 	result := t.addVersion(write, row)
-	result.ETag, result.Checksum, result.Size = row.ETag, row.Checksum, row.Size
+	result.ETag, result.Checksum, result.Size, result.IsEncrypted = row.ETag, row.Checksum, row.Size, row.Attributes.IsEncrypted
 	t.set(completionKey, result)
 	t.addGarbage(t.state.Epoch+completionEpochs, &garbageRow{CompletionKey: completionKey[tablePrefixSize:]})
 	return result

@@ -176,3 +176,36 @@ func TestPinnedVersionIsReadableUntilCollectedInBoundedSteps(t *testing.T) {
 		})
 	}
 }
+
+func TestPutWithPartsMakesAMultipartVersion(t *testing.T) {
+	f := newFixture(t)
+	// The parts fill three manifest pages, and their boundaries are inside chunks.
+	const partCount, partSize = 2*manifestPageSize + 2, 7
+	newPut := func(partSizes ...int64) *object.Command {
+		command := f.newPut("key", slices.Repeat([]int{partCount - 1}, partSize)...)
+		for _, size := range partSizes {
+			command.Put.Parts = append(command.Put.Parts, object.Part{Size: size})
+		}
+		return command
+	}
+	const size = (partCount - 1) * partSize
+	for _, wrongSizes := range [][]int64{{size - 1}, {size + 1}, {0, size}, {size + 1, -1}, {-1, size + 1}} {
+		f.requireFailure(newPut(wrongSizes...), object.ErrInvalidArgument)
+	}
+	command := newPut(append(slices.Repeat([]int64{partSize}, partCount-1), 0)...)
+	f.requireSuccess(command)
+	require.Equal(t, partCount, f.get("key", 0).Version.PartCount)
+	require.Len(t, f.readExtents(f.get("key", 0)), partSize)
+	for number := 1; number < partCount; number++ {
+		result := f.query("key", object.Query{Get: &object.GetQuery{PartNumber: number}})
+		require.Equal(t, []int64{int64(number-1) * partSize, partSize}, []int64{result.Offset, result.Length})
+		chunkIndex := result.Offset / (partCount - 1)
+		require.Equal(t, object.Extent{Offset: chunkIndex * (partCount - 1), Reference: command.Put.Content.Chunks[chunkIndex].Reference}, result.Extents[0])
+	}
+	f.requireConsistentRows()
+	f.delete("key", 0)
+	f.advanceEpochs(OpenEpochCount + 1)
+	f.runMaintenance()
+	require.Zero(t, f.machine.GetState().ChunkCount)
+	require.Empty(t, f.dumpRows(tableManifest.makeKey(testShard)))
+}

@@ -77,7 +77,7 @@ func (t *transaction) describeOutcome(o *outcome, result *object.Result) (isRepe
 			if item.VersionID == 0 && !canRepeatWrite(&item.Conditions) {
 				return false
 			}
-			o.addVersion(t.findByID(name{t.name.bucket, item.Key}, item.VersionID))
+			o.addVersion(t.findNamedVersion(name{t.name.bucket, item.Key}, item.VersionID))
 		}
 		return !slices.ContainsFunc(result.Deleted, func(deleted object.DeleteResult) bool { return deleted.Error != nil })
 	case command.UpdateVersion != nil:

@@ -19,6 +19,8 @@ const (
 	// pendingScanEpochs and versionScanEpochs are the pauses between scans of pending uploads and of versions.
 	pendingScanEpochs = 5
 	versionScanEpochs = 60
+	// While a bucket has transitions, a scan of versions pauses for one epoch and one more for each transitionRowsPerEpoch.
+	transitionRowsPerEpoch = 4096
 )
 
 // Planner finds the maintenance commands that are due in one shard, for its leader to propose. Every command is
@@ -31,12 +33,18 @@ type Planner struct {
 	// MaxDeletedKeyBytes bounds the sum of SpaceUse.DeletedKeyBytes over the commands of one call of Plan.
 	// A scan waits at the first version that exceeds it.
 	MaxDeletedKeyBytes int
-	// SkipsDeleteMarkers leaves each expiry that would only add a delete marker to a later scan.
+	// SkipsDeleteMarkers leaves each expiry that would only add a delete marker, and each transition, to a later scan.
 	SkipsDeleteMarkers bool
 
 	shard cluster.GroupID
+	// uncountedBuckets are those in the map with countedMapVersion whose prefixes may need a count.
+	uncountedBuckets  []cluster.BucketID
+	countedMapVersion uint64
+	countedSplit      SplitState
 	// previousScans is scans before the latest call of Plan.
 	scans, previousScans []tableScan
+	// transitionRevisionSum identifies the buckets with transitions in the map with mapVersion. It is zero without any.
+	mapVersion, transitionRevisionSum uint64
 }
 
 // tableScan is the progress of the periodic scan of one table.
@@ -48,6 +56,9 @@ type tableScan struct {
 	nextEpoch chunk.Epoch
 	// nextKey is nil between scans.
 	nextKey []byte
+	// rowCount is the number of rows that the running scan has visited. isOutdated means that the rules changed meanwhile.
+	rowCount   int
+	isOutdated bool
 }
 
 // scanStep says where a scan continues after a row.
@@ -67,6 +78,7 @@ func NewPlanner(shard cluster.GroupID) *Planner {
 		{table: tableUpload, intervalEpochs: pendingScanEpochs, visit: (*plan).visitUpload},
 		{table: tableObject, intervalEpochs: versionScanEpochs, visit: (*plan).visitVersion},
 		{table: tableHistory, intervalEpochs: versionScanEpochs, visit: (*plan).visitVersion},
+		{table: tableHidden, intervalEpochs: versionScanEpochs, visit: (*plan).visitHidden},
 	}}
 }
 
@@ -77,6 +89,9 @@ func NewPlanner(shard cluster.GroupID) *Planner {
 func (p *Planner) Plan(
 	reader pebble.Reader, clusterMap *cluster.Map, now time.Time,
 ) (commands []*object.Command, hasMore bool, err error) {
+	if clusterMap != nil {
+		p.followTransitionRules(clusterMap)
+	}
 	p.previousScans = append(p.previousScans[:0], p.scans...)
 	current := plan{planner: p, clusterMap: clusterMap, nowUnixMilli: now.UnixMilli()}
 	err = readConsistently(reader, p.shard, func(v *view) {
@@ -85,6 +100,7 @@ func (p *Planner) Plan(
 		current.planGarbage()
 		if clusterMap != nil {
 			current.planUsage()
+			current.planPrefixCount()
 			current.continueScans()
 		}
 	})
@@ -111,6 +127,8 @@ type plan struct {
 	noncurrent noncurrentCursor
 	// deletedKeyBytes is the sum of SpaceUse.DeletedKeyBytes over commands.
 	deletedKeyBytes int
+	// transition is the latest of commands with that operation, or nil.
+	transition *object.Command
 }
 
 func (p *plan) addCommand(command *object.Command) *object.Command {
@@ -138,6 +156,14 @@ func (p *plan) planEpoch() {
 }
 
 func (p *plan) planGarbage() {
+	if m := p.clusterMap; m != nil && m.GetPlacement(p.shard) != nil {
+		// The child would refer to bodies that the parent deletes before the child has linked them.
+		// The wait for a serving child ends after one whole epoch, because a voter that is down keeps it unfinished.
+		child, hasChild := m.FindUnfinishedChild(p.shard)
+		if hasChild && (!m.Shards[child].IsServing() || uint32(p.state.Epoch) <= m.Shards[child].Split.Epoch+1) {
+			return
+		}
+	}
 	p.scanDueGarbage(&p.state, func(_, _ []byte) bool {
 		p.addCommand(&object.Command{CollectGarbage: &object.CollectGarbage{}})
 		p.hasMore = true
@@ -161,6 +187,7 @@ func (p *plan) continueScan(scan *tableScan, budget *int) {
 	}
 	isValid := iterator.SeekGE(scan.nextKey)
 	for ; isValid && *budget > 0; *budget-- {
+		scan.rowCount++
 		switch key := iterator.Key(); scan.visit(p, key, iterator.Value()) {
 		case stepNextRow:
 			isValid = iterator.Next()
@@ -175,9 +202,21 @@ func (p *plan) continueScan(scan *tableScan, budget *int) {
 	if isValid {
 		scan.nextKey, p.hasMore = bytes.Clone(iterator.Key()), true
 	} else {
-		scan.nextKey, scan.nextEpoch = nil, p.state.Epoch+scan.intervalEpochs
+		scan.nextEpoch = p.state.Epoch + p.planner.getPause(scan)
+		scan.nextKey, scan.rowCount, scan.isOutdated = nil, 0, false
 	}
 	p.check(iterator.Close())
+}
+
+// getPause returns the epochs between the end of scan and its next start.
+func (p *Planner) getPause(scan *tableScan) chunk.Epoch {
+	switch {
+	case scan.isOutdated:
+		return 0
+	case p.transitionRevisionSum != 0 && tableDescriptors[scan.table].hasVersions:
+		return min(1+chunk.Epoch(scan.rowCount/transitionRowsPerEpoch), scan.intervalEpochs)
+	}
+	return scan.intervalEpochs
 }
 
 func (p *plan) visitAttempt(key, value []byte) scanStep {

@@ -32,8 +32,10 @@ func (t *transaction) prepareConditionalWrite(conditions *object.Conditions) (ve
 }
 
 func (t *transaction) put(operation *object.Put) *object.Result {
-	content := &operation.Content
-	size, failure := t.checkContent(content)
+	if operation.Import != nil && t.state.Version >= cluster.Version4 {
+		return t.importVersion(operation.Import, operation)
+	}
+	size, failure := t.checkPutContent(operation)
 	if failure != nil {
 		return newFailure(failure)
 	}
@@ -59,28 +61,72 @@ func (t *transaction) put(operation *object.Put) *object.Result {
 	if isSelfCopy && operation.KeepsTags {
 		row.Attributes.Tags = write.current.Attributes.Tags
 	}
+	t.storePutContent(operation, row)
+	return t.addVersion(write, row)
+}
+
+// checkPutContent returns the size of the content of operation, or the reason to refuse it.
+func (t *transaction) checkPutContent(operation *object.Put) (int64, *object.Error) {
+	size, failure := t.checkContent(&operation.Content)
+	if failure == nil && len(operation.Parts) > 0 {
+		failure = t.checkPartSizes(operation.Parts, size)
+	}
+	return size, failure
+}
+
+// storePutContent makes row the owner of content that has passed checkPutContent.
+func (t *transaction) storePutContent(operation *object.Put, row *versionRow) {
+	content := &operation.Content
+	if row.PartCount = len(operation.Parts); row.PartCount > 0 {
+		row.Pin = t.storeManifest(divideAttempt(t.commitAttempt(content), operation.Parts))
+		return
+	}
 	if content.Attempt != 0 || len(content.Chunks) > maxInlineChunks {
 		row.Pin = t.storePin(object.Pin{ContentID: uint64(t.commitAttempt(content))})
-		return t.addVersion(write, row)
+		return
 	}
 	row.Chunks = make([]chunk.Reference, len(content.Chunks))
 	for index := range content.Chunks {
 		row.Chunks[index] = content.Chunks[index].Reference
 		t.addChunk(row.Chunks[index], 0)
 	}
-	return t.addVersion(write, row)
+}
+
+// checkPartSizes returns the reason why parts cannot divide content of size bytes, or nil. Only the last may be empty.
+func (t *transaction) checkPartSizes(parts []object.Part, size int64) *object.Error {
+	if t.state.Version < cluster.Version4 {
+		return object.ErrServiceUnavailable.WithMessage("A Put with parts needs cluster version 4.")
+	}
+	for index := range parts {
+		partSize := parts[index].Size
+		if isLast := index == len(parts)-1; isLast && partSize != size || !isLast && (partSize <= 0 || partSize > size) {
+			return object.ErrInvalidArgument.WithMessage("Part %d of %d has %d bytes, and %d remain.", index+1, len(parts), partSize, size)
+		}
+		size -= partSize
+	}
+	return checkItemCount(len(parts), object.MaxPartCount)
+}
+
+// divideAttempt returns the manifest of parts, which are consecutive in attempt.
+func divideAttempt(attempt object.AttemptID, parts []object.Part) []manifestPart {
+	manifest, offset := make([]manifestPart, len(parts)), int64(0)
+	for index, part := range parts {
+		manifest[index] = manifestPart{Attempt: attempt, Size: part.Size, Checksum: part.Checksum, AttemptOffset: offset}
+		offset += part.Size
+	}
+	return manifest
 }
 
 func (t *transaction) reserveVersion() *object.Result {
 	if t.bucket.Versioning != cluster.VersioningEnabled {
 		return &object.Result{}
 	}
-	return &object.Result{VersionID: object.VersionID(t.allocateSequence())}
+	return &object.Result{VersionID: object.VersionID(t.allocateVersionSequence())}
 }
 
 // isReservationValid reports whether a new version can have sequence as its ID and still follow current, which may be nil.
 func (t *transaction) isReservationValid(sequence object.Sequence, current *versionRow) bool {
-	return t.bucket.Versioning == cluster.VersioningEnabled && uint64(sequence) < t.lastSequence &&
+	return t.bucket.Versioning == cluster.VersioningEnabled && uint64(sequence) < t.bucket.SequenceBase+t.lastSequence &&
 		(current == nil || current.Sequence < sequence)
 }
 
@@ -91,11 +137,11 @@ func (t *transaction) replaceMetadata(operation *object.ReplaceMetadata) *object
 		return newFailure(failure)
 	case write.current == nil || write.current.IsDeleteMarker || write.current.Sequence != operation.Sequence:
 		return newFailure(object.ErrVersionChanged)
-	case write.current != write.replaced:
+	case write.current != write.replaced, write.current.StorageClass == object.ClassCoded && operation.Attributes.StorageClass != object.ClassCoded:
 		return newFailure(object.ErrCopyRequired)
 	}
 	row := *write.current
-	row.Sequence, row.Attributes = 0, operation.Attributes
+	row.Sequence, row.Attributes, row.IsImported, row.Stamp, row.Updates = 0, operation.Attributes, false, object.Stamp{}, object.UpdateTerms{}
 	if operation.KeepsTags && t.state.Version >= cluster.Version2 {
 		row.Attributes.Tags = write.current.Attributes.Tags
 	}
@@ -130,6 +176,9 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	}
 	if operation.IsPrivate != nil {
 		row.Attributes.IsPrivate, row.Attributes.IsPublic = *operation.IsPrivate, operation.IsPublic
+	}
+	if t.state.Version >= cluster.Version4 {
+		row.Updates.RecordUpdate(operation, t.getUpdateTerm())
 	}
 	row.Revision++
 	t.changeVersion(versionChange{name: t.name, before: &previous, after: row})

@@ -25,7 +25,11 @@ func (v *view) checkBucketRevision(query *object.Query, result *object.QueryResu
 		return result, nil
 	}
 	// DeliveredRevision only grows, so a later read of it covers the state that result is from.
-	if bucket, _ := v.getBucket(query.Bucket); v.err != nil {
+	bucket, _ := v.getBucket(query.Bucket)
+	if bucket.ReplicationID != 0 && query.Get != nil && result.Version != nil {
+		v.addReplicationStatus(name{query.Bucket, query.Key}, bucket, result)
+	}
+	if v.err != nil {
 		return nil, v.err
 	} else if query.BucketRevision < bucket.DeliveredRevision {
 		return &object.QueryResult{Error: object.ErrStaleBucket}, nil
@@ -41,7 +45,9 @@ func answerQuery(reader pebble.Reader, shard cluster.GroupID, query *object.Quer
 		if row := v.findObject(n); v.err != nil {
 			return nil, v.err
 		} else if row != nil && (row.Pin.ContentID == 0 || (get.IsHead && get.PartNumber <= 0)) {
-			return v.readVersion(row, get), nil
+			// A location is a hint, so it may be from a later state.
+			result := v.readVersion(row, get)
+			return result, v.err
 		}
 	}
 	var result *object.QueryResult
@@ -62,6 +68,13 @@ func answerQuery(reader pebble.Reader, shard cluster.GroupID, query *object.Quer
 }
 
 func (v *view) runQuery(n name, query *object.Query) *object.QueryResult {
+	// These answers depend on the range of this very state. The caller checks that of any other query after the read.
+	if query.List != nil || query.Usage != nil || query.Feed != nil {
+		state := v.getState()
+		if v.loadOwnership(&state.Split); !state.Split.Admits(query.Position) {
+			return &object.QueryResult{Error: object.ErrWrongShard}
+		}
+	}
 	switch {
 	case query.Get != nil:
 		return v.readVersion(v.findByID(n, query.Get.VersionID), query.Get)
@@ -71,6 +84,19 @@ func (v *view) runQuery(n name, query *object.Query) *object.QueryResult {
 		return v.queryList(query.Bucket, query.List)
 	case query.Parts != nil:
 		return v.queryParts(n, query.Parts)
+	case query.ChunkStripe != nil:
+		return v.queryChunkStripe(*query.ChunkStripe)
+	case query.Feed != nil:
+		return v.queryFeed(query.Bucket)
+	case query.Usage != nil:
+		return v.queryUsage(query.Bucket, query.Usage)
+	case query.Hidden != nil:
+		return v.queryHidden(query.Bucket, query.Hidden)
+	case query.Transfer != nil:
+		return v.queryTransfer(n, *query.Transfer)
+	case query.ReadsCompleteTime:
+		bucket, _ := v.getBucket(query.Bucket)
+		return &object.QueryResult{CompleteTime: bucket.CompleteTime}
 	case query.ChunkOwner != nil:
 		return v.queryChunkOwner(*query.ChunkOwner)
 	}
@@ -100,6 +126,9 @@ func (v *view) readVersion(row *versionRow, query *object.GetQuery) *object.Quer
 	}
 	if result.Error == nil && !query.IsHead {
 		result.Extents, result.Pin = v.listExtents(row, result.Offset, result.Length), row.Pin
+		if row.StorageClass == object.ClassCoded {
+			v.addLocations(result.Extents)
+		}
 	}
 	return result
 }
@@ -123,6 +152,9 @@ func (v *view) queryExtents(query *object.ExtentsQuery) *object.QueryResult {
 	extents := v.listExtents(&versionRow{Pin: query.Pin}, query.Offset, query.Length)
 	if len(extents) == 0 || !v.isPinValid(query.Pin) {
 		return &object.QueryResult{Error: object.ErrContentCollected}
+	}
+	if v.getState().Coding.CommitCount > 0 {
+		v.addLocations(extents)
 	}
 	return &object.QueryResult{Offset: query.Offset, Length: query.Length, Extents: extents, Pin: query.Pin}
 }

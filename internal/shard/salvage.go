@@ -22,6 +22,9 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 	state.ObjectCount, state.ObjectBytes, state.ChunkCount, state.ChunkBytes = 0, 0, 0, 0
 	// The leader counts the usage again.
 	state.CountedObjectCount, state.UsageCursor = 0, ""
+	// It also subscribes again, and reports a gap to each consumer of the feed.
+	state.FeedQueueCount, state.FeedBytes = 0, 0
+	state.Coding.QueuedVersionCount, state.Coding.QueuedBytes = 0, 0
 	for _, recounted := range listTables(func(descriptor tableDescriptor) bool { return descriptor.isRecounted }) {
 		v.check(metastore.DeletePrefix(store, recounted.makeKey(shard)))
 	}
@@ -31,7 +34,9 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 			if row == nil || row.IsDeleteMarker {
 				continue
 			}
-			state.ObjectCount, state.ObjectBytes = state.ObjectCount+1, state.ObjectBytes+row.Size
+			if versions != tableHidden {
+				state.ObjectCount, state.ObjectBytes = state.ObjectCount+1, state.ObjectBytes+row.Size
+			}
 			for _, reference := range row.Chunks {
 				setIfAbsent(makeChunkKey(shard, reference.ID), newChunkRow(reference, n, 0).encodeValue())
 			}
@@ -40,12 +45,17 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 					setIfAbsent(makeChunkKey(shard, extent.Reference.ID), newChunkRow(extent.Reference, n, attempt).encodeValue())
 				}
 			}
+			if row.needsCoding() && versions != tableHidden {
+				setIfAbsent(makeQueueKey(shard, n, row.Sequence), codec.Marshal(&queueRow{}))
+				state.Coding.QueuedVersionCount, state.Coding.QueuedBytes = state.Coding.QueuedVersionCount+1, state.Coding.QueuedBytes+row.Size
+			}
 			if row.Pin.ContentID != 0 {
 				setIfAbsent(tablePin.makeKey(shard, row.Pin.ContentID), codec.Marshal(row.Pin))
 			}
 		}
 	}
 	v.check(writer.Commit())
+	v.rebuildCodingRows(store, &state)
 	for key, value := range v.scan(MakeChunkTablePrefix(shard), nil) {
 		row, err := ParseChunkRow(metastore.ParseChunkID(key), value)
 		v.check(err)
@@ -60,7 +70,9 @@ func RebuildDerivedRows(store *metastore.Store, shard cluster.GroupID) error {
 func (v *view) listAttempts(pin object.Pin) (attempts []object.AttemptID) {
 	if pin.IsMultipart {
 		for part := range v.scanPartsByOffset(pin.ContentID, 0) {
-			attempts = append(attempts, part.Attempt)
+			if part.AttemptOffset == 0 {
+				attempts = append(attempts, part.Attempt)
+			}
 		}
 	} else if pin.ContentID != 0 {
 		attempts = append(attempts, object.AttemptID(pin.ContentID))

@@ -37,6 +37,14 @@ type State struct {
 	Version uint32 `cbor:"11,keyasint,omitempty"`
 	// CountedObjectCount is the part of ObjectCount that the usage rows include.
 	CountedObjectCount int64 `cbor:"22,keyasint,omitempty"`
+	// FeedQueueCount is the number of event queues. FeedBytes is the size of their events, and MaxFeedBytes its limit, or zero.
+	FeedQueueCount int   `cbor:"215,keyasint,omitempty"`
+	FeedBytes      int64 `cbor:"216,keyasint,omitempty"`
+	MaxFeedBytes   int64 `cbor:"217,keyasint,omitempty"`
+	// FeedTerm is the term of the latest entry that found a queue.
+	FeedTerm uint64      `cbor:"218,keyasint,omitempty"`
+	Coding   CodingState `cbor:"200,keyasint,omitzero"`
+	Split    SplitState  `cbor:"245,keyasint,omitzero"`
 }
 
 // IsEpochOpen reports whether the shard accepts chunks and requests of epoch.
@@ -60,6 +68,8 @@ type stateRow struct {
 	Calls object.CallWindow `cbor:"20,keyasint,omitzero"`
 	// Until IsUsageExact, the usage rows include exactly the versions whose position is at most UsageCursor.
 	UsageCursor string `cbor:"23,keyasint,omitempty"`
+	// PurgeCursor is the key, without the group's prefix, at which the next object.SplitPurge continues.
+	PurgeCursor string `cbor:"246,keyasint,omitempty"`
 }
 
 // ReadState returns the state of shard as of reader.
@@ -80,6 +90,10 @@ func (t *transaction) advanceEpoch(operation *object.AdvanceEpoch) {
 	}
 	t.state.Epoch++
 	t.rotateCalls()
+	// A deletion can end the count, which leaves the name of a key in the cursor.
+	if t.state.Version >= cluster.Version4 && t.state.IsUsageExact() {
+		t.state.UsageCursor = ""
+	}
 	t.filters[t.state.Epoch] = &keyFilter{}
 	t.state.EpochStartUnixMilli = t.command.UnixMilli
 	// One version written under a wrong clock must not postdate all later versions of the shard.

@@ -16,36 +16,47 @@ type tableDescriptor struct {
 	description string
 	// hasNames means that each key starts with a name.
 	hasNames bool
-	// hasVersions means that each value is a versionRow. Only changeVersion writes such a table.
+	// hasVersions means that each value is a versionRow. Only changeVersion writes such a table, except for tableHidden.
 	hasVersions bool
-	// isRecounted means that a salvage empties the table, and the leader's maintenance fills it again.
+	// isRecounted means that a salvage empties the table. It or the leader's maintenance then fills it again.
 	isRecounted bool
 	// hasSections means that the rows with the same first number in their keys are deleted together, by deletePrefix.
 	// The digest has a subtotal for each such number. This is part of the format.
 	hasSections bool
+	// splitRule is never zero.
+	splitRule splitRule
 }
 
 // tableDescriptors has one element for each table.
 var tableDescriptors = map[table]tableDescriptor{
-	tableDeletion:   {description: "dates of deleted versions"},
-	tableAttempt:    {description: "pending writes"},
-	tableBucket:     {description: "bucket settings"},
-	tableChunk:      {description: "chunks"},
-	tableCompletion: {description: "completed uploads", hasNames: true},
-	tableExtent:     {description: "extents"},
-	tableGarbage:    {description: "garbage"},
-	tableHistory:    {description: "noncurrent versions", hasNames: true, hasVersions: true},
-	tablePin:        {description: "pins"},
-	tableManifest:   {description: "manifests"},
-	tableNull:       {description: "null versions", hasNames: true},
-	tableObject:     {description: "objects", hasNames: true, hasVersions: true},
-	tablePart:       {description: "parts"},
-	tableRequest:    {description: "request results", hasSections: true},
-	tableState:      {description: "counters"},
-	tableIntent:     {description: "undecided writes"},
-	tableUpload:     {description: "uploads", hasNames: true},
-	tableCall:       {description: "call records", hasSections: true},
-	tableUsage:      {description: "bucket usage", isRecounted: true},
+	tableRoute:       {description: "routes of buckets", splitRule: splitKeeps},
+	tableDeletion:    {description: "dates of deleted versions", splitRule: splitKeeps},
+	tableAttempt:     {description: "pending writes", splitRule: splitPurges},
+	tableBucket:      {description: "bucket settings", splitRule: splitKeeps},
+	tableChunk:       {description: "chunks", splitRule: splitFollowsOwner},
+	tableCompletion:  {description: "completed uploads", splitRule: splitPurges, hasNames: true},
+	tableExtent:      {description: "extents", splitRule: splitFollowsOwner},
+	tableEvent:       {description: "undelivered events", splitRule: splitPurges, isRecounted: true},
+	tableQueue:       {description: "event queues", splitRule: splitKeeps, isRecounted: true},
+	tableGarbage:     {description: "garbage", splitRule: splitKeeps},
+	tableHistory:     {description: "noncurrent versions", splitRule: splitPurges, hasNames: true, hasVersions: true},
+	tableHidden:      {description: "hidden versions", splitRule: splitPurges, hasNames: true, hasVersions: true},
+	tablePin:         {description: "pins", splitRule: splitFollowsOwner},
+	tableManifest:    {description: "manifests", splitRule: splitFollowsOwner},
+	tableNull:        {description: "null versions", splitRule: splitPurges, hasNames: true},
+	tableObject:      {description: "objects", splitRule: splitPurges, hasNames: true, hasVersions: true},
+	tablePart:        {description: "parts", splitRule: splitFollowsOwner},
+	tableRequest:     {description: "request results", splitRule: splitKeeps, hasSections: true},
+	tableState:       {description: "counters", splitRule: splitKeeps},
+	tableIntent:      {description: "undecided writes", splitRule: splitKeeps},
+	tableUpload:      {description: "uploads", splitRule: splitPurges, hasNames: true},
+	tableCall:        {description: "call records", splitRule: splitKeeps, hasSections: true},
+	tableStripe:      {description: "stripes", splitRule: splitFollowsOwner},
+	tableCodedChunk:  {description: "coded chunks", splitRule: splitFollowsOwner},
+	tableCodingQueue: {description: "versions that await coding", splitRule: splitFollowsOwner, hasNames: true, isRecounted: true},
+	tableStripeUsage: {description: "stripe usage", splitRule: splitFollowsOwner, isRecounted: true},
+	tablePrefixUsage: {description: "prefix usage", splitRule: splitRecounts, isRecounted: true},
+	tableUsage:       {description: "bucket usage", splitRule: splitFollowsOwner, isRecounted: true},
 }
 
 // getSectionLength is the rowdigest.Layout of a shard.

@@ -27,10 +27,13 @@ func (u Usage) Add(other Usage) Usage {
 // IsUsageExact reports whether the usage rows include every version. From cluster.Version2 on, it then stays true.
 func (s State) IsUsageExact() bool { return s.CountedObjectCount == s.ObjectCount }
 
-// AddUsage adds the usage rows of shard to totals, and returns the state at the same log index.
-func AddUsage(reader pebble.Reader, shard cluster.GroupID, totals map[cluster.BucketID]Usage) (state State, err error) {
+// AddUsage adds the usage rows of shard to totals, and returns the state and the size of the coded chunks at the same log index.
+func AddUsage(reader pebble.Reader, shard cluster.GroupID, totals map[cluster.BucketID]Usage) (state State, codedBytes int64, err error) {
 	err = readConsistently(reader, shard, func(v *view) {
 		state = v.getState().State
+		for _, usage := range (StripeReader{v}).GetUsage() {
+			codedBytes += usage.ChunkBytes
+		}
 		for key, value := range v.scan(tableUsage.makeKey(shard), nil) {
 			var row Usage
 			if bucket := cluster.BucketID(parseNumber(key, 0)); v.decode(value, &row) {
@@ -38,7 +41,7 @@ func AddUsage(reader pebble.Reader, shard cluster.GroupID, totals map[cluster.Bu
 			}
 		}
 	})
-	return state, err
+	return state, codedBytes, err
 }
 
 // makeUsagePosition orders all versions of a shard. It does not change when a version moves between tables.
@@ -63,6 +66,7 @@ func (t *transaction) countVersion(n name, row *versionRow, delta int64) {
 	if t.state.Version >= cluster.Version2 && (t.state.IsUsageExact() || makeUsagePosition(n, row) <= t.state.UsageCursor) {
 		t.addUsage(n.bucket, Usage{delta, delta * row.Size})
 	}
+	t.countPrefixVersion(n, row, delta)
 	t.state.ObjectCount += delta
 	t.state.ObjectBytes += delta * row.Size
 }
@@ -86,36 +90,43 @@ func (t *transaction) addUsage(bucket cluster.BucketID, change Usage) {
 	}
 }
 
-// countUsage moves UsageCursor past the next usageBudget rows of tableObject and tableHistory, and counts them.
-func (t *transaction) countUsage() {
-	if t.state.IsUsageExact() {
-		return
-	}
-	type candidate struct {
-		position string
-		bucket   cluster.BucketID
-		row      *versionRow
-	}
-	var candidates []candidate
-	cursor := t.state.UsageCursor
+// positionedVersion is a version or a delete marker with its makeUsagePosition.
+type positionedVersion struct {
+	position string
+	name     name
+	row      *versionRow
+}
+
+// listVersionsAfter returns the first usageBudget rows of tableObject and tableHistory that follow cursor.
+// keyNumbers is empty, or the ID of the only bucket to read.
+func (v *view) listVersionsAfter(cursor string, keyNumbers ...uint64) (candidates []positionedVersion) {
 	collectCandidates := func(versions table, start string) {
 		limit := len(candidates) + usageBudget
-		for key, value := range t.scan(versions.makeKey(t.shard), append(versions.makeKey(t.shard), start...)) {
-			n, row := parseName(key), t.decodeVersion(value)
+		for key, value := range v.scan(versions.makeKey(v.shard, keyNumbers...), append(versions.makeKey(v.shard), start...)) {
+			n, row := parseName(key), v.decodeVersion(value)
 			if row == nil || len(candidates) == limit {
 				return
 			}
 			if position := makeUsagePosition(n, row); position > cursor {
-				candidates = append(candidates, candidate{position, n.bucket, row})
+				candidates = append(candidates, positionedVersion{position, n, row})
 			}
 		}
 	}
 	collectCandidates(tableObject, cursor[:max(len(cursor)-numberSize, 0)])
 	collectCandidates(tableHistory, cursor)
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.position, b.position) })
-	for _, next := range candidates[:min(len(candidates), usageBudget)] {
+	slices.SortFunc(candidates, func(a, b positionedVersion) int { return cmp.Compare(a.position, b.position) })
+	return candidates[:min(len(candidates), usageBudget)]
+}
+
+// countUsage moves UsageCursor past the next usageBudget rows of tableObject and tableHistory, and counts them.
+func (t *transaction) countUsage() {
+	if t.state.IsUsageExact() {
+		return
+	}
+	candidates := t.listVersionsAfter(t.state.UsageCursor)
+	for _, next := range candidates {
 		if t.state.UsageCursor = next.position; !next.row.IsDeleteMarker {
-			t.addUsage(next.bucket, Usage{1, next.row.Size})
+			t.addUsage(next.name.bucket, Usage{1, next.row.Size})
 		}
 	}
 	if len(candidates) == 0 {

@@ -25,7 +25,7 @@ func (f *fixture) requireConsistentUsage() (objectCount int64) {
 			}
 		}
 	}
-	_, err := AddUsage(f.store, testShard, actual)
+	_, _, err := AddUsage(f.store, testShard, actual)
 	require.NoError(f.t, err)
 	require.Equal(f.t, expected, actual)
 	return objectCount

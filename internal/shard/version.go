@@ -20,6 +20,19 @@ type versionRow struct {
 	// Revision counts the changes of the row, so that a lifecycle decision can name what it has seen.
 	Revision            uint32 `cbor:"14,keyasint,omitempty"`
 	NoncurrentUnixMilli int64  `cbor:"15,keyasint,omitempty"`
+	// FeedPosition is that of the version's latest change in the queue of a replication. IsFeedDeferred means that
+	// the change has no event there, and waits for a scan.
+	FeedPosition   uint64 `cbor:"215,keyasint,omitempty"`
+	IsFeedDeferred bool   `cbor:"216,keyasint,omitempty"`
+	// IsImported means that another site or store has created the version. Stamp is that of the latest object.Import.
+	IsImported bool         `cbor:"222,keyasint,omitempty"`
+	Stamp      object.Stamp `cbor:"223,keyasint,omitzero"`
+	// HiddenUnixMilli is set in tableHidden. IsTombstone means that the deletion has arrived without its version.
+	HiddenUnixMilli int64 `cbor:"224,keyasint,omitempty"`
+	IsTombstone     bool  `cbor:"225,keyasint,omitempty"`
+	// Updates need cluster.Version4. DeletionTerm, in the same unit, is set in the tombstone of an unreplicated deletion.
+	Updates      object.UpdateTerms `cbor:"226,keyasint,omitzero"`
+	DeletionTerm uint32             `cbor:"227,keyasint,omitempty"`
 }
 
 func (r *versionRow) isInHistory() bool { return r.IsNoncurrent || r.IsDeleteMarker }
@@ -111,6 +124,14 @@ func (t *transaction) findCurrent(n name) *versionRow {
 	return t.findByID(n, 0)
 }
 
+// findNamedVersion is findByID for a key of the command's bucket.
+func (t *transaction) findNamedVersion(n name, id object.VersionID) *versionRow {
+	if id == 0 {
+		return t.findCurrent(n)
+	}
+	return t.findByID(n, id)
+}
+
 // setNoncurrent makes a stored row noncurrent or current again.
 func (t *transaction) setNoncurrent(n name, row *versionRow, isNoncurrent bool, sinceUnixMilli int64) {
 	previous := *row
@@ -125,11 +146,16 @@ func (t *transaction) discardVersion(n name, row *versionRow, dueEpoch chunk.Epo
 	t.releaseContent(row, dueEpoch)
 }
 
-// removeVersion discards row and, if it was current, makes the next older version current.
-func (t *transaction) removeVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
+// removeRow discards row and records its date. It is removeVersion for a key without other versions.
+func (t *transaction) removeRow(n name, row *versionRow, dueEpoch chunk.Epoch) {
 	t.discardVersion(n, row, dueEpoch)
 	t.excludeDateFromUploads(n, row)
 	t.recordDeletion(n, row)
+}
+
+// removeVersion discards row and, if it was current, makes the next older version current.
+func (t *transaction) removeVersion(n name, row *versionRow, dueEpoch chunk.Epoch) {
+	t.removeRow(n, row, dueEpoch)
 	if row.IsNoncurrent && row.HasVersionID {
 		return
 	}
@@ -191,7 +217,7 @@ func (t *transaction) addVersion(write versionWrite, row *versionRow) *object.Re
 // that is zero.
 func (t *transaction) completeVersion(write versionWrite, row *versionRow) *object.Result {
 	if row.Sequence == 0 {
-		row.Sequence = object.Sequence(t.allocateSequence())
+		row.Sequence = t.allocateVersionSequence()
 	}
 	row.HasVersionID = t.bucket.Versioning == cluster.VersioningEnabled
 	row.ModifiedUnixMilli, row.CompletedUnixMilli, row.IsDateWeak = max(t.command.UnixMilli, t.state.DeletedUnixMilli), 0, false

@@ -23,7 +23,9 @@ type view struct {
 	frozen *pebble.Iterator
 	// tracker, if not nil, receives the rows that are read, so that the digest need not read them again.
 	tracker *rowdigest.Tracker
-	err     error
+	// ownership is set by loadOwnership.
+	ownership keyOwnership
+	err       error
 }
 
 // readConsistently calls read with a view that concurrent writes do not change.

@@ -10,7 +10,7 @@ import (
 
 // queryChunkOwner searches the versions and uploads of the chunk's key. It is meant for rare operator requests.
 func (v *view) queryChunkOwner(id chunk.ID) *object.QueryResult {
-	target, isFound := v.getChunk(id)
+	target, _, isFound := v.findReferencedChunk(id)
 	if !isFound {
 		return &object.QueryResult{Error: object.ErrNoSuchKey.WithMessage("Chunk %s is not referenced.", id)}
 	}
@@ -30,6 +30,11 @@ func (v *view) findOwningVersion(target *ChunkRow) *versionRow {
 	}
 	for row := range v.scanHistory(n, 0) {
 		if v.ownsChunk(row, target) {
+			return row
+		}
+	}
+	for _, value := range v.scan(tableHidden.makeNameKey(v.shard, n), nil) {
+		if row := v.decodeVersion(value); row != nil && v.ownsChunk(row, target) {
 			return row
 		}
 	}
@@ -69,6 +74,10 @@ func (t *transaction) writeOff(owner *object.ChunkOwner) *object.Result {
 	n := name{owner.Bucket, owner.Key}
 	dueEpoch := t.state.Epoch + OpenEpochCount
 	row, upload := t.findBySequence(n, owner.Sequence), t.findUpload(n, owner.UploadID)
+	hidden := t.findHidden(n, owner.Sequence)
+	if hidden != nil {
+		row = hidden
+	}
 	if row != nil {
 		dueEpoch = max(t.state.Epoch, row.Epoch+OpenEpochCount)
 	} else if upload == nil {
@@ -77,7 +86,9 @@ func (t *transaction) writeOff(owner *object.ChunkOwner) *object.Result {
 	if t.state.Version >= cluster.Version3 {
 		t.state.SkippedEpochs += dueEpoch - t.state.Epoch
 	}
-	if row != nil {
+	if hidden != nil {
+		t.discardHidden(n, hidden, dueEpoch)
+	} else if row != nil {
 		t.removeVersion(n, row, dueEpoch)
 	} else {
 		t.removeUpload(n, upload)

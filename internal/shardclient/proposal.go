@@ -56,9 +56,9 @@ func (c *Client) Propose(ctx context.Context, p *Proposal) (*object.Result, erro
 	}
 }
 
-// ProposeCommand is Propose for a command that is complete, on an explicit shard.
-func (c *Client) ProposeCommand(ctx context.Context, shard cluster.GroupID, command *object.Command) (*object.Result, error) {
-	return c.Propose(ctx, &Proposal{Target: SelectShard(shard), Command: command})
+// ProposeCommand is Propose for a command that is complete.
+func (c *Client) ProposeCommand(ctx context.Context, target Target, command *object.Command) (*object.Result, error) {
+	return c.Propose(ctx, &Proposal{Target: target, Command: command})
 }
 
 // sendProposal returns the result of p and the shard that gave it.
@@ -68,12 +68,15 @@ func (c *Client) sendProposal(ctx context.Context, p *Proposal) (result *object.
 			p.PrepareAttempt(shard)
 		}
 		p.Command.UnixMilli, p.Command.Version = c.clock.Now().UnixMilli(), c.maps.GetMap().ClusterVersion
+		p.Command.Position = c.getPosition(p.Target, shard)
 		response, err := shardrpc.Propose.Call(ctx, c.endpoint, node, &shardrpc.ProposeRequest{Shard: shard, Command: p.Command, HasUnknownOutcome: p.hasUnknownOutcome})
 		if err != nil {
 			p.hasUnknownOutcome = p.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)
 			return 0, nil, err
 		}
-		result = response.Result
+		if result = response.Result; result != nil && result.Error.Is(object.ErrWrongShard) {
+			return 0, nil, object.ErrWrongShard
+		}
 		return response.Refusal, response.Route, nil
 	})
 	return result, shard, err

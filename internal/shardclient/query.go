@@ -53,6 +53,7 @@ func (c *Client) queryLeader(
 	ctx context.Context, target Target, method peer.Method[shardrpc.QueryRequest, shardrpc.QueryResponse], request *shardrpc.QueryRequest,
 ) (answer QueryAnswer, err error) {
 	err = c.callLeader(ctx, target, func(ctx context.Context, s *Router, node cluster.NodeID) (shardrpc.Refusal, *shardrpc.Route, error) {
+		request.Query = c.addPosition(request.Query, target, s.id)
 		confirmation := s.startConfirmation(ctx, node)
 		defer confirmation.abandonCalls()
 		request.Shard, request.AcceptsUnconfirmed = s.id, confirmation != nil
@@ -66,15 +67,29 @@ func (c *Client) queryLeader(
 		if err != nil {
 			return 0, nil, err
 		}
+		if response.Result != nil && response.Result.Error.Is(object.ErrWrongShard) {
+			return 0, nil, object.ErrWrongShard
+		}
 		answer = QueryAnswer{Result: response.Result, Shard: s.id, Node: node, Bodies: bodies}
 		return response.Refusal, response.Route, nil
 	})
 	return answer, err
 }
 
+// addPosition returns query, or a copy of it, as a request to shard.
+func (c *Client) addPosition(query *object.Query, target Target, shard cluster.GroupID) *object.Query {
+	if position := c.getPosition(target, shard); position != query.Position {
+		query = new(*query)
+		query.Position = position
+	}
+	return query
+}
+
 // ShardQuery is one element of a call of QueryShards.
 type ShardQuery struct {
-	Shard  cluster.GroupID
+	Target Target
+	// shard is the one that the batch asks.
+	shard  cluster.GroupID
 	Query  *object.Query
 	Result *object.QueryResult
 }
@@ -83,7 +98,9 @@ type ShardQuery struct {
 func (c *Client) QueryShards(ctx context.Context, queries []ShardQuery) error {
 	queriesByNode := map[cluster.NodeID][]*ShardQuery{}
 	for index := range queries {
-		node, _ := c.getRouter(queries[index].Shard).selectPath()
+		router := c.Resolve(queries[index].Target)
+		queries[index].shard = router.id
+		node, _ := router.selectPath()
 		queriesByNode[node] = append(queriesByNode[node], &queries[index])
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -108,14 +125,14 @@ func (c *Client) QueryShards(ctx context.Context, queries []ShardQuery) error {
 func (c *Client) queryNode(ctx context.Context, node cluster.NodeID, queries []*ShardQuery, pendingCount *atomic.Int32) {
 	request := &shardrpc.QueryManyRequest{Requests: make([]shardrpc.QueryRequest, len(queries))}
 	for index, q := range queries {
-		request.Requests[index] = shardrpc.QueryRequest{Shard: q.Shard, Query: q.Query}
+		request.Requests[index] = shardrpc.QueryRequest{Shard: q.shard, Query: c.addPosition(q.Query, q.Target, q.shard)}
 	}
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	ctx, stopWatch := c.watchCall(ctx, node, func(context.Context) bool {
 		if pendingCount.Load() <= maxStragglerCount {
 			for _, q := range queries {
-				c.getRouter(q.Shard).ExamineNode(node)
+				c.getRouter(q.shard).ExamineNode(node)
 			}
 		}
 		return false
@@ -126,7 +143,7 @@ func (c *Client) queryNode(ctx context.Context, node cluster.NodeID, queries []*
 		return
 	}
 	for index, response := range batch.Responses {
-		if c.getRouter(queries[index].Shard).recordResponse(node, response.Refusal, response.Route) == nil {
+		if c.getRouter(queries[index].shard).recordResponse(node, response.Refusal, response.Route) == nil && !response.Result.Error.Is(object.ErrWrongShard) {
 			queries[index].Result = response.Result
 		}
 	}
@@ -138,7 +155,7 @@ func (c *Client) queryUnanswered(ctx context.Context, queries []*ShardQuery) err
 	for _, q := range queries {
 		if q.Result == nil {
 			group.Go(func() (err error) {
-				q.Result, err = c.Query(ctx, SelectShard(q.Shard), q.Query)
+				q.Result, err = c.Query(ctx, q.Target, q.Query)
 				return err
 			})
 		}

@@ -2,6 +2,7 @@ package shardclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,7 +23,8 @@ const (
 	MaxBackoff         = 40 * time.Millisecond
 	// WatchInterval is how often a call without an answer looks for a new leader or new members.
 	WatchInterval = 200 * time.Millisecond
-	// maxLateThreshold bounds Client.GetLateThreshold, which replaces WatchInterval while most calls are slow.
+	// minLateThreshold and maxLateThreshold bound Client.GetLateThreshold, which replaces WatchInterval while most calls are slow.
+	minLateThreshold = 10 * time.Millisecond
 	maxLateThreshold = 1500 * time.Millisecond
 )
 
@@ -46,21 +48,41 @@ func (r *Retry) GetStartTime() time.Duration { return r.startTime }
 func (r *Retry) RecordFailure(cause error) error {
 	s := r.client.Resolve(r.target)
 	now := s.client.GetUptime()
-	if previous := time.Duration(s.lastFailureTime.Swap(int64(now))); previous == 0 || now-previous > OutageRetryTimeout {
-		s.firstFailureTime.Store(int64(now))
-	}
-	elapsed, outage := now-r.startTime, now-time.Duration(s.firstFailureTime.Load())
+	elapsed, outage := now-r.startTime, s.extendOutage(now)
 	if elapsed < OutageRetryTimeout || elapsed < RetryTimeout && outage < RetryTimeout {
 		s.client.metrics.retries.Inc()
 		return nil
 	}
 	s.client.metrics.timeouts.Inc()
-	return object.ErrServiceUnavailable.WithMessage("Shard %s is unavailable after %s: %v.", s.id, elapsed.Round(time.Millisecond), cause)
+	return object.ErrServiceUnavailable.WithMessage("Shard %s is unavailable after %s: %v.%s", s.id, elapsed.Round(time.Millisecond), cause, s.describeStartupWait())
+}
+
+// extendOutage records a failure at now, and returns how long the shard has been failing.
+func (s *Router) extendOutage(now time.Duration) time.Duration {
+	if previous := time.Duration(s.lastFailureTime.Load()); previous == 0 || now-previous > OutageRetryTimeout {
+		s.firstFailureTime.Store(int64(now))
+	}
+	// A concurrent failure that reads this value must not read the start of an earlier outage, so it is stored last.
+	s.lastFailureTime.Store(int64(now))
+	return now - time.Duration(s.firstFailureTime.Load())
+}
+
+// describeStartupWait returns the sentences that name the remedy if a replica waits for an absent node, or "".
+func (s *Router) describeStartupWait() string {
+	if nodes := s.awaitedNodes.Load(); nodes != nil {
+		for _, id := range *nodes {
+			if node := s.client.maps.GetMap().Nodes[id]; node != nil && s.client.IsSuspected(id) {
+				return fmt.Sprintf(" A replica's start-up check waits for %[1]s. If that node cannot return, an operator must run `kavrel node skip %[1]s`.", node.Name)
+			}
+		}
+	}
+	return ""
 }
 
 func (s *Router) recordSuccess() {
 	if s.lastFailureTime.Load() != 0 {
 		s.lastFailureTime.Store(0)
+		s.awaitedNodes.Store(nil)
 	}
 }
 
@@ -98,6 +120,7 @@ func (c *Client) callLeader(ctx context.Context, target Target, call leaderCall)
 		// Its members have probably replaced it.
 		s.RefreshRoute(ctx)
 	}
+	var previousCause error
 	for isFirstAttempt := true; ; s, isFirstAttempt = c.Resolve(target), false {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -109,6 +132,13 @@ func (c *Client) callLeader(ctx context.Context, target Target, call leaderCall)
 				s.recordSuccess()
 				return nil
 			}
+			if errors.Is(cause, object.ErrWrongShard) {
+				if isMoved, err := c.followSplit(ctx, target, s); err != nil {
+					return err
+				} else if isMoved {
+					continue
+				}
+			}
 			if next := s.GetLeader(); isFirstAttempt && next != 0 && next != node {
 				// The refusal has named the leader, so the second attempt needs neither a pause nor a new route.
 				s.client.metrics.retries.Inc()
@@ -118,6 +148,11 @@ func (c *Client) callLeader(ctx context.Context, target Target, call leaderCall)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		if previousCause != nil && errors.Is(cause, context.Canceled) {
+			// The watch ended this attempt, which says less about the shard than the previous failure.
+			cause = previousCause
+		}
+		previousCause = cause
 		wait.countIfSilent(s)
 		if err := retry.PrepareAttempt(ctx, cause); err != nil {
 			return err

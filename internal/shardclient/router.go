@@ -33,6 +33,8 @@ type Router struct {
 	updateTime, firstFailureTime, lastFailureTime atomic.Int64
 	// lastAnswerTime is the value of Client.GetUptime when a leader last served a call.
 	lastAnswerTime atomic.Int64
+	// awaitedNodes are those of the latest route with any, until a call succeeds. It is immutable.
+	awaitedNodes atomic.Pointer[[]cluster.NodeID]
 
 	examinationMutex sync.Mutex
 	// examinationTimes has the value of Client.GetUptime at the recent examination of each node.
@@ -72,6 +74,9 @@ func (s *Router) isRouteStale() bool {
 // UpdateRoute merges the view of node, which may be nil. The generation and the epoch never decrease, and a
 // follower, whose view may be old, displaces no recently known leader.
 func (s *Router) UpdateRoute(node cluster.NodeID, reported *shardrpc.Route) {
+	if reported != nil && len(reported.AwaitedNodes) > 0 {
+		s.awaitedNodes.Store(new(reported.AwaitedNodes))
+	}
 	for reported != nil {
 		current := s.route.Load()
 		if reported.Membership.Generation < current.Membership.Generation {

@@ -8,12 +8,11 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
-	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
-// IsAvoided reports whether node is another node that is unreachable or slow, and so the last choice for a request.
+// IsAvoided reports whether node is another node that is unreachable, slow or stalled, and so the last choice for a request.
 func (c *Client) IsAvoided(node cluster.NodeID) bool {
-	return node != c.endpoint.Node() && (c.endpoint.IsSuspected(node) || c.endpoint.IsSlow(node))
+	return node != c.endpoint.Node() && (c.endpoint.IsSuspected(node) || c.endpoint.IsSlow(node) || c.endpoint.IsStalled(node))
 }
 
 // needsRelay reports whether leader, which may be zero, is avoided although its followers may still reach it.
@@ -44,7 +43,7 @@ func (c *Client) watchCall(ctx context.Context, node cluster.NodeID, poll func(c
 		c.tasks.Go(func() {
 			defer cancel()
 			for c.tasks.Context().Err() == nil && (wasAvoided || !c.IsAvoided(node)) {
-				if poll(ctx) || !async.Sleep(ctx, MaxBackoff) {
+				if poll(ctx) || !async.Sleep(ctx, min(c.GetLateThreshold(), MaxBackoff)) {
 					return
 				}
 			}
@@ -59,7 +58,7 @@ func (c *Client) watchCall(ctx context.Context, node cluster.NodeID, poll func(c
 // GetLateThreshold returns the duration from which a call to a leader is late. It rises with the load.
 // It also spaces the checks of a late call. Each costs as many messages as a write, which would prolong an overload.
 func (c *Client) GetLateThreshold() time.Duration {
-	return min(transport.MinSlowDelay+LatencyFactor*c.leaderWaits.latency.GetValue(), maxLateThreshold)
+	return min(minLateThreshold+LatencyFactor*c.leaderWaits.latency.GetValue(), maxLateThreshold)
 }
 
 // ExamineNode makes this node and the shard's members find out whether node is slow, in which case they replace
@@ -85,7 +84,8 @@ func (s *Router) claimExamination(node cluster.NodeID) bool {
 
 // hasOtherLeader reports whether the members have replaced the leader on node, whose connection may stay open.
 func (s *Router) hasOtherLeader(ctx context.Context, node cluster.NodeID) bool {
-	if s.GetRouteAge() >= max(WatchInterval/2, s.client.GetLateThreshold()) || s.client.IsAvoided(node) {
+	// While node may be stalled, its followers answer only once they know.
+	if s.GetRouteAge() >= max(WatchInterval/2, s.client.GetLateThreshold()) || s.client.IsAvoided(node) || s.client.endpoint.WatchStallCheck(node) != nil {
 		s.RefreshRoute(ctx)
 	}
 	leader := s.GetRoute().Leader

@@ -10,54 +10,32 @@ import (
 	"time"
 )
 
-// MaxEventCount bounds the records of one message.
-const MaxEventCount = 100
-
-const timeLayout = "2006-01-02T15:04:05.000Z"
-
-// EventName is S3's name of an event type, without the prefix "s3:" that a bucket's configuration has.
-type EventName string
-
-// The names of the events.
 const (
-	ObjectCreatedPut                       EventName = "ObjectCreated:Put"
-	ObjectCreatedPost                      EventName = "ObjectCreated:Post"
-	ObjectCreatedCopy                      EventName = "ObjectCreated:Copy"
-	ObjectCreatedCompleteMultipartUpload   EventName = "ObjectCreated:CompleteMultipartUpload"
-	ObjectRemovedDelete                    EventName = "ObjectRemoved:Delete"
-	ObjectRemovedDeleteMarkerCreated       EventName = "ObjectRemoved:DeleteMarkerCreated"
-	LifecycleExpirationDelete              EventName = "LifecycleExpiration:Delete"
-	LifecycleExpirationDeleteMarkerCreated EventName = "LifecycleExpiration:DeleteMarkerCreated"
-	LifecycleTransition                    EventName = "LifecycleTransition"
+	timeLayout = "2006-01-02T15:04:05.000Z"
+	// ServicePrincipal is the PrincipalID of a change that no client has requested, such as an expiry.
+	ServicePrincipal = "kavrel"
+	// region and ownerID are those of S3's responses.
+	region, ownerID = "us-east-1", "kavrel"
 )
 
-func (n EventName) hasContent() bool {
-	return strings.HasPrefix(string(n), "ObjectCreated:") || n == LifecycleTransition
-}
-
-// Position orders the events of one key: by the first sequence of their log entry, and then by their index in it.
-type Position struct {
-	Sequence uint64
-	Index    uint32
-}
-
 // formatSequencer has a fixed length, because AWS has documented both left and right padding for comparisons.
-func (p Position) formatSequencer() string { return fmt.Sprintf("%016X%08X", p.Sequence, p.Index) }
+func formatSequencer(position uint64) string { return fmt.Sprintf("%016X", position) }
 
 // Event is one committed change of an object.
 type Event struct {
-	Name     EventName
-	Time     time.Time
-	Position Position
-	Region   string
+	// Name is S3's name of the event type, without the prefix "s3:" that a bucket's configuration has.
+	Name string
+	Time time.Time
+	// Position orders the events of one key.
+	Position uint64
 	// ConfigurationID names the rule of the bucket that selected the event.
 	ConfigurationID string
-	Bucket, OwnerID string
 	// VersionID is empty in a bucket without versioning.
-	Key, VersionID string
-	// SizeBytes and ETag are omitted from a removal.
-	SizeBytes int64
-	ETag      string
+	Bucket, Key, VersionID string
+	// HasContent is false for a removal, which omits SizeBytes and ETag.
+	HasContent bool
+	SizeBytes  int64
+	ETag       string
 	// PrincipalID, SourceAddress and RequestID describe the request, as far as it is known.
 	PrincipalID, SourceAddress, RequestID string
 }
@@ -79,48 +57,55 @@ func newMessage(document jsonObject) Message {
 	return Message{id: "msg_" + hex.EncodeToString(digest[:16]), body: body}
 }
 
-// NewMessage returns S3's document with one record for each of 1 to MaxEventCount events.
-func NewMessage(events ...Event) (Message, error) {
-	if len(events) == 0 || len(events) > MaxEventCount {
-		return Message{}, fmt.Errorf("a message has %d events, expected 1 to %d", len(events), MaxEventCount)
-	}
-	records := make([]jsonObject, len(events))
-	for index, event := range events {
-		records[index] = event.buildRecord()
-	}
-	return newMessage(jsonObject{"Records": records}), nil
+// NewMessage returns S3's document with one record. Many receivers read no other, because AWS sends no more.
+func NewMessage(event Event) Message {
+	return newMessage(jsonObject{"Records": []jsonObject{event.buildRecord()}})
 }
 
+func encodeKey(key string) string { return strings.ReplaceAll(url.QueryEscape(key), "%2F", "/") }
+
 func (e Event) buildRecord() jsonObject {
-	object := jsonObject{"key": strings.ReplaceAll(url.QueryEscape(e.Key), "%2F", "/"), "sequencer": e.Position.formatSequencer()}
-	if e.Name.hasContent() {
-		object["size"], object["eTag"] = e.SizeBytes, strings.Trim(e.ETag, `"`)
+	object := jsonObject{"key": encodeKey(e.Key), "sequencer": formatSequencer(e.Position)}
+	if e.HasContent {
+		object["size"], object["eTag"] = e.SizeBytes, e.ETag
 	}
 	if e.VersionID != "" {
 		object["versionId"] = e.VersionID
 	}
 	return jsonObject{
-		"eventVersion": "2.1", "eventSource": "aws:s3", "awsRegion": e.Region, "eventTime": e.Time.UTC().Format(timeLayout), "eventName": e.Name,
+		"eventVersion": "2.1", "eventSource": "aws:s3", "awsRegion": region, "eventTime": e.Time.UTC().Format(timeLayout), "eventName": e.Name,
 		"userIdentity":      jsonObject{"principalId": e.PrincipalID},
 		"requestParameters": jsonObject{"sourceIPAddress": e.SourceAddress},
 		"responseElements":  jsonObject{"x-amz-request-id": e.RequestID, "x-amz-id-2": ""},
 		"s3": jsonObject{
 			"s3SchemaVersion": "1.0", "configurationId": e.ConfigurationID, "object": object,
-			"bucket": jsonObject{"name": e.Bucket, "ownerIdentity": jsonObject{"principalId": e.OwnerID}, "arn": "arn:aws:s3:::" + e.Bucket},
+			"bucket": jsonObject{"name": e.Bucket, "ownerIdentity": jsonObject{"principalId": ownerID}, "arn": "arn:aws:s3:::" + e.Bucket},
 		},
 	}
 }
 
-// Gap says that a shard has discarded events which the target never got. They happened between StartTime and EndTime.
+// Gap says that the events of a bucket in one shard do not describe all its changes between StartTime and EndTime.
 type Gap struct {
-	Shard              uint32
+	Reason, Bucket string
+	Shard          uint32
+	Position       uint64
+	// Key and VersionID are empty unless the gap concerns one version.
+	Key, VersionID string
+	// StartTime is zero if it is unknown.
 	StartTime, EndTime time.Time
 }
 
 // NewGapMessage has the form of S3's test event, and an empty Records, so that no receiver takes it for a change.
 func NewGapMessage(gap Gap) Message {
-	return newMessage(jsonObject{
-		"Records": []jsonObject{}, "Service": "Kavrel", "Event": "kavrel:Gap", "Shard": gap.Shard,
-		"StartTime": gap.StartTime.UTC().Format(timeLayout), "Time": gap.EndTime.UTC().Format(timeLayout),
-	})
+	document := jsonObject{
+		"Records": []jsonObject{}, "Service": "Kavrel", "Event": "kavrel:Gap", "Reason": gap.Reason, "Bucket": gap.Bucket,
+		"Shard": gap.Shard, "Sequencer": formatSequencer(gap.Position), "Time": gap.EndTime.UTC().Format(timeLayout),
+	}
+	if !gap.StartTime.IsZero() {
+		document["StartTime"] = gap.StartTime.UTC().Format(timeLayout)
+	}
+	if gap.Key != "" {
+		document["Key"], document["VersionId"] = encodeKey(gap.Key), gap.VersionID
+	}
+	return newMessage(document)
 }

@@ -1,6 +1,6 @@
 // Package webhook encodes S3's event records, and delivers them to HTTP endpoints that the operator has defined.
 //
-// It queues nothing and drops nothing. The caller keeps each event until Deliver has succeeded, and gets order by
+// It queues nothing and retries nothing. The caller keeps each event until Deliver has succeeded, and gets order by
 // waiting for that. A receiver may see a message more than once.
 package webhook
 
@@ -13,15 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync/atomic"
 	"time"
-
-	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 const (
@@ -40,21 +36,14 @@ type Config struct {
 	Name, URL string
 	// Secrets has one result of GenerateSecret, or two during a rotation.
 	Secrets []string
-	// MaxRequestCount (32) bounds the concurrent requests.
+	// MaxRequestCount (128) bounds the concurrent requests, and Timeout (10 s) each of them.
 	MaxRequestCount int
-	// MaxAttemptCount (5) bounds the requests of one Deliver, and AttemptTimeout (10 s) each of them.
-	MaxAttemptCount int
-	AttemptTimeout  time.Duration
-	// The delay between attempts doubles from MinRetryDelay (250 ms) to MaxRetryDelay (30 s), which also caps Retry-After.
-	MinRetryDelay, MaxRetryDelay time.Duration
+	Timeout         time.Duration
 	// RootCAs (the system's) verify an HTTPS target.
 	RootCAs *x509.CertPool
 	// Dial (TCP) opens connections. No proxy is used.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
-
-// Counts are totals since NewTarget.
-type Counts struct{ DeliveredCount, FailedAttemptCount int64 }
 
 // Target shares no connection, limit or goroutine with another, so a slow one delays only its own callers.
 // It is safe for concurrent use.
@@ -64,22 +53,19 @@ type Target struct {
 	// transport is used without an http.Client, which would follow redirects.
 	transport *http.Transport
 	// requestSlots has one element for each running request.
-	requestSlots                       chan struct{}
-	deliveredCount, failedAttemptCount atomic.Int64
+	requestSlots chan struct{}
 }
 
 // NewTarget validates config, and opens no connection.
 func NewTarget(config Config) (*Target, error) {
-	config.MaxRequestCount, config.MaxAttemptCount = cmp.Or(config.MaxRequestCount, 32), cmp.Or(config.MaxAttemptCount, 5)
-	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, 10*time.Second)
-	config.MinRetryDelay, config.MaxRetryDelay = cmp.Or(config.MinRetryDelay, 250*time.Millisecond), cmp.Or(config.MaxRetryDelay, 30*time.Second)
+	config.MaxRequestCount, config.Timeout = cmp.Or(config.MaxRequestCount, 128), cmp.Or(config.Timeout, 10*time.Second)
 	t := &Target{config: config}
 	err := checkURL(config.URL)
 	if len(config.Secrets) < 1 || len(config.Secrets) > 2 {
 		err = errors.Join(err, fmt.Errorf("it has %d secrets, expected 1 or 2", len(config.Secrets)))
 	}
-	if min(config.MaxRequestCount, config.MaxAttemptCount) < 0 || min(config.AttemptTimeout, config.MinRetryDelay, config.MaxRetryDelay) < 0 {
-		err = errors.Join(err, errors.New("a count, timeout or delay is negative"))
+	if config.MaxRequestCount < 0 || config.Timeout < 0 {
+		err = errors.Join(err, errors.New("the request count or the timeout is negative"))
 	}
 	for _, secret := range config.Secrets {
 		key, secretErr := parseSecret(secret)
@@ -89,11 +75,11 @@ func NewTarget(config Config) (*Target, error) {
 		return nil, fmt.Errorf("webhook %q: %w", config.Name, err)
 	}
 	if config.Dial == nil {
-		config.Dial = (&net.Dialer{Timeout: config.AttemptTimeout}).DialContext
+		config.Dial = (&net.Dialer{Timeout: config.Timeout}).DialContext
 	}
 	t.requestSlots = make(chan struct{}, config.MaxRequestCount)
 	t.transport = &http.Transport{
-		DialContext: config.Dial, TLSClientConfig: &tls.Config{RootCAs: config.RootCAs}, TLSHandshakeTimeout: config.AttemptTimeout,
+		DialContext: config.Dial, TLSClientConfig: &tls.Config{RootCAs: config.RootCAs}, TLSHandshakeTimeout: config.Timeout,
 		MaxConnsPerHost: config.MaxRequestCount, MaxIdleConnsPerHost: config.MaxRequestCount, IdleConnTimeout: idleTimeout,
 		MaxResponseHeaderBytes: maxResponseBytes, DisableCompression: true,
 	}
@@ -119,62 +105,40 @@ func checkURL(text string) error {
 // Deliver returns nil once the target has answered with 2xx. After any error, the target may or may not have the message.
 // It waits for a free request until ctx ends, so the caller bounds the number of its calls.
 func (t *Target) Deliver(ctx context.Context, message Message) error {
-	if message.id == "" {
-		return fmt.Errorf("webhook %q: the message is empty", t.config.Name)
+	if err := t.sendMessage(ctx, message); err != nil {
+		return fmt.Errorf("webhook %q: %w", t.config.Name, err)
 	}
-	backoff := min(t.config.MinRetryDelay, t.config.MaxRetryDelay)
-	for attemptCount := 1; ; attemptCount++ {
-		retryAfter, err := t.sendMessage(ctx, message)
-		if err == nil {
-			t.deliveredCount.Add(1)
-			return nil
-		}
-		if ctx.Err() == nil {
-			t.failedAttemptCount.Add(1)
-		}
-		delay := min(max(backoff/2+rand.N(backoff/2+1), retryAfter), t.config.MaxRetryDelay)
-		if attemptCount == t.config.MaxAttemptCount || ctx.Err() != nil || !async.Sleep(ctx, delay) {
-			return fmt.Errorf("webhook %q, attempt %d: %w", t.config.Name, attemptCount, errors.Join(err, ctx.Err()))
-		}
-		backoff = min(2*backoff, t.config.MaxRetryDelay)
-	}
+	return nil
 }
 
-func (t *Target) sendMessage(ctx context.Context, message Message) (retryAfter time.Duration, err error) {
+func (t *Target) sendMessage(ctx context.Context, message Message) error {
 	select {
 	case t.requestSlots <- struct{}{}:
 		defer func() { <-t.requestSlots }()
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, t.config.AttemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.config.Timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.config.URL, bytes.NewReader(message.body))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Kavrel")
 	signMessage(request.Header, message, t.keys, time.Now())
 	response, err := t.transport.RoundTrip(request)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer response.Body.Close()
 	// The status decides, whatever follows it.
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes)
 	if response.StatusCode/100 == 2 {
-		return 0, nil
+		return nil
 	}
-	// A date is ignored, because it depends on the target's clock.
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32)
-	return time.Duration(seconds) * time.Second, fmt.Errorf("%w: status %d, expected 2xx", ErrRefused, response.StatusCode)
+	return fmt.Errorf("%w: status %d, expected 2xx", ErrRefused, response.StatusCode)
 }
 
-// GetCounts omits the attempts that the caller has canceled.
-func (t *Target) GetCounts() Counts {
-	return Counts{t.deliveredCount.Load(), t.failedAttemptCount.Load()}
-}
-
-// Close ends the idle connections. The caller first ends its calls of Deliver.
+// Close ends the idle connections. A running call of Deliver continues.
 func (t *Target) Close() { t.transport.CloseIdleConnections() }

@@ -10,13 +10,11 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +35,7 @@ func startTarget(t *testing.T, config Config, handler func(w http.ResponseWriter
 }
 
 func newTestTarget(t *testing.T, config Config) *Target {
-	config.Name, config.MinRetryDelay, config.Secrets = "test", time.Millisecond, append(config.Secrets, GenerateSecret())
+	config.Name, config.Secrets = "test", append(config.Secrets, GenerateSecret())
 	target, err := NewTarget(config)
 	require.NoError(t, err)
 	t.Cleanup(target.Close)
@@ -45,7 +43,7 @@ func newTestTarget(t *testing.T, config Config) *Target {
 }
 
 func TestDeliveryIsSignedWithEachSecret(t *testing.T) {
-	key, message := []byte("a key of twenty-four bytes or more"), buildMessage(t, testEvent)
+	key, message := []byte("a key of twenty-four bytes or more"), NewMessage(testEvent)
 	config := Config{Secrets: []string{"whsec_" + base64.StdEncoding.EncodeToString(key)}}
 	target := startTarget(t, config, func(w http.ResponseWriter, r *http.Request, body []byte) {
 		assert.Equal(t, "POST /hook?token=private application/json", r.Method+" "+r.RequestURI+" "+r.Header.Get("Content-Type"))
@@ -61,7 +59,6 @@ func TestDeliveryIsSignedWithEachSecret(t *testing.T) {
 		w.WriteHeader(http.StatusNoContent)
 	})
 	require.NoError(t, target.Deliver(t.Context(), message))
-	require.Equal(t, Counts{DeliveredCount: 1}, target.GetCounts())
 }
 
 func TestRedirectIsAFailure(t *testing.T) {
@@ -70,54 +67,30 @@ func TestRedirectIsAFailure(t *testing.T) {
 			assert.Equal(t, "/hook", r.URL.Path)
 			http.Redirect(w, r, "/moved", status)
 		})
-		err := target.Deliver(t.Context(), buildMessage(t, testEvent))
+		err := target.Deliver(t.Context(), NewMessage(testEvent))
 		require.ErrorIs(t, err, ErrRefused)
 		require.ErrorContains(t, err, strconv.Itoa(status))
 	}
 }
 
-func TestDeliverySucceedsExactlyIfAnAllowedAttemptGets2xx(t *testing.T) {
-	const maxAttemptCount = 3
-	random := rand.New(rand.NewPCG(1, 0))
-	for range 60 {
-		failures, message := make([]int, random.IntN(maxAttemptCount+2)), buildMessage(t, testEvent)
-		for index := range failures {
-			failures[index] = []int{0, 400, 404, 429, 500, 503}[random.IntN(6)]
-		}
-		var requestCount atomic.Int64
-		target := startTarget(t, Config{MaxAttemptCount: maxAttemptCount, MaxRetryDelay: 2 * time.Millisecond}, func(w http.ResponseWriter, r *http.Request, _ []byte) {
-			assert.Equal(t, message.id, r.Header.Get("Webhook-Id"))
-			w.Header().Set("Retry-After", "99999999999999999999")
-			if index := int(requestCount.Add(1)) - 1; index >= len(failures) {
-				return
-			} else if failures[index] == 0 {
+func TestDeliverySucceedsExactlyWith2xx(t *testing.T) {
+	for _, status := range []int{0, 200, 202, 204, 400, 404, 429, 500, 503} {
+		target := startTarget(t, Config{}, func(w http.ResponseWriter, _ *http.Request, _ []byte) {
+			if status == 0 {
 				panic(http.ErrAbortHandler)
-			} else {
-				w.WriteHeader(failures[index])
 			}
+			w.WriteHeader(status)
 		})
-		err := target.Deliver(t.Context(), message)
-		require.Equal(t, len(failures) < maxAttemptCount, err == nil, "failures %v: %v", failures, err)
+		err := target.Deliver(t.Context(), NewMessage(testEvent))
+		require.Equal(t, status/100 == 2, err == nil, "status %d: %v", status, err)
 		require.NotContains(t, fmt.Sprint(err), "private")
-		require.EqualValues(t, min(len(failures)+1, maxAttemptCount), requestCount.Load())
-		require.EqualValues(t, min(len(failures), maxAttemptCount), target.GetCounts().FailedAttemptCount)
 	}
-}
-
-func TestRetryAfterDelaysTheNextAttempt(t *testing.T) {
-	target := startTarget(t, Config{MaxAttemptCount: 2}, func(w http.ResponseWriter, _ *http.Request, _ []byte) {
-		w.Header().Set("Retry-After", "1")
-		w.WriteHeader(http.StatusTooManyRequests)
-	})
-	start := time.Now()
-	require.ErrorIs(t, target.Deliver(t.Context(), buildMessage(t, testEvent)), ErrRefused)
-	require.GreaterOrEqual(t, time.Since(start), time.Second)
 }
 
 func TestHungTargetDelaysOnlyItself(t *testing.T) {
 	const maxRequestCount, callerCount = 2, 10
-	message, arrivals := buildMessage(t, testEvent), make(chan struct{}, callerCount)
-	hung := startTarget(t, Config{MaxRequestCount: maxRequestCount, AttemptTimeout: time.Hour}, func(_ http.ResponseWriter, r *http.Request, _ []byte) {
+	message, arrivals := NewMessage(testEvent), make(chan struct{}, callerCount)
+	hung := startTarget(t, Config{MaxRequestCount: maxRequestCount, Timeout: time.Hour}, func(_ http.ResponseWriter, r *http.Request, _ []byte) {
 		arrivals <- struct{}{}
 		<-r.Context().Done()
 	})
@@ -139,15 +112,14 @@ func TestHungTargetDelaysOnlyItself(t *testing.T) {
 }
 
 func TestEndlessResponseEnds(t *testing.T) {
-	silent := startTarget(t, Config{AttemptTimeout: 20 * time.Millisecond}, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() })
-	require.Error(t, silent.Deliver(t.Context(), buildMessage(t, testEvent)))
-	require.Equal(t, Counts{FailedAttemptCount: 5}, silent.GetCounts())
-	verbose := startTarget(t, Config{AttemptTimeout: time.Hour}, func(w http.ResponseWriter, _ *http.Request, _ []byte) {
+	silent := startTarget(t, Config{Timeout: 20 * time.Millisecond}, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() })
+	require.Error(t, silent.Deliver(t.Context(), NewMessage(testEvent)))
+	verbose := startTarget(t, Config{Timeout: time.Hour}, func(w http.ResponseWriter, _ *http.Request, _ []byte) {
 		for err := error(nil); err == nil; {
 			_, err = w.Write(make([]byte, 4096))
 		}
 	})
-	require.NoError(t, verbose.Deliver(t.Context(), buildMessage(t, testEvent)))
+	require.NoError(t, verbose.Deliver(t.Context(), NewMessage(testEvent)))
 }
 
 func TestCertificateIsVerified(t *testing.T) {
@@ -156,9 +128,9 @@ func TestCertificateIsVerified(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	roots := x509.NewCertPool()
-	require.ErrorAs(t, newTestTarget(t, Config{URL: server.URL, RootCAs: roots.Clone()}).Deliver(t.Context(), buildMessage(t, testEvent)), new(*tls.CertificateVerificationError))
+	require.ErrorAs(t, newTestTarget(t, Config{URL: server.URL, RootCAs: roots.Clone()}).Deliver(t.Context(), NewMessage(testEvent)), new(*tls.CertificateVerificationError))
 	roots.AddCert(server.Certificate())
-	require.NoError(t, newTestTarget(t, Config{URL: server.URL, RootCAs: roots}).Deliver(t.Context(), buildMessage(t, testEvent)))
+	require.NoError(t, newTestTarget(t, Config{URL: server.URL, RootCAs: roots}).Deliver(t.Context(), NewMessage(testEvent)))
 }
 
 func TestInvalidConfigurationIsRefused(t *testing.T) {

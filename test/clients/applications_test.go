@@ -2,17 +2,23 @@ package clients
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7/pkg/notification"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -88,7 +94,16 @@ func TestDocumentedApplication(t *testing.T) {
 	}))
 	s.bucket = "media"
 	setEndpoint := "export AWS_ENDPOINT_URL=" + s.endpoint + "\n"
-	s.runCommands(setEndpoint + code["sh"] + `printf %s "$put_url" > put_url; printf %s "$AWS_ACCESS_KEY_ID" > access_key`)
+	var announcedKeys sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var document notification.Info
+		if json.NewDecoder(r.Body).Decode(&document) == nil && len(document.Records) == 1 {
+			key, _ := url.QueryUnescape(document.Records[0].S3.Object.Key)
+			announcedKeys.Store(key, true)
+		}
+	}))
+	defer receiver.Close()
+	s.runCommands(setEndpoint + "RECEIVER_URL=" + receiver.URL + "\n" + code["sh"] + `printf %s "$put_url" > put_url; printf %s "$AWS_ACCESS_KEY_ID" > access_key`)
 	readFile := func(name string) []byte {
 		contents, err := os.ReadFile(filepath.Join(s.directory, name))
 		require.NoError(t, err)
@@ -99,6 +114,15 @@ func TestDocumentedApplication(t *testing.T) {
 	_, formUpload := s.requireStatus(200, "GET", "/uploads/user123/b.jpg", "")
 	require.True(t, formUpload == string(photo))
 	s.requireUnsignedStatus(403, "GET", s.endpoint+"/media/uploads/user123/a.jpg", nil)
+
+	// The backend gets an event for each kind of upload, and none for the published copy.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		var keys []any
+		for key := range announcedKeys.Range {
+			keys = append(keys, key)
+		}
+		assert.ElementsMatch(c, []any{"uploads/user123/a.jpg", "uploads/user123/b.jpg", "uploads/user123/c.mp4"}, keys)
+	}, time.Minute, 20*time.Millisecond)
 
 	// The holder of a URL or form can upload only what was signed, and only once.
 	putURL := string(readFile("put_url"))
@@ -136,6 +160,7 @@ func TestDocumentedApplication(t *testing.T) {
 	require.True(t, bytes.Equal(photo, cachedPhoto))
 
 	s.requireUnsignedStatus(412, "PUT", putURL, photo, "Content-Type", "image/jpeg", "If-None-Match", "*")
+	require.Contains(t, s.runCommands("kavrel bucket usage media"), "1.0 GiB")
 	s.runCommands("kavrel key revoke " + string(readFile("access_key")))
 	s.requireUnsignedStatus(403, "PUT", putURL, photo, "Content-Type", "image/jpeg", "If-None-Match", "*")
 }

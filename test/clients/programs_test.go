@@ -28,7 +28,7 @@ func (t target) newCommand(name string, arguments ...string) *exec.Cmd {
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "LC_ALL=C.UTF-8",
 		"AWS_ACCESS_KEY_ID=" + t.AccessKey, "AWS_SECRET_ACCESS_KEY=" + t.SecretKey, "AWS_DEFAULT_REGION=" + region,
-		"AWS_EC2_METADATA_DISABLED=true", "AWS_MAX_ATTEMPTS=1", "AWS_PAGER=",
+		"AWS_ENDPOINT_URL=" + t.endpoint, "AWS_EC2_METADATA_DISABLED=true", "AWS_MAX_ATTEMPTS=1", "AWS_PAGER=",
 		"RCLONE_S3_PROVIDER=Other", "RCLONE_S3_ENDPOINT=" + t.endpoint, "RCLONE_CA_CERT=" + certificateFile,
 		"RCLONE_S3_ACCESS_KEY_ID=" + t.AccessKey, "RCLONE_S3_SECRET_ACCESS_KEY=" + t.SecretKey,
 		"RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1", "RCLONE_S3_UPLOAD_CUTOFF=8M", "RCLONE_S3_COPY_CUTOFF=8M",

@@ -22,8 +22,8 @@ type site struct {
 	directory string
 }
 
-func startSite(t *testing.T, directory string) site {
-	config := localcluster.Config{Binary: sharedCluster.GetConfig().Binary, Directory: t.TempDir(), NodeCount: 1, ShardCount: 2}
+func startSite(t *testing.T, directory string, serverFlags ...string) site {
+	config := localcluster.Config{Binary: sharedCluster.GetConfig().Binary, Directory: t.TempDir(), NodeCount: 1, ShardCount: 2, ServerFlags: serverFlags}
 	require.NoError(t, config.ChooseFreeAddresses())
 	cluster, err := localcluster.New(config)
 	require.NoError(t, err)

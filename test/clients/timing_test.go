@@ -19,7 +19,10 @@ import (
 )
 
 // The timing tests print the time of each operation. Each needs up to 32 GiB in TMPDIR, so run one at a time.
-var isTimingEnabled = flag.Bool("timing", false, "run the timing tests")
+var (
+	isTimingEnabled = flag.Bool("timing", false, "run the timing tests")
+	copyMebibytes   = flag.Int("timing.copy-mib", 3072, "size of the object of TestTimingLargeCopy")
+)
 
 const sampleCount = 21
 
@@ -263,4 +266,39 @@ func TestTimingLargeMultipartUpload(test *testing.T) {
 	t.measureDownload("10-gib", repeatData(data, 2048))
 	t.measureRequest("HEAD /10-gib?partNumber=2048", "")
 	t.measure("DELETE", 1, func(int) { t.send("DELETE /10-gib", "") })
+}
+
+func TestTimingLargeCopy(test *testing.T) {
+	const partSize = 8 << 20
+	t, data, partCount := newTimer(test), generateData(partSize), *copyMebibytes<<20/partSize
+	path, completion := t.uploadParts("source", partCount, 10, data)
+	t.send("POST "+path, completion)
+	t.measure(fmt.Sprintf("CopyObject of %d MiB", *copyMebibytes), 1, func(int) { t.send("PUT /copy", "", "X-Amz-Copy-Source", t.bucket+"/source") })
+	t.measureDownload("copy", repeatData(data, partCount))
+	path = "/parts?uploadId=" + findElements(t.send("POST /parts?uploads", ""), "UploadId")[0]
+	t.measureParallel("UploadPartCopy of 8 MiB", partCount, 10, func(index int) error {
+		_, err := t.stream(fmt.Sprintf("PUT %s&partNumber=%d", path, index+1), nil, 0, io.Discard,
+			"X-Amz-Copy-Source", t.bucket+"/source", "X-Amz-Copy-Source-Range", fmt.Sprintf("bytes=%d-%d", index*partSize, (index+1)*partSize-1))
+		return err
+	})
+}
+
+func TestTimingAdministration(test *testing.T) {
+	t := newTimer(test)
+	measureCommand := func(count int, arguments ...string) {
+		t.measure("kavrel "+arguments[0], count, func(int) {
+			_, err := sharedCluster.GetNode(0).RunAdminCommand(t.Context(), arguments...)
+			require.NoError(t, err)
+		})
+	}
+	for _, dataset := range []struct{ size, count, clientCount int }{{4 << 20, 256, 8}, {4 << 10, 100_000, 128}} {
+		data := generateData(dataset.size)
+		t.measureParallel(fmt.Sprintf("PUT of %d B", len(data)), dataset.count, dataset.clientCount, func(index int) error {
+			_, err := t.stream(fmt.Sprintf("PUT /%d/%d", len(data), index), bytes.NewReader(data), int64(len(data)), io.Discard)
+			return err
+		})
+		measureCommand(1, "wait-healed")
+		measureCommand(sampleCount, "status")
+		measureCommand(3, "verify")
+	}
 }

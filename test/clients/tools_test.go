@@ -49,7 +49,7 @@ func TestMinioClient(t *testing.T) {
 // mountBucket returns the directory at which s3fs serves t.bucket until the test ends.
 func (t target) mountBucket() string {
 	directory := t.TempDir()
-	command := t.newCommand("s3fs", t.bucket, directory, "-f", "-o", "use_path_request_style,retries=1,url="+t.endpoint+",tmpdir="+t.TempDir())
+	command := t.newCommand("s3fs", t.bucket, directory, "-f", "-o", "use_path_request_style,retries=1,free_space_ratio=0,url="+t.endpoint+",tmpdir="+t.TempDir())
 	command.Env = append(command.Env, "CURL_CA_BUNDLE="+certificateFile)
 	// s3fs unmounts the directory when it gets this signal at the end of the test.
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, mountTimeout

@@ -48,5 +48,8 @@ func listDiskGuards() []guard {
 		{"P2", "an abandoned call keeps its buffers out of the pool",
 			"internal/storage/chunkstore/devicefile.go", ", buffers: buffers", "",
 			namePackageTest("storage/chunkstore", "TestAbandonedReadKeepsItsBufferAndItsFile")},
+		{"P5", "a staged body is synced before it counts",
+			"internal/storage/chunkstore/stream.go", "w.file.sync()", "error(nil)",
+			namePackageTest("storage/chunkstore", "TestStagedBodiesCountOnlyAfterTheirSharedSync")},
 	}
 }

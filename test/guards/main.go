@@ -26,6 +26,8 @@ import (
 const (
 	testTimeout  = "5m"
 	coresPerTest = 2
+	// Each guard adds a copy of all dependent packages to the build cache. Without debug information it is smaller.
+	compilerFlags = "-gcflags=github.com/kavrel/...=-dwarf=false"
 )
 
 // guard is a piece of source text without which an invariant does not hold.
@@ -120,7 +122,7 @@ func (n testName) requireOutcome(ctx context.Context, outcome string, flags ...s
 	pattern := "^" + strings.ReplaceAll(n.name, "/", "$/^") + "$"
 	command := exec.CommandContext(ctx, "go", "test", "-v", "-timeout", testTimeout, "-run", pattern, "./"+n.directory)
 	// GOFLAGS also reaches the builds with which a test makes its server.
-	command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+strings.Join(flags, " "))
+	command.Env = append(os.Environ(), strings.Join(append([]string{"GOFLAGS=" + os.Getenv("GOFLAGS"), compilerFlags}, flags...), " "))
 	output, err := command.CombinedOutput()
 	if !bytes.Contains(output, []byte("--- "+outcome+": "+n.name+" ")) {
 		return errors.Join(fmt.Errorf("expected %s of %s; the output ends with:\n%s", outcome, n.name, output[max(len(output)-1000, 0):]), err)

@@ -47,7 +47,7 @@ func listQuarantineGuards() []guard {
 			"internal/node/salvage.go", "unreadable.OverlapsSpace(metastore.SpaceBodyIndex, metastore.SpaceDisk)", "false",
 			nameScenario("TestBadBlockInAnyKeySpaceKeepsTheNodeAndItsBodies/b")},
 		{"I5", "a shard that was restored from quarantine keeps its orphans",
-			decisionPath, "placement != nil && !placement.IsOrphanDeletionSuspended", "placement != nil", suspension},
+			decisionPath, " && !placement.IsOrphanDeletionSuspended", "", suspension},
 		{"I5", "a map that may predate a suspension deletes no orphan",
 			decisionPath, "placement.Version >= s.Replica.PlacementVersion", "true",
 			nameScenario("TestOrphanIsKeptWhileTheMapIsOlderThanTheMembership")},

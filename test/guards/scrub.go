@@ -45,6 +45,8 @@ func listScrubGuards() []guard {
 			"internal/storage/chunkstore/recovery.go", "isFromFooter && hook != nil", "false", nameScenario("TestBodiesOfAReturnedDiskAreHashed")},
 		{"I7", "a new replica hashes the bodies that its node already has",
 			"internal/repair/inventory/unverified.go", "scanned.Replica != replica", "scanned.Replica != replica && false", nameScenario("TestMoveHashesTheBodiesOfAnEarlierReplica")},
+		{"I7", "an inherited body is hashed before its replica is complete",
+			"internal/repair/backlog.go", "s.indexEventCount.Load() == eventCount", "s.indexEventCount.Load() >= eventCount", nameScenario("TestChildIsNotCompleteWithAnInheritedBodyThatIsNotHashed")},
 		{"P2", "a replica with a mismatch serves nothing",
 			"internal/replica/handlers.go", "&& !hasMismatch", "&& (true || hasMismatch)", nameScenario("TestRebuildFromAWrongLeaderDoesNotOutvoteTheIntactVoter")},
 	}

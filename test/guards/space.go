@@ -2,6 +2,12 @@ package main
 
 func listSpaceGuards() []guard {
 	return []guard{
+		{"I5", "an audit frees nothing unless it has found every copy that the segment's row counts",
+			"internal/storage/chunkstore/audit.go", "int64(len(audit.liveRows)) != row.getCopyCount()", "false",
+			namePackageTest("storage/chunkstore", "TestAuditKeepsABodyWhoseIndexRowWasLost")},
+		{"P2", "a read repeats if its copy was moved and punched meanwhile",
+			"internal/storage/chunkstore/reclaim.go", "v.punchRoundCount.Add(1)", "",
+			namePackageTest("storage/chunkstore", "TestReadThatAMoveOvertakesReturnsTheNewCopy")},
 		{"P5", "a node asks the unknown nodes that contact it for the map",
 			"internal/control/distribution.go", "len(addresses) == 0", "len(addresses) >= 0",
 			nameScenario("TestNodeThatKnowsNoPresentMemberLearnsTheMapFromThoseThatContactIt")},

@@ -1,6 +1,6 @@
 """Trigger: a node is paused for 20 s under 2,000 PUT/s, and resumes.
 Expected: latency stays within twice its baseline at p50 and p99.
-Actual: leaders stall while they send it their logs, and p99 is many times the baseline.
+Actual: p99 is about three times the baseline during its catch-up.
 Control: no fault.
 Runs alone, because it measures latency.
 """

@@ -48,6 +48,8 @@ func startBrowser(t *testing.T, extraFlags ...string) *browser {
 		"--user-data-dir="+profile, "--disable-background-networking", "--no-proxy-server",
 		"--host-resolver-rules=MAP "+insecureHostName+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.*")
 	command.Args = append(command.Args, extraFlags...)
+	// In the C locale, the browser cannot save a download whose name is not ASCII.
+	command.Env = append(os.Environ(), "LC_ALL=C.UTF-8")
 	command.ExtraFiles, command.SysProcAttr = []*os.File{requestReader, responseWriter}, &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, errors.Join(command.Start(), requestReader.Close(), responseWriter.Close()))
 	b := &browser{t: t, requests: requestWriter, responseFile: responseReader, responses: bufio.NewReader(responseReader)}

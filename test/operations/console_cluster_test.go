@@ -80,7 +80,7 @@ func TestUsageIsShownInCommandsMetricsAndConsole(t *testing.T) {
 	requireResult(f.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucketName), Key: new("key0")}))(t)
 	require.Regexp(t, `empty +0 +0 B +0 .*\nphotos +31 +3.9 MiB +0 `, f.runCommand("bucket", "list"))
 	require.Regexp(t, `Buckets  photos 3.9 MiB, empty 0 B\nDeleted  128 KiB of .*\nSpace    \d+% of .* every copy\n`, f.runCommand("status"))
-	f.waitForText("#buckets", "photos313.9 MiB0")
+	f.waitForText("#buckets", "photos313.9 MiBnone0")
 	f.waitForText("#figures", "128 KiB deleted or unfinished")
 	waitUntil(t, func() error {
 		var totals [4]float64

@@ -56,7 +56,7 @@ func TestConsoleTakesALinkAndNoSecretKeyOverPlainHTTP(t *testing.T) {
 	b.waitForText("#error", "The link has expired")
 	b.waitForText("#login", "kavrel console")
 	b.waitFor("!document.querySelector('#login input')")
-	b.openURL(url + "/" + handler.IssueLinkFragment())
+	b.openURL(url + "/" + handler.IssueLinkFragment("root"))
 	b.waitForText("#nodes", "node2")
 	b.waitFor("location.hash === ''")
 }
@@ -151,7 +151,7 @@ func TestConsoleWorksByTouchAt390Pixels(t *testing.T) {
 	b.waitForText("#node-selection", "Node node0 in zone rack0")
 	b.waitFor("['#node-selection', '#age'].map(s => document.querySelector(s).getBoundingClientRect()).every(r => r.top >= 0 && r.bottom <= innerHeight)")
 	b.saveScreenshot("phone-map")
-	b.waitFor("[...document.querySelectorAll('td, th')].every(e => (r => (r.selectNodeContents(e), r.getClientRects().length <= 1))(new Range()))")
+	b.waitFor("[...document.querySelectorAll('td:not(:has(button)), td button, th')].every(e => (r => (r.selectNodeContents(e), r.getClientRects().length <= 1))(new Range()))")
 	b.waitFor("document.querySelector('#lookup').scrollIntoView(), true")
 	b.saveScreenshot("phone-tables")
 }

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,6 +39,10 @@ type archive struct {
 	node *localcluster.Node
 	root aws.Credentials
 	err  error
+
+	// buckets have objects. isTransitioned means that all of those have the class STANDARD_IA.
+	buckets        []string
+	isTransitioned bool
 
 	reads []recordedRead
 	// laterUses change what was stored, or check that a change is refused.
@@ -162,6 +167,7 @@ func (a *archive) extend(name string, node *localcluster.Node) error {
 	a.node = node
 	a.storePublicBucket(name + "-public")
 	a.storeLockedBucket(name + "-locked")
+	a.buckets = append(a.buckets, name+"-public", name+"-locked")
 	return a.err
 }
 
@@ -230,6 +236,7 @@ func (a *archive) storeLockedBucket(bucket string) {
 func (a *archive) extendWithVersion2Data(name string, node *localcluster.Node) error {
 	a.node = node
 	bucket := name + "-policy"
+	a.buckets = append(a.buckets, bucket)
 	a.put(bucket, "")
 	policy := `{"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::` + bucket + `/thumbnails/*"}]}`
 	a.sendAs(a.root, http.StatusNoContent, http.MethodPut, bucket+"?policy", []byte(policy))
@@ -258,6 +265,13 @@ func (a *archive) check(node *localcluster.Node) error {
 		actual := a.getAs(read.credentials, read.expected.status, read.target)
 		if a.err != nil || actual.status != http.StatusOK {
 			continue
+		}
+		if a.isTransitioned {
+			actual.body = bytes.ReplaceAll(actual.body, []byte(">STANDARD_IA<"), []byte(">STANDARD<"))
+			if actual.header.Get("Content-Length") != "" {
+				actual.header.Set("Content-Length", strconv.Itoa(len(actual.body)))
+			}
+			actual.header.Del("X-Amz-Storage-Class")
 		}
 		if !bytes.Equal(actual.body, read.expected.body) {
 			return fmt.Errorf("GET %s on %s: body %.2000q, expected %.2000q", read.target, node.Name, actual.body, read.expected.body)

@@ -110,10 +110,14 @@ func readStatus(ctx context.Context, bed *testbed.Testbed) (status adminapi.Stat
 
 // waitUntil polls condition until it holds, fails or healTimeout has passed.
 func waitUntil(description string, condition func() (bool, error)) error {
-	for deadline := time.Now().Add(healTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	return waitWithTimeout(healTimeout, description, condition)
+}
+
+func waitWithTimeout(timeout time.Duration, description string, condition func() (bool, error)) error {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if isMet, err := condition(); isMet || err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("timeout of %s waiting until %s", healTimeout, description)
+	return fmt.Errorf("timeout of %s waiting until %s", timeout, description)
 }

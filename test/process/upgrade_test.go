@@ -98,19 +98,25 @@ func extendArchive(stored *archive, name string, node *localcluster.Node, versio
 	return stored.extendWithVersion2Data(name, node)
 }
 
-// checkLossOfNodes rebuilds the first node of a cluster of this build, and then reads everything without the last.
+// checkLossOfNodes rebuilds the first node of a cluster of this build, codes all objects, and reads everything without the last
+// both before and after that.
 func checkLossOfNodes(ctx context.Context, bed *testbed.Testbed, generator *load.Generator, stored *archive) error {
 	nodes := bed.ListNodes()
 	first, last := nodes[0], nodes[len(nodes)-1]
 	if err := runUnderLoad(ctx, generator, func() error { return wipeAndHeal(ctx, bed, first) }); err != nil {
 		return err
 	}
-	bed.Logf("reading everything without %s", last.Name)
-	last.Kill()
-	if err := errors.Join(generator.ReadBack(ctx, readBackWorkers).Check(), stored.check(first)); err != nil {
-		return err
+	readWithoutLast := func() error {
+		bed.Logf("reading everything without %s", last.Name)
+		last.Kill()
+		return errors.Join(generator.ReadBack(ctx, readBackWorkers).Check(), stored.check(first), startWithBinary(ctx, bed, last, binaryPath))
 	}
-	return errors.Join(startWithBinary(ctx, bed, last, binaryPath), stored.checkContinuedUse(first), bed.VerifyHealed(ctx))
+	for _, step := range []func() error{readWithoutLast, stored.codeAllObjects, readWithoutLast} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return errors.Join(stored.checkContinuedUse(first), bed.VerifyHealed(ctx))
 }
 
 func TestReleasedClusterUpgradesAndReturnsUnderLoad(t *testing.T) {

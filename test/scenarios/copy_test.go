@@ -93,11 +93,20 @@ func TestNodesOfAPairAreCopiedInTurn(t *testing.T) {
 }
 
 func TestCopiesBesideAWipedVoterNeedOneRecovery(t *testing.T) {
+	testCopiesBesideAWipedVoter(t, 0)
+}
+
+func TestCopiesBesideAWipedVoterThatIsMarkedDownNeedOneRecovery(t *testing.T) {
+	testCopiesBesideAWipedVoter(t, 10*time.Second)
+}
+
+func testCopiesBesideAWipedVoter(t *testing.T, stopDelay time.Duration) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
 		first, second, wiped := f.getShardMachines()
 		f.putObjects(first, 3)
 		f.requireHealed()
 		wiped.Wipe()
+		time.Sleep(stopDelay)
 		for _, m := range []*machine{first, second} {
 			m.Stop()
 			restoreFiles(m, m.CaptureImage())

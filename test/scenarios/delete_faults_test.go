@@ -25,10 +25,12 @@ func TestRetryOfAnInterruptedSplitDeleteSparesNewerWritesAndSkipsNoKey(t *testin
 			call := f.newOversizedDelete(keyCount, uniqueIDAgent)
 			leader, follower, _ := f.getShardMachines()
 			countKeys := func() int { return strings.Count(f.fetchText("/bucket"), "<Key>") }
+			group := leader.GetNode().Host.GetGroup(onlyShard)
+			previousIndex := group.GetStatus().AppliedIndex
 			var attempt sync.WaitGroup
 			attempt.Go(func() { call.sendAttempt(3 + leader.Index) })
-			for send(follower, http.MethodHead, formatLongKey(1), nil).Status == http.StatusOK {
-				time.Sleep(time.Millisecond)
+			for group.GetStatus().AppliedIndex < previousIndex+2 {
+				time.Sleep(10 * time.Microsecond)
 			}
 			leader.Kill()
 			attempt.Wait()

@@ -16,6 +16,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
 	"github.com/kavrel/kavrel/internal/shard"
+	"github.com/kavrel/kavrel/internal/shardclient"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
 
@@ -42,7 +43,7 @@ func (f *fixture) getShardState() shard.State {
 func (f *fixture) closeOpenEpochs() {
 	for range shard.OpenEpochCount {
 		command := &object.Command{UnixMilli: time.Now().UnixMilli(), AdvanceEpoch: &object.AdvanceEpoch{From: f.getShardState().Epoch}}
-		_, err := f.waitForLeader(onlyShard).GetNode().Shards.ProposeCommand(f.t.Context(), onlyShard, command)
+		_, err := f.waitForLeader(onlyShard).GetNode().Shards.ProposeCommand(f.t.Context(), shardclient.SelectShard(onlyShard), command)
 		require.NoError(f.t, err)
 	}
 }
@@ -65,7 +66,7 @@ func (f *fixture) storeBody(key string, content []byte, holders ...*machine) *ob
 }
 
 func (f *fixture) commitCommand(m *machine, command *object.Command) error {
-	result, err := m.GetNode().Shards.ProposeCommand(f.t.Context(), onlyShard, command)
+	result, err := m.GetNode().Shards.ProposeCommand(f.t.Context(), shardclient.SelectShard(onlyShard), command)
 	require.NoError(f.t, err)
 	return result.Error.AsError()
 }

@@ -286,7 +286,15 @@ func TestRecoveryAfterARelayedMapKeepsTheRemoval(t *testing.T) {
 		require.Len(t, requireAdminCall(t, restored[0], adminapi.Recover, adminapi.RecoverRequest{}).DiscardedMaps, 1)
 		time.Sleep(30 * time.Second)
 		require.Nil(t, f.GetMap().FindNode(removed.Name))
-		require.ErrorIs(t, removed.GetExitError(), control.ErrNodeRemoved)
+		if err := removed.GetExitError(); err != nil {
+			require.ErrorIs(t, err, control.ErrNodeRemoved)
+		} else {
+			// The node has learned of the recovery before its removal.
+			exclusion := removed.GetNode().Control.GetExclusion()
+			require.NotNil(t, exclusion)
+			require.True(t, exclusion.IsRemoved)
+			require.Equal(t, http.StatusServiceUnavailable, f.getStatusWithKey(removed, nil, "/lost"))
+		}
 		f.requireHealed()
 		f.importDiscardedMap(relay)
 		require.Equal(t, http.StatusOK, f.getStatusWithKey(relay, nil, "/lost"))

@@ -15,9 +15,12 @@ import (
 
 func TestLeaderWhoseMetadataVolumeFillsFailsNoConcurrentWrite(t *testing.T) {
 	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		for _, m := range f.ListMachines() {
+			f.waitUntil("the ballast is measured", time.Minute, func() bool { return m.GetNode().Space.GetStatus().BallastBytes > 0 })
+		}
+		f.putObjects(f.waitForLeader(onlyShard), 1)
+		// The leadership can move while the cluster settles, so the leader is chosen last.
 		full, gateway, _ := f.getShardMachines()
-		f.putObjects(gateway, 1)
-		f.waitUntil("the ballast is measured", time.Minute, func() bool { return full.GetNode().Space.GetStatus().BallastBytes > 0 })
 		full.FillMetadataVolume(-full.GetNode().Space.GetStatus().BallastBytes * 5 / 8)
 		var writers sync.WaitGroup
 		for writer := range 16 {

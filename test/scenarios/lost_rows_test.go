@@ -33,6 +33,9 @@ func TestReplicaThatLosesATableDamagesNoOtherReplica(t *testing.T) {
 					// The epoch of those chunks closes, so that they can look like orphans.
 					time.Sleep(scrubInterval)
 					f.putObjects(intact, 3)
+					// A follower applies those overwrites in one later batch, and has no garbage until then.
+					_, err := wrong.GetNode().Host.GetGroup(onlyShard).ReadIndex(t.Context())
+					require.NoError(t, err)
 					require.NoError(t, metastore.DeletePrefix(wrong.GetNode().Metadata, metastore.SpaceState.MakeGroupKey(onlyShard, table)))
 					f.putObjects(intact, 1)
 					f.deleteObject(intact, formatKey(1))

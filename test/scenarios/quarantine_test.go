@@ -45,6 +45,8 @@ func (f *fixture) corruptBlock(m *machine, prefix []byte) {
 	require.NoError(f.t, err)
 	m.Kill()
 	key, disk := keys[len(keys)/2], m.GetDisks().Metadata
+	// A table that was flushed after the compaction may span key without holding it.
+	slices.Reverse(levels)
 	for _, table := range slices.Concat(levels...) {
 		if bytes.Compare(table.Largest.UserKey, key) < 0 {
 			continue

@@ -22,19 +22,22 @@ func TestReportedBodyDamageIsRepairedAfterAPowerLoss(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
-				leader, target, _ := f.getShardMachines()
-				f.putObjects(leader, 1)
-				f.requireHealed()
-				// A start rehashes the end of an open segment, so the body must be in a sealed one.
-				target.Stop()
-				f.startMachines(target)
-				f.requireHealed()
-				reportDamage(f, target, f.listChunks(target)[0].ID)
-				target.CutPower(0)
-				f.startMachines(target)
-				f.requireHealed()
-			})
+			// In about one run of eight, an unrelated sync precedes the power loss and hides a missing one.
+			for range 4 {
+				runScenario(t, simcluster.Config{}, func(_ *testing.T, f *fixture) {
+					leader, target, _ := f.getShardMachines()
+					f.putObjects(leader, 1)
+					f.requireHealed()
+					// A start rehashes the end of an open segment, so the body must be in a sealed one.
+					target.Stop()
+					f.startMachines(target)
+					f.requireHealed()
+					reportDamage(f, target, f.listChunks(target)[0].ID)
+					target.CutPower(0)
+					f.startMachines(target)
+					f.requireHealed()
+				})
+			}
 		})
 	}
 }

@@ -128,7 +128,7 @@ func TestExpiryThatWasPlannedUnderADeletedRuleIsRefused(t *testing.T) {
 		require.Len(t, expiry.Expire.Versions, 1)
 
 		f.requireStatus(http.StatusNoContent, leader, http.MethodDelete, "?lifecycle", nil)
-		result, err := leader.GetNode().Shards.ProposeCommand(t.Context(), onlyShard, expiry)
+		result, err := leader.GetNode().Shards.ProposeCommand(t.Context(), shardclient.SelectShard(onlyShard), expiry)
 		require.NoError(t, err)
 		f.requireObjects(leader)
 		require.ErrorIs(t, result.Error, object.ErrStaleCommand)

@@ -43,6 +43,30 @@ func TestSlowLeaderIsReplacedWhileMostNodesAreSlow(t *testing.T) {
 	}
 }
 
+// Once slow calls have raised a gateway's mean, no further one is late, and nothing else starts a comparison.
+func TestSlowLeaderIsReplacedIfOnlyOneFollowerHasComparedIt(t *testing.T) {
+	runSlowNodeScenario(t, func(t *testing.T, f *fixture, slowNode *machine, others []*machine) {
+		var shard cluster.GroupID
+		for f.waitForLeader(shard) != slowNode {
+			shard++
+		}
+		followers := excludeMachines(f.listVoters(shard), slowNode)
+		for _, m := range excludeMachines(f.ListMachines(), followers...) {
+			defer slowDownVolumes(m, 150*time.Millisecond, simcluster.VolumeRuntime)()
+		}
+		observer := followers[0].GetNode().Endpoint
+		// Each probe starts a sync, whose duration the next one reports.
+		for range 3 {
+			for _, m := range excludeMachines(f.ListMachines(), followers...) {
+				observer.MeasureDelay(t.Context(), m.GetNode().Endpoint.Node())
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		observer.ExamineNode(slowNode.GetNode().Endpoint.Node())
+		f.waitUntil("another voter leads", 8*time.Second, func() bool { return f.waitForLeader(shard) != slowNode })
+	})
+}
+
 func TestShardWithTwoDistantVotersKeepsOneLeader(t *testing.T) {
 	// It exceeds the highest tolerance, so the verdicts do not depend on which nodes are references.
 	const roundTrip = 500 * time.Millisecond

@@ -32,7 +32,7 @@ func (f *fixture) requireNoUnprovenLog(machines ...*machine) {
 
 // restoreToBeforeAMove returns three machines that are off and have acknowledged a PUT of "restored".
 // The added ones run a later membership without it.
-func (f *fixture) restoreToBeforeAMove(body []byte) (restored, added []*machine) {
+func (f *fixture) restoreToBeforeAMove(body []byte, afterWrite ...func()) (restored, added []*machine) {
 	restored = f.ListMachines()
 	f.putObjects(restored[0], 3)
 	f.requireHealed()
@@ -61,6 +61,9 @@ func (f *fixture) restoreToBeforeAMove(body []byte) (restored, added []*machine)
 	f.startMachines(restored...)
 	time.Sleep(2 * time.Second)
 	f.requireStatus(http.StatusOK, restored[0], http.MethodPut, "restored", body)
+	for _, step := range afterWrite {
+		step()
+	}
 	for _, m := range restored {
 		m.CutPower(0)
 	}

@@ -119,3 +119,27 @@ func TestVerifyRereadsAReplicaThatReturnsDuringAStep(t *testing.T) {
 		})
 	}
 }
+
+// A voter can answer the leader's request for a digest before it has received a Raft message of that leader.
+func TestVerifyWaitsForAReturnedVoterToLearnTheLeader(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		initial := *requireAdminCall(t, f.GetMachine(0), adminapi.StartVerify, adminapi.VerifyRequest{})
+		initial.Pending = slices.DeleteFunc(initial.Pending, func(cursor adminapi.VerifyCursor) bool {
+			return cursor.Kind != adminapi.VerifyState || cluster.GroupID(cursor.Shard) != onlyShard
+		})
+		// The partitions end in different phases of the heartbeat interval.
+		for round := range time.Duration(20) {
+			f.requireHealed()
+			former := f.waitForLeader(onlyShard)
+			others := excludeMachines(f.ListMachines(), former)
+			time.Sleep(round * 37 * time.Millisecond)
+			f.Partition(former)
+			f.waitUntil("a node suspects the former leader", 6*time.Second, func() bool {
+				return slices.ContainsFunc(others, func(m *machine) bool { return m.GetNode().Endpoint.IsSuspected(former.GetNode().Endpoint.Node()) })
+			})
+			f.Network.Heal()
+			time.Sleep(100 * time.Millisecond)
+			require.Empty(t, f.finishVerify(others[0], &initial).Failed)
+		}
+	})
+}

@@ -16,6 +16,8 @@ import (
 // accessChangeCount is about the number of ACL changes in a schedule.
 const accessChangeCount = 6
 
+const deniedTarget = "/public-read"
+
 // publicTargets holds, for each bucket ACL, the targets that it leaves open to everyone. An object's key is its ACL.
 var publicTargets = map[string][]string{
 	"private":             {"/public-read"},
@@ -23,12 +25,14 @@ var publicTargets = map[string][]string{
 	"public-read-objects": {"/public-read", "", "/bucket-owner-read"},
 }
 
-// accessWorkload checks that every node answers anonymous requests by the bucket's latest acknowledged ACL.
+// accessWorkload checks that every node answers anonymous requests by the bucket's latest acknowledged ACL and policy.
 type accessWorkload struct {
 	*run
 	// bucket is empty after a change with an unknown outcome, which may take effect at any later time.
 	bucket, acl string
-	err         error
+	// hasDeny means that the bucket's policy denies reading deniedTarget, which every ACL leaves open.
+	hasDeny bool
+	err     error
 }
 
 // fetchStatus returns zero without an answer.
@@ -53,12 +57,12 @@ func (w *accessWorkload) putWithACL(target, acl string) (isAcknowledged bool) {
 }
 
 func (w *accessWorkload) runClient(ctx context.Context) {
-	random := rand.New(rand.NewPCG(w.schedule.cluster.Seed, 120))
+	random, policyRandom := rand.New(rand.NewPCG(w.schedule.cluster.Seed, 120)), rand.New(rand.NewPCG(w.schedule.cluster.Seed, 231))
 	startTime, objectACLs := time.Now(), []string{"public-read", "bucket-owner-read", "private"}
 	for index, s := range w.schedule.steps {
 		if name := fmt.Sprint("/access-", index); w.bucket == "" && ctx.Err() == nil && w.putWithACL(name, "private") &&
 			!slices.ContainsFunc(objectACLs, func(acl string) bool { return !w.putWithACL(name+"/"+acl, acl) }) {
-			w.bucket, w.acl = name, "private"
+			w.bucket, w.acl, w.hasDeny = name, "private", false
 		}
 		// A change begins together with a fault.
 		if !async.Sleep(ctx, time.Until(startTime.Add(s.start))) || w.bucket == "" {
@@ -70,6 +74,26 @@ func (w *accessWorkload) runClient(ctx context.Context) {
 			}
 		}
 		w.readAnonymously()
+		if w.bucket != "" && policyRandom.IntN(len(w.schedule.steps)) < accessChangeCount/2 {
+			w.toggleDeny()
+			w.readAnonymously()
+		}
+	}
+}
+
+func (w *accessWorkload) toggleDeny() {
+	request := simcluster.Request{Method: http.MethodDelete, Target: w.bucket + "?policy", Header: http.Header{}}
+	if !w.hasDeny {
+		request.Method = http.MethodPut
+		request.Body = fmt.Appendf(nil, `{"Statement":{"Effect":"Deny","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::%s"}}`, w.bucket[1:]+deniedTarget)
+	}
+	switch w.fetchStatus(request) {
+	case http.StatusNoContent:
+		w.hasDeny = !w.hasDeny
+	case http.StatusNotImplemented:
+		// The cluster has version 3, and has stored nothing.
+	default:
+		w.bucket = ""
 	}
 }
 
@@ -88,11 +112,12 @@ func (w *accessWorkload) readAnonymously() {
 		return w.fetchStatus(simcluster.Request{Method: http.MethodGet, Target: w.bucket + target, Header: http.Header{}, IsAnonymous: true})
 	}) {
 		expected := http.StatusForbidden
-		if slices.Contains(publicTargets[w.acl], targets[index]) {
+		if slices.Contains(publicTargets[w.acl], targets[index]) && (!w.hasDeny || targets[index] != deniedTarget) {
 			expected = http.StatusOK
 		}
 		if status != expected && status != 0 && status != http.StatusServiceUnavailable {
-			w.err = errors.Join(w.err, fmt.Errorf("under the ACL %s, anonymous GET %s%s has status %d, expected %d", w.acl, w.bucket, targets[index], status, expected))
+			w.err = errors.Join(w.err, fmt.Errorf("under the ACL %s and hasDeny %t, anonymous GET %s%s has status %d, expected %d",
+				w.acl, w.hasDeny, w.bucket, targets[index], status, expected))
 		}
 	}
 }

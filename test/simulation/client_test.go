@@ -25,6 +25,8 @@ type bucketClient struct {
 	random *rand.Rand
 	// lostAttemptCount counts the attempts without a final answer, which may still take effect.
 	lostAttemptCount int
+	// observe, unless nil, gets each request of send without a response, and then with a successful one.
+	observe func(simcluster.Request, *simcluster.Response)
 }
 
 // newBucketClient creates bucket. Each client of a run has its own randomStream.
@@ -61,6 +63,10 @@ func (c *bucketClient) send(method, target string, header http.Header, body []by
 	}
 	request.Header.Set(invocationIDHeader, fmt.Sprintf("%016x", c.random.Uint64()))
 	request.Header.Set("User-Agent", uniqueIDAgent)
+	if c.observe != nil {
+		c.observe(request, nil)
+		defer func() { c.observe(request, response) }()
+	}
 	for index := range maxAttemptCount {
 		request.Header.Set(attemptHeader, fmt.Sprintf(attemptFormat, index+1))
 		var machine *simcluster.Machine

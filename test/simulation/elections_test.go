@@ -30,7 +30,7 @@ func (h *host) getGroup(id cluster.GroupID) *multiraft.Group {
 // killStalledCandidate transfers a leadership to a voter whose log writer stalls, and kills it before it has written
 // its term. The previous leader is killed before the first append, and the other voters stay down for the next election.
 func (f *fault) killStalledCandidate() {
-	id := choose(f.random, cluster.ControlGroup, 0, cluster.GroupID(f.random.IntN(f.schedule.cluster.ShardCount)))
+	id := choose(f.random, cluster.ControlGroup, 0, f.drawShard(f.random))
 	members := slices.DeleteFunc(f.listHosts(), func(h *host) bool { return h.getGroup(id) == nil })
 	leaderMachine := f.cluster.FindLeader(id)
 	leaderIndex := slices.IndexFunc(members, func(h *host) bool { return h.Machine == leaderMachine })

@@ -42,6 +42,7 @@ func listFaultKinds() []*faultKind {
 		{"body disk errors", (*fault).failBodyDisk},
 		{"failed metadata sync", (*fault).failMetadataSync},
 		{"full disk", (*fault).fillDisk},
+		{"lost holes", (*fault).loseHoles},
 		{"full metadata volumes", (*fault).fillMetadataVolumes},
 		{"wipe", (*fault).wipeDisks},
 		{"rollback", (*fault).rollBackDisks},
@@ -95,7 +96,7 @@ func (r *run) injectFault(ctx context.Context, s step) {
 	f := &fault{run: r, ctx: ctx, random: rand.New(rand.NewPCG(s.seed, 0))}
 	hosts := r.listHosts()
 	f.target = choose(f.random, hosts...)
-	group := choose(f.random, cluster.ControlGroup, cluster.GroupID(f.random.IntN(r.schedule.cluster.ShardCount)))
+	group := choose(f.random, cluster.ControlGroup, r.drawShard(f.random))
 	if leader := r.cluster.FindLeader(group); f.random.IntN(3) == 0 {
 		if index := slices.IndexFunc(hosts, func(h *host) bool { return h.Machine == leader }); index >= 0 {
 			f.target = hosts[index]

@@ -36,6 +36,8 @@ type host struct {
 	downCount, fullCount atomic.Int32
 	// bodyFaultCount faults may have taken a body disk out of service, which hides its bodies until a restart.
 	bodyFaultCount atomic.Int32
+	// metadataOutageCount faults fail every read of the metadata volume. A node with an empty one starts nevertheless.
+	metadataOutageCount atomic.Int32
 	// isRetired means that the machine never starts again.
 	isRetired atomic.Bool
 	// hasOldIndex means that a fault may have restored the index rows of deleted bodies.
@@ -49,6 +51,8 @@ type host struct {
 	injectors     []*simcluster.Injector
 	damagedRanges []damagedRange
 	damagedTables []damagedTable
+	// firstShardCounts has the number of shards at the time when each replica on the machine was first seen.
+	firstShardCounts map[groupReplica]int
 	// replacedBodies has the body volumes that a fault has replaced without the index.
 	replacedBodies []*disktest.FileSystem
 
@@ -58,7 +62,7 @@ type host struct {
 
 // addHost installs the injectors of machine and starts its supervisor.
 func (r *run) addHost(machine *simcluster.Machine) {
-	h := &host{Machine: machine}
+	h := &host{Machine: machine, firstShardCounts: map[groupReplica]int{}}
 	machine.SetInjector(h.inject)
 	h.addInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
 		if isSync(volume, operation) {
@@ -104,6 +108,7 @@ func (h *host) inject(volume simcluster.Volume, operation disktest.Operation, pa
 
 func (r *run) supervise(ctx context.Context, h *host) {
 	for isRunning := true; isRunning && !h.isRetired.Load(); isRunning = async.Sleep(ctx, restartInterval) {
+		h.recordReplicas(r.cluster.GetMap())
 		capacity := int64(volumeBytes)
 		if h.fullCount.Load() > 0 {
 			capacity = fullVolumeBytes

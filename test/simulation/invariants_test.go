@@ -89,7 +89,7 @@ func (c *invariantChecker) watch(ctx context.Context) {
 
 func (r *run) sampleReplicas() (replicas []replicaSample) {
 	for _, h := range r.listHosts() {
-		if n := h.getInspectableNode(); n != nil {
+		if n := h.getInspectableNode(); n != nil && n.Host != nil {
 			for _, group := range n.Host.ListGroups() {
 				if status := group.GetStatus(); status.Membership.Generation > 0 && group.Context().Err() == nil {
 					replicas = append(replicas, replicaSample{h.Name, n, group.ID(), status})
@@ -162,7 +162,7 @@ func (c *invariantChecker) checkRows(replicas []replicaSample) error {
 		if err != nil {
 			return err
 		}
-		if sum, err := multiraft.ReadSum(replica.node.Metadata, replica.group); err == nil && sum != digest.GetSum() {
+		if sum, err := multiraft.ReadSum(replica.node.Metadata, replica.group); err == nil && !c.isExpectedSum(replica, sum, digest.GetSum()) {
 			return fmt.Errorf("replica %s of group %s has the sum %x, expected %x", replica.status.ID, replica.group, sum, digest.GetSum())
 		}
 		index := groupPosition{replica.group, replica.status.AppliedIndex}
@@ -194,7 +194,11 @@ func (c *invariantChecker) checkCopies(replicas []replicaSample) error {
 	slices.SortFunc(replicas, func(first, second replicaSample) int {
 		return int(second.status.AppliedIndex - first.status.AppliedIndex)
 	})
-	for group := range cluster.GroupID(c.schedule.cluster.ShardCount) {
+	m := c.cluster.GetMap()
+	if m == nil {
+		return nil
+	}
+	for group := range m.IterateShards {
 		index := slices.IndexFunc(replicas, func(replica replicaSample) bool { return replica.group == group })
 		if index < 0 || assumedCount >= requiredCopyCount {
 			continue
@@ -202,7 +206,7 @@ func (c *invariantChecker) checkCopies(replicas []replicaSample) error {
 		err := metastore.ScanPrefix(replicas[index].node.Metadata, shard.MakeChunkTablePrefix(group), func(key, _ []byte) error {
 			id, copyCount := metastore.ParseChunkID(key), assumedCount
 			for _, n := range nodes {
-				hasBody, err := chunkstore.HasBody(n.Metadata, chunkstore.GetShardSpace(group), id)
+				hasBody, err := hasInheritableBody(n, m, group, chunkstore.GetShardSpace, id)
 				if hasBody {
 					copyCount++
 				}
@@ -212,7 +216,7 @@ func (c *invariantChecker) checkCopies(replicas []replicaSample) error {
 			}
 			return fmt.Errorf("chunk %s of shard %s has %d copies, of which %d are assumed", id, group, copyCount, assumedCount)
 		})
-		if err != nil {
+		if err = errors.Join(err, checkFragments(m, replicas[index], nodes, assumedCount)); err != nil {
 			return err
 		}
 	}
@@ -227,7 +231,7 @@ func (c *invariantChecker) waitForCollection() (err error) {
 		err = nil
 		for _, h := range c.listHosts() {
 			if n := h.GetNode(); n != nil {
-				err = errors.Join(err, findGarbage(h, n))
+				err = errors.Join(err, findGarbage(c.cluster, h, n))
 			}
 		}
 		return err == nil
@@ -235,8 +239,12 @@ func (c *invariantChecker) waitForCollection() (err error) {
 	return err
 }
 
-func findGarbage(h *host, n *node.Node) error {
-	var referencedBytes, storedBytes int64
+func findGarbage(c *simcluster.Cluster, h *host, n *node.Node) error {
+	var storedBytes int64
+	referencedBytes, err := sumHeldBytes(c, n)
+	if err != nil {
+		return err
+	}
 	for _, group := range n.Host.ListGroups() {
 		if group.ID() == cluster.ControlGroup {
 			continue
@@ -245,8 +253,12 @@ func findGarbage(h *host, n *node.Node) error {
 		if err != nil {
 			return err
 		}
-		if state.ChunkBytes != state.ObjectBytes {
-			return fmt.Errorf("shard %s on %s has %d bytes of chunks and %d bytes of objects", group.ID(), h, state.ChunkBytes, state.ObjectBytes)
+		codedBytes, err := sumCodedBytes(n, group.ID())
+		if err != nil {
+			return err
+		}
+		if state.ChunkBytes+codedBytes != state.ObjectBytes {
+			return fmt.Errorf("shard %s on %s has %d bytes of chunks and %d bytes of objects", group.ID(), h, state.ChunkBytes+codedBytes, state.ObjectBytes)
 		}
 		referencedBytes += state.ChunkBytes
 		// ChunkBytes counts content, without the block tables.

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,9 +93,16 @@ func (f *fault) failMetadataSector() {
 		h.recordDamagedTable(badPath, content)
 	}
 	h.hasOldIndex.Store(true)
+	// The first manifest of each new database has the same name and content, but lies on other sectors.
+	var rewrittenPaths sync.Map
 	h.addInjector(func(volume simcluster.Volume, operation disktest.Operation, filePath string) error {
-		if volume == simcluster.VolumeMetadata && operation == disktest.OpRead && path.Base(filePath) == path.Base(badPath) &&
-			bytes.Equal(h.readMetadataFile(filePath), content) {
+		if volume != simcluster.VolumeMetadata || path.Base(filePath) != path.Base(badPath) {
+			return nil
+		}
+		if operation == disktest.OpWrite {
+			rewrittenPaths.Store(filePath, true)
+		}
+		if _, isRewritten := rewrittenPaths.Load(filePath); operation == disktest.OpRead && !isRewritten && bytes.Equal(h.readMetadataFile(filePath), content) {
 			return errMetadataRead
 		}
 		return nil
@@ -106,6 +114,7 @@ func (f *fault) failMetadataSector() {
 func (f *fault) startWithoutMetadataDevice() {
 	for _, h := range choose(f.random, []*host{f.target}, f.listHosts()) {
 		f.drawCrash()(h)
+		defer increment(&h.metadataOutageCount)()
 		defer h.addInjector(func(volume simcluster.Volume, operation disktest.Operation, _ string) error {
 			if volume == simcluster.VolumeMetadata && operation == disktest.OpRead {
 				return errMetadataRead

@@ -14,11 +14,41 @@ import (
 	"github.com/kavrel/kavrel/internal/network/transport"
 	"github.com/kavrel/kavrel/internal/scrub"
 	"github.com/kavrel/kavrel/internal/storage/metastore"
+	"github.com/kavrel/kavrel/internal/storage/rowdigest"
 )
 
 // wrongRowPrefix starts the key, after the group's prefix, of a row that no state machine reads.
 // The name of the machine on which a fault has written it follows.
 const wrongRowPrefix = "~"
+
+// wrongRow has no value.
+type wrongRow struct {
+	hostName string
+	group    cluster.GroupID
+}
+
+func (w wrongRow) makeKey() []byte {
+	return metastore.SpaceState.MakeGroupKey(w.group, []byte(wrongRowPrefix+w.hostName)...)
+}
+
+// isExpectedSum reports whether sum, the digest of replica, covers rowSum, the sum of its rows without the wrong one.
+// Each attempt of a split deletes all rows of the child. That subtracts a wrong row, so that the replica stays suspect.
+func (r *run) isExpectedSum(replica replicaSample, sum, rowSum uint64) bool {
+	if sum == rowSum || len(r.cluster.GetMap().ListAncestors(replica.group)) == 0 {
+		return sum == rowSum
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var deleted rowdigest.Digest
+	for _, row := range r.wrongRows {
+		if row == (wrongRow{replica.name, replica.group}) {
+			if deleted.AddRow(nil, row.makeKey(), nil); sum == rowSum-deleted.GetSum() {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // writeWrongRow adds a row to a replica without its digest, and may then check the replica as the scrub does.
 // It runs in a peer method, because a node that closes waits for its handlers.
@@ -30,7 +60,7 @@ func (f *fault) writeWrongRow() {
 	if target == nil || target.Host == nil {
 		return
 	}
-	id, isChecked := choose(f.random, cluster.ControlGroup, 0, cluster.GroupID(f.random.IntN(f.schedule.cluster.ShardCount))), f.random.IntN(2) == 0
+	id, isChecked := choose(f.random, cluster.ControlGroup, 0, f.drawShard(f.random)), f.random.IntN(2) == 0
 	f.wrongRowHosts.Store(name, true)
 	method := peer.Method[peer.Empty, peer.Empty]{Name: "simulation.wrong-row", Class: transport.ClassMetadata}
 	method.Handle(target.Endpoint, func(ctx context.Context, _ cluster.NodeID, _ *peer.Empty) (*peer.Empty, error) {
@@ -38,7 +68,10 @@ func (f *fault) writeWrongRow() {
 		if _, err := multiraft.ReadSum(target.Metadata, id); err != nil || group == nil {
 			return nil, multiraft.ErrNoDigest
 		}
-		err := target.Metadata.Set(metastore.SpaceState.MakeGroupKey(id, []byte(wrongRowPrefix+name)...), nil, pebble.NoSync)
+		f.mutex.Lock()
+		f.wrongRows = append(f.wrongRows, wrongRow{name, id})
+		f.mutex.Unlock()
+		err := target.Metadata.Set(wrongRow{name, id}.makeKey(), nil, pebble.NoSync)
 		if err == nil && isChecked {
 			_, err = group.CheckRows(ctx)
 		}

@@ -22,7 +22,7 @@ func (f *fault) quarantineReplicas() {
 	for _, h := range f.listHosts() {
 		// A local call would need the handler's own request type.
 		if caller := h.GetNode(); caller != nil && target != nil && h != f.target {
-			group := choose(f.random, cluster.ControlGroup, 0, cluster.GroupID(f.random.IntN(f.schedule.cluster.ShardCount)))
+			group := choose(f.random, cluster.ControlGroup, 0, f.drawShard(f.random))
 			_, err := method.Call(f.ctx, caller.Endpoint, target.Endpoint.Node(), &request{group})
 			f.cluster.Logf("quarantine the replica of group %s on %s: error %v", group, f.target, err)
 			if err != nil && strings.Contains(err.Error(), "no handler") {

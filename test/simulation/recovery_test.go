@@ -101,6 +101,7 @@ func (s *recoveryRun) runRound() {
 	defer cancel()
 	clients.Go(func() { s.writeObjects(ctx) })
 	clients.Go(func() { s.changeMap(ctx) })
+	clients.Go(func() { s.requestSplitsAtRandom(ctx) })
 	if s.random.IntN(3) == 0 && s.addMachine() {
 		// The round can begin while replicas move to the new node.
 		s.sleep(time.Second, time.Minute)
@@ -114,6 +115,7 @@ func (s *recoveryRun) runRound() {
 	}
 	cancel()
 	clients.Wait()
+	s.requireSuccess("end splits", s.waitForSplits())
 	s.requireSuccess("check acknowledged changes", s.checkExpectations(s.listHosts()))
 	for _, h := range s.listHosts() {
 		request := simcluster.Request{Method: http.MethodPut, Target: "/" + registerBucket + "/" + h.Name, Header: http.Header{cluster.RecoveryHeader: {s.recoveryID}}}
@@ -144,7 +146,7 @@ func excludeHosts(hosts []*host, excluded ...*host) []*host {
 // drawVoters returns the voters of a random group in random order.
 func (s *recoveryRun) drawVoters() (voters []*host) {
 	m := s.cluster.GetMap()
-	for _, id := range m.GetPlacement(choose(s.random, cluster.ControlGroup, cluster.GroupID(s.random.IntN(len(m.Shards))))).Nodes {
+	for _, id := range m.GetPlacement(choose(s.random, cluster.ControlGroup, choose(s.random, m.ListShards()...))).Nodes {
 		voters = append(voters, s.listHosts()[slices.IndexFunc(s.listHosts(), func(h *host) bool { return h.Name == m.Nodes[id].Name })])
 	}
 	s.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
@@ -306,6 +308,9 @@ func (s *recoveryRun) forkHistory() {
 		async.Sleep(s.ctx, exclusionTimeout)
 	}
 	s.historyNodes = nil
+	// Two histories can end with an equal entry. Only a comparison of the states finds those, so the manual requires
+	// a verification here. It may report that difference, which the cluster must then heal.
+	s.cluster.Logf("verify after the recovery: error %v", s.cluster.Verify(s.ctx))
 	// Either history may be discarded, except for its restrictions.
 	s.dropExpectations(func(e *expectation) bool {
 		e.mayLackBucket = e.mayLackBucket || e.time.After(imageTime) && e.status == http.StatusForbidden

@@ -57,6 +57,8 @@ type run struct {
 	hosts     []*host
 	damage    damageRecord
 	recorders []*history.Recorder
+	// wrongRows has an element for each write of writeWrongRow.
+	wrongRows []wrongRow
 }
 
 func newRun(t *testing.T, c *simcluster.Cluster, s *schedule, overrides *nodeOverrides) *run {
@@ -107,20 +109,27 @@ func (r *run) execute() (operations history.History) {
 		MaxSize: 3 * int64(s.cluster.ChunkSize), Interval: s.duration * registerClientCount / registerOperationCount,
 	})
 	versions := newVersionWorkload(r)
+	feed := newFeedChecker(r)
+	checkTakeover := sync.OnceValue(newReplicaChecker(r, feed).checkTakeover)
+	versions.observe = feed.recordRequest
 	lifecycle := newLifecycleWorkload(r)
 	deadlines := newDeadlineWorkload(r)
-	buckets, access := &bucketWorkload{run: r}, &accessWorkload{run: r}
+	coded, erase := newCodedWorkload(r), newEraseWorkload(r)
+	buckets, access, quota := &bucketWorkload{run: r}, &accessWorkload{run: r}, &quotaWorkload{run: r}
 	for _, machine := range r.cluster.ListMachines() {
 		r.addHost(machine)
 	}
 	r.invariants = newInvariantChecker(r)
 	r.services.Go(func() { r.invariants.watch(r.ctx) })
 
-	r.runFaults(registers.Run, versions.runClient, lifecycle.runClient, deadlines.runClient, buckets.runClient, access.runClient, r.watchDamage)
+	r.runFaults(registers.Run, versions.runClient, lifecycle.runClient, deadlines.runClient, buckets.runClient, access.runClient, quota.runClient,
+		coded.runClient, feed.disturbConsumers, feed.watchCompleteTime, r.watchDamage, erase, r.requestSplits, r.enableAutomaticSplits)
 	r.cluster.Logf("all faults have ended")
 	faultEndTime := time.Now()
 	r.requireSuccess("faults", nil)
 	r.requireSuccess("salvage", r.waitForSalvages())
+	r.requireSuccess("disable automatic splits", r.setAutomaticSplits(r.ctx, "off"))
+	r.requireSuccess("end splits", r.waitForSplits())
 	r.requireSuccess("heal", r.cluster.WaitForStatus(healTimeout-time.Since(faultEndTime), r.isConverged))
 	r.requireSuccess("reattach disks", r.waitForAllDisks())
 
@@ -129,10 +138,14 @@ func (r *run) execute() (operations history.History) {
 	// The writes come first, so that this check prepares no connection for them.
 	r.requireSuccess("connect moved nodes", r.checkMovedNodes())
 	r.requireSuccess("discard unproven entries", r.discardUnprovenLogs())
+	r.requireSuccess("finish coding", coded.finishCoding())
 	if s.isLong {
 		r.requireSuccess("abort uploads", versions.abortUploads())
+		// The undelete makes the chunks of hidden versions those of objects again.
+		r.requireSuccess("check the takeover by a replica", checkTakeover())
 		async.Sleep(r.ctx, time.Until(faultEndTime.Add(scrubTime)))
 		r.requireSuccess("collect garbage", r.invariants.waitForCollection())
+		r.requireSuccess("free dead ranges", r.waitForFreedRanges())
 	}
 	r.requireSuccess("verify", r.verifyCopies())
 	r.requireSuccess("compare replicas", r.checkNoReplicaDiverged())
@@ -141,8 +154,13 @@ func (r *run) execute() (operations history.History) {
 		operations = append(operations, recorder.GetHistory()...)
 	}
 	r.requireSuccess("read versions back", versions.checkAllKeys())
+	r.requireSuccess("check notifications", feed.checkNotifications())
+	r.requireSuccess("check the replica", feed.checkReplica(versions))
+	r.requireSuccess("check the takeover by a replica", checkTakeover())
+	r.requireSuccess("read coded objects back", coded.checkAllObjects())
 	r.requireSuccess("check buckets", buckets.checkBuckets())
 	r.requireSuccess("check public access", access.checkAccess())
+	r.requireSuccess("check the quota", quota.checkQuota())
 	r.requireSuccess("check deadlines", deadlines.checkVersions())
 	r.requireSuccess("check expiry", lifecycle.checkExpiry())
 	r.requireSuccess("end deadlines", deadlines.checkDeadlinesEnd())

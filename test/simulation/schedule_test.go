@@ -20,7 +20,7 @@ const (
 	maxLongPause = 20 * time.Minute
 )
 
-// schedule is a pure function of its seed.
+// schedule is a pure function of its seed and the flags.
 type schedule struct {
 	cluster      simcluster.Config
 	isLong       bool
@@ -29,6 +29,8 @@ type schedule struct {
 	// diskLatency is the longest time that a sync takes without a fault.
 	diskLatency time.Duration
 	steps       []step
+	// codes are the erasure codes among which the operator chooses. Nothing is coded without one.
+	codes []string
 }
 
 // step is one fault. Steps overlap.
@@ -51,12 +53,16 @@ func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN
 // One of largeChunkRatio schedules has chunks of several blocks, which also travel outside TLS.
 const largeChunkRatio = 10
 
+// One of manyShardRatio schedules has more shards than a node rebuilds at once, most of them quiescent.
+const manyShardRatio = 16
+
 func generateSchedule(seed uint64) *schedule {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &schedule{
 		cluster: simcluster.Config{
 			Seed: seed, NodeCount: choose(random, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 7), ShardCount: choose(random, 1, 2, 2, 3, 4),
 			ChunkSize: 4 << 10, RetainedEntryCount: choose[uint64](random, 4, 16, 64), BodyDirectoryCount: choose(random, 1, 1, 2),
+			HasSeparateMetadataDisk: seed%2 == 1,
 		},
 		isLong:       random.IntN(longScheduleRatio) == 0,
 		duration:     drawDuration(random, 15*time.Second, 60*time.Second),
@@ -65,6 +71,13 @@ func generateSchedule(seed uint64) *schedule {
 	}
 	if seed%largeChunkRatio == 0 {
 		s.cluster.ChunkSize = 160 << 10
+	}
+	if seed%manyShardRatio == 1 && !s.isLong {
+		s.cluster.ShardCount = 36
+	}
+	if *hasAutomaticSplits {
+		// Three nodes need no split.
+		s.cluster.NodeCount = max(s.cluster.NodeCount, 4)
 	}
 	maxFaultDuration := 20 * time.Second
 	if s.isLong {
@@ -104,6 +117,15 @@ func (s *schedule) String() string {
 	fmt.Fprintf(&text, "seed %d: %d nodes, %d shards, %d body disks, %d retained entries, replace after %s, disk latency %s, faults for %s",
 		s.cluster.Seed, s.cluster.NodeCount, s.cluster.ShardCount, s.cluster.BodyDirectoryCount, s.cluster.RetainedEntryCount,
 		s.replaceAfter, s.diskLatency, s.duration)
+	if hasSplits(s.cluster.Seed) {
+		text.WriteString(", splits")
+	}
+	if *hasAutomaticSplits {
+		text.WriteString(", automatic splits")
+	}
+	if len(s.codes) > 0 {
+		fmt.Fprintf(&text, ", codes %v", s.codes)
+	}
 	for _, step := range s.steps {
 		fmt.Fprintf(&text, "\n  at %8.3f s for %8.3f s: %s", step.start.Seconds(), step.duration.Seconds(), step.kind.name)
 		if step.isDeferred {

@@ -30,28 +30,34 @@ var (
 	firstSeed     = flag.Uint64("simulation.first-seed", 1, "seed of the first schedule")
 	scheduleCount = flag.Uint64("simulation.count", uint64(schedulesPerCore*runtime.GOMAXPROCS(0)),
 		"number of schedules; 1 runs the schedule in the test's own process")
+	// hasAutomaticSplits is off because 32 or more shards make a schedule five times as expensive. Set it after a change to splits (journal/simulation.md).
+	hasAutomaticSplits = flag.Bool("simulation.auto-split", false, "let the cluster split its shards by itself during the faults")
 )
 
 // TestSchedules gives each schedule a process of its own, so that a panic or a hang is reported with its seed.
 func TestSchedules(t *testing.T) {
 	if *scheduleCount == 1 {
-		s := generateSchedule(*firstSeed)
-		t.Log(s)
-		var operations history.History
-		overrides := &nodeOverrides{encryption: newEncryptionPlan(*firstSeed)}
-		overrides.hasPreviousRelease.Store(hasUpgrade(*firstSeed))
-		s.cluster.ConfigureNode = overrides.configureNode
-		w := startWatchdog(t)
-		simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) {
-			r := newRun(t, c, s, overrides)
-			r.services.Go(func() { w.recordSimulatedTime(r.ctx) })
-			operations = r.execute()
-		})
-		t.Log(operations.CountOutcomes())
-		require.NoError(t, checkHistory(operations))
+		executeSchedule(t, generateSchedule(*firstSeed))
 		return
 	}
 	runSchedules(t, *scheduleCount, generateSchedule)
+}
+
+// executeSchedule runs s, whose seed is the first, in this process.
+func executeSchedule(t *testing.T, s *schedule) {
+	t.Log(s)
+	var operations history.History
+	overrides := &nodeOverrides{encryption: newEncryptionPlan(*firstSeed)}
+	overrides.hasPreviousRelease.Store(hasUpgrade(*firstSeed))
+	s.cluster.ConfigureNode = overrides.configureNode
+	w := startWatchdog(t)
+	simcluster.Run(t, s.cluster, func(t *testing.T, c *simcluster.Cluster) {
+		r := newRun(t, c, s, overrides)
+		r.services.Go(func() { w.recordSimulatedTime(r.ctx) })
+		operations = r.execute()
+	})
+	t.Log(operations.CountOutcomes())
+	require.NoError(t, checkHistory(operations))
 }
 
 // runSchedules runs the test of t for count seeds, each in a process.
@@ -62,6 +68,7 @@ func runSchedules(t *testing.T, count uint64, generate func(seed uint64) *schedu
 			t.Parallel()
 			output, err := runInProcess(t.Context(), testName, seed)
 			if err != nil {
+				recordFailure(t, err, output)
 				lines := strings.Split(output, "\n")
 				t.Errorf("%v\n%s\nrepeat it with: go test ./test/simulation -run %s -simulation.count 1 -simulation.first-seed %d -count 20\n%s",
 					err, generate(seed), testName, seed, strings.Join(lines[max(len(lines)-maxReportedLineCount, 0):], "\n"))
@@ -72,7 +79,7 @@ func runSchedules(t *testing.T, count uint64, generate func(seed uint64) *schedu
 
 func runInProcess(ctx context.Context, testName string, seed uint64) (string, error) {
 	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+testName+"$", "-test.timeout="+(processTimeout+watchdogMargin).String(),
-		"-simulation.log", "-simulation.count=1", fmt.Sprint("-simulation.first-seed=", seed))
+		"-simulation.log", "-simulation.count=1", fmt.Sprint("-simulation.first-seed=", seed), fmt.Sprint("-simulation.auto-split=", *hasAutomaticSplits))
 	// One thread is cheapest. Every eighth schedule has two, so that goroutines also run in parallel.
 	threadCount := 1
 	if seed%8 == 0 {

@@ -60,9 +60,9 @@ func readContent(fileSystem vfs.FS, path string) []byte {
 	return content
 }
 
-// getInspectableNode returns nil while a check's read could find damage that the node must find by itself.
+// getInspectableNode returns nil while a check's read would fail, or could find damage that the node must find by itself.
 func (h *host) getInspectableNode() *node.Node {
-	if h.hasDamagedTable() {
+	if h.metadataOutageCount.Load() > 0 || h.hasDamagedTable() {
 		return nil
 	}
 	return h.GetNode()

@@ -224,8 +224,8 @@ func (w *versionWorkload) deleteObjects(key, other *versionedKey) error {
 	actualCodes, markerIDs := map[string]string{}, map[string]string{}
 	for _, entry := range result.Entries {
 		actualCodes[entry.Key], markerIDs[entry.Key] = entry.Code, entry.DeleteMarkerVersionID
-		if _, isRequested := expectedCodes[entry.Key]; isRequested && entry.Code == "InsufficientStorage" {
-			// As after status 507, the key stays uncertain.
+		if _, isRequested := expectedCodes[entry.Key]; isRequested && (entry.Code == "InsufficientStorage" || entry.Code == "ServiceUnavailable") {
+			// As after status 507 or 503, the key stays uncertain.
 			expectedCodes[entry.Key] = entry.Code
 			keys = slices.DeleteFunc(keys, func(k *versionedKey) bool { return k.name == entry.Key })
 		}
@@ -245,6 +245,7 @@ func (w *versionWorkload) readVersions(key *versionedKey) (versions []version, e
 	var listing struct {
 		Entries []struct {
 			XMLName xml.Name
+			Key     string
 			ID      string `xml:"VersionId"`
 		} `xml:",any"`
 	}
@@ -252,6 +253,12 @@ func (w *versionWorkload) readVersions(key *versionedKey) (versions []version, e
 		return nil, err
 	}
 	for _, entry := range listing.Entries {
+		if entry.Key != key.name {
+			if entry.ID != "" && !strings.HasPrefix(entry.Key, key.name) {
+				return nil, fmt.Errorf("the listing of prefix %q has key %q", key.name, entry.Key)
+			}
+			continue
+		}
 		switch target := key.name + "?versionId=" + url.QueryEscape(entry.ID); entry.XMLName.Local {
 		case "DeleteMarker":
 			versions = append(versions, version{id: entry.ID})

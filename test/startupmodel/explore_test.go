@@ -31,6 +31,8 @@ type faults struct {
 	isMoved bool
 	// isLastVoterReachable sets model.areAllReachable.
 	isLastVoterReachable bool
+	// witnessedVoters can stop with tickets of the other voters and of a fourth node.
+	witnessedVoters []uint8
 	// The remaining fields apply to restoredVoters. A live copy is a snapshot of a running voter's disk.
 	hasLiveCopies, hasSecondRuntimeDirectory, hasUnmarkedSyncs, hasDelayedRequests bool
 }
@@ -95,6 +97,15 @@ func (e *explorer) addProcessActions(index uint8) {
 	}
 }
 
+func (e *explorer) addWitnessActions(index uint8) {
+	e.addAction(fmt.Sprintf("%d plans a witnessed token", index),
+		func() bool { return e.remainingStops > 0 && e.canPlanWitnessedToken(index) }, func() { e.planWitnessedToken(index) })
+	for witness := range uint8(nodeCount) {
+		e.addAction(fmt.Sprintf("%d redeems the ticket of %d", index, witness),
+			func() bool { return e.tickets[witness][index] != 0 }, func() { e.redeemTicket(index, witness) })
+	}
+}
+
 func (e *explorer) finishRestore(voters ...*voter) {
 	for _, v := range voters {
 		v.disk.isUndetectedCopy = v.disk.isUndetectedCopy || e.hasFileCopies
@@ -112,6 +123,9 @@ func newExplorer(bounds faults, removedRule rule) *explorer {
 	for _, index := range bounds.stoppedVoters {
 		e.addProcessActions(index)
 	}
+	for _, index := range bounds.witnessedVoters {
+		e.addWitnessActions(index)
+	}
 	e.addAction("the delayed probe arrives", func() bool { return e.delayedRequest.lineage != 0 }, e.deliverDelayedRequest)
 	first, second := &e.voters[0], &e.voters[1]
 	e.addAction("0 and 1 are restored", func() bool {
@@ -128,12 +142,13 @@ func newExplorer(bounds faults, removedRule rule) *explorer {
 
 // Violations of the properties that every state must have.
 const (
-	violationLostWrite   = "an acknowledged write is lost"
-	violationDeadlock    = "with every voter running, the group neither heals nor is offered a recovery"
-	violationMoveStops   = "a group whose voters were all moved needs a recovery"
-	violationCrashWaits  = "a crashed process waits for the absent voter"
-	violationPairWaits   = "two voters that stopped together wait for the absent voter"
-	violationRebootWaits = "a clean reboot waits for the absent voter"
+	violationLostWrite        = "an acknowledged write is lost"
+	violationDeadlock         = "with every voter running, the group neither heals nor is offered a recovery"
+	violationMoveStops        = "a group whose voters were all moved needs a recovery"
+	violationCrashWaits       = "a crashed process waits for the absent voter"
+	violationPairWaits        = "two voters that stopped together wait for the absent voter"
+	violationRebootWaits      = "a clean reboot waits for the absent voter"
+	violationLateFailureWaits = "a clean reboot waits for a voter that failed during it"
 )
 
 // runWithoutFaults starts the voters at indexes and lets them exchange probes. It reports whether all become active.
@@ -158,12 +173,25 @@ func runWithoutFaults(m *model, indexes ...uint8) bool {
 	return !slices.ContainsFunc(indexes, func(index uint8) bool { return !m.voters[index].isActive() })
 }
 
-func findViolation(m *model, isMoved bool) string {
+// servesAfterLateFailure lets voter 2 fail during a clean reboot of voter 0.
+func servesAfterLateFailure(m model) bool {
+	m.planWitnessedToken(0)
+	m.stopVoter(0, true)
+	m.stopVoter(2, true)
+	m.voters[0].markers[0] = position{}
+	m.startVoter(0, true)
+	for witness := range uint8(nodeCount) {
+		m.redeemTicket(0, witness)
+	}
+	return runWithoutFaults(&m, 0, 1)
+}
+
+func findViolation(m *model, bounds *faults) string {
 	if m.isWriteLost {
 		return violationLostWrite
 	}
 	trial := *m
-	if isHealed := runWithoutFaults(&trial, 0, 1, 2); !isHealed && isMoved {
+	if isHealed := runWithoutFaults(&trial, 0, 1, 2); !isHealed && bounds.isMoved {
 		return violationMoveStops
 	} else if !isHealed && !trial.isRecoveryPlanned() {
 		return violationDeadlock
@@ -171,6 +199,9 @@ func findViolation(m *model, isMoved bool) string {
 	// The remaining properties need voter 2 to be absent.
 	if m.areAllReachable || !m.voters[0].isActive() || !m.voters[1].isActive() || m.voters[0].plannedToken.lineage != 0 || m.voters[1].plannedToken.lineage != 0 {
 		return ""
+	}
+	if len(bounds.witnessedVoters) > 0 && m.canPlanWitnessedToken(0) && !servesAfterLateFailure(*m) {
+		return violationLateFailureWaits
 	}
 	trial = *m
 	trial.probeVoter(0, 1)
@@ -210,7 +241,7 @@ func exploreStates(bounds faults, removedRule rule) (stateCount int, violation, 
 	for index := int32(0); int(index) < len(visits); index++ {
 		current := visits[index].state
 		e.state = current
-		if violation = findViolation(&e.model, bounds.isMoved); violation != "" {
+		if violation = findViolation(&e.model, &bounds); violation != "" {
 			var names []string
 			for ; index > 0; index = visits[index].parentIndex {
 				names = append(names, e.actions[visits[index].actionIndex].name)
@@ -255,6 +286,14 @@ var (
 		stopCount: 1, stoppedVoters: twoVoters, restoredVoters: twoVoters, isRestoredTogether: true, hasLiveCopies: true, hasMemoryImages: true,
 		hasOnlyCrashes: true, isLastVoterReachable: true,
 	}
+	witnessedStops = faults{
+		stopCount: 2, stoppedVoters: twoVoters, restoredVoters: firstVoter, witnessedVoters: twoVoters, hasLiveCopies: true, hasSecondRuntimeDirectory: true,
+	}
+	witnessedSyncs = faults{
+		stopCount: 2, stoppedVoters: firstVoter, restoredVoters: firstVoter, witnessedVoters: firstVoter, hasLiveCopies: true,
+		hasSecondRuntimeDirectory: true, hasUnmarkedSyncs: true,
+	}
+	witnessedPair = faults{stopCount: 3, stoppedVoters: twoVoters, restoredVoters: twoVoters, witnessedVoters: twoVoters, isRestoredTogether: true}
 )
 
 func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
@@ -263,6 +302,7 @@ func TestEveryReachableStateIsSafeAndLive(t *testing.T) {
 		"restores in turn": restoresInTurn, "restored pair": restoredPair, "crash loop": crashLoop,
 		"marker copies": markerCopies, "pair with markers": pairWithMarkers, "pair of memory images": pairInMemory,
 		"file copies": fileCopies, "pair from files": pairFromFiles, "moved voters": movedVoters,
+		"witnessed stops": witnessedStops, "witnessed unmarked syncs": witnessedSyncs, "witnessed pair": witnessedPair,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bounds.stopCount += uint8(*extraStopCount)
@@ -298,6 +338,10 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		ruleCopyIsRolledBack:  {pairFromFiles, violationLostWrite},
 		ruleCopiesSuffice:     {movedVoters, violationMoveStops},
 		ruleCopyUntilAppend:   {movedVoters, violationMoveStops},
+		ruleLeaveTickets:      {witnessedStops, violationLateFailureWaits},
+		ruleWitnessMajority:   {witnessedStops, violationLostWrite},
+		ruleSingleRedemption:  {witnessedStops, violationLostWrite},
+		ruleWitnessedHolder:   {witnessedPair, violationLostWrite},
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			stateCount, violation, trace := exploreStates(expected.bounds, removedRule)

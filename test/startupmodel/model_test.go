@@ -4,7 +4,11 @@
 // A write is lost if neither of them has the previous one.
 package startupmodel
 
-const voterCount = 3
+const (
+	voterCount = 3
+	// nodeCount includes a fourth node, which has no replica and is only a witness. Its reboot would only lose tickets.
+	nodeCount = voterCount + 1
+)
 
 // rule is a part of the protocol that an exploration can remove.
 type rule string
@@ -29,14 +33,22 @@ const (
 	ruleCopyIsRolledBack  rule = "a copy is rolled back beside an original"
 	ruleCopiesSuffice     rule = "the full check suffices if all voters are copies"
 	ruleCopyUntilAppend   rule = "a voter answers as a copy until its log changes"
+	ruleLeaveTickets      rule = "a clean stop beside both voters has witnesses"
+	ruleWitnessMajority   rule = "a start redeems a majority of its tickets"
+	ruleSingleRedemption  rule = "a ticket is redeemed once"
+	ruleWitnessedHolder   rule = "tickets need a holder that has kept its lineage"
 )
 
 // position is a sync position. The zero value is an absent marker.
 type position struct{ series, count uint8 }
 
 type token struct {
-	lineage, holder, holderLineage uint8
-	isSealed                       bool
+	lineage uint8
+	// holderLineages is zero for a voter that is no holder.
+	holderLineages [voterCount]uint8
+	// ticket, unless zero, is what each other node has issued for this stop.
+	ticket              uint8
+	isSealed, hasMarker bool
 }
 
 type disk struct {
@@ -62,6 +74,7 @@ type process struct {
 	// hasSeenLatestWrite means that an answer has named the latest write. It outlasts a confirmation.
 	hasSeenLatestWrite bool
 	plannedToken       token
+	isRedeemed         [nodeCount]bool
 }
 
 type voter struct {
@@ -88,6 +101,9 @@ type request struct{ from, to, expectedRecord, lineage uint8 }
 type state struct {
 	voters         [voterCount]voter
 	delayedRequest request
+	// tickets are in the runtime directory of each witness, which is the first index. They are never lost, which has the
+	// effect of never redeeming them. redeemers has the series that redeemed each one, or zero.
+	tickets, redeemers [nodeCount][voterCount]uint8
 	// remainingStops bounds the exploration.
 	remainingStops uint8
 	// isRestored is true for a voter from its restore until the group has healed.
@@ -135,6 +151,7 @@ func (m *model) startVoter(index uint8, isMarked bool) {
 	} else if m.hasRule(ruleWriteMarkerFirst) {
 		v.markers[0] = d.position
 	}
+	d.token.hasMarker = d.token.ticket != 0 && isMatched && (d.lineage == 0 || d.token.hasMarker)
 	v.process = process{isRunning: true, isUnconfirmed: m.hasRule(ruleConfirmMarker) || d.token.lineage != 0}
 	if d.isUndetectedCopy && m.hasRule(ruleCopyIsRolledBack) {
 		d.isChecking, d.isCopied, d.hasCopiedLog = true, true, true
@@ -172,7 +189,7 @@ func (m *model) makeRequest(from, to uint8) request {
 	r := request{from: from, to: to, lineage: sender.disk.lineage}
 	if !sender.isUnconfirmed || !m.hasRule(ruleKeepUnconfirmed) {
 		r.expectedRecord = m.voters[to].disk.records[from]
-	} else if sender.disk.token.holder == to || !m.hasRule(ruleOnlyHolder) {
+	} else if sender.disk.token.holderLineages[to] != 0 || !m.hasRule(ruleOnlyHolder) {
 		r.expectedRecord = sender.disk.token.lineage
 	}
 	return r
@@ -204,9 +221,13 @@ func (m *model) probeVoter(from, to uint8) {
 	if (sender.disk.isChecking || sender.isUnconfirmed && m.mustHearAllVoters()) && receiver.disk.hasLatestWrite {
 		sender.hasSeenLatestWrite = true
 	}
-	isHolderUnchanged := !receiver.isUnconfirmed && receiver.disk.lineage == sender.disk.token.holderLineage
+	isHolderUnchanged := !receiver.isUnconfirmed && receiver.disk.lineage == sender.disk.token.holderLineages[to]
+	holderRule := ruleUnchangedHolder
+	if sender.disk.token.ticket != 0 {
+		holderRule = ruleWitnessedHolder
+	}
 	if sender.isUnconfirmed && receiver.disk.records[from] == sender.disk.lineage &&
-		(sender.disk.token.lineage == 0 || isHolderUnchanged || !m.hasRule(ruleUnchangedHolder) || to != sender.disk.token.holder) {
+		(sender.disk.token.lineage == 0 || isHolderUnchanged || sender.disk.token.hasMarker || !m.hasRule(holderRule) || sender.disk.token.holderLineages[to] == 0) {
 		sender.hasConfirmation = true
 	}
 }
@@ -227,7 +248,7 @@ func (p *process) hasAllAnswers() bool { return countTrue(p.isAnswered) == voter
 func (m *model) advanceCheck(index uint8) {
 	switch v := &m.voters[index]; {
 	case m.mustHearAllVoters() && !v.isAnswered[2]:
-	case v.hasConfirmation:
+	case v.hasConfirmation && (v.disk.token.ticket == 0 || m.hasRedeemedEnough(v)):
 		v.disk.token, v.process = token{}, process{isRunning: true, hasSeenLatestWrite: v.hasSeenLatestWrite}
 		v.syncDisk(true)
 	case !v.hasAllAnswers() && (m.hasRule(ruleAwaitBothPeers) || countTrue(v.isAnswered) == 0):
@@ -250,8 +271,52 @@ func (m *model) advanceCheck(index uint8) {
 func (m *model) planToken(index, holder uint8) {
 	isStopping := m.voters[holder].plannedToken.lineage != 0 && m.hasRule(ruleRunningHolder)
 	if m.probeVoter(index, holder); m.hasRule(ruleLeaveToken) && !isStopping && !m.voters[holder].isUnconfirmed {
-		m.voters[index].plannedToken = token{lineage: m.voters[index].disk.lineage, holder: holder, holderLineage: m.voters[holder].disk.lineage}
+		m.voters[index].plannedToken = token{lineage: m.voters[index].disk.lineage}
+		m.voters[index].plannedToken.holderLineages[holder] = m.voters[holder].disk.lineage
 	}
+}
+
+// planWitnessedToken corresponds to PrepareStop while all other nodes answer.
+func (m *model) planWitnessedToken(index uint8) {
+	if !m.hasRule(ruleLeaveTickets) {
+		return
+	}
+	planned := token{lineage: m.voters[index].disk.lineage, ticket: m.drawID()}
+	for witness := range uint8(nodeCount) {
+		if witness == index {
+			continue
+		}
+		if m.tickets[witness][index], m.redeemers[witness][index] = planned.ticket, 0; witness < voterCount {
+			m.probeVoter(index, witness)
+			planned.holderLineages[witness] = m.voters[witness].disk.lineage
+		}
+	}
+	m.voters[index].plannedToken = planned
+}
+
+func (m *model) canPlanWitnessedToken(index uint8) bool {
+	return m.voters[index].isActive() && m.countVoters(func(v *voter) bool {
+		return v.isRunning && !v.isUnconfirmed && v.plannedToken.lineage == 0
+	}) == voterCount
+}
+
+// redeemTicket corresponds to handleRedeemTicket.
+func (m *model) redeemTicket(index, witness uint8) {
+	v, ticket, redeemer := &m.voters[index], m.tickets[witness][index], &m.redeemers[witness][index]
+	if !v.isUnconfirmed || ticket == 0 || ticket != v.disk.token.ticket || *redeemer != 0 && *redeemer != v.disk.position.series {
+		return
+	}
+	if v.isRedeemed[witness] = true; m.hasRule(ruleSingleRedemption) {
+		*redeemer = v.disk.position.series
+	}
+}
+
+func (m *model) hasRedeemedEnough(v *voter) bool {
+	count := countTrue([voterCount]bool(v.isRedeemed[:voterCount]))
+	if v.isRedeemed[voterCount] {
+		count++
+	}
+	return count >= 2 || count == 1 && !m.hasRule(ruleWitnessMajority)
 }
 
 // stopVoter corresponds to Close. Unless isMarked, the process crashes after one more sync.

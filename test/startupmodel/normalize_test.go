@@ -23,8 +23,8 @@ func normalizeState(s *state) {
 			peer := &s.voters[peerIndex]
 			lineages = append(lineages, &peer.disk.records[index], &peer.image.records[index])
 			for _, held := range [...]*token{&peer.disk.token, &peer.image.token, &peer.plannedToken} {
-				if held.lineage != 0 && held.holder == index {
-					lineages = append(lineages, &held.holderLineage)
+				if held.holderLineages[index] != 0 {
+					lineages = append(lineages, &held.holderLineages[index])
 				}
 			}
 		}
@@ -32,9 +32,33 @@ func normalizeState(s *state) {
 			lineages = append(lineages, &s.delayedRequest.expectedRecord, &s.delayedRequest.lineage)
 		}
 		renameIDs(lineages...)
-		renameIDs(&v.disk.position.series, &v.image.position.series, &v.markers[0].series, &v.markers[1].series)
+		series := append(make([]*uint8, 0, 8), &v.disk.position.series, &v.image.position.series, &v.markers[0].series, &v.markers[1].series)
+		for witness := range s.redeemers {
+			// A ticket whose redeemer no longer exists cannot be redeemed again.
+			redeemer := &s.redeemers[witness][index]
+			if s.tickets[witness][index] == 0 || *redeemer != 0 && !slices.ContainsFunc(series, func(id *uint8) bool { return *id == *redeemer }) {
+				s.tickets[witness][index], *redeemer = 0, 0
+			}
+			series = append(series, redeemer)
+		}
+		normalizeTickets(s, index)
+		renameIDs(series...)
 		compressCounts(&v.disk.position.count, &v.image.position.count, &v.markers[0].count, &v.markers[1].count)
 	}
+}
+
+// normalizeTickets drops the tickets of the voter at index that no token names, and renames the others.
+func normalizeTickets(s *state, index uint8) {
+	v := &s.voters[index]
+	tickets := append(make([]*uint8, 0, 8), &v.disk.token.ticket, &v.image.token.ticket, &v.plannedToken.ticket)
+	for witness := range s.tickets {
+		if ticket := &s.tickets[witness][index]; *ticket != *tickets[0] && *ticket != *tickets[1] && *ticket != *tickets[2] {
+			*ticket, s.redeemers[witness][index] = 0, 0
+		} else if *ticket != 0 {
+			tickets = append(tickets, ticket)
+		}
+	}
+	renameIDs(tickets...)
 }
 
 // renameIDs numbers the non-zero ids in the order of their first occurrence.

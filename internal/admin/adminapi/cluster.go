@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 )
 
 // WaitRequest is the argument of WaitHealed.
@@ -23,9 +24,29 @@ type WaitResult struct {
 	ContinuationToken []byte `json:"continuation_token,omitempty"`
 }
 
+const (
+	// roundIntervalPerNode and roundIntervalPerShard, for each shard per node, space out the rounds that ask every node,
+	// so that their share of a core does not grow with the cluster.
+	roundIntervalPerNode  = 2 * time.Millisecond
+	roundIntervalPerShard = 2 * time.Millisecond
+	// roundsPerWait round intervals pass between two requests of a wait, each of which begins with a round.
+	roundsPerWait   = 10
+	maxWaitDuration = 20 * time.Second
+)
+
+// GetRoundInterval returns the least time between two rounds of reports from all nodes of the cluster.
+func (s *Summary) GetRoundInterval() time.Duration {
+	return max(time.Duration(s.NodeCount)*roundIntervalPerNode, time.Duration(s.ShardCount/max(s.NodeCount, 1))*roundIntervalPerShard)
+}
+
+// ContinueAfter makes r the request that follows result.
+func (r *WaitRequest) ContinueAfter(result *WaitResult) {
+	r.ContinuationToken, r.MaxWaitMillis = result.ContinuationToken, min(max(time.Second, roundsPerWait*result.GetRoundInterval()), maxWaitDuration).Milliseconds()
+}
+
 // IsSatisfiedBy reports whether summary ends the wait.
 func (r *WaitRequest) IsSatisfiedBy(summary *Summary) bool {
-	return summary.IsHealed && (!r.IncludesMoves || summary.Moves.IsIdle() && summary.MovingShardCount == 0)
+	return summary.IsHealed && (!r.IncludesMoves || summary.Moves.IsIdle() && summary.MovingShardCount == 0 && summary.Splits.IsIdle())
 }
 
 // ConsoleLink is the result of CreateConsoleLink.
@@ -44,9 +65,12 @@ type WaitingNodes struct {
 
 // InitRequest is the argument of InitCluster.
 type InitRequest struct {
-	NodeCount  int `json:"node_count"`
+	NodeCount int `json:"node_count"`
+	// A zero ShardCount or ChunkSize selects the default.
 	ShardCount int `json:"shard_count"`
 	ChunkSize  int `json:"chunk_size"`
+	// AutoSplit is the first Settings.AutoSplit. It defaults to "on", or with a ShardCount to twice the number of nodes.
+	AutoSplit string `json:"auto_split,omitempty"`
 	// TimeoutMillis bounds the wait for the nodes and shards. Zero selects ten minutes.
 	TimeoutMillis int64 `json:"timeout_millis"`
 }

@@ -13,7 +13,7 @@ const encryptionLabel = "kavrel admin document v1"
 // IsConfidential reports whether the operation's documents may hold secrets. Its request and its successful
 // response are then encrypted under the root secret key that signs the request, with or without TLS.
 func (o Operation[Request, Response]) IsConfidential() bool {
-	return o.Path == CreateKey.Path || o.Path == Export.Path || o.Path == ExportDiscarded.Path || o.Path == Import.Path || o.Path == CreateConsoleLink.Path
+	return o.Path == AddWebhook.Path || o.Path == AddRemote.Path || o.Path == CreateKey.Path || o.Path == Export.Path || o.Path == ExportDiscarded.Path || o.Path == Import.Path || o.Path == CreateConsoleLink.Path
 }
 
 // Encrypt returns document as it is sent in a request or response of the operation.

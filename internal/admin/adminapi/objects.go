@@ -27,6 +27,8 @@ type Verification struct {
 	// MetadataByteCount is the size of the metadata files that were read.
 	MetadataByteCount int64         `json:"metadata_byte_count"`
 	BadMetadata       []BadMetadata `json:"bad_metadata"`
+	// ChildShards are the shards that a split has created and whose replicas have been added to Pending.
+	ChildShards []uint32 `json:"child_shards,omitempty"`
 	// Pending are the replicas that are not finished, and Failed those that could not be read to their end.
 	Pending []VerifyCursor `json:"pending"`
 	Failed  []VerifyCursor `json:"failed"`
@@ -53,6 +55,8 @@ const (
 	VerifyBodies VerifyKind = ""
 	VerifyFiles  VerifyKind = "files"
 	VerifyState  VerifyKind = "state"
+	// VerifyFragments reads the fragments that one node holds of one shard.
+	VerifyFragments VerifyKind = "fragments"
 )
 
 // VerifyCursor is the position of a verification in one replica, node or group.
@@ -66,6 +70,8 @@ type VerifyCursor struct {
 	// Generation is that of the shard's membership at that time, and IsVoter says whether the node was a voter in it.
 	Generation uint32 `json:"generation,omitempty"`
 	IsVoter    bool   `json:"voter,omitempty"`
+	// SlotCount is the number of the node's slots, for VerifyFragments.
+	SlotCount int `json:"slot_count,omitempty"`
 	// After is the ID of the last verified chunk.
 	After []byte `json:"after,omitempty"`
 	// IsUnconfirmed means that the replica was not current at its first page, so the cursor fails after its last.
@@ -135,10 +141,12 @@ type Location struct {
 
 // ChunkLocation has the state of each copy of a chunk, in the order of Location.Shard.Replicas.
 type ChunkLocation struct {
-	ChunkID string      `json:"chunk_id"`
-	Offset  int64       `json:"offset"`
-	Size    int64       `json:"size"`
-	Copies  []CopyState `json:"copies"`
+	ChunkID string `json:"chunk_id"`
+	Offset  int64  `json:"offset"`
+	Size    int64  `json:"size"`
+	// Copies is empty for a coded chunk, which has Stripe.
+	Copies []CopyState     `json:"copies"`
+	Stripe *StripeLocation `json:"stripe,omitempty"`
 }
 
 // DamageRequest is the argument of ListDamage.

@@ -49,6 +49,7 @@ var (
 	PurgeBucket         = Operation[PurgeRequest, PurgeResult]{PathPrefix + "bucket/purge-orphaned"}
 
 	CreateBucket   = Operation[Bucket, Bucket]{PathPrefix + "bucket/create"}
+	DeleteBucket   = Operation[DeleteBucketRequest, Empty]{PathPrefix + "bucket/delete"}
 	ListBuckets    = Operation[Empty, []Bucket]{PathPrefix + "bucket/list"}
 	CreateKey      = Operation[Key, Key]{PathPrefix + "key/create"}
 	ListKeys       = Operation[Empty, []Key]{PathPrefix + "key/list"}

@@ -5,6 +5,8 @@ type OrphanedBucket struct {
 	// ID is hexadecimal. The shards do not know the bucket's name.
 	ID    string      `json:"id"`
 	Usage BucketUsage `json:"usage"`
+	// HasHiddenVersions means that the bucket was a replica, and has versions that its source deleted. Usage omits them.
+	HasHiddenVersions bool `json:"has_hidden_versions,omitempty"`
 }
 
 // PurgeRequest is the argument of PurgeBucket.

@@ -81,10 +81,14 @@ type Summary struct {
 	Redundancy            RedundancySummary `json:"redundancy"`
 	Moves                 MoveSummary       `json:"moves"`
 	Space                 SpaceSummary      `json:"space"`
+	Coding                *CodingSummary    `json:"coding,omitempty"`
 	Usage                 *UsageSummary     `json:"usage,omitempty"`
 	// PublicBuckets names the first few of the PublicBucketCount buckets that allow some access without a key.
-	PublicBucketCount int      `json:"public_bucket_count"`
-	PublicBuckets     []string `json:"public_buckets,omitempty"`
+	PublicBucketCount int           `json:"public_bucket_count"`
+	PublicBuckets     []string      `json:"public_buckets,omitempty"`
+	Webhooks          []Webhook     `json:"webhooks,omitempty"`
+	Replications      []Replication `json:"replications,omitempty"`
+	Splits            SplitSummary  `json:"splits"`
 	// Problems is ordered by severity. Long lists of similar problems are truncated.
 	Problems []Problem `json:"problems"`
 }
@@ -105,6 +109,8 @@ type RepairSummary struct {
 	BytesPerSecond   float64 `json:"bytes_per_second"`
 	// MinimumSeconds is a lower bound on the time that the known backlog takes, at its sources' upload caps.
 	MinimumSeconds float64 `json:"minimum_seconds"`
+	// EstimatedSeconds is the remaining time of backfill at the recent rates. It is zero without a rate, or if a node is stalled.
+	EstimatedSeconds float64 `json:"estimated_seconds"`
 }
 
 // ScrubSummary bounds the time until silent corruption is found.
@@ -135,6 +141,8 @@ type Problem struct {
 
 // NodeStatus describes one node incarnation. Wiped and removed ones are listed only while a group refers to them.
 type NodeStatus struct {
+	// SlotCount is the number of slots of stripes that the node holds. Its missing bodies include their fragments.
+	SlotCount int `json:"slot_count,omitempty"`
 	// ID changes when the node's data directory is wiped; Name does not.
 	ID          string `json:"id"`
 	Name        string `json:"name"`
@@ -170,6 +178,8 @@ type NodeStatus struct {
 	MetadataVolume     *MetadataVolume `json:"metadata_volume,omitempty"`
 	// MetadataEncryption is nil on a node without a metadata key.
 	MetadataEncryption *MetadataEncryption `json:"metadata_encryption,omitempty"`
+	// RecentAuditDropCount returns to zero after ten minutes in which the audit log has dropped no record.
+	RecentAuditDropCount int64 `json:"recent_audit_drops,omitempty"`
 }
 
 // MetadataEncryption describes the metadata files of a node with a key.
@@ -219,6 +229,8 @@ type DiskStatus struct {
 
 // GroupStatus describes a shard or the control group.
 type GroupStatus struct {
+	// Holders is empty for a group without stripes.
+	Holders []HolderStatus `json:"holders,omitempty"`
 	// Group is the shard number or "control".
 	Group  string `json:"group"`
 	Health Health `json:"health"`

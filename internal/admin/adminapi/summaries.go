@@ -13,6 +13,9 @@ type UsageSummary struct {
 	BucketCount int `json:"bucket_count"`
 	// LargestBuckets has the first few buckets by size.
 	LargestBuckets []Bucket `json:"largest_buckets"`
+	// QuotaBuckets has the first few of the QuotaBucketCount buckets with a quota, by the part of QuotaBytes that their versions use.
+	QuotaBuckets     []Bucket `json:"quota_buckets,omitempty"`
+	QuotaBucketCount int      `json:"quota_bucket_count,omitempty"`
 	// UnreleasedBytes is the part of Summary.LogicalBytes that belongs to deleted versions and to unfinished uploads.
 	UnreleasedBytes int64 `json:"unreleased_bytes"`
 	// OrphanedObjectCount and OrphanedBytes cover the versions of buckets that a recovery of the control group has lost.
@@ -61,3 +64,17 @@ type MoveSummary struct {
 
 // IsIdle reports whether no move is running or waiting.
 func (s MoveSummary) IsIdle() bool { return s.RunningCount == 0 && s.WaitingCount == 0 }
+
+// SplitSummary describes the splits of shards.
+type SplitSummary struct {
+	RunningCount int `json:"running_count"`
+	// TargetShardCount is the least count that balances the nodes and spreads a rebuild.
+	TargetShardCount int `json:"target_shard_count"`
+	// MissingShardCount is what automatic splits will add for that purpose. It omits the splits of shards that are too large.
+	MissingShardCount int `json:"missing_shard_count"`
+	// Obstacle may say why none of those is running.
+	Obstacle string `json:"obstacle,omitempty"`
+}
+
+// IsIdle reports whether no split is running or known to follow.
+func (s SplitSummary) IsIdle() bool { return s.RunningCount == 0 && s.MissingShardCount == 0 }

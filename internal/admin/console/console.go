@@ -1,4 +1,4 @@
-// Package console serves the read-only web console and its login.
+// Package console serves the web console and its login.
 package console
 
 import (
@@ -13,11 +13,12 @@ import (
 
 const (
 	sessionLifetime = 12 * time.Hour
-	maxFormBytes    = 8 << 10
+	// maxBodyBytes admits two object keys that JSON escapes completely.
+	maxBodyBytes = 16 << 10
 	// linkLifetime is how long the token of a login link can start its one session.
 	linkLifetime = 15 * time.Minute
 
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; media-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
 
@@ -30,8 +31,14 @@ type Credential struct{ AccessKey, SecretKey string }
 // Console is the handler of /, /assets/ and /console/. Its links and sessions are valid only in this process,
 // so a logout needs no other node.
 type Console struct {
+	// OnAuthentication is called for each attempt to log in, and for each privileged request that is refused.
+	OnAuthentication func(r *http.Request, isAccepted bool)
+	// IsConfidential reports whether no observer of the network can read r. By default it requires r.TLS.
+	IsConfidential func(r *http.Request) bool
+
 	credentials     []Credential
 	cookieName      string
+	mux             *http.ServeMux
 	handler         http.Handler
 	links, sessions tokenSet
 }
@@ -40,7 +47,9 @@ type Console struct {
 func New(nodeName string, credentials []Credential, routes map[string]http.HandlerFunc) *Console {
 	// Browsers share cookies between the ports of a host, which may belong to different nodes.
 	c := &Console{credentials: credentials, cookieName: fmt.Sprintf("kavrel_session_%08x", crc32.ChecksumIEEE([]byte(nodeName)))}
+	c.OnAuthentication, c.IsConfidential = func(*http.Request, bool) {}, func(r *http.Request) bool { return r.TLS != nil }
 	mux := http.NewServeMux()
+	c.mux = mux
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, assets, "assets/index.html")
 	})
@@ -49,14 +58,14 @@ func New(nodeName string, credentials []Credential, routes map[string]http.Handl
 	mux.HandleFunc("DELETE /console/session", c.logOut)
 	for pattern, handler := range routes {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			if !c.sessions.hasToken(c.getSessionToken(r)) {
+			if _, isLoggedIn := c.sessions.getSession(c.getSessionToken(r)); !isLoggedIn {
 				http.Error(w, "Log in first.", http.StatusUnauthorized)
 				return
 			}
 			handler(w, r)
 		})
 	}
-	c.handler = http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(mux, maxFormBytes))
+	c.handler = http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(mux, maxBodyBytes))
 	return c
 }
 
@@ -64,27 +73,36 @@ func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Referrer-Policy", "no-referrer")
+	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 	w.Header().Set("Cache-Control", "no-store")
 	c.handler.ServeHTTP(w, r)
 }
 
-// IssueLinkFragment returns a URL fragment that logs one browser in without giving it the secret key.
-func (c *Console) IssueLinkFragment() string { return "#" + c.links.issueToken(linkLifetime) }
+// IssueLinkFragment returns a URL fragment that logs one browser in as accessKey without giving it the secret key.
+func (c *Console) IssueLinkFragment(accessKey string) string {
+	return "#" + c.links.issueToken(linkLifetime, Session{AccessKey: accessKey})
+}
 
 // logIn takes the token of a link, or the root key, which the page offers to send only from a secure context.
 func (c *Console) logIn(w http.ResponseWriter, r *http.Request) {
+	session := Session{AccessKey: strings.TrimSpace(r.PostFormValue("access_key"))}
 	isOffered := func(credential Credential) bool {
-		return credential.AccessKey == strings.TrimSpace(r.PostFormValue("access_key")) &&
-			isSameSecret(credential.SecretKey, strings.TrimSpace(r.PostFormValue("secret_key")))
+		return credential.AccessKey == session.AccessKey && isSameSecret(credential.SecretKey, strings.TrimSpace(r.PostFormValue("secret_key")))
 	}
-	switch link := r.PostFormValue("token"); {
-	case link != "" && !c.links.removeToken(link):
-		http.Error(w, "The link has expired, was used already, or is from another node. Run `kavrel console` again.", http.StatusForbidden)
-	case link == "" && !slices.ContainsFunc(c.credentials, isOffered):
-		http.Error(w, "The access key or secret key is not the root key.", http.StatusForbidden)
-	default:
-		c.replaceSession(w, r, c.sessions.issueToken(sessionLifetime), int(sessionLifetime.Seconds()))
+	isAccepted, refusal := slices.ContainsFunc(c.credentials, isOffered), "The access key or secret key is not the root key."
+	if link := r.PostFormValue("token"); link != "" {
+		session, isAccepted = c.links.removeToken(link)
+		refusal = "The link has expired, was used already, or is from another node. Run `kavrel console` again."
 	}
+	c.OnAuthentication(r, isAccepted)
+	if !isAccepted {
+		http.Error(w, refusal, http.StatusForbidden)
+		return
+	}
+	if c.IsConfidential(r) {
+		session.grantPrivilege(w.Header())
+	}
+	c.replaceSession(w, r, c.sessions.issueToken(sessionLifetime, session), int(sessionLifetime.Seconds()))
 }
 
 func (c *Console) logOut(w http.ResponseWriter, r *http.Request) { c.replaceSession(w, r, "", -1) }

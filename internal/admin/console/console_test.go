@@ -73,10 +73,10 @@ func TestLogoutEndsEverySessionOfItsBrowserAndNoOther(t *testing.T) {
 func TestLinkStartsOneSessionUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestConsole()
-		link, unusedLink := c.IssueLinkFragment()[1:], c.IssueLinkFragment()[1:]
+		link, unusedLink := c.IssueLinkFragment("root")[1:], c.IssueLinkFragment("root")[1:]
 		require.Equal(t, http.StatusUnauthorized, getOverviewCode(c, link))
 		session := postLink(c, link).Cookies()[0].Value
-		for _, value := range []string{link, session, newTestConsole().IssueLinkFragment()[1:]} {
+		for _, value := range []string{link, session, newTestConsole().IssueLinkFragment("root")[1:]} {
 			require.Equal(t, http.StatusForbidden, postLink(c, value).StatusCode, value)
 		}
 		time.Sleep(linkLifetime)
@@ -87,12 +87,14 @@ func TestLinkStartsOneSessionUntilItExpires(t *testing.T) {
 
 func TestTokenSetDropsItsOldestToken(t *testing.T) {
 	var set tokenSet
-	oldest, second := set.issueToken(time.Hour), set.issueToken(time.Hour)
+	oldest, second := set.issueToken(time.Hour, Session{}), set.issueToken(time.Hour, Session{})
 	for range maxTokenCount - 1 {
-		set.issueToken(time.Hour)
+		set.issueToken(time.Hour, Session{})
 	}
-	require.False(t, set.hasToken(oldest))
-	require.True(t, set.hasToken(second))
+	_, hasOldest := set.getSession(oldest)
+	_, hasSecond := set.getSession(second)
+	require.False(t, hasOldest)
+	require.True(t, hasSecond)
 }
 
 func TestAssetsAreServedWithPolicyAndWriteNoMarkup(t *testing.T) {

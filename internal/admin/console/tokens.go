@@ -14,6 +14,7 @@ const maxTokenCount = 1024
 type token struct {
 	value      string
 	expiryTime time.Time
+	session    Session
 }
 
 // tokenSet holds random tokens in memory, so only the process that issued a token accepts it.
@@ -22,29 +23,34 @@ type tokenSet struct {
 	tokens []token
 }
 
-func (s *tokenSet) issueToken(lifetime time.Duration) string {
+func (s *tokenSet) issueToken(lifetime time.Duration, session Session) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	issued := token{rand.Text(), time.Now().Add(lifetime)}
+	issued := token{rand.Text(), time.Now().Add(lifetime), session}
 	s.tokens = append(s.tokens[max(len(s.tokens)+1-maxTokenCount, 0):], issued)
 	return issued.value
 }
 
-func (s *tokenSet) hasToken(value string) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.findToken(value) >= 0
-}
-
-// removeToken reports whether value was valid.
-func (s *tokenSet) removeToken(value string) bool {
+func (s *tokenSet) getSession(value string) (session Session, isValid bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := s.findToken(value)
 	if index >= 0 {
+		session = s.tokens[index].session
+	}
+	return session, index >= 0
+}
+
+// removeToken returns what getSession returned before the removal.
+func (s *tokenSet) removeToken(value string) (session Session, wasValid bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := s.findToken(value)
+	if index >= 0 {
+		session = s.tokens[index].session
 		s.tokens = slices.Delete(s.tokens, index, index+1)
 	}
-	return index >= 0
+	return session, index >= 0
 }
 
 // findToken returns the index of value, or -1 if it is absent or expired.

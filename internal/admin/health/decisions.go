@@ -12,11 +12,12 @@ import (
 	"github.com/kavrel/kavrel/internal/replica"
 )
 
-// CheckStop says whether every group with a member on nodes keeps a majority of complete voters that take uploads without them.
+// CheckStop says whether every group with a member on nodes keeps a majority of complete voters that take uploads without them,
+// and every stripe a spare holder.
 func (o *Observation) CheckStop(nodes []cluster.NodeID) *adminapi.StopResult {
 	result := &adminapi.StopResult{BlockingGroups: []adminapi.GroupStatus{}}
 	for _, group := range o.ListGroups() {
-		if cause := group.explainMissingQuorum(nodes, group.findStopDefect); cause != "" {
+		if cause := cmp.Or(group.explainMissingQuorum(nodes, group.findStopDefect), group.explainTooFewHolders(nodes)); cause != "" {
 			status := group.BuildStatus()
 			status.Reason = cause
 			result.BlockingGroups = append(result.BlockingGroups, status)
@@ -44,6 +45,8 @@ type Recovery struct {
 	Floors map[cluster.GroupID]multiraft.RecoveryFloor
 	// WrongShards are the shards whose survivor may have lost rows, by its digest.
 	WrongShards []cluster.GroupID
+	// CodedShards may have fragments, and continue from rows that may lack their stripes: a survivor's, or the parent's in a recreated child.
+	CodedShards []cluster.GroupID
 	// RunningControlMembers can still change the map, so they must be stopped before the plan holds.
 	RunningControlMembers []cluster.ReplicaID
 	// Preference selects the history of the map.
@@ -107,6 +110,7 @@ func (o *Observation) PlanRecoveryOfHistory(historyNodes []cluster.NodeID, quara
 		return nil, err
 	}
 	slices.Sort(recovery.LostNodes)
+	recovery.CodedShards = recovery.listCodedShards(groups)
 	recovery.Preference.NamedNodes, recovery.Preference.ControlSurvivor = historyNodes, recovery.Survivors[cluster.ControlGroup].Node()
 	return recovery, recovery.describeMap(o)
 }

@@ -139,7 +139,7 @@ func (g *Group) listUnavailableObjects(isUnreadable bool) (names []string) {
 	return slices.Compact(names)
 }
 
-// FindDefect returns the first reason why the group is not healed, or "" if it is healed.
+// FindDefect returns the first reason why the replicas of the group are not healed, or "" if they are.
 // Learners and retiring members are ignored, so a planned move is no defect except while it is joint.
 func (g *Group) FindDefect() string {
 	// A silent voter comes first, because it may be why the others have no leader.
@@ -279,6 +279,7 @@ func (g *Group) BuildStatus() adminapi.GroupStatus {
 		}
 		status.Replicas = append(status.Replicas, row)
 	}
+	g.addFragmentStatus(&status)
 	return status
 }
 

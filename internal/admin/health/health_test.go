@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -207,6 +208,29 @@ func TestRepairTimeIsALowerBoundWhateverTheRecentRate(t *testing.T) {
 
 	f.silence(transport.ErrUnreachable, 2)
 	require.EqualValues(t, 99, getSeconds(20_000<<20), "node2 may return")
+}
+
+func TestRepairEstimateFollowsTheSlowestNodeAndIsNeverBelowTheLowerBound(t *testing.T) {
+	f := newFixture(7, 1)
+	getSeconds := func() float64 { return f.BuildStatus("").Repair.EstimatedSeconds }
+	f.modify(func(r *replica.Report) { loseBodies(r); r.Backlog.ByteCount = 20_000 << 20 }, 2, 3)
+	require.Zero(t, getSeconds(), "no rate is known")
+
+	f.Reports[2].Repair.BytesPerSecond, f.Reports[3].Repair.BytesPerSecond = 1000<<20, 500<<20
+	require.InDelta(t, 32.7, getSeconds(), 0.1, "between 40 s for the slowest and 26.7 s for both together")
+
+	f.Reports[3].Repair.BytesPerSecond, f.Reports[3].Repair.SampleDuration = 1<<20, 500*time.Millisecond
+	require.InDelta(t, 42, getSeconds(), 1, "node3 has only begun")
+
+	f.Reports[3].Repair.BytesPerSecond, f.Reports[3].Repair.SampleDuration = 50<<20, 30*time.Second
+	require.InEpsilon(t, 400, getSeconds(), 0.25, "node3 stays slow")
+	f.Reports[3].Repair.BytesPerSecond = 500 << 20
+
+	f.Reports[1].Repair.UploadLimitBytesPerSecond = 100 << 20
+	require.EqualValues(t, 99, getSeconds(), "the cap has been lowered")
+
+	f.modify(func(r *replica.Report) { r.Backlog.StallReason = "no disk" }, 2)
+	require.Zero(t, getSeconds())
 }
 
 func TestProblemsStayShortInALargeCluster(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/internal/coding/encoder"
+	"github.com/kavrel/kavrel/internal/coding/holder"
 	"github.com/kavrel/kavrel/internal/control"
 	"github.com/kavrel/kavrel/internal/control/placement"
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -38,10 +40,12 @@ type NodeReport struct {
 	IntactFileCount int `cbor:"45,keyasint,omitempty"`
 	// UnprovenLogs are those with writes that their shards may lack.
 	UnprovenLogs []adminapi.UnprovenLog `cbor:"160,keyasint,omitempty" since:"4"`
-	// BodyShards are the shards of which the node has a body, with or without a replica.
+	// BodyShards are the shards of which the node has a body, with or without a replica. A space of fragments counts as a shard.
 	BodyShards []cluster.GroupID `cbor:"46,keyasint,omitempty"`
 	// SlowNodes are the peers that the node avoids as slow.
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
+	// FailedLinks are the nodes with which the node cannot exchange full-sized packets.
+	FailedLinks []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"4"`
 	// Duplicates are the peers of which the node has refused a second process.
 	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty"`
 	// IsMetadataDiskHung means that the node fails its liveness probes because a log sync does not end.
@@ -50,6 +54,11 @@ type NodeReport struct {
 	ForeignNodes []transport.ForeignNode `cbor:"150,keyasint,omitempty" since:"4"`
 	// MetadataEncryption is nil on a node without a metadata key.
 	MetadataEncryption *adminapi.MetadataEncryption `cbor:"230,keyasint,omitempty" since:"4"`
+	// RecentAuditDropCount is the result of audit.Log.CountRecentDrops.
+	RecentAuditDropCount int64 `cbor:"231,keyasint,omitempty" since:"4"`
+	// Slots are those that the node holds, and CodedShards its replicas that use erasure coding.
+	Slots       []holder.SlotReport   `cbor:"200,keyasint,omitempty" since:"4"`
+	CodedShards []encoder.ShardReport `cbor:"201,keyasint,omitempty" since:"4"`
 	// IsExcluded means that a recovery has excluded the node.
 	IsExcluded bool `cbor:"151,keyasint,omitempty" since:"4"`
 }
@@ -65,6 +74,8 @@ type Observation struct {
 	Reports      map[cluster.NodeID]*NodeReport
 	// Errors has an entry for each node that was asked and did not answer.
 	Errors map[cluster.NodeID]error
+	// OmitsFragments means that only replicas were asked.
+	OmitsFragments bool
 	// Exclusion is nil unless a recovery has excluded the observing node.
 	Exclusion *control.Exclusion
 	// IsMapForked means that the observing node serves no client, because the control group is excluded or has another history.

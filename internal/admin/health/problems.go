@@ -72,6 +72,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addDuplicateProblems(list)
 	o.addUndecidedProblems(list, groups[1:])
 	addShardProblems(list, status, groups[1:])
+	o.addCodingProblems(list, status, groups[1:])
 	o.addUnreadableProblems(list, status, groups[1:])
 	if status.Control.Health == adminapi.HealthUnavailable {
 		action := noMajorityAction
@@ -91,6 +92,7 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 	o.addClockProblems(list)
 	o.addLifecycleProblems(list)
 	o.addSlowNodes(list, status)
+	o.addLinkProblems(list)
 	addSlowDisks(list, status.Nodes)
 	o.addRepairProblems(list, groups)
 	o.addPlacementProblems(list, groups[1:])
@@ -104,6 +106,10 @@ func (o *Observation) listProblems(status *adminapi.Status, groups []*Group) []a
 func addShardProblems(list *problemList, status *adminapi.Status, shards []*Group) {
 	var withoutMajority, withGoneMajority, silentVoters, leaderless, onAbsentNodes, lost, atRisk, absentObjects, lostObjects []string
 	for index, row := range status.Shards {
+		if row.Health != adminapi.HealthHealed {
+			// addCodingProblems describes the fragments.
+			row.Health = shards[index].getHealth(shards[index].FindDefect())
+		}
 		switch {
 		case row.Health == adminapi.HealthLost:
 			lost, lostObjects = append(lost, row.Group), append(lostObjects, shards[index].listUnavailableObjects(false)...)
@@ -192,6 +198,7 @@ func (o *Observation) addNodeProblems(list *problemList, node adminapi.NodeStatu
 	}
 	addMetadataSpaceProblem(list, node)
 	addMetadataEncryptionProblem(list, node)
+	addAuditProblem(list, node)
 	for _, disk := range node.Disks {
 		if !disk.IsInService {
 			list.add(adminapi.SeverityWarning, "disk_out_of_service", fmt.Sprintf("Disk %s of %s is out of service: %s.", disk.Directory, node.Name, disk.Error),
@@ -224,7 +231,7 @@ func (o *Observation) addRepairProblems(list *problemList, groups []*Group) {
 		action := "If the network has spare bandwidth, raise the cap with `kavrel config set repair-rate`."
 		for _, report := range o.Reports {
 			if report.Repair.IsThrottled {
-				action = "Repair is yielding to client requests. It starts slowly, and speeds up as far as their latency allows."
+				action = "Repair is yielding to client requests. It runs as fast as their latency allows."
 			}
 		}
 		list.add(adminapi.SeverityWarning, "repair_slow",

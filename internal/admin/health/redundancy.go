@@ -71,11 +71,16 @@ func (g *Group) describeMissingCopy(isReplaceable, hasControlLeader bool) missin
 		volume := o.Reports[report.ID.Node()].MetadataVolume
 		return !report.IsComplete && volume != nil && volume.Level == freespace.LevelCritical.String() && slices.Contains(g.Placement.Nodes, report.ID.Node())
 	})
+	laggingVoters := g.listMembers(func(report *replica.Report) bool {
+		return !report.IsCurrent && g.Membership.IsVoter(report.ID) && slices.Contains(g.Placement.Nodes, report.ID.Node())
+	})
 	switch hasTarget := !slices.Contains(g.Placement.Nodes, absent.ID); {
 	case hasTarget && len(fullTargets) > 0:
 		missing.nextStep = "The third waits for space on the metadata volume of " + o.getName(fullTargets[0].Node()) + "."
 	case hasTarget && len(g.listMembers(isStalled)) > 0:
 		missing.nextStep = "The repair of the third is stalled."
+	case hasTarget && len(laggingVoters) > 0:
+		missing.nextStep = "The third, on " + o.getName(laggingVoters[0].Node()) + ", has not caught up with the leader."
 	case hasTarget:
 		missing.nextStep = "The third is being rebuilt."
 	case absent.IsInMaintenance && !o.IsGone(absent.ID):

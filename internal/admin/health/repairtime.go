@@ -1,14 +1,20 @@
 package health
 
 import (
+	"math"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/repair"
 )
 
 const (
 	// sentBacklogBytes is the part of a backlog that each source may have sent already: two bodies of the largest size.
 	sentBacklogBytes = 32 << 20
+	// After reliableSampleDuration, a node's own rate has 63% of the weight in its estimate.
+	reliableSampleDuration = 5 * time.Second
+	// maxSpeedup is the most that the estimate expects the slowest node to gain from the end of the others.
+	maxSpeedup = 1.25
 	// maxRepairTime keeps the result for a tiny repair rate within a time.Duration.
 	maxRepairTime = 10_000 * 24 * time.Hour
 )
@@ -77,4 +83,37 @@ func (o *Observation) extrapolateRepairSeconds(groups []*Group) float64 {
 		}
 	}
 	return seconds
+}
+
+// estimateRepairSeconds returns the expected duration of all backfill, or zero if no node has a rate or one is stalled.
+// journal/repair-estimate.md has the measurements.
+func (o *Observation) estimateRepairSeconds(groups []*Group) float64 {
+	backlogs := sumBacklogs(groups)
+	var totalBytes, totalRate, slowestSeconds float64
+	for node, backlog := range backlogs {
+		if backlog.isStalled {
+			return 0
+		}
+		totalBytes, totalRate = totalBytes+float64(backlog.byteCount), totalRate+o.Reports[node].Repair.BytesPerSecond
+	}
+	if totalRate < 1 {
+		return 0
+	}
+	for node, backlog := range backlogs {
+		rate := smoothRate(&o.Reports[node].Repair, totalRate/float64(len(backlogs)))
+		slowestSeconds = max(slowestSeconds, float64(backlog.byteCount)/rate)
+	}
+	// The slowest node keeps its rate if it is the bottleneck, and takes over that of the others if their sources are.
+	seconds := max(math.Sqrt(slowestSeconds*totalBytes/totalRate), slowestSeconds/maxSpeedup)
+	return max(min(seconds, maxRepairTime.Seconds()), o.computeMinimumRepairTime(groups).Seconds())
+}
+
+// smoothRate moves the rate of a short sample towards meanRate, because nodes take turns at shared sources.
+func smoothRate(status *repair.Status, meanRate float64) float64 {
+	// Before cluster version 4, a rate has no SampleDuration.
+	if status.SampleDuration == 0 && status.BytesPerSecond > 0 {
+		return status.BytesPerSecond
+	}
+	meanWeight := math.Exp(-float64(status.SampleDuration) / float64(reliableSampleDuration))
+	return meanWeight*meanRate + (1-meanWeight)*status.BytesPerSecond
 }

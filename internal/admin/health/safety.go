@@ -41,14 +41,17 @@ func (g *Group) findQuorumDefect(member cluster.ReplicaID) string {
 	return ""
 }
 
+func (r *NodeReport) hasStalledDisk() bool {
+	return slices.ContainsFunc(r.Disks, func(disk adminapi.DiskStatus) bool {
+		return disk.IsInService && (disk.IsStalled || chunkstore.DiskState(disk.State) == chunkstore.DiskStalled)
+	})
+}
+
 // findDiskDefect returns why the node of report may not serve its bodies or store new ones, or "" if it can.
 func (o *Observation) findDiskDefect(report *NodeReport) string {
 	isInService := func(disk adminapi.DiskStatus) bool { return disk.IsInService }
-	isStalled := func(disk adminapi.DiskStatus) bool {
-		return disk.IsInService && (disk.IsStalled || chunkstore.DiskState(disk.State) == chunkstore.DiskStalled)
-	}
 	switch {
-	case slices.ContainsFunc(report.Disks, isStalled):
+	case report.hasStalledDisk():
 		return "has a stalled body disk"
 	case len(report.Disks) > 0 && !slices.ContainsFunc(report.Disks, isInService):
 		return "has no body disk in service"
@@ -93,23 +96,57 @@ func (o *Observation) HasQuorumsWithout(nodes []cluster.NodeID) bool {
 	return !slices.ContainsFunc(o.ListGroups(), func(group *Group) bool { return group.explainMissingQuorum(nodes, group.findQuorumDefect) != "" })
 }
 
+// StartupWaitError means that a replica of Group waits for an absent node, which time alone does not end.
+type StartupWaitError struct {
+	Group    cluster.GroupID
+	NodeName string
+}
+
+func (e *StartupWaitError) Error() string {
+	return fmt.Sprintf("group %s would lack a majority: a replica's start-up check waits for %[2]s; start it or, if it cannot return, first run `kavrel node skip %[2]s`", e.Group, e.NodeName)
+}
+
+// findAbsentAwaitedNode returns a node that does not answer and that a start-up check waits for, or zero.
+func (g *Group) findAbsentAwaitedNode() cluster.NodeID {
+	for _, report := range g.reports {
+		for _, node := range report.AwaitedNodes {
+			if g.observation.Reports[node] == nil {
+				return node
+			}
+		}
+	}
+	return 0
+}
+
 // CheckRemoval returns an error if a group needs node for its majority, or if node may have the last copy of a body.
 // It uses the voters that the replicas report, because the map does not say when the target of a move begins to vote.
 func (o *Observation) CheckRemoval(node cluster.NodeID) error {
 	for _, group := range o.ListGroups() {
 		if cause := group.explainMissingQuorum([]cluster.NodeID{node}, group.findQuorumDefect); cause != "" {
+			if awaited := group.findAbsentAwaitedNode(); awaited != 0 {
+				return &StartupWaitError{Group: group.ID, NodeName: o.getName(awaited)}
+			}
 			return fmt.Errorf("group %s would lack a majority: %s", group.ID, cause)
 		}
 	}
 	return o.CheckLastCopies(node)
 }
 
-// CheckLastCopies returns an error if node, as a member or a former one, may have bodies of a shard whose other voters all lack some.
+// CheckLastCopies returns an error if node, as a member or a former one, may have bodies of a shard whose other voters all lack some,
+// or fragments that its stripes cannot spare.
 func (o *Observation) CheckLastCopies(node cluster.NodeID) error {
 	lacksNoBody := func(report *replica.Report) bool {
 		return report.ID.Node() != node && isInitialized(report) && report.HasAllKnownBodies()
 	}
 	for _, group := range o.ListGroups() {
+		if cause := group.explainTooFewHolders([]cluster.NodeID{node}); cause != "" {
+			return fmt.Errorf("shard %s may need the node's fragments: %s", group.ID, cause)
+		}
+		if report := o.Reports[node]; report != nil && slices.Contains(report.BodyShards, chunkstore.GetFragmentSpace(group.ID).GetShard()) {
+			if cause := group.ExplainNeededOrphans(); cause != "" {
+				return fmt.Errorf("shard %s may need the node's fragments without a stripe: %s", group.ID, cause)
+			}
+		}
 		isHolder := group.Membership.FindMember(node) != 0 || group.ID != cluster.ControlGroup && o.mayHaveBodies(node, group.ID)
 		if isHolder && !slices.ContainsFunc(group.listMembers(lacksNoBody), group.Membership.IsVoter) {
 			return fmt.Errorf("every other voter of shard %s lacks bodies, so the node may have their last copies", group.ID)

@@ -93,3 +93,49 @@ func TestVoterWithAnUncertainBacklogDoesNotReplaceTheLastCopies(t *testing.T) {
 		require.ErrorContains(t, f.CheckLastCopies(1), "last copies", name)
 	}
 }
+
+func TestDrainedNodeKeepsTheFragmentsThatARecoveredShardMayNeed(t *testing.T) {
+	f := newFixture(7, 1)
+	f.Map.Shards[0].IsOrphanDeletionSuspended = true
+	f.Reports[4].BodyShards = []cluster.GroupID{chunkstore.GetFragmentSpace(0).GetShard()}
+	require.NoError(t, f.CheckLastCopies(4))
+	f.modify(loseBodies, 1, 2, 3)
+	require.ErrorContains(t, f.CheckLastCopies(4), "fragments without a stripe")
+	require.NoError(t, f.CheckLastCopies(5))
+}
+
+func TestRecoveredMapWithoutHoldersKeepsTheFragments(t *testing.T) {
+	const holder = 7
+	for name, hideFragments := range map[string]func(fixture){
+		"silent":              func(f fixture) { f.silence(context.DeadlineExceeded, holder) },
+		"disk out of service": func(f fixture) { f.Reports[holder].Disks = []adminapi.DiskStatus{{}} },
+	} {
+		f := newFixture(7, 1)
+		f.Map.RecoveryID = 1
+		f.silence(context.DeadlineExceeded, 2, 3)
+		f.modify(loseQuorum, 1)
+		listCodedShards := func() []cluster.GroupID {
+			recovery, err := f.PlanRecovery()
+			require.NoError(t, err)
+			return recovery.CodedShards
+		}
+		require.Empty(t, listCodedShards(), "the lost nodes never return")
+		hideFragments(f)
+		require.Equal(t, []cluster.GroupID{0}, listCodedShards(), name)
+
+		f = newFixture(7, 1)
+		f.Map.RecoveryID, f.Map.Shards[0].IsOrphanDeletionSuspended = 1, true
+		f.modify(loseBodies, 1, 2, 3)
+		require.Empty(t, f.GetGroup(0).ExplainNeededOrphans())
+		hideFragments(f)
+		require.NotEmpty(t, f.GetGroup(0).ExplainNeededOrphans(), name)
+	}
+}
+
+func TestNodeWithFragmentsIsKeptUntilItsShardIsRecovered(t *testing.T) {
+	f := newFixture(7, 1)
+	f.Reports[7].BodyShards = []cluster.GroupID{chunkstore.GetFragmentSpace(0).GetShard()}
+	require.NoError(t, f.CheckLastCopies(7))
+	f.modify(loseQuorum, 1, 2, 3)
+	require.ErrorContains(t, f.CheckLastCopies(7), "fragments without a stripe")
+}

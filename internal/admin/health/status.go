@@ -30,7 +30,7 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 	status := &adminapi.Status{Summary: adminapi.Summary{
 		Health: adminapi.HealthHealed, AskedNode: askedNode, ClusterID: FormatClusterID(o.Map.ClusterID),
 		MapVersion: o.Map.Version, ClusterVersion: o.Map.ClusterVersion, IsMapCurrent: o.IsMapCurrent, RecoveryID: FormatRecoveryID(o.Map.RecoveryID),
-		ShardCount: len(o.Map.Shards), ShardCounts: map[adminapi.Health]int{},
+		ShardCount: o.Map.CountShards(), ShardCounts: map[adminapi.Health]int{},
 		Scrub: adminapi.ScrubSummary{IsPaused: o.Map.Settings.ScrubBytesPerSecond == 0},
 	}}
 	if !o.IsMapCurrent {
@@ -42,8 +42,11 @@ func (o *Observation) BuildStatus(askedNode string) *adminapi.Status {
 	status.IsHealed = status.Health == adminapi.HealthHealed
 	o.addNodes(status, groups)
 	o.addPublicBuckets(status)
+	o.addCoding(status, groups[1:])
 	status.Moves = o.summarizeMoves(groups, status.IsHealed)
+	o.addHolderMoves(&status.Moves, groups[1:])
 	status.Repair.MinimumSeconds = o.computeMinimumRepairTime(groups).Seconds()
+	status.Repair.EstimatedSeconds = o.estimateRepairSeconds(groups)
 	status.Problems = o.listProblems(status, groups)
 	o.markObsoleteVersion(status)
 	return status
@@ -102,6 +105,9 @@ func addGroup(status *adminapi.Status, group *Group) {
 func (o *Observation) addNodes(status *adminapi.Status, groups []*Group) {
 	isReferenced, replicaCounts := map[cluster.NodeID]bool{}, map[cluster.NodeID]int{}
 	for _, group := range groups {
+		for _, node := range group.Placement.ListHolders() {
+			isReferenced[node] = true
+		}
 		for _, node := range group.ListNodes() {
 			isReferenced[node] = true
 			if group.ID != cluster.ControlGroup && group.Membership.FindMember(node) != 0 {
@@ -156,8 +162,15 @@ func (o *Observation) buildNodeStatus(node *cluster.Node) adminapi.NodeStatus {
 	}
 	row.IsAnswering, row.Version, row.Disks = true, report.Release, report.Disks
 	row.MetadataVolume, row.IsFull, row.IsMetadataDiskHung = report.MetadataVolume, o.isFull(report), report.IsMetadataDiskHung
-	row.MetadataEncryption = report.MetadataEncryption
+	row.MetadataEncryption, row.RecentAuditDropCount = report.MetadataEncryption, report.RecentAuditDropCount
 	row.RepairBytesPerSecond, row.LastScrubUnixMilli = report.Repair.BytesPerSecond, report.Repair.LastScrubUnixMilli
+	for _, slot := range report.Slots {
+		if row.SlotCount++; o.Map.GetSlot(slot.Shard, slot.Code, slot.Slot).GetResponsibleNode() == node.ID {
+			row.MissingBodies, row.MissingBytes = row.MissingBodies+slot.Backlog.MissingCount, row.MissingBytes+slot.Backlog.MissingBytes
+		} else {
+			row.IncomingBodies += slot.Backlog.MissingCount
+		}
+	}
 	for _, shard := range report.Replicas {
 		if shard.Group == cluster.ControlGroup {
 			continue

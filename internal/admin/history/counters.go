@@ -55,9 +55,9 @@ func (c *Counters) addMetric(name string, metric *dto.Metric) {
 		c.ReceivedBytes += value
 	case "kavrel_s3_sent_bytes_total":
 		c.SentBytes += value
-	case "kavrel_repair_fetched_bytes_total":
+	case "kavrel_repair_fetched_bytes_total", "kavrel_coding_rebuilt_bytes_total":
 		c.RepairedBytes += value
-	case "kavrel_repair_missing_bodies":
+	case "kavrel_repair_missing_bodies", "kavrel_coding_missing_fragments":
 		c.MissingBodies += max(metric.GetGauge().GetValue(), 0)
 	case "kavrel_commit_duration_seconds":
 		addHistogram(metric.GetHistogram(), &c.Commits, &c.CommitCounts, &c.CommitBounds)

@@ -93,11 +93,35 @@ func (r *Recorder) recordMap(now time.Time, after *cluster.Map) {
 	for _, name := range joinedNames {
 		addEvent(name+" joined the cluster.", false)
 	}
+	recordSplits(before, after, addEvent)
 	if after.ClusterVersion != before.ClusterVersion {
 		addEvent(fmt.Sprintf("The cluster version became %d.", after.ClusterVersion), false)
 	}
 	if after.RecoveryID != before.RecoveryID {
 		addEvent("The cluster was recovered by force.", true)
+	}
+}
+
+// recordSplits reports a series of splits by its start and its end, so that thousands of them displace no other event.
+func recordSplits(before, after *cluster.Map, addEvent func(message string, isWarning bool)) {
+	var abandoned []*cluster.Split
+	for index, shard := range after.Shards {
+		if shard.GetSplitPhase() == cluster.SplitAbandoned && before.GetPlacement(cluster.GroupID(index)).GetSplitPhase() != cluster.SplitAbandoned {
+			abandoned = append(abandoned, shard.Split)
+		}
+	}
+	isRunning := func(m *cluster.Map) bool {
+		return slices.ContainsFunc(m.Shards, (*cluster.Placement).IsUnfinishedChild)
+	}
+	if !isRunning(before) && isRunning(after) {
+		addEvent(fmt.Sprintf("Splits began, at %s.", english.Plural(before.CountShards(), "shard", "")), false)
+	}
+	if len(abandoned) > 0 {
+		addEvent(fmt.Sprintf("%s abandoned, such as that of shard %s: %s.",
+			english.Plural(len(abandoned), "split was", "splits were"), abandoned[0].Parent, abandoned[0].AbandonReason), true)
+	}
+	if !isRunning(after) && (isRunning(before) || len(after.Shards) > len(before.Shards)) {
+		addEvent(fmt.Sprintf("Splits ended, at %s.", english.Plural(after.CountShards(), "shard", "")), false)
 	}
 }
 

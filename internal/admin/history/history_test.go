@@ -126,6 +126,23 @@ func TestEventsAreOrderedAndBounded(t *testing.T) {
 	require.Len(t, mergeNodes("1d", node).Events, maxEventCount)
 }
 
+func TestSeriesOfSplitsIsFewEvents(t *testing.T) {
+	const pending, finished, abandoned = cluster.SplitPending, cluster.SplitFinished, cluster.SplitAbandoned
+	node := newTestNode(startTime)
+	for _, phases := range [][]cluster.SplitPhase{{}, {pending}, {finished, pending}, {finished, abandoned, pending}, {finished, abandoned, finished}} {
+		node.state.Map = &cluster.Map{Shards: []*cluster.Placement{{}}}
+		for _, phase := range phases {
+			node.state.Map.Shards = append(node.state.Map.Shards, &cluster.Placement{Split: &cluster.Split{Phase: phase, AbandonReason: "no space"}})
+		}
+		node.runTicks(t, 1, 1)
+	}
+	var messages []string
+	for _, event := range node.clusterEvents {
+		messages = append(messages, event.Message)
+	}
+	require.Equal(t, []string{"Splits began, at 1 shard.", "1 split was abandoned, such as that of shard 0: no space.", "Splits ended, at 3 shards."}, messages)
+}
+
 func TestRepairIsOneEventWithItsTotal(t *testing.T) {
 	recorder, now := NewRecorder("node", startTime), startTime
 	for index, repairedMiB := range []float64{1, 1, 4, 4, 4} {

@@ -60,7 +60,8 @@ func BuildRepeatedRequests(o *health.Observation) ReportRequests {
 
 var errKnownDown = errors.New("it is down")
 
-// CallNodes runs call for all nodes concurrently. It does not wait for a node that both failure detectors consider down.
+// CallNodes runs call for all nodes concurrently. It does not wait for a node that both failure detectors consider down,
+// unless its address answers: the caller then needs transport.ErrReplaced.
 func CallNodes[Response any](ctx context.Context, s *Observer, m *cluster.Map, nodes []cluster.NodeID,
 	call func(cluster.NodeID) (Response, error)) (map[cluster.NodeID]Response, map[cluster.NodeID]error) {
 	responses, failures := map[cluster.NodeID]Response{}, map[cluster.NodeID]error{}
@@ -70,7 +71,7 @@ func CallNodes[Response any](ctx context.Context, s *Observer, m *cluster.Map, n
 		calls.Go(func() {
 			var response Response
 			err := errKnownDown
-			if record := m.Nodes[node]; record == nil || !record.IsDown || !s.Endpoint.IsSuspected(node) {
+			if record := m.Nodes[node]; record == nil || !record.IsDown || !s.Endpoint.IsSuspected(node) || s.Endpoint.IsReplaced(node) {
 				response, err = call(node)
 			}
 			if errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil && errors.Is(err, ctx.Err()) {
@@ -160,7 +161,7 @@ func (s *Observer) ObserveWithRequests(ctx context.Context, timeout time.Duratio
 func (s *Observer) ObserveGroup(ctx context.Context, m *cluster.Map, group cluster.GroupID, requests ReportRequests) *health.Group {
 	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
 	defer cancel()
-	o := &health.Observation{Map: m}
+	o := &health.Observation{Map: m, OmitsFragments: true}
 	hosts := slices.DeleteFunc(m.GetPlacement(group).ListHosts(), m.IsGone)
 	o.Reports, o.Errors = CallNodes(ctx, s, m, hosts, func(node cluster.NodeID) (*health.NodeReport, error) {
 		request := &replica.ReportRequest{Shard: group, RequiredIndex: requests[node].RequiredIndexes[group]}

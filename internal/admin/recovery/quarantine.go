@@ -151,6 +151,15 @@ func (s *Service) ResumeOrphanDeletion(ctx context.Context, request *adminapi.Sh
 	if len(request.Shards) == 0 || int(slices.Max(request.Shards)) >= len(m.Shards) {
 		return nil, newBadRequest("shards is %v, expected one or more numbers from 0 to %d", request.Shards, len(m.Shards)-1)
 	}
+	o, err := s.observer.Observe(ctx, observer.ReportTimeout)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range request.Shards {
+		if reason := o.GetGroup(cluster.GroupID(number)).ExplainNeededOrphans(); reason != "" {
+			return nil, newBadRequest("shard %d may need fragments without a stripe, because %s; wait until it is healed, and write off what is lost", number, reason)
+		}
+	}
 	for _, number := range request.Shards {
 		if err := s.config.Control.SetOrphanDeletion(ctx, cluster.GroupID(number), false); err != nil {
 			return nil, err

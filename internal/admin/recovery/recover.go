@@ -75,6 +75,9 @@ func (s *Service) Recover(ctx context.Context, request *adminapi.RecoverRequest)
 		shards.Go(func() error { return s.recoverGroup(ctx, recovery, shard) })
 	}
 	if err = shards.Wait(); err == nil {
+		err = s.recoverLateChildren(ctx, request, o.Map, &recovery.RecoveryPlan)
+	}
+	if err == nil {
 		s.reconcileBuckets(ctx)
 	}
 	return &recovery.RecoveryPlan, err
@@ -220,19 +223,21 @@ func (s *Service) recoverGroup(ctx context.Context, recovery *health.Recovery, g
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	survivor, hasSurvivor := recovery.Survivors[group]
+	request.AcceptsWrongRows = slices.Contains(recovery.WrongShards, group)
+	if request.AcceptsWrongRows || slices.Contains(recovery.CodedShards, group) || hasSurvivor && len(s.config.Control.GetMap().GetPlacement(group).HolderSets) > 0 {
+		// A missing row makes a live body look like an orphan. So does a lost stripe, whose copies were released.
+		if err := s.config.Control.SetOrphanDeletion(ctx, group, true); err != nil {
+			return fmt.Errorf("suspend the orphan deletion of group %s: %w", group, err)
+		}
+	}
 	if voter, isNew := recovery.NewVoters[group]; isNew {
 		request.Voter = voter
 		if _, err := recreateMethod.Call(ctx, s.config.Endpoint, voter.Node(), request); err != nil {
 			return fmt.Errorf("recreate group %s: %w", group, err)
 		}
-	} else if survivor, hasSurvivor := recovery.Survivors[group]; hasSurvivor {
+	} else if hasSurvivor {
 		request.Voter, request.Floor = survivor, recovery.Floors[group]
-		if request.AcceptsWrongRows = slices.Contains(recovery.WrongShards, group); request.AcceptsWrongRows {
-			// A missing row makes a live body look like an orphan.
-			if err := s.config.Control.SetOrphanDeletion(ctx, group, true); err != nil {
-				return fmt.Errorf("suspend the orphan deletion of group %s: %w", group, err)
-			}
-		}
 		if err := s.resetPlacement(ctx, group, survivor.Node()); err != nil {
 			return err
 		}

@@ -121,6 +121,10 @@ func (s *Service) scanLackingWrites(ctx context.Context, log multiraft.UnprovenL
 		return fmt.Errorf("the node has no cluster map with shard %s", log.Group)
 	}
 	query := func(ctx context.Context, query *object.Query) (*object.QueryResult, error) {
+		// A split may have moved the key since.
+		if bucket := clusterMap.Buckets[getBucketName(clusterMap, query.Bucket)]; bucket != nil {
+			return s.config.Shards.Query(ctx, shardclient.SelectKey(bucket, query.Key), query)
+		}
 		return s.config.Shards.Query(ctx, shardclient.SelectShard(log.Group), query)
 	}
 	return s.config.Host.ScanUnprovenLog(log, firstIndex, func(index uint64, data []byte) (bool, error) {

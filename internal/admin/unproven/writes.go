@@ -20,7 +20,7 @@ func listLackingWrites(ctx context.Context, query queryFunc, command *object.Com
 		return listLackingDeletes(ctx, query, command)
 	case command.Put != nil:
 		write.Operation = "put"
-		if isPresent, err = hasContent(ctx, query, &command.Put.Content); !isPresent && err == nil {
+		if isPresent, err = hasContent(ctx, query, command); !isPresent && err == nil {
 			// The client's retry has other chunks.
 			var version *object.Version
 			version, err = findVersion(ctx, query, command, object.DeleteItem{Key: command.Key})
@@ -28,7 +28,7 @@ func listLackingWrites(ctx context.Context, query queryFunc, command *object.Com
 		}
 	case command.PutPart != nil:
 		write.Operation = "put-part"
-		isPresent, err = hasContent(ctx, query, &command.PutPart.Content)
+		isPresent, err = hasContent(ctx, query, command)
 	case command.CompleteUpload != nil:
 		write.Operation = "complete-upload"
 	case command.ReplaceMetadata != nil:
@@ -57,12 +57,13 @@ func listLackingDeletes(ctx context.Context, query queryFunc, command *object.Co
 	return writes, nil
 }
 
-// hasContent reports whether the shard refers to the chunks of content, which one command adds together.
-func hasContent(ctx context.Context, query queryFunc, content *object.Content) (bool, error) {
+// hasContent reports whether the shard refers to the chunks of command, which it adds together.
+func hasContent(ctx context.Context, query queryFunc, command *object.Command) (bool, error) {
+	content := command.GetContent()
 	if len(content.Chunks) == 0 {
 		return false, nil
 	}
-	result, err := query(ctx, &object.Query{ChunkOwner: &content.Chunks[0].Reference.ID})
+	result, err := query(ctx, &object.Query{Bucket: command.Bucket.ID, Key: command.Key, ChunkOwner: &content.Chunks[0].Reference.ID})
 	if err != nil {
 		return false, err
 	}

@@ -86,12 +86,17 @@ func (p *Pool) endIdleWorkers(count int) {
 
 // Close waits for all tasks.
 func (p *Pool) Close() {
+	p.Stop()
+	p.workers.Wait()
+}
+
+// Stop ends each worker once it is idle, and waits for none.
+func (p *Pool) Stop() {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.isClosed = true
 	p.endIdleWorkers(len(p.idle))
 	if p.timer != nil {
 		p.timer.Stop()
 	}
-	p.mutex.Unlock()
-	p.workers.Wait()
 }

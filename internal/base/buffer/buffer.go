@@ -31,6 +31,7 @@ type Buffer struct {
 	class          int
 	isCiphertext   bool
 	hash           *[32]byte
+	onRelease      func()
 	referenceCount atomic.Int32
 }
 
@@ -119,6 +120,9 @@ func (b *Buffer) SetHash(hash [32]byte) { b.hash = &hash }
 // GetHash returns the value of SetHash, or nil.
 func (b *Buffer) GetHash() *[32]byte { return b.hash }
 
+// SetReleaseHook makes the last Release call hook, which must not block. The caller holds the only reference.
+func (b *Buffer) SetReleaseHook(hook func()) { b.onRelease = hook }
+
 // Retain adds a reference and returns b.
 func (b *Buffer) Retain() *Buffer {
 	if b.referenceCount.Add(1) <= 1 {
@@ -134,6 +138,10 @@ func (b *Buffer) Release() {
 	}
 	switch count := b.referenceCount.Add(-1); {
 	case count == 0:
+		if hook := b.onRelease; hook != nil {
+			b.onRelease = nil
+			defer hook()
+		}
 		pools[b.class].Put(b)
 	case count < 0:
 		panic("buffer released more often than retained")

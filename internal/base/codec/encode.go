@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -82,7 +83,7 @@ func (p *plan) appendValue(output []byte, address unsafe.Pointer) []byte {
 		return append(output, requireNoError(encoder.Marshal(p.getValue(address).Interface()))...)
 	case kindArrayStruct:
 		count := len(p.fields)
-		if p.hasOptionalField && p.getLastField(address).IsZero() {
+		if p.hasOptionalField && p.fields[count-1].isZero(unsafe.Add(address, p.fields[count-1].offset)) {
 			count--
 		}
 		output = appendHead(output, majorArray, uint64(count))
@@ -101,13 +102,36 @@ func (p *plan) appendKeyedStruct(output []byte, address unsafe.Pointer) []byte {
 	for index := range p.fields {
 		f := &p.fields[index]
 		member := unsafe.Add(address, f.offset)
-		if f.omitsEmpty && f.isEmpty(member) || f.omitsZero && f.getValue(member).IsZero() {
+		if f.omitsEmpty && f.isEmpty(member) || f.omitsZero && f.isZero(member) {
 			continue
 		}
 		output, count = f.appendValue(appendHead(output, majorUnsigned, f.key), member), count+1
 	}
 	var head [9]byte
 	return slices.Replace(output, headOffset, headOffset+1, appendHead(head[:0], majorMap, count)...)
+}
+
+// isZero is reflect.Value.IsZero. It avoids reflection, which looks up a type, unless a value has padding or unencoded fields that decide.
+func (p *plan) isZero(address unsafe.Pointer) bool {
+	switch p.kind {
+	case kindPointer, kindSlice, kindByteSlice, kindMap:
+		return p.isNil(address)
+	case kindKeyedStruct, kindArrayStruct:
+		for index := range p.fields {
+			if f := &p.fields[index]; !f.isZero(unsafe.Add(address, f.offset)) {
+				return false
+			}
+		}
+		return p.hasOnlyZeroBytes(address) || p.getValue(address).IsZero()
+	case kindByteArray:
+		return p.hasOnlyZeroBytes(address)
+	default:
+		return p.isEmpty(address)
+	}
+}
+
+func (p *plan) hasOnlyZeroBytes(address unsafe.Pointer) bool {
+	return bytes.Count(unsafe.Slice((*byte)(address), p.size), []byte{0}) == int(p.size)
 }
 
 // isEmpty reports whether omitempty omits the value.

@@ -26,6 +26,8 @@ const (
 	KindPause Kind = "pause"
 	// KindWipe kills one node and restarts it with an empty data directory after the fault's duration.
 	KindWipe Kind = "wipe"
+	// KindWipeZone is KindWipe for all nodes of one zone.
+	KindWipeZone Kind = "wipe-zone"
 	// KindRestore copies one node's data directory, and restarts the node from that copy after the fault's duration.
 	KindRestore Kind = "restore"
 	// KindRot inverts bytes in the bodies of one running node.
@@ -51,7 +53,7 @@ func (f Fault) String() string {
 
 // losesData reports whether the fault destroys copies. The promises tolerate that only in a healed cluster.
 func (f Fault) losesData() bool {
-	return f.Kind == KindWipe || f.Kind == KindRestore || f.Kind == KindRot
+	return f.Kind == KindWipe || f.Kind == KindWipeZone || f.Kind == KindRestore || f.Kind == KindRot
 }
 
 // schedule is an endless sequence of faults that depends only on its parameters.

@@ -36,6 +36,7 @@ type StatusSample struct {
 	IsHealed         bool    `json:"healed"`
 	MovingShardCount int     `json:"moving_shards"`
 	MinimumSeconds   float64 `json:"minimum_seconds,omitempty"`
+	EstimatedSeconds float64 `json:"estimated_seconds,omitempty"`
 	// UnhealedShardCount shards have a defect. Reason is that of the first.
 	UnhealedShardCount int    `json:"unhealed_shards,omitempty"`
 	Reason             string `json:"reason,omitempty"`
@@ -47,7 +48,10 @@ type StatusSample struct {
 }
 
 func extractStatus(status *adminapi.Status, nodeNames ...string) StatusSample {
-	sample := StatusSample{IsHealed: status.IsHealed, MovingShardCount: status.MovingShardCount, MinimumSeconds: status.Repair.MinimumSeconds}
+	sample := StatusSample{
+		IsHealed: status.IsHealed, MovingShardCount: status.MovingShardCount,
+		MinimumSeconds: status.Repair.MinimumSeconds, EstimatedSeconds: status.Repair.EstimatedSeconds,
+	}
 	for _, shard := range status.Shards {
 		if shard.Reason != "" {
 			sample.UnhealedShardCount, sample.Reason = sample.UnhealedShardCount+1, cmp.Or(sample.Reason, shard.Reason)

@@ -3,6 +3,7 @@ package heal
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/bench/load"
@@ -24,7 +25,12 @@ func (r *Result) ComputeMetrics() {
 	r.Metrics = nil
 	r.addClientMetrics()
 	r.addNodeMetrics()
-	r.addMedianAndMaximum("minimum_time_%s_ratio", r.listMinimumTimeRatios())
+	r.addMedianAndMaximum("minimum_time_%s_ratio", r.listTimeRatios(func(status StatusSample) float64 { return status.MinimumSeconds }))
+	estimateErrors := r.listTimeRatios(func(status StatusSample) float64 { return status.EstimatedSeconds })
+	for index, ratio := range estimateErrors {
+		estimateErrors[index] = math.Abs(ratio - 1)
+	}
+	r.addMedianAndMaximum("estimate_%s_error", estimateErrors)
 	if r.LostBodies > 0 {
 		r.Metrics.Add("lost_bodies", float64(r.LostBodies))
 		r.Metrics.Add("healed_bodies_per_second", float64(r.LostBodies)/r.HealSeconds)
@@ -47,6 +53,7 @@ func (r *Result) addRatioMetrics(kind string, latency phases) {
 	r.Metrics.Add("control_"+kind+"_p99_ratio", latency.control.getP99Ratio())
 	r.Metrics.Add(kind+"_p50_ratio", latency.fault.getP50Ratio())
 	r.Metrics.Add(kind+"_p99_ratio", latency.fault.getP99Ratio())
+	r.Metrics.Add("first_second_"+kind+"_p99_ratio", latency.firstSecond.getP99Ratio())
 	r.Metrics.Add("refill_"+kind+"_p99_ratio", latency.refill.getP99Ratio())
 	r.Metrics.Add("slowest_"+kind+"_p99_ratio", latency.slowest.getP99Ratio())
 }
@@ -63,11 +70,11 @@ func (r *Result) addClientMetrics() {
 	}
 }
 
-// listMinimumTimeRatios returns each lower bound that a status gave, over the true remaining time.
-func (r *Result) listMinimumTimeRatios() (ratios []float64) {
+// listTimeRatios returns each positive time that a status gave, over the true remaining time.
+func (r *Result) listTimeRatios(getSeconds func(StatusSample) float64) (ratios []float64) {
 	for _, status := range r.Statuses {
-		if remaining := float64(r.FaultSecond) + r.HealSeconds - status.Seconds; remaining > 0 && status.MinimumSeconds > 0 {
-			ratios = append(ratios, status.MinimumSeconds/remaining)
+		if remaining := float64(r.FaultSecond) + r.HealSeconds - status.Seconds; remaining > 0 && getSeconds(status) > 0 {
+			ratios = append(ratios, getSeconds(status)/remaining)
 		}
 	}
 	return ratios
@@ -111,14 +118,23 @@ func (r *Result) addNodeMetrics() {
 	for _, sample := range r.Samples {
 		peakBacklog = max(peakBacklog, sample.MissingBodies)
 	}
-	var rebuildBytes, maxCores float64
+	var rebuildBytes, rebuildCPUSeconds, totalCPUSeconds, maxCores float64
+	// usualCPUSeconds is the CPU time of each node in the baseline, and usualSeconds the duration of those intervals.
+	usualCPUSeconds, usualSeconds := map[string]float64{}, map[string]float64{}
 	r.PeakUploadMiBPerSecond = map[string]float64{}
 	for _, current := range intervals {
+		seconds := current.endSeconds - current.startSeconds
+		if current.startSeconds >= float64(r.BaselineStartSecond) && current.startSeconds < float64(r.BaselineEndSecond) {
+			usualCPUSeconds[current.address] += current.cpuSeconds
+			usualSeconds[current.address] += seconds
+		}
 		if current.endSeconds > float64(r.FaultSecond) {
 			r.PeakUploadMiBPerSecond[current.address] = max(r.PeakUploadMiBPerSecond[current.address], current.getUploadRate()/mebibyte)
-			maxCores = max(maxCores, current.cpuSeconds/(current.endSeconds-current.startSeconds))
+			maxCores = max(maxCores, current.cpuSeconds/seconds)
 			if int(current.startSeconds) <= r.getFaultEndSecond() {
 				rebuildBytes += current.uploadBytes
+				totalCPUSeconds += current.cpuSeconds
+				rebuildCPUSeconds += current.cpuSeconds - seconds*usualCPUSeconds[current.address]/usualSeconds[current.address]
 			}
 		}
 	}
@@ -128,6 +144,8 @@ func (r *Result) addNodeMetrics() {
 	r.Metrics.Add("max_node_cpu_cores", maxCores)
 	r.addMedianAndMaximum("%s_node_upload_mib_per_second", slices.Collect(maps.Values(r.PeakUploadMiBPerSecond)))
 	r.Metrics.Add("uploaded_to_lost_bytes_ratio", rebuildBytes/float64(r.LostBytes))
+	r.Metrics.Add("cpu_seconds", totalCPUSeconds)
+	r.Metrics.Add("cpu_seconds_per_gib", rebuildCPUSeconds/(float64(r.LostBytes)/(1<<30)))
 	r.addCapMetrics(intervals)
 }
 

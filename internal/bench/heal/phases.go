@@ -25,7 +25,7 @@ func (c comparison) getP99Ratio() float64 {
 
 // phases describes one kind of operation. All but allShards cover only the shards of the fault's nodes.
 type phases struct {
-	baseline, fault, afterDetection, refill, slowest, allShards comparison
+	baseline, fault, firstSecond, afterDetection, refill, slowest, allShards comparison
 	// control compares the baseline's second half with its first, and slowestControl is its slowest window.
 	control, slowestControl comparison
 }
@@ -73,6 +73,7 @@ func (r *Result) summarizePhases(kind load.Kind) phases {
 		control:        comparison{series.Summarize(middle, end), series.Summarize(start, middle)},
 		slowestControl: comparison{findSlowestWindow(series, start, end), baseline},
 		fault:          comparison{series.Summarize(r.FaultSecond, faultEnd), baseline},
+		firstSecond:    comparison{series.Summarize(r.FaultSecond, r.FaultSecond+1), baseline},
 		afterDetection: comparison{series.Summarize(r.FaultSecond+detectionSeconds, faultEnd), baseline},
 		refill:         comparison{refill.Summarize(0, len(refill)), baseline},
 		slowest:        comparison{findSlowestWindow(series, r.FaultSecond, refillEnd), baseline},

@@ -81,7 +81,7 @@ func (m *measurement) waitForRebuild(ctx context.Context) error {
 	request := &adminapi.WaitRequest{MaxWaitMillis: 1000}
 	for ; err == nil && !m.result.IsSecondary; err = s3client.Sleep(ctx, pollInterval) {
 		if result, err := adminapi.WaitHealed.Call(ctx, m.admin, request); err == nil {
-			if request.ContinuationToken = result.ContinuationToken; result.IsHealed {
+			if request.ContinueAfter(result); result.IsHealed {
 				break
 			}
 		}

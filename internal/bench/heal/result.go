@@ -44,6 +44,8 @@ type Result struct {
 	IsRefillUnfinished bool    `json:"refill_unfinished,omitempty"`
 	// Metrics ends with the heal time, the writes per second and the latency ratio.
 	Metrics stats.Metrics `json:"metrics"`
+	// Timeline has the milestones of the rebuild and the shares of its stages, if Config.ShouldRecordTimeline was set.
+	Timeline stats.Metrics `json:"timeline,omitempty"`
 	// PeakUploadMiBPerSecond has each node's highest repair upload in one second, by admin address.
 	PeakUploadMiBPerSecond map[string]float64 `json:"peak_upload_mib_per_second"`
 

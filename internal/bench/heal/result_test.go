@@ -25,7 +25,7 @@ func buildResult() *Result {
 	}
 	var affected, all stats.Recorder
 	for second := range 25 {
-		status := StatusSample{Seconds: float64(second), MinimumSeconds: 1.1 * (15.5 - float64(second))}
+		status := StatusSample{Seconds: float64(second), MinimumSeconds: 1.1 * (15.5 - float64(second)), EstimatedSeconds: 0.8 * (15.5 - float64(second))}
 		scheduled, latency := time.Duration(second)*time.Second, 2*time.Millisecond
 		for range 199 {
 			all.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
@@ -38,8 +38,11 @@ func buildResult() *Result {
 		all.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
 		affected.Record(scheduled, scheduled+latency, stats.Counts{Completed: 1})
 		node := monitor.NodeSample{Address: "source", Seconds: float64(second), UploadBytes: int64(max(second-5, 0)) * mebibyte}
+		// The node uses one core, and one more per GiB that it uploads. Its CPU time starts again with it.
+		node.CPUSeconds = float64(second) + float64(node.UploadBytes)/(1<<30)
 		if second > 10 {
 			node.UploadBytes = int64(min(second, 15)-10) * mebibyte
+			node.CPUSeconds = float64(second-10) + float64(node.UploadBytes)/(1<<30)
 		}
 		result.Samples = append(result.Samples, monitor.Sample{Seconds: float64(second), StolenSeconds: 100 + float64(second)/4, Nodes: []monitor.NodeSample{node}})
 		result.Statuses = append(result.Statuses, status)
@@ -63,6 +66,7 @@ func TestMetricsCoverTheAffectedShardsThroughTheRefill(t *testing.T) {
 	for _, field := range []string{
 		"healed_bodies_per_second 200", "minimum_time_max_ratio 1.10", "uploaded_to_lost_bytes_ratio 1", "cap_2_mib_max_use 0.50",
 		"control_put_p99_ratio 1", "stolen_cores 0.25", "refill_seconds 3", "refill_put_p99_ratio 4", "slowest_put_p99_ratio 4",
+		"estimate_max_error 0.20", "first_second_put_p99_ratio 3", "cpu_seconds_per_gib 1",
 		"put p99 by second: 2 2 2 2 2 | 6 6",
 	} {
 		require.Regexp(t, `\b`+field+`\s`, output)

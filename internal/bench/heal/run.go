@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ type Config struct {
 	ShouldAwaitRefill bool
 	// ControlSeconds, if positive, replaces the fault with this much time without one.
 	ControlSeconds int
+	// ShouldRecordTimeline scrapes all nodes every timelineInterval during the rebuild, which adds to their load.
+	ShouldRecordTimeline bool
 }
 
 // runner is the state of one Run. The last node rebuilds, node 1 is the bad source, and node 0 is never disturbed.
@@ -60,7 +63,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 			config.Scenario.NodeCount, config.Scenario.ObjectCount, config.BaselineSeconds, minNodeCount)
 	}
 	config.Testbed.NodeCount, config.Testbed.ShardCount = config.Scenario.NodeCount, config.Scenario.ShardCount
-	r := &runner{Config: config, measurement: measurement{statusInterval: time.Second, bucket: testbed.BucketName, result: &Result{}}}
+	r := &runner{Config: config, measurement: measurement{statusInterval: cmp.Or(config.Scenario.StatusInterval, time.Second), bucket: testbed.BucketName, result: &Result{}}}
 	err := testbed.Run(ctx, config.Testbed, r.runBenchmark)
 	if r.result.Load == nil {
 		return nil, err
@@ -137,6 +140,10 @@ func (r *runner) injectFaultAndHeal(ctx context.Context) error {
 		return err
 	}
 	healStart := r.getNextSecond()
+	if r.ShouldRecordTimeline {
+		timeline := r.startTimeline(ctx, healStart)
+		defer func() { r.result.Timeline = summarizeTimeline(timeline.Stop()) }()
+	}
 	if err := s3client.Sleep(ctx, time.Until(healStart)); err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Scenario struct {
 	HasBadSource bool `json:"bad_source,omitempty"`
 	// ShouldRestartReceiver kills and restarts the rebuilding node during the rebuild.
 	ShouldRestartReceiver bool `json:"restart_receiver,omitempty"`
+	// StatusInterval, unless zero, replaces one second between the status samples, each of which asks every replica.
+	StatusInterval time.Duration `json:"status_interval_ns,omitempty"`
 }
 
 // GetScenario returns the preset with the given name.
@@ -49,6 +51,9 @@ func GetScenario(name string) (Scenario, error) {
 		s.PutRate, s.GetRate, s.HasBadSource, s.ShouldRestartReceiver = 200, 200, true, true
 	case "saturation":
 		s.NodeCount, s.ShardCount, s.PutWorkers = 6, 48, 128
+	case "many-shards":
+		s.NodeCount, s.ShardCount, s.ObjectCount, s.MinSize, s.MaxSize, s.PutRate = 6, 2880, 20_000, 4<<10, 4<<10, 200
+		s.StatusInterval = time.Minute
 	default:
 		return Scenario{}, fmt.Errorf("unknown scenario %q", name)
 	}

@@ -34,6 +34,7 @@ func (r *Result) WriteText(output io.Writer, shouldPrintSeries bool) error {
 	for _, warning := range r.listWarnings() {
 		fmt.Fprintln(&text, "warning:", warning)
 	}
+	text.WriteString(r.Timeline.FormatLines("timeline: "))
 	r.writeMetrics(&text)
 	_, err := text.WriteTo(output)
 	return err
@@ -59,6 +60,7 @@ func (r *Result) writePhases(text *bytes.Buffer) error {
 		addRow("from third second", put.afterDetection, get.afterDetection)
 	} else {
 		addRow("rebuild", put.fault, get.fault)
+		addRow("  its first second", put.firstSecond, get.firstSecond)
 		addRow("refill", put.refill, get.refill)
 	}
 	addRow("slowest 5 s", put.slowest, get.slowest)

@@ -3,7 +3,6 @@
 package history
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/bench/s3client"
@@ -18,6 +17,8 @@ const (
 	KindDelete Kind = "delete"
 	KindGet    Kind = "get"
 	KindList   Kind = "list"
+	// KindRemove permanently deletes the only version of a key in a versioned bucket.
+	KindRemove Kind = "remove"
 )
 
 // Outcome says what a client knows about an operation's effect.
@@ -49,17 +50,24 @@ type Operation struct {
 	// ETag is the value that a PUT writes or a GET returned. It is empty for an absent key.
 	ETag    string           `json:"etag,omitempty"`
 	Entries []s3client.Entry `json:"entries,omitempty"`
-	Outcome Outcome          `json:"outcome"`
-	Error   string           `json:"error,omitempty"`
+	// StorageClass is the class that a PUT names, if any.
+	StorageClass string `json:"storage_class,omitempty"`
+	// VersionID is that of an acknowledged version or delete marker, or the target of a removal.
+	VersionID string  `json:"version_id,omitempty"`
+	Outcome   Outcome `json:"outcome"`
+	Error     string  `json:"error,omitempty"`
 	// Call and Return come from one counter, so they order events that a coarse or simulated clock would not.
 	Call   int64 `json:"call"`
 	Return int64 `json:"return"`
+	// CallUnixMilli and ReturnUnixMilli are rounded outwards. Only the check of a replica uses them.
+	CallUnixMilli   int64 `json:"call_unix_milli,omitempty"`
+	ReturnUnixMilli int64 `json:"return_unix_milli,omitempty"`
 	// Start and Duration are for the reader only.
 	Start    time.Duration `json:"start_ns"`
 	Duration time.Duration `json:"duration_ns"`
 }
 
-func (o *Operation) isMutation() bool { return o.Kind == KindPut || o.Kind == KindDelete }
+func (o *Operation) isMutation() bool { return o.Kind != KindGet && o.Kind != KindList }
 
 // History is a set of operations on keys that did not exist before it.
 type History []Operation
@@ -71,14 +79,4 @@ func (h History) CountOutcomes() map[Outcome]int {
 		counts[operation.Outcome]++
 	}
 	return counts
-}
-
-// FormatCounts returns one "name value" line for the operation count and for each outcome.
-func (h History) FormatCounts() string {
-	counts := h.CountOutcomes()
-	text := fmt.Sprintf("operations %d\n", len(h))
-	for _, outcome := range []Outcome{OutcomeOK, OutcomeConditionFailed, OutcomeUnknown, OutcomeUnavailable, OutcomeWrong} {
-		text += fmt.Sprintf("outcome_%s %d\n", outcome, counts[outcome])
-	}
-	return text
 }

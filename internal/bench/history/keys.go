@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"sync"
 )
@@ -34,6 +35,8 @@ type keySelector struct {
 	operationCount int
 	hotKeys        map[string]*hotKey
 	writeOnceCount int
+	// removable has the acknowledged versions of write-once keys that no removal has named.
+	removable []Operation
 }
 
 func newKeySelector(prefix string, hotKeyCount int) *keySelector {
@@ -46,6 +49,8 @@ func (s *keySelector) startDirectory() {
 	s.directoryCount++
 	s.directory, s.operationCount, s.hotKeys = fmt.Sprintf("%s/hot-%d/", s.prefix, s.directoryCount), 0, map[string]*hotKey{}
 }
+
+func (s *keySelector) getWriteOnceDirectory() string { return s.prefix + "/once/" }
 
 // chooseOperation returns the next operation. The caller must pass it to recordResult when it has completed.
 func (s *keySelector) chooseOperation(random *rand.Rand) Operation {
@@ -61,12 +66,20 @@ func (s *keySelector) chooseOperation(random *rand.Rand) Operation {
 		s.hotKeys[operation.Key] = state
 	}
 	switch percentile := random.IntN(100); {
+	case percentile < 4 && len(s.removable) > 0:
+		index, lastIndex := random.IntN(len(s.removable)), len(s.removable)-1
+		operation = s.removable[index]
+		s.removable[index], s.removable = s.removable[lastIndex], s.removable[:lastIndex]
+		return operation
 	case percentile < 15:
-		// Nothing overwrites these keys, so the final read-back checks each of these writes.
+		// No PUT overwrites these keys, so the final read-back checks each of these writes.
 		s.writeOnceCount++
-		return Operation{Kind: KindPut, Key: fmt.Sprintf("%s/once/%d", s.prefix, s.writeOnceCount)}
+		return Operation{Kind: KindPut, Key: s.getWriteOnceDirectory() + strconv.Itoa(s.writeOnceCount)}
 	case percentile < 22:
 		return Operation{Kind: KindList, Key: s.directory}
+	case percentile < 32 && len(s.removable) > 0:
+		// These versions live long enough to be coded.
+		return Operation{Kind: KindGet, Key: s.removable[random.IntN(len(s.removable))].Key}
 	case percentile < 55 || state.pendingCount+state.unknownCount >= maxOpenMutationsPerKey:
 		return Operation{Kind: KindGet, Key: operation.Key}
 	case percentile < 65:
@@ -81,6 +94,9 @@ func (s *keySelector) chooseOperation(random *rand.Rand) Operation {
 func (s *keySelector) recordResult(operation *Operation) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if operation.Kind == KindPut && operation.VersionID != "" && strings.HasPrefix(operation.Key, s.getWriteOnceDirectory()) {
+		s.removable = append(s.removable, Operation{Kind: KindRemove, Key: operation.Key, VersionID: operation.VersionID})
+	}
 	state := s.hotKeys[operation.Key]
 	if state == nil {
 		return

@@ -43,6 +43,10 @@ type Config struct {
 	MaxSize int64
 	// Interval is a client's mean idle time between operations. It defaults to 10 ms.
 	Interval time.Duration
+	// HasCodedPuts makes every third PUT name the storage class STANDARD_IA.
+	HasCodedPuts bool
+	// AllowsReadOnly makes the refusal of a read-only bucket an unavailability instead of a wrong answer.
+	AllowsReadOnly bool
 }
 
 // Recorder runs clients and keeps their history in memory. It never repeats a mutation.
@@ -88,7 +92,7 @@ func (r *Recorder) Run(ctx context.Context) {
 				operation.Client, operation.Endpoint = clientIndex, random.IntN(r.client.GetEndpointCount())
 				err := r.execute(requestContext, &operation)
 				r.keys.recordResult(&operation)
-				if s3client.IsTransient(err) {
+				if s3client.IsTransient(err) || s3client.IsReadOnly(err) {
 					_ = s3client.Sleep(ctx, failureBackoff)
 				}
 			}
@@ -139,21 +143,27 @@ func (r *Recorder) execute(ctx context.Context, operation *Operation) (err error
 		version := uint64(r.clock.Add(1))
 		size := payload.MinSize + int64(payload.Mix(r.config.Seed, version)%uint64(r.config.MaxSize-payload.MinSize+1))
 		body = r.generator.NewBody(operation.Key, version, size)
-		operation.ETag = body.ComputeETag()
+		if operation.ETag = body.ComputeETag(); r.config.HasCodedPuts && version%3 == 0 {
+			operation.StorageClass = s3client.CodedStorageClass
+		}
 	}
+	operation.CallUnixMilli = time.Now().UnixMilli()
 	operation.Start, operation.Call = time.Since(r.start), r.clock.Add(1)
 	etag := ""
 	switch operation.Kind {
 	case KindPut:
-		etag, err = r.client.Put(ctx, operation.Endpoint, operation.Key, body, operation.Condition)
+		etag, operation.VersionID, err = r.client.PutVersion(ctx, operation.Endpoint, operation.Key, body, operation.Condition, operation.StorageClass)
 	case KindDelete:
-		err = r.client.Delete(ctx, operation.Endpoint, operation.Key)
+		operation.VersionID, err = r.client.DeleteVersion(ctx, operation.Endpoint, operation.Key, "")
+	case KindRemove:
+		_, err = r.client.DeleteVersion(ctx, operation.Endpoint, operation.Key, operation.VersionID)
 	case KindGet:
 		body, etag, err = r.client.Get(ctx, operation.Endpoint, operation.Key, r.generator)
 	case KindList:
 		operation.Entries, err = r.listAllPages(ctx, operation)
 	}
 	operation.Return, operation.Duration = r.clock.Add(1), time.Since(r.start)-operation.Start
+	operation.ReturnUnixMilli = time.Now().UnixMilli() + 1
 	if operation.Kind == KindGet && body != nil {
 		operation.ETag = body.ComputeETag()
 	}
@@ -162,6 +172,9 @@ func (r *Recorder) execute(ctx context.Context, operation *Operation) (err error
 	}
 	if operation.Outcome = classifyResult(operation, err); err != nil && operation.Outcome != OutcomeConditionFailed {
 		operation.Error = err.Error()
+	}
+	if r.config.AllowsReadOnly && operation.isMutation() && s3client.IsReadOnly(err) {
+		operation.Outcome = OutcomeUnavailable
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

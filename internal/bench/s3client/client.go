@@ -101,6 +101,9 @@ func New(config Config) (*Client, error) {
 // GetEndpointCount returns the number of endpoints.
 func (c *Client) GetEndpointCount() int { return len(c.endpoints) }
 
+// GetBucket returns the bucket's name.
+func (c *Client) GetBucket() string { return c.bucket }
+
 // IsThrottled reports whether the connections behave like slow links.
 func (c *Client) IsThrottled() bool { return c.isThrottled }
 
@@ -163,7 +166,18 @@ type Condition struct {
 
 // Put uploads body and returns the response's ETag without quotes.
 func (c *Client) Put(ctx context.Context, endpoint int, key string, body *payload.Body, condition Condition) (etag string, err error) {
+	etag, _, err = c.PutVersion(ctx, endpoint, key, body, condition, "")
+	return etag, err
+}
+
+// PutVersion is Put with a storage class, which may be empty. versionID is empty in a bucket without versioning.
+func (c *Client) PutVersion(
+	ctx context.Context, endpoint int, key string, body *payload.Body, condition Condition, storageClass string,
+) (etag, versionID string, err error) {
 	request := c.newRequest(endpoint, http.MethodPut, key)
+	if storageClass != "" {
+		request.Header.Set("X-Amz-Storage-Class", storageClass)
+	}
 	request.Body, request.ContentLength = io.NopCloser(io.NewSectionReader(body, 0, body.Size())), body.Size()
 	if condition.IfMatch != "" {
 		request.Header.Set("If-Match", `"`+condition.IfMatch+`"`)
@@ -172,15 +186,16 @@ func (c *Client) Put(ctx context.Context, endpoint int, key string, body *payloa
 		request.Header.Set("If-None-Match", "*")
 	}
 	err = c.send(ctx, request, func(response *http.Response) error {
-		etag = unquoteETag(response.Header.Get("Etag"))
+		etag, versionID = unquoteETag(response.Header.Get("Etag")), response.Header.Get(versionIDHeader)
 		return nil
 	})
-	return etag, err
+	return etag, versionID, err
 }
 
 // Delete deletes key.
 func (c *Client) Delete(ctx context.Context, endpoint int, key string) error {
-	return c.send(ctx, c.newRequest(endpoint, http.MethodDelete, key), nil)
+	_, err := c.DeleteVersion(ctx, endpoint, key, "")
+	return err
 }
 
 // Entry is one object of a listing. ETag has no quotes.

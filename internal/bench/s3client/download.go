@@ -19,6 +19,8 @@ type Download struct {
 	ByteCount int64
 	// FirstByteTime is when the first byte of the body arrived, which can be long after the header.
 	FirstByteTime time.Time
+	// IsReplica means that the response is marked as that of a replica.
+	IsReplica bool
 }
 
 // Get returns the Body and the ETag of Download.
@@ -29,7 +31,12 @@ func (c *Client) Get(ctx context.Context, endpoint int, key string, generator *p
 
 // Download reads all of key. The error wraps payload.ErrMismatch if the bytes are not a body of that key.
 func (c *Client) Download(ctx context.Context, endpoint int, key string, generator *payload.Generator) (Download, error) {
-	return c.receiveBody(ctx, c.newRequest(endpoint, http.MethodGet, key), func(response *http.Response, content io.Reader) (*payload.Body, error) {
+	return c.DownloadVersion(ctx, endpoint, key, "", generator)
+}
+
+// DownloadVersion is Download for one version, or for the current one if versionID is empty.
+func (c *Client) DownloadVersion(ctx context.Context, endpoint int, key, versionID string, generator *payload.Generator) (Download, error) {
+	return c.receiveBody(ctx, c.newVersionRequest(endpoint, http.MethodGet, key, versionID), func(response *http.Response, content io.Reader) (*payload.Body, error) {
 		return generator.Verify(content, key, response.ContentLength)
 	})
 }
@@ -55,7 +62,7 @@ func (c *Client) receiveBody(
 		content := &meteredReader{Reader: response.Body}
 		download.Body, err = verify(response, content)
 		download.ETag, download.FirstByteTime = unquoteETag(response.Header.Get("Etag")), content.firstByteTime
-		download.ByteCount = content.byteCount.Load()
+		download.ByteCount, download.IsReplica = content.byteCount.Load(), response.Header.Get("X-Amz-Replication-Status") == "REPLICA"
 		return err
 	})
 	if HasCode(err, "NoSuchKey") {

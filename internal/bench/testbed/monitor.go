@@ -23,9 +23,7 @@ func (b *Testbed) StartMonitor(ctx context.Context, start time.Time, interval ti
 	return monitor.Start(ctx, start, interval, func(ctx context.Context) (monitor.Sample, error) {
 		sample := monitor.SampleNodes(ctx, b.AdminClients, start, interval*9/10)
 		sample.StolenSeconds = readStolenSeconds()
-		for _, node := range b.ListNodes() {
-			sample.DiskUsedBytes += sumAllocatedBytes(node.DataDirectory)
-		}
+		sample.DiskUsedBytes = b.SumAllocatedBytes()
 		return sample, nil
 	})
 }
@@ -37,6 +35,14 @@ func readStolenSeconds() float64 {
 	}
 	statistics, _ := fileSystem.Stat() // It is zero after an error.
 	return statistics.CPUTotal.Steal
+}
+
+// SumAllocatedBytes returns the disk space of all nodes' data directories.
+func (b *Testbed) SumAllocatedBytes() (total int64) {
+	for _, node := range b.ListNodes() {
+		total += sumAllocatedBytes(node.DataDirectory)
+	}
+	return total
 }
 
 // sumAllocatedBytes excludes holes, and files that disappear during the walk.
@@ -68,4 +74,16 @@ func (b *Testbed) watchHealth(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// SumCPUTime returns the CPU time of the nodes' processes, which must all run.
+func (b *Testbed) SumCPUTime() (total time.Duration, err error) {
+	for _, node := range b.ListNodes() {
+		usage, err := node.ReadUsage()
+		if err != nil {
+			return 0, err
+		}
+		total += usage.CPUTime
+	}
+	return total, nil
 }

@@ -40,7 +40,11 @@ type Config struct {
 	ParentDirectory string
 	NodeCount       int
 	ShardCount      int
-	ServerFlags     []string
+	// ZoneCount, unless zero, replaces a zone for each node.
+	ZoneCount   int
+	ServerFlags []string
+	// ServerLauncher is that of localcluster.Config.
+	ServerLauncher []string
 	// HealTimeout limits each wait for healing.
 	HealTimeout time.Duration
 	// ShouldKeepData makes Run preserve the data directories.
@@ -85,7 +89,7 @@ func Run(ctx context.Context, config Config, benchmark func(context.Context, *Te
 func (b *Testbed) startCluster(ctx context.Context) (err error) {
 	config := localcluster.Config{
 		Binary: b.config.Binary, Directory: b.directory,
-		NodeCount: b.config.NodeCount, ShardCount: b.config.ShardCount, ServerFlags: b.config.ServerFlags,
+		NodeCount: b.config.NodeCount, ShardCount: b.config.ShardCount, ServerFlags: b.config.ServerFlags, ServerLauncher: b.config.ServerLauncher,
 	}
 	if config.Binary == "" {
 		b.Logf("building kavrel")
@@ -101,6 +105,9 @@ func (b *Testbed) startCluster(ctx context.Context) (err error) {
 	}
 	var adminAddresses []string
 	for _, node := range b.ListNodes() {
+		if b.config.ZoneCount > 0 {
+			node.Zone = fmt.Sprint("zone", node.Index%b.config.ZoneCount)
+		}
 		adminAddresses = append(adminAddresses, node.AdminAddress)
 	}
 	credentials := b.GetConfig().Credentials

@@ -23,6 +23,8 @@ import (
 const (
 	latencyPutRate     = 500
 	largeObjectWorkers = 32
+	// largeObjectDivisor gives get-4m about as many bytes to read from as the other GET workloads.
+	largeObjectDivisor = 25
 	overloadFactor     = 2
 	// overloadWorkers lets an open loop keep its rate while the cluster queues requests.
 	overloadWorkers = 8192
@@ -34,7 +36,7 @@ const (
 // Config configures Run.
 type Config struct {
 	Testbed testbed.Config
-	// Workload is put, put-latency, put-4k, put-4m, get-zipf, get-uniform or overload.
+	// Workload is put, put-latency, put-4k, put-4m, get-zipf, get-uniform, get-4m or overload.
 	Workload string
 	Duration time.Duration
 	// WorkerCount is the concurrency of a closed loop. If it is 0, the workload's default applies.
@@ -42,7 +44,8 @@ type Config struct {
 	// ObjectCount is the number of objects that a GET workload reads from.
 	ObjectCount int
 	SettleTime  time.Duration
-	// ProfileDirectory, unless empty, receives a CPU profile of the first node as WORKLOAD.prof. It is created if absent.
+	// ProfileDirectory, unless empty, receives a CPU profile of the first node as WORKLOAD.prof, and its allocations since
+	// its start as WORKLOAD-allocs.prof. It is created if absent.
 	ProfileDirectory string
 }
 
@@ -66,11 +69,12 @@ type Result struct {
 type plan struct {
 	load.Workload
 	minSize, maxSize int64
+	objectCount      int
 	isOverload       bool
 }
 
 func buildPlan(config Config) (plan, error) {
-	p := plan{Workload: load.Workload{Duration: config.Duration}, minSize: 64 << 10, maxSize: 256 << 10}
+	p := plan{Workload: load.Workload{Duration: config.Duration}, minSize: 64 << 10, maxSize: 256 << 10, objectCount: config.ObjectCount}
 	closedLoop := load.Stream{Workers: cmp.Or(config.WorkerCount, testbed.BatchWorkerCount)}
 	switch config.Workload {
 	case "put":
@@ -85,6 +89,9 @@ func buildPlan(config Config) (plan, error) {
 		p.Get, p.ZipfExponent = closedLoop, load.DefaultZipfExponent
 	case "get-uniform":
 		p.Get = closedLoop
+	case "get-4m":
+		p.Get.Workers, p.minSize, p.maxSize = cmp.Or(config.WorkerCount, largeObjectWorkers), 4<<20, 4<<20
+		p.objectCount = max(config.ObjectCount/largeObjectDivisor, 1)
 	case "overload":
 		p.Write, p.isOverload = closedLoop, true
 	default:
@@ -120,7 +127,7 @@ func runPlan(ctx context.Context, config Config, p plan, bed *testbed.Testbed) (
 		return nil, err
 	}
 	if p.Get.IsEnabled() {
-		if _, err := bed.Preload(ctx, generator, config.ObjectCount); err != nil {
+		if _, err := bed.Preload(ctx, generator, p.objectCount); err != nil {
 			return nil, err
 		}
 	}
@@ -136,6 +143,9 @@ func runPlan(ctx context.Context, config Config, p plan, bed *testbed.Testbed) (
 			}
 			_, err := bed.GetNode(0).RunAdminCommand(ctx, "debug", "profile", "cpu", "--duration", config.Duration.String(),
 				"--output", filepath.Join(config.ProfileDirectory, config.Workload+".prof"))
+			if err == nil {
+				_, err = bed.GetNode(0).RunAdminCommand(ctx, "debug", "profile", "allocs", "--output", filepath.Join(config.ProfileDirectory, config.Workload+"-allocs.prof"))
+			}
 			return err
 		})
 	}
@@ -157,14 +167,14 @@ func runPlan(ctx context.Context, config Config, p plan, bed *testbed.Testbed) (
 }
 
 func measure(ctx context.Context, name string, workload load.Workload, bed *testbed.Testbed, generator *load.Generator) (*Result, *load.Report, error) {
-	startCPUTime, err := sumCPUTime(bed)
+	startCPUTime, err := bed.SumCPUTime()
 	if err != nil {
 		return nil, nil, err
 	}
 	nodeMonitor := bed.StartMonitor(ctx, time.Now(), time.Second)
 	report, runErr := generator.Run(ctx, workload)
 	samples := nodeMonitor.Stop()
-	endCPUTime, err := sumCPUTime(bed)
+	endCPUTime, err := bed.SumCPUTime()
 	if err := errors.Join(runErr, err); err != nil {
 		return nil, nil, err
 	}
@@ -182,17 +192,6 @@ func measure(ctx context.Context, name string, workload load.Workload, bed *test
 		result.HasBacklogGrown = float64(result.EndBacklog-result.MidBacklog) > backlogTolerance*float64(result.Completed)
 	}
 	return result, report, nil
-}
-
-func sumCPUTime(bed *testbed.Testbed) (total time.Duration, err error) {
-	for _, node := range bed.ListNodes() {
-		usage, err := node.ReadUsage()
-		if err != nil {
-			return 0, err
-		}
-		total += usage.CPUTime
-	}
-	return total, nil
 }
 
 // WriteTables prints the rates and latencies of results, and then their costs.

@@ -34,12 +34,51 @@ type Usage struct {
 	IsMetadataCritical bool `cbor:"8,keyasint,omitempty"`
 	// MetadataCapacityBytes is the size of the metadata volume.
 	MetadataCapacityBytes int64 `cbor:"9,keyasint,omitempty"`
+	// Slots are those of which the node is the holder or the incoming holder.
+	Slots []SlotUsage `cbor:"200,keyasint,omitempty" since:"4"`
+	// IsThrottled means that the latency of the node's clients has just delayed its background work.
+	IsThrottled bool `cbor:"191,keyasint,omitempty" since:"4"`
+	// UnreachableNodes are up, and their links to the node have failed for at least cluster.Settings.ReplaceAfter.
+	UnreachableNodes []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"4"`
+}
+
+// SlotUsage is the size on disk of the fragments of one slot, and of those that the node lacks.
+type SlotUsage struct {
+	Shard        cluster.GroupID `cbor:"1,keyasint,omitempty"`
+	Code         cluster.CodeID  `cbor:"2,keyasint,omitempty"`
+	ByteCount    int64           `cbor:"3,keyasint,omitempty"`
+	MissingBytes int64           `cbor:"4,keyasint,omitempty"`
+	IsComplete   bool            `cbor:"5,keyasint,omitempty"`
+}
+
+// GetUnassignedBytes returns what the node can take beyond the bodies that it has or lacks, without becoming short of
+// space unless usesHeadroom is set. It may be negative.
+func (u *Usage) GetUnassignedBytes(usesHeadroom bool) int64 {
+	byteCount := u.AvailableBytes
+	if !usesHeadroom {
+		byteCount -= int64((1 - highFillRatio) * float64(u.getUsableBytes()))
+	}
+	for _, replica := range u.Replicas {
+		byteCount -= replica.MissingBytes
+	}
+	for _, slot := range u.Slots {
+		byteCount -= slot.MissingBytes
+	}
+	return byteCount
 }
 
 // ReplicaUsage is the size on disk of a shard's chunks, and of those whose body one replica lacks.
 type ReplicaUsage struct {
 	ByteCount    int64 `cbor:"1,keyasint,omitempty"`
 	MissingBytes int64 `cbor:"2,keyasint,omitempty"`
+	// IsStalled means that the replica's latest pass has obtained nothing, or has found a chunk without a source.
+	IsStalled bool `cbor:"190,keyasint,omitempty" since:"4"`
+	// ReferenceCount is the larger of the numbers of its chunks and of its versions.
+	ReferenceCount int64 `cbor:"245,keyasint,omitempty" since:"4"`
+	// LastPosition ends the replica's range, unless the shard has had no part in a split.
+	LastPosition uint64 `cbor:"246,keyasint,omitempty" since:"4"`
+	// HasForeignRows means that ReferenceCount includes the other side of a split, and that ByteCount is an estimate.
+	HasForeignRows bool `cbor:"247,keyasint,omitempty" since:"4"`
 }
 
 type spaceLevel int
@@ -82,35 +121,43 @@ func (p *planner) assignWeights() {
 	}
 }
 
-func (n *nodeLoad) getLoad() float64 { return float64(n.replicaCount) / n.weight }
+func (n *nodeLoad) getLoad() float64 { return n.shardWeight / n.weight }
+
+// getShardWeight counts the control group like a shard that has not been split.
+func (p *planner) getShardWeight(group cluster.GroupID) float64 {
+	if group == cluster.ControlGroup {
+		return 1
+	}
+	return p.m.GetShardWeight(group)
+}
 
 func (p *planner) computeMeanLoad() float64 {
-	var replicaCount int
+	var shardWeight float64
 	var totalWeight int64
 	for _, node := range p.nodes {
-		if replicaCount += node.replicaCount; node.State != cluster.NodeGone {
+		if shardWeight += node.shardWeight; node.State != cluster.NodeGone {
 			totalWeight += int64(node.weight)
 		}
 	}
-	return float64(replicaCount) / float64(max(totalWeight, 1))
+	return shardWeight / float64(max(totalWeight, 1))
 }
 
-// computeExcessLoad returns by how much one more replica would raise the load of node above meanLoad/highFillRatio,
+// computeExcessLoad returns by how much a replica of group would raise the load of node above meanLoad/highFillRatio,
 // if its zone has a node that is down. Each node that returns to a wiped zone spreads its shards over the earlier ones.
-func (p *planner) computeExcessLoad(node *nodeLoad) float64 {
+func (p *planner) computeExcessLoad(node *nodeLoad, group cluster.GroupID) float64 {
 	if p.downCounts[node.Zone] == 0 {
 		return 0
 	}
-	return max(float64(node.replicaCount+1)/node.roundedWeight-p.meanLoad/highFillRatio, 0)
+	return max((node.shardWeight+p.getShardWeight(group))/node.roundedWeight-p.meanLoad/highFillRatio, 0)
 }
 
-// isLessLoaded reports whether target, with one more replica, would be less loaded than source is.
+// isLessLoaded reports whether target, with one more replica of addedWeight, would be less loaded than source is.
 // Each such move lowers the higher of the two loads, so no sequence of them is a cycle.
-func isLessLoaded(target, source *nodeLoad) bool {
+func isLessLoaded(target, source *nodeLoad, addedWeight float64) bool {
 	if source.weight == target.weight {
-		return target.replicaCount+1 < source.replicaCount
+		return target.shardWeight+addedWeight < source.shardWeight
 	}
-	return tolerance*float64(target.replicaCount+1)/target.weight < source.getLoad()
+	return tolerance*(target.shardWeight+addedWeight)/target.weight < source.getLoad()
 }
 
 // getFillRatio describes the node once all its replicas are complete and it has received addedBytes.

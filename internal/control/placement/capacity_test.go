@@ -186,7 +186,9 @@ func TestSlowTargetIsReplacedOnlyOnce(t *testing.T) {
 	applyPlan(m, Options{})
 	options := Options{Usages: makeUsages(m, 10), ReceiveRates: map[cluster.NodeID]float64{2: 70, 3: 100, 4: 100}}
 	require.Empty(t, Plan(m, options))
-	options.ReceiveRates[2] = 1
+	options.ReceiveRates[2], options.LateNodes = 1, map[cluster.NodeID]bool{3: true, 4: true, 5: true, 6: true, 7: true}
+	require.Empty(t, Plan(m, options))
+	options.LateNodes = nil
 	moves := applyPlan(m, options)
 	require.Zero(t, countRebuilds(m, 2))
 	require.Empty(t, Plan(m, options))

@@ -114,10 +114,11 @@ func PreviewDrain(m *cluster.Map, node cluster.NodeID, usages map[cluster.NodeID
 // DrainProgress counts the groups that still depend on a node.
 type DrainProgress struct {
 	// WaitingCount groups have the node as a target voter, and MovingCount groups are moving off it.
+	// A slot of fragments counts as a group.
 	WaitingCount, MovingCount int
 }
 
-// IsSafeToRemove reports whether the node hosts no replica.
+// IsSafeToRemove reports whether the node hosts no replica and holds no slot.
 func (p DrainProgress) IsSafeToRemove() bool { return p == DrainProgress{} }
 
 // GetDrainProgress returns what node still hosts.
@@ -129,11 +130,18 @@ func GetDrainProgress(m *cluster.Map, node cluster.NodeID) DrainProgress {
 		} else if slices.Contains(placement.PreviousNodes, node) {
 			progress.MovingCount++
 		}
+		for _, set := range placement.HolderSets {
+			if index := set.FindSlot(node); index >= 0 && set.Slots[index].Holder == node && set.Slots[index].Incoming != 0 {
+				progress.MovingCount++
+			} else if index >= 0 {
+				progress.WaitingCount++
+			}
+		}
 	}
 	return progress
 }
 
-// CheckRemoval returns an error unless node is drained, or is down and every group has a majority without it.
+// CheckRemoval returns an error unless node is drained, or is down and every group has a majority, and every stripe enough holders, without it.
 func CheckRemoval(m *cluster.Map, node cluster.NodeID) error {
 	progress := GetDrainProgress(m, node)
 	if !m.Nodes[node].IsDown && !progress.IsSafeToRemove() {
@@ -144,6 +152,14 @@ func CheckRemoval(m *cluster.Map, node cluster.NodeID) error {
 		survivors := filter(sources, func(id cluster.NodeID) bool { return id != node && !m.IsGone(id) && !m.Nodes[id].IsDown })
 		if slices.Contains(sources, node) && 2*len(survivors) <= len(sources) {
 			return fmt.Errorf("group %s would have %d of its %d voters up", group, len(survivors), len(sources))
+		}
+		for _, set := range placement.HolderSets {
+			remaining := filter(set.Slots, func(slot cluster.HolderSlot) bool {
+				return slot.Holder != node && m.Nodes[slot.Holder] != nil && !m.Nodes[slot.Holder].IsDown
+			})
+			if set.FindSlot(node) >= 0 && len(remaining) < set.Code.GetDataCount() {
+				return fmt.Errorf("shard %s would have %d holders of erasure code %s up, expected at least %d", group, len(remaining), set.Code, set.Code.GetDataCount())
+			}
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ type leaderBalancer struct {
 // with fewer can stop short of that, so it follows augmenting paths over several shards.
 func (p *planner) balanceLeaders() {
 	b := leaderBalancer{p, make([]cluster.NodeID, len(p.m.Shards))}
-	for group, placement := range p.m.Shards {
+	for group, placement := range p.m.IterateShards {
 		b.leaders[group] = placement.Nodes[0]
 	}
 	compareLeaderCounts := func(a, b *nodeLoad) int { return cmp.Compare(a.leaderCount, b.leaderCount) }
@@ -31,11 +31,11 @@ func (p *planner) balanceLeaders() {
 			sources = slices.DeleteFunc(sources, func(node *nodeLoad) bool { return visited[node] != nil })
 		}
 	}
-	for group, placement := range p.m.Shards {
+	for group, placement := range p.m.IterateShards {
 		if slot := slices.Index(placement.Nodes, b.leaders[group]); slot > 0 {
 			voters := slices.Clone(placement.Nodes)
 			voters[0], voters[slot] = voters[slot], voters[0]
-			p.addMove(cluster.GroupID(group), voters, cluster.MoveNone)
+			p.addMove(group, voters, cluster.MoveNone)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (l ReplicaLimits) RecordUsages(m *cluster.Map, usages map[cluster.NodeID]*U
 		}
 		limit, isLimited := l[id]
 		if usage.IsMetadataFull && !limit.isFull {
-			assignedCount := len(filter(m.Shards, func(shard *cluster.Placement) bool { return slices.Contains(shard.Nodes, id) }))
+			assignedCount := len(filter(m.Shards, func(shard *cluster.Placement) bool { return shard.IsServing() && slices.Contains(shard.Nodes, id) }))
 			if isLimited {
 				assignedCount = min(assignedCount, limit.replicaCount)
 				limit.repetitionCount++

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -13,7 +14,7 @@ func (p *planner) areAllUp(voters []cluster.NodeID) bool {
 	return !slices.ContainsFunc(voters, func(id cluster.NodeID) bool { return !p.nodes[id].isUp() })
 }
 
-// adjustGroup starts at most one planned move that drains a voter, corrects the voter count or separates zones.
+// adjustGroup starts at most one planned move that drains a voter, replaces an isolated one, corrects the voter count or separates zones.
 func (p *planner) adjustGroup(group cluster.GroupID, placement *cluster.Placement) {
 	if !placement.IsSettled() {
 		return
@@ -24,7 +25,7 @@ func (p *planner) adjustGroup(group cluster.GroupID, placement *cluster.Placemen
 			return
 		}
 	}
-	if !p.areAllUp(voters) {
+	if !p.areAllUp(voters) || p.replaceIsolatedVoter(group, voters) {
 		return
 	}
 	if len(voters) < p.getVoterCount(group) {
@@ -54,7 +55,8 @@ func (p *planner) addVoter(group cluster.GroupID, voters []cluster.NodeID, reaso
 // best target that is busy, because a worse one would cost a second move later.
 func (p *planner) moveVoter(group cluster.GroupID, source *nodeLoad, reason cluster.MoveReason, candidates []*nodeLoad) bool {
 	placement := p.m.GetPlacement(group)
-	if !placement.IsSettled() || p.movedGroups[group] || !p.hasMoveSlot(source) {
+	isSplitting := reason == cluster.MoveRebalance && group != cluster.ControlGroup && p.m.IsSplitting(group)
+	if !placement.IsSettled() || isSplitting || p.movedGroups[group] || !p.hasMoveSlot(source) {
 		return false
 	}
 	peers := subtract(placement.Nodes, []cluster.NodeID{source.ID})
@@ -88,24 +90,53 @@ func (p *planner) revertNeedlessMoves() {
 		if len(outgoing) != 1 || len(incoming) != 1 {
 			continue
 		}
-		if source := p.nodes[outgoing[0]]; source.isEligible() && isLessLoaded(source, p.nodes[incoming[0]]) &&
+		if source := p.nodes[outgoing[0]]; source.isEligible() && isLessLoaded(source, p.nodes[incoming[0]], p.getShardWeight(group)) &&
 			!p.lacksReport(source) && source.getSpaceLevel(p.shardBytes[group]) == spaceSufficient {
 			p.addMove(group, placement.SourceNodes, cluster.MoveRevert)
 		}
 	}
 }
 
-// balanceReplicas moves replicas from the nodes with most replicas per byte of capacity to nodes with fewer.
+// balanceReplicas moves replicas from the nodes with the widest ranges per byte of capacity to nodes with narrower ones.
 func (p *planner) balanceReplicas() {
-	sources := slices.Clone(p.eligible)
+	// No target reaches a lower load than lowestLoad, so a balanced cluster needs no comparison of each pair of nodes.
+	sources, lowestLoad := slices.Clone(p.eligible), math.Inf(1)
+	minWeight, hasBusySource := 1.0, false
+	for group := range p.m.IterateShards {
+		minWeight = min(minWeight, p.getShardWeight(group))
+	}
+	for _, node := range p.eligible {
+		lowestLoad = min(lowestLoad, (node.shardWeight+minWeight)/node.weight)
+	}
 	for len(sources) > 0 {
 		source := slices.MaxFunc(sources, func(a, b *nodeLoad) int { return cmp.Compare(a.getLoad(), b.getLoad()) })
-		candidates := filter(p.eligible, func(node *nodeLoad) bool { return isLessLoaded(node, source) })
-		isMoved := slices.ContainsFunc(candidates, p.hasMoveSlot) && slices.ContainsFunc(source.groups, func(group cluster.GroupID) bool {
+		// A node below the mean would later get back what it gives away, from the nodes that are busy now.
+		if source.getLoad() <= lowestLoad || hasBusySource && source.getLoad() < p.meanLoad {
+			return
+		}
+		candidates := filter(p.eligible, func(node *nodeLoad) bool { return isLessLoaded(node, source, minWeight) })
+		isMoved := p.hasMoveSlot(source) && slices.ContainsFunc(candidates, p.hasMoveSlot) && slices.ContainsFunc(p.sortByOverlap(source), func(group cluster.GroupID) bool {
+			if weight := p.getShardWeight(group); weight > minWeight {
+				return p.moveVoter(group, source, cluster.MoveRebalance, filter(candidates, func(node *nodeLoad) bool { return isLessLoaded(node, source, weight) }))
+			}
 			return p.moveVoter(group, source, cluster.MoveRebalance, candidates)
 		})
 		if !isMoved {
+			hasBusySource = hasBusySource || !p.hasMoveSlot(source)
 			sources = slices.DeleteFunc(sources, func(node *nodeLoad) bool { return node == source })
 		}
 	}
+}
+
+// sortByOverlap returns the shards of node, first those whose other voters share most shards with it. The children of
+// splits have equal voters, and a node that kept those would have few sources for its rebuild.
+func (p *planner) sortByOverlap(node *nodeLoad) []cluster.GroupID {
+	p.buildSharedCounts()
+	overlaps := make(map[cluster.GroupID]int, len(node.groups))
+	for _, group := range node.groups {
+		for _, id := range p.m.Shards[group].Nodes {
+			overlaps[group] += int(p.sharedCounts[node.index*len(p.nodes)+p.nodes[id].index])
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(node.groups), func(a, b cluster.GroupID) int { return overlaps[b] - overlaps[a] })
 }

@@ -1,6 +1,6 @@
 // Package placement decides which nodes host which groups. Its functions are pure and deterministic.
 //
-// Shards own equal ranges of a hash, so a number of replicas in proportion to its capacity usually fills each node equally.
+// Shards own ranges of a hash, so a sum of ranges in proportion to its capacity usually fills each node equally.
 package placement
 
 import (
@@ -38,10 +38,15 @@ type Options struct {
 	Successors map[cluster.NodeID]cluster.NodeID
 	// StalledNodes have been down for so long that moves to them get another target.
 	StalledNodes map[cluster.NodeID]bool
+	// LateNodes answer much later than the others, so they probably receive slowly too. Nil means that no node has been probed,
+	// and a straggler then counts as late.
+	LateNodes map[cluster.NodeID]bool
 	// IsRebalanceDeferred starts no move whose only purpose is balance.
 	IsRebalanceDeferred bool
 	// ReceiveRates has the bytes per second at which some nodes rebuild. Each is positive.
 	ReceiveRates map[cluster.NodeID]float64
+	// Progress may be nil.
+	Progress RebuildProgress
 	// Usages has the reports of some nodes. Unless it is empty, the others are the target of no planned move of a replica.
 	Usages map[cluster.NodeID]*Usage
 	// ReplicaLimits may be nil.

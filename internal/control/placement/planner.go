@@ -14,6 +14,8 @@ type nodeLoad struct {
 	// groups are the shards that named the node when planning began.
 	groups                    []cluster.GroupID
 	replicaCount, leaderCount int
+	// shardWeight is the sum of cluster.Map.GetShardWeight over the replicas.
+	shardWeight float64
 	// moveCount counts unsettled moves from or to the node, and rebuildCount the shards that it rebuilds.
 	moveCount, rebuildCount int
 	// sourceShare is the number of shards that the node sends for rebuilds. One of two sources sends half a shard.
@@ -56,7 +58,7 @@ type planner struct {
 	lostSurpluses map[string]int
 	// downCounts has, for each zone, the number of its nodes that are down and not gone.
 	downCounts map[string]int
-	// meanLoad is the number of replicas per byte of capacity, over the nodes that are not gone.
+	// meanLoad is the nodeLoad.shardWeight per byte of capacity, over the nodes that are not gone.
 	meanLoad float64
 	// isAwaitingUsages postpones each choice that needs Options.Usages to the next run.
 	isAwaitingUsages bool
@@ -65,6 +67,8 @@ type planner struct {
 	unsettledCount int
 	// isCapacityMissing means that only some of the eligible nodes have a recorded capacity.
 	isCapacityMissing bool
+	// hasFailedLinks means that some report has Usage.UnreachableNodes.
+	hasFailedLinks    bool
 	medianReceiveRate float64
 	shardBytes        map[cluster.GroupID]int64
 	// sharedCounts is the matrix of how many shards two nodes share. It is built on first use.
@@ -91,6 +95,7 @@ func newPlanner(m *cluster.Map, options Options, moveLimit int) *planner {
 		p.nodes[id] = load
 		if load.usage != nil {
 			load.leavingBytes = load.usage.StoredBytes
+			p.hasFailedLinks = p.hasFailedLinks || len(load.usage.UnreachableNodes) > 0
 		}
 		if node.State == cluster.NodeGone {
 			continue
@@ -148,11 +153,16 @@ func (p *planner) addPlacement(group cluster.GroupID, placement *cluster.Placeme
 	if group == cluster.ControlGroup {
 		return
 	}
+	if p.m.IsSplitting(group) {
+		// A change of the leader would restart the copy.
+		p.unsettledCount++
+	}
 	p.addSourceShares(placement.GetSettledNodes())
 	for slot, id := range placement.Nodes {
 		node := p.nodes[id]
 		node.groups = append(node.groups, group)
 		node.replicaCount++
+		node.shardWeight += p.getShardWeight(group)
 		node.assignedBytes += p.getReplicaBytes(node, group)
 		node.missingBytes += p.getMissingBytes(node, group)
 		node.leavingBytes -= p.getReplicaBytes(node, group) - p.getMissingBytes(node, group)
@@ -181,11 +191,13 @@ func (p *planner) addMove(group cluster.GroupID, voters []cluster.NodeID, reason
 		p.buildSharedCounts()
 		for _, id := range placement.Nodes {
 			p.nodes[id].replicaCount--
+			p.nodes[id].shardWeight -= p.getShardWeight(group)
 			p.nodes[id].assignedBytes -= p.getReplicaBytes(p.nodes[id], group)
 			p.nodes[id].missingBytes -= p.getMissingBytes(p.nodes[id], group)
 		}
 		for _, id := range voters {
 			p.nodes[id].replicaCount++
+			p.nodes[id].shardWeight += p.getShardWeight(group)
 			p.nodes[id].assignedBytes += p.getReplicaBytes(p.nodes[id], group)
 			p.nodes[id].missingBytes += p.getMissingBytes(p.nodes[id], group)
 		}
@@ -204,7 +216,7 @@ func (p *planner) buildSharedCounts() {
 		return
 	}
 	p.sharedCounts = make([]uint16, len(p.nodes)*len(p.nodes))
-	for _, placement := range p.m.Shards {
+	for _, placement := range p.m.IterateShards {
 		p.addSharedCounts(placement.Nodes, 1)
 	}
 }
@@ -247,17 +259,17 @@ func (p *planner) canJoin(group cluster.GroupID, node *nodeLoad, peers []cluster
 }
 
 // chooseTarget returns the best of candidates to join peers in group, or nil. In order, it prefers fewer peers
-// in the same zone, enough space, a lower excess load, an earlier end of its transfers, fewer transfers, no shortage
-// of space, the wiped node itself, a higher rate, a lower load, and fewer shards shared with the peers.
+// in the same zone, enough space, a lower excess load, an earlier end of its transfers, timely answers, fewer transfers,
+// no shortage of space, the wiped node itself, a higher rate, a lower load, and fewer shards shared with the peers.
 func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, candidates []*nodeLoad, reason cluster.MoveReason) *nodeLoad {
 	p.buildSharedCounts()
 	peerLoads := make([]*nodeLoad, len(peers))
 	for index, id := range peers {
 		peerLoads[index] = p.nodes[id]
 	}
-	isStrict, size := p.isZoneRuleStrict(group), p.shardBytes[group]
+	isStrict, size, shardWeight := p.isZoneRuleStrict(group), p.shardBytes[group], p.getShardWeight(group)
 	var best *nodeLoad
-	var bestCost [11]float64
+	var bestCost [12]float64
 	for _, candidate := range candidates {
 		zonePeerCount, sharedCount := 0, 0
 		for _, peer := range peerLoads {
@@ -266,23 +278,27 @@ func (p *planner) chooseTarget(group cluster.GroupID, peers []cluster.NodeID, ca
 			}
 			sharedCount += int(p.sharedCounts[peer.index*len(p.nodes)+candidate.index])
 		}
-		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) || candidate.hasFullMetadata() {
+		if zonePeerCount > 0 && (isStrict || slices.Contains(peerLoads, candidate)) || candidate.hasFullMetadata() || p.isIsolated(candidate, peers) {
 			continue
 		}
-		var excessLoad, rebuildDuration, transferCount, receiveRate, refillCount float64
+		var excessLoad, rebuildDuration, lateness, transferCount, receiveRate, refillCount float64
 		if reason == cluster.MoveRebuild && group != cluster.ControlGroup {
-			excessLoad = p.computeExcessLoad(candidate)
+			excessLoad = p.computeExcessLoad(candidate, group)
 			transferCount, receiveRate = float64(candidate.rebuildCount)+candidate.sourceShare, candidate.receiveRate
 			// Rates are noisy, so no node gets a second shard in order to beat an idle node of the median rate.
 			rebuildDuration = max(float64(candidate.rebuildCount+1)/receiveRate, 1/p.medianReceiveRate)
+			// The first probe of a wiped node includes the handshake.
+			if p.options.LateNodes[candidate.ID] && !candidate.isSuccessor {
+				lateness = 1
+			}
 		}
 		if !candidate.isSuccessor {
 			refillCount = 1
 		}
 		level := candidate.getSpaceLevel(size)
 		cost := [...]float64{
-			float64(zonePeerCount), float64(max(level, spaceLow)), excessLoad, rebuildDuration, transferCount, float64(level), refillCount, -receiveRate,
-			float64(candidate.replicaCount+1) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
+			float64(zonePeerCount), float64(max(level, spaceLow)), excessLoad, rebuildDuration, lateness, transferCount, float64(level), refillCount, -receiveRate,
+			(candidate.shardWeight + shardWeight) / candidate.roundedWeight, float64(sharedCount), float64(hashPair(group, candidate.ID)),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = candidate, cost

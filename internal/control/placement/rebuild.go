@@ -85,7 +85,7 @@ func (p *planner) chooseRebuildTarget(group cluster.GroupID, peers []cluster.Nod
 		maxLevel := spaceLow
 		if p.lostSurpluses[node.Zone] > 0 {
 			maxLevel = spaceSufficient
-		} else if p.downCounts[node.Zone] < 2 || p.computeExcessLoad(node) == 0 {
+		} else if p.downCounts[node.Zone] < 2 || p.computeExcessLoad(node, group) == 0 {
 			return true
 		}
 		return group == cluster.ControlGroup || !p.isAwaitingUsages && !p.lacksReport(node) && node.getSpaceLevel(p.shardBytes[group]) <= maxLevel

@@ -82,30 +82,39 @@ func (p *planner) retargetRebuilds() {
 			return cmp.Compare(p.getMissingBytes(node, b), p.getMissingBytes(node, a))
 		})
 		for _, group := range groups {
-			placement := p.m.Shards[group]
-			if p.movedGroups[group] || p.getMissingBytes(node, group) == 0 {
+			if p.movedGroups[group] || p.getMissingBytes(node, group) == 0 || p.areSourcesLate(p.m.Shards[group]) {
 				continue
 			}
-			peers := subtract(placement.Nodes, []cluster.NodeID{node.ID})
 			candidates := filter(reporting, func(candidate *nodeLoad) bool { return p.isBetterTarget(group, node, candidate) })
-			if target := p.chooseTarget(group, peers, candidates, cluster.MoveRebuild); target != nil {
+			if target := p.replaceTarget(group, node, candidates); target != nil {
 				node.backlogBytes -= p.getMissingBytes(node, group)
 				target.backlogBytes += p.shardBytes[group]
-				p.addMove(group, keepSlots(placement.Nodes, append(peers, target.ID)), cluster.MoveRebuild)
 			}
 		}
 	}
+	p.replaceStragglers()
 }
 
-// isBetterTarget never returns to an earlier target, and changes a target for speed only once, because the sources
-// may be what is slow. So a rebuild cannot restart forever.
-func (p *planner) isBetterTarget(group cluster.GroupID, current, candidate *nodeLoad) bool {
-	placement, size := p.m.Shards[group], p.shardBytes[group]
-	if !candidate.canComplete(size) || slices.Contains(placement.PreviousNodes, candidate.ID) {
-		return false
+// replaceTarget gives the rebuild of group on current to the best of candidates. It returns that node, or nil.
+func (p *planner) replaceTarget(group cluster.GroupID, current *nodeLoad, candidates []*nodeLoad) *nodeLoad {
+	voters := p.m.Shards[group].Nodes
+	peers := subtract(voters, []cluster.NodeID{current.ID})
+	target := p.chooseTarget(group, peers, candidates, cluster.MoveRebuild)
+	if target != nil {
+		p.addMove(group, keepSlots(voters, append(peers, target.ID)), cluster.MoveRebuild)
 	}
+	return target
+}
+
+// canTakeOver excludes the earlier targets of group, so that its rebuild cannot alternate between nodes.
+func (p *planner) canTakeOver(group cluster.GroupID, candidate *nodeLoad) bool {
+	return candidate.canComplete(p.shardBytes[group]) && !p.options.LateNodes[candidate.ID] && !slices.Contains(p.m.Shards[group].PreviousNodes, candidate.ID)
+}
+
+// isBetterTarget compares recent rates. It replaces only the first target, because the sources may be what is slow.
+func (p *planner) isBetterTarget(group cluster.GroupID, current, candidate *nodeLoad) bool {
 	seconds := float64(current.backlogBytes) / current.receiveRate
-	candidateSeconds := float64(candidate.backlogBytes+size) / candidate.receiveRate
-	isFirstTarget := len(placement.PreviousNodes) == len(placement.SourceNodes)
-	return isFirstTarget && p.options.ReceiveRates[current.ID] > 0 && minRetargetSpeedup*candidateSeconds < seconds
+	candidateSeconds := float64(candidate.backlogBytes+p.shardBytes[group]) / candidate.receiveRate
+	return minRetargetSpeedup*candidateSeconds < seconds && countTargetChanges(p.m.Shards[group]) == 0 &&
+		p.options.ReceiveRates[current.ID] > 0 && p.canTakeOver(group, candidate)
 }

@@ -19,10 +19,10 @@ func (p *planner) cancelObsoleteMoves(set *setState) {
 		holder, incoming := p.getNode(slot.Holder), p.getNode(slot.Incoming)
 		isHolderComplete := holder.isUp() && !set.IsDegraded
 		switch {
-		case incoming.isLost(), isHolderComplete && (slot.Reason == ReasonRebuild || incoming.State == cluster.NodeDraining):
-			p.setIncoming(set, index, 0, ReasonNone)
+		case incoming.isLost(), p.options.FullNodes[slot.Incoming], isHolderComplete && (slot.Reason == cluster.HolderMoveRebuild || incoming.State == cluster.NodeDraining):
+			p.setIncoming(set, index, 0, cluster.HolderMoveNone)
 		case holder.isLost():
-			set.Slots[index].Reason = ReasonRebuild
+			set.Slots[index].Reason = cluster.HolderMoveRebuild
 		}
 	}
 }
@@ -41,7 +41,7 @@ func (p *planner) rebuildLostSlots(set *setState) {
 			target = p.chooseTargetWithOverflow(set, index, p.reachable, len(set.Slots))
 		}
 		if target != nil {
-			p.setIncoming(set, index, target.ID, ReasonRebuild)
+			p.setIncoming(set, index, target.ID, cluster.HolderMoveRebuild)
 		}
 	}
 }
@@ -57,14 +57,14 @@ func (p *planner) assignFirstHolders(set *setState) {
 			set.Slots = nil
 			return
 		}
-		set.Slots = append(set.Slots, Slot{Holder: target.ID})
+		set.Slots = append(set.Slots, cluster.HolderSlot{Holder: target.ID})
 	}
 	for _, slot := range set.Slots {
 		p.countSlot(set, slot, 1)
 		p.getNode(slot.Holder).freeBytes -= set.SlotBytes
 	}
 	// Only data slots serve healthy reads, so the order of choice must not decide who gets them.
-	slices.SortStableFunc(set.Slots, func(a, b Slot) int {
+	slices.SortStableFunc(set.Slots, func(a, b cluster.HolderSlot) int {
 		return cmp.Compare(computeJitter(set.Shard, ^uint64(a.Holder)), computeJitter(set.Shard, ^uint64(b.Holder)))
 	})
 }
@@ -84,7 +84,7 @@ func (p *planner) canMove(set *setState, slotIndex int) bool {
 
 // startMove reports whether it has started a planned move to target, which may be nil. It waits for a target that is
 // busy, because a worse one would cost a second move later.
-func (p *planner) startMove(set *setState, slotIndex int, target *nodeState, reason Reason) bool {
+func (p *planner) startMove(set *setState, slotIndex int, target *nodeState, reason cluster.HolderMoveReason) bool {
 	if target == nil || !target.hasMoveSlot() {
 		return false
 	}
@@ -95,13 +95,15 @@ func (p *planner) startMove(set *setState, slotIndex int, target *nodeState, rea
 // evacuateSlot moves a slot off a node that is draining or short of space.
 func (p *planner) evacuateSlot(set *setState) {
 	for index, slot := range set.Slots {
-		holder, reason := p.getNode(slot.Holder), ReasonNone
+		holder, reason := p.getNode(slot.Holder), cluster.HolderMoveNone
 		if holder.State == cluster.NodeDraining {
-			reason = ReasonDrain
-		} else if holder.freeBytes < 0 && set.SlotBytes > 0 {
-			reason = ReasonSpace
+			reason = cluster.HolderMoveDrain
+		} else if holder.freeBytes < 0 && (set.SlotBytes > 0 || p.options.FullNodes[slot.Holder]) {
+			reason = cluster.HolderMoveSpace
 		}
-		if reason != ReasonNone && p.canMove(set, index) {
+		// A holder that lacks fragments may never get them, and its move reduces no redundancy.
+		isIncomplete := set.IncompleteMask>>index&1 != 0 && slot.Incoming == 0 && set.zoneLimit > 0
+		if reason != cluster.HolderMoveNone && (isIncomplete || p.canMove(set, index)) {
 			p.startMove(set, index, p.chooseTargetWithOverflow(set, index, p.eligible, set.overflowLimit), reason)
 		}
 	}
@@ -121,7 +123,7 @@ func (p *planner) spreadOverZones(set *setState) {
 		}
 	}
 	if sourceIndex >= 0 && p.canMove(set, sourceIndex) {
-		p.startMove(set, sourceIndex, p.chooseTargetWithOverflow(set, sourceIndex, p.eligible, highestCount-1), ReasonZone)
+		p.startMove(set, sourceIndex, p.chooseTargetWithOverflow(set, sourceIndex, p.eligible, highestCount-1), cluster.HolderMoveZone)
 	}
 }
 
@@ -146,11 +148,11 @@ func (p *planner) moveForBalance(source *nodeState) bool {
 	lightest := slices.MinFunc(source.sets, func(a, b *setState) int { return cmp.Compare(a.Weight, b.Weight) })
 	targets, targetCount := p.eligible.filter(func(node *nodeState) bool { return node.hasMoveSlot() && isLessLoaded(node, lightest.Weight) })
 	return targetCount > 0 && slices.ContainsFunc(source.sets, func(set *setState) bool {
-		index := slices.IndexFunc(set.Slots, func(slot Slot) bool { return slot.Holder == source.ID })
+		index := slices.IndexFunc(set.Slots, func(slot cluster.HolderSlot) bool { return slot.Holder == source.ID })
 		if !p.canMove(set, index) {
 			return false
 		}
 		target := p.chooseTarget(set, index, targets, set.zoneLimit)
-		return target != nil && isLessLoaded(target, set.Weight) && p.startMove(set, index, target, ReasonBalance)
+		return target != nil && isLessLoaded(target, set.Weight) && p.startMove(set, index, target, cluster.HolderMoveBalance)
 	})
 }

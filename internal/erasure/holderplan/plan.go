@@ -2,6 +2,7 @@
 package holderplan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,43 +13,18 @@ import (
 // MaxMovesPerNode bounds the planned moves that have one node as their source or target. Rebuilds have no bound.
 const MaxMovesPerNode = 8
 
-// Reason is why a slot has an incoming holder.
-type Reason uint8
-
-// Reasons, by descending priority. All but ReasonRebuild are those of planned moves.
-const (
-	ReasonNone Reason = iota
-	ReasonRebuild
-	ReasonDrain
-	ReasonSpace
-	ReasonZone
-	ReasonBalance
-)
-
-// Slot names the nodes that store one fragment of each stripe of a Set.
-type Slot struct {
-	// Holder keeps and serves the fragments until CompleteMove replaces it (I7). Plan never changes it.
-	Holder cluster.NodeID
-	// Incoming, unless zero, copies or decodes the fragments.
-	Incoming cluster.NodeID
-	Reason   Reason
-}
-
-// CompleteMove returns the slot once node has reported all of its fragments as verified. It refuses the late report
+// CompleteMove returns slot once node has reported all of its fragments as verified. It refuses the late report
 // of a move that has been canceled or has another target.
-func (s Slot) CompleteMove(node cluster.NodeID) (Slot, error) {
-	if node == 0 || node != s.Incoming {
-		return s, fmt.Errorf("node %s completed a slot whose incoming holder is %s", node, s.Incoming)
+func CompleteMove(slot cluster.HolderSlot, node cluster.NodeID) (cluster.HolderSlot, error) {
+	if node == 0 || node != slot.Incoming {
+		return slot, fmt.Errorf("node %s completed a slot whose incoming holder is %s", node, slot.Incoming)
 	}
-	return Slot{Holder: node}, nil
+	return cluster.HolderSlot{Holder: node}, nil
 }
 
 // getFinalHolder returns the holder after the current move.
-func (s Slot) getFinalHolder() cluster.NodeID {
-	if s.Incoming != 0 {
-		return s.Incoming
-	}
-	return s.Holder
+func getFinalHolder(slot cluster.HolderSlot) cluster.NodeID {
+	return cmp.Or(slot.Incoming, slot.Holder)
 }
 
 // Set is the holders of the stripes of one shard that have one code. No node appears twice in it.
@@ -56,7 +32,7 @@ type Set struct {
 	Shard cluster.GroupID
 	Code  erasure.Code
 	// Slots is empty until Plan has assigned the first holders.
-	Slots []Slot
+	Slots []cluster.HolderSlot
 	// Weight is the positive, expected size of one slot relative to those of other sets, such as the shard's share of
 	// the positions divided by Code.DataCount. Unlike SlotBytes, it is stable while an empty cluster fills.
 	Weight float64
@@ -64,6 +40,8 @@ type Set struct {
 	SlotBytes int64
 	// IsDegraded means that a holder lacks fragments, or has not reported. No planned move starts, and no rebuild is canceled.
 	IsDegraded bool
+	// IncompleteMask has a bit for each slot whose holder reports missing fragments. Such a slot may leave a draining or full node.
+	IncompleteMask uint32
 }
 
 // Options are the inputs of Plan that the map does not hold.
@@ -71,6 +49,8 @@ type Options struct {
 	// FreeBytes is what each node may still take beyond all that it has been assigned. A negative value moves slots
 	// away. Unless the map is nil, a node without an entry is the target only of rebuilds.
 	FreeBytes map[cluster.NodeID]int64
+	// FullNodes cannot store what they have been assigned, so the moves to them end, and even empty slots leave them.
+	FullNodes map[cluster.NodeID]bool
 	// Successors maps a wiped node to an incarnation that has its bodies.
 	Successors map[cluster.NodeID]cluster.NodeID
 	// IsRebalanceDeferred starts no move whose only purpose is balance.
@@ -80,11 +60,12 @@ type Options struct {
 // Change replaces the Slots of sets[SetIndex]. It is valid only while those are the ones that Plan was given.
 type Change struct {
 	SetIndex int
-	Slots    []Slot
+	Slots    []cluster.HolderSlot
 }
 
 // Plan returns the next changes, at most one for each set. Lost slots are rebuilt all at once. A planned move starts
-// only in a set that is settled and whose other holders are up, so a set has at most one.
+// only in a set that is settled and whose other holders are up, so a set has at most one, apart from those of its
+// incomplete slots.
 func Plan(m *cluster.Map, sets []Set, options Options) (changes []Change) {
 	p := newPlanner(m, sets, options)
 	for _, step := range []func(*setState){p.cancelObsoleteMoves, p.rebuildLostSlots, p.assignFirstHolders, p.evacuateSlot, p.spreadOverZones} {

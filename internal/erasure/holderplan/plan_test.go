@@ -24,11 +24,11 @@ type fixture struct {
 	options Options
 	// maxSlotCounts, unless nil, limits the space of the nodes that it has.
 	maxSlotCounts map[cluster.NodeID]int
-	moveCounts    map[Reason]int
+	moveCounts    map[cluster.HolderMoveReason]int
 }
 
 func newFixture(t require.TestingT, code erasure.Code, shardCount, zoneCount, nodesPerZone int) *fixture {
-	f := &fixture{t: t, m: &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}}, moveCounts: map[Reason]int{}}
+	f := &fixture{t: t, m: &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}}, moveCounts: map[cluster.HolderMoveReason]int{}}
 	for index := range zoneCount * nodesPerZone {
 		f.addNode(index%zoneCount, 1000)
 	}
@@ -48,7 +48,7 @@ func (f *fixture) countSlots() map[cluster.NodeID]int {
 	counts := map[cluster.NodeID]int{}
 	for _, set := range f.sets {
 		for _, slot := range set.Slots {
-			counts[slot.getFinalHolder()]++
+			counts[getFinalHolder(slot)]++
 		}
 	}
 	return counts
@@ -85,7 +85,7 @@ func (f *fixture) applyPlan() []Change {
 	moveCounts := map[cluster.NodeID]int{}
 	for _, set := range f.sets {
 		for _, slot := range set.Slots {
-			if slot.Reason > ReasonRebuild {
+			if slot.Reason > cluster.HolderMoveRebuild {
 				moveCounts[slot.Holder]++
 				moveCounts[slot.Incoming]++
 				require.LessOrEqual(f.t, max(moveCounts[slot.Holder], moveCounts[slot.Incoming]), MaxMovesPerNode)
@@ -95,7 +95,7 @@ func (f *fixture) applyPlan() []Change {
 	return changes
 }
 
-func (f *fixture) checkChange(set Set, slots []Slot) {
+func (f *fixture) checkChange(set Set, slots []cluster.HolderSlot) {
 	require.Len(f.t, slots, set.Code.GetSlotCount())
 	isUsed := map[cluster.NodeID]bool{}
 	for index, slot := range slots {
@@ -111,9 +111,9 @@ func (f *fixture) checkChange(set Set, slots []Slot) {
 		f.moveCounts[slot.Reason]++
 		target := f.m.Nodes[slot.Incoming]
 		require.False(f.t, target.IsDown || target.IsInMaintenance || target.State >= cluster.NodeLost)
-		require.Equal(f.t, slot.Reason == ReasonRebuild, f.m.Nodes[slot.Holder].State >= cluster.NodeLost)
+		require.Equal(f.t, slot.Reason == cluster.HolderMoveRebuild, f.m.Nodes[slot.Holder].State >= cluster.NodeLost)
 		for otherIndex, other := range slots {
-			if node := f.m.Nodes[other.Holder]; slot.Reason != ReasonRebuild && otherIndex != index {
+			if node := f.m.Nodes[other.Holder]; slot.Reason != cluster.HolderMoveRebuild && otherIndex != index {
 				require.False(f.t, set.IsDegraded || other.Incoming != 0 || node.IsDown || node.State >= cluster.NodeLost, "I7: planned move in %v", slots)
 			}
 		}
@@ -126,7 +126,7 @@ func (f *fixture) completeMoves(isSelected func() bool) (isCompleted bool) {
 		for index, slot := range set.Slots {
 			if slot.Incoming != 0 && isSelected() {
 				var err error
-				set.Slots[index], err = slot.CompleteMove(slot.Incoming)
+				set.Slots[index], err = CompleteMove(slot, slot.Incoming)
 				require.NoError(f.t, err)
 				isCompleted = true
 			}
@@ -136,12 +136,12 @@ func (f *fixture) completeMoves(isSelected func() bool) (isCompleted bool) {
 }
 
 // settle runs until nothing changes, and returns the number of moves for each reason since the last call.
-func (f *fixture) settle() map[Reason]int {
+func (f *fixture) settle() map[cluster.HolderMoveReason]int {
 	for round := 0; ; round++ {
 		require.Less(f.t, round, 500, "the plans do not converge")
 		if changes := f.applyPlan(); !f.completeMoves(func() bool { return true }) && len(changes) == 0 {
 			counts := f.moveCounts
-			f.moveCounts = map[Reason]int{}
+			f.moveCounts = map[cluster.HolderMoveReason]int{}
 			return counts
 		}
 	}
@@ -201,18 +201,18 @@ func TestDrainLossAndGrowthMoveOnlyWhatTheyMust(t *testing.T) {
 	f.settle()
 	expectedCount := f.countSlots()[1]
 	f.m.Nodes[1].State = cluster.NodeDraining
-	require.Equal(t, map[Reason]int{ReasonDrain: expectedCount}, f.settle())
+	require.Equal(t, map[cluster.HolderMoveReason]int{cluster.HolderMoveDrain: expectedCount}, f.settle())
 
 	expectedCount, f.m.Nodes[2].State = f.countSlots()[2], cluster.NodeLost
 	require.Len(t, f.applyPlan(), expectedCount, "all rebuilds start at once")
-	require.Equal(t, map[Reason]int{ReasonRebuild: expectedCount}, f.settle())
+	require.Equal(t, map[cluster.HolderMoveReason]int{cluster.HolderMoveRebuild: expectedCount}, f.settle())
 
 	added := f.addNode(2, 1000)
 	f.m.Settings.IsRebalancePaused = true
 	require.Empty(t, f.settle())
 	f.m.Settings.IsRebalancePaused = false
 	moveCounts := f.settle()
-	require.Equal(t, map[Reason]int{ReasonBalance: f.countSlots()[added]}, moveCounts)
+	require.Equal(t, map[cluster.HolderMoveReason]int{cluster.HolderMoveBalance: f.countSlots()[added]}, moveCounts)
 	require.InDelta(t, 90, f.countSlots()[added], 4)
 	require.Equal(t, 2, f.getMaxZoneCount())
 }
@@ -224,12 +224,12 @@ func TestLostZoneIsRebuiltElsewhereAndRefilled(t *testing.T) {
 	for _, id := range zoneNodes {
 		f.m.Nodes[id].State = cluster.NodeLost
 	}
-	require.Equal(t, 120, f.settle()[ReasonRebuild])
+	require.Equal(t, 120, f.settle()[cluster.HolderMoveRebuild])
 	require.Equal(t, 3, f.getMaxZoneCount())
 	for _, id := range zoneNodes {
 		f.m.Nodes[id].State = cluster.NodeActive
 	}
-	require.Equal(t, 120, f.settle()[ReasonZone])
+	require.Equal(t, 120, f.settle()[cluster.HolderMoveZone])
 	require.Equal(t, 2, f.getMaxZoneCount())
 }
 
@@ -244,9 +244,9 @@ func TestRebuildIsCanceledOnlyForACompleteHolder(t *testing.T) {
 	require.Empty(t, f.applyPlan())
 	f.sets[0].IsDegraded = false
 	f.applyPlan()
-	require.Equal(t, Slot{Holder: holder.ID}, f.sets[0].Slots[0])
+	require.Equal(t, cluster.HolderSlot{Holder: holder.ID}, f.sets[0].Slots[0])
 	for _, id := range []cluster.NodeID{incoming, 0} {
-		_, err := f.sets[0].Slots[0].CompleteMove(id)
+		_, err := CompleteMove(f.sets[0].Slots[0], id)
 		require.Error(t, err)
 	}
 }
@@ -261,14 +261,14 @@ func TestRebuildPrefersTheSuccessorAndFallsBackToADrainingNode(t *testing.T) {
 	f.settle()
 	require.Equal(t, 20, f.countSlots()[successor])
 	f.m.Nodes[2].State, f.m.Nodes[spare].State = cluster.NodeGone, cluster.NodeDraining
-	require.Equal(t, map[Reason]int{ReasonRebuild: 20}, f.settle())
+	require.Equal(t, map[cluster.HolderMoveReason]int{cluster.HolderMoveRebuild: 20}, f.settle())
 }
 
 func TestFullZoneOverflowsOnlyToTheSafeLimit(t *testing.T) {
 	f := newFixture(t, productionCode, 60, 6, 4)
 	f.settle()
 	f.maxSlotCounts = map[cluster.NodeID]int{1: 10, 7: 10, 13: 10, 19: 10}
-	require.Equal(t, 80, f.settle()[ReasonSpace])
+	require.Equal(t, 80, f.settle()[cluster.HolderMoveSpace])
 	require.Equal(t, 3, f.getMaxZoneCount())
 
 	f = newFixture(t, productionCode, 60, 4, 4)

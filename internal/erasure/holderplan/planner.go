@@ -37,7 +37,7 @@ type setState struct {
 }
 
 func (s *setState) hasNode(id cluster.NodeID) bool {
-	return slices.ContainsFunc(s.Slots, func(slot Slot) bool { return slot.Holder == id || slot.Incoming == id })
+	return slices.ContainsFunc(s.Slots, func(slot cluster.HolderSlot) bool { return slot.Holder == id || slot.Incoming == id })
 }
 
 // candidates lists possible targets, and is indexed by zone.
@@ -132,8 +132,8 @@ func (p *planner) getNode(id cluster.NodeID) *nodeState {
 }
 
 // countSlot adds slot to the weights and move counts of its nodes, or removes it if sign is -1.
-func (p *planner) countSlot(set *setState, slot Slot, sign int) {
-	p.getNode(slot.getFinalHolder()).weight += float64(sign) * set.Weight
+func (p *planner) countSlot(set *setState, slot cluster.HolderSlot, sign int) {
+	p.getNode(getFinalHolder(slot)).weight += float64(sign) * set.Weight
 	if slot.Incoming != 0 {
 		p.getNode(slot.Holder).moveCount += sign
 		p.getNode(slot.Incoming).moveCount += sign
@@ -141,13 +141,13 @@ func (p *planner) countSlot(set *setState, slot Slot, sign int) {
 }
 
 // setIncoming starts or retargets the move of a slot, or cancels it if incoming is zero.
-func (p *planner) setIncoming(set *setState, slotIndex int, incoming cluster.NodeID, reason Reason) {
+func (p *planner) setIncoming(set *setState, slotIndex int, incoming cluster.NodeID, reason cluster.HolderMoveReason) {
 	slot := &set.Slots[slotIndex]
 	p.countSlot(set, *slot, -1)
-	p.getNode(slot.getFinalHolder()).freeBytes += set.SlotBytes
+	p.getNode(getFinalHolder(*slot)).freeBytes += set.SlotBytes
 	slot.Incoming, slot.Reason = incoming, reason
 	p.countSlot(set, *slot, 1)
-	p.getNode(slot.getFinalHolder()).freeBytes -= set.SlotBytes
+	p.getNode(getFinalHolder(*slot)).freeBytes -= set.SlotBytes
 }
 
 // countZones returns the final holders of set in each zone, without the slot at skippedIndex and without lost nodes.
@@ -155,7 +155,7 @@ func (p *planner) setIncoming(set *setState, slotIndex int, incoming cluster.Nod
 func (p *planner) countZones(set *setState, skippedIndex int) []int {
 	clear(p.zoneCounts)
 	for index, slot := range set.Slots {
-		if node := p.getNode(slot.getFinalHolder()); index != skippedIndex && !node.isLost() {
+		if node := p.getNode(getFinalHolder(slot)); index != skippedIndex && !node.isLost() {
 			p.zoneCounts[node.zoneIndex]++
 		}
 	}

@@ -23,6 +23,11 @@ type Usage struct {
 	LiveBytes int64
 }
 
+// GetExcessBytes returns the stored bytes above spaceTolerance, which may be negative.
+func (u Usage) GetExcessBytes(code erasure.Code) int64 {
+	return u.StoredBytes - int64(spaceTolerance*code.GetOverhead()*float64(u.LiveBytes))
+}
+
 // Stripe is a committed stripe. Its deleted members occupy space until it is removed, because the parity needs them.
 type Stripe struct {
 	// StoredBytes is the result of Members.ComputeStoredBytes at its creation.
@@ -43,7 +48,7 @@ type Recoding struct {
 // with most dead bytes in a range of positions. It takes first those that free most per byte that is read, and reads
 // at most maxReadBytes unless that is less than two stripes. Each step frees space, so repeating it ends.
 func SelectRecoding(code erasure.Code, usage Usage, stripes []Stripe, maxReadBytes int64) (best Recoding) {
-	excessBytes := usage.StoredBytes - int64(spaceTolerance*code.GetOverhead()*float64(usage.LiveBytes))
+	excessBytes := usage.GetExcessBytes(code)
 	if excessBytes <= 0 {
 		return Recoding{}
 	}

@@ -16,6 +16,9 @@ const (
 	MaxSmallBytes = 320 << 10
 	// maxWait bounds the time that one reservation waits for memory.
 	maxWait = 10 * time.Second
+	// A grantRound lasts until it has both minRoundGrantCount grants and minRoundDuration.
+	minRoundGrantCount = 32
+	minRoundDuration   = 500 * time.Millisecond
 )
 
 var errOutOfMemory = object.ErrSlowDown.WithMessage("No buffer memory became free within %s. Reduce the request rate.", maxWait)
@@ -31,6 +34,22 @@ type Budget struct {
 	overflow              *Reservation
 	waiters               []*Reservation // ordered by sequence
 	sequence              int64
+	round                 grantRound
+}
+
+// grantRound measures how fast the waiters of a Budget are served. It starts again with each first waiter.
+type grantRound struct {
+	startTime  time.Time
+	grantCount int
+	// grantInterval is the mean of the previous round, or zero.
+	grantInterval time.Duration
+}
+
+func (r *grantRound) recordGrant() {
+	r.grantCount++
+	if duration := time.Since(r.startTime); r.grantCount >= minRoundGrantCount && duration >= minRoundDuration {
+		*r = grantRound{startTime: time.Now(), grantInterval: duration / time.Duration(r.grantCount)}
+	}
 }
 
 // Reservation is a share of a Budget. Its owner calls its methods sequentially.
@@ -62,10 +81,20 @@ func (b *Budget) GetUsedBytes() int64 {
 }
 
 // HasWaiters reports whether a reservation waits in Grow.
-func (b *Budget) HasWaiters() bool {
+func (b *Budget) HasWaiters() bool { return b.GetWaiterCount() > 0 }
+
+// GetWaiterCount returns the number of reservations that wait in Grow.
+func (b *Budget) GetWaiterCount() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.waiters) > 0
+	return len(b.waiters)
+}
+
+// estimateWait returns how long a new waiter would wait, or zero until the present queue has completed a grantRound.
+func (b *Budget) estimateWait() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return time.Duration(len(b.waiters)) * b.round.grantInterval
 }
 
 // IsUnderPressure reports whether over half of the capacity is in use. Slow clients should then hold none of it.
@@ -164,6 +193,9 @@ func (b *Budget) isWithinLargeLimit(r *Reservation) bool {
 func (b *Budget) addWaiter(r *Reservation) {
 	b.assignSequence(r)
 	r.granted = make(chan struct{})
+	if len(b.waiters) == 0 {
+		b.round = grantRound{startTime: time.Now()}
+	}
 	index, _ := slices.BinarySearchFunc(b.waiters, r.sequence, func(waiter *Reservation, sequence int64) int {
 		return cmp.Compare(waiter.sequence, sequence)
 	})
@@ -191,6 +223,7 @@ func (b *Budget) grantWaiters() {
 		}
 		b.waiters = slices.Delete(b.waiters, index, index+1)
 		b.resize(r, r.requestedSize)
+		b.round.recordGrant()
 		close(r.granted)
 	}
 }

@@ -9,10 +9,19 @@ import (
 	"github.com/kavrel/kavrel/internal/model/object"
 )
 
-// MaxActiveRequestCount bounds the requests of one Limiter that wait for memory or for the cluster.
-const MaxActiveRequestCount = 1024
+const (
+	// MaxActiveRequestCount bounds the requests of one Limiter that wait for memory or for the cluster.
+	MaxActiveRequestCount = 1024
+	// Up to saturationRequestCount requests may be those of closed-loop clients, which are served however long they queue.
+	saturationRequestCount = MaxActiveRequestCount / 2
+	// Beyond that count, a request is refused at once if it would spend over maxExpectedWait in one queue.
+	maxExpectedWait = MaxWindowWait / 2
+)
 
-var errOverloaded = object.ErrSlowDown.WithMessage("The node has %d requests in progress. Reduce the request rate.", MaxActiveRequestCount)
+var (
+	errOverloaded      = object.ErrSlowDown.WithMessage("The node has %d requests in progress. Reduce the request rate.", MaxActiveRequestCount)
+	errLongMemoryQueue = object.ErrSlowDown.WithMessage("The request would wait for buffer memory for over %s. Reduce the request rate.", maxExpectedWait)
+)
 
 // Limiter bounds the requests and the memory of one direction. Reads and writes have one each, so that neither can
 // starve the other.
@@ -31,12 +40,17 @@ func NewLimiter(memoryBytes int64, getExemptCount func() int64, rejections prome
 
 // AdmitRequest returns an object.ErrSlowDown, or nil and then requires a call of FinishRequest.
 func (l *Limiter) AdmitRequest() error {
-	if l.activeCount.Add(1) > MaxActiveRequestCount+l.getExemptCount() {
+	var err error
+	if exemptCount := l.getExemptCount(); l.activeCount.Add(1) > MaxActiveRequestCount+exemptCount {
+		err = errOverloaded
+	} else if l.activeCount.Load() > saturationRequestCount+exemptCount && l.Memory.estimateWait() > maxExpectedWait {
+		err = errLongMemoryQueue
+	}
+	if err != nil {
 		l.FinishRequest()
 		l.rejections.Inc()
-		return errOverloaded
 	}
-	return nil
+	return err
 }
 
 // FinishRequest ends an admitted request.

@@ -10,8 +10,11 @@ import (
 	"github.com/kavrel/kavrel/internal/base/buffer"
 )
 
-// leafSize is the input that one SIMD call compresses.
-const leafSize = guts.MaxSIMD * guts.ChunkSize
+const (
+	// leafSize is the input that one SIMD call compresses.
+	leafSize      = guts.MaxSIMD * guts.ChunkSize
+	cacheLineSize = 64
+)
 
 // Hash is the BLAKE3-256 digest of a body.
 type Hash [32]byte
@@ -54,12 +57,24 @@ func finishHash(root guts.Node) Hash {
 // compressSubtree returns the root of the BLAKE3 subtree over data, which starts at the given 1 KiB chunk.
 func compressSubtree(data []byte, firstChunk uint64) guts.Node {
 	if len(data) <= leafSize {
+		prefetchLines(data)
 		return guts.CompressSlice(data, &guts.IV, firstChunk, 0)
 	}
 	leftSize := getLeftSize(len(data))
 	left := guts.ChainingValue(compressSubtree(data[:leftSize], firstChunk))
 	right := guts.ChainingValue(compressSubtree(data[leftSize:], firstChunk+uint64(leftSize/guts.ChunkSize)))
 	return guts.ParentNode(left, right, &guts.IV, 0)
+}
+
+// prefetchLines loads data into the cache in address order. The SIMD call reads with a stride of 1 KiB, which the
+// processor does not prefetch (journal/repair-cpu.md). The result keeps the compiler from removing the loads.
+//
+//go:noinline
+func prefetchLines(data []byte) (sum byte) {
+	for offset := 0; offset < len(data); offset += cacheLineSize {
+		sum += data[offset]
+	}
+	return sum
 }
 
 // getLeftSize returns the size of the left child of a subtree of size bytes.

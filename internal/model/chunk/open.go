@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"lukechampine.com/blake3/guts"
 )
@@ -11,9 +12,11 @@ import (
 // Opener verifies blocks of one body, and decrypts them if it is sealed. It is safe for concurrent use.
 type Opener struct {
 	reference Reference
-	// aead and tags are nil for format 1, and chainingValues for a body of one block.
-	aead                 cipher.AEAD
+	// blockCipher and tags are nil for format 1, and chainingValues for a body of one block.
+	blockCipher          cipher.Block
 	chainingValues, tags []byte
+	// isKeyConfirmed means that a block has matched its tag. The hash covers the ciphertext, but not the key.
+	isKeyConfirmed atomic.Bool
 }
 
 // GetTableOffset returns where the block table of a sealed body starts. It ends with the body, and may be empty.
@@ -27,13 +30,13 @@ func NewOpener(reference Reference, table []byte) (*Opener, error) {
 		return nil, fmt.Errorf("chunk %s: block table has %d bytes, expected %d: %w", reference.ID, len(table), expectedSize, ErrCorrupt)
 	}
 	if len(table) == 0 {
-		return &Opener{reference: reference, aead: newAEAD(&reference.Seal.Key), tags: reference.Seal.FirstTag[:]}, nil
+		return &Opener{reference: reference, blockCipher: newBlockCipher(&reference.Seal.Key), tags: reference.Seal.FirstTag[:]}, nil
 	}
 	if err := reference.checkHash(computeHashFromValues(table, tableOffset, table)); err != nil {
 		return nil, err
 	}
 	table, tagOffset := slices.Clone(table), countSubtrees(contentSize)*chainingValueSize
-	return &Opener{reference, newAEAD(&reference.Seal.Key), table[:tagOffset], table[tagOffset:]}, nil
+	return &Opener{reference: reference, blockCipher: newBlockCipher(&reference.Seal.Key), chainingValues: table[:tagOffset], tags: table[tagOffset:]}, nil
 }
 
 // NewOpenerFromBody verifies a whole body of format 1, which has no block table, and keeps the chaining values of
@@ -67,7 +70,9 @@ func (o *Opener) OpenBlocks(blocks []byte, offset int) error {
 		return fmt.Errorf("chunk %s: range [%d, %d) of %d bytes, expected whole blocks: %w", o.reference.ID, offset, end, contentSize, ErrCorrupt)
 	}
 	for block := range slices.Chunk(blocks, BlockSize) {
-		if !o.openBlock(block, offset) {
+		// The last block is the shortest, so its tag is the cheapest one.
+		checksTag := offset+len(block) == end && !o.isKeyConfirmed.Load()
+		if !o.openBlock(block, offset, checksTag) {
 			return fmt.Errorf("chunk %s: block at offset %d does not match the reference: %w", o.reference.ID, offset, ErrCorrupt)
 		}
 		offset += len(block)
@@ -76,15 +81,23 @@ func (o *Opener) OpenBlocks(blocks []byte, offset int) error {
 }
 
 // openBlock reports whether block matches the reference, and decrypts it if it is sealed.
-func (o *Opener) openBlock(block []byte, offset int) bool {
-	if isValid := o.matchHash(block, offset); !isValid || o.aead == nil {
+func (o *Opener) openBlock(block []byte, offset int, checksTag bool) bool {
+	if isValid := o.matchHash(block, offset); !isValid || o.blockCipher == nil {
 		return isValid
+	}
+	if !checksTag {
+		// GCM encrypts in counter mode, from the nonce followed by 2 (NIST SP 800-38D, section 7.1).
+		cipher.NewCTR(o.blockCipher, append(makeNonce(offset), 0, 0, 0, 2)).XORKeyStream(block, block)
+		return true
 	}
 	scratch := scratchBlocks.Get().(*scratchBlock)
 	defer scratchBlocks.Put(scratch)
 	sealed := append(append(scratch[:0], block...), o.tags[offset/BlockSize*tagSize:][:tagSize]...)
-	_, err := o.aead.Open(block[:0], makeNonce(offset), sealed, nil)
-	return err == nil
+	if _, err := newAEAD(o.blockCipher).Open(block[:0], makeNonce(offset), sealed, nil); err != nil {
+		return false
+	}
+	o.isKeyConfirmed.Store(true)
+	return true
 }
 
 // matchHash reports whether the committed hash covers block. A tag cannot tell, because the chunk's key can forge it.
@@ -93,7 +106,7 @@ func (o *Opener) matchHash(block []byte, offset int) bool {
 		return ComputeHash(block) == o.reference.Hash
 	}
 	expected := o.chainingValues[offset/BlockSize*chainingValueSize:]
-	if o.aead == nil {
+	if o.blockCipher == nil {
 		return guts.ChainingValue(compressSubtree(block, uint64(offset/guts.ChunkSize))) == parseChainingValue(expected)
 	}
 	for root := range compressBlock(block, offset) {

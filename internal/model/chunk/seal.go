@@ -36,11 +36,15 @@ type scratchBlock [BlockSize + tagSize]byte
 
 var scratchBlocks = sync.Pool{New: func() any { return new(scratchBlock) }}
 
-func newAEAD(key *Key) cipher.AEAD {
+func newBlockCipher(key *Key) cipher.Block {
 	blockCipher, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(fmt.Sprintf("create AES cipher: %v", err))
 	}
+	return blockCipher
+}
+
+func newAEAD(blockCipher cipher.Block) cipher.AEAD {
 	aead, err := cipher.NewGCM(blockCipher)
 	if err != nil {
 		panic(fmt.Sprintf("create GCM cipher: %v", err))
@@ -50,7 +54,7 @@ func newAEAD(key *Key) cipher.AEAD {
 
 // makeNonce returns the nonce of the block at offset, which is its index.
 func makeNonce(offset int) []byte {
-	return binary.BigEndian.AppendUint32(make([]byte, 8, 12), uint32(offset/BlockSize))
+	return binary.BigEndian.AppendUint32(make([]byte, 8, aes.BlockSize), uint32(offset/BlockSize))
 }
 
 // Sealer seals the content of one chunk under a random key of its own. It cannot seal an offset twice, so no nonce
@@ -66,7 +70,7 @@ type Sealer struct {
 func NewSealer() *Sealer {
 	s := &Sealer{}
 	rand.Read(s.seal.Key[:])
-	s.aead = newAEAD(&s.seal.Key)
+	s.aead = newAEAD(newBlockCipher(&s.seal.Key))
 	return s
 }
 

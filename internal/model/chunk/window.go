@@ -22,11 +22,13 @@ type Window struct {
 	Start, End int
 	// PieceSize is BlockSize or MaxPieceSize. The window is split into pieces at its multiples.
 	PieceSize int
+	// Location is a hint of where the body is, if it is coded.
+	Location Location
 }
 
 // NewWindow returns the blocks that cover the content of reference from start to end.
 func NewWindow(reference Reference, start, end int) Window {
-	return Window{reference, start &^ (BlockSize - 1), min((end+BlockSize-1)&^(BlockSize-1), reference.GetContentSize()), MaxPieceSize}
+	return Window{reference, start &^ (BlockSize - 1), min((end+BlockSize-1)&^(BlockSize-1), reference.GetContentSize()), MaxPieceSize, Location{}}
 }
 
 // GetSize returns the size of the content of w.
@@ -50,8 +52,10 @@ func (w *Window) LimitFirstRead() {
 func (w *Window) NeedsTable() bool { return w.Reference.IsSealed() && w.Reference.Size > BlockSize }
 
 // CanAccompanyQuery reports whether w may be sent with the answer to a query, for which each side computes its ranges.
-// A first block that needs the table is excepted, as the previous release expects.
-func (w *Window) CanAccompanyQuery() bool { return !w.NeedsTable() || w.End > BlockSize }
+// A first block that needs the table is excepted, as the previous release expects. A leader has no body of a coded chunk.
+func (w *Window) CanAccompanyQuery() bool {
+	return !w.Location.IsCoded() && (!w.NeedsTable() || w.End > BlockSize)
+}
 
 // ListRanges returns the range of each piece. If includesTable is set, the last range ends with the block table:
 // it is that of the last piece if w reaches the end of the content, and an additional one otherwise.

@@ -36,12 +36,34 @@ type Bucket struct {
 	IsPublicList bool `cbor:"120,keyasint,omitempty"`
 	// IsPublicRead is that ACL with a grant to read the objects too, as it was before Version4. It excludes IsPublicList.
 	IsPublicRead bool `cbor:"14,keyasint,omitempty"`
-	// Policy is the bucket policy as the client sent it. PublicPrefixes is its meaning: objects with one of these
-	// prefixes can be read, but not listed, without a signature.
+	// Policy is the bucket policy as the client sent it. PublicPrefixes is the meaning of a PrefixPolicy: objects with
+	// one of these prefixes can be read, but not listed, without a signature.
 	Policy         string   `cbor:"20,keyasint,omitempty"`
 	PublicPrefixes []string `cbor:"21,keyasint,omitempty"`
 	// HasPublicObjects is set before the first object becomes public by its own ACL, and is never cleared.
 	HasPublicObjects bool `cbor:"22,keyasint,omitempty"`
+
+	// The next five fields need Version4.
+	PolicyKind        PolicyKind        `cbor:"231,keyasint,omitempty"`
+	PublicAccessBlock PublicAccessBlock `cbor:"232,keyasint,omitzero"`
+	ObjectOwnership   string            `cbor:"233,keyasint,omitempty"`
+	// EncryptsByDefault gives each new version object.Attributes.IsEncrypted. HasBucketKey is only read back.
+	EncryptsByDefault bool `cbor:"234,keyasint,omitempty"`
+	HasBucketKey      bool `cbor:"235,keyasint,omitempty"`
+	// Quota needs Version4.
+	Quota Quota `cbor:"236,keyasint,omitzero"`
+	// Notifications and Replication subscribe to the change feed, and need Version4.
+	Notifications []NotificationRule `cbor:"215,keyasint,omitempty"`
+	Replication   *Replication       `cbor:"216,keyasint,omitzero"`
+
+	// The remaining fields need Version4. Replica is nil in a bucket that takes client writes.
+	Replica *Replica `cbor:"222,keyasint,omitzero"`
+	// Term rises with each promotion and import. The versions of a higher term have higher sequences.
+	Term uint32 `cbor:"223,keyasint,omitempty"`
+	// FormerSource is the global ID of the source that a promotion has fenced.
+	FormerSource string `cbor:"224,keyasint,omitempty"`
+	// UndeleteDays is zero for DefaultUndeleteDays.
+	UndeleteDays int `cbor:"225,keyasint,omitempty"`
 }
 
 // NeedsDelivery reports whether a change of the bucket has yet to reach every shard.
@@ -59,27 +81,6 @@ func (b *Bucket) GetTargetVersioning() Versioning {
 
 // IsListable reports whether the bucket's ACL lets everyone list it.
 func (b *Bucket) IsListable() bool { return b.IsPublicList || b.IsPublicRead }
-
-// RevokePublicAccess removes what the bucket's ACL and policy allow everyone. Objects keep their own ACLs.
-func (b *Bucket) RevokePublicAccess() {
-	b.IsPublicList, b.IsPublicRead, b.Policy, b.PublicPrefixes = false, false, "", nil
-}
-
-// ListPublicAccess describes each kind of access that needs no key. It is empty for a private bucket.
-func (b *Bucket) ListPublicAccess() (descriptions []string) {
-	if b.IsPublicRead {
-		descriptions = append(descriptions, "read and list *")
-	} else if b.IsPublicList {
-		descriptions = append(descriptions, "list *")
-	}
-	for _, prefix := range b.PublicPrefixes {
-		descriptions = append(descriptions, "read "+prefix+"*")
-	}
-	if b.HasPublicObjects {
-		descriptions = append(descriptions, "read public-read objects")
-	}
-	return descriptions
-}
 
 // Versioning is a bucket's versioning mode. A bucket never returns to VersioningOff.
 type Versioning uint8
@@ -143,6 +144,19 @@ type LifecycleRule struct {
 	IsEmptyFilterConfirmed bool `cbor:"30,keyasint,omitempty"`
 	// Form needs Version4.
 	Form LifecycleRuleForm `cbor:"180,keyasint,omitempty"`
+	// Transitions need Version4. The first that is due codes a version.
+	Transitions []LifecycleTransition `cbor:"200,keyasint,omitempty"`
+}
+
+// LifecycleTransition selects versions for erasure coding, by their age or from a date on. Without either, it is always due.
+type LifecycleTransition struct {
+	Days      int   `cbor:"1,keyasint,omitempty"`
+	UnixMilli int64 `cbor:"2,keyasint,omitempty"`
+	// IsNoncurrent selects the noncurrent versions, except for the newest NewerNoncurrentVersions of each key.
+	IsNoncurrent            bool `cbor:"3,keyasint,omitempty"`
+	NewerNoncurrentVersions int  `cbor:"4,keyasint,omitempty"`
+	// ClassName is the storage class as the client sent it, and expects it back.
+	ClassName string `cbor:"5,keyasint,omitempty"`
 }
 
 // LifecycleRuleForm has a bit for each input without effect that came with a rule. A client that compares
@@ -164,7 +178,7 @@ func (r *LifecycleRule) NeedsConfirmation() bool {
 	return r.IsEnabled && !r.IsEmptyFilterConfirmed && r.Prefix == "" && len(r.Tags) == 0 && r.SizeGreaterThan == nil && r.SizeLessThan == 0
 }
 
-// IsActive reports whether the rule expires anything.
+// IsActive reports whether the rule has any effect.
 func (r *LifecycleRule) IsActive() bool { return r.IsEnabled && !r.NeedsConfirmation() }
 
 // CORSRule allows cross-origin requests from browsers.
@@ -196,6 +210,12 @@ type AccessKey struct {
 	CanPublish bool `cbor:"10,keyasint,omitempty"`
 	// CanConfigure allows changing a bucket's settings and deleting the bucket. It implies CanPublish.
 	CanConfigure bool `cbor:"11,keyasint,omitempty"`
+	// CanReplicate lets an approved source write to a replica. It comes with IsReadOnly, and needs Version4.
+	CanReplicate bool `cbor:"222,keyasint,omitempty"`
 	// AllowsAmbiguousSigV2 accepts the SigV2 URLs that could have been signed for another request. It needs Version4.
 	AllowsAmbiguousSigV2 bool `cbor:"120,keyasint,omitempty"`
+	// Policy, unless empty, narrows the rights that the other fields give. It needs Version4.
+	Policy string `cbor:"231,keyasint,omitempty"`
+	// WebIdentity, unless zero, lets the users of an identity provider get sessions of the key. It needs Version4.
+	WebIdentity WebIdentity `cbor:"232,keyasint,omitzero"`
 }

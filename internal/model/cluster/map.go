@@ -14,7 +14,7 @@ type Map struct {
 	Settings  Settings         `cbor:"4,keyasint"`
 	Nodes     map[NodeID]*Node `cbor:"5,keyasint,omitempty"`
 	Control   *Placement       `cbor:"6,keyasint,omitempty"`
-	// Shards is indexed by GroupID.
+	// Shards is indexed by GroupID. Those of cluster init come first, by position. IterateShards skips those that serve no range.
 	Shards []*Placement `cbor:"7,keyasint,omitempty"`
 	// Buckets is keyed by bucket name.
 	Buckets map[string]*Bucket `cbor:"8,keyasint,omitempty"`
@@ -36,6 +36,10 @@ type Map struct {
 	Recoveries map[RecoveryID]*Recovery `cbor:"152,keyasint,omitempty"`
 	// Revocations has the most recently revoked access keys by ID, even if the ID is in use again. It needs Version4.
 	Revocations map[string]*Revocation `cbor:"153,keyasint,omitempty"`
+	// Webhooks is keyed by name. It needs Version4.
+	Webhooks map[string]*Webhook `cbor:"215,keyasint,omitempty"`
+	// Remotes is keyed by name. It needs Version4.
+	Remotes map[string]*Remote `cbor:"222,keyasint,omitempty"`
 
 	// Epoch is the last of Epochs, which are keyed by their first versions. Like Changes, they exist only at Version3.
 	Epoch  Epoch             `cbor:"20,keyasint,omitzero"`
@@ -68,7 +72,18 @@ type Settings struct {
 	IsUpgradeHeld bool `cbor:"6,keyasint,omitempty"`
 	// ScrubPeriod is zero until an operator sets it. See GetScrubPeriod.
 	ScrubPeriod time.Duration `cbor:"130,keyasint,omitempty"`
+	// SkipAbsentAfter, unless zero, is how long a start-up check waits for an absent voter if nothing suggests a restore. It needs Version4.
+	SkipAbsentAfter time.Duration `cbor:"190,keyasint,omitempty"`
+	// ErasureCode is the code of new stripes. Zero selects it by the nodes and zones. It needs Version4.
+	ErasureCode CodeID `cbor:"200,keyasint,omitempty"`
+	// MaxFeedBytes bounds the undelivered events on an average node. Zero selects DefaultMaxFeedBytes. It needs Version4.
+	MaxFeedBytes int64 `cbor:"215,keyasint,omitempty"`
+	// AutoSplitNodeCount is the number of storage nodes from which the control leader splits shards. With zero it never does. It needs Version4.
+	AutoSplitNodeCount int `cbor:"245,keyasint,omitempty"`
 }
+
+// MinSkipAbsentAfter is the lowest Settings.SkipAbsentAfter other than zero.
+const MinSkipAbsentAfter = 30 * time.Second
 
 // NodeState is the life cycle state of one node incarnation.
 type NodeState uint8
@@ -158,7 +173,7 @@ type Placement struct {
 	// PreviousNodes were targets since the placement was last settled, and may still host members.
 	// They may overlap Nodes. It is empty exactly when the placement is settled.
 	PreviousNodes []NodeID `cbor:"3,keyasint,omitempty"`
-	// StartPosition is the first position of the shard's range, which ends where the next shard's begins.
+	// StartPosition is the first position of the shard's range. See Map.GetRange.
 	StartPosition uint64 `cbor:"4,keyasint,omitempty"`
 	// SourceNodes were the voters when the placement was last settled. It is empty once it is settled again.
 	SourceNodes []NodeID   `cbor:"5,keyasint,omitempty"`
@@ -166,6 +181,12 @@ type Placement struct {
 	// IsOrphanDeletionSuspended makes every node keep the shard's unreferenced bodies, because a recovery may have lost
 	// their rows. A change of it increases Version.
 	IsOrphanDeletionSuspended bool `cbor:"7,keyasint,omitempty"`
+	// HolderSets has one element for each code of the shard's stripes. A change of it leaves Version as it is.
+	HolderSets []HolderSet `cbor:"200,keyasint,omitempty"`
+	// Split is nil for a group that cluster init has created. Children were split from the shard and not abandoned, oldest first,
+	// and so by descending position. A change of either leaves Version as it is.
+	Split    *Split    `cbor:"245,keyasint,omitzero"`
+	Children []GroupID `cbor:"246,keyasint,omitempty"`
 }
 
 // IsSettled reports whether the group's membership is known to match Nodes.
@@ -206,18 +227,15 @@ func (p *Placement) Retarget(nodes []NodeID, reason MoveReason) *Placement {
 
 // Settle returns p without the record of its move.
 func (p *Placement) Settle() *Placement {
-	return &Placement{Version: p.Version, Nodes: p.Nodes, StartPosition: p.StartPosition, IsOrphanDeletionSuspended: p.IsOrphanDeletionSuspended}
+	settled := *p
+	settled.PreviousNodes, settled.SourceNodes, settled.Reason = nil, nil, MoveNone
+	return &settled
 }
 
-// IteratePlacements yields the placement of the control group and then that of each shard.
+// IteratePlacements yields the placement of the control group and then those of IterateShards.
 func (m *Map) IteratePlacements(yield func(GroupID, *Placement) bool) {
-	if !yield(ControlGroup, m.Control) {
-		return
-	}
-	for index, placement := range m.Shards {
-		if !yield(GroupID(index), placement) {
-			return
-		}
+	if yield(ControlGroup, m.Control) {
+		m.IterateShards(yield)
 	}
 }
 

@@ -2,6 +2,9 @@ package cluster
 
 import "slices"
 
+// RecoveryTermGap is the least by which a recovery raises the term of a group. Elections never come near it.
+const RecoveryTermGap = 1 << 16
+
 // Membership is the Raft configuration of one group. Values are immutable once shared.
 // Invariant: a node hosts at most one member.
 type Membership struct {

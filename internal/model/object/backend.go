@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
 // Errors of the S3 API's backend that no shard returns.
@@ -52,8 +54,25 @@ type Body struct {
 	Size int64
 	// ExpectedMD5, unless nil, must equal the MD5 of the data. A mismatch is ErrBadDigest.
 	ExpectedMD5 []byte
+	// SessionQuotaBytes, unless zero, limits the top-level prefix of the key, or the bucket if the key has none.
+	SessionQuotaBytes int64
 	// IsCopy means that the data comes from another object, so it may differ between the attempts of one call.
 	IsCopy bool
+	// Source, unless nil, replaces Reader in a Put that is a copy. The Put has its ETag, Checksum and Parts already.
+	Source *StoredContent
+	// Transfer, unless zero, is the content that precedes Reader. The chunks of a failed upload then stay in its attempt,
+	// so Reader must yield only verified bytes.
+	Transfer Transfer
+}
+
+// StoredContent is the whole content of a stored version.
+type StoredContent struct {
+	Bucket *cluster.Bucket
+	Key    string
+	// Result answers a GetQuery without a range.
+	Result *QueryResult
+	// PrepareCommit runs once, if all chunks have been copied. After an error, nothing is committed.
+	PrepareCommit func() error
 }
 
 // StartDownload receives the result of a GetQuery, even one with an Error, before any data of that version.

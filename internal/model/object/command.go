@@ -27,7 +27,7 @@ func NewBucketState(bucket *cluster.Bucket) BucketState {
 	return BucketState{ID: bucket.ID, Revision: bucket.Revision, Versioning: bucket.GetTargetVersioning()}
 }
 
-// Command is one entry of a shard's log. Exactly one of the operations, the pointer fields after Call, is set.
+// Command is one entry of a shard's log. Exactly one of the operations, the pointer fields after Origin, is set.
 type Command struct {
 	RequestID RequestID `cbor:"1,keyasint,omitzero"`
 	// Epoch is the shard's epoch at the first proposal of the request. Later proposals must repeat it.
@@ -62,6 +62,12 @@ type Command struct {
 	clientUnixMilli int64
 	// Call is nil unless the client identified its call.
 	Call *Call `cbor:"60,keyasint,omitzero"`
+	// Origin is set only in a bucket with notifications.
+	Origin *Origin `cbor:"215,keyasint,omitzero" since:"4"`
+	// Term is cluster.Bucket.Term, for a shard that has lost or never received its SyncBucket.
+	Term uint32 `cbor:"226,keyasint,omitempty" since:"4"`
+	// Position is the highest that the command concerns. It is zero if the sender's map has no split of the shard. See ErrWrongShard.
+	Position uint64 `cbor:"245,keyasint,omitempty"`
 
 	RenewCall *RenewCall `cbor:"61,keyasint,omitzero"`
 	// FailCall is a final error that the gateway found. It becomes the result of Call, unless that has one.
@@ -91,7 +97,18 @@ type Command struct {
 	ExpireAttempts *ExpireAttempts `cbor:"23,keyasint,omitempty"`
 	Expire         *Expire         `cbor:"24,keyasint,omitempty"`
 	CountUsage     *CountUsage     `cbor:"70,keyasint,omitzero"`
+	CountPrefixes  *CountPrefixes  `cbor:"231,keyasint,omitzero" since:"4"`
+	CommitStripe   *CommitStripe   `cbor:"200,keyasint,omitzero"`
+	AdvanceCoding  *AdvanceCoding  `cbor:"201,keyasint,omitzero"`
+	Transition     *Transition     `cbor:"202,keyasint,omitzero"`
 	DecideIntents  *DecideIntents  `cbor:"82,keyasint,omitzero"`
+	UpdateFeed     *UpdateFeed     `cbor:"216,keyasint,omitzero" since:"4"`
+
+	Import          *Import       `cbor:"222,keyasint,omitzero" since:"4"`
+	Undelete        *Undelete     `cbor:"223,keyasint,omitzero" since:"4"`
+	PurgeHidden     *PurgeHidden  `cbor:"224,keyasint,omitzero" since:"4"`
+	SetCompleteTime *CompleteTime `cbor:"225,keyasint,omitzero" since:"4"`
+	Split           *Split        `cbor:"246,keyasint,omitzero" since:"4"`
 }
 
 // SetClientTime records the time that the client's clock showed when it sent the request.
@@ -102,7 +119,10 @@ func (c *Command) GetClientUnixMilli() int64 { return c.clientUnixMilli }
 
 // SetBucket makes the command carry the settings of bucket that a shard applies.
 func (c *Command) SetBucket(bucket *cluster.Bucket) {
-	c.Bucket, c.ObjectLock = NewBucketState(bucket), bucket.ObjectLock
+	c.Bucket, c.ObjectLock, c.Term = NewBucketState(bucket), bucket.ObjectLock, bucket.Term
+	if describer, canDescribe := c.authorizer.(OriginDescriber); canDescribe && len(bucket.Notifications) > 0 {
+		c.Origin = describer.DescribeOrigin()
+	}
 }
 
 // Authorizer has authorized a command under one record of its bucket.
@@ -151,6 +171,8 @@ type Content struct {
 	Offset int64 `cbor:"2,keyasint,omitempty"`
 	// Chunks may be empty. No chunk may have size zero.
 	Chunks []chunk.Stored `cbor:"3,keyasint,omitempty"`
+	// TransferID is equal in all commands of an attempt, and zero in a client's.
+	TransferID TransferID `cbor:"222,keyasint,omitempty" since:"4"`
 }
 
 // Put makes Content the current version of the key. The result has VersionID and ModifiedUnixMilli.
@@ -173,6 +195,10 @@ type Put struct {
 	// TransferMillis, unless zero, is the time from the start of the body to the proposal. The version is dated up to
 	// that much before its commit.
 	TransferMillis int64 `cbor:"31,keyasint,omitempty"`
+	// Parts, unless empty, divide Content into the parts of a multipart version. Only their Size and Checksum count.
+	Parts []Part `cbor:"190,keyasint,omitempty" since:"4"`
+	// Import, unless nil, replaces every field but Content and Parts.
+	Import *Import `cbor:"222,keyasint,omitzero" since:"4"`
 }
 
 // ReserveVersion allocates the ID of a version before its commit, and stores nothing.
@@ -189,6 +215,8 @@ type Delete struct {
 	OmittedCount int `cbor:"186,keyasint,omitempty"`
 	// IsContinuation means that an earlier command has executed the request's items before Items.
 	IsContinuation bool `cbor:"187,keyasint,omitempty"`
+	// IsPurge means that no client asked for the deletion, so it is no event and is never replicated.
+	IsPurge bool `cbor:"215,keyasint,omitempty" since:"4"`
 }
 
 // Truncate returns a copy of d that omits the items after the first itemCount.
@@ -293,7 +321,17 @@ type AbortUpload struct {
 }
 
 // SyncBucket delivers Command.Bucket. The shard then refuses requests of earlier revisions with ErrStaleBucket.
-type SyncBucket struct{}
+type SyncBucket struct {
+	// Subscriptions replace those of an earlier revision. BucketName is set along with them.
+	Subscriptions []Subscription `cbor:"215,keyasint,omitempty" since:"4"`
+	BucketName    string         `cbor:"216,keyasint,omitempty" since:"4"`
+	// IsRepair means that the revision had been delivered, so a shard that lacks a subscription has lost it.
+	IsRepair bool `cbor:"217,keyasint,omitempty" since:"4"`
+	// Term is cluster.Bucket.Term.
+	Term uint32 `cbor:"222,keyasint,omitempty" since:"4"`
+	// HasSource means that another bucket is replicated to this one.
+	HasSource bool `cbor:"223,keyasint,omitempty" since:"4"`
+}
 
 // SealBucket makes the shard refuse writes to the bucket. It fails with ErrBucketNotEmpty if the shard holds a
 // version, and with ErrStaleCommand if the attempt was undone.

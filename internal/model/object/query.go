@@ -1,6 +1,10 @@
 package object
 
 import (
+	"encoding/base64"
+	"fmt"
+
+	"github.com/kavrel/kavrel/internal/base/codec"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
@@ -19,13 +23,25 @@ type Query struct {
 	IncludesBucketState bool `cbor:"22,keyasint,omitempty"`
 	// Key is the object key of Get and Parts.
 	Key string `cbor:"2,keyasint,omitempty"`
+	// Position is as in Command.
+	Position uint64 `cbor:"245,keyasint,omitempty"`
 
 	Get     *GetQuery     `cbor:"3,keyasint,omitzero"`
 	Extents *ExtentsQuery `cbor:"4,keyasint,omitzero"`
 	List    *ListQuery    `cbor:"5,keyasint,omitzero"`
 	Parts   *PartsQuery   `cbor:"6,keyasint,omitzero"`
+	// Usage is sent only for a bucket with a cluster.Quota, which the sender's map has only at cluster.Version4.
+	Usage *UsageQuery `cbor:"231,keyasint,omitzero" since:"4"`
 	// ChunkOwner asks what refers to a chunk. The result has ChunkOwner, or ErrNoSuchKey for an unknown chunk.
 	ChunkOwner *chunk.ID `cbor:"7,keyasint,omitzero"`
+	// ChunkStripe asks where a chunk is. The result has Stripe unless the chunk has copies, or ErrContentCollected.
+	ChunkStripe *chunk.ID  `cbor:"200,keyasint,omitzero"`
+	Feed        *FeedQuery `cbor:"215,keyasint,omitzero" since:"4"`
+	// ReadsCompleteTime, in place of an operation, asks for QueryResult.CompleteTime.
+	ReadsCompleteTime bool         `cbor:"222,keyasint,omitempty" since:"4"`
+	Hidden            *HiddenQuery `cbor:"223,keyasint,omitzero" since:"4"`
+	// Transfer asks for the longest pending attempt of Key with that ID, in QueryResult.Transfer.
+	Transfer *TransferID `cbor:"224,keyasint,omitzero" since:"4"`
 }
 
 // GetQuery reads a version and the first extents of the selected bytes. The result has Version, Offset, Length,
@@ -64,11 +80,21 @@ type Extent struct {
 	_         struct{} `cbor:",toarray"`
 	Offset    int64
 	Reference chunk.Reference
+	// Location is zero, and is not encoded, for a chunk with copies.
+	Location chunk.Location `codec:"optional"`
 }
+
+// MarshalCBOR implements cbor.Marshaler.
+func (e Extent) MarshalCBOR() ([]byte, error) { return codec.Marshal(&e), nil }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (e *Extent) UnmarshalCBOR(data []byte) error { return codec.UnmarshalByPlan(data, e) }
 
 // GetWindow returns the blocks of e that cover the object's bytes from start, which is in e, to end.
 func (e Extent) GetWindow(start, end int64) chunk.Window {
-	return chunk.NewWindow(e.Reference, int(start-e.Offset), int(min(end, e.GetEnd())-e.Offset))
+	window := chunk.NewWindow(e.Reference, int(start-e.Offset), int(min(end, e.GetEnd())-e.Offset))
+	window.Location = e.Location
+	return window
 }
 
 // GetFirstWindow returns the blocks that a download of r, which has extents, reads first.
@@ -115,6 +141,22 @@ type Marker struct {
 	Key       string    `cbor:"1,keyasint,omitempty"`
 	VersionID VersionID `cbor:"2,keyasint,omitempty"`
 	UploadID  UploadID  `cbor:"3,keyasint,omitzero"`
+}
+
+// Encode returns the marker as opaque text, which is empty for zero.
+func (m Marker) Encode() string {
+	if m == (Marker{}) {
+		return ""
+	}
+	return base64.RawURLEncoding.EncodeToString(codec.Marshal(&m))
+}
+
+// ParseMarker is the inverse of Marker.Encode.
+func ParseMarker(text string) (marker Marker, err error) {
+	if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || text != "" && codec.Unmarshal(encoded, &marker) != nil {
+		return Marker{}, fmt.Errorf("marker %.100q is invalid", text)
+	}
+	return marker, nil
 }
 
 // ListEntry is a version, an upload or a common prefix. Only a common prefix can occur in more than one shard.
@@ -177,11 +219,19 @@ type QueryResult struct {
 	Upload      *Upload     `cbor:"9,keyasint,omitempty"`
 	Parts       []Part      `cbor:"10,keyasint,omitempty"`
 	ChunkOwner  *ChunkOwner `cbor:"11,keyasint,omitempty"`
+	Stripe      *Stripe     `cbor:"200,keyasint,omitzero"`
 	// IsBucketSealed means that the result is valid only if a current map still has the bucket's ID.
 	// Otherwise its name may belong to a new bucket, whose objects the query did not see.
 	IsBucketSealed bool `cbor:"12,keyasint,omitempty"`
 	// Bucket is the newest state that the shard has applied.
 	Bucket *BucketState `cbor:"30,keyasint,omitempty"`
+	// The following fields answer only a query of cluster.Version4, so they need no since tag.
+	FeedQueues        []FeedQueue        `cbor:"215,keyasint,omitempty"`
+	Usage             *UsageResult       `cbor:"231,keyasint,omitzero"`
+	ReplicationStatus ReplicationStatus  `cbor:"216,keyasint,omitempty"`
+	CompleteTime      CompleteTime       `cbor:"222,keyasint,omitzero"`
+	HiddenBuckets     []cluster.BucketID `cbor:"223,keyasint,omitempty"`
+	Transfer          *Transfer          `cbor:"224,keyasint,omitzero"`
 }
 
 // FindNewestVersioning returns the mode of the highest revision among those of states that have one. A state may be nil.

@@ -1,5 +1,7 @@
 package object
 
+import "github.com/kavrel/kavrel/internal/model/cluster"
+
 // Result is the outcome of a Command. Each operation documents the fields that it sets.
 type Result struct {
 	// Error is nil on success. A command that failed changed no version and no upload.
@@ -17,6 +19,8 @@ type Result struct {
 	// OmittedCount is the Delete.OmittedCount of the command that executed. A leader that is short of space raises it.
 	// Like that field, it has no since tag.
 	OmittedCount int `cbor:"186,keyasint,omitempty"`
+	// Range is the shard.SplitState.Range with which a Delete executed. The retry of a call may find the result after another split.
+	Range cluster.PositionRange `cbor:"245,keyasint,omitzero"`
 	// IsRepeated means that an earlier command had this result, and that the chunks of this one were not referenced.
 	IsRepeated bool `cbor:"10,keyasint,omitempty"`
 	// IsFromOtherAttempt adds to IsRepeated that the earlier command was no proposal of the same request.
@@ -24,8 +28,14 @@ type Result struct {
 	// IsEquivalent adds to IsFromOtherAttempt that the command, as a new call, would have changed nothing and got this result.
 	// It is set only for a call with a shared ID.
 	IsEquivalent bool `cbor:"110,keyasint,omitempty" since:"4"`
+	// IsEncrypted is that of the version which a CompleteUpload has made.
+	IsEncrypted bool `cbor:"231,keyasint,omitempty" since:"4"`
+	// Undeleted answers only a command of cluster.Version4, so it needs no since tag.
+	Undeleted *UndeleteResult `cbor:"222,keyasint,omitzero"`
 	// CallExpiryGeneration is the Call.ExpiryGeneration that a RenewCall grants.
 	CallExpiryGeneration uint64 `cbor:"20,keyasint,omitempty"`
+	// expiries is not encoded, since only the leader that has proposed the Expire reads it.
+	expiries []Expiry
 }
 
 // DeleteResult is the outcome for one DeleteItem.
@@ -36,3 +46,16 @@ type DeleteResult struct {
 	// IsDeleteMarker means that a delete marker was created or removed.
 	IsDeleteMarker bool `cbor:"3,keyasint,omitempty"`
 }
+
+// Expiry is a version or an upload that an Expire has removed, or has hidden behind a delete marker.
+type Expiry struct {
+	Key       string
+	VersionID VersionID
+	IsUpload  bool
+}
+
+// AddExpiry appends to the result of ListExpiries.
+func (r *Result) AddExpiry(expiry Expiry) { r.expiries = append(r.expiries, expiry) }
+
+// ListExpiries returns the effects of an Expire.
+func (r *Result) ListExpiries() []Expiry { return r.expiries }

@@ -88,6 +88,9 @@ type Attributes struct {
 	IsPrivate bool `cbor:"4,keyasint,omitempty"`
 	// IsPublic lets everyone read the version while it is current, even in a private bucket. It excludes IsPrivate.
 	IsPublic bool `cbor:"5,keyasint,omitempty"`
+	// IsEncrypted means that the request or the bucket asked for encryption. All chunks are then sealed. It needs cluster.Version4.
+	IsEncrypted  bool         `cbor:"231,keyasint,omitempty" since:"4"`
+	StorageClass StorageClass `cbor:"201,keyasint,omitempty"`
 }
 
 // Summary holds the properties of a version that a listing shows.
@@ -105,6 +108,8 @@ type Summary struct {
 	Checksum     Checksum `cbor:"8,keyasint,omitempty"`
 	// IsDateWeak means that an earlier version of the key may have had the same second. It needs cluster.Version4.
 	IsDateWeak bool `cbor:"170,keyasint,omitempty"`
+	// StorageClass repeats that of the version's Attributes. The shard sets it.
+	StorageClass StorageClass `cbor:"200,keyasint,omitempty"`
 }
 
 // IsIdentifiedByDate reports whether a client that has seen the Last-Modified unixSecond has seen this version.
@@ -139,7 +144,8 @@ type Upload struct {
 	InitiatedUnixMilli int64             `cbor:"2,keyasint,omitempty"`
 	ChecksumAlgorithm  ChecksumAlgorithm `cbor:"3,keyasint,omitempty"`
 	// IsFullObjectChecksum is false for a composite checksum.
-	IsFullObjectChecksum bool `cbor:"4,keyasint,omitempty"`
+	IsFullObjectChecksum bool         `cbor:"4,keyasint,omitempty"`
+	StorageClass         StorageClass `cbor:"200,keyasint,omitempty"`
 }
 
 // Part is one part of a multipart upload, or of the version that it made.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
@@ -29,8 +30,12 @@ const (
 // errNoUsableDisk means that a node answers but cannot store bodies or log entries, which counts as being down.
 var errNoUsableDisk = errors.New("node has no usable body disk, or its metadata disk hangs")
 
+// errCutOff means that a node answers small messages but cannot replicate, which counts as being down.
+var errCutOff = errors.New("node cannot exchange full-sized packets with other nodes")
+
 type probeResponse struct {
 	HasUsableDisk bool `cbor:"1,keyasint,omitempty"`
+	IsCutOff      bool `cbor:"190,keyasint,omitempty" since:"4"`
 }
 
 var probeMethod = peer.Method[peer.Empty, probeResponse]{Name: "liveness.probe", Class: transport.ClassMetadata}
@@ -39,6 +44,7 @@ var probeMethod = peer.Method[peer.Empty, probeResponse]{Name: "liveness.probe",
 type Config struct {
 	Endpoint *peer.Endpoint
 	Maps     cluster.MapSource
+	Links    *Links
 	// HasUsableDisk answers probes of this node. It is nil on a node that stores nothing.
 	HasUsableDisk func() bool
 	// Report receives the nodes whose IsDown contradicts the probes, in every round until the map agrees.
@@ -52,8 +58,10 @@ type Detector struct{ config Config }
 
 // NewDetector returns a detector that already answers the probes of other nodes.
 func NewDetector(config Config) *Detector {
+	config.Links.setEndpoint(config.Endpoint)
 	probeMethod.Handle(config.Endpoint, func(context.Context, cluster.NodeID, *peer.Empty) (*probeResponse, error) {
-		return &probeResponse{HasUsableDisk: config.HasUsableDisk == nil || config.HasUsableDisk()}, nil
+		config.Links.hasReceivedProbe.Store(true)
+		return &probeResponse{HasUsableDisk: config.HasUsableDisk == nil || config.HasUsableDisk(), IsCutOff: config.Links.isCutOff.Load()}, nil
 	})
 	return &Detector{config}
 }
@@ -69,12 +77,17 @@ func (d *Detector) Probe(ctx context.Context, node cluster.NodeID) error {
 		return err
 	case !response.HasUsableDisk:
 		return fmt.Errorf("probe node %s: %w", node, errNoUsableDisk)
+	case response.IsCutOff:
+		return fmt.Errorf("probe node %s: %w", node, errCutOff)
 	}
 	return nil
 }
 
 // Run probes until ctx ends.
 func (d *Detector) Run(ctx context.Context) {
+	var linkChecks sync.WaitGroup
+	defer linkChecks.Wait()
+	linkChecks.Go(func() { d.config.Links.run(ctx) })
 	var ringMap *cluster.Map
 	var upNodes, downNodes []*cluster.Node
 	var failureCounts map[cluster.NodeID]int

@@ -31,13 +31,13 @@ func TestOnlyRepeatedFailuresAreReported(t *testing.T) {
 		nodes := transporttest.NewCluster(t, 3)
 		reports := make(chan []cluster.NodeID, 100)
 		probeCount := 0
-		NewDetector(Config{Endpoint: nodes.Endpoints[1]})
-		NewDetector(Config{Endpoint: nodes.Endpoints[2], HasUsableDisk: func() bool {
+		NewDetector(Config{Links: NewLinks(nil), Endpoint: nodes.Endpoints[1]})
+		NewDetector(Config{Links: NewLinks(nil), Endpoint: nodes.Endpoints[2], HasUsableDisk: func() bool {
 			probeCount++
 			return probeCount%2 == 0
 		}})
 		detector := NewDetector(Config{
-			Endpoint: nodes.Endpoints[0], Maps: nodes.Maps,
+			Endpoint: nodes.Endpoints[0], Maps: nodes.Maps, Links: NewLinks(nodes.Maps),
 			Report: func(_ context.Context, changed []cluster.NodeID) { reports <- changed },
 		})
 		go detector.Run(t.Context())

@@ -65,6 +65,8 @@ type Route struct {
 	Leader          cluster.ReplicaID `cbor:"2,keyasint,omitempty"`
 	Epoch           chunk.Epoch       `cbor:"3,keyasint,omitempty"`
 	OldestOpenEpoch chunk.Epoch       `cbor:"4,keyasint,omitempty"`
+	// AwaitedNodes are those that the replica's start-up check waits for.
+	AwaitedNodes []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"4"`
 }
 
 // IsEpochOpen reports whether the replica accepted chunks of epoch.
@@ -132,6 +134,8 @@ type ReadRequest struct {
 	Ranges []chunk.Range `cbor:"3,keyasint,omitempty"`
 	// IsSealed means that the body has format 2, so that the connection need not encrypt it.
 	IsSealed bool `cbor:"4,keyasint,omitempty"`
+	// IsBackground means that no client waits for the body.
+	IsBackground bool `cbor:"215,keyasint,omitempty" since:"4"`
 }
 
 // BodyRequest is the argument of ReportBadBody.

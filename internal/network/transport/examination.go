@@ -134,15 +134,15 @@ func (e *examination) isStillLate() bool {
 	return e.lateness.isSlow && e.lateness.isLate || e.queueing.isSlow && e.queueing.isLate
 }
 
-// recordRound reports whether the examination continues.
-func (e *examination) recordRound(probe *probeState, usual Delays, tolerance, minRoundTrip time.Duration) bool {
+// recordRound reports whether the examination continues. queueAllowance extends tolerance and the permitted silence.
+func (e *examination) recordRound(probe *probeState, usual Delays, tolerance, queueAllowance, minRoundTrip time.Duration) bool {
 	if probe.processStartTime.After(e.startTime) {
 		*e = examination{}
 		return false
 	}
 	measured := probe.getDelays()
-	isLate := probe.hasFailed || measured.exceedsLimit(usual, tolerance)
-	queueingDelay, requiredRoundCount := measured.RoundTrip-minRoundTrip, silentRoundCount
+	isLate := probe.hasFailed || measured.exceedsLimit(usual, tolerance+queueAllowance)
+	queueingDelay, requiredRoundCount := measured.RoundTrip-minRoundTrip, silentRoundCount+int(queueAllowance/roundInterval)
 	if tolerance > saturatedTolerance {
 		// The queue of a saturated cluster stays on its weakest node, and single probes stall there.
 		requiredRoundCount += int((saturatedSilentRoundCount - silentRoundCount) * (tolerance - saturatedTolerance) / (maxTolerance - saturatedTolerance))

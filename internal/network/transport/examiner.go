@@ -145,7 +145,8 @@ func (e *examiner) publishVerdictLocked(node cluster.NodeID, state *examination)
 		measured, usual := state.evidence.Measured, state.evidence.Usual
 		t.metrics.slowVerdicts.Inc()
 		t.config.Logger.Info("peer is slow", "peer", node, "round_trip", measured.RoundTrip, "usual_round_trip", usual.RoundTrip,
-			"log_sync", measured.LogSync, "usual_log_sync", usual.LogSync, "tolerance", e.tolerance.value, "queueing", state.queueing.isSlow)
+			"log_sync", measured.LogSync, "usual_log_sync", usual.LogSync, "tolerance", e.tolerance.value,
+			"queue_allowance", e.getSharedQueueAllowanceLocked(node), "queueing", state.queueing.isSlow)
 	}
 }
 
@@ -159,6 +160,7 @@ func (e *examiner) startProbeLocked(node cluster.NodeID) {
 	probe.sendTime = sendTime
 	t.metrics.delayProbes.Inc()
 	t.workers.Go(func() {
+		wasConnected := t.IsConnected(node, ClassMetadata)
 		message, err := t.Call(t.ctx, node, ClassMetadata, delayProbeMethod, Message{})
 		// A refusal, such as that of an overloaded node, measures the round trip too.
 		result := probeState{delays: Delays{RoundTrip: time.Since(sendTime)}}
@@ -167,6 +169,9 @@ func (e *examiner) startProbeLocked(node cluster.NodeID) {
 			result = probeState{hasFailed: true}
 		} else if err == nil && codec.Unmarshal(message.Header, &response) == nil {
 			result.delays.LogSync, result.processStartTime = response.LogSync, sendTime.Add(-response.Uptime)
+			if wasConnected {
+				t.recordProbeDelay(t.getRemoteNode(node), result.delays.RoundTrip)
+			}
 		}
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
@@ -182,6 +187,22 @@ func (e *examiner) finishRound(nodes []cluster.NodeID) {
 			hooks.OnSlowNode(node)
 		}
 	}
+}
+
+// getSharedQueueAllowanceLocked returns the upper median of the references' queue allowances. It omits that of the
+// examined node, so a node that alone lacks CPU time is still slow.
+func (e *examiner) getSharedQueueAllowanceLocked(examined cluster.NodeID) time.Duration {
+	var allowances []time.Duration
+	for _, reference := range e.references {
+		if reference != examined && e.hooks.GetQueueAllowance != nil {
+			allowances = append(allowances, e.hooks.GetQueueAllowance(reference))
+		}
+	}
+	if len(allowances) == 0 {
+		return 0
+	}
+	slices.Sort(allowances)
+	return allowances[len(allowances)/2]
 }
 
 // evaluateProbe reports whether node is slow and its probe of this round was late.
@@ -204,7 +225,7 @@ func (e *examiner) evaluateProbe(node cluster.NodeID, ownLogSync time.Duration) 
 	minRoundTrip := t.getRemoteNode(node).updateMinRoundTrip(probe.delays.RoundTrip)
 	// A congested link loses packets, which stalls single connections for much longer than the median.
 	hasSlowLink := usual.RoundTrip > MinSlowDelay && e.isOwnNodeSlowLocked()
-	if hasSlowLink || !state.recordRound(probe, usual, e.tolerance.value, minRoundTrip) {
+	if hasSlowLink || !state.recordRound(probe, usual, e.tolerance.value, e.getSharedQueueAllowanceLocked(node), minRoundTrip) {
 		e.endExaminationLocked(node)
 		return false
 	}

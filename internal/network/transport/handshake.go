@@ -166,7 +166,7 @@ func (c *connection) accept() error {
 // stands for the host at the other end of this connection. It fails unless both sides admit each other's process.
 // It notes nothing of the kind for a foreign node.
 func (c *connection) recordHello(h *hello, clusterMap *cluster.Map) error {
-	c.node = h.Node
+	c.node, c.socket.hasPeerSent = h.Node, &c.transport.getRemoteNode(h.Node).hasSent
 	address := h.Address
 	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"crypto/tls"
 	"io"
+	"maps"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -161,6 +162,23 @@ func TestUnexpectedNodeIsNotCalled(t *testing.T) {
 		err := f.pingServer()
 		require.ErrorIs(t, err, transport.ErrUnreachable)
 		require.NotErrorIs(t, err, transport.ErrReplaced)
+	})
+}
+
+func TestNodeOfALargeClusterRarelyDialsAReplacedNode(t *testing.T) {
+	runSimulation(t, 2, func(t *testing.T, f *fixture) {
+		m := *f.Maps.GetMap()
+		m.Nodes = maps.Clone(m.Nodes)
+		for id := cluster.NodeID(100); len(m.Nodes) < 1000; id++ {
+			m.Nodes[id] = &cluster.Node{ID: id, Name: id.String()}
+		}
+		f.Maps.SetMap(&m)
+		f.restartServer(func(_ int, config *transport.Config) { config.Node = 9 })
+		for range 80 {
+			require.ErrorIs(t, f.pingServer(), transport.ErrReplaced)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Equal(t, 2, f.countClientHandshakes())
 	})
 }
 

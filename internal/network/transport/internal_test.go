@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -108,6 +109,17 @@ func TestLateTicksAreNotSilence(t *testing.T) {
 		node.checkConnections(true)
 	}
 	require.ErrorIs(t, c.closeReason, errSilent)
+}
+
+func TestQueueAllowanceExtendsTheSilenceOfAConnection(t *testing.T) {
+	const allowanceTicks = 12
+	node := &Transport{metrics: newMetrics(nil), examiner: &examiner{}}
+	node.SetLogHooks(LogHooks{GetQueueAllowance: func(cluster.NodeID) time.Duration { return allowanceTicks * tickInterval }})
+	c := node.newConnection(ClassMetadata, nil)
+	c.monitorState.silentTicks = silenceTicks + allowanceTicks - 1
+	require.False(t, c.isSilent(silenceTicks))
+	c.monitorState.silentTicks++
+	require.True(t, c.isSilent(silenceTicks))
 }
 
 // WriteRawFrames authenticates to the acceptor of raw as node 9 and writes data.

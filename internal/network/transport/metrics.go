@@ -14,7 +14,9 @@ type metrics struct {
 	classes                                                         [classCount]classMetrics
 	repairUploadBytes, handshakeFailures, silences, droppedMessages prometheus.Counter
 	handshakes, sentFrames                                          prometheus.Counter
-	delayProbes, slowVerdicts                                       prometheus.Counter
+	delayProbes, slowVerdicts, stallVerdicts                        prometheus.Counter
+	// These divide the time of the writes to ClassRepair connections.
+	creditSeconds, capSeconds, socketSeconds, rateSeconds prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -30,8 +32,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		silences:          newCounter("kavrel_peer_silence_timeouts_total", "Peer connections closed because the other side was silent.", nil),
 		delayProbes:       newCounter("kavrel_peer_delay_probes_total", "Probes that compared a peer with others after a late request.", nil),
 		slowVerdicts:      newCounter("kavrel_peer_slow_verdicts_total", "Times that this node began to avoid a peer as slow.", nil),
+		stallVerdicts:     newCounter("kavrel_peer_stall_verdicts_total", "Times that this node found a peer stalled.", nil),
 		droppedMessages:   newCounter("kavrel_peer_dropped_messages_total", "One-way messages that could not be queued.", nil),
 	}
+	newStage := func(stage string) prometheus.Counter {
+		return newCounter("kavrel_repair_upload_seconds_total", "Time that writes to repair connections have spent in each stage.", prometheus.Labels{"stage": stage})
+	}
+	m.creditSeconds, m.capSeconds, m.socketSeconds, m.rateSeconds = newStage("credit"), newStage("cap"), newStage("socket"), newStage("rate")
 	for class := range Class(classCount) {
 		labels := prometheus.Labels{"class": class.String()}
 		m.classes[class] = classMetrics{

@@ -171,7 +171,7 @@ func (c *connection) checkInbound(hasRead bool) {
 		c.scheduleCheck()
 	}
 	switch {
-	case isBusy && state.silentTicks >= c.getSilenceLimit(inboundSilenceTicks):
+	case isBusy && c.isSilent(inboundSilenceTicks):
 		c.failSilent()
 	case c.transport.tickCount-state.lastReadTick >= 2*idleTicks:
 		_ = c.close(errIdle)
@@ -201,7 +201,7 @@ func (c *connection) checkOutbound(hasRead bool) {
 	switch {
 	case !isBusy:
 		state.silentTicks, state.unwrittenTicks = 0, 0
-	case state.silentTicks >= c.getSilenceLimit(silenceTicks):
+	case c.isSilent(silenceTicks):
 		c.failSilent()
 	case c.isRetired.Load():
 	case state.silentTicks >= pingTicks:
@@ -220,11 +220,17 @@ func (c *connection) isExchangingHeartbeats() bool {
 		c.remote != nil && c.remote.lastInboundTick > 0 && now-c.remote.lastInboundTick <= pingTicks
 }
 
-func (c *connection) getSilenceLimit(tickCount int) int {
+// isSilent takes the usual limit of an established connection's silent ticks.
+func (c *connection) isSilent(tickCount int) bool {
 	if c.class == ClassRepair {
-		return repairSilenceTicks
+		tickCount = repairSilenceTicks
 	}
-	return tickCount
+	excessCount := c.monitorState.silentTicks - tickCount
+	if excessCount < 0 {
+		return false
+	}
+	getAllowance := c.transport.examiner.getHooks().GetQueueAllowance
+	return getAllowance == nil || excessCount >= int(getAllowance(c.node)/tickInterval)
 }
 
 // probe sends a ping unless one is outstanding, and keeps the connection busy until a pong arrives.

@@ -18,6 +18,8 @@ const (
 	maxPacerLag = 2 * time.Millisecond
 	// minPacerBytesPerSecond keeps each wait short, so that a new rate takes effect soon.
 	minPacerBytesPerSecond = 256 << 10
+	// minYieldingSliceSize is the slice of 128 MiB/s. That exceeds the floor of repair, which must hold on saturated cores too.
+	minYieldingSliceSize = 128 << 10
 )
 
 // Pacer spreads the repair responses to one node evenly over time, so that a large response forms no queue in the network.
@@ -42,6 +44,13 @@ func (p *Pacer) SetRate(bytesPerSecond int64) {
 	if p.bytesPerSecond = 0; bytesPerSecond != 0 {
 		p.bytesPerSecond = max(bytesPerSecond, minPacerBytesPerSecond)
 	}
+}
+
+// GetRate returns the bytes per second that are in effect, or zero if they are unlimited.
+func (p *Pacer) GetRate() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.bytesPerSecond
 }
 
 // TakeSentBytes returns the bytes written since the previous call.
@@ -76,6 +85,8 @@ func (p *Pacer) waitAfter(ctx context.Context, size int) error {
 	if delay := p.recordWrite(time.Now(), size); delay > 0 {
 		p.hasWaited.Store(true)
 		async.Sleep(ctx, delay)
+	} else if p.limitSlice(minYieldingSliceSize) == minYieldingSliceSize {
+		async.YieldCore()
 	}
 	return ctx.Err()
 }

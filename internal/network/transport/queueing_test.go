@@ -27,7 +27,7 @@ func TestOnlyPersistentQueueingMakesANodeSlow(t *testing.T) {
 				var state examination
 				runRound := func(roundTrip time.Duration) bool {
 					time.Sleep(max(time.Until(state.dueTime), 0) + roundInterval)
-					return state.recordRound(&probeState{delays: Delays{RoundTrip: roundTrip}}, Delays{RoundTrip: test.usual}, 0, test.minRoundTrip)
+					return state.recordRound(&probeState{delays: Delays{RoundTrip: roundTrip}}, Delays{RoundTrip: test.usual}, 0, 0, test.minRoundTrip)
 				}
 				for startTime := time.Now(); time.Since(startTime) < time.Minute && !state.isSlow(); {
 					if time.Since(startTime)%test.period < test.longDuration {

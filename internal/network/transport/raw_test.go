@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -91,4 +92,30 @@ func TestRefusedRequestWithCiphertextLeavesTheConnectionUsable(t *testing.T) {
 		synctest.Wait()
 		require.Empty(t, blockedCall)
 	})
+}
+
+func TestPacedSlicesKeepTheOrderOfMixedBodies(t *testing.T) {
+	client, server := startLoopbackPair(t)
+	source := rand.NewChaCha8([32]byte{})
+	random, expected := rand.New(source), transport.Message{Header: []byte("header")}
+	for range 64 {
+		body := buffer.Get(random.IntN(1 << (12 + random.IntN(9))))
+		if _, _ = source.Read(body.Bytes()); random.IntN(8) > 0 {
+			body.MarkCiphertext()
+		}
+		expected.Bodies = append(expected.Bodies, body)
+	}
+	server.Handle("mixed", func(ctx context.Context, from cluster.NodeID, _ transport.Message) transport.Message {
+		return handleEcho(ctx, from, expected)
+	})
+	for _, bytesPerSecond := range []int64{0, 100 << 20, 10 << 30} {
+		for _, windowBytes := range []int64{100_000, 10 << 20} {
+			server.GetRepairPacer(clientID).SetRate(bytesPerSecond)
+			client.SetRepairWindow(serverID, windowBytes)
+			response, err := client.Call(t.Context(), serverID, transport.ClassRepair, "mixed", transport.Message{})
+			require.NoError(t, err)
+			require.True(t, slices.Equal(listContents(expected), listContents(response)), "rate %d, window %d", bytesPerSecond, windowBytes)
+			buffer.ReleaseAll(response.Bodies)
+		}
+	}
 }

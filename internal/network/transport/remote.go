@@ -14,6 +14,10 @@ import (
 const (
 	minDialBackoff = 25 * time.Millisecond
 	maxDialBackoff = 400 * time.Millisecond
+	// Each dial of a replaced node costs its successor a handshake, which delays its registration. Every node of the map
+	// may dial, so each waits replacedBackoffPerNode times their number, up to maxReplacedBackoff.
+	replacedBackoffPerNode = 5 * time.Millisecond
+	maxReplacedBackoff     = 5 * time.Second
 	// maxBodyConnectionCount bounds the ClassBody connections to one node. TLS on one connection uses one core.
 	maxBodyConnectionCount = 4
 	// A connection's load is its outstanding calls plus one per loadUnitBytes queued. It is busy from busyLoad.
@@ -31,6 +35,9 @@ type remoteNode struct {
 	id        cluster.NodeID
 	// isSlow and hasLatenessVerdict mirror the node's examination.
 	isSlow, hasLatenessVerdict atomic.Bool
+	// hasSent means that a byte has arrived from the node since its latest stall check began. Bytes of ClassRepair do not
+	// count, because they may have waited in a socket.
+	hasSent, hasStallVerdict atomic.Bool
 	// isSuspected mirrors suspicion != nil.
 	isSuspected atomic.Bool
 	// unusedTicks counts monitor ticks since a caller last received the suspicion error.
@@ -136,12 +143,16 @@ func (r *remoteNode) probe() {
 
 // suspect records a failed dial or a silent connection.
 func (r *remoteNode) suspect(reason error) {
+	var minBackoff time.Duration
+	if errors.Is(reason, ErrReplaced) {
+		minBackoff = min(time.Duration(len(r.transport.getMap().Nodes))*replacedBackoffPerNode, maxReplacedBackoff)
+	}
 	r.mutex.Lock()
 	isFirstFailure := r.suspicion == nil
 	r.suspicion = wrapUnreachable(reason)
 	r.isSuspected.Store(true)
 	r.transport.hasSuspectedNode.Store(true)
-	r.retryTime = time.Now().Add(min(minDialBackoff<<min(r.failureCount, 8), maxDialBackoff))
+	r.retryTime = time.Now().Add(max(min(minDialBackoff<<min(r.failureCount, 8), maxDialBackoff), minBackoff))
 	r.failureCount++
 	r.mutex.Unlock()
 	if isFirstFailure {

@@ -25,10 +25,12 @@ const (
 type LogHooks struct {
 	// MeasureSync returns how long a log sync takes at present.
 	MeasureSync func() time.Duration
-	// OnSlowNode is called when a node becomes slow, and again after each late recheck.
+	// OnSlowNode is called when a node becomes stalled or slow, and again after each late recheck.
 	OnSlowNode func(cluster.NodeID)
 	// OnLateRequest, unless nil, is called with each other node that is to be examined.
 	OnLateRequest func(cluster.NodeID)
+	// GetQueueAllowance, unless nil, returns how much longer than usual a node may be silent, because it or this one lacks CPU time.
+	GetQueueAllowance func(cluster.NodeID) time.Duration
 }
 
 // SetLogHooks replaces the hooks of a node without a log.
@@ -41,6 +43,7 @@ func (t *Transport) SetLogHooks(hooks LogHooks) {
 // ExamineNode makes this node and observers find out whether node is slow. Callers use it when a request to node is
 // late. It does not block. The examination of this node itself is left to its references.
 func (t *Transport) ExamineNode(node cluster.NodeID, observers ...cluster.NodeID) {
+	t.startStallCheck(node)
 	e := t.examiner
 	e.mutex.Lock()
 	if node != t.Node() {

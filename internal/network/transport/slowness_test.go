@@ -81,6 +81,36 @@ func TestShortPauseIsNotSlowness(t *testing.T) {
 	})
 }
 
+func TestSilenceMustOutlastTheQueueAllowanceOfTheReferences(t *testing.T) {
+	const allowance = 2 * time.Second
+	for _, test := range []struct {
+		isAllowanceShared, isSlow bool
+		silence                   time.Duration
+	}{
+		{isAllowanceShared: true, silence: allowance},
+		{isAllowanceShared: true, silence: allowance + time.Second, isSlow: true},
+		{silence: time.Second, isSlow: true},
+	} {
+		runSimulation(t, 5, func(t *testing.T, f *fixture) {
+			f.client.SetLogHooks(transport.LogHooks{
+				MeasureSync: func() time.Duration { return 0 }, OnSlowNode: func(cluster.NodeID) {},
+				GetQueueAllowance: func(node cluster.NodeID) time.Duration {
+					if test.isAllowanceShared || node == serverID {
+						return allowance
+					}
+					return 0
+				},
+			})
+			f.client.ExamineNode(serverID)
+			time.Sleep(time.Second)
+			f.Network.Isolate(serverHost)
+			f.client.ExamineNode(serverID)
+			time.Sleep(test.silence)
+			require.Equal(t, test.isSlow, f.client.IsSlow(serverID), "%+v", test)
+		})
+	}
+}
+
 func TestRoundsDoNotKeepThePhaseOfAPeriodicPause(t *testing.T) {
 	runSimulation(t, 5, func(t *testing.T, f *fixture) {
 		f.client.ExamineNode(serverID)

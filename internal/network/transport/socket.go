@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/kavrel/kavrel/internal/base/async"
 )
 
 const (
@@ -17,10 +15,6 @@ const (
 	flushSize = 256 << 10
 	// socketBufferSize leaves capacity for TLS record overhead on flushSize bytes.
 	socketBufferSize = flushSize + 32<<10
-	// A paced write takes about 1/pacingSlicesPerSecond of the limit, so that connections alternate quickly,
-	// and a blocked write holds only that share of Transport.uploadWindow.
-	pacingSlicesPerSecond = 100
-	pacingRetryDelay      = 10 * time.Millisecond
 )
 
 type socketBuffer [socketBufferSize]byte
@@ -47,6 +41,8 @@ type socket struct {
 	// hasRead and hasWritten are set by I/O and cleared by the monitor.
 	hasRead, hasWritten atomic.Bool
 	onRead              func()
+	// hasPeerSent is remoteNode.hasSent. It is valid once isBuffering is set.
+	hasPeerSent *atomic.Bool
 
 	// descriptor is nil if the connection is not an operating system socket.
 	descriptor   syscall.RawConn
@@ -168,47 +164,12 @@ func (s *socket) flush(ctx context.Context, raw []byte) error {
 }
 
 func (s *socket) writePaced(ctx context.Context, data []byte) error {
-	for len(data) > 0 {
-		sliceSize, err := s.waitForCredit(ctx, s.pacer.limitSlice(len(data)))
-		if err == nil {
-			sliceSize, err = s.waitForTokens(ctx, sliceSize)
-		}
-		if err != nil {
-			return err
-		}
-		count, err := s.writeInUploadWindow(ctx, data[:sliceSize])
-		if err == nil {
-			err = s.pacer.waitAfter(ctx, count)
-		}
-		if err != nil {
-			return err
-		}
-		data = data[count:]
+	if s.class == ClassRepair || len(data) == 0 {
+		return s.writeRepair(ctx, data)
 	}
-	return nil
-}
-
-// waitForTokens returns how many of size bytes may be written now. The limiter serves waiters in order of arrival
-// and each connection has one waiter, which makes the shares equal.
-func (s *socket) waitForTokens(ctx context.Context, size int) (int, error) {
-	limiter := s.transport.config.RepairLimiter
-	if s.class != ClassRepair || limiter == nil {
-		return size, nil
-	}
-	for {
-		limit := float64(limiter.Limit())
-		sliceSize := int(min(float64(size), max(limit/pacingSlicesPerSecond, 1)))
-		if burst := limiter.Burst(); burst > 0 {
-			sliceSize = min(sliceSize, burst)
-		}
-		if limit > 0 && limiter.WaitN(ctx, sliceSize) == nil {
-			return sliceSize, nil
-		}
-		// Unless ctx ended, the limit is zero or the burst was lowered concurrently.
-		if !async.Sleep(ctx, pacingRetryDelay) {
-			return 0, ctx.Err()
-		}
-	}
+	count, err := s.Conn.Write(data)
+	s.countWritten(count)
+	return err
 }
 
 func (s *socket) countRead(count int) {
@@ -220,6 +181,9 @@ func (s *socket) countRead(count int) {
 	s.onRead()
 	if s.isBuffering {
 		s.transport.metrics.classes[s.class].receivedBytes.Add(float64(count))
+		if s.class != ClassRepair && !s.hasPeerSent.Load() {
+			s.hasPeerSent.Store(true)
+		}
 	}
 }
 

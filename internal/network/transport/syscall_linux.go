@@ -13,16 +13,28 @@ func readDescriptor(descriptor uintptr, output []byte) (int, error) {
 	return runRawCall(unix.SYS_RECVFROM, descriptor, output, 0)
 }
 
-func writeDescriptor(descriptor uintptr, data []byte, hasMore bool) (int, error) {
+// writeDescriptor writes prefix, which may be empty, and data. Its count includes both.
+func writeDescriptor(descriptor uintptr, prefix, data []byte, hasMore bool) (int, error) {
 	flags := uintptr(unix.MSG_NOSIGNAL)
 	if hasMore {
 		flags |= unix.MSG_MORE
 	}
-	return runRawCall(unix.SYS_SENDTO, descriptor, data, flags)
+	if len(prefix) == 0 {
+		return runRawCall(unix.SYS_SENDTO, descriptor, data, flags)
+	}
+	vectors := [2]unix.Iovec{{Base: &prefix[0]}, {Base: &data[0]}}
+	vectors[0].SetLen(len(prefix))
+	vectors[1].SetLen(len(data))
+	message := unix.Msghdr{Iov: &vectors[0]}
+	message.SetIovlen(len(vectors))
+	return convertResult(unix.RawSyscall6(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), flags, 0, 0, 0))
 }
 
 func runRawCall(number, descriptor uintptr, data []byte, flags uintptr) (int, error) {
-	count, _, errno := unix.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0)
+	return convertResult(unix.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0))
+}
+
+func convertResult(count, _ uintptr, errno unix.Errno) (int, error) {
 	if errno != 0 {
 		return 0, errno
 	}

@@ -8,6 +8,9 @@ func readDescriptor(descriptor uintptr, output []byte) (int, error) {
 	return syscall.Read(int(descriptor), output)
 }
 
-func writeDescriptor(descriptor uintptr, data []byte, _ bool) (int, error) {
+func writeDescriptor(descriptor uintptr, prefix, data []byte, _ bool) (int, error) {
+	if len(prefix) > 0 {
+		data = prefix
+	}
 	return syscall.Write(int(descriptor), data)
 }

@@ -9,16 +9,25 @@ import (
 	"syscall"
 )
 
-// maxCallSize bounds the time for which one system call keeps its processor.
-const maxCallSize = 512 << 10
+const (
+	// maxCallSize bounds the time for which one system call keeps its processor.
+	maxCallSize = 512 << 10
+	// maxHeldSize is the size of the buffer in which net/http writes a header with the start of its body.
+	maxHeldSize = 4 << 10
+)
+
+var heldBuffers = sync.Pool{New: func() any { return new([maxHeldSize]byte) }}
 
 // tcpConnection is a TCP connection that makes its system calls with readDescriptor and writeDescriptor.
 type tcpConnection struct {
 	*net.TCPConn
 	descriptor         syscall.RawConn
 	receiving, sending transfer
-	// announcedBytes is what remains to be written after AnnounceBytes. sending.mutex guards it.
+	// announcedBytes is what remains to be written after AnnounceBytes. sending.mutex guards it and the following fields.
 	announcedBytes int
+	// held is a short write that waits, in heldBuffer, to share the system call of the next one.
+	held       []byte
+	heldBuffer *[maxHeldSize]byte
 }
 
 // transfer is the state of a Read or Write. It is part of the connection, so that neither allocates.
@@ -93,21 +102,37 @@ func (c *tcpConnection) Write(data []byte) (int, error) {
 }
 
 func (c *tcpConnection) tryWrite(descriptor uintptr) bool {
-	write := func(descriptor uintptr, data []byte) (int, error) {
-		return writeDescriptor(descriptor, data, len(data) < c.announcedBytes)
+	t := &c.sending
+	if size := len(t.data); t.count == 0 && c.heldBuffer == nil && size <= maxHeldSize && size < c.announcedBytes {
+		c.heldBuffer = heldBuffers.Get().(*[maxHeldSize]byte)
+		c.held, t.count, c.announcedBytes = append(c.heldBuffer[:0], t.data...), size, c.announcedBytes-size
 	}
-	for t := &c.sending; t.count < len(t.data) && t.err == nil; {
+	write := func(descriptor uintptr, data []byte) (int, error) {
+		return writeDescriptor(descriptor, c.held, data, len(data) < c.announcedBytes)
+	}
+	for t.count < len(t.data) && t.err == nil {
 		count, isDone, err := tryTransfer(write, "write", descriptor, t.data[t.count:])
 		if !isDone {
 			return false
 		}
+		count -= c.consumeHeld(count)
 		t.count, t.err, c.announcedBytes = t.count+count, err, max(c.announcedBytes-count, 0)
 	}
 	return true
 }
 
-// AnnounceBytes promises that at least size bytes will be written. The kernel may hold back a partly filled packet
-// until then, so that a header and its body share packets.
+// consumeHeld returns how many of count written bytes were held ones.
+func (c *tcpConnection) consumeHeld(count int) int {
+	count = min(count, len(c.held))
+	if c.held = c.held[count:]; count > 0 && len(c.held) == 0 {
+		heldBuffers.Put(c.heldBuffer)
+		c.held, c.heldBuffer = nil, nil
+	}
+	return count
+}
+
+// AnnounceBytes promises that at least size bytes will be written. A short write or a partly filled packet may be held back
+// until then, so that a header and its body share a system call and packets.
 func (c *tcpConnection) AnnounceBytes(size int) {
 	c.sending.mutex.Lock()
 	defer c.sending.mutex.Unlock()

@@ -1,10 +1,15 @@
 package transport
 
 import (
+	"bytes"
+	"errors"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func connectLoopback(t *testing.T) (dialed *tcpConnection, accepted io.Reader) {
@@ -37,4 +42,27 @@ func TestAnnouncementEndsWithItsLastByteAndTransfersDoNotAllocate(t *testing.T) 
 	require.Equal(t, expected, actual)
 	require.Equal(t, [2]int{4, 0}, remainingSizes)
 	require.Zero(t, allocationCount)
+}
+
+func TestHeldWritesArriveInOrderThroughAFullSocket(t *testing.T) {
+	sender, receiver := connectLoopback(t)
+	require.NoError(t, sender.SetWriteBuffer(maxHeldSize))
+	random := rand.NewChaCha8([32]byte{})
+	expected := make([]byte, 1<<20)
+	_, _ = random.Read(expected)
+	var writer errgroup.Group
+	writer.Go(func() error {
+		for message := range slices.Chunk(expected, 3*maxHeldSize+1) {
+			sender.AnnounceBytes(len(message))
+			for part := range slices.Chunk(message, 1+int(random.Uint64()%(2*maxHeldSize))) {
+				if count, err := sender.Write(part); count != len(part) {
+					return errors.Join(io.ErrShortWrite, err, sender.Close())
+				}
+			}
+		}
+		return sender.Close()
+	})
+	actual, err := io.ReadAll(receiver)
+	require.NoError(t, errors.Join(err, writer.Wait()))
+	require.True(t, bytes.Equal(expected, actual))
 }

@@ -44,6 +44,7 @@ type Transport struct {
 	budgets   [classCount]budget
 	workers   async.Pool
 	examiner  *examiner
+	stalls    *stallDetector
 	holders   holderTable
 	refusals  chan Refusal
 	// succeededEpoch is the highest epoch that SucceedHolder has accepted.
@@ -111,7 +112,7 @@ func New(config Config) (*Transport, error) {
 		t.budgets[class].configure(class, config.MemoryBytes)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.examiner = newExaminer(t)
+	t.examiner, t.stalls = newExaminer(t), newStallDetector()
 	t.goroutines.Go(t.runMonitor)
 	t.goroutines.Go(t.examiner.run)
 	t.goroutines.Go(t.runPreconnector)
@@ -213,6 +214,14 @@ func (t *Transport) IsSuspected(node cluster.NodeID) bool {
 	}
 	remote.unusedTicks.Store(0)
 	return true
+}
+
+// IsReplaced reports whether the latest attempt to reach node found a later incarnation at its address.
+func (t *Transport) IsReplaced(node cluster.NodeID) bool {
+	remote := t.getRemoteNode(node)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	return errors.Is(remote.suspicion, ErrReplaced)
 }
 
 // GetRoundTripTime returns the smoothed round-trip time of pings to node on ClassMetadata, or 0 if it is unknown.

@@ -12,6 +12,8 @@ import (
 const (
 	// maxCopiedBodySize is the size up to which copying a body is cheaper than giving it a TLS record of its own.
 	maxCopiedBodySize = 4 << 10
+	// A paced run of bodies of up to maxCopiedRunSize is copied, which is cheaper than a system call of its own.
+	maxCopiedRunSize = 32 << 10
 	// maxPooledBatchSize keeps rare large batches out of the pool.
 	maxPooledBatchSize = 256 << 10
 	// maxControlQueuedBytes is the queue size at which a peer is taken to send frames without reading the answers.
@@ -135,20 +137,24 @@ func (c *connection) writeQueue() {
 
 func (c *connection) writeBatch(batch *frameBatch) error {
 	offset := 0
-	for index, queued := range batch.bodies {
-		if err := c.writeBytes(c.stream, batch.bytes[offset:queued.offset]); err != nil {
+	for remaining := batch.bodies; len(remaining) > 0; {
+		if err := c.writeBytes(c.stream, batch.bytes[offset:remaining[0].offset]); err != nil {
 			return err
 		}
-		offset = queued.offset
-		if err := c.writeBody(queued); err != nil {
+		offset = remaining[0].offset
+		count, err := c.writeBodies(remaining)
+		if err != nil {
 			return err
 		}
 		// Releasing immediately keeps the queue size accurate while a long batch is paced.
-		size := int64(queued.body.Len())
-		batch.size -= size
-		c.addQueuedBytes(-size)
-		queued.body.Release()
-		batch.bodies[index].body = nil
+		for index, queued := range remaining[:count] {
+			size := int64(queued.body.Len())
+			batch.size -= size
+			c.addQueuedBytes(-size)
+			queued.body.Release()
+			remaining[index].body = nil
+		}
+		remaining = remaining[count:]
 	}
 	if err := c.writeBytes(c.stream, batch.bytes[offset:]); err != nil {
 		return err
@@ -156,21 +162,42 @@ func (c *connection) writeBatch(batch *frameBatch) error {
 	return c.flush(nil)
 }
 
-func (c *connection) writeBody(queued queuedBody) error {
-	if !queued.isRaw {
-		return c.writeBytes(c.stream, queued.body.Bytes())
+// writeBodies writes the first count of bodies, which is at least one.
+func (c *connection) writeBodies(bodies []queuedBody) (count int, err error) {
+	first := bodies[0]
+	if !first.isRaw {
+		return 1, c.writeBytes(c.stream, first.body.Bytes())
 	}
 	if c.socket.pacer != nil {
-		// Paced slices span bodies, because a copy costs less than a short packet at the end of each body.
-		return c.writeBytes(&c.socket, queued.body.Bytes())
+		return c.writePacedRun(bodies)
 	}
 	// The monitor sees progress after each write.
-	for data := range slices.Chunk(queued.body.Bytes(), flushSize) {
+	for data := range slices.Chunk(first.body.Bytes(), flushSize) {
 		if err := c.flush(data); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return 1, nil
+}
+
+// writePacedRun is writeBodies for raw bodies with a Pacer. Its slices span adjacent bodies, which saves a system call
+// and a short packet for each.
+func (c *connection) writePacedRun(bodies []queuedBody) (count int, err error) {
+	var vectors [][]byte
+	size := 0
+	for _, next := range bodies {
+		if size > 0 && (!next.isRaw || next.offset != bodies[0].offset || size+next.body.Len() > maxRatedSliceSize) {
+			break
+		}
+		vectors, size = append(vectors, next.body.Bytes()), size+next.body.Len()
+	}
+	if size <= maxCopiedRunSize {
+		return 1, c.writeBytes(&c.socket, vectors[0])
+	}
+	if err := c.flush(nil); err != nil {
+		return 0, err
+	}
+	return len(vectors), c.socket.writeRepair(c.ctx, vectors...)
 }
 
 // writeBytes passes data through output into the socket's buffer, and flushes after every flushSize bytes.

@@ -4,9 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
-	"github.com/kavrel/kavrel/internal/storage/chunkstore"
 )
 
 const (
@@ -24,11 +25,7 @@ func (s *Scrubber) VerifyAdoptedBodies(ctx context.Context, bodies inventory.Inv
 			return err
 		}
 		for _, id := range ids {
-			isDecided, err := s.verifyAdoptedBody(ctx, bodies, id)
-			if err == nil && isDecided {
-				err = bodies.ClearUnverified(id)
-			}
-			if err != nil {
+			if err := s.verifyAdoptedBody(ctx, bodies, id); err != nil {
 				return err
 			}
 		}
@@ -36,22 +33,31 @@ func (s *Scrubber) VerifyAdoptedBodies(ctx context.Context, bodies inventory.Inv
 	}
 }
 
-// verifyAdoptedBody reports whether the body is good, or can never count as a copy without being hashed.
-func (s *Scrubber) verifyAdoptedBody(ctx context.Context, bodies inventory.Inventory, id chunk.ID) (isDecided bool, err error) {
+// verifyAdoptedBody removes the body from the unverified set if it is good, or can never count as a copy without being hashed.
+func (s *Scrubber) verifyAdoptedBody(ctx context.Context, bodies inventory.Inventory, id chunk.ID) error {
 	if err := s.adoptedReads.Acquire(ctx, 1); err != nil {
-		return false, err
+		return err
 	}
 	defer s.adoptedReads.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, adoptedReadTimeout)
 	defer cancel()
-	// The chunk store removes a bad copy from the index and records it as missing.
-	if isCounted, err := bodies.Bodies.HasCountedBody(bodies.Space, id); err != nil || isCounted && bodies.Bodies.Verify(ctx, bodies.Space, id) == nil {
-		return true, err
+	isCounted, err := bodies.Bodies.HasCountedBody(bodies.Space, id)
+	if err != nil {
+		return err
 	}
-	if isIndexed, err := chunkstore.HasBody(bodies.Metadata, bodies.Space, id); err != nil || !isIndexed {
-		return true, err
+	// The chunk store removes a bad copy from the index and records it as missing.
+	if isCounted && bodies.Bodies.Verify(ctx, bodies.Space, id) == nil {
+		return bodies.ClearUnverified(bodies.Metadata, id)
+	}
+	// Another copy may be linked or adopted at any time, and needs the row.
+	isAbsent, err := bodies.Bodies.UpdateIfAbsent(bodies.Space, id, func(batch *pebble.Batch) error { return bodies.ClearUnverified(batch, id) })
+	if err != nil || isAbsent {
+		return err
 	}
 	// Backfill replaces the copy on a failed disk unless it is an orphan.
 	states, err := bodies.ReadReferenceStates([]chunk.ID{id})
-	return err == nil && states[0].IsOrphan(), err
+	if err != nil || !states[0].IsOrphan() {
+		return err
+	}
+	return bodies.ClearUnverified(bodies.Metadata, id)
 }

@@ -34,6 +34,8 @@ const (
 	fastScrubFactor = 10
 	// A small body is charged for its seek and, while the node serves clients, for the CPU time of its read.
 	minIdleScrubCost, minLoadedScrubCost = 32 << 10, 256 << 10
+	// maxBatchCost bounds the small bodies that are read without a pause.
+	maxBatchCost = 1 << 20
 )
 
 // scrubProgress is the durable position of the periodic scrub.
@@ -244,17 +246,47 @@ func (p *scrubPass) getRate(costShare float64) float64 {
 }
 
 func (p *scrubPass) verifyBodies(ctx context.Context, limiter *rate.Limiter, bodies []chunkstore.IndexedBody, costShare float64) {
-	s := p.scrubber
-	for _, body := range bodies {
+	for len(bodies) > 0 {
 		if bytesPerSecond := p.getRate(costShare); bytesPerSecond > 0 {
 			limiter.SetLimit(rate.Limit(bytesPerSecond))
 		}
-		if limiter.WaitN(ctx, int(s.getBodyCost(body))) != nil {
+		count, cost := p.scrubber.measureBatch(bodies)
+		if limiter.WaitN(ctx, int(cost)) != nil {
 			return
 		}
-		// The chunk store drops a bad copy and records it as missing. It reports an unreadable disk in its status.
-		if err := s.config.Store.Bodies.Verify(ctx, body.Space, body.ID); !chunkstore.IsAbsentOrCorrupt(err) && !errors.Is(err, chunk.ErrUnreadable) {
-			background.LogError(ctx, s.config.Logger, "scrub a body", err)
+		p.scrubber.verifyBatch(ctx, bodies[:count])
+		bodies = bodies[count:]
+	}
+}
+
+// measureBatch returns the length and the cost of the prefix of bodies that has one space and fits in maxBatchCost. The length is at least 1.
+func (s *Scrubber) measureBatch(bodies []chunkstore.IndexedBody) (count int, cost int64) {
+	for index, body := range bodies {
+		bodyCost := s.getBodyCost(body)
+		if index > 0 && (body.Space != bodies[0].Space || cost+bodyCost > maxBatchCost) {
+			return index, cost
+		}
+		cost += bodyCost
+	}
+	return len(bodies), cost
+}
+
+// verifyBatch opens each segment once for bodies, which share a space. Only a body that fails that read is verified separately.
+func (s *Scrubber) verifyBatch(ctx context.Context, bodies []chunkstore.IndexedBody) {
+	store, areIntact := s.config.Store.Bodies, []bool{false}
+	if len(bodies) > 1 {
+		references := make([]chunk.Reference, len(bodies))
+		for index, body := range bodies {
+			references[index] = chunk.Reference{ID: body.ID, Size: body.Size, Hash: body.Hash}
+		}
+		areIntact = store.FindIntact(ctx, bodies[0].Space, references)
+	}
+	for index, body := range bodies {
+		if !areIntact[index] {
+			// The chunk store drops a bad copy and records it as missing. It reports an unreadable disk in its status.
+			if err := store.Verify(ctx, body.Space, body.ID); !chunkstore.IsAbsentOrCorrupt(err) && !errors.Is(err, chunk.ErrUnreadable) {
+				background.LogError(ctx, s.config.Logger, "scrub a body", err)
+			}
 		}
 		s.scrubbedBytes.Add(float64(body.Size))
 	}

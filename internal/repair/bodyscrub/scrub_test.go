@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/inventory/inventorytest"
+	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 )
 
 type fixture struct {
@@ -44,6 +48,29 @@ func TestPassFindsRotAtTheConfiguredRate(t *testing.T) {
 		require.Equal(t, bodies[299:], f.ListMissing())
 		lastPassUnixMilli, _ := f.GetProgress()
 		require.Equal(t, time.Now().UnixMilli(), lastPassUnixMilli)
+	})
+}
+
+func TestSmallBodiesShareTheOpeningOfTheirSegment(t *testing.T) {
+	runWithScrubber(t, cluster.Settings{ScrubBytesPerSecond: maxBatchCost}, func(t *testing.T, f fixture) {
+		bodies := f.AddBodies(scrubPageSize, 10)
+		var openCount atomic.Int64
+		f.Files.SetInjector(func(operation disktest.Operation, path string) error {
+			if operation == disktest.OpInspect && strings.HasSuffix(path, ".segment") {
+				openCount.Add(1)
+			}
+			return nil
+		})
+		require.NoError(t, f.runPeriodicPass(t.Context()))
+		paths := f.Files.ListFiles(".segment")
+		require.Positive(t, openCount.Load())
+		require.Less(t, openCount.Load(), int64(scrubPageSize/4))
+
+		for _, path := range paths {
+			require.NoError(t, f.Files.Remove(path))
+		}
+		require.NoError(t, f.runPeriodicPass(t.Context()))
+		require.False(t, slices.ContainsFunc(bodies, f.HasBody), "the pass must notice the removal of %v", paths)
 	})
 }
 

@@ -5,6 +5,7 @@ package deletion
 import (
 	"slices"
 
+	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 )
@@ -33,6 +34,8 @@ type Body struct {
 	IsReleased bool
 	// IsMismatched means that the body has another size or hash than the local replica's reference.
 	IsMismatched bool
+	// Fragment is nil for a full copy. Of the other fields, only the ID applies to a fragment.
+	Fragment *Fragment
 }
 
 // Shard is what the node knows about the shard of a body. The zero value permits no deletion of its own.
@@ -47,6 +50,9 @@ type Shard struct {
 	HasCompleteVoter bool
 	// HasUnprovenLog means that the node keeps log entries which the shard may lack, and which may refer to any body.
 	HasUnprovenLog bool
+	// AreDescendantsComplete means that each shard which was split from this one has just been found to need no body of this space, or has linked it.
+	// A link exists only in the metadata, so after a loss of the index the bodies of a descendant are in the space that wrote them.
+	AreDescendantsComplete bool
 }
 
 // Replica describes the node's replica of a shard.
@@ -62,6 +68,16 @@ type Replica struct {
 // Decide returns the verdict on one body.
 func Decide(shard Shard, body Body) Verdict {
 	switch {
+	case shard.isAbandoned() && shard.Replica == nil:
+		return DeleteMoved
+	case !body.IsReleased && !body.IsMismatched && shard.mayBeNeededByDescendant(body.ID):
+		return Keep
+	case body.Fragment != nil && body.Fragment.isOrphan(shard):
+		return DeleteOrphan
+	case body.Fragment != nil && body.Fragment.isMoved(shard, body.ID.GetSlot()):
+		return DeleteMoved
+	case body.Fragment != nil:
+		return Keep
 	case body.IsReleased:
 		return DeleteReleased
 	case body.IsMismatched:
@@ -74,13 +90,29 @@ func Decide(shard Shard, body Body) Verdict {
 	return Keep
 }
 
+// isAbandoned reports whether the shard is a child that has never served. Its bodies are links or copies of the parent's.
+func (s Shard) isAbandoned() bool {
+	return s.Map != nil && s.Map.GetPlacement(s.ID).GetSplitPhase() == cluster.SplitAbandoned
+}
+
+// MayBeInherited reports whether the verdict on the body with id can depend on AreDescendantsComplete.
+func (s Shard) MayBeInherited(id chunk.ID) bool {
+	return s.Map != nil && s.Map.GetPlacement(s.ID) != nil && s.Map.MayBeInherited(s.ID, uint32(id.Epoch()))
+}
+
+func (s Shard) mayBeNeededByDescendant(id chunk.ID) bool {
+	return s.MayBeInherited(id) && (!s.AreDescendantsComplete || slices.ContainsFunc(s.Map.ListDescendants(s.ID), func(descendant cluster.GroupID) bool {
+		return s.Map.Shards[descendant].IsOrphanDeletionSuspended
+	}))
+}
+
 // getCollectablePlacement returns nil while the shard's unreferenced bodies are kept. A move copies none of them,
-// so that also applies on the shard's former nodes.
+// so that also applies on the shard's former nodes. An unfinished child may receive its rows again.
 func (s Shard) getCollectablePlacement() *cluster.Placement {
 	if s.Map == nil || s.HasUnprovenLog {
 		return nil
 	}
-	if placement := s.Map.GetPlacement(s.ID); placement != nil && !placement.IsOrphanDeletionSuspended {
+	if placement := s.Map.GetPlacement(s.ID); placement.IsServing() && !placement.IsUnfinishedChild() && !placement.IsOrphanDeletionSuspended {
 		return placement
 	}
 	return nil

@@ -2,6 +2,7 @@ package deletion
 
 import (
 	"bytes"
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
+	"github.com/kavrel/kavrel/internal/repair/inventory/inventorytest"
 )
 
 // newShard returns shard 0 as node self sees it. The shard is settled on nodes 1 to 3.
@@ -85,5 +88,42 @@ func TestNoOtherPackageDeletesBodies(t *testing.T) {
 		}
 		return err
 	}))
-	require.Equal(t, []string{"../../repair/deletion/deleter.go"}, callers)
+	require.Equal(t, []string{"../../repair/deletion/deleter.go", "../../repair/deletion/fragments.go"}, callers)
+}
+
+func TestInheritedBodyIsKeptUntilTheDescendantsAreComplete(t *testing.T) {
+	shard, orphan := newShard(1), Body{ReferenceState: inventory.ReferenceState{ID: chunk.NewID(7, 1, 0), IsEpochClosed: true}}
+	shard.Replica = &Replica{IsTrusted: true, IsBodyTarget: true, PlacementVersion: 5}
+	parent := shard.Map.Shards[0]
+	child := &cluster.Placement{Nodes: parent.Nodes, Version: 5, Split: &cluster.Split{Phase: cluster.SplitInheriting, Epoch: 7}}
+	parent.Children, shard.Map.Shards = []cluster.GroupID{1}, append(shard.Map.Shards, child)
+	childShard := shard
+	childShard.ID = 1
+	require.Equal(t, Keep, Decide(childShard, orphan), "the child may receive its rows again")
+	child.Split.Phase = cluster.SplitFinished
+	require.Equal(t, DeleteOrphan, Decide(childShard, orphan))
+
+	require.Equal(t, Keep, Decide(shard, orphan))
+	later := orphan
+	later.ID = chunk.NewID(8, 1, 0)
+	require.Equal(t, DeleteOrphan, Decide(shard, later))
+	shard.AreDescendantsComplete = true
+	require.Equal(t, DeleteOrphan, Decide(shard, orphan))
+	child.IsOrphanDeletionSuspended = true
+	require.Equal(t, Keep, Decide(shard, orphan))
+}
+
+func TestDescendantOnOtherNodesMustBeSettledAndInService(t *testing.T) {
+	deleter := New(Config{
+		Store:           inventorytest.New(t, "bodies").Store,
+		IsCompleteVoter: func(context.Context, cluster.NodeID, cluster.GroupID) bool { return true },
+	})
+	shard := newShard(1)
+	child := &cluster.Placement{Nodes: []cluster.NodeID{2, 3, 4}, Split: &cluster.Split{Phase: cluster.SplitFinished}}
+	shard.Map.Shards[0].Children, shard.Map.Shards = []cluster.GroupID{1}, append(shard.Map.Shards, child)
+	require.True(t, deleter.areDescendantsComplete(t.Context(), shard))
+	shard.Map.Nodes[4].IsDown = true
+	require.False(t, deleter.areDescendantsComplete(t.Context(), shard))
+	shard.Map.Nodes[4].IsDown, child.PreviousNodes = false, []cluster.NodeID{1}
+	require.False(t, deleter.areDescendantsComplete(t.Context(), shard))
 }

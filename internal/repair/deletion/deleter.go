@@ -104,7 +104,11 @@ func (d *Deleter) DeleteOrphans(ctx context.Context, group *multiraft.Group, sta
 	for index, state := range states {
 		bodies[index].ReferenceState = state
 	}
-	count, err := d.deleteNow(ctx, d.observeShard(ctx, group.ID(), group), bodies)
+	shard := d.observeShard(ctx, group.ID(), group)
+	if slices.ContainsFunc(states, func(state inventory.ReferenceState) bool { return state.IsOrphan() && shard.MayBeInherited(state.ID) }) {
+		shard.AreDescendantsComplete = d.areDescendantsComplete(ctx, shard)
+	}
+	count, err := d.deleteNow(ctx, shard, bodies)
 	d.orphans.Add(float64(count))
 	return err
 }
@@ -127,6 +131,21 @@ func (d *Deleter) observeShard(ctx context.Context, id cluster.GroupID, group *m
 		return d.config.IsCompleteVoter(ctx, node, id)
 	})
 	return shard
+}
+
+// areDescendantsComplete requires a complete voter of each descendant, which is this node's own if it is placed here.
+// Otherwise the descendant must be settled on other nodes, as for the deletion of its own bodies.
+func (d *Deleter) areDescendantsComplete(ctx context.Context, shard Shard) bool {
+	return !slices.Contains(async.Map(shard.Map.ListDescendants(shard.ID), func(id cluster.GroupID) bool {
+		nodes := shard.Map.Shards[id].Nodes
+		if slices.Contains(nodes, shard.Self) {
+			nodes = []cluster.NodeID{shard.Self}
+		} else if !(Shard{ID: id, Self: shard.Self, Map: shard.Map}).isSettledElsewhere() {
+			return false
+		}
+		return !multiraft.HasUnprovenLog(d.config.Store.Metadata, id) &&
+			slices.ContainsFunc(nodes, func(node cluster.NodeID) bool { return d.config.IsCompleteVoter(ctx, node, id) })
+	}), false)
 }
 
 // Run deletes the bodies of the shards that have moved away from this node, and the bad copies of orphans, until ctx ends.
@@ -172,6 +191,7 @@ func (d *Deleter) runIfMoved(ctx context.Context, host *multiraft.Host, id clust
 		return err
 	}
 	shard := d.observeShard(ctx, id, nil)
+	shard.AreDescendantsComplete = shard.HasCompleteVoter && d.areDescendantsComplete(ctx, shard)
 	if Decide(shard, Body{}) != DeleteMoved {
 		return nil
 	}

@@ -54,6 +54,9 @@ func BuildResponse(bodies inventory.Inventory, ids []chunk.ID) (*Response, error
 	if len(ids) > inventory.PageSize {
 		return nil, fmt.Errorf("locate request of %d bodies exceeds the limit of %d", len(ids), inventory.PageSize)
 	}
+	if _, err := bodies.InheritBodies(ids); err != nil {
+		return nil, err
+	}
 	response, cursor := &Response{HasBody: make([]bool, len(ids))}, bodies.Bodies.OpenCursor(bodies.Metadata, bodies.Space, chunk.ID{})
 	for index, id := range ids {
 		if !cursor.AdvanceTo(id) {
@@ -68,18 +71,25 @@ func BuildResponse(bodies inventory.Inventory, ids []chunk.ID) (*Response, error
 
 // Locate returns the response of each of nodes, and whether any answered. A node that does not answer has no body.
 func Locate(ctx context.Context, endpoint *peer.Endpoint, nodes []cluster.NodeID, request *Request) ([]*Response, bool) {
-	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
-	defer cancel()
 	var hasAnswer atomic.Bool
 	responses := async.Map(nodes, func(node cluster.NodeID) *Response {
-		response, err := Method.Call(ctx, endpoint, node, request)
-		if err != nil || len(response.HasBody) != len(request.IDs) {
-			return &Response{HasBody: make([]bool, len(request.IDs))}
+		response, isAnswered := locateOnNode(ctx, endpoint, node, request)
+		if isAnswered {
+			hasAnswer.Store(true)
 		}
-		hasAnswer.Store(true)
 		return response
 	})
 	return responses, hasAnswer.Load()
+}
+
+func locateOnNode(ctx context.Context, endpoint *peer.Endpoint, node cluster.NodeID, request *Request) (response *Response, isAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	response, err := Method.Call(ctx, endpoint, node, request)
+	if err != nil || len(response.HasBody) != len(request.IDs) {
+		return &Response{HasBody: make([]bool, len(request.IDs))}, false
+	}
+	return response, true
 }
 
 // IsCandidate reports whether node may have bodies of any shard. That includes a node which is marked down,

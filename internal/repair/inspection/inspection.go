@@ -21,6 +21,8 @@ const (
 	rehashPageSize  = 4096
 	rehashPageBytes = 128 << 20
 	rehashReadCount = 4
+	// A batch shares its lookups and its open files.
+	rehashBatchBytes, minBatchedBodyBytes = 4 << 20, 32 << 10
 )
 
 // Request selects a page of one replica's references for Inspector.Inspect.
@@ -98,7 +100,7 @@ func (n *Inspector) Inspect(ctx context.Context, request *Request) (*Result, err
 		cause := chunk.ErrMissing
 		if request.IsRehash {
 			err = errors.Join(err, bodies.RecordMissing(body.ID))
-		} else if n.Store.Bodies.MayHaveIntactCopy(ctx, bodies.Space, body.ID) {
+		} else if bodies.MayHaveIntactCopy(ctx, body.ID) {
 			cause = chunk.ErrUnreadable
 		}
 		result.Damaged = append(result.Damaged, body.DescribeDamage(cause))
@@ -124,12 +126,21 @@ func (n *Inspector) listNewReferences(bodies inventory.Inventory, absent []inven
 
 // rehashBodies reads each of expected from the device and compares it with its reference.
 func (n *Inspector) rehashBodies(ctx context.Context, bodies inventory.Inventory, expected []inventory.Body) (absent []inventory.Body, damaged []inventory.Damage, err error) {
+	if _, err := bodies.InheritBodies(inventory.ListIDs(expected)); err != nil {
+		return nil, nil, err
+	}
 	outcomes := make([]error, len(expected))
 	var reads errgroup.Group
 	reads.SetLimit(rehashReadCount)
-	for index, body := range expected {
+	for start := 0; start < len(expected); {
+		first, references := start, takeBatch(expected[start:])
+		start += len(references)
 		reads.Go(func() error {
-			outcomes[index] = n.rehashBody(ctx, bodies, body.Reference)
+			for index, isIntact := range n.Store.Bodies.FindIntact(ctx, bodies.Space, references) {
+				if !isIntact {
+					outcomes[first+index] = n.rehashBody(ctx, bodies, references[index])
+				}
+			}
 			return nil
 		})
 	}
@@ -152,6 +163,18 @@ func (n *Inspector) rehashBodies(ctx context.Context, bodies inventory.Inventory
 		}
 	}
 	return absent, damaged, nil
+}
+
+// takeBatch returns the references of the first bodies, and at least one.
+func takeBatch(bodies []inventory.Body) (references []chunk.Reference) {
+	byteCount := 0
+	for _, body := range bodies {
+		if byteCount += max(int(body.Size), minBatchedBodyBytes); len(references) > 0 && byteCount > rehashBatchBytes {
+			break
+		}
+		references = append(references, body.Reference)
+	}
+	return references
 }
 
 // rehashBody relies on the chunk store's verification, which also notices a deleted file,

@@ -42,6 +42,10 @@ type Store struct {
 	Bodies   *chunkstore.Store
 	// GetTable returns the table of a shard. It is GetChunkTable, except in tests.
 	GetTable func(cluster.GroupID) Table
+	// Maps, unless nil, names the ancestors of each shard.
+	Maps cluster.MapSource
+	// OnUnverified, unless nil, is called in the index update in which InheritBodies adds to an unverified set. It must not block.
+	OnUnverified func(cluster.GroupID)
 	// OnMissing is called after RecordMissing has added a row. It must not block.
 	OnMissing func(cluster.GroupID)
 }

@@ -142,7 +142,7 @@ func TestEachReplicaAdoptsTheStoredBodiesOnce(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, step.isAdopted, isAdopted)
 			require.Equal(t, step.isAdopted, f.HasUnverifiedBodies())
-			require.NoError(t, f.ClearUnverified(id))
+			require.NoError(t, f.ClearUnverified(f.Metadata, id))
 		}
 	})
 }

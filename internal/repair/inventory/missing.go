@@ -45,6 +45,9 @@ func (i Inventory) RecordMissing(id chunk.ID) error {
 // RecordReferences adds the references that lack a body to the missing set, in the batch that applies them.
 // It reports whether there was one.
 func (i Inventory) RecordReferences(batch *pebble.Batch, logIndex uint64, references []chunk.Reference) (hasMissing bool, err error) {
+	if len(references) >= minCursorReferenceCount {
+		return i.recordManyReferences(batch, logIndex, references)
+	}
 	for _, reference := range references {
 		hasBody, err := i.Bodies.HasCountedBody(i.Space, reference.ID)
 		if err == nil && !hasBody {
@@ -56,6 +59,23 @@ func (i Inventory) RecordReferences(batch *pebble.Batch, logIndex uint64, refere
 		}
 	}
 	return hasMissing, nil
+}
+
+// minCursorReferenceCount is the number of references from which one iterator costs less than a lookup of each.
+const minCursorReferenceCount = 64
+
+func (i Inventory) recordManyReferences(batch *pebble.Batch, logIndex uint64, references []chunk.Reference) (hasMissing bool, err error) {
+	ids := make([]chunk.ID, len(references))
+	for index, reference := range references {
+		ids[index] = reference.ID
+	}
+	hasBody, err := i.Bodies.HasCountedBodies(i.Space, ids)
+	for index := 0; index < len(ids) && err == nil; index++ {
+		if !hasBody[index] {
+			hasMissing, err = true, i.AddMissing(batch, ids[index], logIndex)
+		}
+	}
+	return hasMissing, err
 }
 
 // GetMissingIndex returns the log index in the missing set's row of id, or math.MaxUint64 if it cannot read such a row.
@@ -75,16 +95,13 @@ func (i Inventory) ClearMissing(ids []chunk.ID) error {
 	if err := i.deleteMissingRows(ids); err != nil {
 		return err
 	}
-	for _, id := range ids {
-		hasBody, err := i.Bodies.HasCountedBody(i.Space, id)
-		if err == nil && !hasBody {
-			err = i.RecordMissing(id)
-		}
-		if err != nil {
-			return err
+	hasBody, err := i.Bodies.HasCountedBodies(i.Space, ids)
+	for index := 0; index < len(ids) && err == nil; index++ {
+		if !hasBody[index] {
+			err = i.RecordMissing(ids[index])
 		}
 	}
-	return nil
+	return err
 }
 
 func (i Inventory) deleteMissingRows(ids []chunk.ID) error {
@@ -104,10 +121,7 @@ func (i Inventory) deleteMissingRows(ids []chunk.ID) error {
 // ReadMissingPage checks the rows after the given ID that were referenced within indexes, returns the bodies that are
 // still missing, and deletes the rows that are no longer needed. The page ends early once it has maxBodyCount bodies.
 func (i Inventory) ReadMissingPage(after chunk.ID, indexes LogRange, maxBodyCount int) (page Page, err error) {
-	v, err := i.openView(after)
-	if err != nil {
-		return page, err
-	}
+	v := i.openView(after)
 	defer func() { err = errors.Join(err, v.close()) }()
 	var storedIDs, obsoleteIDs []chunk.ID
 	rows := v.openCursor(metastore.SpaceMissing.MakeGroupKey(i.Group))
@@ -135,6 +149,15 @@ func (i Inventory) ReadMissingPage(after chunk.ID, indexes LogRange, maxBodyCoun
 	if err := v.getError(); err != nil {
 		return page, err
 	}
+	inherited, err := i.InheritBodies(ListIDs(page.Bodies))
+	if err != nil {
+		return page, err
+	}
+	for id := range inherited {
+		storedIDs = append(storedIDs, id)
+	}
+	slices.SortFunc(storedIDs, chunk.ID.Compare)
+	page.Bodies = slices.DeleteFunc(page.Bodies, func(body Body) bool { return inherited[body.ID] })
 	return page, errors.Join(i.ClearMissing(storedIDs), i.deleteMissingRows(obsoleteIDs))
 }
 
@@ -179,7 +202,7 @@ func (i Inventory) IsMissingSetEmpty(ctx context.Context, indexes LogRange, resu
 // WaitForBodies returns those of bodies that are still missing after a short wait.
 // It calls startFetch, unless that is nil, if one has not arrived after inFlightFetchDelay.
 func (i Inventory) WaitForBodies(ctx context.Context, bodies []Body, startFetch func()) (_ []Body, err error) {
-	for start := time.Now(); len(bodies) > 0 && time.Since(start) < inFlightTimeout && err == nil; {
+	for start := time.Now(); len(bodies) > 0 && err == nil; {
 		if startFetch != nil && time.Since(start) >= inFlightFetchDelay {
 			startFetch()
 			startFetch = nil
@@ -187,11 +210,19 @@ func (i Inventory) WaitForBodies(ctx context.Context, bodies []Body, startFetch 
 		if !async.Sleep(ctx, max(time.Since(start)/4, minPollInterval)) {
 			return bodies, ctx.Err()
 		}
+		// The wait continues while any body is missing, so only the last round reads beyond the first such one.
+		isLastRound, hasMissing := time.Since(start) >= inFlightTimeout, false
 		bodies = slices.DeleteFunc(bodies, func(body Body) bool {
+			if hasMissing && !isLastRound {
+				return false
+			}
 			_, isMissing, readErr := i.FindMissing(body.ID)
-			err = errors.Join(err, readErr)
+			err, hasMissing = errors.Join(err, readErr), hasMissing || isMissing
 			return !isMissing && readErr == nil
 		})
+		if isLastRound {
+			break
+		}
 	}
 	return bodies, err
 }

@@ -3,6 +3,7 @@ package inventory
 import (
 	"errors"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -58,24 +59,27 @@ func (i Inventory) FinishScan(basis ScanBasis) error {
 type ScannedPage struct {
 	// Unreferenced are the stored bodies that the table does not list.
 	Unreferenced []ReferenceState
-	Last         chunk.ID
-	IsDone       bool
+	// MissingCount and MissingBytes describe the references without a counted body.
+	MissingCount, MissingBytes int64
+	Last                       chunk.ID
+	IsDone                     bool
 }
 
 // ScanPage merge-joins a page of the table with the body index. A reference without a counted body enters the missing set.
 // An existing row of the missing set keeps its log index unless isRequired, when it may be from another log.
 func (i Inventory) ScanPage(after chunk.ID, isRequired bool) (page ScannedPage, err error) {
-	v, err := i.openView(after)
-	if err != nil {
-		return page, err
-	}
+	v := i.openView(after)
 	defer func() { err = errors.Join(err, v.close()) }()
 	batch := i.Metadata.NewBatch()
 	defer batch.Close()
 	references, bodies := v.getReferences(), v.getBodies()
-	missing := v.openCursor(metastore.SpaceMissing.MakeGroupKey(i.Group))
+	// Opening it passes every deleted row up to the next one, which after a backfill is the rest of the set.
+	getMissing := sync.OnceValue(func() *metastore.ChunkCursor { return v.openCursor(metastore.SpaceMissing.MakeGroupKey(i.Group)) })
 	addMissing := func(id chunk.ID) {
-		if isRequired || !missing.AdvanceTo(id) {
+		// The walk of the missing set reports a row that cannot be parsed.
+		body, _ := i.Expected.ParseRow(id, references.GetValue())
+		page.MissingCount, page.MissingBytes = page.MissingCount+1, page.MissingBytes+int64(body.Size)
+		if isRequired || !getMissing().AdvanceTo(id) {
 			err = errors.Join(err, i.AddMissing(batch, id, 0))
 		}
 	}

@@ -28,8 +28,8 @@ func (i Inventory) AddUnverified(writer pebble.Writer, id chunk.ID) error {
 }
 
 // ClearUnverified deletes a row of the unverified set.
-func (i Inventory) ClearUnverified(id chunk.ID) error {
-	return i.Metadata.Delete(append(i.makeUnverifiedPrefix(), id[:]...), pebble.NoSync)
+func (i Inventory) ClearUnverified(writer pebble.Writer, id chunk.ID) error {
+	return writer.Delete(append(i.makeUnverifiedPrefix(), id[:]...), pebble.NoSync)
 }
 
 // ListUnverified returns up to maxCount rows of the unverified set after an ID.

@@ -13,26 +13,30 @@ import (
 // view reads an inventory's references, epochs and bodies from one Pebble snapshot, starting after a chunk ID.
 // A failed read makes a cursor look exhausted, so the caller checks getError before it acts.
 type view struct {
-	inventory       Inventory
-	snapshot        *pebble.Snapshot
-	after           chunk.ID
+	inventory Inventory
+	snapshot  *pebble.Snapshot
+	after     chunk.ID
+	// oldestOpenEpoch and epochError are valid once hasReadEpoch is set.
 	oldestOpenEpoch chunk.Epoch
+	epochError      error
+	hasReadEpoch    bool
 	references      *metastore.ChunkCursor
 	bodies          *chunkstore.BodyCursor
 	cursors         []*metastore.ChunkCursor
 }
 
-func (i Inventory) openView(after chunk.ID) (*view, error) {
-	v := &view{inventory: i, snapshot: i.Metadata.NewSnapshot(), after: after}
-	var err error
-	if v.oldestOpenEpoch, err = i.Expected.ReadOldestOpenEpoch(v.snapshot); err != nil {
-		return nil, errors.Join(err, v.close())
-	}
-	return v, nil
+func (i Inventory) openView(after chunk.ID) *view {
+	return &view{inventory: i, snapshot: i.Metadata.NewSnapshot(), after: after}
 }
 
 // isEpochClosed reports whether the table will never add a reference to id.
-func (v *view) isEpochClosed(id chunk.ID) bool { return id.Epoch() < v.oldestOpenEpoch }
+func (v *view) isEpochClosed(id chunk.ID) bool {
+	if !v.hasReadEpoch {
+		v.hasReadEpoch = true
+		v.oldestOpenEpoch, v.epochError = v.inventory.Expected.ReadOldestOpenEpoch(v.snapshot)
+	}
+	return v.epochError == nil && id.Epoch() < v.oldestOpenEpoch
+}
 
 func (v *view) getReferences() *metastore.ChunkCursor {
 	if v.references == nil {
@@ -55,7 +59,8 @@ func (v *view) openCursor(prefix []byte) *metastore.ChunkCursor {
 	return cursor
 }
 
-func (v *view) getError() (err error) {
+func (v *view) getError() error {
+	err := v.epochError
 	for _, cursor := range v.cursors {
 		err = errors.Join(err, cursor.GetError())
 	}
@@ -80,10 +85,7 @@ func (s ReferenceState) IsOrphan() bool { return !s.IsReferenced && s.IsEpochClo
 
 // ReadReferenceStates takes ids in ascending order.
 func (i Inventory) ReadReferenceStates(ids []chunk.ID) (states []ReferenceState, err error) {
-	v, err := i.openView(chunk.ID{})
-	if err != nil {
-		return nil, err
-	}
+	v := i.openView(chunk.ID{})
 	for _, id := range ids {
 		states = append(states, ReferenceState{ID: id, IsReferenced: v.getReferences().AdvanceTo(id), IsEpochClosed: v.isEpochClosed(id)})
 	}

@@ -3,7 +3,6 @@ package load
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +27,7 @@ type pingResponse struct {
 	HasRepairLoad bool `cbor:"1,keyasint,omitempty"`
 }
 
-// Monitor knows whether the node serves clients, how long their commits take, and how long a round trip takes between nodes without repair.
+// Monitor knows whether the node serves clients and how long a round trip takes between nodes without repair.
 type Monitor struct {
 	endpoint  *peer.Endpoint
 	startTime time.Time
@@ -36,9 +35,6 @@ type Monitor struct {
 	clientLoadEnd, repairLoadEnd atomic.Int64
 	clientLoadBegan              chan struct{}
 	ambientRoundTrip             atomic.Int64
-
-	commitMutex sync.Mutex
-	commits     schedule.CommitMeter
 }
 
 // NewMonitor returns a monitor that has seen no load, and answers the pings of its peers.
@@ -65,21 +61,6 @@ func (m *Monitor) RecordClientRequest() {
 	if age := m.getAge(); m.clientLoadEnd.Swap(age+int64(clientLoadTimeout)) <= age {
 		async.Signal(m.clientLoadBegan)
 	}
-}
-
-// RecordClientCommit is RecordClientRequest for a proposal that was committed and applied after latency.
-func (m *Monitor) RecordClientCommit(latency time.Duration) {
-	m.RecordClientRequest()
-	m.commitMutex.Lock()
-	defer m.commitMutex.Unlock()
-	m.commits.AddCommit(time.Now(), latency, m.hasRepairLoad())
-}
-
-// GetCommitSlowdown returns the result of the node's schedule.CommitMeter.
-func (m *Monitor) GetCommitSlowdown() float64 {
-	m.commitMutex.Lock()
-	defer m.commitMutex.Unlock()
-	return m.commits.GetSlowdown(time.Now())
 }
 
 // HasClientLoad reports whether the node has served a client within clientLoadTimeout.

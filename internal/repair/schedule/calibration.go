@@ -33,13 +33,8 @@ func (c *calibration) recordProbe(now time.Time, isCalibrating bool) {
 
 // isCalibrating extends a link's calibration until it has yielded a round trip.
 func (s *Scheduler) isCalibrating(now time.Time, l *link) bool {
-	isDue := s.getClockPhase(now, calibrationPeriod) < calibrationDuration
+	isDue := time.Duration(uint64(s.readClock(now))%uint64(calibrationPeriod)) < calibrationDuration
 	return l.hasClientLoad && (isDue || !l.calibration.startTime.IsZero() && !l.calibration.isDrained)
-}
-
-// getClockPhase returns the calibration clock modulo period.
-func (s *Scheduler) getClockPhase(now time.Time, period time.Duration) time.Duration {
-	return time.Duration(uint64(s.readClock(now)) % uint64(period))
 }
 
 // readClock may wrap around, because every forward jump of any node's wall clock adds to it.

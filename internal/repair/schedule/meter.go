@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Rates are averaged over half of the rebuild so far, within these bounds.
+	// Rates are averaged over the rebuild so far, within these bounds.
 	minAveragingTime = time.Second
 	maxAveragingTime = 30 * time.Second
 	// rateLifetime is how long the rates outlast the last job, so that they bridge the pause between two passes.
@@ -18,9 +18,11 @@ const (
 type Progress struct {
 	// BytesPerSecond and BodiesPerSecond are zero while the node is idle.
 	BytesPerSecond, BodiesPerSecond float64
+	// SampleDuration is the time over which they are averaged.
+	SampleDuration time.Duration
 	// MeasuredBytesPerSecond is the rate of the latest rebuild that lasted minAveragingTime, or zero.
 	MeasuredBytesPerSecond float64
-	// IsThrottled means that a link or the start of jobs is being paced for the sake of clients.
+	// IsThrottled means that a link is being paced for the sake of clients.
 	IsThrottled bool
 }
 
@@ -44,6 +46,10 @@ func (m *meter) beginJob(now time.Time) (isFirst bool) {
 
 func (m *meter) endJob(now time.Time, bodyCount, byteCount int64) {
 	m.advance(now)
+	if m.bytes == 0 && byteCount > 0 {
+		// Concurrent jobs end in groups, so the wait for the first is latency, except for its own share.
+		m.seconds /= float64(m.jobCount)
+	}
 	m.jobCount, m.bodies, m.bytes = m.jobCount-1, m.bodies+float64(bodyCount), m.bytes+float64(byteCount)
 	if byteCount > 0 && now.Sub(m.startTime) >= minAveragingTime {
 		m.measuredBytesPerSecond = m.bytes / m.seconds
@@ -51,7 +57,7 @@ func (m *meter) endJob(now time.Time, bodyCount, byteCount int64) {
 }
 
 func (m *meter) advance(now time.Time) {
-	averagingSeconds := min(max(now.Sub(m.startTime)/2, minAveragingTime), maxAveragingTime).Seconds()
+	averagingSeconds := min(max(now.Sub(m.startTime), minAveragingTime), maxAveragingTime).Seconds()
 	elapsedSeconds := now.Sub(m.updateTime).Seconds()
 	decay := math.Exp(-elapsedSeconds / averagingSeconds)
 	m.updateTime, m.bodies, m.bytes, m.seconds = now, m.bodies*decay, m.bytes*decay, m.seconds*decay+elapsedSeconds
@@ -69,8 +75,8 @@ func (s *Scheduler) GetProgress(now time.Time) Progress {
 	}
 	if m.seconds > 0 {
 		progress.BytesPerSecond, progress.BodiesPerSecond = m.bytes/m.seconds, m.bodies/m.seconds
+		progress.SampleDuration = time.Duration(m.seconds * float64(time.Second))
 	}
-	progress.IsThrottled = m.jobCount > 0 && s.startRate.hasWaitingJob ||
-		slices.ContainsFunc(s.activeLinks, func(l *link) bool { return now.Sub(l.lastThrottledTime) < rateLifetime })
+	progress.IsThrottled = slices.ContainsFunc(s.activeLinks, func(l *link) bool { return now.Sub(l.lastThrottledTime) < rateLifetime })
 	return progress
 }

@@ -87,12 +87,9 @@ type host struct {
 	hasClients                           bool
 	clientLatencies                      []time.Duration
 
-	uploads UploadAllocator
-	ambient AmbientMeter
-	commits CommitMeter
-	// repairLoadEnd is 100 ms after the latest probe that the host sent or answered.
-	repairLoadEnd time.Duration
-	connections   map[*host]*connection
+	uploads     UploadAllocator
+	ambient     AmbientMeter
+	connections map[*host]*connection
 
 	scheduler *Scheduler
 	wakeTime  time.Time
@@ -172,7 +169,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 		if batchCount--; batchCount < 0 {
 			return
 		}
-		job := &Job{Priority: priority, MemoryBytes: batchBytes, BodyCount: batchBytes / bodyBytes, ByteCount: batchBytes}
+		job := &Job{Priority: priority, MemoryBytes: batchBytes, ByteCount: batchBytes}
 		for _, source := range sources {
 			job.Sources = append(job.Sources, source.id)
 		}
@@ -187,7 +184,7 @@ func (h *host) loseShard(priority Priority, batchCount int, sources ...*host) {
 
 func (h *host) advance() {
 	m := h.model
-	conditions := Conditions{h.backlogBytes, h.hasClients, h.ambient.GetRoundTrip(), h.commits.GetSlowdown(h.getTime())}
+	conditions := Conditions{h.backlogBytes, h.hasClients, h.ambient.GetRoundTrip()}
 	if h.hasNoFloor {
 		conditions.BacklogBytes = 0
 	}
@@ -216,8 +213,6 @@ func (h *host) sendProbe(probe Probe) {
 	h.send(source, 0, func() {
 		c, share := source.applyPace(h, probe.Pace)
 		response := &ProbeResponse{SentBytes: c.sentBytes, Share: share, HasClientLoad: source.hasClients, AmbientRoundTrip: source.ambient.GetRoundTrip()}
-		response.CommitSlowdown = source.commits.GetSlowdown(source.getTime())
-		h.repairLoadEnd, source.repairLoadEnd = m.now+100*time.Millisecond, m.now+100*time.Millisecond
 		response.ClockUnixNano = source.scheduler.MergeClock(source.getTime(), probe.Pace.ClockUnixNano)
 		response.HasWaited, c.sentBytes, c.hasWaited = c.hasWaited && c.bytesPerSecond == probe.Pace.BytesPerSecond, 0, false
 		source.send(h, 0, func() {

@@ -50,7 +50,7 @@ type Pace struct {
 	WindowBytes int64 `cbor:"-"`
 }
 
-// ProbeResponse is a source's answer to a Probe.
+// ProbeResponse is a source's answer to a Probe. Field 7 is retired.
 type ProbeResponse struct {
 	// SentBytes counts the bytes that the source has sent on the link since the previous probe.
 	SentBytes int64 `cbor:"1,keyasint,omitempty"`
@@ -63,8 +63,6 @@ type ProbeResponse struct {
 	HasWaited bool `cbor:"5,keyasint,omitempty"`
 	// ClockUnixNano is the result of the source's MergeClock.
 	ClockUnixNano int64 `cbor:"6,keyasint,omitempty"`
-	// CommitSlowdown is the result of the source's CommitMeter.
-	CommitSlowdown float64 `cbor:"7,keyasint,omitempty"`
 }
 
 // pacing is the congestion control of one link.
@@ -111,7 +109,6 @@ func (s *Scheduler) EndProbe(now time.Time, source cluster.NodeID, roundTrip tim
 		return
 	}
 	s.MergeClock(now, response.ClockUnixNano)
-	s.startRate.recordSlowdown(now, response.CommitSlowdown)
 	if roundTrip = max(roundTrip, time.Microsecond); p.response == nil {
 		p.ambientRoundTrip, p.minRoundTrip, p.meanRoundTrip = max(response.AmbientRoundTrip, s.ambientRoundTrip), roundTrip, roundTrip
 		p.windowScale = max(p.windowScale, initialBytesPerSecond*p.ambientRoundTrip.Seconds()/guaranteedBytes)
@@ -166,8 +163,7 @@ func (p *pacing) updatePace(floorBytesPerSecond float64, isCalibrating bool) {
 // updateWeights gives each busy link the weight of its most urgent fetch, drops the idle links and returns the sum.
 func (s *Scheduler) updateWeights(now time.Time) (totalWeight float64) {
 	s.activeLinks = slices.DeleteFunc(s.activeLinks, func(l *link) bool {
-		// A link keeps its calibrated round trip through a pause of all starts.
-		wasIdle := min(now.Sub(l.lastBusyTime), now.Sub(s.startRate.pauseEndTime)) > activityTimeout
+		wasIdle := now.Sub(l.lastBusyTime) > activityTimeout
 		if wasIdle {
 			l.response, l.calibration = nil, calibration{}
 		}

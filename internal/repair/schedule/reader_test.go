@@ -9,23 +9,23 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-func TestReaderStartsAtOnceDespiteSlowCommitsPausesAndFullMemory(t *testing.T) {
+func TestReaderStartsAtOnceDespiteFullMemory(t *testing.T) {
 	newJob := func(priority Priority) *Job {
-		return &Job{Priority: priority, MemoryBytes: batchBytes, BodyCount: 1, ByteCount: batchBytes, Sources: []cluster.NodeID{1}}
+		return &Job{Priority: priority, MemoryBytes: batchBytes, ByteCount: batchBytes, Sources: []cluster.NodeID{1}}
 	}
-	now, scheduler, conditions := time.Unix(1e9, 0), New(batchBytes), Conditions{BacklogBytes: 64 << 30, CommitSlowdown: 100}
+	now, scheduler, conditions := time.Unix(1e9, 0), New(batchBytes), Conditions{BacklogBytes: 64 << 30}
 	for range 4 {
 		scheduler.Submit(now, newJob(PriorityOneCopy))
 	}
 	require.Len(t, scheduler.Advance(now, conditions).Fetches, 1)
-	for endTime := now.Add(2 * pausePeriod); now.Before(endTime); now = now.Add(10 * time.Millisecond) {
+	for endTime := now.Add(30 * time.Second); now.Before(endTime); now = now.Add(10 * time.Millisecond) {
 		job := newJob(PriorityReader)
 		scheduler.Submit(now, job)
 		fetches := scheduler.Advance(now, conditions).Fetches
 		require.Len(t, fetches, 1)
 		require.Same(t, job, fetches[0].Job)
+		require.Equal(t, now, fetches[0].DueTime)
 		scheduler.Finish(now, job, 1, batchBytes)
 	}
-	require.False(t, scheduler.startRate.pauseEndTime.IsZero())
 	require.EqualValues(t, batchBytes, scheduler.usedMemoryBytes)
 }

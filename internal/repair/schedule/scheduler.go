@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/repair/pace"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// maxFloorBytesPerSecond bounds that floor, which overrides client latency. It heals the backlog that P5 is
 	// stated for, 300,000 bodies of 160 KiB on average, within healDeadline.
 	maxFloorBytesPerSecond = 100 << 20
+	// dueFloorFactor makes the due times add under five minutes to a replace-after of five.
+	dueFloorFactor = 2
 )
 
 // Priority orders jobs by risk. A lower value is served first.
@@ -41,13 +44,14 @@ type Job struct {
 	Priority Priority
 	// MemoryBytes is reserved from the job's first fetch until Finish.
 	MemoryBytes int64
-	// BodyCount and ByteCount describe the bodies.
-	BodyCount, ByteCount int64
+	// ByteCount is the size of the bodies.
+	ByteCount int64
 	// Sources are expected to have the bodies. Fallbacks are asked in order once every source has been.
 	Sources, Fallbacks []cluster.NodeID
 
 	hasMemory, isSupplied bool
 	attempts              []attempt
+	dueTime               time.Time
 }
 
 // attempt is a fetch in flight.
@@ -63,6 +67,8 @@ type Fetch struct {
 	Job    *Job
 	Source cluster.NodeID
 	Pace   Pace
+	// DueTime ends the job's wait for the pace.Pacer of either node.
+	DueTime time.Time
 }
 
 // Probe sends Pace to Source, beside the fetches. The caller answers it with EndProbe.
@@ -85,8 +91,6 @@ type Conditions struct {
 	HasClientLoad bool
 	// AmbientRoundTrip is the result of the node's AmbientMeter.
 	AmbientRoundTrip time.Duration
-	// CommitSlowdown is the result of the node's CommitMeter.
-	CommitSlowdown float64
 }
 
 // Scheduler holds the backfill decisions of one node.
@@ -102,7 +106,8 @@ type Scheduler struct {
 	// clockOffset is the lead of the calibration clock over the wall clock.
 	clockOffset time.Duration
 	meter       meter
-	startRate   startRate
+	// dueTime is that of the latest job.
+	dueTime time.Time
 }
 
 // New returns a scheduler whose jobs hold at most memoryBytes, unless a single job is larger.
@@ -114,7 +119,7 @@ func New(memoryBytes int64) *Scheduler {
 // Submit queues a job, which has at least one source or fallback.
 func (s *Scheduler) Submit(now time.Time, job *Job) {
 	if job.Priority != PriorityReader && s.meter.beginJob(now) {
-		s.peakBacklogBytes = 0
+		s.peakBacklogBytes, s.dueTime = 0, now.Add(pace.MaxDelay)
 	}
 	index := len(s.jobs)
 	for index > 0 && s.jobs[index-1].Priority > job.Priority {
@@ -182,19 +187,13 @@ func (s *Scheduler) Advance(now time.Time, conditions Conditions) (actions Actio
 		return actions
 	}
 	s.peakBacklogBytes = max(s.peakBacklogBytes, conditions.BacklogBytes)
-	s.startRate.updateRate(now)
-	s.pauseStartsIfDue(now)
-	s.startRate.recordSlowdown(now, conditions.CommitSlowdown)
-	actions.Fetches = append(s.startJobs(now, s.getFloor()), s.startHedges(now)...)
+	actions.Fetches = append(s.startJobs(now), s.startHedges(now)...)
 	s.ambientRoundTrip = conditions.AmbientRoundTrip
 	s.updatePaces(now, conditions)
 	for index := range actions.Fetches {
 		actions.Fetches[index].Pace = s.links[actions.Fetches[index].Source].pace
 	}
 	actions.WakeTime = now.Add(minHedgeAge)
-	if s.startRate.hasWaitingJob && s.startRate.nextStartTime.Before(actions.WakeTime) {
-		actions.WakeTime = s.startRate.nextStartTime
-	}
 	for _, l := range s.activeLinks {
 		if l.fetchCount == 0 || l.isProbing {
 			continue
@@ -218,7 +217,7 @@ func (s *Scheduler) getFloor() float64 {
 // startJobs gives each waiting job, in order, the least loaded of its sources. A job whose sources are all busy
 // holds up no other, but one that waits for memory holds up those after it. Less urgent jobs run slowly, so they
 // leave half of the memory to the most urgent ones, and take no room in their window.
-func (s *Scheduler) startJobs(now time.Time, floorBytesPerSecond float64) (fetches []Fetch) {
+func (s *Scheduler) startJobs(now time.Time) (fetches []Fetch) {
 	isMemoryFull, limitBytes := false, s.memoryLimitBytes
 	for index, job := range s.jobs {
 		if previous := s.jobs[max(index-1, 0)].Priority; previous != job.Priority && previous != PriorityReader {
@@ -235,12 +234,7 @@ func (s *Scheduler) startJobs(now time.Time, floorBytesPerSecond float64) (fetch
 		case l.countFetches(job.Priority) >= l.window:
 		case !job.hasMemory && s.usedMemoryBytes > 0 && s.usedMemoryBytes+job.MemoryBytes > limitBytes:
 			isMemoryFull = true
-		case !job.hasMemory && s.startRate.isDelaying(now):
-			s.startRate.hasWaitingJob = true
 		default:
-			if !job.hasMemory {
-				s.startRate.recordStart(now, job, floorBytesPerSecond, s.peakBacklogBytes)
-			}
 			fetches = append(fetches, s.startFetch(now, job, l))
 		}
 	}
@@ -281,7 +275,7 @@ func (s *Scheduler) startFetch(now time.Time, job *Job, l *link) Fetch {
 		job.Fallbacks = job.Fallbacks[1:]
 	}
 	if !job.hasMemory {
-		job.hasMemory = true
+		job.hasMemory, job.dueTime = true, s.assignDueTime(now, job)
 		s.usedMemoryBytes += job.MemoryBytes
 	}
 	if !slices.Contains(s.activeLinks, l) {
@@ -290,7 +284,18 @@ func (s *Scheduler) startFetch(now time.Time, job *Job, l *link) Fetch {
 	l.addFetches(job.Priority, 1)
 	l.lastProgressTime = now
 	job.attempts = append(job.attempts, attempt{l, now, l.fetchCount})
-	return Fetch{Job: job, Source: l.source}
+	return Fetch{Job: job, Source: l.source, DueTime: job.dueTime}
+}
+
+// assignDueTime spaces the jobs at the floor. A rebuild can be pace.MaxDelay ahead of it, and begins so.
+// For that long it may run below the floor, which lets the nodes measure their clients' latency without it.
+func (s *Scheduler) assignDueTime(now time.Time, job *Job) time.Time {
+	if job.Priority == PriorityReader {
+		return now
+	}
+	seconds := max(s.dueTime.Sub(now), 0).Seconds() + float64(job.ByteCount)/max(dueFloorFactor*s.getFloor(), 1)
+	s.dueTime = now.Add(time.Duration(min(seconds, pace.MaxDelay.Seconds()) * float64(time.Second)))
+	return s.dueTime
 }
 
 func (s *Scheduler) getLink(source cluster.NodeID) *link {

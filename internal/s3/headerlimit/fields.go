@@ -29,6 +29,11 @@ func (s *fieldScanner) scanByte(value byte) {
 	}
 }
 
+// ignoresRestOfLine reports whether no byte before the next line feed can change s.
+func (s *fieldScanner) ignoresRestOfLine() bool {
+	return s.isPastFirstLine && (s.cacheControlLength == 0 || s.cacheControlLength == len(cacheControlPattern))
+}
+
 func advanceMatch(pattern string, length int, value byte) int {
 	switch {
 	case length == len(pattern):

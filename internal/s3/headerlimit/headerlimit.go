@@ -87,6 +87,13 @@ func RecordState(connection net.Conn, state http.ConnState) {
 
 func (h *headerState) scanBytes(data []byte) {
 	for index := 0; index < len(data) && !h.isComplete; index++ {
+		if h.hasText && h.lineEndCount == 0 && h.fields.ignoresRestOfLine() {
+			skippedCount := bytes.IndexByte(data[index:], '\n')
+			if skippedCount < 0 {
+				skippedCount = len(data) - index - 1
+			}
+			index, h.memoryBytes = index+skippedCount, h.memoryBytes+int64(skippedCount)
+		}
 		h.fields.scanByte(data[index])
 		switch h.memoryBytes++; data[index] {
 		case '\n':

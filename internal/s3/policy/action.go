@@ -28,6 +28,17 @@ const (
 	DeleteBucketPolicy
 	GetBucketTagging
 	PutBucketTagging
+	GetBucketPolicyStatus
+	GetBucketPublicAccessBlock
+	PutBucketPublicAccessBlock
+	GetBucketOwnershipControls
+	PutBucketOwnershipControls
+	GetEncryptionConfiguration
+	PutEncryptionConfiguration
+	GetBucketNotification
+	PutBucketNotification
+	GetReplicationConfiguration
+	PutReplicationConfiguration
 
 	GetObject
 	GetObjectVersion
@@ -75,6 +86,9 @@ const (
 	// EndLegalHold sets a legal hold to OFF.
 	EndLegalHold
 
+	// ReplicateObject is every call of a source to its replica.
+	ReplicateObject
+
 	actionCount
 )
 
@@ -106,6 +120,7 @@ const (
 	deleteBatch
 	publishObjects
 	bypassLocks
+	replicate
 )
 
 type actionDescriptor struct {
@@ -141,6 +156,17 @@ var actions = [actionCount]actionDescriptor{
 	DeleteBucketPolicy:               {"DeleteBucketPolicy", bucketResource, configureBucket, 0},
 	GetBucketTagging:                 {"GetBucketTagging", bucketResource, readSettings, 0},
 	PutBucketTagging:                 {"PutBucketTagging", bucketResource, configureBucket, 0},
+	GetBucketPolicyStatus:            {"GetBucketPolicyStatus", bucketResource, readSettings, 0},
+	GetBucketPublicAccessBlock:       {"GetBucketPublicAccessBlock", bucketResource, readSettings, 0},
+	PutBucketPublicAccessBlock:       {"PutBucketPublicAccessBlock", bucketResource, configureBucket, 0},
+	GetBucketOwnershipControls:       {"GetBucketOwnershipControls", bucketResource, readSettings, 0},
+	PutBucketOwnershipControls:       {"PutBucketOwnershipControls", bucketResource, configureBucket, 0},
+	GetEncryptionConfiguration:       {"GetEncryptionConfiguration", bucketResource, readSettings, 0},
+	PutEncryptionConfiguration:       {"PutEncryptionConfiguration", bucketResource, configureBucket, 0},
+	GetBucketNotification:            {"GetBucketNotification", bucketResource, readSettings, 0},
+	PutBucketNotification:            {"PutBucketNotification", bucketResource, configureBucket, 0},
+	GetReplicationConfiguration:      {"GetReplicationConfiguration", bucketResource, readSettings, 0},
+	PutReplicationConfiguration:      {"PutReplicationConfiguration", bucketResource, configureBucket, 0},
 
 	GetObject:                  {"GetObject", objectResource, readObjects, GetObjectVersion},
 	GetObjectVersion:           {"GetObjectVersion", objectResource, readObjects, 0},
@@ -176,6 +202,8 @@ var actions = [actionCount]actionDescriptor{
 	PublishObject:       {"PutObjectAcl", objectResource, publishObjects, 0},
 	PutExpiringTags:     {"PutObjectTagging", objectResource, destroyObjects, 0},
 	EndLegalHold:        {"PutObjectLegalHold", objectResource, destroyObjects, 0},
+
+	ReplicateObject: {"ReplicateObject", objectResource, replicate, 0},
 }
 
 // String returns the name that AWS has for the action.
@@ -196,11 +224,14 @@ func (a Action) isOnObjects() bool {
 	return actions[a].resource == objectResource || actions[a].resource == batchResource
 }
 
-// readsObject reports whether the action reveals an object's data or attributes.
-func (a Action) readsObject() bool { return a.isOnObjects() && actions[a].right == readObjects }
+// ReadsObject reports whether the action reveals an object's data or attributes.
+func (a Action) ReadsObject() bool { return a.isOnObjects() && actions[a].right == readObjects }
 
 // ConfiguresBucket reports whether the action changes a bucket's settings or deletes the bucket.
 func (a Action) ConfiguresBucket() bool { return actions[a].right == configureBucket }
+
+// IsClientWrite reports whether a read-only bucket refuses the action. A replica has notifications of its own.
+func (a Action) IsClientWrite() bool { return writeActions.contains(a) && a != PutBucketNotification }
 
 // CanBePublic reports whether a cluster.Bucket or an object's ACL can allow the action without an access key.
 func (a Action) CanBePublic() bool { return a == GetObject || listActions.contains(a) }
@@ -217,7 +248,7 @@ func newActionSet(members ...Action) (set actionSet) {
 
 // selectActions returns the actions for which isMember holds.
 func selectActions(isMember func(Action) bool) actionSet {
-	var members []Action
+	members := make([]Action, 0, actionCount)
 	for action := Action(1); action < actionCount; action++ {
 		if isMember(action) {
 			members = append(members, action)

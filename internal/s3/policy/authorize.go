@@ -5,6 +5,8 @@
 package policy
 
 import (
+	"cmp"
+
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 )
@@ -82,6 +84,13 @@ const (
 // Authorize decides whether principal may perform action on resource. A Deny overrides every Allow. A flag that
 // withholds a right from an access key is a Deny.
 func Authorize(principal Principal, action Action, resource Resource) Decision {
+	if resource.Bucket != nil && resource.Bucket.Replica != nil && action.IsClientWrite() {
+		return Denied
+	}
+	// One call of a source covers any keys and the bucket's settings, so no policy could limit it.
+	if action == ReplicateObject && cmp.Or(principal.KeyPolicy, principal.SessionPolicy) != nil {
+		return Denied
+	}
 	var buffer [maxCompiledStatementCount]statement
 	var flags effects
 	if principal.AccessKey != nil {
@@ -90,15 +99,26 @@ func Authorize(principal Principal, action Action, resource Resource) Decision {
 	keyPolicy := principal.KeyPolicy.evaluate(&principal, action, &resource, allows)
 	sessionPolicy := principal.SessionPolicy.evaluate(&principal, action, &resource, allows)
 	bucketPolicy := resource.Policy.evaluate(&principal, action, &resource, 0)
-	if principal.IsRoot && policyActions.contains(action) {
+	// A replica has the policy of its source, which must not stop the replication.
+	if principal.IsRoot && policyActions.contains(action) || action == ReplicateObject {
 		bucketPolicy = 0
+	}
+	if bucketPolicy&allows != 0 && sessionPolicy&allows == 0 {
+		// An Allow for everyone can select the session's key by aws:userid. Outside its policy, a session is anonymous.
+		bucketPolicy = bucketPolicy&^allows | resource.Policy.evaluate(&Principal{Request: principal.Request}, action, &resource, 0)&allows
+	}
+	if !grantableActions.contains(action) {
+		bucketPolicy &^= allowsKey
+	}
+	if !anonymousActions.contains(action) || resource.Bucket != nil && resource.Bucket.IgnoresPolicyForEveryone() {
+		bucketPolicy &^= allows
 	}
 	switch {
 	case (flags|keyPolicy|sessionPolicy|bucketPolicy)&denies != 0:
 		return Denied
 	case (flags&keyPolicy&allows != 0 || bucketPolicy&allowsKey != 0) && sessionPolicy&allows != 0:
 		return AllowedToPrincipal
-	case bucketPolicy&allows != 0 && (!action.readsObject() || resource.ACL != PrivateACL && resource.ACL != AbsentObject):
+	case bucketPolicy&allows != 0 && (!action.ReadsObject() || resource.ACL != PrivateACL && resource.ACL != AbsentObject):
 		return AllowedToEveryone
 	case resource.Bucket != nil && evaluate(appendPublicStatements(buffer[:0], resource.Bucket, resource.ACL), action, &resource, nil) == allows:
 		return AllowedToEveryone

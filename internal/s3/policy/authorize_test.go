@@ -19,6 +19,7 @@ func newRequest(rawQuery string, header ...string) *Request {
 		SourceIP: netip.MustParseAddr("::ffff:192.0.2.7"), IsTLS: true, Time: time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), Header: http.Header{},
 		LookUpParameter: func(name string) (string, bool) { return parameters.Get(name), parameters.Has(name) },
 	}
+	request.Arguments = request.Header
 	for index := 0; index < len(header); index += 2 {
 		request.Header.Add(header[index], header[index+1])
 	}
@@ -43,13 +44,13 @@ func parseForIdentity(t testing.TB, statements ...string) *Document {
 }
 
 func TestEveryActionHasADescriptorAndOnlyAnUnlimitedKeyHasAll(t *testing.T) {
-	root, resource := Principal{AccessKey: &cluster.AccessKey{CanConfigure: true}}, Resource{BucketName: "photos", Key: "a"}
+	root, resource := Principal{AccessKey: &cluster.AccessKey{CanConfigure: true, CanReplicate: true}}, Resource{BucketName: "photos", Key: "a"}
 	require.Equal(t, Denied, Authorize(root, 0, resource))
 	for action := Action(1); action < actionCount; action++ {
 		require.NotEmpty(t, actions[action].name, "action %d", action)
 		require.Equal(t, AllowedToPrincipal, Authorize(root, action, resource), action)
 		require.Equal(t, Denied, Authorize(Principal{}, action, resource), action)
-		outsider := Principal{AccessKey: &cluster.AccessKey{Buckets: []string{"videos"}, CanConfigure: true}}
+		outsider := Principal{AccessKey: &cluster.AccessKey{Buckets: []string{"videos"}, CanConfigure: true, CanReplicate: true}}
 		require.Equal(t, action == ListAllMyBuckets, Authorize(outsider, action, resource) != Denied, action)
 		reader, name := Principal{AccessKey: &cluster.AccessKey{IsReadOnly: true}}, actions[action].name
 		isRead := strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List") || action == ConfirmBucket
@@ -65,8 +66,8 @@ func TestPoliciesCombineAsInOneAWSAccount(t *testing.T) {
 		unrelated = `"Effect":"Allow","Action":"s3:PutObject","Resource":"*"`
 		everyone  = `,"Principal":"*"`
 		account   = `,"Principal":{"AWS":"` + accountARN + `"}`
-		ownKey    = `,"Principal":{"AWS":["` + keyARNPrefix + `KV1"]}`
-		otherKey  = `,"Principal":{"AWS":"` + keyARNPrefix + `KV2"}`
+		ownKey    = `,"Principal":{"AWS":["` + KeyARNPrefix + `KV1"]}`
+		otherKey  = `,"Principal":{"AWS":"` + KeyARNPrefix + `KV2"}`
 	)
 	insider, outsider := &cluster.AccessKey{ID: "KV1"}, &cluster.AccessKey{ID: "KV1", Buckets: []string{"videos"}}
 	for name, testCase := range map[string]struct {
@@ -205,14 +206,14 @@ var conditionResults = map[string]bool{
 }
 
 func buildConditionalStatement(condition string) string {
-	return `"Effect":"Allow","Principal":"*","Action":"s3:ListBucket","Resource":"ARN:photos","Condition":{` + condition + `}`
+	return `"Effect":"Deny","Principal":"*","Action":"s3:ListBucket","Resource":"ARN:photos","Condition":{` + condition + `}`
 }
 
 func TestConditions(t *testing.T) {
 	principal := Principal{Request: newRequest("prefix=Home/&max-keys=10", "Referer", "https://www.example/é")}
 	for condition, expected := range conditionResults {
-		resource := Resource{BucketName: "photos", Policy: parseForBucket(t, buildConditionalStatement(condition))}
-		require.Equal(t, expected, Authorize(principal, ListBucket, resource) != Denied, condition)
+		resource := Resource{BucketName: "photos", Bucket: &cluster.Bucket{IsPublicList: true}, Policy: parseForBucket(t, buildConditionalStatement(condition))}
+		require.Equal(t, expected, Authorize(principal, ListBucket, resource) == Denied, condition)
 	}
 }
 
@@ -229,4 +230,13 @@ func BenchmarkAuthorize(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestPrincipalWithAPolicyCannotReplicate(t *testing.T) {
+	document, err := ParseIdentityPolicy([]byte(`{"Statement":{"Effect":"Allow","Action":"*","NotResource":"arn:aws:s3:::photos/bob/*"}}`))
+	require.NoError(t, err)
+	key, resource := &cluster.AccessKey{CanReplicate: true, IsReadOnly: true}, Resource{BucketName: "photos"}
+	require.Equal(t, AllowedToPrincipal, Authorize(Principal{AccessKey: key}, ReplicateObject, resource))
+	require.Equal(t, Denied, Authorize(Principal{AccessKey: key, KeyPolicy: document}, ReplicateObject, resource))
+	require.Equal(t, Denied, Authorize(Principal{AccessKey: key, SessionPolicy: document}, ReplicateObject, resource))
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // maxCompiledStatementCount is the number of statements that a record compiles to without an allocation.
-const maxCompiledStatementCount = 8
+const maxCompiledStatementCount = 9
 
 var (
 	keyActions      = selectRights(useKey)
@@ -22,6 +22,13 @@ var (
 	destroyActions   = selectRights(configureBucket, destroyObjects, deleteBatch, bypassLocks)
 	configureActions = selectRights(configureBucket)
 	publishActions   = selectRights(publishObjects)
+	replicateActions = selectRights(replicate)
+
+	// anonymousActions are those that a bucket policy can allow everyone, and grantableActions those that it can allow a key.
+	anonymousActions = selectRights(findBucket, readSettings, readObjects, writeObjects, destroyObjects, deleteBatch)
+	grantableActions = selectActions(func(action Action) bool {
+		return anonymousActions.contains(action) || configureActions.contains(action) || publishActions.contains(action)
+	})
 
 	// listActions are those that the bucket ACL public-read allows.
 	listActions = newActionSet(ListBucket, HeadBucket, GetBucketLocation)
@@ -46,6 +53,9 @@ func appendKeyStatements(statements []statement, key *cluster.AccessKey) []state
 	if len(key.Prefixes)+len(key.Buckets) == 0 {
 		statements = append(statements, statement{actions: unlimitedActions})
 	}
+	if key.CanReplicate {
+		statements = append(statements, statement{actions: replicateActions, buckets: key.Buckets})
+	}
 	if key.IsReadOnly {
 		statements = append(statements, statement{isDeny: true, actions: writeActions})
 	} else if key.IsDeleteDenied {
@@ -62,14 +72,14 @@ func appendKeyStatements(statements []statement, key *cluster.AccessKey) []state
 
 // appendPublicStatements appends what bucket and the ACL of an object allow everyone.
 func appendPublicStatements(statements []statement, bucket *cluster.Bucket, acl ObjectACL) []statement {
-	if bucket.IsListable() {
+	hasACLs, isUnread := !bucket.IgnoresPublicACLs(), acl == UnreadACL
+	if hasACLs && bucket.IsListable() {
 		statements = append(statements, statement{actions: listActions})
 	}
-	isUnread := acl == UnreadACL
-	switch followsBucket := isUnread || acl == NoACL; {
-	case acl == PublicACL, isUnread && bucket.HasPublicObjects, followsBucket && bucket.IsPublicRead:
+	switch followsBucket := isUnread || acl == NoACL || acl == PublicACL; {
+	case hasACLs && (acl == PublicACL || isUnread && bucket.HasPublicObjects || followsBucket && bucket.IsPublicRead):
 		statements = append(statements, statement{actions: readActions})
-	case followsBucket && len(bucket.PublicPrefixes) > 0:
+	case followsBucket && len(bucket.PublicPrefixes) > 0 && !bucket.IgnoresPolicyForEveryone():
 		statements = append(statements, statement{actions: readActions, prefixes: bucket.PublicPrefixes})
 	}
 	return statements

@@ -18,6 +18,8 @@ type condition struct {
 	isNegated bool
 	// holdsIfAbsent is the result for a request without the key.
 	holdsIfAbsent bool
+	// limitsAudience means that the condition holds only for fixed networks or access keys.
+	limitsAudience bool
 }
 
 // valueTest compares the value of a request with one value of a policy.
@@ -146,6 +148,7 @@ func (p *parser) parseCondition(operatorName, keyName string, element json.RawMe
 	if key == nil {
 		return condition{}, newUnsupportedError("Condition key %.60q is not one of %s.", keyName, strings.Join(slices.Sorted(maps.Keys(contextKeys)), ", "))
 	}
+	p.usesSubject = p.usesSubject || key == contextKeys[subjectKeyName]
 	values, err := parseScalars(keyName, element)
 	if err != nil {
 		return condition{}, err
@@ -159,6 +162,7 @@ func (p *parser) parseCondition(operatorName, keyName string, element json.RawMe
 		return condition{}, newUnsupportedError("Condition operator %.60q is unknown or does not apply to %s.", operatorName, keyName)
 	}
 	result := condition{key: key, isNegated: o.isNegated, holdsIfAbsent: isOptional || o.isNegated}
+	result.limitsAudience = !result.holdsIfAbsent && !slices.ContainsFunc(values, func(value string) bool { return !isFixedAudience(key, value) })
 	for _, value := range values {
 		test, err := o.parse(p, value)
 		if err != nil {
@@ -167,6 +171,15 @@ func (p *parser) parseCondition(operatorName, keyName string, element json.RawMe
 		result.tests = append(result.tests, test)
 	}
 	return result, nil
+}
+
+// isFixedAudience reports whether value of key names one access key, or a network that AWS does not count as public.
+func isFixedAudience(key *contextKey, value string) bool {
+	if key.types == addressValue {
+		network, err := netip.ParsePrefix(value)
+		return err != nil || network.Addr().Is4() && network.Bits() >= 8 || network.Bits() >= 32
+	}
+	return key == contextKeys[userIDKeyName] && !strings.ContainsAny(value, "*?$") && !strings.EqualFold(value, anonymousUserID)
 }
 
 // parseNullCondition returns a condition without tests, which holds for a present key if it is negated.

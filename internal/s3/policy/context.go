@@ -15,6 +15,10 @@ type Request struct {
 	IsTLS    bool
 	Time     time.Time
 	Header   http.Header
+	// Arguments are the x-amz-* headers, or the fields of a form.
+	Arguments http.Header
+	// ContinuesUpload means that the request adds a part or completes an upload, whose creation had the Arguments.
+	ContinuesUpload bool
 	// LookUpParameter returns a parameter of the query.
 	LookUpParameter func(name string) (value string, isPresent bool)
 }
@@ -43,24 +47,28 @@ const (
 type contextKey struct {
 	types      valueType
 	isVariable bool
+	// isArgument means that the key is one of Request.Arguments.
+	isArgument bool
 	lookUp     func(*query) (value string, isPresent bool)
 }
 
+const subjectKeyName, userIDKeyName, anonymousUserID = "aws:username", "aws:userid", "anonymous"
+
 // contextKeys has its names in lower case.
 var contextKeys = map[string]*contextKey{
-	"aws:username": {stringValue, true, func(q *query) (string, bool) { return q.Subject, q.Subject != "" }},
-	"aws:userid": {stringValue, true, func(q *query) (string, bool) {
+	subjectKeyName: {types: stringValue, isVariable: true, lookUp: func(q *query) (string, bool) { return q.Subject, q.Subject != "" }},
+	userIDKeyName: {types: stringValue, isVariable: true, lookUp: func(q *query) (string, bool) {
 		if q.AccessKey == nil {
-			return "anonymous", true
+			return anonymousUserID, true
 		}
 		return q.AccessKey.ID, true
 	}},
-	"aws:sourceip": {addressValue, false, func(q *query) (string, bool) {
+	"aws:sourceip": {types: addressValue, lookUp: func(q *query) (string, bool) {
 		return q.Request.SourceIP.Unmap().WithZone("").String(), q.Request.SourceIP.IsValid()
 	}},
-	"aws:securetransport": {booleanValue | stringValue, false, func(q *query) (string, bool) { return strconv.FormatBool(q.Request.IsTLS), true }},
-	"aws:currenttime":     {dateValue, false, lookUpTime},
-	"aws:epochtime":       {dateValue | numberValue, false, lookUpTime},
+	"aws:securetransport": {types: booleanValue | stringValue, lookUp: func(q *query) (string, bool) { return strconv.FormatBool(q.Request.IsTLS), true }},
+	"aws:currenttime":     {types: dateValue, lookUp: lookUpTime},
+	"aws:epochtime":       {types: dateValue | numberValue, lookUp: lookUpTime},
 	"aws:referer":         newHeaderKey("Referer"),
 	"aws:useragent":       newHeaderKey("User-Agent"),
 
@@ -68,23 +76,33 @@ var contextKeys = map[string]*contextKey{
 	"s3:delimiter": newListingKey("delimiter", stringValue),
 	"s3:max-keys":  newListingKey("max-keys", stringValue|numberValue),
 
-	"s3:x-amz-acl":                    newHeaderKey("X-Amz-Acl"),
-	"s3:x-amz-server-side-encryption": newHeaderKey("X-Amz-Server-Side-Encryption"),
-	"s3:x-amz-storage-class":          newHeaderKey("X-Amz-Storage-Class"),
+	"s3:x-amz-acl":                    newArgumentKey("X-Amz-Acl", strings.ToLower),
+	"s3:x-amz-server-side-encryption": newArgumentKey("X-Amz-Server-Side-Encryption", strings.ToUpper),
+	"s3:x-amz-storage-class":          newArgumentKey("X-Amz-Storage-Class", strings.ToUpper),
 }
 
 func lookUpTime(q *query) (string, bool) { return strconv.FormatInt(q.Request.Time.Unix(), 10), true }
 
+func joinValues(values []string) (text string, isPresent bool) {
+	return strings.Join(values, ","), len(values) > 0
+}
+
 func newHeaderKey(name string) *contextKey {
-	return &contextKey{stringValue, false, func(q *query) (string, bool) {
-		values := q.Request.Header[name]
-		return strings.Join(values, ","), len(values) > 0
+	return &contextKey{types: stringValue, lookUp: func(q *query) (string, bool) { return joinValues(q.Request.Header[name]) }}
+}
+
+// newArgumentKey treats an empty value as absent, because it has no effect. convertCase gives a value the letter case
+// of AWS, so that a Deny also covers any other spelling that an operation accepts.
+func newArgumentKey(name string, convertCase func(string) string) *contextKey {
+	return &contextKey{types: stringValue, isArgument: true, lookUp: func(q *query) (string, bool) {
+		text, _ := joinValues(q.Request.Arguments[name])
+		return convertCase(text), text != ""
 	}}
 }
 
 // newListingKey ignores the parameter in any other request, where it has no effect.
 func newListingKey(name string, types valueType) *contextKey {
-	return &contextKey{types, false, func(q *query) (string, bool) {
+	return &contextKey{types: types, lookUp: func(q *query) (string, bool) {
 		if !q.action.IsListing() {
 			return "", false
 		}

@@ -1,10 +1,10 @@
 package policy
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -23,8 +23,10 @@ const (
 	currentVersion    = "2012-10-17"
 	resourceARNPrefix = "arn:aws:s3:::"
 	accountARN        = "arn:aws:iam::" + AccountID + ":root"
-	// keyARNPrefix precedes the ID of an access key.
-	keyARNPrefix = "arn:aws:iam::" + AccountID + ":user/"
+	// KeyARNPrefix precedes the ID of an access key, which stands for its sessions too.
+	KeyARNPrefix = "arn:aws:iam::" + AccountID + ":user/"
+	// RoleARNPrefix precedes the ID of an access key in a request for a session.
+	RoleARNPrefix = "arn:aws:iam::" + AccountID + ":role/"
 )
 
 // Error is the refusal of a policy. Its message is for the policy's author.
@@ -53,6 +55,9 @@ type parser struct {
 	bucketName    string
 	hasVariables  bool
 	wildcardCount int
+	ignoresLimits bool
+	// usesSubject means that the current statement names aws:username.
+	usesSubject bool
 }
 
 // ParseBucketPolicy parses the policy of the named bucket. Each error is an *Error.
@@ -63,8 +68,18 @@ func ParseBucketPolicy(data []byte, bucketName string) (*Document, error) {
 // ParseIdentityPolicy parses the policy of an access key or a session, whose statements have no Principal. Each error is an *Error.
 func ParseIdentityPolicy(data []byte) (*Document, error) { return new(parser).parseDocument(data) }
 
+// CompactIdentityPolicy returns a valid policy for ParseIdentityPolicy without its white space.
+func CompactIdentityPolicy(text string) (string, error) {
+	if _, err := ParseIdentityPolicy([]byte(text)); err != nil {
+		return "", err
+	}
+	var compact bytes.Buffer
+	err := json.Compact(&compact, []byte(text))
+	return compact.String(), err
+}
+
 func (p *parser) parseDocument(data []byte) (*Document, error) {
-	if len(data) > MaxDocumentBytes {
+	if len(data) > MaxDocumentBytes && !p.ignoresLimits {
 		return nil, newMalformedError("The policy has %d bytes, expected at most %d.", len(data), MaxDocumentBytes)
 	}
 	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
@@ -103,7 +118,7 @@ func (p *parser) parseStatement(element json.RawMessage) (s statement, err error
 	if s.isDeny = isOnlyValue(members["Effect"], "Deny"); !s.isDeny && !isOnlyValue(members["Effect"], "Allow") {
 		return s, newMalformedError("A statement needs the Effect Allow or Deny.")
 	}
-	s.clauses = new(clauses)
+	s.clauses, p.usesSubject = new(clauses), false
 	if s.audience, err = p.parsePrincipal(members["Principal"]); err != nil {
 		return s, err
 	}
@@ -115,6 +130,9 @@ func (p *parser) parseStatement(element json.RawMessage) (s statement, err error
 	}
 	if members["Condition"] != nil {
 		s.conditions, err = p.parseConditions(members["Condition"])
+	}
+	if p.usesSubject && p.bucketName != "" && !s.isDeny && s.audience.hasEveryone {
+		return s, newUnsupportedError("An Allow for everyone cannot use aws:username, because any key can issue a session with any name. Name %sACCESS_KEY_ID.", KeyARNPrefix)
 	}
 	return s, err
 }
@@ -132,7 +150,7 @@ func (p *parser) parsePrincipal(element json.RawMessage) (result audience, err e
 	}
 	names, err := parseScalars("Principal", members["AWS"])
 	for _, name := range names {
-		switch keyID, isKey := strings.CutPrefix(name, keyARNPrefix); {
+		switch keyID, isKey := strings.CutPrefix(name, KeyARNPrefix); {
 		case name == "*":
 			result.hasEveryone = true
 		case name == AccountID || name == accountARN:
@@ -140,7 +158,7 @@ func (p *parser) parsePrincipal(element json.RawMessage) (result audience, err e
 		case isKey && keyID != "" && !strings.ContainsAny(keyID, "*?$"):
 			result.keyIDs = append(result.keyIDs, keyID)
 		default:
-			return result, newUnsupportedError("Principal %.100q is not *, %s or %sACCESS_KEY_ID.", name, accountARN, keyARNPrefix)
+			return result, newUnsupportedError("Principal %.100q is not *, %s or %sACCESS_KEY_ID.", name, accountARN, KeyARNPrefix)
 		}
 	}
 	return result, err
@@ -163,8 +181,8 @@ func parseActions(members map[string]json.RawMessage) (actionSet, error) {
 	var isNamed [actionCount]bool
 	for _, name := range names {
 		isKnown, glob := false, strings.ToLower(name)
-		for action := Action(1); action < actionCount && !strings.ContainsAny(name, `[\`); action++ {
-			if isMatch, _ := path.Match(glob, strings.ToLower(action.String())); isMatch {
+		for action := Action(1); action < actionCount; action++ {
+			if matchActionName(glob, lowerCaseNames[action]) {
 				isKnown, isNamed[action] = true, true
 			}
 		}
@@ -173,7 +191,25 @@ func parseActions(members map[string]json.RawMessage) (actionSet, error) {
 			return actionSet{}, newUnsupportedError("Action %.60q matches no implemented action.", name)
 		}
 	}
-	return selectActions(func(action Action) bool { return isNamed[action] != isNegated }), err
+	return selectActions(func(action Action) bool {
+		return isNamed[action] != isNegated || action == DeleteObjects && isNamed[DeleteObjectVersion] != isNegated
+	}), err
+}
+
+var lowerCaseNames = func() (names [actionCount]string) {
+	for action := range actionCount {
+		names[action] = strings.ToLower(action.String())
+	}
+	return names
+}()
+
+// matchActionName reports whether glob, in which only "*" and "?" are special, matches name.
+func matchActionName(glob, name string) bool {
+	if strings.IndexByte(glob, '*') < 0 && strings.IndexByte(glob, '?') < 0 {
+		return glob == name
+	}
+	isMatch, _ := path.Match(glob, name)
+	return isMatch && !strings.ContainsAny(glob, `[\`)
 }
 
 func (p *parser) parseResources(s *statement, members map[string]json.RawMessage) error {
@@ -205,24 +241,4 @@ func (p *parser) parseResources(s *statement, members map[string]json.RawMessage
 		return newMalformedError("No action of a statement applies to its Resource %.200q. Objects are named %s%s/KEY.", arns[0], resourceARNPrefix, p.bucketName)
 	}
 	return nil
-}
-
-// ListPublicPrefixes returns the sorted key prefixes on which a bucket policy allows everyone GetObject, which is
-// the form of cluster.Bucket.PublicPrefixes. It refuses a policy that says anything else.
-func (d *Document) ListPublicPrefixes() (prefixes []string, err error) {
-	for _, s := range d.statements {
-		if s.isDeny || !s.audience.hasEveryone || len(s.audience.keyIDs) > 0 || s.actions != readActions || s.excludesResources || len(s.conditions) > 0 {
-			return nil, newUnsupportedError("Only statements with Effect Allow, Principal *, Action s3:GetObject and a Resource are implemented, without a Condition. " +
-				"The bucket ACL public-read allows listing.")
-		}
-		for _, resource := range s.resources {
-			if len(resource) != 2 || resource[1].kind != anyTextToken {
-				return nil, newUnsupportedError("Each Resource must name objects, end with *, and have no other wildcard or variable.")
-			}
-			_, prefix, _ := strings.Cut(resource[0].text, "/")
-			prefixes = append(prefixes, prefix)
-		}
-	}
-	slices.Sort(prefixes)
-	return slices.Compact(prefixes), nil
 }

@@ -25,7 +25,7 @@ func TestPolicyThatCannotBeEnforcedIsRefused(t *testing.T) {
 		{`"Principal":"*",`, "", "needs a Principal", false},
 		{"Principal", "NotPrincipal", "NotPrincipal", true},
 		{`"*"`, `{"AWS":"arn:aws:iam::1:root"}`, "iam::1:root", true},
-		{`"*"`, `{"AWS":"` + keyARNPrefix + `*"}`, "ACCESS_KEY_ID", true},
+		{`"*"`, `{"AWS":"` + KeyARNPrefix + `*"}`, "ACCESS_KEY_ID", true},
 		{`"*"`, `{"AWS":[]}`, "empty", false},
 		{"GetObject", "GetObjekt", "GetObjekt", true},
 		{"GetObject", "[G]etObject", "no implemented action", true},
@@ -110,7 +110,7 @@ func FuzzPolicy(f *testing.F) {
 		session, withPolicy, withPrefixes := parent, resource, resource
 		session.SessionPolicy, withPolicy.Policy = sessionPolicy, bucketPolicy
 		if bucketErr == nil {
-			if prefixes, err := bucketPolicy.ListPublicPrefixes(); err == nil {
+			if prefixes, isPrefixPolicy := bucketPolicy.listPublicPrefixes(); isPrefixPolicy {
 				withPrefixes.Bucket = &cluster.Bucket{PublicPrefixes: prefixes}
 			}
 		}

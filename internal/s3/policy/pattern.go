@@ -57,7 +57,7 @@ func (p *parser) parsePattern(text string, hasWildcards bool) (result pattern, e
 			p.wildcardCount++
 		}
 	}
-	if endLiteral(); p.wildcardCount > MaxWildcardCount {
+	if endLiteral(); p.wildcardCount > MaxWildcardCount && !p.ignoresLimits {
 		return nil, newMalformedError("The policy has more than %d variables and wildcards, besides each final *.", MaxWildcardCount)
 	}
 	return result, nil
@@ -80,6 +80,7 @@ func (p *parser) parseVariable(text string) (variable token, rest string, err er
 	if variable.variable == nil || !variable.variable.isVariable {
 		return token{}, "", newUnsupportedError("Variable %.60q is not aws:username or aws:userid.", name)
 	}
+	p.usesSubject = p.usesSubject || variable.variable == contextKeys[subjectKeyName]
 	if hasDefault {
 		if quoted = strings.TrimSpace(quoted); len(quoted) < 2 || quoted[0] != '\'' || quoted[len(quoted)-1] != '\'' {
 			return token{}, "", newMalformedError("The default of variable %.60q is not in single quotes.", name)

@@ -79,13 +79,19 @@ func (c *clauses) evaluateClauses(isDeny bool, q *query) (result effects) {
 	case isBatch:
 		// The resources and conditions decide for each object.
 		return result &^ denies
-	case result == 0 || !c.matches(q):
+	case result == 0 || !c.matches(isDeny, q):
 		return 0
 	}
 	return result
 }
 
-func (c *clauses) matches(q *query) bool {
+func (c *clauses) matches(isDeny bool, q *query) bool {
 	return slices.ContainsFunc(c.resources, func(resource pattern) bool { return resource.matches(q.resourceName, q) }) != c.excludesResources &&
-		!slices.ContainsFunc(c.conditions, func(c condition) bool { return !c.holds(q) })
+		!slices.ContainsFunc(c.conditions, func(c condition) bool {
+			if c.key.isArgument && q.Request.ContinuesUpload {
+				// The creation of the upload has passed this condition.
+				return isDeny
+			}
+			return !c.holds(q)
+		})
 }

@@ -63,18 +63,19 @@ func buildHeaderRules() map[string]headerRule {
 	// These confirm or permit something that needs no confirmation here. s3cmd copies the last two from a response.
 	add(headerRule{allowsEmpty: true}, "X-Amz-Bucket-Object-Lock-Token", "X-Amz-Confirm-Remove-Self-Bucket-Access", "X-Amz-Tagging-Count", "X-Amz-Expiration")
 	add(headerRule{checkValue: checkBoolean}, "X-Amz-Bypass-Governance-Retention")
-	// No object has annotations and no rule has transitions, so every value holds.
+	// No object has annotations, so every value holds.
 	add(headerRule{allowsEmpty: true}, "X-Amz-Object-Annotation-Directive")
 	add(headerRule{checkValue: requireImplementedValue(defaultTransitionMinimum, variableTransitionMinimum)}, transitionMinimumHeader)
 	// These values select the default, or turn off what is not implemented.
 	add(headerRule{checkValue: requireImplementedValue("global")}, "X-Amz-Bucket-Namespace")
 	add(headerRule{checkValue: requireImplementedValue("false")}, "X-Amz-Server-Side-Encryption-Bucket-Key-Enabled")
-	add(headerRule{allowsEmpty: true, checkValue: requireEmptyValue}, "X-Amz-Server-Side-Encryption", "X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id",
+	add(headerRule{allowsEmpty: true, checkValue: requireEmptyValue}, "X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id",
 		"X-Amz-Website-Redirect-Location", "X-Amz-Grant-Full-Control", "X-Amz-Grant-Read", "X-Amz-Grant-Read-Acp", "X-Amz-Grant-Write", "X-Amz-Grant-Write-Acp")
-	add(headerRule{allowsEmpty: true, checkValue: checkSessionToken}, "X-Amz-Security-Token")
+	add(headerRule{allowsEmpty: true}, sessionTokenHeader)
+	add(headerRule{allowsEmpty: true, checkValue: checkEncryptionAlgorithm}, encryptionHeader)
 	add(headerRule{checkValue: checkExpectedOwner}, "X-Amz-Expected-Bucket-Owner", "X-Amz-Source-Expected-Bucket-Owner")
-	add(headerRule{checkValue: requireImplementedValue("BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter")}, "X-Amz-Object-Ownership")
-	add(headerRule{ignoresRoute: storesNothing, allowsEmpty: true, checkValue: requireImplementedValue(storageClass)}, storageClassHeader)
+	add(headerRule{checkValue: requireImplementedValue(objectOwnerships...)}, ownershipHeader)
+	add(headerRule{ignoresRoute: storesNothing, allowsEmpty: true, checkValue: checkStorageClass}, storageClassHeader)
 
 	add(headerRule{acceptsRoute: hasConditions, ignoresRoute: leavesObjectUnchanged, isList: true}, "If-Match", "If-None-Match")
 	add(headerRule{acceptsRoute: readsObject, allowsEmpty: true}, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Range")
@@ -172,13 +173,6 @@ func checkHTTPDate(name, value string) error {
 func requireEmptyValue(name, value string) error {
 	if value != "" {
 		return errNotImplemented.WithMessage("Header %s is not implemented.", name)
-	}
-	return nil
-}
-
-func checkSessionToken(_, value string) error {
-	if value != "" {
-		return errNotImplemented.WithMessage("Session tokens are not implemented.")
 	}
 	return nil
 }

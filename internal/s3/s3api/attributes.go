@@ -43,7 +43,7 @@ func getObjectAttributes(r *request) error {
 				response.ObjectParts = &objectParts{version.PartCount, page}
 			}
 		case "StorageClass":
-			response.StorageClass = storageClass
+			response.StorageClass = version.StorageClass.String()
 		case "ObjectSize":
 			response.ObjectSize = &version.Size
 		default:

@@ -13,6 +13,7 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/token"
 )
 
 // emptyBodyCRC32 is what the JavaScript SDK puts in every presigned upload URL, whatever the body will be.
@@ -29,7 +30,7 @@ func (r *request) authenticate() error {
 	}
 	authorization, err := sigv4.Parse(r.http, r.query)
 	if err == nil {
-		err = r.verifyAccessKey(authorization.AccessKeyID, func(secret string) error {
+		err = r.verifyAccessKey(authorization.AccessKeyID, r.getSessionToken(), func(secret string) error {
 			return r.server.verifier.Verify(r.http, r.query, &authorization, secret, r.startTime)
 		})
 		if r.authorization = authorization; !authorization.IsPresigned {
@@ -72,37 +73,37 @@ func (r *request) waitForTime(ctx context.Context) (cluster.TimeInterval, error)
 }
 
 // verifyAccessKey sets r.accessKey to the key with the given ID whose secret verifySignature accepts.
-func (r *request) verifyAccessKey(id string, verifySignature func(secret string) error) (err error) {
+func (r *request) verifyAccessKey(id, sessionToken string, verifySignature func(secret string) error) (err error) {
+	if sessionToken != "" {
+		return r.verifySession(id, sessionToken, verifySignature)
+	}
 	for index := range r.server.rootKeys {
 		if key := &r.server.rootKeys[index]; key.ID == id {
 			if err = verifySignature(key.Secret); err == nil {
-				return r.acceptAccessKey(key)
+				return r.acceptAccessKey(key, object.Caller{}, nil)
 			}
 		}
 	}
 	if err != nil {
 		return err
 	}
-	var mapVersion uint64
-	key, err := findInMap(r, object.ErrInvalidAccessKeyID, func(m *cluster.Map) *cluster.AccessKey {
-		mapVersion = m.Version
-		return m.AccessKeys[id]
-	})
+	key, caller, err := r.findAccessKey(id)
 	if err != nil {
 		return err
 	}
 	if err := verifySignature(key.Secret); err != nil {
 		return err
 	}
-	r.caller = object.Caller{AccessKeyID: id, MapVersion: mapVersion, ExpiresUnixMilli: key.ExpiresUnixMilli}
-	return r.acceptAccessKey(key)
+	return r.acceptAccessKey(key, caller, nil)
 }
 
-func (r *request) acceptAccessKey(key *cluster.AccessKey) error {
+// acceptAccessKey replaces all of the request's principal, because a form can have a second signature.
+func (r *request) acceptAccessKey(key *cluster.AccessKey, caller object.Caller, session *token.Session) error {
 	if key.ExpiresUnixMilli != 0 && r.startTime.UnixMilli() >= key.ExpiresUnixMilli {
 		return object.ErrInvalidAccessKeyID
 	}
-	r.accessKey = key
+	r.accessKey, r.caller, r.session = key, caller, session
+	r.keyPolicy, r.sessionPolicy = r.server.policies.GetIdentityPolicy(key.Policy), r.server.policies.GetIdentityPolicy(getOrZero(session).Policy)
 	return nil
 }
 

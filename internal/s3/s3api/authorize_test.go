@@ -27,11 +27,13 @@ func (f *fixture) sendRoute(entry route, extraQuery string) testResponse {
 // The exceptions are listed by name, so a new operation is refused for every caller until it is listed here.
 func TestEveryOperationRefusesCallersOutsideTheirScope(t *testing.T) {
 	listings := []string{"ListObjects", "ListObjectsV2"}
-	bucketFacts := []string{"ListBuckets", "HeadBucket", "GetBucketLocation", "GetBucketVersioning", "GetObjectLockConfiguration"}
+	bucketFacts := []string{"ListBuckets", "DescribeSite", "Export", "HeadBucket", "GetBucketLocation", "GetBucketVersioning", "GetObjectLockConfiguration"}
 	reads := slices.Concat(listings, bucketFacts, []string{
 		"ListObjectVersions", "ListMultipartUploads", "ListParts", "GetObject", "HeadObject", "GetObjectAcl",
 		"GetObjectAttributes", "GetObjectTagging", "GetObjectRetention", "GetObjectLegalHold",
 		"GetBucketAcl", "GetBucketCors", "GetBucketLifecycleConfiguration", "GetBucketTagging", "GetBucketPolicy",
+		"GetBucketPolicyStatus", "GetPublicAccessBlock", "GetBucketOwnershipControls", "GetBucketEncryption",
+		"GetBucketNotificationConfiguration", "GetBucketReplication",
 	})
 	writes := slices.Concat(reads, []string{
 		"CreateBucket", "PutObject", "CopyObject", "CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload",
@@ -48,12 +50,12 @@ func TestEveryOperationRefusesCallersOutsideTheirScope(t *testing.T) {
 		"anonymous public":        {nil, publicObjectsACL, publicReads},
 		"anonymous listable":      {nil, publicListACL, publicReads},
 		"expired":                 {key: &cluster.AccessKey{ExpiresUnixMilli: time.Now().UnixMilli()}},
-		"other bucket":            {key: &cluster.AccessKey{Buckets: []string{"photo", "photos2"}}, allowed: []string{"ListBuckets"}},
+		"other bucket":            {key: &cluster.AccessKey{Buckets: []string{"photo", "photos2"}}, allowed: []string{"ListBuckets", "DescribeSite"}},
 		"other prefix":            {key: &cluster.AccessKey{Prefixes: []string{"bob/", "alice/key/"}}, allowed: append([]string{"CreateBucket", "DeleteObjects"}, bucketFacts...)},
 		"read-only":               {key: &cluster.AccessKey{IsReadOnly: true}, allowed: append([]string{"CreateBucket"}, reads...)},
 		"no-delete":               {key: &cluster.AccessKey{IsDeleteDenied: true}, allowed: writes},
 		"whole bucket":            {key: &cluster.AccessKey{Buckets: []string{bucketName}, CanPublish: true}, allowed: append([]string{"DeleteObject", "DeleteObjects"}, writes...)},
-		"configures other bucket": {key: &cluster.AccessKey{Buckets: []string{"other"}, CanConfigure: true}, allowed: []string{"ListBuckets"}},
+		"configures other bucket": {key: &cluster.AccessKey{Buckets: []string{"other"}, CanConfigure: true}, allowed: []string{"ListBuckets", "DescribeSite"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			root := newFixture(t)
@@ -129,7 +131,7 @@ func TestUnknownSubresourceOrHeaderHasNoEffect(t *testing.T) {
 	callCount := f.backend.callCount.Load()
 	for _, entry := range listRoutes() {
 		if entry.name != "Preflight" {
-			queries := []string{"&website", "&torrent=1", "&encryption", "&x-amz-future"}
+			queries := []string{"&website", "&torrent=1", "&accelerate", "&x-amz-future"}
 			if !entry.isRead() {
 				queries = append(queries, "&future", "&v=2")
 			}
@@ -143,13 +145,13 @@ func TestUnknownSubresourceOrHeaderHasNoEffect(t *testing.T) {
 		f.requireCode("NotImplemented", "DELETE", target, "")
 	}
 	for name, value := range map[string]string{
-		"x-amz-server-side-encryption": "AES256", "x-amz-server-side-encryption-customer-key": "a2V5", "x-amz-grant-read": "id=1",
-		"x-amz-storage-class": "GLACIER", "x-amz-acl": "public-read-write", "x-amz-write-offset-bytes": "4",
-		"x-amz-website-redirect-location": "/b", "x-amz-checksum-md5": "AA==", "x-amz-security-token": "token", "Content-Range": "bytes 0-3/8",
+		"x-amz-server-side-encryption": "aws:kms", "x-amz-server-side-encryption-customer-key": "a2V5", "x-amz-grant-read": "id=1",
+		"x-amz-object-lock-future": "1", "x-amz-acl": "public-read-write", "x-amz-write-offset-bytes": "4",
+		"x-amz-website-redirect-location": "/b", "x-amz-checksum-md5": "AA==", "Content-Range": "bytes 0-3/8",
 	} {
 		require.NotContains(t, f.requireCode("NotImplemented", "PUT", "/photos/a", "data", name, value).body, "a2V5")
 	}
-	f.requireCode("NotImplemented", "PUT", "/photos/a?x-amz-server-side-encryption=AES256", "data")
+	f.requireCode("NotImplemented", "PUT", "/photos/a?x-amz-server-side-encryption=aws:kms", "data")
 	f.requireCode("InvalidArgument", "DELETE", "/photos/a?versionId=", "")
 	require.Equal(t, callCount, f.backend.callCount.Load())
 }

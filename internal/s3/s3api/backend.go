@@ -42,6 +42,7 @@ type Backend interface {
 	Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error)
 	// Upload stores body and commits command, a Put or PutPart that is prepared as for Mutate. The backend sets
 	// Content, ETag (the hexadecimal MD5) and Checksum (from body.Reader) in command, where the server reads them.
+	// With body.Source it sets only Content.
 	// Unless body.IsCopy, it adds the MD5 to the key of Call, so that different data is never taken for a repetition.
 	// It wraps any error of body.Reader, and does not use the reader after it returns.
 	Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (*object.Result, error)

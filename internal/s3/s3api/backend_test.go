@@ -106,7 +106,10 @@ func (b *fakeBackend) Mutate(_ context.Context, bucket *cluster.Bucket, command 
 }
 
 func (b *fakeBackend) Upload(ctx context.Context, bucket *cluster.Bucket, command *object.Command, body object.Body) (*object.Result, error) {
-	sequence := uint64(b.callCount.Add(1))
+	b.callCount.Add(1)
+	if body.Source != nil {
+		return b.copyContent(ctx, bucket, command, body.Source)
+	}
 	data, err := io.ReadAll(body.Reader)
 	digest := md5.Sum(data)
 	if err != nil {
@@ -115,14 +118,32 @@ func (b *fakeBackend) Upload(ctx context.Context, bucket *cluster.Bucket, comman
 		return nil, object.ErrBadDigest
 	}
 	if len(data) > 0 {
-		reference := chunk.NewReference(chunk.NewID(0, sequence, 0), data)
-		b.bodies.Store(reference.ID, data)
-		command.GetContent().Chunks = []chunk.Stored{{Reference: reference, Receipts: []cluster.ReplicaID{cluster.NewReplicaID(1, 1)}}}
+		b.addChunk(command, data)
 	}
 	if etag := hex.EncodeToString(digest[:]); command.Put != nil {
 		command.Put.ETag, command.Put.Checksum = etag, body.Reader.GetChecksum()
 	} else {
 		command.PutPart.ETag, command.PutPart.Checksum = etag, body.Reader.GetChecksum()
+	}
+	return b.Mutate(ctx, bucket, command)
+}
+
+func (b *fakeBackend) addChunk(command *object.Command, data []byte) {
+	reference, content := chunk.NewReference(chunk.NewID(0, uint64(b.callCount.Add(1)), 0), data), command.GetContent()
+	b.bodies.Store(reference.ID, data)
+	content.Chunks = append(content.Chunks, chunk.Stored{Reference: reference, Receipts: []cluster.ReplicaID{cluster.NewReplicaID(1, 1)}})
+}
+
+func (b *fakeBackend) copyContent(ctx context.Context, bucket *cluster.Bucket, command *object.Command, source *object.StoredContent) (*object.Result, error) {
+	for _, extent := range source.Result.Extents {
+		data, isStored := b.bodies.Load(extent.Reference.ID)
+		if !isStored {
+			return nil, chunk.ErrMissing
+		}
+		b.addChunk(command, data.([]byte))
+	}
+	if err := source.PrepareCommit(); err != nil {
+		return nil, err
 	}
 	return b.Mutate(ctx, bucket, command)
 }

@@ -61,7 +61,7 @@ func listBuckets(r *request) error {
 	}{Owner: newOwner(), Prefix: r.query.Get("prefix")}
 	isRegionSelected := cmp.Or(r.query.Get("bucket-region"), region) == region
 	for _, name := range slices.Sorted(maps.Keys(clusterMap.Buckets)) {
-		if !isRegionSelected || name <= lastName || !strings.HasPrefix(name, response.Prefix) || r.authorize(policy.HeadBucket, policy.Resource{BucketName: name}) == policy.Denied {
+		if !isRegionSelected || name <= lastName || !strings.HasPrefix(name, response.Prefix) || !r.isInKeyScope(name) {
 			continue
 		}
 		if len(response.Buckets.Bucket) == limit {
@@ -72,6 +72,11 @@ func listBuckets(r *request) error {
 		response.Buckets.Bucket, lastName = append(response.Buckets.Bucket, entry), name
 	}
 	return r.writeXML("ListAllMyBucketsResult", response)
+}
+
+// isInKeyScope applies the flags of the caller's key and no policy: s3:ListAllMyBuckets needs no right in any bucket.
+func (r *request) isInKeyScope(bucketName string) bool {
+	return r.authorizePrincipal(policy.Principal{AccessKey: r.accessKey}, policy.HeadBucket, policy.Resource{BucketName: bucketName}) != policy.Denied
 }
 
 // createBucket succeeds for an existing bucket with the requested settings, as us-east-1 does. rclone relies on
@@ -142,6 +147,9 @@ func (r *request) parseBucketTemplate() (*cluster.Bucket, error) {
 	if err := r.setBucketACL(template, r.getHeader(aclHeader)); err != nil {
 		return nil, err
 	}
+	if err := setObjectOwnership(template, r.parseOwnershipHeader()); err != nil {
+		return nil, err
+	}
 	if strings.EqualFold(r.getHeader("X-Amz-Bucket-Object-Lock-Enabled"), "true") {
 		template.ObjectLock.IsEnabled, template.Versioning = true, cluster.VersioningEnabled
 	}
@@ -165,8 +173,12 @@ func headBucket(r *request) error {
 }
 
 func deleteBucket(r *request) error {
-	if err := r.confirmAccessKey(); err != nil {
+	clusterMap, err := r.syncMap(syncTimeout)
+	if err != nil {
 		return err
+	}
+	if r.authorizeAction(clusterMap.Buckets[r.bucketName]) == policy.Denied {
+		return r.newDenial(policy.DeleteBucket)
 	}
 	if err := r.server.backend.DeleteBucket(r.ctx, r.newCall(), r.bucketName); err != nil {
 		return err
@@ -199,6 +211,9 @@ func putBucketVersioning(r *request) error {
 	return r.updateBucket(http.StatusOK, func(bucket *cluster.Bucket) error {
 		if bucket.ObjectLock.IsEnabled && mode != cluster.VersioningEnabled {
 			return errInvalidBucketState
+		}
+		if bucket.Replication != nil && mode != cluster.VersioningEnabled {
+			return object.ErrBucketReplicated
 		}
 		bucket.PendingVersioning = mode
 		return nil

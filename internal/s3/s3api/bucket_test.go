@@ -177,12 +177,16 @@ func TestLifecycle(t *testing.T) {
 	})
 	require.NoError(t, err)
 	for actions, expectedCode := range map[string]string{
-		"<Transition><Days>1</Days></Transition>":                                  "NotImplemented",
-		"<Filter><Future/></Filter><Expiration><Days>1</Days></Expiration>":        "NotImplemented",
-		"<Prefix>a</Prefix><Filter/><Expiration><Days>1</Days></Expiration>":       "MalformedXML",
-		"<Filter/><Expiration><Days>0</Days></Expiration>":                         "InvalidArgument",
-		"<Filter/><Expiration><Date>2040-01-01T01:00:00Z</Date></Expiration>":      "InvalidArgument",
-		"<Filter><ObjectSizeLessThan>0</ObjectSizeLessThan></Filter><Expiration/>": "InvalidArgument",
+		"<Filter/><Transition><Days>1</Days></Transition>":                                                         "InvalidStorageClass",
+		"<Filter/><Transition><Days>1</Days><StorageClass>STANDARD</StorageClass></Transition>":                    "InvalidStorageClass",
+		"<Filter/><Transition><Days>-1</Days><StorageClass>GLACIER</StorageClass></Transition>":                    "InvalidArgument",
+		"<Filter/><Transition><StorageClass>GLACIER</StorageClass></Transition>":                                   "MalformedXML",
+		"<Filter/><NoncurrentVersionTransition><StorageClass>GLACIER</StorageClass></NoncurrentVersionTransition>": "MalformedXML",
+		"<Filter><Future/></Filter><Expiration><Days>1</Days></Expiration>":                                        "NotImplemented",
+		"<Prefix>a</Prefix><Filter/><Expiration><Days>1</Days></Expiration>":                                       "MalformedXML",
+		"<Filter/><Expiration><Days>0</Days></Expiration>":                                                         "InvalidArgument",
+		"<Filter/><Expiration><Date>2040-01-01T01:00:00Z</Date></Expiration>":                                      "InvalidArgument",
+		"<Filter><ObjectSizeLessThan>0</ObjectSizeLessThan></Filter><Expiration/>":                                 "InvalidArgument",
 		"<Filter/>": "InvalidRequest",
 	} {
 		f.requireCode(expectedCode, "PUT", "/photos?lifecycle", "<LifecycleConfiguration><Rule><Status>Enabled</Status>"+actions+"</Rule></LifecycleConfiguration>")

@@ -6,19 +6,16 @@ import (
 	"net/http"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/policy"
 )
 
-// parseBucketPolicy returns the sorted key prefixes on which data grants s3:GetObject to everyone.
-// It refuses a policy that says anything else, because a bucket's record keeps only these prefixes.
-func parseBucketPolicy(data []byte, bucketName string) (prefixes []string, err error) {
+// parseBucketPolicy returns the errors of S3.
+func parseBucketPolicy(data []byte, bucketName string) (*policy.Document, error) {
 	document, err := policy.ParseBucketPolicy(data, bucketName)
-	if err == nil {
-		prefixes, err = document.ListPublicPrefixes()
-	}
 	switch refusal, isRefused := errors.AsType[*policy.Error](err); {
 	case !isRefused:
-		return prefixes, err
+		return document, err
 	case refusal.IsUnsupported:
 		return nil, errNotImplemented.WithMessage("%s", refusal.Message)
 	default:
@@ -38,27 +35,39 @@ func getBucketPolicy(r *request) error {
 }
 
 func putBucketPolicy(r *request) error {
+	// The route may be that of PutBucketAcl.
+	if err := r.requireRight(policy.PutBucketPolicy); err != nil {
+		return err
+	}
 	data, err := r.readBody(policy.MaxDocumentBytes, r.http.Header)
 	if err != nil {
 		return err
 	}
 	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
-	prefixes, err := parseBucketPolicy(data, r.bucketName)
+	document, err := parseBucketPolicy(data, r.bucketName)
 	if err != nil {
 		return err
 	}
-	return r.setPolicy(string(data), prefixes)
-}
-
-func deleteBucketPolicy(r *request) error { return r.setPolicy("", nil) }
-
-func (r *request) setPolicy(text string, prefixes []string) error {
 	return r.updateBucket(http.StatusNoContent, func(bucket *cluster.Bucket) error {
-		bucket.Policy, bucket.PublicPrefixes = text, prefixes
+		if document.StoreIn(bucket, string(data)); bucket.HasPublicPolicy() && bucket.PublicAccessBlock.BlocksPublicPolicy {
+			return r.refuseAttempt(object.ErrAccessDenied.WithMessage("The policy is public, and the bucket's public access block has BlockPublicPolicy."))
+		}
+		if bucket.PolicyKind != cluster.PrefixPolicy {
+			if err := r.checkClusterVersion(cluster.Version4, "A policy with more than public reads of prefixes"); err != nil {
+				return err
+			}
+		}
 		// Only PutBucketAcl with x-kavrel-policy has both.
 		if cannedACL := r.getHeader(aclHeader); cannedACL != "" {
 			return r.setBucketACL(bucket, cannedACL)
 		}
+		return nil
+	})
+}
+
+func deleteBucketPolicy(r *request) error {
+	return r.updateBucket(http.StatusNoContent, func(bucket *cluster.Bucket) error {
+		policy.RemoveFrom(bucket)
 		return nil
 	})
 }

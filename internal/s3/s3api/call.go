@@ -71,6 +71,9 @@ func (r *request) getCallerID() string {
 	if r.accessKey == nil {
 		return ""
 	}
+	if r.session != nil {
+		return r.accessKey.ID + "/" + r.session.Subject
+	}
 	return r.accessKey.ID
 }
 
@@ -123,9 +126,11 @@ func (r *request) failVersionUpdate(err error) error {
 
 // convertRefusalOfRetry returns what the client is told of failure, given that its call may have other attempts.
 func (r *request) convertRefusalOfRetry(failure *object.Error) *object.Error {
-	isUnauthenticated := failure.Is(object.ErrInvalidAccessKeyID) || failure.Is(errSignatureMismatch) || failure.Is(errTimeSkewed)
+	isUnauthenticated := failure.Is(object.ErrInvalidAccessKeyID) || failure.Is(errSignatureMismatch) || failure.Is(errTimeSkewed) ||
+		failure.Is(errExpiredToken) || failure.Is(errInvalidToken)
 	switch {
-	case isUnauthenticated:
+	case r.isSTS():
+	case isUnauthenticated, r.isDenied && failure.Is(object.ErrAccessDenied):
 		// Such a request may neither read nor write the call's record.
 		return r.refuseAttempt(failure)
 	case r.bucket != nil && r.bucket.ID == 0 && !failure.IsRetryable() && !failure.Is(errRequestTimeout):
@@ -155,7 +160,7 @@ func appendFields(seed []byte, fields ...string) []byte {
 func isArgumentHeader(name string) bool {
 	for _, prefix := range [...]string{
 		"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires", "If-",
-		aclHeader, algorithmHeader, checksumTypeHeader, copySourceHeader, prefixDepthHeader,
+		aclHeader, algorithmHeader, encryptionHeader, checksumTypeHeader, copySourceHeader, prefixDepthHeader,
 		"X-Amz-Bucket-", "X-Amz-Bypass-", "X-Amz-If-", "X-Amz-Meta", "X-Amz-Mp-", "X-Amz-Object-Lock-", "X-Amz-Tagging",
 	} {
 		if strings.HasPrefix(name, prefix) {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/s3/headerlimit"
 )
 
@@ -22,6 +23,9 @@ const (
 	// of common clients.
 	maxDiscardBytes = 32 << 20
 	discardTimeout  = 10 * time.Second
+	// Up to maxLargeDiscardCount refused uploads are read in large pieces, which saves an overloaded node system calls.
+	smallDiscardReadBytes, largeDiscardReadBytes = 8 << 10, 128 << 10
+	maxLargeDiscardCount                         = 32
 	// deadlineRefreshInterval lets most reads skip updating the deadline.
 	deadlineRefreshInterval = time.Second
 	// defaultDisconnectTimeout lets a write outlast an election.
@@ -63,7 +67,7 @@ func (c *connectionReader) setDeadline(timeout time.Duration) {
 	_ = http.NewResponseController(c.writer).SetReadDeadline(c.refreshTime.Add(timeout))
 }
 
-func (c *connectionReader) Read(buffer []byte) (int, error) {
+func (c *connectionReader) Read(destination []byte) (int, error) {
 	if c.err != nil {
 		return 0, c.err
 	}
@@ -71,7 +75,7 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 		c.setDeadline(stallTimeout)
 	}
 	c.awaitsContinue = false
-	count, err := c.transfers.trackIO(c.request.Body.Read, buffer)
+	count, err := c.transfers.trackIO(c.request.Body.Read, destination)
 	c.byteCount += int64(count)
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
@@ -94,9 +98,19 @@ func (c *connectionReader) discardRemainder() bool {
 		return false
 	}
 	c.setDeadline(discardTimeout)
-	count, err := io.CopyN(io.Discard, c.request.Body, maxDiscardBytes+1)
+	size := smallDiscardReadBytes
+	if c.request.ContentLength-c.byteCount > smallDiscardReadBytes {
+		if c.transfers.largeDiscardCount.Add(1) <= maxLargeDiscardCount {
+			size = largeDiscardReadBytes
+		}
+		defer c.transfers.largeDiscardCount.Add(-1)
+	}
+	scratch := buffer.Get(size)
+	defer scratch.Release()
+	// The wrapper hides the ReadFrom of io.Discard, which has its own small buffer.
+	count, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.LimitReader(c.request.Body, maxDiscardBytes+1), scratch.Bytes())
 	c.byteCount += count
-	return errors.Is(err, io.EOF)
+	return err == nil && count <= maxDiscardBytes
 }
 
 // announcer is a connection that fills its packets across writes, once it knows that at least size bytes will follow.
@@ -154,6 +168,8 @@ type response struct {
 	transfers       *transferTracker
 	responseHeader  http.Header
 	isHeaderWritten bool
+	// status is the argument of writeStatus, or zero.
+	status int
 	// announcer is set only for the content of a GET. net/http discards the body of some other responses.
 	announcer announcer
 	// isKeptAlive means that startKeepAlive has sent the status 200 and the XML declaration.
@@ -188,7 +204,7 @@ func (r *response) refreshWriteDeadline() {
 
 // writeStatus sends the response header. Its result is always nil, for use in a handler's return statement.
 func (r *response) writeStatus(status int) error {
-	r.isHeaderWritten = true
+	r.isHeaderWritten, r.status = true, status
 	r.refreshWriteDeadline()
 	r.writer.WriteHeader(status)
 	return nil

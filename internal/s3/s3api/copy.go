@@ -2,11 +2,13 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
@@ -16,16 +18,22 @@ import (
 
 const sourceVersionIDHeader = "X-Amz-Copy-Source-Version-Id"
 
+var errSourceTooLarge = object.ErrInvalidRequest.WithMessage("The copy source is larger than 5 GiB; copy it in parts.")
+
 // copySource is a parsed x-amz-copy-source.
 type copySource struct {
 	bucketName, key string
 	versionID       object.VersionID
 	// The remaining fields are set by openCopySource. isPublicAccess means that the caller's key does not cover the source.
 	isPublicAccess bool
-	authorize      func(policy.ObjectACL) policy.Decision
-	bucket         *cluster.Bucket
-	conditions     readConditions
-	caller         object.Caller
+	// hidesTags means that a policy lets the caller read the source, but not its tags.
+	// refusesTags means that the copy would take tags which the caller may not read or write.
+	refusesTags bool
+	hidesTags   bool
+	authorize   func(policy.ObjectACL) policy.Decision
+	bucket      *cluster.Bucket
+	conditions  readConditions
+	caller      object.Caller
 }
 
 type copyResult struct {
@@ -60,12 +68,17 @@ func (r *request) openCopySource() (*copySource, error) {
 	source.authorize = func(acl policy.ObjectACL) policy.Decision {
 		return r.authorize(action, policy.Resource{BucketName: source.bucketName, Key: source.key, Bucket: source.bucket, ACL: acl})
 	}
-	if source.isPublicAccess = source.authorize(policy.UnreadACL) != policy.AllowedToPrincipal; !source.isPublicAccess || action.CanBePublic() {
+	if source.authorize(policy.UnreadACL) == policy.AllowedToPrincipal || action.CanBePublic() {
 		source.bucket, err = r.findBucket(source.bucketName)
+	} else {
+		source.bucket = r.server.backend.GetMap().Buckets[source.bucketName]
 	}
-	if err == nil && source.authorize(policy.UnreadACL) == policy.Denied {
+	decision := source.authorize(policy.UnreadACL)
+	if source.isPublicAccess = decision != policy.AllowedToPrincipal; err == nil && decision == policy.Denied {
 		err = object.ErrAccessDenied
 	}
+	tagResource := policy.Resource{BucketName: source.bucketName, Key: source.key, Bucket: source.bucket}
+	source.hidesTags = !source.isPublicAccess && r.authorize(policy.GetObjectTagging.SelectVersion(source.versionID != 0), tagResource) == policy.Denied
 	source.conditions = parseReadConditions(r.http.Header, copySourceHeader+"-")
 	source.caller = r.caller
 	return &source, err
@@ -85,6 +98,8 @@ func (s *copySource) checkResult(result *object.QueryResult) error {
 		return object.ErrInvalidRequest.WithMessage("The copy source is a delete marker.")
 	case result.Error != nil:
 		return result.Error
+	case s.refusesTags && len(result.Version.Attributes.Tags) > 0:
+		return object.ErrAccessDenied.WithMessage("Copying tags needs s3:GetObjectTagging and s3:PutObjectTagging. Send x-amz-tagging-directive: REPLACE.")
 	case s.conditions.evaluate(result.Version) != http.StatusOK:
 		return object.ErrPreconditionFailed
 	}
@@ -108,7 +123,7 @@ func (r *request) streamCopy(
 		case byteRange != nil && byteRange.Last >= result.Version.Size:
 			return nil, object.ErrInvalidRange
 		case result.Length > maxUploadBytes:
-			return nil, object.ErrInvalidRequest.WithMessage("The copy source is larger than 5 GiB; copy it in parts.")
+			return nil, errSourceTooLarge
 		}
 		r.setHeader(sourceVersionIDHeader, formatVersionID(source.bucket, result.Version))
 		stopKeepAlive = r.startKeepAlive(func() bool {
@@ -156,6 +171,7 @@ func (r *request) parseObjectCopy() (*objectCopy, error) {
 	c.replacesMetadata, errs[3] = r.parseDirective("X-Amz-Metadata-Directive")
 	c.replacesTags, errs[4] = r.parseDirective("X-Amz-Tagging-Directive")
 	c.inheritsPrivate = r.inheritsPrivate()
+	c.source.refusesTags = !c.replacesTags && !c.source.isPublicAccess && !c.isOntoItself(r) && (c.source.hidesTags || !r.hasRight(policy.PutObjectTagging))
 	c.algorithm, errs[5] = parseOptionalAlgorithm(r.getHeader(algorithmHeader))
 	if r.getHeader("X-Amz-Copy-Source-Range") != "" {
 		return nil, object.ErrInvalidArgument.WithMessage("x-amz-copy-source-range applies only to UploadPartCopy.")
@@ -243,26 +259,109 @@ func (r *request) commitObjectCopy(put *object.Put) (result *object.Result, err 
 		return nil, err
 	}
 	if c.isOntoItself(r) {
-		if !c.replacesMetadata && !c.replacesTags && c.algorithm == 0 {
-			return nil, object.ErrInvalidRequest.WithMessage("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
+		if !c.replacesMetadata && !c.replacesTags && c.algorithm == 0 && r.getHeader(storageClassHeader) == "" && r.getHeader(encryptionHeader) == "" {
+			return nil, object.ErrInvalidRequest.WithMessage("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE or a storage class.")
 		}
 		if result, err := r.replaceMetadata(c); !errors.Is(err, object.ErrCopyRequired) {
 			return result, err
 		}
 	}
 	put.Conditions = c.conditions
-	err = r.streamCopy(c.source, nil, func() error { return r.reserveVersionID(put) }, func(version *object.Version, payload *payloadReader) (err error) {
-		payload.setAlgorithm(cmp.Or(c.algorithm, version.Checksum.Algorithm))
-		put.Attributes = c.mergeAttributes(version)
-		// A change of metadata must not bring back data or tags that a concurrent request has replaced.
-		if c.isOntoItself(r) {
-			put.SourceSequence, put.KeepsTags = version.Sequence, !c.replacesTags
-			put.KeepsPrivate = c.inheritsPrivate
-		}
-		result, err = r.storeObject(put, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
-		return err
-	})
+	if result, err = r.copyStoredContent(c, put); errors.Is(err, errNeedsDigests) {
+		err = r.streamCopy(c.source, nil, func() error { return r.reserveVersionID(put) }, func(version *object.Version, payload *payloadReader) (err error) {
+			payload.setAlgorithm(cmp.Or(c.algorithm, version.Checksum.Algorithm))
+			c.setAttributes(r, put, version)
+			result, err = r.storeObject(put, object.Body{Reader: payload, Size: payload.size, IsCopy: true})
+			return err
+		})
+	}
 	return addDigests(result, put.ETag, put.Checksum), err
+}
+
+// setAttributes completes put as the copy of version, apart from its content and digests.
+func (c *objectCopy) setAttributes(r *request, put *object.Put, version *object.Version) {
+	put.Attributes = c.mergeAttributes(version)
+	// A change of metadata must not bring back data or tags that a concurrent request has replaced.
+	if c.isOntoItself(r) {
+		put.SourceSequence, put.KeepsTags = version.Sequence, !c.replacesTags
+		put.KeepsPrivate = c.inheritsPrivate
+	}
+}
+
+// needsNewChecksum reports whether the request asks for a checksum that version lacks.
+func (c *objectCopy) needsNewChecksum(version *object.Version) bool {
+	return c.algorithm != 0 && (c.algorithm != version.Checksum.Algorithm || version.Checksum.PartCount > 0)
+}
+
+// needsSealing reports whether the copy must be encrypted, and the chunks of version may predate sealing.
+func (c *objectCopy) needsSealing(version *object.Version) bool {
+	return c.attributes.IsEncrypted && !version.Attributes.IsEncrypted
+}
+
+// errNeedsDigests means that a copy has had no effect, and must compute its ETag and checksum from the data.
+var errNeedsDigests = errors.New("the copy cannot keep the digests of its source")
+
+// copyStoredContent commits put with the bodies, the ETag, the checksum and the parts of the source, or returns errNeedsDigests.
+func (r *request) copyStoredContent(c *objectCopy, put *object.Put) (*object.Result, error) {
+	source, err := r.server.backend.Query(r.ctx, c.source.bucket, c.source.newQuery(object.GetQuery{}))
+	if err == nil {
+		err = c.source.checkResult(source)
+	}
+	if err != nil {
+		return nil, err
+	}
+	version := source.Version
+	switch {
+	case version.Size > maxUploadBytes:
+		return nil, errSourceTooLarge
+	case c.needsNewChecksum(version), c.needsSealing(version), version.PartCount > 0 && !r.hasClusterVersion(cluster.Version4):
+		return nil, errNeedsDigests
+	}
+	if put.Parts, err = r.listSourceParts(c.source, version); err != nil {
+		return nil, err
+	}
+	put.ETag, put.Checksum = version.ETag, version.Checksum
+	c.setAttributes(r, put, version)
+	r.setHeader(sourceVersionIDHeader, formatVersionID(c.source.bucket, version))
+
+	parent := r.ctx
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	r.ctx = ctx
+	defer func() { r.ctx = parent }()
+	stopKeepAlive := sync.OnceFunc(r.startKeepAlive(func() bool {
+		err := r.reserveVersionID(put)
+		if err != nil {
+			cancel(err)
+		}
+		return err == nil
+	}))
+	defer stopKeepAlive()
+	return r.storeObject(put, object.Body{Size: version.Size, IsCopy: true, Source: &object.StoredContent{
+		Bucket: c.source.bucket, Key: c.source.key, Result: source,
+		PrepareCommit: func() error {
+			stopKeepAlive()
+			return context.Cause(ctx)
+		},
+	}})
+}
+
+// listSourceParts returns the parts of version, or errNeedsDigests if it has been removed since its query.
+func (r *request) listSourceParts(source *copySource, version *object.Version) (parts []object.Part, _ error) {
+	for len(parts) < version.PartCount {
+		page, err := r.server.backend.Query(r.ctx, source.bucket, &object.Query{
+			Bucket: source.bucket.ID, Caller: source.caller, Key: source.key,
+			Parts: &object.PartsQuery{VersionID: version.GetVersionID(), AfterNumber: len(parts), Limit: object.MaxPageSize},
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Parts) == 0 || page.Version.Sequence != version.Sequence {
+			return nil, errNeedsDigests
+		}
+		parts = append(parts, page.Parts...)
+	}
+	return parts, nil
 }
 
 // reserveVersionID sets the version ID header before put is committed.
@@ -291,9 +390,10 @@ func (r *request) replaceMetadata(c *objectCopy) (*object.Result, error) {
 	if err := c.source.checkResult(current); err != nil {
 		return nil, err
 	}
-	if checksum := current.Version.Checksum; c.algorithm != 0 && (c.algorithm != checksum.Algorithm || checksum.PartCount > 0) {
+	if c.needsNewChecksum(current.Version) || c.needsSealing(current.Version) {
 		return nil, object.ErrCopyRequired
 	}
+	r.setEncryptionHeader(c.attributes.IsEncrypted)
 	return r.runCommand(&object.Command{ReplaceMetadata: &object.ReplaceMetadata{
 		Sequence: current.Version.Sequence, Attributes: c.mergeAttributes(current.Version), Conditions: c.conditions, KeepsTags: !c.replacesTags,
 		KeepsPrivate: c.inheritsPrivate,
@@ -320,14 +420,15 @@ func (r *request) commitPartCopy() (result *object.Result, err error) {
 		return nil, err
 	}
 	rangeText := r.getHeader("X-Amz-Copy-Source-Range")
-	byteRange := parseRange(rangeText)
+	byteRange := ParseRange(rangeText)
 	if rangeText != "" && (byteRange == nil || byteRange.IsSuffix || byteRange.Last < 0) {
 		return nil, object.ErrInvalidArgument.WithMessage("Value %q of x-amz-copy-source-range is not bytes=FIRST-LAST.", rangeText)
 	}
-	pending, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: part.UploadID}})
+	pending, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: part.UploadID, IncludesAttributes: true}})
 	if err != nil {
 		return nil, err
 	}
+	r.setEncryptionHeader(pending.Version.Attributes.IsEncrypted)
 	err = r.streamCopy(source, byteRange, func() error { return nil }, func(version *object.Version, payload *payloadReader) (err error) {
 		part.IsSourcePrivate = version.Attributes.IsPrivate
 		payload.setAlgorithm(pending.Upload.ChecksumAlgorithm)

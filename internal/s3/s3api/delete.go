@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/policy"
@@ -63,7 +65,8 @@ func (r *request) runDelete(items []object.DeleteItem) ([]object.DeleteResult, e
 	if len(items) == 0 && r.bucket.ID != 0 {
 		return nil, nil
 	}
-	result, err := r.runCommand(&object.Command{Delete: &object.Delete{Items: items, BypassesGovernance: r.bypassesGovernance()}})
+	bypassesGovernance := !slices.ContainsFunc(items, func(item object.DeleteItem) bool { return !r.bypassesGovernance(item.Key) })
+	result, err := r.runCommand(&object.Command{Delete: &object.Delete{Items: items, BypassesGovernance: bypassesGovernance}})
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +84,7 @@ func deleteObjects(r *request) error {
 	var response deleteResponse
 	addError := func(key, versionID string, err error) {
 		converted, _ := r.convertError(err)
+		r.auditDeletion(key, versionID, converted)
 		response.Errors = append(response.Errors,
 			deleteEntry{Key: exactText(key), VersionID: versionID, Code: converted.Code, Message: converted.Message})
 	}
@@ -93,18 +97,26 @@ func deleteObjects(r *request) error {
 		}
 	}
 	results, err := r.runDelete(items)
+	if failedIndex := slices.IndexFunc(results, func(result object.DeleteResult) bool { return result.Error != nil && result.Error.IsRetryable() }); failedIndex >= 0 {
+		// Clients retry a 503, but not an error entry in a 200. The deletes that succeeded are safe to repeat.
+		err = results[failedIndex].Error
+	}
 	if err != nil {
+		failure, _ := r.convertError(err)
+		for _, item := range items {
+			r.auditDeletion(item.Key, item.VersionID.String(), failure)
+		}
 		return err
 	}
 	for index, result := range results {
 		key, versionID := items[index].Key, items[index].VersionID.String()
 		switch {
-		case result.Error != nil && result.Error.IsRetryable():
-			// Clients retry a 503, but not an error entry in a 200. The deletes that succeeded are safe to repeat.
-			return result.Error
 		case result.Error != nil:
 			addError(key, versionID, result.Error)
-		case !document.Quiet:
+		default:
+			if r.auditDeletion(key, cmp.Or(result.VersionID.String(), versionID), nil); document.Quiet {
+				continue
+			}
 			entry := deleteEntry{Key: exactText(key), VersionID: versionID, DeleteMarker: result.IsDeleteMarker}
 			if result.IsDeleteMarker {
 				entry.DeleteMarkerVersionID = result.VersionID.String()
@@ -118,7 +130,7 @@ func deleteObjects(r *request) error {
 // parseDeleteItem validates and authorizes one object of a DeleteObjects request.
 func (r *request) parseDeleteItem(identifier objectIdentifier) (item object.DeleteItem, err error) {
 	switch item.Key = identifier.Key; {
-	case r.authorize(policy.DeleteObject.SelectVersion(identifier.VersionID != nil), r.newResource(item.Key)) == policy.Denied:
+	case !r.hasRightOn(policy.DeleteObject.SelectVersion(identifier.VersionID != nil), item.Key):
 		return item, object.ErrAccessDenied
 	case item.Key == "":
 		return item, object.ErrInvalidArgument.WithMessage("The key is empty.")

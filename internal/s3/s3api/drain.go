@@ -20,7 +20,11 @@ const (
 )
 
 // transferTracker counts the reads of request bodies and the writes of response bodies.
-type transferTracker struct{ startedCount, finishedCount atomic.Uint64 }
+type transferTracker struct {
+	startedCount, finishedCount atomic.Uint64
+	// largeDiscardCount is the number of requests that are discarding over smallDiscardReadBytes.
+	largeDiscardCount atomic.Int64
+}
 
 func (t *transferTracker) trackIO(operation func([]byte) (int, error), buffer []byte) (int, error) {
 	t.startedCount.Add(1)

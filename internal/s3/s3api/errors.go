@@ -64,7 +64,7 @@ type errorDocument struct {
 // convertError returns the error that the client sees. isExpected is false if err has no S3 code of its own.
 func (r *request) convertError(err error) (converted *object.Error, isExpected bool) {
 	converted, isExpected = r.classifyError(err)
-	if r.isTimeAmbiguous && converted.HTTPStatus == http.StatusForbidden {
+	if r.isTimeAmbiguous && (converted.HTTPStatus == http.StatusForbidden || converted.Is(errExpiredToken)) {
 		// A signature, a form or a key may have expired only by the wrong clock.
 		converted = object.ErrServiceUnavailable.WithMessage("The clocks of the nodes differ by over a minute, and none has a majority.")
 	}
@@ -105,7 +105,11 @@ func (r *request) writeError(converted *object.Error, cause error) {
 		Code: converted.Code, Message: converted.Message, BucketName: r.bucketName, Key: r.getXMLKey(), RequestID: r.id,
 	}
 	if mismatch, isMismatch := errors.AsType[*sigv4.MismatchError](cause); isMismatch {
-		document.StringToSign, document.CanonicalRequest = mismatch.StringToSign, mismatch.CanonicalRequest
+		document.StringToSign = mismatch.StringToSign
+		// A script could otherwise read the host's HttpOnly cookies, such as the console's, by naming them as a signed header.
+		if r.http.Header["Cookie"] == nil {
+			document.CanonicalRequest = mismatch.CanonicalRequest
+		}
 	}
 	if errors.Is(cause, sigv4.ErrTimeSkewed) || errors.Is(cause, sigv4.ErrExpired) {
 		document.ServerTime = r.startTime.UTC().Format(time.RFC3339)
@@ -121,5 +125,9 @@ func (r *request) writeError(converted *object.Error, cause error) {
 		r.setHeader("Connection", "close")
 	}
 	// A client that cannot receive the error needs no other handling.
+	if r.isSTS() {
+		_ = r.writeSTSError(converted)
+		return
+	}
 	_ = r.writeDocument(converted.HTTPStatus, newRootElement("", "Error"), document)
 }

@@ -54,7 +54,7 @@ func FuzzRange(f *testing.F) {
 		f.Add(text, uint32(10))
 	}
 	f.Fuzz(func(t *testing.T, text string, size uint32) {
-		if offset, length, isSatisfiable := parseRange(text).Resolve(int64(size)); isSatisfiable {
+		if offset, length, isSatisfiable := ParseRange(text).Resolve(int64(size)); isSatisfiable {
 			require.True(t, offset >= 0 && length >= 0 && offset+length <= int64(size))
 		}
 	})

@@ -51,7 +51,7 @@ func getObject(r *request) error {
 func (d *download) parseRequest() (err error) {
 	r := d.request
 	d.query = object.Query{Bucket: r.bucket.ID, Caller: r.caller, Key: r.key, Get: &d.get}
-	d.get = object.GetQuery{IsHead: r.http.Method == http.MethodHead, Range: parseRange(r.getHeader("Range"))}
+	d.get = object.GetQuery{IsHead: r.http.Method == http.MethodHead, Range: ParseRange(r.getHeader("Range"))}
 	if d.get.VersionID, err = r.getVersionID(); err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (d *download) parseRequest() (err error) {
 			continue
 		}
 		// Otherwise any visitor could have a public object served as a web page.
-		if !r.hasRight(r.getAction()) {
+		if r.authorizeAction(r.bucket) != policy.AllowedToPrincipal {
 			return object.ErrInvalidRequest.WithMessage("The response-* parameters need a signed request.")
 		}
 		if err := checkHeaderText(parameter.Name, parameter.Value); err != nil {
@@ -93,9 +93,8 @@ func (d *download) run() error {
 // start is an object.StartDownload. It decides the conditions on the version whose bytes will follow.
 func (d *download) start(result *object.QueryResult) (io.Writer, error) {
 	r, version := d.request, result.Version
-	resource := r.newResource(r.key)
-	if resource.ACL = policy.GetVersionACL(version); r.authorize(r.getAction(), resource) == policy.Denied {
-		return nil, object.ErrAccessDenied
+	if err := r.authorizeVersion(version); err != nil {
+		return nil, err
 	}
 	if version == nil || version.IsDeleteMarker {
 		return nil, cmp.Or(r.reportQueryError(result), error(object.ErrNoSuchKey))
@@ -187,10 +186,33 @@ func (d *download) setContentHeaders() error {
 	if tagCount := len(version.Attributes.Tags); tagCount > 0 && r.hasRight(policy.GetObjectTagging) {
 		r.setNumberHeader("X-Amz-Tagging-Count", int64(tagCount))
 	}
-	r.setLockHeaders(version.Attributes.Lock)
+	if version.StorageClass != object.ClassStandard {
+		r.setHeader(storageClassHeader, version.StorageClass.String())
+	}
+	r.setLockHeaders(r.getReadableLock(version.Attributes.Lock))
+	r.setEncryptionHeader(version.Attributes.IsEncrypted)
 	r.setStoredACLHeader(&version.Attributes)
 	r.setExpirationHeader(version)
+	status := result.ReplicationStatus
+	if r.bucket.Replica != nil {
+		status = object.ReplicationReplica
+	}
+	r.setHeader("X-Amz-Replication-Status", string(status))
 	return nil
+}
+
+// getReadableLock omits the parts of lock that a policy hides from a key or a session.
+func (r *request) getReadableLock(lock object.Lock) object.Lock {
+	if lock == (object.Lock{}) || r.authorizeAction(r.bucket) != policy.AllowedToPrincipal {
+		return lock
+	}
+	if !r.hasRight(policy.GetObjectRetention) {
+		lock.Retention = object.Retention{}
+	}
+	if !r.hasRight(policy.GetObjectLegalHold) {
+		lock.LegalHold = ""
+	}
+	return lock
 }
 
 // getChecksum returns the checksum of exactly the selected bytes, or zero. Clients verify it against the body.

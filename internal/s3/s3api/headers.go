@@ -29,7 +29,6 @@ const (
 	taggingHeader      = "X-Amz-Tagging"
 	versionIDHeader    = "X-Amz-Version-Id"
 
-	storageClass = "STANDARD"
 	// maxMetadataBytes bounds the stored content headers and the names and values of user metadata together.
 	maxMetadataBytes = 8 << 10
 	// maxDateUnixMilli is the end of the year 9999 in UTC. Clients cannot parse a later date.
@@ -114,8 +113,14 @@ func (r *request) parseAttributes(header http.Header) (attributes object.Attribu
 	// The bucket-owner-* ACLs are what AWS accepts in a bucket whose policy alone decides, so they restrict nothing.
 	acl := getFirstValue(header, aclHeader)
 	attributes.IsPrivate, attributes.IsPublic = acl == privateACL, acl == publicReadACL
+	if attributes.StorageClass, err = r.parseStorageClass(getFirstValue(header, storageClassHeader)); err != nil {
+		return attributes, err
+	}
+	if attributes.IsEncrypted, err = r.parseEncryption(header); err != nil {
+		return attributes, err
+	}
 	attributes.Lock, err = r.parseLockHeaders(header)
-	if err = cmp.Or(err, checkObjectACL(acl)); err == nil && attributes.IsPublic {
+	if err = cmp.Or(err, checkObjectACL(acl), r.authorizeAttributes(&attributes)); err == nil && attributes.IsPublic {
 		err = r.preparePublicRead()
 	}
 	return attributes, err

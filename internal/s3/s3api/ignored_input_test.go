@@ -20,7 +20,7 @@ func TestReadIgnoresUnknownParameters(t *testing.T) {
 		require.Equal(t, listing, f.requireSuccess("GET", "/photos?list-type=2&"+query, "").body)
 	}
 	for _, target := range []string{
-		"/photos?list-type=2&marker=a", "/photos?continuation-token=a", "/photos?Prefix=b", "/photos?publicAccessBlock", "/photos?events=s3:ObjectCreated:*",
+		"/photos?list-type=2&marker=a", "/photos?continuation-token=a", "/photos?Prefix=b", "/photos?intelligent-tiering", "/photos?events=s3:ObjectCreated:*",
 		"/photos/a?annotation", "/photos/a?x-amz-future=1", "/photos/a?versionid=null",
 	} {
 		f.requireCode("NotImplemented", "GET", target, "")

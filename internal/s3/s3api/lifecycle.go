@@ -38,6 +38,8 @@ type lifecycleRule struct {
 	Filter                         *lifecycleFilter
 	Status                         string
 	Expiration                     *expirationAction
+	Transitions                    []transitionAction           `xml:"Transition"`
+	NoncurrentTransitions          []noncurrentTransitionAction `xml:"NoncurrentVersionTransition"`
 	NoncurrentVersionExpiration    *noncurrentAction
 	AbortIncompleteMultipartUpload *abortAction
 }
@@ -91,7 +93,7 @@ func (c *lifecycleConfiguration) parse() (rules []cluster.LifecycleRule, err err
 		if len(rule.ID) > maxRuleIDLength || slices.ContainsFunc(rules, func(other cluster.LifecycleRule) bool { return other.ID == rule.ID }) {
 			return nil, object.ErrInvalidArgument.WithMessage("A rule ID is repeated or longer than %d bytes.", maxRuleIDLength)
 		}
-		if err := cmp.Or(element.parseFilter(&rule), element.parseExpiration(&rule), element.parseCleanup(&rule)); err != nil {
+		if err := cmp.Or(element.parseFilter(&rule), element.parseExpiration(&rule), element.parseTransitions(&rule), element.parseCleanup(&rule)); err != nil {
 			return nil, err
 		}
 		rule.IsEmptyFilterConfirmed = rule.NeedsConfirmation()
@@ -133,7 +135,7 @@ func checkDays(name string, days int) error {
 	return nil
 }
 
-func (l *lifecycleRule) parseExpiration(rule *cluster.LifecycleRule) error {
+func (l *lifecycleRule) parseExpiration(rule *cluster.LifecycleRule) (err error) {
 	action := l.Expiration
 	if action == nil {
 		return nil
@@ -148,20 +150,24 @@ func (l *lifecycleRule) parseExpiration(rule *cluster.LifecycleRule) error {
 		rule.ExpirationDays = *action.Days
 		return checkDays("Days", rule.ExpirationDays)
 	case action.Date != nil:
-		date, err := time.Parse(time.RFC3339, *action.Date)
-		if err != nil || date.UnixMilli() <= 0 || !date.Truncate(24*time.Hour).Equal(date) {
-			return object.ErrInvalidArgument.WithMessage("Date %q is not midnight UTC in ISO 8601 form.", *action.Date)
-		}
-		rule.ExpirationUnixMilli = date.UnixMilli()
+		rule.ExpirationUnixMilli, err = parseLifecycleDate(*action.Date)
 	}
-	return nil
+	return err
+}
+
+func parseLifecycleDate(text string) (unixMilli int64, err error) {
+	date, err := time.Parse(time.RFC3339, text)
+	if err != nil || date.UnixMilli() <= 0 || !date.Truncate(24*time.Hour).Equal(date) {
+		return 0, object.ErrInvalidArgument.WithMessage("Date %q is not midnight UTC in ISO 8601 form.", text)
+	}
+	return date.UnixMilli(), nil
 }
 
 // parseCleanup parses the actions on noncurrent versions and uploads. It runs after the other parts of the rule.
 func (l *lifecycleRule) parseCleanup(rule *cluster.LifecycleRule) (err error) {
 	noncurrent, abort := l.NoncurrentVersionExpiration, l.AbortIncompleteMultipartUpload
 	switch {
-	case l.Expiration == nil && noncurrent == nil && abort == nil:
+	case l.Expiration == nil && noncurrent == nil && abort == nil && len(rule.Transitions) == 0:
 		return object.ErrInvalidRequest.WithMessage("Rule %q has no action.", rule.ID)
 	case abort != nil && (len(rule.Tags) > 0 || rule.SizeGreaterThan != nil || rule.SizeLessThan > 0):
 		return object.ErrInvalidRequest.WithMessage("Rule %q cannot filter uploads by tag or size.", rule.ID)
@@ -200,13 +206,14 @@ func describeLifecycleRule(rule cluster.LifecycleRule) lifecycleRule {
 		element.Expiration = &expirationAction{Days: &rule.ExpirationDays}
 	case rule.ExpirationUnixMilli > 0:
 		element.Expiration = &expirationAction{Date: new(formatISOTime(rule.ExpirationUnixMilli))}
-	case rule.ExpiresDeleteMarkers || rule.NoncurrentDays == 0 && rule.AbortUploadDays == 0:
+	case rule.ExpiresDeleteMarkers || rule.NoncurrentDays == 0 && rule.AbortUploadDays == 0 && len(rule.Transitions) == 0:
 		element.Expiration = &expirationAction{ExpiredObjectDeleteMarker: &rule.ExpiresDeleteMarkers}
 	}
 	if rule.Form&cluster.FormDeleteMarkerElement != 0 {
 		element.Expiration = cmp.Or(element.Expiration, &expirationAction{})
 		element.Expiration.ExpiredObjectDeleteMarker = &rule.ExpiresDeleteMarkers
 	}
+	element.describeTransitions(rule.Transitions)
 	if rule.NoncurrentDays > 0 {
 		element.NoncurrentVersionExpiration = &noncurrentAction{NoncurrentDays: rule.NoncurrentDays, NewerNoncurrentVersions: rule.NewerNoncurrentVersions}
 	}
@@ -252,11 +259,18 @@ func putBucketLifecycle(r *request) error {
 	if err != nil {
 		return err
 	}
-	hasForms := r.hasClusterVersion(cluster.Version4)
+	hasForms, minimum := r.hasClusterVersion(cluster.Version4), r.getHeader(transitionMinimumHeader)
+	if slices.ContainsFunc(rules, func(rule cluster.LifecycleRule) bool { return len(rule.Transitions) > 0 }) {
+		if err := r.checkClusterVersion(cluster.Version4, "A transition"); err != nil {
+			return err
+		}
+		// A small object gains as much from coding as a large one, so only a client that asks for the minimum gets it.
+		minimum = cmp.Or(minimum, variableTransitionMinimum)
+	}
 	for index := range rules {
 		if !hasForms {
 			rules[index].Form = 0
-		} else if strings.EqualFold(r.getHeader(transitionMinimumHeader), variableTransitionMinimum) {
+		} else if strings.EqualFold(minimum, variableTransitionMinimum) {
 			rules[index].Form |= cluster.FormVariableTransitionMinimum
 		}
 	}

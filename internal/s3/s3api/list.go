@@ -110,7 +110,7 @@ func (l *listing) encodeVersions(style entryStyle) []byte {
 			if checksum := version.Checksum; checksum.Algorithm != 0 {
 				write("<ChecksumAlgorithm>", checksum.Algorithm.String(), "</ChecksumAlgorithm><ChecksumType>", getChecksumType(checksum), "</ChecksumType>")
 			}
-			write("<Size>", strconv.FormatInt(version.Size, 10), "</Size><StorageClass>"+storageClass+"</StorageClass>")
+			write("<Size>", strconv.FormatInt(version.Size, 10), "</Size><StorageClass>", version.StorageClass.String(), "</StorageClass>")
 		}
 		if style != contentsWithoutOwner {
 			write(ownerElement)

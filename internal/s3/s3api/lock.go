@@ -203,7 +203,7 @@ func putObjectRetention(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.updateVersion(http.StatusOK, &object.UpdateVersion{Retention: &retention, BypassesGovernance: r.bypassesGovernance()})
+	return r.updateVersion(http.StatusOK, &object.UpdateVersion{Retention: &retention, BypassesGovernance: r.bypassesGovernance(r.key)})
 }
 
 func getObjectLegalHold(r *request) error {
@@ -226,7 +226,7 @@ func putObjectLegalHold(r *request) error {
 		return errMalformedXML.WithMessage("Legal hold status %q is not ON or OFF.", document.Status)
 	}
 	if document.Status == object.LegalHoldOff && !r.hasRight(policy.EndLegalHold) {
-		return newDenial(policy.EndLegalHold)
+		return r.newDenial(policy.EndLegalHold)
 	}
 	return r.updateVersion(http.StatusOK, &object.UpdateVersion{LegalHold: document.Status})
 }

@@ -58,7 +58,7 @@ type uploadDescription struct {
 
 func describeUpload(upload *object.Upload) uploadDescription {
 	return uploadDescription{
-		upload.ID.String(), newOwner(), newOwner(), storageClass, formatISOTime(upload.InitiatedUnixMilli),
+		upload.ID.String(), newOwner(), newOwner(), upload.StorageClass.String(), formatISOTime(upload.InitiatedUnixMilli),
 		upload.ChecksumAlgorithm.String(), formatChecksumType(upload.ChecksumAlgorithm, upload.IsFullObjectChecksum),
 	}
 }
@@ -89,7 +89,7 @@ func createMultipartUpload(r *request) (err error) {
 	if create.Conditions, err = r.parseUpdateConditions(); err != nil {
 		return err
 	}
-	create.OwnerKeyID, create.InheritsPrivate = r.accessKey.ID, r.inheritsPrivate()
+	create.OwnerKeyID, create.InheritsPrivate = r.getCallerID(), r.inheritsPrivate()
 	if create.ChecksumAlgorithm, err = parseOptionalAlgorithm(r.getHeader(algorithmHeader)); err != nil {
 		return err
 	}
@@ -105,6 +105,7 @@ func createMultipartUpload(r *request) (err error) {
 	}
 	r.setHeader(algorithmHeader, algorithm.String())
 	r.setHeader(checksumTypeHeader, effectiveType)
+	r.setEncryptionHeader(create.Attributes.IsEncrypted)
 	return r.writeXML("InitiateMultipartUploadResult", struct {
 		Bucket   string
 		Key      string
@@ -119,7 +120,7 @@ func (r *request) parsePutPart() (*object.PutPart, error) {
 	}
 	uploadID, err := r.getUploadID()
 	if err == nil {
-		err = r.checkRepeatedAttributes(uploadID)
+		err = cmp.Or(r.authorizeUploadACL(uploadID), r.checkRepeatedAttributes(uploadID))
 	}
 	return &object.PutPart{UploadID: uploadID, Number: number, RequiredOwnerKeyID: r.getRequiredUploadOwner(policy.ChangeForeignUpload)}, err
 }
@@ -127,7 +128,7 @@ func (r *request) parsePutPart() (*object.PutPart, error) {
 // getRequiredUploadOwner confines a caller who may not perform foreignAction to its own uploads: a new part or a completion discards data too.
 func (r *request) getRequiredUploadOwner(foreignAction policy.Action) string {
 	if !r.hasRight(foreignAction) {
-		return r.accessKey.ID
+		return r.getCallerID()
 	}
 	return ""
 }
@@ -169,12 +170,16 @@ func uploadPart(r *request) error {
 	}
 	r.setHeader("ETag", quoteETag(part.ETag))
 	r.setChecksumHeader(part.Checksum)
+	r.setEncryptionHeader(r.bucket.EncryptsByDefault || r.getHeader(encryptionHeader) != "")
 	return r.writeStatus(http.StatusOK)
 }
 
 func completeMultipartUpload(r *request) error {
 	complete, err := r.parseCompleteUpload()
 	if err != nil {
+		return err
+	}
+	if err := r.authorizeUploadACL(complete.UploadID); err != nil {
 		return err
 	}
 	var result *object.Result
@@ -187,6 +192,7 @@ func completeMultipartUpload(r *request) error {
 		return err
 	}
 	r.setHeader(versionIDHeader, result.VersionID.String())
+	r.setEncryptionHeader(result.IsEncrypted)
 	return r.writeXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket, Key, ETag string
 		objectChecksum
@@ -200,8 +206,9 @@ func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 	tags, tagErr := parseTaggingHeader(r.getHeader(taggingHeader))
 	lock, lockErr := r.parseLockHeaders(r.http.Header)
 	acl := r.getHeader(aclHeader)
-	hasAttributes := len(metadata.User)+len(tags) > 0 || acl != "" || lock != object.Lock{}
-	if err := cmp.Or(metadataErr, tagErr, lockErr, checkObjectACL(acl)); err != nil || !hasAttributes {
+	class, classErr := r.parseStorageClass(r.getHeader(storageClassHeader))
+	hasAttributes := len(metadata.User)+len(tags) > 0 || acl != "" || lock != object.Lock{} || class != object.ClassStandard
+	if err := cmp.Or(metadataErr, tagErr, lockErr, classErr, checkObjectACL(acl)); err != nil || !hasAttributes {
 		return err
 	}
 	result, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: id, IncludesAttributes: true}})
@@ -213,12 +220,12 @@ func (r *request) checkRepeatedAttributes(id object.UploadID) error {
 	}
 	stored := &result.Version.Attributes
 	isEqual := (len(tags) == 0 || slices.Equal(tags, stored.Tags)) && (lock == object.Lock{} || lock == stored.Lock) &&
-		(acl != privateACL || stored.IsPrivate) && (acl != publicReadACL || stored.IsPublic)
+		(acl != privateACL || stored.IsPrivate) && (acl != publicReadACL || stored.IsPublic) && (class == object.ClassStandard || class == stored.StorageClass)
 	for name, value := range metadata.User {
 		isEqual = isEqual && stored.Metadata.User[name] == value
 	}
 	if !isEqual {
-		return errNotImplemented.WithMessage("%s cannot change the metadata, tags, ACL or lock that CreateMultipartUpload set.", r.route.name)
+		return errNotImplemented.WithMessage("%s cannot change the metadata, tags, ACL, lock or storage class that CreateMultipartUpload set.", r.route.name)
 	}
 	return nil
 }
@@ -323,7 +330,7 @@ func listParts(r *request) error {
 	if err != nil {
 		return err
 	}
-	page, result, err := r.queryParts(&object.PartsQuery{UploadID: uploadID}, r.query.Get("part-number-marker"), r.query.Get("max-parts"))
+	page, result, err := r.queryParts(&object.PartsQuery{UploadID: uploadID, IncludesAttributes: true}, r.query.Get("part-number-marker"), r.query.Get("max-parts"))
 	if err != nil {
 		return err
 	}

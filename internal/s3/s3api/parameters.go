@@ -59,10 +59,10 @@ func (o *route) ignoresParameter(parameter sigv4.Parameter) bool {
 // hasOtherSubresource reports whether name selects an operation of S3 or MinIO on such a resource, although SigV2 does not sign it.
 func (k resourceKind) hasOtherSubresource(name string) bool {
 	switch name {
-	case "annotation", "encryption", "renameObject", "lambdaArn":
+	case "annotation", "renameObject", "lambdaArn":
 		return true
 	case "abac", "intelligent-tiering", "list-type", "metadataAnnotationTable", "metadataConfiguration",
-		"metadataInventoryTable", "metadataJournalTable", "metadataTable", "ownershipControls", "policyStatus", "publicAccessBlock",
+		"metadataInventoryTable", "metadataJournalTable", "metadataTable", "policyStatus",
 		"session", "events", "replication-check", "replication-metrics", "replication-reset-status":
 		return k != objectResource
 	}

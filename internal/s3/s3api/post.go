@@ -147,6 +147,14 @@ func postObject(r *request) error {
 			return err
 		}
 	}
+	if fields.Get("Acl") != "" {
+		if err := mergeField(fields, aclHeader, fields["Acl"]); err != nil {
+			return err
+		}
+	}
+	if r.formFields = fields; !r.hasRight(policy.PutObject) {
+		return r.newDenial(policy.PutObject)
+	}
 	put := &object.Put{}
 	if put.Attributes, err = r.parseFormAttributes(fields); err != nil {
 		return err
@@ -166,7 +174,7 @@ func postObject(r *request) error {
 	return r.writeFormResponse(fields, quoteETag(put.ETag))
 }
 
-// authorizeForm verifies the policy's signature, the scope of its access key and the fields.
+// authorizeForm verifies the policy's signature and the fields.
 func (r *request) authorizeForm(fields http.Header) (*postPolicy, error) {
 	encodedPolicy := fields.Get("Policy")
 	var err error
@@ -178,11 +186,11 @@ func (r *request) authorizeForm(fields http.Header) (*postPolicy, error) {
 		if parseError != nil {
 			return nil, object.ErrInvalidArgument.WithMessage("%s", parseError)
 		}
-		err = r.verifyAccessKey(credential.AccessKeyID, func(secret string) error {
+		err = r.verifyAccessKey(credential.AccessKeyID, fields.Get(sessionTokenHeader), func(secret string) error {
 			return sigv4.VerifyPolicy(credential, secret, encodedPolicy, fields.Get("X-Amz-Signature"))
 		})
 	case fields.Get(sigV2KeyParameter) != "" && fields.Get("Signature") != "":
-		err = r.verifyAccessKey(fields.Get(sigV2KeyParameter), func(secret string) error {
+		err = r.verifyAccessKey(fields.Get(sigV2KeyParameter), fields.Get(sessionTokenHeader), func(secret string) error {
 			return verifySigV2(secret, encodedPolicy, fields.Get("Signature"))
 		})
 	default:
@@ -190,9 +198,6 @@ func (r *request) authorizeForm(fields http.Header) (*postPolicy, error) {
 	}
 	if err != nil {
 		return nil, err
-	}
-	if !r.hasRight(policy.PutObject) {
-		return nil, object.ErrAccessDenied
 	}
 	formPolicy, err := parsePostPolicy(encodedPolicy)
 	if err != nil {
@@ -211,11 +216,6 @@ func (r *request) parseFormAttributes(fields http.Header) (object.Attributes, er
 			values[0] = mime.BEncoding.Encode("UTF-8", values[0])
 		}
 	}
-	if fields.Get("Acl") != "" {
-		if err := mergeField(fields, aclHeader, fields["Acl"]); err != nil {
-			return object.Attributes{}, err
-		}
-	}
 	if fields.Get("Tagging") != "" && fields.Get(taggingHeader) != "" {
 		return object.Attributes{}, object.ErrInvalidArgument.WithMessage("The form has both tagging and x-amz-tagging.")
 	}
@@ -225,6 +225,7 @@ func (r *request) parseFormAttributes(fields http.Header) (object.Attributes, er
 	attributes, err := r.parseAttributes(fields)
 	if tagging := fields.Get("Tagging"); tagging != "" && err == nil {
 		attributes.Tags, err = parseTaggingDocument([]byte(tagging), maxObjectTagCount)
+		err = cmp.Or(err, r.authorizeAttributes(&attributes))
 	}
 	return attributes, err
 }

@@ -58,8 +58,8 @@ func matchIfRange(value string, version *object.Version) bool {
 	return err == nil && version.IsIdentifiedByDate(date.Unix()) || value == quoteETag(version.ETag)
 }
 
-// parseRange returns nil unless text is one valid byte range. HTTP then requires the whole object.
-func parseRange(text string) *object.Range {
+// ParseRange returns nil unless text is one valid byte range. HTTP then requires the whole object.
+func ParseRange(text string) *object.Range {
 	specification, hasUnit := strings.CutPrefix(text, "bytes=")
 	firstText, lastText, hasHyphen := strings.Cut(specification, "-")
 	if !hasUnit || !hasHyphen {

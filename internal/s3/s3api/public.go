@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
@@ -19,16 +20,48 @@ func (r *request) inheritsPrivate() bool { return r.getHeader(aclHeader) != publ
 func (r *request) isPublic(version *object.Version) bool {
 	resource := r.newResource(r.key)
 	resource.ACL = policy.GetVersionACL(version)
-	return policy.Authorize(policy.Principal{}, policy.GetObject, resource) != policy.Denied
+	return r.authorizePrincipal(policy.Principal{}, policy.GetObject, resource) != policy.Denied
+}
+
+// authorizePublicRead returns the refusal of the ACL public-read for r.key.
+func (r *request) authorizePublicRead() error {
+	return cmp.Or(r.requireRight(policy.PublishObject), r.requireOfBucket(func(bucket *cluster.Bucket) error {
+		if refusal := checkPublicACLAllowed(bucket); refusal != nil {
+			return r.refuseAttempt(refusal)
+		}
+		return nil
+	}))
+}
+
+// authorizeUploadACL keeps a caller who may not publish from adding data to a public multipart upload, or completing it.
+func (r *request) authorizeUploadACL(id object.UploadID) error {
+	if checkPublicACLAllowed(r.bucket) == nil && r.hasRight(policy.PublishObject) {
+		return nil
+	}
+	if !r.bucket.HasPublicObjects {
+		// The node may have missed the change that preceded the upload's creation.
+		return r.requireOfBucket(func(bucket *cluster.Bucket) error {
+			if bucket.HasPublicObjects {
+				return r.describeDenial(policy.PublishObject)
+			}
+			return nil
+		})
+	}
+	result, err := r.runQuery(&object.Query{Parts: &object.PartsQuery{UploadID: id, IncludesAttributes: true}})
+	switch {
+	case errors.Is(err, object.ErrNoSuchUpload), errors.Is(err, object.ErrNoSuchBucket):
+		// The commit decides, because an earlier attempt may have a result.
+		return nil
+	case err == nil && result.Version.Attributes.IsPublic:
+		return r.authorizePublicRead()
+	}
+	return err
 }
 
 // preparePublicRead authorizes the ACL public-read for r.key, and sets the bucket's HasPublicObjects.
 func (r *request) preparePublicRead() error {
-	switch {
-	case !r.hasRight(policy.PublishObject):
-		return r.refuseAttempt(newDenial(policy.PublishObject))
-	case r.bucket.HasPublicObjects:
-		return nil
+	if err := r.authorizePublicRead(); err != nil || r.bucket.HasPublicObjects {
+		return err
 	}
 	if err := r.confirmAccessKey(); err != nil {
 		return err
@@ -43,8 +76,17 @@ func (r *request) preparePublicRead() error {
 	if r.logBucketChange(err); err != nil && !errors.Is(err, errBucketUnchanged) {
 		return err
 	}
-	r.bucket, err = r.findBucket(r.bucketName)
-	return err
+	current, err := r.findBucket(r.bucketName)
+	if err != nil {
+		return err
+	}
+	// The command will carry this record, so no shard would notice a policy that came with it.
+	if err := r.Reauthorize(current); err != nil {
+		r.isDenied = true
+		return err
+	}
+	r.bucket = current
+	return nil
 }
 
 // checkClusterVersion refuses a feature whose records a node of an earlier release would drop.

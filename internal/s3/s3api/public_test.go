@@ -54,19 +54,14 @@ func TestPolicyAllowsReadsWithoutListing(t *testing.T) {
 	f.requirePublic("public/a", false)
 }
 
-func TestPolicyWithAnyOtherStatementIsRefused(t *testing.T) {
+func TestPolicyThatCannotBeEnforcedIsRefused(t *testing.T) {
 	f := newFixture(t)
 	for _, testCase := range []struct{ original, replacement, expectedCode string }{
-		{"Allow", "Deny", "NotImplemented"},
 		{`"*"`, `{"AWS":"arn:aws:iam::1:root"}`, "NotImplemented"},
 		{`"*"`, `{"AWS":"*","Service":"a"}`, "NotImplemented"},
-		{`"s3:GetObject"`, `["s3:GetObject","s3:ListBucket"]`, "NotImplemented"},
-		{"GetObject", "Get*", "NotImplemented"},
-		{`"Sid":"a"`, `"Condition":{"Bool":{"aws:SecureTransport":true}}`, "NotImplemented"},
+		{`"Sid":"a"`, `"Condition":{"StringEquals":{"s3:ExistingObjectTag/a":"b"}}`, "NotImplemented"},
+		{"GetObject", "GetObjekt", "NotImplemented"},
 		{`"Sid":"a"`, `"effect":"Deny"`, "NotImplemented"},
-		{"Resource", "NotResource", "NotImplemented"},
-		{"public/*", "*.jpg", "NotImplemented"},
-		{"public/*", "public/", "NotImplemented"},
 		{"public/*", "${aws:username}/*", "NotImplemented"},
 		{`"Sid":"a"`, `"Effect":"Deny"`, "MalformedPolicy"},
 		{`"Effect":"Allow",`, "", "MalformedPolicy"},

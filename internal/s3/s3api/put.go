@@ -38,6 +38,7 @@ func (r *request) storeObject(put *object.Put, body object.Body) (*object.Result
 	result, err := r.runUpload(&object.Command{Put: put}, body)
 	if err == nil {
 		r.setHeader(versionIDHeader, result.VersionID.String())
+		r.setEncryptionHeader(put.Attributes.IsEncrypted)
 		if body.Size != object.UnknownSize {
 			summary := object.Summary{Size: body.Size, ModifiedUnixMilli: result.ModifiedUnixMilli}
 			r.setExpirationHeader(&object.Version{Summary: summary, Attributes: put.Attributes})

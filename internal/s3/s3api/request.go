@@ -19,7 +19,9 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/token"
 )
 
 // request is the state of one S3 request. It embeds its buffers, so that the hot path allocates it only once.
@@ -47,8 +49,18 @@ type request struct {
 	queryBuffer   [2]sigv4.Parameter
 	route         *route
 
-	// accessKey is nil for an anonymous caller.
+	// accessKey is nil for an anonymous caller. It is the parent of session, unless that is nil.
 	accessKey *cluster.AccessKey
+	session   *token.Session
+	// keyPolicy and sessionPolicy are the parsed policies of those two.
+	keyPolicy, sessionPolicy *policy.Document
+	// formFields is nil unless the request is a POST form.
+	formFields http.Header
+	// isDenied means that newDenial has made the request's error.
+	isDenied bool
+	// usedRights are those that hasRightOn has confirmed for a mutation.
+	usedRights      []usedRight
+	usedRightBuffer [1]usedRight
 	// caller is zero unless accessKey is from the cluster map.
 	caller object.Caller
 	// authorization is nonzero only if the request has a verified SigV4 signature.
@@ -99,6 +111,9 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	s.metrics.durations.WithLabelValues(r.getOperationName()).Observe(time.Since(receivedTime).Seconds())
 	s.metrics.receivedBytes.Add(float64(r.body.byteCount))
 	s.metrics.sentBytes.Add(float64(r.sentByteCount))
+	if s.auditLog != nil {
+		r.auditRequest(code)
+	}
 	if isTruncated {
 		// Only a broken connection tells the client that the body is incomplete.
 		panic(http.ErrAbortHandler)
@@ -127,6 +142,9 @@ func (r *request) dispatch() error {
 	}
 	if err := r.checkMap(); err != nil {
 		return err
+	}
+	if r.namesSTSAction() {
+		return r.serveSTS()
 	}
 	if r.http.Method != http.MethodOptions {
 		if err := r.authenticate(); err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/s3/policy"
+	"github.com/kavrel/kavrel/internal/s3/siteapi"
 )
 
 type resourceKind uint8
@@ -42,6 +43,8 @@ const (
 	prefersFreshMap
 	// readsSettings needs the control group, and a bucket without a change in progress.
 	readsSettings
+	// isSTS marks the route of an stsOperation.
+	isSTS
 )
 
 // listRoutes returns every operation. Within one resource and method, those with a selector come first.
@@ -52,6 +55,7 @@ func listRoutes() []route {
 	read := append([]string{"versionId", "partNumber", storedACLParameter}, listOverrideParameters()...)
 	list := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
 	return []route{
+		{"DescribeSite", serviceResource, get, siteapi.SiteSelector, nil, 0, describeSite, skipsAuthorization | skipsBucketLookup},
 		{"ListBuckets", serviceResource, get, "", []string{"prefix", "bucket-region", "max-buckets", "continuation-token"}, policy.ListAllMyBuckets, listBuckets, skipsBucketLookup},
 
 		{"ListObjectsV2", bucketResource, get, "list-type", list("max-keys", "continuation-token", "start-after", "fetch-owner"), policy.ListBucket, listObjectsV2, 0},
@@ -65,6 +69,12 @@ func listRoutes() []route {
 		{"GetBucketLifecycleConfiguration", bucketResource, get, "lifecycle", []string{"withUpdatedAt"}, policy.GetLifecycleConfiguration, getBucketLifecycle, readsSettings},
 		{"GetBucketPolicy", bucketResource, get, "policy", nil, policy.GetBucketPolicy, getBucketPolicy, readsSettings},
 		{"GetBucketTagging", bucketResource, get, "tagging", nil, policy.GetBucketTagging, getBucketTagging, readsSettings},
+		{"GetBucketNotificationConfiguration", bucketResource, get, "notification", nil, policy.GetBucketNotification, getBucketNotifications, readsSettings},
+		{"GetBucketPolicyStatus", bucketResource, get, "policyStatus", nil, policy.GetBucketPolicyStatus, getBucketPolicyStatus, readsSettings},
+		{"GetPublicAccessBlock", bucketResource, get, "publicAccessBlock", nil, policy.GetBucketPublicAccessBlock, getPublicAccessBlock, readsSettings},
+		{"GetBucketOwnershipControls", bucketResource, get, "ownershipControls", nil, policy.GetBucketOwnershipControls, getBucketOwnershipControls, readsSettings},
+		{"GetBucketEncryption", bucketResource, get, "encryption", nil, policy.GetEncryptionConfiguration, getBucketEncryption, readsSettings},
+		{"GetBucketReplication", bucketResource, get, "replication", nil, policy.GetReplicationConfiguration, getBucketReplication, readsSettings},
 		{"ListObjects", bucketResource, get, "", list("max-keys", "marker"), policy.ListBucket, listObjects, 0},
 		{"HeadBucket", bucketResource, head, "", nil, policy.HeadBucket, headBucket, prefersFreshMap},
 		{"PutBucketVersioning", bucketResource, put, "versioning", nil, policy.PutBucketVersioning, putBucketVersioning, 0},
@@ -74,12 +84,23 @@ func listRoutes() []route {
 		{"PutBucketLifecycleConfiguration", bucketResource, put, "lifecycle", nil, policy.PutLifecycleConfiguration, putBucketLifecycle, 0},
 		{"PutBucketPolicy", bucketResource, put, "policy", nil, policy.PutBucketPolicy, putBucketPolicy, 0},
 		{"PutBucketTagging", bucketResource, put, "tagging", nil, policy.PutBucketTagging, putBucketTagging, 0},
+		{"PutBucketNotificationConfiguration", bucketResource, put, "notification", nil, policy.PutBucketNotification, putBucketNotifications, 0},
+		{"PutPublicAccessBlock", bucketResource, put, "publicAccessBlock", nil, policy.PutBucketPublicAccessBlock, putPublicAccessBlock, 0},
+		{"PutBucketOwnershipControls", bucketResource, put, "ownershipControls", nil, policy.PutBucketOwnershipControls, putBucketOwnershipControls, 0},
+		{"PutBucketEncryption", bucketResource, put, "encryption", nil, policy.PutEncryptionConfiguration, putBucketEncryption, 0},
+		{"PutBucketReplication", bucketResource, put, "replication", nil, policy.PutReplicationConfiguration, putBucketReplication, 0},
 		{"CreateBucket", bucketResource, put, "", nil, policy.ConfirmBucket, createBucket, skipsBucketLookup},
 		{"DeleteBucketCors", bucketResource, remove, "cors", nil, policy.PutBucketCORS, deleteBucketCORS, 0},
 		{"DeleteBucketLifecycle", bucketResource, remove, "lifecycle", nil, policy.PutLifecycleConfiguration, deleteBucketLifecycle, 0},
 		{"DeleteBucketPolicy", bucketResource, remove, "policy", nil, policy.DeleteBucketPolicy, deleteBucketPolicy, 0},
 		{"DeleteBucketTagging", bucketResource, remove, "tagging", nil, policy.PutBucketTagging, deleteBucketTagging, 0},
+		{"DeletePublicAccessBlock", bucketResource, remove, "publicAccessBlock", nil, policy.PutBucketPublicAccessBlock, deletePublicAccessBlock, 0},
+		{"DeleteBucketOwnershipControls", bucketResource, remove, "ownershipControls", nil, policy.PutBucketOwnershipControls, deleteBucketOwnershipControls, 0},
+		{"DeleteBucketEncryption", bucketResource, remove, "encryption", nil, policy.PutEncryptionConfiguration, deleteBucketEncryption, 0},
+		{"DeleteBucketReplication", bucketResource, remove, "replication", nil, policy.PutReplicationConfiguration, deleteBucketReplication, 0},
 		{"DeleteBucket", bucketResource, remove, "", nil, policy.DeleteBucket, deleteBucket, skipsBucketLookup},
+		{"Replicate", bucketResource, post, siteapi.ReplicaSelector, nil, policy.ReplicateObject, serveReplica, skipsBucketLookup},
+		{"Export", bucketResource, post, siteapi.ExportSelector, nil, policy.GetBucketVersioning, serveExport, 0},
 		{"DeleteObjects", bucketResource, post, "delete", nil, policy.DeleteObjects, deleteObjects, 0},
 		{"PostObject", bucketResource, post, "", nil, 0, postObject, skipsAuthorization},
 		{"Preflight", bucketResource, http.MethodOptions, "", nil, 0, answerPreflight, skipsAuthorization},

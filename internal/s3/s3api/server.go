@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -20,9 +21,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/kavrel/kavrel/internal/base/audit"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/s3/headerlimit"
+	"github.com/kavrel/kavrel/internal/s3/policy"
 	"github.com/kavrel/kavrel/internal/s3/sigv4"
+	"github.com/kavrel/kavrel/internal/s3/webidentity"
 )
 
 // DefaultMaxConnections is the default of Config.MaxConnections.
@@ -50,10 +54,16 @@ type Config struct {
 	// CheckMap, unless nil, returns an error while the map of Backend must not authorize a request with the given
 	// value of cluster.RecoveryHeader, which may be empty.
 	CheckMap func(recoveryHeader string) error
+	// PrepareReplication returns template with its ID, once the destination is ready. isOperator is true for the root key.
+	PrepareReplication func(ctx context.Context, bucket *cluster.Bucket, template cluster.Replication, isOperator bool) (*cluster.Replication, error)
 	// RootKeys are accepted in addition to the keys of the cluster map. Several may share an ID during a rotation.
 	RootKeys []cluster.AccessKey
 	// Domains enable virtual-host addressing: a request to the host BUCKET.DOMAIN names that bucket.
 	Domains []string
+	// TrustedProxies are the networks whose X-Forwarded-For and X-Forwarded-Proto describe the client.
+	TrustedProxies []netip.Prefix
+	// AuditLog, unless nil, gets a record of each request.
+	AuditLog *audit.Log
 	// TLSCertificateFile and TLSKeyFile, if set, enable HTTPS. Changed files take effect within ten seconds.
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -70,11 +80,12 @@ type Config struct {
 
 // Server is an S3 endpoint.
 type Server struct {
-	backend     Backend
-	clock       cluster.Clock
-	waitForTime func(context.Context) (cluster.TimeInterval, error)
-	checkMap    func(string) error
-	rootKeys    []cluster.AccessKey
+	backend            Backend
+	clock              cluster.Clock
+	waitForTime        func(context.Context) (cluster.TimeInterval, error)
+	checkMap           func(string) error
+	prepareReplication func(context.Context, *cluster.Bucket, cluster.Replication, bool) (*cluster.Replication, error)
+	rootKeys           []cluster.AccessKey
 	// domains are in lower case and ordered longest first.
 	domains           []string
 	maxConnections    int64
@@ -87,6 +98,10 @@ type Server struct {
 	verifier          sigv4.Verifier
 	documents         partialDocuments
 	documentMemory    documentMemory
+	trustedProxies    []netip.Prefix
+	policies          *policy.Cache
+	identities        webidentity.Verifier
+	auditLog          *audit.Log
 
 	httpServer       *http.Server
 	usesTLS          bool
@@ -113,23 +128,28 @@ func NewServer(config Config) (*Server, error) {
 		}
 	}
 	server := &Server{
-		backend:           config.Backend,
-		clock:             config.Clock,
-		waitForTime:       config.WaitForTime,
-		checkMap:          config.CheckMap,
-		rootKeys:          slices.Clone(config.RootKeys),
-		maxConnections:    int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
-		keepAliveInterval: defaultKeepAliveInterval,
-		disconnectTimeout: defaultDisconnectTimeout,
-		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		logLimiter:        rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
-		router:            newRouter(),
-		documentMemory:    documentMemory{freeBytes: max(config.DocumentMemoryBytes, minDocumentMemoryBytes), bytesByKeyID: map[string]int64{}},
-		connections:       connectionTracker{idleTimes: map[net.Conn]time.Time{}},
-		usesTLS:           config.TLSCertificateFile != "" || config.TLSKeyFile != "",
+		backend:            config.Backend,
+		clock:              config.Clock,
+		waitForTime:        config.WaitForTime,
+		checkMap:           config.CheckMap,
+		rootKeys:           slices.Clone(config.RootKeys),
+		maxConnections:     int64(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
+		keepAliveInterval:  defaultKeepAliveInterval,
+		disconnectTimeout:  defaultDisconnectTimeout,
+		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		logLimiter:         rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
+		router:             newRouter(),
+		documentMemory:     documentMemory{freeBytes: max(config.DocumentMemoryBytes, minDocumentMemoryBytes), bytesByKeyID: map[string]int64{}},
+		connections:        connectionTracker{idleTimes: map[net.Conn]time.Time{}},
+		trustedProxies:     config.TrustedProxies,
+		policies:           policy.NewCache(max(config.DocumentMemoryBytes, minDocumentMemoryBytes) / 2),
+		auditLog:           config.AuditLog,
+		usesTLS:            config.TLSCertificateFile != "" || config.TLSKeyFile != "",
+		prepareReplication: config.PrepareReplication,
 	}
 	for index := range server.rootKeys {
 		server.rootKeys[index].CanConfigure = true
+		server.rootKeys[index].CanReplicate = true
 	}
 	for _, domain := range config.Domains {
 		server.domains = append(server.domains, strings.ToLower(strings.Trim(domain, ".")))

@@ -37,7 +37,7 @@ func isSubresource(name string) bool {
 	case "accelerate", "acl", "analytics", "attributes", "cors", "delete", "inventory", "legal-hold", "lifecycle",
 		"location", "logging", "metrics", "notification", "object-lock", "partNumber", "policy", "replication",
 		"requestPayment", "restore", "retention", "select", "select-type", "tagging", "torrent", "uploadId",
-		"uploads", "versionId", "versioning", "versions", "website", policyWithACLParameter:
+		"uploads", "versionId", "versioning", "versions", "website", "encryption", "ownershipControls", "publicAccessBlock", policyWithACLParameter:
 		return true
 	}
 	return strings.HasPrefix(name, "response-")
@@ -61,7 +61,7 @@ func (r *request) authenticateSigV2() error {
 	if r.isVirtualHost {
 		path = "/" + r.bucketName + path
 	}
-	return r.verifyAccessKey(accessKeyID, func(secret string) error {
+	return r.verifyAccessKey(accessKeyID, r.getSessionToken(), func(secret string) error {
 		err := verifySigV2(secret, r.buildSigV2String(date, path), signature)
 		if err != nil && r.key == "" && !strings.HasSuffix(path, "/") {
 			// boto3 signs "/bucket/" although it sends "/bucket".

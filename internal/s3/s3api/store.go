@@ -134,7 +134,14 @@ func (r *request) updateBucket(status int, update func(*cluster.Bucket) error) e
 	if err := r.confirmAccessKey(); err != nil {
 		return err
 	}
-	if err := r.server.backend.UpdateBucket(r.ctx, r.newCall(), r.bucketName, update); err != nil {
+	err := r.server.backend.UpdateBucket(r.ctx, r.newCall(), r.bucketName, func(bucket *cluster.Bucket) error {
+		if err := r.Reauthorize(bucket); err != nil {
+			r.isDenied = true
+			return err
+		}
+		return update(bucket)
+	})
+	if err != nil {
 		return err
 	}
 	return r.writeStatus(status)
@@ -155,6 +162,9 @@ func (r *request) runCommand(command *object.Command) (*object.Result, error) {
 }
 
 func (r *request) runUpload(command *object.Command, body object.Body) (*object.Result, error) {
+	if body.SessionQuotaBytes = getOrZero(r.session).QuotaBytes; body.SessionQuotaBytes != 0 && !r.bucket.Quota.IsCounted && r.bucket.ID != 0 {
+		return nil, r.refuseAttempt(object.ErrAccessDenied.WithMessage("The session has a quota, and the bucket's usage is not counted. Run `kavrel bucket usage` once."))
+	}
 	r.prepareCommand(command)
 	return r.unwrapCheckedResult(r.server.backend.Upload(r.ctx, r.bucket, command, body))
 }
@@ -180,6 +190,11 @@ func (r *request) runQuery(query *object.Query) (*object.QueryResult, error) {
 	result, err := r.server.backend.Query(r.ctx, r.bucket, query)
 	if err != nil {
 		return nil, err
+	}
+	if r.route.action.ReadsObject() {
+		if err := r.authorizeVersion(result.Version); err != nil {
+			return nil, err
+		}
 	}
 	return result, r.reportQueryError(result)
 }

@@ -1,5 +1,5 @@
 // Package sigv4 signs and verifies HTTP requests with AWS Signature Version 4 as S3 applies it.
-// Any region is accepted; the service is always "s3". No error of this package contains a secret.
+// Any region is accepted; the service is "s3" or "sts". No error of this package contains a secret.
 package sigv4
 
 import (
@@ -30,6 +30,7 @@ const (
 	dateLength         = len("20060102")
 	maxScopeLength     = 100
 	scopeSuffix        = "/s3/aws4_request"
+	stsScopeSuffix     = "/sts/aws4_request"
 	dateHeader         = "X-Amz-Date"
 	signatureParameter = "X-Amz-Signature"
 )
@@ -52,7 +53,9 @@ type Credential struct {
 }
 
 // ParseCredential parses "ID/date/region/s3/aws4_request".
-func ParseCredential(text string) (Credential, error) {
+func ParseCredential(text string) (Credential, error) { return parseCredential(text, scopeSuffix) }
+
+func parseCredential(text, scopeSuffix string) (Credential, error) {
 	prefix, hasSuffix := strings.CutSuffix(text, scopeSuffix)
 	regionIndex := strings.LastIndexByte(prefix, '/')
 	dateIndex := regionIndex - dateLength
@@ -87,9 +90,21 @@ func (a *Authorization) GetSignedTime() time.Time { return a.signedTime }
 // Parse extracts the signature from the Authorization header of request or from its query.
 // It returns ErrUnsigned if there is neither.
 func Parse(request *http.Request, query Query) (Authorization, error) {
+	return parseAuthorization(request, query, getFirstValue(request.Header, PayloadHashHeader), scopeSuffix)
+}
+
+// ParseSTS is Parse for a request to the Security Token Service, whose signature always covers body.
+func ParseSTS(request *http.Request, query Query, body []byte) (Authorization, error) {
+	payloadHash := HashPayload(body)
+	authorization, err := parseAuthorization(request, query, payloadHash, stsScopeSuffix)
+	authorization.PayloadHash = payloadHash
+	return authorization, err
+}
+
+func parseAuthorization(request *http.Request, query Query, payloadHash, scopeSuffix string) (Authorization, error) {
 	header := getFirstValue(request.Header, "Authorization")
 	authorization := Authorization{
-		PayloadHash: getFirstValue(request.Header, PayloadHashHeader),
+		PayloadHash: payloadHash,
 		IsPresigned: query.Has("X-Amz-Algorithm") || query.Has(signatureParameter),
 	}
 	var credential string
@@ -105,7 +120,7 @@ func Parse(request *http.Request, query Query) (Authorization, error) {
 		err = ErrUnsigned
 	}
 	if err == nil {
-		authorization.Credential, err = ParseCredential(credential)
+		authorization.Credential, err = parseCredential(credential, scopeSuffix)
 	}
 	if err == nil {
 		err = authorization.validate()

@@ -57,9 +57,9 @@ func (a *admission) finishRequest(request *iosched.Request) {
 	a.update(func(now time.Time) { a.scheduler.Finish(now, request) })
 }
 
-func (a *admission) setDevice(limits disk.RateLimits, hasLog bool) {
+func (a *admission) setDevice(limits disk.RateLimits, hasLog, isInMemory bool) {
 	a.update(func(time.Time) {
-		a.scheduler.HasLog = hasLog
+		a.scheduler.HasLog, a.scheduler.IsInMemory = hasLog, isInMemory
 		a.scheduler.SetDeclaredLimits(iosched.Read, limits.Read.IOPS, limits.Read.BytesPerSecond)
 		a.scheduler.SetDeclaredLimits(iosched.Write, limits.Write.IOPS, limits.Write.BytesPerSecond)
 	})
@@ -68,6 +68,16 @@ func (a *admission) setDevice(limits disk.RateLimits, hasLog bool) {
 func (a *admission) getPieceSize(kind iosched.Kind) (size int64) {
 	a.update(func(now time.Time) { size = a.scheduler.GetPieceSize(now, kind) })
 	return size
+}
+
+func (a *admission) getMaxReadGap() (size int64) {
+	a.update(func(time.Time) { size = a.scheduler.GetMaxReadGap() })
+	return size
+}
+
+func (a *admission) getWritePolicy() (policy iosched.WritePolicy) {
+	a.update(func(now time.Time) { policy = a.scheduler.GetWritePolicy(now) })
+	return policy
 }
 
 func (a *admission) getBatchDelay() (delay time.Duration) {

@@ -243,6 +243,9 @@ func (c *catalog) deleteSegmentRows(segment *segment) error {
 		t.recordError(errors.Join(
 			t.batch.Delete(tableSegment.makeNumericKey(uint64(segment.id)), nil),
 			t.batch.DeleteRange(prefix, metastore.GetPrefixEnd(prefix), nil)))
+		if segment.getRow().LinkCount > 0 {
+			t.recordError(metastore.DeletePrefix(t.batch, tableLink.makeNumericKey(uint64(segment.id))))
+		}
 		c.setSegmentRow(segment, &segmentRow{IsLost: true})
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -2,6 +2,7 @@
 package chunkstore
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 
@@ -51,6 +52,8 @@ type Body struct {
 	Space     SpaceID
 	Reference chunk.Reference
 	Data      *buffer.Buffer
+	// FreesSpace means that larger bodies are deleted once this one is stored. It may then use a part of the last reserve.
+	FreesSpace bool
 }
 
 // Config configures Open.
@@ -67,7 +70,11 @@ type Config struct {
 	Metadata *metastore.Store
 	// MetadataDeviceNumber is the disk.Usage.DeviceNumber of the directory of Metadata.
 	MetadataDeviceNumber uint64
-	Logger               *slog.Logger
+	// PaceMove, which may be nil, calls move for a drain or a compaction once the node's background work may transfer that much more.
+	PaceMove func(ctx context.Context, class Class, byteCount, bodyCount int64, move func() error) error
+	// LacksMetadataSpace, which may be nil, suspends audits and compaction, because they write rows.
+	LacksMetadataSpace func() bool
+	Logger             *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// OnBodyLost is called in the batch that drops the index row of one bad body.

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,13 +31,17 @@ func (c *BodyCursor) IsCounted() bool {
 	return err == nil && c.store.IsDiskInService(entry.DiskID)
 }
 
-// HasCountedBodies returns the results of HasCountedBody for ids, which are in ascending order.
+// HasCountedBodies returns the results of HasCountedBody for ids. It is fastest if they are in ascending order.
 func (s *Store) HasCountedBodies(space SpaceID, ids []chunk.ID) ([]bool, error) {
-	cursor, hasBody := s.OpenCursor(s.config.Metadata, space, chunk.ID{}), make([]bool, len(ids))
+	lookup, hasBody := newIndexLookup(s.config.Metadata, ids), make([]bool, len(ids))
 	for index, id := range ids {
-		hasBody[index] = cursor.AdvanceTo(id) && cursor.IsCounted()
+		entry, isFound, err := lookup.getEntry(tableIndex, bodyKey{space, id})
+		if err != nil {
+			return nil, errors.Join(err, lookup.close())
+		}
+		hasBody[index] = isFound && s.IsDiskInService(entry.DiskID)
 	}
-	return hasBody, cursor.Close()
+	return hasBody, lookup.close()
 }
 
 // ListSpaces returns the spaces that have an indexed body.

@@ -43,7 +43,7 @@ func (c *catalog) queueDeletes(space SpaceID, ids []chunk.ID) {
 }
 
 func (c *catalog) deleteBodies(ctx context.Context, keys []bodyKey) error {
-	for page := range slices.Chunk(keys, rowsPerTransaction) {
+	for page := range slices.Chunk(keys, deletesPerTransaction) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/iosched"
@@ -82,6 +83,8 @@ type operation struct {
 	size int64
 	// isOverwrite means that the blocks were written and synced before.
 	isOverwrite bool
+	// hasSuccessor and isSuccessor are those of iosched.Request.
+	hasSuccessor, isSuccessor bool
 	// opensWritable marks an operationInspect that requires the bound directory.
 	opensWritable bool
 	// file and directory, which may be nil, and buffers stay referenced until the call returns, even if its caller has left.
@@ -92,7 +95,10 @@ type operation struct {
 
 // makeRequest returns nil for the kinds that the kernel usually serves from memory, which are not scheduled.
 func (o operation) makeRequest() *iosched.Request {
-	request := &iosched.Request{Class: o.class, Size: o.size, IOCount: int((o.size + iosched.MaxPieceSize - 1) / iosched.MaxPieceSize)}
+	request := &iosched.Request{
+		Class: o.class, Size: o.size, IOCount: int((o.size + iosched.MaxPieceSize - 1) / iosched.MaxPieceSize),
+		IsOverwrite: o.isOverwrite, HasSuccessor: o.hasSuccessor, IsSuccessor: o.isSuccessor,
+	}
 	switch o.kind {
 	case operationRead:
 		request.Kind = iosched.Read
@@ -119,6 +125,7 @@ type device struct {
 	metrics    *metrics
 	admission  admission
 	detached   *detachedCalls
+	workers    *async.Pool
 
 	mutex sync.Mutex
 	// bound is nil while the disk is drained or out of service. directoryID outlasts it.
@@ -141,7 +148,7 @@ type device struct {
 
 func newDevice(e *environment, directory string) *device {
 	return &device{
-		fileSystem: e.config.FileSystem, directory: directory, metrics: e.metrics, detached: &e.detached,
+		fileSystem: e.config.FileSystem, directory: directory, metrics: e.metrics, detached: &e.detached, workers: &e.workers,
 		running: map[*runningOperation]struct{}{}, hung: make(chan struct{}),
 	}
 }
@@ -169,13 +176,13 @@ func runOperation[Value any](ctx context.Context, d *device, o operation, call f
 		err   error
 	}
 	done := make(chan struct{})
-	go func() {
+	d.workers.Go(func() {
 		if result.value, result.err = call(); result.err != nil {
 			result.err = deviceError{result.err}
 		}
 		d.finishCall(running, result.err)
 		close(done)
-	}()
+	})
 	select {
 	case <-done:
 		return result.value, result.err

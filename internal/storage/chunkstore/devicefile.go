@@ -108,10 +108,10 @@ func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buff
 	for index, data := range buffers {
 		vectors[index] = data.AlignedBytes()
 	}
-	for len(vectors) > 0 {
+	for isSuccessor := false; len(vectors) > 0; isSuccessor = true {
 		piece, rest := f.splitVectors(class, iosched.Read, vectors)
 		o, pieceOffset := f.describeOperation(operationRead, sumLengths(piece), buffers...), offset
-		o.class = class
+		o.class, o.hasSuccessor, o.isSuccessor = class, len(rest) > 0, isSuccessor
 		if err := f.device.runAction(ctx, o, func() error { return f.file.ReadAt(pieceOffset, piece...) }); err != nil {
 			return err
 		}
@@ -124,14 +124,28 @@ func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buff
 // writeDurably writes vectors, which are parts of owners, syncs the file and returns the result of getSize.
 // After an error the caller must not modify either slice.
 func (f *deviceFile) writeDurably(offset int64, vectors [][]byte, isOverwrite bool, owners ...*buffer.Buffer) (int64, error) {
-	for {
+	return f.write(offset, vectors, writeDurable, isOverwrite, owners)
+}
+
+type writeMode uint8
+
+const (
+	writeDurable writeMode = iota
+	// Both other modes omit the sync. writeNextStep takes the disk before other background work can make it seek.
+	writeFirstStep
+	writeNextStep
+)
+
+// write is writeDurably in the given mode. Without a sync, the size that it returns is zero.
+func (f *deviceFile) write(offset int64, vectors [][]byte, mode writeMode, isOverwrite bool, owners []*buffer.Buffer) (int64, error) {
+	for isSuccessor := mode == writeNextStep; ; isSuccessor = true {
 		piece, rest := f.splitVectors(f.class, iosched.Write, vectors)
 		o, pieceOffset := f.describeOperation(operationWrite, sumLengths(piece), owners...), offset
-		if len(rest) == 0 {
+		if o.hasSuccessor, o.isSuccessor = len(rest) > 0 || mode != writeDurable, isSuccessor; !o.hasSuccessor {
 			o.kind, o.isOverwrite = operationSync, isOverwrite
 		}
 		fileSize, err := runOperation(context.Background(), f.device, o, func() (int64, error) {
-			if err := f.file.WriteAt(pieceOffset, piece...); err != nil || len(rest) > 0 {
+			if err := f.file.WriteAt(pieceOffset, piece...); err != nil || o.kind != operationSync {
 				return 0, err
 			}
 			if err := f.file.Sync(); err != nil {

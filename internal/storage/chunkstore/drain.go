@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kavrel/kavrel/internal/base/async"
-	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
 // maxDrainBatchBytes bounds the bodies that a drain holds in memory.
@@ -109,7 +108,7 @@ func (s *Store) moveAllBodies(ctx context.Context, v *volume) error {
 	runPass := func(table table) (isDone bool, err error) {
 		err = table.forEachPage(s.config.Metadata,
 			func(entry IndexEntry) bool { return entry.DiskID == v.getDiskID() },
-			func(rows []indexRow) error { return s.moveBodies(ctx, v, rows) })
+			func(rows []indexRow) error { return s.drainBodies(ctx, v, rows) })
 		bodyCount, failure := v.checkDrain()
 		return bodyCount == 0, cmp.Or(failure, err)
 	}
@@ -151,29 +150,15 @@ func (v *volume) checkDrain() (bodyCount int64, err error) {
 	return bodyCount, v.failure
 }
 
-// moveBodies verifies rows of v and stores them again. A corrupt copy is handled as by Verify.
-// An unreadable one is an error, because the disk must not be discarded while it may have the only copy.
-func (s *Store) moveBodies(ctx context.Context, v *volume, rows []indexRow) (err error) {
-	for len(rows) > 0 && err == nil {
+// drainBodies moves rows of v for as long as its drain may continue.
+func (s *Store) drainBodies(ctx context.Context, v *volume, rows []indexRow) error {
+	for batch := range splitRows(rows, maxDrainBatchBytes) {
 		if _, err := v.checkDrain(); err != nil {
 			return err
 		}
-		var bodies []Body
-		var sources []IndexEntry
-		for size := 0; len(rows) > 0 && size < maxDrainBatchBytes && err == nil; rows = rows[1:] {
-			row := rows[0]
-			data, readErr := s.readVerified(ctx, ClassMove, row.key)
-			if readErr == nil {
-				bodies = append(bodies, Body{row.key.space, row.entry.getReference(row.key.id), data})
-				sources, size = append(sources, row.entry), size+data.Len()
-			} else if !errors.Is(readErr, chunk.ErrMissing) && !errors.Is(readErr, chunk.ErrCorrupt) {
-				err = readErr
-			}
-		}
-		err = errors.Join(err, s.storeBodies(ctx, ClassMove, bodies, sources))
-		for _, body := range bodies {
-			body.Data.Release()
+		if err := s.paceMove(ctx, ClassMove, batch, func() error { return s.moveBodies(ctx, batch) }); err != nil {
+			return err
 		}
 	}
-	return errors.Join(err, ctx.Err())
+	return ctx.Err()
 }

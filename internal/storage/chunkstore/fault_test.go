@@ -198,7 +198,7 @@ func TestRecoveryReadsPastBadHeaderAndIgnoresEmbeddedSegment(t *testing.T) {
 		copied := buffer.Get(2 * blockSize)
 		require.NoError(f.t, file.ReadAt(0, copied.Bytes()))
 		require.NoError(f.t, file.Close())
-		container := Body{testSpace, chunk.NewReference(chunk.ID{1}, copied.Bytes()), copied}
+		container := Body{Space: testSpace, Reference: chunk.NewReference(chunk.ID{1}, copied.Bytes()), Data: copied}
 		require.NoError(f.t, f.Put(f.t.Context(), ClassClient, container))
 		last := f.putBodies(1, 100)[0]
 		f.deleteBodies(deleted)

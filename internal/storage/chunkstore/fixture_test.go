@@ -108,7 +108,7 @@ func waitForMaintenance() {
 func (f *fixture) makeBody(size int) Body {
 	data := buffer.Get(size)
 	_, _ = rand.NewChaCha8([32]byte{byte(f.random.Uint64()), byte(f.random.Uint64())}).Read(data.Bytes())
-	return Body{testSpace, chunk.NewReference(chunk.NewID(1, f.random.Uint64(), 0), data.Bytes()), data}
+	return Body{Space: testSpace, Reference: chunk.NewReference(chunk.NewID(1, f.random.Uint64(), 0), data.Bytes()), Data: data}
 }
 
 // putBodies stores each body in a record of its own.

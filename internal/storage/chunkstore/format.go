@@ -37,6 +37,8 @@ type blockEntry struct {
 	offset    int64
 }
 
+func (e blockEntry) getKey() bodyKey { return bodyKey{e.space, e.reference.ID} }
+
 func (e blockEntry) getEnd() int64 { return e.offset + getStoredSize(e.reference.Size) }
 
 // getStoredSize returns the bytes that a body of the given size occupies.

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -143,6 +144,83 @@ func (t table) getEntry(reader pebble.Reader, key bodyKey) (entry IndexEntry, is
 	defer closer.Close()
 	entry, err = ParseIndexValue(value)
 	return entry, err == nil, err
+}
+
+// minDenseKeyCount is the number of ascending keys from which neighbours are likely to share their blocks.
+const minDenseKeyCount = 32
+
+// indexLookup reads rows by their keys. If isRepeated, it shares one iterator among them, which is cheapest for ascending keys.
+// That shows reader as of the first lookup. Unless isDense, it never steps over the tombstones between two keys.
+type indexLookup struct {
+	reader     pebble.Reader
+	isRepeated bool
+	// isDense steps from one key to the next, which costs far less than a seek in each level.
+	isDense  bool
+	iterator *pebble.Iterator
+	// previousKey and state describe the latest dense lookup.
+	previousKey []byte
+	state       pebble.IterValidityState
+}
+
+// newIndexLookup returns the cheapest lookup for ids.
+func newIndexLookup(reader pebble.Reader, ids []chunk.ID) *indexLookup {
+	return &indexLookup{reader: reader, isRepeated: len(ids) > 1, isDense: len(ids) >= minDenseKeyCount && slices.IsSortedFunc(ids, chunk.ID.Compare)}
+}
+
+func (l *indexLookup) getEntry(table table, key bodyKey) (entry IndexEntry, isFound bool, err error) {
+	if !l.isRepeated {
+		return table.getEntry(l.reader, key)
+	}
+	if isFound, err = l.seekRow(table.makeBodyKey(key)); !isFound {
+		return IndexEntry{}, false, err
+	}
+	entry, err = ParseIndexValue(l.iterator.Value())
+	return entry, err == nil, err
+}
+
+// seekRow reports whether key has a row, and then leaves l.iterator on it.
+func (l *indexLookup) seekRow(key []byte) (isFound bool, err error) {
+	if l.iterator == nil {
+		if l.iterator, err = l.reader.NewIter(nil); err != nil {
+			return false, err
+		}
+	}
+	if l.isDense {
+		isFound = l.advanceTo(key)
+	} else {
+		// The comparer's prefix is the whole key.
+		isFound = l.iterator.SeekPrefixGE(key)
+	}
+	return isFound, l.iterator.Error()
+}
+
+// advanceTo seeks only if key is not within maxStepCount rows after the previous one.
+func (l *indexLookup) advanceTo(key []byte) (isFound bool) {
+	const maxStepCount = 8
+	// Pebble's own stepping before a seek does not apply with a limit, which keeps a lookup from passing the tombstones behind key.
+	limit, isAhead := append(slices.Clip(key), 0), l.previousKey != nil && bytes.Compare(l.previousKey, key) < 0
+	isBehind := func() bool { return l.state == pebble.IterValid && bytes.Compare(l.iterator.Key(), key) < 0 }
+	if isAhead && l.state == pebble.IterAtLimit {
+		l.state = l.iterator.NextWithLimit(limit)
+	}
+	for stepCount := 0; isAhead && stepCount < maxStepCount && isBehind(); stepCount++ {
+		l.state = l.iterator.NextWithLimit(limit)
+	}
+	if !isAhead || isBehind() {
+		l.state = l.iterator.SeekGEWithLimit(key, limit)
+	}
+	l.previousKey = key
+	return l.state == pebble.IterValid && bytes.Equal(l.iterator.Key(), key)
+}
+
+// forgetPosition precedes the keys of another space or table, so that the lookup does not step towards them.
+func (l *indexLookup) forgetPosition() { l.previousKey = nil }
+
+func (l *indexLookup) close() error {
+	if l.iterator == nil {
+		return nil
+	}
+	return l.iterator.Close()
 }
 
 // indexRow is a row of tableIndex or tableQuarantine.

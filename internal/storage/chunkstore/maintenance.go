@@ -102,14 +102,15 @@ func (m *maintenance) runChecks() (err error) {
 	}
 	m.configureScheduler()
 	m.retireIdleWriters(func(segment *segment) bool { return segment.getRow().isEmpty() || m.lacksOwner(segment) })
-	if err := m.addOwners(m.checkSegments()); err != nil {
+	checked := m.checkSegments()
+	if err := m.addOwners(checked); err != nil {
 		return err
 	}
 	if m.catalog.getTotals(m.getDiskID()).quarantinedCount > 0 && !time.Now().Before(m.nextQuarantineRetry) {
 		m.nextQuarantineRetry = time.Now().Add(quarantineRetryInterval)
 		m.quarantineCursor, err = m.retryQuarantine(m.quarantineCursor)
 	}
-	return err
+	return errors.Join(err, m.auditSegments(checked))
 }
 
 // checkDisk notices a disk that was emptied, replaced, unmounted or mounted over, is read-only, fails every read or hangs.

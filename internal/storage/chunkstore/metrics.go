@@ -10,6 +10,7 @@ type metrics struct {
 	writtenBytes, readBytes                  [classCount]prometheus.Counter
 	syncDuration                             [classCount]prometheus.Observer
 	punchedBytes, lostBodies, droppedDeletes prometheus.Counter
+	compactedBytes                           prometheus.Counter
 	collectors                               []prometheus.Collector
 	diskGauges                               []diskGauge
 }
@@ -36,6 +37,7 @@ func newMetrics() *metrics {
 	writtenBytes := addCounter("written_bytes_total", "Bytes appended to segments, with headers and padding.", "class")
 	readBytes := addCounter("read_bytes_total", "Bytes read from body disks.", "class")
 	m.punchedBytes = addCounter("punched_bytes_total", "Bytes freed by hole punching.").WithLabelValues()
+	m.compactedBytes = addCounter("compacted_bytes_total", "Bytes of bodies moved out of sparse segments.").WithLabelValues()
 	m.lostBodies = addCounter("lost_bodies_total", "Bodies dropped from the index as bad or lost.").WithLabelValues()
 	m.droppedDeletes = addCounter("dropped_deletes_total", "Delete hints dropped by a full queue.").WithLabelValues()
 	syncDuration := prometheus.NewHistogramVec(prometheus.HistogramOpts{

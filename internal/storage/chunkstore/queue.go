@@ -1,20 +1,23 @@
 package chunkstore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
 	"sync/atomic"
-
-	"github.com/kavrel/kavrel/internal/storage/iosched"
+	"time"
 )
 
 // journal/segment-io.md and journal/disk-scheduler.md have the measurements.
 const (
 	// maxClientBatchBytes bounds the bytes per sync. A larger body is a batch by itself.
 	maxClientBatchBytes = 8 << 20
-	// piecesPerBatch bounds a background batch, because a client's sync also flushes it from the disk's cache.
-	piecesPerBatch = 8
+	maxBatchBodyCount   = 8 * maxEntriesPerBlock
+	// No client write is expected on any disk of a node that has had none for clientWriteTimeout.
+	clientWriteTimeout = time.Minute
+	// minBytesPerWriter is the unfinished background work per busy writer beyond which another one starts.
+	minBytesPerWriter = 2 << 20
 )
 
 // A disk has one queue for clients and one for all background classes, which share their syncs.
@@ -25,7 +28,24 @@ const (
 )
 
 // writerCounts holds the number of batches in flight, each in its own segment.
-var writerCounts = [queueCount]int{clientQueue: 2, backgroundQueue: 1}
+var writerCounts = [queueCount]int{clientQueue: 2, backgroundQueue: 4}
+
+// shouldStartWriter reports whether an idle writer should take the pending bodies of class. The caller holds v.mutex.
+func (v *volume) shouldStartWriter(class Class) bool {
+	queue := v.getQueue(class)
+	if len(queue.idleWriters) == 0 {
+		return false
+	}
+	busyCount := int64(writerCounts[backgroundQueue] - len(queue.idleWriters))
+	return class == ClassClient || busyCount == 0 ||
+		queue.unfinishedBytes > busyCount*minBytesPerWriter && v.device.admission.getWritePolicy().AllowsParallelWriters
+}
+
+// shouldStopWriter reports whether a busy writer of class should leave the pending bodies to another. The caller holds v.mutex.
+func (v *volume) shouldStopWriter(class Class) bool {
+	return class != ClassClient && len(v.getQueue(class).idleWriters) < writerCounts[backgroundQueue]-1 &&
+		!v.device.admission.getWritePolicy().AllowsParallelWriters
+}
 
 func (v *volume) getQueue(class Class) *writeQueue {
 	if class == ClassClient {
@@ -34,13 +54,22 @@ func (v *volume) getQueue(class Class) *writeQueue {
 	return &v.queues[backgroundQueue]
 }
 
+func (v *volume) expectsClientWrites() bool {
+	return time.Since(time.Unix(v.lastClientWriteSeconds.Load(), 0)) <= clientWriteTimeout
+}
+
 // getMaxBatchBytes requires v.mutex.
 func (v *volume) getMaxBatchBytes(class Class) int64 {
 	if class == ClassClient {
 		return maxClientBatchBytes
 	}
+	policy := v.device.admission.getWritePolicy()
+	size := policy.MaxBackgroundBatchSize
+	if !v.expectsClientWrites() {
+		size = policy.MaxExclusiveBatchSize
+	}
 	// A batch that does not fit fails as a whole.
-	return min(piecesPerBatch*v.device.admission.getPieceSize(iosched.Write), v.getAvailableBytes(v.usage, class)/2)
+	return min(size, v.getAvailableBytes(v.usage, class)/2)
 }
 
 // writeQueue holds the bodies that wait for a writer. Its length is bounded by the callers of Put,
@@ -48,13 +77,16 @@ func (v *volume) getMaxBatchBytes(class Class) int64 {
 type writeQueue struct {
 	// pending is ordered by class, then by age.
 	pending []pendingBody
-	// unfinishedBytes counts the pending bodies and those being written.
-	unfinishedBytes int64
+	// unfinishedBytes and unfinishedCount cover the pending bodies and those being written.
+	// stagedBytes is the part that only waits for the sync of a stream.
+	unfinishedBytes, stagedBytes int64
+	unfinishedCount              int
 	// idleWriters is a stack, so that light load uses one segment.
-	idleWriters []*writer
+	idleWriters     []*writer
+	lastEnqueueTime time.Time
 }
 
-// pendingBody owns one reference to its Data.
+// pendingBody owns one reference to its Data, which is nil once a stream has written it.
 type pendingBody struct {
 	Body
 	call *putCall
@@ -62,31 +94,41 @@ type pendingBody struct {
 	source *IndexEntry
 }
 
+type putRequest struct {
+	class  Class
+	bodies []Body
+	// sources is nil or holds the moved copy of each body.
+	sources []IndexEntry
+	// isStaged means that the caller uses putCall.waitForSync.
+	isStaged bool
+}
+
 // putCall is one attempt to store bodies on one disk.
 type putCall struct {
 	volume *volume
 	class  Class
-	// finished receives the call once all its bodies have a result. It has capacity for that.
+	// finished receives the call once all its bodies have a result or are staged. It has capacity for that.
 	finished chan<- *putCall
 	// remainingCount and err are guarded by volume.mutex until then.
 	remainingCount int
 	err            error
 	// isSuperseded means that another disk has stored the bodies, so that these copies are garbage.
 	isSuperseded atomic.Bool
+
+	// synced is nil unless a stream may take the bodies. It is closed once all have a result.
+	synced chan struct{}
+	// unsyncedCount and syncErr are guarded by volume.mutex until then.
+	unsyncedCount int
+	syncErr       error
 }
 
-// getWriteLoad returns the unfinished work of class per free byte, and whether it exceeds two client batches.
-func (v *volume) getWriteLoad(class Class) (cost float64, hasBacklog bool) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	unfinishedBytes := v.getQueue(class).unfinishedBytes
-	return float64(unfinishedBytes+blockSize) / float64(max(v.getAvailableBytes(v.usage, class), 1)),
-		unfinishedBytes > 2*maxClientBatchBytes
-}
-
-// enqueue queues bodies. sources is nil or holds the moved copy of each body.
-func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finished chan<- *putCall) *putCall {
-	call := &putCall{volume: v, class: class, finished: finished, remainingCount: len(bodies)}
+// enqueue queues the bodies of request. isExclusive is the result of chooseVolume.
+func (v *volume) enqueue(request putRequest, isExclusive bool, finished chan<- *putCall) *putCall {
+	class, bodies, sources := request.class, request.bodies, request.sources
+	call := &putCall{volume: v, class: class, finished: finished, remainingCount: len(bodies), unsyncedCount: len(bodies)}
+	if request.isStaged && v.allowsStream(isExclusive) {
+		call.synced = make(chan struct{})
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !v.isWritable() {
@@ -95,7 +137,12 @@ func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finis
 		return call
 	}
 	queue := v.getQueue(class)
+	queue.lastEnqueueTime, queue.unfinishedCount = time.Now(), queue.unfinishedCount+len(bodies)
 	position := sort.Search(len(queue.pending), func(index int) bool { return queue.pending[index].call.class > class })
+	queue.pending = slices.Grow(queue.pending, len(bodies))
+	if class == ClassClient {
+		v.lastClientWriteSeconds.Store(queue.lastEnqueueTime.Unix())
+	}
 	for index, body := range bodies {
 		body.Data.Retain()
 		pending := pendingBody{Body: body, call: call}
@@ -105,8 +152,9 @@ func (v *volume) enqueue(class Class, bodies []Body, sources []IndexEntry, finis
 		queue.pending = slices.Insert(queue.pending, position+index, pending)
 		queue.unfinishedBytes += int64(body.Reference.Size)
 	}
-	if last := len(queue.idleWriters) - 1; last >= 0 {
-		v.tasks.Go(queue.idleWriters[last].run)
+	if last := len(queue.idleWriters) - 1; v.shouldStartWriter(class) {
+		v.tasks.Add(1)
+		v.workers.Go(queue.idleWriters[last].run)
 		queue.idleWriters = queue.idleWriters[:last]
 	}
 	return call
@@ -127,22 +175,34 @@ func (v *volume) withdraw(call *putCall) {
 
 // finish records the result of one body. The caller holds volume.mutex.
 func (q *writeQueue) finish(body pendingBody, err error) {
-	body.Data.Release()
+	call := body.call
+	q.unfinishedCount--
 	q.unfinishedBytes -= int64(body.Reference.Size)
-	if body.call.err == nil {
-		body.call.err = err
+	if body.Data == nil {
+		q.stagedBytes -= int64(body.Reference.Size)
+		call.syncErr = cmp.Or(call.syncErr, err)
+	} else {
+		body.returnData(err)
 	}
-	if body.call.remainingCount--; body.call.remainingCount == 0 {
-		body.call.finished <- body.call
+	if call.unsyncedCount--; call.unsyncedCount == 0 && call.synced != nil {
+		close(call.synced)
+	}
+}
+
+// returnData lets the caller of storeBodies continue after its last body. The caller holds volume.mutex.
+func (b *pendingBody) returnData(err error) {
+	b.Data.Release()
+	b.Data, b.call.err = nil, cmp.Or(b.call.err, err)
+	if b.call.remainingCount--; b.call.remainingCount == 0 {
+		b.call.finished <- b.call
 	}
 }
 
 // takeBatch moves the first pending bodies to batch. The caller holds volume.mutex.
 func (q *writeQueue) takeBatch(batch []pendingBody, maxBytes int64) []pendingBody {
-	const maxBodyCount = 8 * maxEntriesPerBlock
 	for _, body := range q.pending {
 		maxBytes -= getStoredSize(body.Reference.Size)
-		if len(batch) > 0 && (maxBytes < 0 || len(batch) == maxBodyCount) {
+		if len(batch) > 0 && (maxBytes < 0 || len(batch) == maxBatchBodyCount) {
 			break
 		}
 		batch = append(batch, body)

@@ -25,11 +25,14 @@ func (s *Store) GetRanges(ctx context.Context, class Class, space SpaceID, id ch
 		return nil, err
 	}
 	defer s.tasks.Done()
+	punchRoundCount := s.punchRoundCount.Load()
 	// readVerified reports why the body was not located or not read.
 	if located, _ := s.locateCopy(tableIndex, bodyKey{space, id}); located != nil && end <= int(located.entry.Size) {
-		if parts, err := located.readRanges(ctx, class, ranges); err == nil {
+		parts, err := located.readRanges(ctx, class, ranges)
+		if err == nil && !s.mayBePunched(located, punchRoundCount) {
 			return parts, nil
 		}
+		buffer.ReleaseAll(parts)
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err

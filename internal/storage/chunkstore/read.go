@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
@@ -12,10 +13,10 @@ import (
 )
 
 const (
-	// maxMergedReadBytes bounds one read of several bodies.
-	maxMergedReadBytes = iosched.MaxPieceSize
-	// maxReadGapBytes is the most that a merged read discards between two bodies.
-	maxReadGapBytes = 32 << 10
+	// maxMergedReadBytes bounds one transfer of several bodies, with the gaps between them.
+	maxMergedReadBytes = 4 * iosched.MaxPieceSize
+	// minReadGapBytes is what a merged read may discard between two bodies on any disk.
+	minReadGapBytes = 32 << 10
 )
 
 // locatedCopy is a row of a table, and the volume that has its disk.
@@ -28,7 +29,11 @@ type locatedCopy struct {
 // locateCopy returns nil if table has no row for key, or if the row's disk was replaced or removed.
 // The error wraps chunk.ErrUnreadable if that disk may be in a directory whose label cannot be read.
 func (s *Store) locateCopy(table table, key bodyKey) (*locatedCopy, error) {
-	entry, isFound, err := table.getEntry(s.config.Metadata, key)
+	return s.lookUpCopy(&indexLookup{reader: s.config.Metadata}, table, key)
+}
+
+func (s *Store) lookUpCopy(lookup *indexLookup, table table, key bodyKey) (*locatedCopy, error) {
+	entry, isFound, err := lookup.getEntry(table, key)
 	if !isFound {
 		return nil, err
 	}
@@ -42,7 +47,7 @@ func (s *Store) locateCopy(table table, key bodyKey) (*locatedCopy, error) {
 }
 
 // Get returns a body, which the caller releases, or an error as Verify does. It does not hash:
-// the bytes are wrong if the copy has rotted or is deleted during the call. A failed read is handled as by Verify.
+// the bytes are wrong if the copy has rotted. A failed read is handled as by Verify.
 func (s *Store) Get(ctx context.Context, class Class, space SpaceID, id chunk.ID) (*buffer.Buffer, error) {
 	bodies, errs := s.GetMany(ctx, class, space, []chunk.ID{id})
 	return bodies[0], errs[0]
@@ -54,7 +59,8 @@ func trimPadding(body *buffer.Buffer) *buffer.Buffer {
 	return body
 }
 
-// GetMany returns the results of Get for ids, in the same order. It reads in disk order and merges nearby bodies.
+// GetMany returns the results of Get for ids, in the same order. It reads all disks at once, each in
+// the order of its files, and merges nearby bodies.
 func (s *Store) GetMany(ctx context.Context, class Class, space SpaceID, ids []chunk.ID) ([]*buffer.Buffer, []error) {
 	bodies := make([]*buffer.Buffer, len(ids))
 	if err := s.beginTask(); err != nil {
@@ -62,19 +68,21 @@ func (s *Store) GetMany(ctx context.Context, class Class, space SpaceID, ids []c
 	}
 	defer s.tasks.Done()
 	reads := make([]plannedRead, 0, len(ids))
+	punchRoundCount := s.punchRoundCount.Load()
+	lookup := indexLookup{reader: s.config.Metadata, isRepeated: len(ids) > 1}
 	for index, id := range ids {
 		// readVerified reports why a body was not located or not read.
-		if located, _ := s.locateCopy(tableIndex, bodyKey{space, id}); located != nil {
-			reads = append(reads, plannedRead{located, &bodies[index]})
+		if located, _ := s.lookUpCopy(&lookup, tableIndex, bodyKey{space, id}); located != nil {
+			reads = append(reads, plannedRead{locatedCopy: located, result: &bodies[index]})
 		}
 	}
-	slices.SortFunc(reads, func(a, b plannedRead) int {
-		return cmp.Or(cmp.Compare(a.entry.segment, b.entry.segment), cmp.Compare(a.entry.offset, b.entry.offset))
-	})
-	for len(reads) > 0 {
-		count := countMergeable(reads)
-		reads[0].volume.readMerged(ctx, class, reads[:count])
-		reads = reads[count:]
+	_ = lookup.close() // Its error is that of the last lookup.
+	runReads(ctx, class, reads)
+	for _, read := range reads {
+		if s.mayBePunched(read.locatedCopy, punchRoundCount) {
+			(*read.result).Release()
+			*read.result = nil
+		}
 	}
 	errs := make([]error, len(ids))
 	for index, id := range ids {
@@ -88,18 +96,69 @@ func (s *Store) GetMany(ctx context.Context, class Class, space SpaceID, ids []c
 	return bodies, errs
 }
 
+// mayBePunched reports whether a copy that was located after punchRoundCount was loaded may have been moved or deleted, and punched.
+func (s *Store) mayBePunched(located *locatedCopy, punchRoundCount uint64) bool {
+	if s.punchRoundCount.Load() == punchRoundCount {
+		return false
+	}
+	entry, _, _ := located.table.getEntry(s.config.Metadata, located.key)
+	return entry != located.entry
+}
+
 type plannedRead struct {
 	*locatedCopy
 	result **buffer.Buffer
+	// file, unless nil, replaces the cached file of the segment.
+	file *deviceFile
 }
 
-// countMergeable returns how many of the sorted reads the first system call covers.
-func countMergeable(reads []plannedRead) int {
+// acquireFile returns nil if the segment cannot be opened.
+func (r plannedRead) acquireFile(ctx context.Context, class Class) *deviceFile {
+	if r.file != nil {
+		return r.file.retain()
+	}
+	if segment := r.volume.catalog.getSegment(r.entry.segment); segment != nil {
+		if file, err := r.volume.files.acquire(ctx, class, segment); err == nil {
+			return file
+		}
+	}
+	return nil
+}
+
+// runReads sets the results of those reads that succeed.
+func runReads(ctx context.Context, class Class, reads []plannedRead) {
+	slices.SortFunc(reads, func(a, b plannedRead) int {
+		return cmp.Or(cmp.Compare(a.entry.DiskID, b.entry.DiskID), cmp.Compare(a.entry.segment, b.entry.segment), cmp.Compare(a.entry.offset, b.entry.offset))
+	})
+	var otherDisks sync.WaitGroup
+	defer otherDisks.Wait()
+	for len(reads) > 0 {
+		v, remaining := reads[0].volume, reads
+		count := slices.IndexFunc(reads, func(read plannedRead) bool { return read.volume != v })
+		if count < 0 {
+			v.readSorted(ctx, class, reads)
+			return
+		}
+		otherDisks.Go(func() { v.readSorted(ctx, class, remaining[:count]) })
+		reads = reads[count:]
+	}
+}
+
+func (v *volume) readSorted(ctx context.Context, class Class, reads []plannedRead) {
+	for len(reads) > 0 {
+		count := v.countMergeable(reads)
+		v.readMerged(ctx, class, reads[:count])
+		reads = reads[count:]
+	}
+}
+
+// countMergeable returns how many of the sorted reads the first transfer covers.
+func (v *volume) countMergeable(reads []plannedRead) int {
 	first := reads[0].entry
 	for index := 1; index < len(reads); index++ {
 		entry := reads[index].entry
 		gap := entry.offset - reads[index-1].entry.getEnd()
-		if entry.segment != first.segment || gap < 0 || gap > maxReadGapBytes ||
+		if entry.segment != first.segment || gap < 0 || gap > minReadGapBytes && gap > v.device.admission.getMaxReadGap() ||
 			entry.getEnd()-first.offset > maxMergedReadBytes {
 			return index
 		}
@@ -109,13 +168,8 @@ func countMergeable(reads []plannedRead) int {
 
 // readMerged sets the results of reads, which are mergeable, unless the system call fails.
 func (v *volume) readMerged(ctx context.Context, class Class, reads []plannedRead) {
-	first := reads[0].entry
-	segment := v.catalog.getSegment(first.segment)
-	if segment == nil {
-		return
-	}
-	file, err := v.files.acquire(ctx, class, segment)
-	if err != nil {
+	first, file := reads[0].entry, reads[0].acquireFile(ctx, class)
+	if file == nil {
 		return
 	}
 	defer file.release()
@@ -128,7 +182,7 @@ func (v *volume) readMerged(ctx context.Context, class Class, reads []plannedRea
 		buffers, offset = append(buffers, *read.result), read.entry.getEnd()
 	}
 	defer buffer.ReleaseAll(buffers)
-	err = file.readAt(ctx, class, first.offset, buffers...)
+	err := file.readAt(ctx, class, first.offset, buffers...)
 	for _, read := range reads {
 		if err == nil {
 			trimPadding(*read.result).Retain()

@@ -82,6 +82,11 @@ func (v *volume) reclaimSpace(cursor []byte) ([]byte, error) {
 	if err != nil || len(round) == 0 {
 		return next, err
 	}
+	// A transaction changes the rows in memory after its commit. Unless it has ended, a segment that it has emptied
+	// would lose its last garbage rows and never be removed.
+	if err := v.catalog.update(func(*transaction) {}); err != nil {
+		return nil, err
+	}
 	// The garbage rows must be durable first, or a crash would restore index rows that name holes.
 	if err := v.config.Metadata.Sync(); err != nil {
 		return nil, err
@@ -101,6 +106,7 @@ func (v *volume) reclaimSegment(garbage *segmentGarbage) error {
 	if !segment.isActive.Load() && segment.getRow().isEmpty() {
 		return v.removeSegment(segment)
 	}
+	v.punchRoundCount.Add(1)
 	err := v.withSegmentFile(segment, true, func(file *deviceFile) error {
 		for _, hole := range garbage.holes {
 			if err := file.punchHole(hole.offset, hole.end-hole.offset); err != nil {

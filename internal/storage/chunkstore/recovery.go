@@ -19,6 +19,8 @@ func (v *volume) recoverSegments(found *label, isWritable bool) error {
 	for _, file := range files {
 		if segment := v.catalog.getSegment(file.id); segment != nil && segment.disk == v.getDiskID() {
 			segment.setName(file)
+			// The disk may have returned to an image with fewer holes.
+			segment.lastAudit.Store(nil)
 		}
 	}
 	var deferred []*segment

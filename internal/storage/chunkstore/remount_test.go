@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -62,6 +63,22 @@ func TestDrainReturnsOnceTheDiskHasNoSegment(t *testing.T) {
 		require.NoError(f.t, err)
 		require.Equal(f.t, []string{labelName}, names)
 		f.requireStored(bodies...)
+	})
+}
+
+func TestDrainMovesEachBodyInItsTurn(t *testing.T) {
+	runWithTwoDisks(t, func(f *fixture) {
+		bodies, _ := f.fillBothDisks()
+		var pacedCount int64
+		f.config.PaceMove = func(_ context.Context, class Class, _, bodyCount int64, move func() error) error {
+			if class == ClassMove {
+				pacedCount += bodyCount
+			}
+			return move()
+		}
+		f.restart()
+		require.NoError(f.t, f.DrainDisk(f.t.Context(), "/a"))
+		require.EqualValues(f.t, len(bodies), pacedCount)
 	})
 }
 

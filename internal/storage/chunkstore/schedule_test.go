@@ -107,8 +107,63 @@ func TestSmallBatchTakesTwoDeviceWrites(t *testing.T) {
 	})
 }
 
-func TestTornWriteOverZerosIsGarbage(t *testing.T) {
+func TestDiskWithoutSeeksOrLimitsWritesNoZeros(t *testing.T) {
+	runWithModel(t, &disktest.ParallelDisk{Latency: 200 * time.Microsecond, BytesPerSecond: 1 << 30}, func(f *fixture, recorder *recordingDisk) {
+		const bodyCount, bodySize = 100, 25 * blockSize
+		f.putBodies(bodyCount, bodySize)
+		require.EqualValues(f.t, bodySize+blockSize, slices.Max(recorder.takeSizes()[disktest.OpWrite]))
+
+		f.bodyFiles.SetRateLimits(disk.RateLimits{Write: disk.RateLimit{IOPS: 400}})
+		time.Sleep(2 * checkInterval)
+		f.putBodies(bodyCount, bodySize)
+		sizes := recorder.takeSizes()
+		require.Less(f.t, len(sizes[disktest.OpWrite])+len(sizes[disktest.OpSync]), 225, "400 without the zeros")
+	})
+}
+
+func TestOnlyADiskWithoutSeeksGetsSeveralBackgroundWriters(t *testing.T) {
+	for name, test := range map[string]struct {
+		model         disktest.Model
+		expectedCount int
+	}{
+		"hard disk":        {disktest.NewSeekingDisk(), 1},
+		"solid-state disk": {&disktest.ParallelDisk{Latency: 100 * time.Microsecond, BytesPerSecond: 4 << 30}, writerCounts[backgroundQueue]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithModel(t, test.model, func(f *fixture, _ *recordingDisk) {
+				require.NoError(f.t, f.Put(f.t.Context(), ClassRepair, f.makeBody(blockSize)))
+				var group sync.WaitGroup
+				var bodies []Body
+				for range 6 {
+					body := f.makeBody(3 << 20)
+					bodies = append(bodies, body)
+					group.Go(func() { assert.NoError(f.t, f.Put(f.t.Context(), ClassRepair, body)) })
+					synctest.Wait()
+				}
+				group.Wait()
+				require.Len(f.t, f.bodyFiles.ListFiles(segmentSuffix), test.expectedCount)
+				f.crash()
+				f.requireStored(bodies...)
+			})
+		})
+	}
+}
+
+func TestBackgroundBatchReplacesStoredAndRepeatedBodies(t *testing.T) {
 	runWithOneDisk(t, func(f *fixture) {
+		bodies := f.putBodies(3, 100)
+		for range 2 * maxEntriesPerBlock {
+			bodies = append(bodies, f.makeBody(100))
+		}
+		require.NoError(f.t, f.Put(f.t.Context(), ClassRepair, slices.Concat(bodies[:10], bodies)...))
+		require.EqualValues(f.t, len(bodies), f.ListDisks()[0].BodyCount)
+		f.requireStored(bodies...)
+		f.requireNoLeak()
+	})
+}
+
+func TestTornWriteOverZerosIsGarbage(t *testing.T) {
+	runWithModel(t, disktest.NewSeekingDisk(), func(f *fixture, _ *recordingDisk) {
 		var acknowledged []Body
 		for f.volumes[0].getPrefilledBytes() < 30_000 {
 			require.Less(f.t, len(acknowledged), 10)

@@ -28,6 +28,8 @@ type segmentRow struct {
 	IsSealed         bool  `cbor:"7,keyasint,omitempty"`
 	// IsLost means that the segment's rows are being dropped. Its file, if any, is left untouched.
 	IsLost bool `cbor:"8,keyasint,omitempty"`
+	// LinkCount is the number of the segment's rows in tableLink. The other counters include a linked body once for each space.
+	LinkCount int64 `cbor:"245,keyasint,omitempty"`
 }
 
 func (r segmentRow) isEmpty() bool { return r.BodyCount == 0 && r.QuarantinedCount == 0 }
@@ -53,6 +55,8 @@ type segment struct {
 	owner atomic.Pointer[owner]
 	// isActive means that a writer owns the segment.
 	isActive atomic.Bool
+	// lastAudit is nil until the first audit after the disk was attached.
+	lastAudit atomic.Pointer[auditRecord]
 }
 
 func (s *segment) getRow() segmentRow { return *s.row.Load() }
@@ -63,7 +67,7 @@ func (s *segment) getName() segmentName { return segmentName{*s.owner.Load(), s.
 func (s *segment) setName(name segmentName) { s.owner.Store(&name.owner) }
 
 func (s *segment) makeIndexRow(entry blockEntry) indexRow {
-	return indexRow{bodyKey{entry.space, entry.reference.ID}, IndexEntry{
+	return indexRow{entry.getKey(), IndexEntry{
 		DiskID: s.disk, Size: entry.reference.Size, Hash: entry.reference.Hash, segment: s.id, offset: entry.offset,
 	}}
 }
@@ -97,6 +101,15 @@ func (s *segment) scanRecords(file *deviceFile, offset, end int64, visit func(in
 		}
 	}
 	return nil
+}
+
+// scanEntries returns the entries of the valid headers before end.
+func (s *segment) scanEntries(file *deviceFile, end int64) (entries []blockEntry, err error) {
+	err = s.scanRecords(file, 0, end, func(header indexBlock) error {
+		entries = append(entries, header.entries...)
+		return nil
+	})
+	return entries, err
 }
 
 // findHeader returns the offset of the first valid header at or after offset, or end.
@@ -143,11 +156,8 @@ func (s *segment) readFooter(file *deviceFile, size int64) ([]blockEntry, bool, 
 // Nil entries are read from the record headers.
 func (s *segment) writeFooter(file *deviceFile, offset int64, entries []blockEntry) (int64, error) {
 	if entries == nil {
-		err := s.scanRecords(file, 0, offset, func(header indexBlock) error {
-			entries = append(entries, header.entries...)
-			return nil
-		})
-		if err != nil {
+		var err error
+		if entries, err = s.scanEntries(file, offset); err != nil {
 			return 0, err
 		}
 	}

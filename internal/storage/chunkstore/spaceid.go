@@ -6,8 +6,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-// SpaceID names a set of bodies with unique chunk IDs. Record headers and footers store it, so a body never changes
-// its space. docs/formats.md assigns the ranges.
+// SpaceID names a set of bodies with unique chunk IDs. Record headers and footers name the space that wrote a body,
+// and only Store.Link adds it to another. docs/formats.md assigns the ranges.
 type SpaceID uint32
 
 func (id SpaceID) String() string { return strconv.FormatUint(uint64(id), 10) }

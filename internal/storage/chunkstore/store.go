@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 )
 
@@ -18,6 +20,12 @@ type environment struct {
 	lifetime context.Context
 	// tasks counts the running method calls and goroutines, except the calls of the file system.
 	tasks sync.WaitGroup
+	// workers runs the writers and the calls of the file system.
+	workers async.Pool
+	// punchRoundCount rises before holes are punched. While it is unchanged, the locations in the index stay readable.
+	punchRoundCount atomic.Uint64
+	// lastClientWriteSeconds is the Unix time of the latest client write to any disk.
+	lastClientWriteSeconds atomic.Int64
 }
 
 // Store holds the bodies of one node. It routes each call to the catalog or to the volume of a disk.
@@ -30,6 +38,8 @@ type Store struct {
 	stop    context.CancelFunc
 	// closeMutex orders beginTask and the cancellation of lifetime.
 	closeMutex sync.RWMutex
+	// placementMutex keeps concurrent writes from all choosing the disk that was idle before them. It precedes volume.mutex.
+	placementMutex sync.Mutex
 	// drainMutex keeps concurrent drains from leaving no writable disk.
 	drainMutex sync.Mutex
 }
@@ -56,6 +66,7 @@ func Open(config Config) (*Store, error) {
 	}
 	for _, v := range s.volumes {
 		s.tasks.Go(v.runMaintenance)
+		s.tasks.Go(func() { s.runCompaction(v) })
 	}
 	return s, nil
 }
@@ -77,6 +88,7 @@ func (s *Store) Close() error {
 		v.closeFiles()
 		v.device.unbindDirectory()
 	}
+	s.workers.Stop()
 	return s.catalog.sync()
 }
 

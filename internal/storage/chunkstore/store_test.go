@@ -87,6 +87,9 @@ func crashAtEachOperation(t *testing.T, bodyCount, bodySize int) {
 		var images []image
 		var bodies []Body
 		acknowledged := map[chunk.ID]Body{}
+		// Only a disk that seeks or limits its IOPS is filled with zeros.
+		f.bodyFiles.SetRateLimits(disk.RateLimits{Write: disk.RateLimit{IOPS: 1e6}})
+		f.restart()
 		// The injector holds the lock so that no other I/O starts between the two clones.
 		f.bodyFiles.SetInjector(func(operation disktest.Operation, _ string) error {
 			mutex.Lock()

@@ -12,10 +12,13 @@ import (
 // rowsPerTransaction bounds how long background work keeps a Put waiting for transactionLock.
 const rowsPerTransaction = 64
 
+// deletesPerTransaction is lower, because each deletion reads up to two rows at random keys.
+const deletesPerTransaction = 16
+
 // transaction changes index rows together with the counters of their segments.
 //
 // Invariant: each body in a segment is named by one row of tableIndex, tableQuarantine or tableGarbage,
-// or is punched. A segment's row counts the first two kinds.
+// or is punched. A linked body has one row of the first two kinds for each of its spaces. A segment's row counts those rows.
 type transaction struct {
 	catalog *catalog
 	batch   *pebble.Batch
@@ -23,6 +26,8 @@ type transaction struct {
 	rows map[*segment]*segmentRow
 	// garbageDisks are the disks that get garbage rows.
 	garbageDisks []DiskID
+	// absentKeys are known to have no row in tableIndex.
+	absentKeys map[bodyKey]bool
 	// err is the first failure. It aborts the transaction.
 	err error
 }
@@ -95,12 +100,24 @@ func (t *transaction) count(table table, entry IndexEntry, delta int64) {
 }
 
 func (t *transaction) getEntry(table table, key bodyKey) (IndexEntry, bool) {
-	if table == tableIndex && !t.getNewestIDs(key.space).mayContain(key.id) {
+	if table == tableIndex && (t.absentKeys[key] || !t.getNewestIDs(key.space).mayContain(key.id)) {
 		return IndexEntry{}, false
 	}
 	entry, isFound, err := table.getEntry(t.batch, key)
 	t.recordError(err)
 	return entry, isFound
+}
+
+// findAbsentKeys saves getEntry a lookup of its own for each of entries that is not in the index.
+func (t *transaction) findAbsentKeys(entries []blockEntry) {
+	lookup := indexLookup{reader: t.batch, isRepeated: len(entries) > 1}
+	t.absentKeys = make(map[bodyKey]bool, len(entries))
+	for _, entry := range entries {
+		_, isFound, err := lookup.getEntry(tableIndex, entry.getKey())
+		t.recordError(err)
+		t.absentKeys[entry.getKey()] = !isFound
+	}
+	t.recordError(lookup.close())
 }
 
 // hasRow reports whether table still holds row unchanged.
@@ -112,6 +129,7 @@ func (t *transaction) hasRow(table table, row indexRow) bool {
 func (t *transaction) insertRow(table table, row indexRow) {
 	if table == tableIndex {
 		t.recordID(row.key)
+		delete(t.absentKeys, row.key)
 	}
 	t.recordError(t.batch.Set(table.makeBodyKey(row.key), row.entry.encode(), nil))
 	t.count(table, row.entry, 1)
@@ -125,17 +143,22 @@ func (t *transaction) removeRow(table table, row indexRow) {
 
 // addGarbage schedules the space of entry, which no row names, for punching.
 func (t *transaction) addGarbage(entry IndexEntry) {
-	t.recordError(t.batch.Set(extent{entry.segment, entry.offset, entry.getEnd()}.makeKey(), nil, nil))
-	if !slices.Contains(t.garbageDisks, entry.DiskID) {
-		t.garbageDisks = append(t.garbageDisks, entry.DiskID)
+	t.addGarbageRange(entry.DiskID, extent{entry.segment, entry.offset, entry.getEnd()})
+}
+
+func (t *transaction) addGarbageRange(disk DiskID, garbage extent) {
+	t.recordError(t.batch.Set(garbage.makeKey(), nil, nil))
+	if !slices.Contains(t.garbageDisks, disk) {
+		t.garbageDisks = append(t.garbageDisks, disk)
 	}
 }
 
 // freeRow deletes the row of key, if there is one, and frees its space.
 func (t *transaction) freeRow(table table, key bodyKey) {
 	if entry, isFound := t.getEntry(table, key); isFound {
-		t.removeRow(table, indexRow{key, entry})
-		t.addGarbage(entry)
+		if t.removeRow(table, indexRow{key, entry}); !t.unlinkRow(indexRow{key, entry}) {
+			t.addGarbage(entry)
+		}
 	}
 }
 

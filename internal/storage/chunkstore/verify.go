@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kavrel/kavrel/internal/base/buffer"
 	"github.com/kavrel/kavrel/internal/model/chunk"
 )
@@ -32,6 +34,43 @@ func (s *Store) Verify(ctx context.Context, space SpaceID, id chunk.ID) error {
 	body, err := s.readVerified(ctx, ClassScrub, bodyKey{space, id})
 	body.Release()
 	return err
+}
+
+// FindIntact reports for each of references whether the indexed copy has been reread from the device and matches it.
+// It costs less than Verify, but changes nothing and does not tell why a body has failed. It holds all bodies in memory at once.
+func (s *Store) FindIntact(ctx context.Context, space SpaceID, references []chunk.Reference) []bool {
+	areIntact, bodies := make([]bool, len(references)), make([]*buffer.Buffer, len(references))
+	if s.beginTask() != nil {
+		return areIntact
+	}
+	defer s.tasks.Done()
+	var reads []plannedRead
+	lookup := indexLookup{reader: s.config.Metadata, isRepeated: len(references) > 1}
+	for index, reference := range references {
+		located, _ := s.lookUpCopy(&lookup, tableIndex, bodyKey{space, reference.ID})
+		if located != nil && located.entry.getReference(reference.ID) == reference.RemoveSeal() {
+			reads = append(reads, plannedRead{locatedCopy: located, result: &bodies[index]})
+		}
+	}
+	_ = lookup.close() // Its error is that of the last lookup.
+	// A cached descriptor would hide the removal of its file.
+	files := map[segmentID]*deviceFile{}
+	for index, read := range reads {
+		if _, isTried := files[read.entry.segment]; !isTried {
+			files[read.entry.segment] = nil
+			if file, err := read.volume.openSegment(ctx, ClassScrub, read.entry.segment); err == nil {
+				defer file.release()
+				files[read.entry.segment] = file
+			}
+		}
+		reads[index].file = files[read.entry.segment]
+	}
+	runReads(ctx, ClassScrub, slices.DeleteFunc(reads, func(read plannedRead) bool { return read.file == nil }))
+	defer buffer.ReleaseAll(bodies)
+	for index, body := range bodies {
+		areIntact[index] = body != nil && references[index].Verify(body.Bytes()) == nil
+	}
+	return areIntact
 }
 
 // MayHaveIntactCopy reports whether Verify could succeed once all disks are readable. It reads only a quarantined copy.
@@ -104,9 +143,12 @@ func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row i
 	err = v.catalog.update(func(t *transaction) {
 		switch isCurrent = t.hasRow(table, row); {
 		case isCurrent && isBad:
-			t.removeRow(tableIndex, row)
-			t.quarantine(row)
-			t.notifyBodyLost(row.key)
+			// The other links have the same bytes, which would count as a copy there and be linked here again.
+			for _, badRow := range t.listIndexedLinks(row) {
+				t.removeRow(tableIndex, badRow)
+				t.quarantine(badRow)
+				t.notifyBodyLost(badRow.key)
+			}
 		case isCurrent && readErr == nil:
 			t.restoreBody(row)
 		}
@@ -194,4 +236,30 @@ func (v *volume) retryQuarantine(cursor []byte) ([]byte, error) {
 		body.Release()
 	}
 	return next, err
+}
+
+// listIndexedLinks returns row, which is indexed, and the index rows of other spaces for the same location.
+func (t *transaction) listIndexedLinks(row indexRow) []indexRow {
+	rows := []indexRow{row}
+	for _, space := range t.listLinkedSpaces(row.entry) {
+		if link := (indexRow{bodyKey{space, row.key.id}, row.entry}); space != row.key.space && t.hasRow(tableIndex, link) {
+			rows = append(rows, link)
+		}
+	}
+	return rows
+}
+
+// UpdateIfAbsent calls change with a batch if the index lacks the body, and reports that. No link or adoption can precede the batch's commit.
+func (s *Store) UpdateIfAbsent(space SpaceID, id chunk.ID, change func(*pebble.Batch) error) (isAbsent bool, err error) {
+	if err := s.beginTask(); err != nil {
+		return false, err
+	}
+	defer s.tasks.Done()
+	err = s.catalog.update(func(t *transaction) {
+		if _, isIndexed := t.getEntry(tableIndex, bodyKey{space, id}); !isIndexed {
+			isAbsent = true
+			t.recordError(change(t.batch))
+		}
+	})
+	return isAbsent, err
 }

@@ -35,6 +35,9 @@ type volume struct {
 	// deferredSegments were not yet checked after the disk was attached.
 	deferredSegments atomic.Pointer[[]*segment]
 	writeTimes       writeTimes
+	// compactedSegment is set from requestCompaction until its end. compactionRequests has capacity for its rows.
+	compactedSegment   atomic.Pointer[segment]
+	compactionRequests chan []indexRow
 
 	mutex  sync.Mutex
 	queues [queueCount]writeQueue
@@ -57,7 +60,7 @@ func newVolume(catalog *catalog, directory string) *volume {
 		files: fileCache{
 			capacity: maxCachedFileCount / len(catalog.config.Directories), files: map[*segment]cachedFile{},
 		},
-		wakeup: make(chan struct{}, 1), damagedSegments: map[*segment]struct{}{},
+		wakeup: make(chan struct{}, 1), damagedSegments: map[*segment]struct{}{}, compactionRequests: make(chan []indexRow, 1),
 	}
 	v.files.volume = v
 	for index, class := range [queueCount]Class{clientQueue: ClassClient, backgroundQueue: ClassRepair} {
@@ -110,10 +113,10 @@ func (v *volume) refreshUsage(class Class) (disk.Usage, error) {
 // configureScheduler describes the device that refreshUsage last found.
 func (v *volume) configureScheduler() {
 	v.mutex.Lock()
-	deviceNumber := v.usage.DeviceNumber
+	usage := v.usage
 	v.mutex.Unlock()
-	hasLog := v.device.fileSystem.MayShareDisk(deviceNumber, v.config.MetadataDeviceNumber)
-	v.device.admission.setDevice(v.device.fileSystem.GetRateLimits(deviceNumber), hasLog)
+	hasLog := !usage.IsInMemory && v.device.fileSystem.MayShareDisk(usage.DeviceNumber, v.config.MetadataDeviceNumber)
+	v.device.admission.setDevice(v.device.fileSystem.GetRateLimits(usage.DeviceNumber), hasLog, usage.IsInMemory)
 }
 
 func (v *volume) enterService() {

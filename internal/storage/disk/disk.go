@@ -64,6 +64,8 @@ type Usage struct {
 	FreeBytes int64
 	// InodeCount and FreeInodeCount are zero on a file system without a limit, such as Btrfs.
 	InodeCount, FreeInodeCount int64
+	// IsInMemory means that the volume is a tmpfs, which has neither a device queue nor extents.
+	IsInMemory bool
 }
 
 // File bypasses the page cache where the volume allows it. Every offset, length and buffer address

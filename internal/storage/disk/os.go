@@ -58,7 +58,7 @@ func (OS) GetUsage(directory string) (Usage, error) {
 	blockSize := getBlockSize(&status)
 	return Usage{
 		CapacityBytes: int64(status.Blocks * blockSize), FreeBytes: int64(status.Bavail * blockSize),
-		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree),
+		InodeCount: int64(status.Files), FreeInodeCount: int64(status.Ffree), IsInMemory: isInMemory(&status),
 		DeviceNumber: uint64(fileStatus.Dev), //nolint:unconvert // Dev is an int32 on macOS.
 	}, err
 }
@@ -118,7 +118,8 @@ func newFile(descriptor int, path string, statName func() (unix.Stat_t, error)) 
 	}
 	file.inode = status.Ino
 	// A volume that refuses direct I/O, such as tmpfs before Linux 6.6, works through the page cache.
-	if enableDirectIO(file.descriptor) == nil && !isInMemory(file.descriptor) {
+	var volumeStatus unix.Statfs_t
+	if enableDirectIO(file.descriptor) == nil && unix.Fstatfs(file.descriptor, &volumeStatus) == nil && !isInMemory(&volumeStatus) {
 		file.staging = getStagingArea()
 	}
 	return file, nil

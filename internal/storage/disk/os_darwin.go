@@ -23,6 +23,6 @@ func punchHole(int, int64, int64) error { return errors.ErrUnsupported }
 
 func getBlockSize(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }
 
-func isInMemory(int) bool { return false }
+func isInMemory(*unix.Statfs_t) bool { return false }
 
 func mapHugePages(int) ([]byte, error) { return nil, errors.ErrUnsupported }

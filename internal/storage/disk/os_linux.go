@@ -24,10 +24,7 @@ func punchHole(descriptor int, offset, length int64) error {
 // getBlockSize returns the unit of the block counts of status. Bsize is only the preferred size of a transfer.
 func getBlockSize(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
 
-func isInMemory(descriptor int) bool {
-	var status unix.Statfs_t
-	return unix.Fstatfs(descriptor, &status) == nil && status.Type == unix.TMPFS_MAGIC
-}
+func isInMemory(status *unix.Statfs_t) bool { return status.Type == unix.TMPFS_MAGIC }
 
 // mapHugePages returns size bytes that are never unmapped.
 func mapHugePages(size int) ([]byte, error) {

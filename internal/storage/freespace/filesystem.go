@@ -21,11 +21,24 @@ const (
 	categoryCompaction  vfs.DiskWriteCategory = "pebble-compaction"
 )
 
+// Pebble's categories of the files that the node cannot omit, apart from the manifest.
+const (
+	categoryLog   vfs.DiskWriteCategory = "pebble-wal"
+	categoryFlush vfs.DiskWriteCategory = "pebble-memtable-flush"
+)
+
 // failureDelay separates the attempts of a deferrable write, because Pebble repeats a failed compaction immediately.
 const failureDelay = 2 * time.Second
 
 // exhaustionRetryInterval separates the attempts of a write that waits for the deletion of deferrable files.
 const exhaustionRetryInterval = 10 * time.Millisecond
+
+// manifestReserveBytes is what other writes leave to the manifest. A compaction that has written its output
+// releases nothing until its record is in the manifest.
+const manifestReserveBytes = 64 << 10
+
+// errReserved means that a write was not attempted, because it would use the space of getReservedBytes.
+var errReserved = fmt.Errorf("%w, except for the manifest and a restart", syscall.ENOSPC)
 
 // ErrExhausted means that a write which the node cannot omit found neither free space nor ballast.
 var ErrExhausted = fmt.Errorf("%w, and no ballast; free some space and start the node again", disk.ErrNoSpace)
@@ -56,7 +69,7 @@ func (g *Guard) runWithBallast(category vfs.DiskWriteCategory, operation func() 
 		case isDeferrable:
 			time.Sleep(failureDelay)
 			return err
-		case isRecent(g.deferrableWriteTime.Load()):
+		case errors.Is(err, errReserved), isRecent(g.deferrableWriteTime.Load()):
 			g.exhaustionTime.Store(new(time.Now()))
 			time.Sleep(exhaustionRetryInterval)
 		default:
@@ -69,6 +82,32 @@ func (g *Guard) runWithBallast(category vfs.DiskWriteCategory, operation func() 
 // isRecent reports whether eventTime is set and less than failureDelay ago.
 func isRecent(eventTime *time.Time) bool {
 	return eventTime != nil && time.Since(*eventTime) < failureDelay
+}
+
+// getReservedBytes returns the free space and ballast that a write of category must leave.
+func (g *Guard) getReservedBytes(category vfs.DiskWriteCategory) int64 {
+	switch {
+	case category == categoryCompaction:
+		// After a crash, Pebble deletes the partial output only once it has flushed the logs and written a new manifest.
+		return manifestReserveBytes + g.recoveryBytes.Load()
+	case (category == categoryLog || category == categoryFlush) && isRecent(g.deferrableWriteTime.Load()):
+		return manifestReserveBytes
+	}
+	return 0
+}
+
+// wouldUseReservedSpace reports whether a write of byteCount would leave less than getReservedBytes.
+func (g *Guard) wouldUseReservedSpace(category vfs.DiskWriteCategory, byteCount int) bool {
+	// Pebble compacts while it opens, and so before the first measurement.
+	if status := g.GetStatus(); status.CapacityBytes > 0 && status.Level == LevelNormal {
+		return false
+	}
+	requiredBytes := g.getReservedBytes(category) - g.ballast.getBytes()
+	if requiredBytes <= 0 {
+		return false
+	}
+	usage, err := g.GetDiskUsage(g.config.DataDirectory)
+	return err == nil && int64(usage.AvailBytes) < int64(byteCount)+requiredBytes
 }
 
 func (g *Guard) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
@@ -151,6 +190,9 @@ func (f *guardedFile) writeWithBallast(data []byte) (int, error) {
 	}
 	start, isRepeated := f.offset, false
 	err := f.guard.runWithBallast(f.category, func() error {
+		if f.guard.wouldUseReservedSpace(f.category, len(data)) {
+			return errReserved
+		}
 		if isRepeated && f.isPreallocated {
 			// Otherwise a program that still writes takes the rest, and each block of the log costs a ballast file.
 			_ = f.File.Preallocate(f.offset, BallastFileBytes)

@@ -25,6 +25,8 @@ const (
 	maxBallastBytes        = 1 << 30
 	// minFreeBytes is what a growing ballast leaves to the other files of the volume.
 	minFreeBytes = 4 << 20
+	// minFlushBytes keeps the periodic writes of an idle node from causing a flush each.
+	minFlushBytes = 16 << 10
 	// failedSnapshotLifetime is finite, because deletions can make the next snapshot smaller.
 	failedSnapshotLifetime = 30 * time.Second
 )
@@ -80,6 +82,8 @@ type Guard struct {
 	failedSnapshot  atomic.Pointer[failedSnapshot]
 	// isNearlyExhausted means that free space and ballast are under a quarter of a full ballast.
 	isNearlyExhausted atomic.Bool
+	// recoveryBytes covers the flush of the present logs and a new manifest. It is zero before the first measurement.
+	recoveryBytes atomic.Int64
 	// nextAttemptTimes are failureDelay after the latest compaction and the latest snapshot that lacked space.
 	nextAttemptTimes map[vfs.DiskWriteCategory]*atomic.Pointer[time.Time]
 	// deferrableWriteTime is that of the latest deferrable write. exhaustionTime is when another one last waited for its space.
@@ -155,12 +159,22 @@ func (g *Guard) checkVolume(store *metastore.Store) error {
 	}
 	status := Status{CapacityBytes: int64(usage.TotalBytes), FreeBytes: int64(usage.AvailBytes), BallastBytes: g.ballast.getBytes()}
 	usableBytes := status.FreeBytes + status.BallastBytes
+	metrics := store.Metrics()
 	// A compaction needs at most the size of the tables that it replaces.
-	requiredBytes := int64(ballastMemtableCount*store.Options.MemTableSize + store.Metrics().Table.Local.LiveSize)
+	requiredBytes := int64(ballastMemtableCount*store.Options.MemTableSize + metrics.Table.Local.LiveSize)
 	reserveBytes := g.config.Reserve.GetBytes(status.CapacityBytes)
 	targetBytes := min(requiredBytes, maxBallastReserveCount*reserveBytes, maxBallastBytes)
 	restartBytes := min(targetBytes/4, restartMemtableCount*int64(store.Options.MemTableSize))
-	g.pending.recordMeasurement(usableBytes-targetBytes/2, usableBytes-targetBytes/4, usableBytes-restartBytes)
+	// The rows of the memtables will take about the size of their logs, and a restart needs its space after that flush too.
+	unflushedBytes := int64(metrics.WAL.Size)
+	g.pending.recordMeasurement(usableBytes-targetBytes/2, usableBytes-targetBytes/4, usableBytes-restartBytes-unflushedBytes)
+	if usableBytes >= restartBytes && usableBytes < restartBytes+2*unflushedBytes && unflushedBytes >= minFlushBytes {
+		// Without further deletes, no flush would return their budget.
+		if _, err := store.AsyncFlush(); err != nil {
+			return err
+		}
+	}
+	g.recoveryBytes.Store(min(restartBytes, int64(metrics.WAL.Size+store.Options.MemTableSize)))
 	g.isNearlyExhausted.Store(usableBytes < targetBytes/4)
 	switch {
 	case usableBytes < targetBytes/2, usableBytes < targetBytes && g.LacksSpace():

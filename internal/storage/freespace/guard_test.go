@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -170,6 +171,26 @@ func TestBurstOfEntriesIsRefusedBeforeAMeasurementShowsIt(t *testing.T) {
 		}
 		require.True(t, guard.HasSpaceForEntries())
 	})
+}
+
+func TestDeleteBudgetCountsTheMemtablesUntilTheirFlush(t *testing.T) {
+	const rowBytes = 100 << 10
+	volume := &smallVolume{FS: vfs.NewMem(), freeBytes: 4 << 20}
+	guard := newGuardWithBallast(t, volume, 0)
+	store, err := metastore.Open(metastore.Config{FileSystem: vfs.NewMem(), MemoryBytes: 8 << 20, Logger: guard.config.Logger})
+	require.NoError(t, err)
+	defer store.Close()
+	measureHeadroom := func() int {
+		require.NoError(t, guard.checkVolume(store))
+		return guard.GetDeleteBudget() * deleteAmplification
+	}
+	initialHeadroom := measureHeadroom()
+	require.NoError(t, store.Set([]byte("key"), make([]byte, rowBytes), pebble.Sync))
+	require.LessOrEqual(t, measureHeadroom(), initialHeadroom-rowBytes)
+
+	volume.freeBytes -= uint64(initialHeadroom - rowBytes/2)
+	require.Negative(t, measureHeadroom())
+	require.Eventually(t, func() bool { return measureHeadroom() > 0 }, time.Minute, time.Millisecond, "the guard starts a flush")
 }
 
 // categoryRecorder records the category of each file that is created.

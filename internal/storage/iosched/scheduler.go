@@ -21,6 +21,13 @@ const (
 	// Each running operation occupies a thread.
 	maxClientCount, maxBackgroundCount = 128, 16
 
+	// A disk seeks if a request of minPieceSize costs more than minSeekCost.
+	minSeekCost = 3 * time.Millisecond
+	// A disk that seeks takes writes faster than maxPlatterBytesPerSecond only into a cache.
+	maxPlatterBytesPerSecond = 320 << 20
+	// successorTimeout is how long a disk that seeks waits for the next piece of a background transfer.
+	successorTimeout = time.Millisecond
+
 	minPieceSize = 256 << 10
 	// MaxPieceSize is the most that one device request is assumed to transfer.
 	MaxPieceSize = 2 << 20
@@ -68,17 +75,25 @@ type Request struct {
 	// Size is the number of bytes transferred, and IOCount the expected number of device requests.
 	Size    int64
 	IOCount int
+	// IsOverwrite means that a DurableWrite changes no extent.
+	IsOverwrite bool
+	// HasSuccessor means that the next piece of the same transfer is submitted once this one has finished. That has IsSuccessor.
+	HasSuccessor, IsSuccessor bool
 	// OnStart is called by Dispatch. It must not call the Scheduler.
 	OnStart func()
 
 	submitTime, startTime time.Time
 	cost                  time.Duration
+	// backlog is the cost of the background requests that were running at startTime, including this one.
+	backlog time.Duration
 }
 
 // load sums running requests.
 type load struct {
 	count int
 	cost  time.Duration
+	// seekingCount is the number of those that have HasSuccessor on a disk that seeks, or are reads with IsSuccessor.
+	seekingCount int
 }
 
 // clientHistory describes the client requests of one kind.
@@ -94,6 +109,8 @@ func (h clientHistory) isRecent(now time.Time) bool { return now.Before(h.lastTi
 type Scheduler struct {
 	// HasLog means that the disk may also hold the log, whose syncs bypass the scheduler.
 	HasLog bool
+	// IsInMemory means that there is no device. No request then delays another, and a long one has waited for a CPU.
+	IsInMemory bool
 
 	waiting [ClassCount][directionCount][]*Request
 	// floorTimes holds the time up to which each class has received its floor.
@@ -101,8 +118,14 @@ type Scheduler struct {
 	clients, background load
 	histories           [kindCount]clientHistory
 	models              [kindCount]costModel
-	throttle            throttle
-	lastFinishTime      time.Time
+	// extendingModel is that of the requests of kind DurableWrite that write new blocks.
+	extendingModel costModel
+	// hasWriteCache means that a write has been faster than a platter. None is while the cache is full.
+	hasWriteCache  bool
+	throttle       throttle
+	lastFinishTime time.Time
+	// Until successorDeadline, the disk is kept for a request with IsSuccessor.
+	successorDeadline time.Time
 	// Until yieldEndTime, background work gets only its floor.
 	yieldEndTime time.Time
 }
@@ -116,7 +139,11 @@ func (s *Scheduler) Submit(now time.Time, request *Request) {
 		history.lastTime = now
 	}
 	queue := s.getQueue(request)
-	*queue = append(*queue, request)
+	if request.IsSuccessor && s.hasSeeks(request.Kind) {
+		*queue, s.successorDeadline = slices.Insert(*queue, 0, request), time.Time{}
+	} else {
+		*queue, request.IsSuccessor = append(*queue, request), false
+	}
 }
 
 func (s *Scheduler) getQueue(request *Request) *[]*Request {
@@ -143,9 +170,29 @@ func (s *Scheduler) Cancel(request *Request) {
 
 // Finish records the end of a started request.
 func (s *Scheduler) Finish(now time.Time, request *Request) {
-	s.throttle.recordFinish(now, request, 2*max(outlierFactor*request.cost, s.clients.cost+s.background.cost))
+	expectedTime := 2 * max(outlierFactor*request.cost, s.clients.cost+s.background.cost)
+	if s.IsInMemory {
+		expectedTime = math.MaxInt64
+	}
+	s.throttle.recordFinish(now, request, expectedTime)
 	// Concurrent requests share the elapsed time, so a disk that serves them in parallel has lower costs.
-	s.models[request.Kind].addSample(request.Size, min(now.Sub(request.startTime), now.Sub(s.lastFinishTime)))
+	serviceTime := min(now.Sub(request.startTime), now.Sub(s.lastFinishTime))
+	s.models[request.Kind].addSample(request.Size, serviceTime)
+	if request.Kind == DurableWrite && !request.IsOverwrite && request.Size > 0 {
+		s.extendingModel.addSample(request.Size, serviceTime)
+	}
+	if request.Kind == Write && request.Size >= minPieceSize && now.Sub(request.startTime).Seconds()*maxPlatterBytesPerSecond < float64(request.Size) {
+		s.hasWriteCache = true
+	}
+	// The pauses of a disk give its rate more exactly.
+	if s.IsInMemory || serviceTime > minPause || s.throttle.getTimeSincePause(now) < maxInterval {
+		s.throttle.burst.restartWindow(now)
+	} else {
+		s.throttle.burst.recordFinish(now, request, serviceTime, !s.hasSeeks(Read) || !s.hasSeeks(DurableWrite))
+	}
+	if request.HasSuccessor {
+		s.successorDeadline = now.Add(successorTimeout)
+	}
 	s.addLoad(request, -1)
 	s.lastFinishTime = now
 	if duration := now.Sub(request.startTime); s.HasLog && request.isStall(duration) && !s.isIdle(now) {
@@ -155,7 +202,7 @@ func (s *Scheduler) Finish(now time.Time, request *Request) {
 
 // isStall reports whether the duration of a background write shows a saturated disk, but is too short to measure its limit.
 func (r *Request) isStall(duration time.Duration) bool {
-	return r.Class != Client && r.Kind != Read && duration > 2*max(r.cost, minClientWait) && duration < minPause
+	return r.Class != Client && r.Kind != Read && duration > 2*max(r.backlog, minClientWait) && duration < minPause
 }
 
 // Dispatch starts the requests whose turn it is. If it returns a positive delay, it must be called again after that.
@@ -189,9 +236,9 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 				return request, 0
 			}
 			_, throttleDelay := s.throttle.getBackgroundCost(now, request)
-			if throttleDelay = max(throttleDelay, s.yieldEndTime.Sub(now)); throttleDelay > 0 {
+			if throttleDelay = max(throttleDelay, s.yieldEndTime.Sub(now), s.successorDeadline.Sub(now)); throttleDelay > 0 {
 				wait = min(wait, throttleDelay)
-			} else if chosen == nil || (chosen.Class == class && request.submitTime.Before(chosen.submitTime)) {
+			} else if chosen == nil || (chosen.Class == class && request.precedes(chosen)) {
 				chosen = request
 			}
 			if delay == 0 || wait < delay {
@@ -205,13 +252,37 @@ func (s *Scheduler) chooseRequest(now time.Time) (chosen *Request, delay time.Du
 	return chosen, 0
 }
 
+// precedes orders a read and a write of one class.
+func (r *Request) precedes(other *Request) bool {
+	if r.IsSuccessor != other.IsSuccessor {
+		return r.IsSuccessor
+	}
+	return r.submitTime.Before(other.submitTime)
+}
+
+// hasSeeks reports whether transfers in the direction of kind are as slow as those of a hard disk, or not yet measured.
+func (s *Scheduler) hasSeeks(kind Kind) bool {
+	model := &s.extendingModel
+	if kind == Read {
+		model = &s.models[Read]
+	}
+	return !s.IsInMemory && model.getCost(minPieceSize) > minSeekCost
+}
+
 // hasSpareTime reports whether the running requests leave capacity for background work.
 func (s *Scheduler) hasSpareTime(now time.Time) bool {
+	if s.IsInMemory {
+		return true
+	}
 	if s.isIdle(now) {
-		return s.background.cost < idleBacklog
+		// A second transfer would make a hard disk seek between the pieces of both.
+		return s.background.cost < idleBacklog && s.background.seekingCount == 0
 	}
 	// The clients that a pause has delayed must finish before the next one.
 	hasDelayedClients := s.clients.count > 0 && s.throttle.getTimeSincePause(now) < minPause
+	if s.throttle.burst.mayBeSlow(now) && s.background.count > 1 {
+		return false
+	}
 	return !hasDelayedClients && s.clients.cost < maxClientBacklog && s.background.cost < minClientWait
 }
 
@@ -233,7 +304,9 @@ func (s *Scheduler) start(now time.Time, request *Request) {
 		s.floorTimes[request.Class] = now.Add(credit + s.getFloorInterval(now, request))
 	}
 	request.startTime, request.cost = now, s.models[request.Kind].getCost(request.Size)
+	request.HasSuccessor = request.HasSuccessor && s.hasSeeks(request.Kind)
 	s.addLoad(request, 1)
+	request.backlog = s.background.cost
 	s.throttle.recordStart(now, request)
 	request.OnStart()
 }
@@ -243,16 +316,22 @@ func (s *Scheduler) addLoad(request *Request, sign int) {
 	if request.Class == Client {
 		total = &s.clients
 	}
-	total.count += sign
+	// A request that starts beside the last piece of a read may reach the disk first, because each has its own thread.
+	if total.count += sign; request.HasSuccessor || request.IsSuccessor && request.Kind == Read {
+		total.seekingCount += sign
+	}
 	total.cost += time.Duration(sign) * request.cost
 }
 
 // GetPieceSize returns the most bytes for a background request: those that the disk transfers in the time of
 // one client request. A client waits for half a piece on average. The result is a multiple of 256 KiB.
 func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
+	if s.throttle.burst.mayBeSlow(now) && !s.isIdle(now) {
+		return min(max(int64(s.throttle.burst.limit.rate*minClientWait.Seconds()/minPieceSize), 1)*minPieceSize, MaxPieceSize)
+	}
 	// A capped disk transfers faster than its limit, and smaller pieces would only use up its IOPS.
 	// Its limit is measured with the same pieces.
-	if cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: kind, Size: minPieceSize, IOCount: 1}); cappedCost > 0 || s.throttle.getTimeSincePause(now) < maxInterval {
+	if cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: kind, Size: minPieceSize, IOCount: 1}); cappedCost > 0 || s.throttle.getTimeSincePause(now) < maxInterval || s.IsInMemory {
 		return MaxPieceSize
 	}
 	clientCost := idleBacklog
@@ -268,6 +347,47 @@ func (s *Scheduler) GetPieceSize(now time.Time, kind Kind) int64 {
 	}
 	size := min(max(s.models[kind].getTransferSize(clientCost), minSize), MaxPieceSize)
 	return max(int64(math.Round(size/minPieceSize)), 1) * minPieceSize
+}
+
+// GetMaxReadGap returns the bytes between two reads that take as long to transfer as to skip, or zero if the disk does not seek.
+func (s *Scheduler) GetMaxReadGap() int64 {
+	if model := &s.models[Read]; model.sampleCount > 0 && s.hasSeeks(Read) {
+		return int64(model.getTransferSize(model.getCost(0)))
+	}
+	return 0
+}
+
+// WritePolicy says how the writers of a disk should use it.
+type WritePolicy struct {
+	// AllowsParallelWriters means that the disk neither seeks nor is at a limit, so that CPU time bounds a single background writer.
+	AllowsParallelWriters bool
+	// PrefersOverwrites means that the disk seeks or limits its IOPS, so that an update of extents costs more than additional bytes.
+	PrefersOverwrites bool
+	// DelaysSyncs means that the disk seeks and caches writes, so that a client's sync waits for a whole background batch.
+	DelaysSyncs bool
+	// PrefersRareSyncs means that the disk is known to seek, and holds no log whose syncs could wait for background writes.
+	PrefersRareSyncs bool
+	// MaxBackgroundBatchSize is the most that a background writer should write per sync.
+	// MaxExclusiveBatchSize replaces it while no client write is expected.
+	MaxBackgroundBatchSize, MaxExclusiveBatchSize int64
+}
+
+// GetWritePolicy returns the policy for the next batch.
+func (s *Scheduler) GetWritePolicy(now time.Time) WritePolicy {
+	// A client's sync also flushes a background batch from the disk's cache. Otherwise only the three seeks of a sync count.
+	const piecesPerBatch, piecesPerExclusiveBatch = 8, 16
+	cappedCost, _ := s.throttle.getBackgroundCost(now, &Request{Kind: DurableWrite, Size: minPieceSize, IOCount: 1})
+	policy := WritePolicy{
+		AllowsParallelWriters:  cappedCost == 0 && !s.hasSeeks(DurableWrite),
+		PrefersOverwrites:      s.throttle.hasWriteIOPSLimit() || s.extendingModel.sampleCount > 0 && s.hasSeeks(DurableWrite),
+		DelaysSyncs:            s.hasSeeks(DurableWrite) && s.hasWriteCache,
+		PrefersRareSyncs:       s.extendingModel.sampleCount > 0 && s.hasSeeks(DurableWrite) && !s.HasLog,
+		MaxBackgroundBatchSize: piecesPerBatch * s.GetPieceSize(now, Write),
+	}
+	if policy.MaxExclusiveBatchSize = policy.MaxBackgroundBatchSize; s.hasSeeks(DurableWrite) && !s.HasLog {
+		policy.MaxExclusiveBatchSize = piecesPerExclusiveBatch * MaxPieceSize
+	}
+	return policy
 }
 
 // GetBatchDelay returns how long client writes should accumulate before the next sync.

@@ -211,29 +211,55 @@ func TestRandomPausesAreNotTakenForALimit(t *testing.T) {
 			s := simulateRandomPauses(meanInterval, seed)
 			rate := s.getMiBPerSecond(Repair, 5*time.Second)
 			runningShare := meanInterval.Seconds() / (meanInterval.Seconds() + 0.15)
-			assert.Greater(t, rate, 0.69*1400*runningShare, "every %s, seed %d", meanInterval, seed)
+			assert.Greater(t, rate, 0.9*1400*runningShare, "every %s, seed %d", meanInterval, seed)
+			assert.Zero(t, s.GetEstimates(s.now).BytesPerSecondLimit, "every %s, seed %d", meanInterval, seed)
 			meanRate += rate / seedCount
-			if s.GetEstimates(s.now).BytesPerSecondLimit == 0 {
-				assert.Greater(t, rate, 0.9*1400*runningShare, "every %s, seed %d, without a limit", meanInterval, seed)
-			}
 		}
 		assert.Greater(t, meanRate, 0.9*expectedRate, "every %s", meanInterval)
 	}
 }
 
-func TestFurtherRandomPausesEndAFalseLimit(t *testing.T) {
-	var longestHold time.Duration
-	for seed := range uint64(4) {
-		s := simulateRandomPauses(300*time.Millisecond, seed)
-		for unlimitedTime, endTime := s.now, s.now.Add(backgroundHold); s.now.Before(endTime); {
-			if s.runFor(100 * time.Millisecond); s.GetEstimates(s.now).BytesPerSecondLimit == 0 {
-				unlimitedTime = s.now
-			}
-			longestHold = max(longestHold, s.now.Sub(unlimitedTime))
+// runUntilLimit reports whether a limit on bytes is enforced, or has ended if isExpected is false, within timeout.
+func (s *simulation) runUntilLimit(isExpected bool, timeout time.Duration) bool {
+	for deadline := s.now.Add(timeout); s.now.Before(deadline); s.runFor(50 * time.Millisecond) {
+		if (s.GetEstimates(s.now).BytesPerSecondLimit > 0) == isExpected {
+			return true
 		}
 	}
-	assert.Positive(t, longestHold, "no seed produced a false limit")
-	assert.Less(t, longestHold, 10*time.Second)
+	return false
+}
+
+func TestFewEvenPausesOfAFasterDiskSetNoLimit(t *testing.T) {
+	s := newSimulation(newSSD(), 1)
+	s.startClients(DurableWrite, 100, smallSize)
+	s.startRepairWriter(0)
+	s.runFor(3 * time.Second)
+	for range 4 {
+		s.disk = &pausingDisk{Model: newSSD(), random: s.random, meanInterval: time.Hour, startTime: s.now, endTime: s.now.Add(100 * time.Millisecond)}
+		assert.False(t, s.runUntilLimit(true, 200*time.Millisecond))
+	}
+	assert.EqualValues(t, 4, s.GetEstimates(s.now).PauseCount)
+}
+
+func TestLimitIsLearnedBesideRandomPauses(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSimulation(&pausingDisk{Model: newCappedDisk(), random: rand.New(rand.NewPCG(seed, 1)), meanInterval: time.Second}, seed)
+		s.startClients(DurableWrite, 40, smallSize)
+		s.runFor(30 * time.Second)
+		s.startRepairWriter(0)
+		assert.True(t, s.runUntilLimit(true, 5*time.Second), "seed %d", seed)
+	}
+}
+
+func TestFurtherRandomPausesEndAFalseLimit(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newSimulation(newCappedDisk(), seed)
+		s.startClients(DurableWrite, 40, smallSize)
+		s.startRepairWriter(0)
+		assert.True(t, s.runUntilLimit(true, time.Second), "seed %d", seed)
+		s.disk = &pausingDisk{Model: newSSD(), random: s.random, meanInterval: 300 * time.Millisecond}
+		assert.True(t, s.runUntilLimit(false, 10*time.Second), "seed %d", seed)
+	}
 }
 
 func TestChangedLimitIsLearned(t *testing.T) {

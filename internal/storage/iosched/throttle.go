@@ -43,11 +43,12 @@ func (r *Request) getAmounts() amounts { return amounts{float64(r.IOCount), floa
 // used up its tokens and then pauses, so its service times give no warning.
 //
 // It has the same tokens at the end of every pause, so the work between two close pauses gives its rate.
-// A disk also pauses for other reasons, so a rate is enforced only if two successive intervals match.
+// A disk also pauses for other reasons, so a rate is enforced only if enough successive intervals match.
 // A limit that the operating system reports needs no pauses.
 type throttle struct {
 	directions [directionCount]directionState
 	pauseCount int64
+	burst      burstMeter
 }
 
 // directionState holds what the pauses of one direction have shown.
@@ -68,6 +69,7 @@ type directionState struct {
 	series interval
 	// hadSmallPieces describes the background work before the last pause.
 	hadSmallPieces bool
+	evidence       limitEvidence
 }
 
 // interval sums the requests that finished from the end of one pause to that of the next.
@@ -103,6 +105,9 @@ func (i *interval) matches(other interval, unit int, isShared bool) bool {
 // listLimits yields the enforced limits that count requests of kind, with their units.
 func (t *throttle) listLimits(now time.Time, kind Kind) iter.Seq2[int, *rateLimit] {
 	return func(yield func(int, *rateLimit) bool) {
+		if limit := &t.burst.limit; limit.isEnforced(now) && !yield(unitByte, limit) {
+			return
+		}
 		for direction := range directionCount {
 			for unit := range unitCount {
 				for _, limit := range [...]*rateLimit{&t.directions[direction].limits[unit], &t.directions[direction].declaredLimits[unit]} {
@@ -135,6 +140,12 @@ func (t *throttle) getBatchDelay(now time.Time) (delay time.Duration) {
 	return delay
 }
 
+// hasWriteIOPSLimit includes a measured limit whose hold has ended, since the disk most likely still has it.
+func (t *throttle) hasWriteIOPSLimit() bool {
+	writes, readLimit := &t.directions[directionWrite], &t.directions[directionRead].limits[unitIO]
+	return writes.limits[unitIO].rate > 0 || writes.declaredLimits[unitIO].rate > 0 || readLimit.isShared && readLimit.rate > 0
+}
+
 func (t *throttle) getTimeSincePause(now time.Time) time.Duration {
 	return min(now.Sub(t.directions[directionRead].lastPauseTime), now.Sub(t.directions[directionWrite].lastPauseTime))
 }
@@ -162,6 +173,7 @@ func (t *throttle) recordFinish(now time.Time, request *Request, expectedTime ti
 		own.recordPause(now, pause)
 		t.pauseCount++
 	}
+	own.evidence.recordWork(now, request.getAmounts())
 	own.runningCount--
 	own.progressTime, own.overtakeTime = now, time.Time{}
 	if other.runningCount > 0 && other.overtakeTime.IsZero() && now.Sub(other.progressTime) > minPause/2 {
@@ -178,11 +190,14 @@ func (t *throttle) recordFinish(now time.Time, request *Request, expectedTime ti
 
 // recordPause updates the limits after a pause that ends at now.
 func (d *directionState) recordPause(now time.Time, pause time.Duration) {
+	isLimited := false
 	for unit := range d.limits {
 		if limit := &d.limits[unit]; limit.isEnforced(now) {
+			isLimited = true
 			limit.recordPause(now)
 		}
 	}
+	d.evidence.recordPause(now, now.Sub(d.lastPauseTime), isLimited)
 	first, second := d.previous, d.current
 	second.duration = now.Sub(d.lastPauseTime)
 	// A pause of a whole period overfills the bucket, which loses the tokens that were left: on average those of half a piece.
@@ -197,11 +212,11 @@ func (d *directionState) recordPause(now time.Time, pause time.Duration) {
 	if d.series.add(second); isSaturated && !d.enforceLimit(now, first, second) {
 		d.previous = second
 	} else {
-		d.series = interval{}
+		d.series, d.evidence.matchCount = interval{}, 0
 	}
 }
 
-// enforceLimit starts a hold if two saturated intervals match, and reports whether it did.
+// enforceLimit starts a hold if first and second, which are saturated, complete the evidence for a limit, and reports whether it did.
 func (d *directionState) enforceLimit(now time.Time, first, second interval) bool {
 	const minBackgroundShare = 1.0 / 8
 	hasBackground := second.background[unitByte] > minBackgroundShare*second.all[unitByte]
@@ -216,6 +231,10 @@ func (d *directionState) enforceLimit(now time.Time, first, second interval) boo
 	}
 	isShared := first.isShared && second.isShared
 	if isKnown || d.hasExactLimits || !first.matches(second, unit, isShared) {
+		d.evidence.matchCount = 0
+		return false
+	}
+	if !d.evidence.recordMatch(unit, d.series.all[unit]/d.series.duration.Seconds()) {
 		return false
 	}
 	d.limits[unit] = rateLimit{

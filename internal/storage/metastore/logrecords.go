@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -27,6 +28,8 @@ const (
 type logRecordingFileSystem struct {
 	vfs.FS
 	directory string
+	// isReuseSuspended makes ReuseForWrite delete the old log and create an empty one.
+	isReuseSuspended atomic.Bool
 
 	mutex sync.Mutex
 	// minimumSizes has the name of each recorded log.
@@ -126,6 +129,12 @@ func (f *logRecordingFileSystem) Create(path string, category vfs.DiskWriteCateg
 func (f *logRecordingFileSystem) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := errors.Join(f.recordClosedLog(), f.removeRecord(oldPath)); err != nil {
 		return nil, err
+	}
+	if f.isReuseSuspended.Load() {
+		if err := ignoreAbsence(f.FS.Remove(oldPath)); err != nil {
+			return nil, err
+		}
+		return f.FS.Create(newPath, category)
 	}
 	file, err := f.FS.ReuseForWrite(oldPath, newPath, category)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -33,6 +33,15 @@ func withMediaErrorCheck(config Config) Config {
 	return config
 }
 
+// confirmDamagedInodes calls Stat for each file of config.Directory, which records the damaged ones. Pebble repeats these
+// calls while it holds its mutex, where confirmError must not sleep. Pebble also decides which of the errors matter.
+func confirmDamagedInodes(config Config) {
+	names, _ := config.FileSystem.List(config.Directory)
+	for _, name := range names {
+		_, _ = config.FileSystem.Stat(config.FileSystem.PathJoin(config.Directory, name))
+	}
+}
+
 func isMediaError(err error) bool {
 	errno, hasErrno := errors.AsType[syscall.Errno](err)
 	return hasErrno && slices.Contains(mediaErrnos, errno)

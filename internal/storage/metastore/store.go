@@ -53,6 +53,10 @@ type Store struct {
 	// It guards prefixSnapshots.
 	excisionLock    chan struct{}
 	prefixSnapshots []*PrefixSnapshot
+	// eraseLock has an element during EraseDeletedRows.
+	eraseLock   chan struct{}
+	compactions compactionTracker
+	logs        *logRecordingFileSystem
 }
 
 // Open opens or creates the database.
@@ -87,6 +91,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		CacheSize:                   config.MemoryBytes,
 		MemTableSize:                uint64(min(max(memtableBytes, 256<<10), 8<<20)),
 		MemTableStopWritesThreshold: 6,
+		MaxManifestFileSize:         maxManifestBytes,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       200,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
@@ -108,12 +113,16 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	options.FS = guardedFileSystem{backoffFileSystem{logs}}
-	store := &Store{Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)}, excisionLock: make(chan struct{}, 1)}
+	store := &Store{
+		Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)},
+		excisionLock: make(chan struct{}, 1), eraseLock: make(chan struct{}, 1), logs: logs,
+	}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !isSalvage {
 			store.handleCorruptBlock(info)
 		}
 	}}
+	options.EventListener.CompactionBegin, options.EventListener.CompactionEnd = store.compactions.recordStart, store.compactions.recordEnd
 	options.EventListener.BackgroundError = func(err error) {
 		logger.Errorf("background error: %v", err)
 		// Pebble's statistics job does not call DataCorruption.
@@ -130,6 +139,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		}
 	}
 	options.EnsureDefaults()
+	confirmDamagedInodes(config)
 	store.DB, err = pebble.Open(config.Directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, markDamage(err))

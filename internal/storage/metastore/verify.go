@@ -43,6 +43,11 @@ func (s *Store) startVerification(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return s.flushMemtables(ctx)
+}
+
+// flushMemtables starts a new write-ahead log, and returns once no row depends on an earlier one.
+func (s *Store) flushMemtables(ctx context.Context) error {
 	flushed, err := s.AsyncFlush()
 	if err != nil {
 		return err

@@ -12,7 +12,8 @@ import urllib.request
 from harness.s3 import ACCESS_KEY, SECRET_KEY, Client, generate_body
 from harness.scenario import map_concurrently, require, wait_until
 
-ENVIRONMENT = dict(os.environ, KAVREL_CLUSTER_SECRET="s" * 40, KAVREL_ACCESS_KEY=ACCESS_KEY, KAVREL_SECRET_KEY=SECRET_KEY, GOMAXPROCS="4")
+ENVIRONMENT = dict(os.environ, KAVREL_CLUSTER_SECRET="s" * 40, KAVREL_ACCESS_KEY=ACCESS_KEY, KAVREL_SECRET_KEY=SECRET_KEY,
+                   KAVREL_AUTO_SPLIT="off", GOMAXPROCS="4")
 MEMORY_MIB = 256
 
 

@@ -32,11 +32,15 @@ type Config struct {
 	Seed uint64
 	// NodeCount (3) machines, each in a zone of its own, host ShardCount (2) shards.
 	NodeCount, ShardCount int
+	// AutoSplit (off) is the setting auto-split.
+	AutoSplit string
 	// ChunkSize (8 KiB) and RetainedEntryCount (16) are small, so that multi-chunk objects and snapshots occur.
 	ChunkSize          int
 	RetainedEntryCount uint64
 	// BodyDirectoryCount (1) is the number of body disks of each machine.
 	BodyDirectoryCount int
+	// HasSeparateMetadataDisk tells each node that no body disk holds its log, which allows streams on slow ones.
+	HasSeparateMetadataDisk bool
 	// ConfigureNode may change a node's configuration before each start.
 	ConfigureNode func(machine *Machine, config *node.Config)
 }
@@ -45,6 +49,10 @@ type Config struct {
 type Cluster struct {
 	// Network starts with NormalConditions. Machine.Name is a machine's host name.
 	Network *transporttest.Network
+	// Destination is the bucket of the remote ModelRemoteName.
+	Destination Destination
+	// RemoteLink carries the connections to SelfRemote.
+	RemoteLink RemoteLink
 
 	t          *testing.T
 	config     Config
@@ -57,6 +65,7 @@ type Cluster struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	machines []*Machine
+	closers  []func()
 }
 
 // NormalConditions returns the conditions of a network without faults.
@@ -88,7 +97,7 @@ func Run(t *testing.T, config Config, test func(t *testing.T, c *Cluster)) {
 			require.NoError(t, c.AddMachine().Start())
 		}
 		_, err := CallAdmin(t.Context(), c.GetMachine(0), adminapi.InitCluster,
-			&adminapi.InitRequest{NodeCount: config.NodeCount, ShardCount: config.ShardCount, ChunkSize: config.ChunkSize})
+			&adminapi.InitRequest{NodeCount: config.NodeCount, ShardCount: config.ShardCount, ChunkSize: config.ChunkSize, AutoSplit: cmp.Or(config.AutoSplit, "off")})
 		require.NoError(t, err)
 		test(t, c)
 	})
@@ -103,12 +112,22 @@ func (c *Cluster) close() {
 		c.t.Logf("end of the nodes' log:\n%s", c.log.String())
 	}
 	c.clientHost.Crash()
+	for _, closeServer := range c.closers {
+		closeServer()
+	}
 	for _, machine := range c.ListMachines() {
 		machine.Kill()
 	}
 	c.processes.Wait()
 	// The clock stops when the test returns, and net/http sleeps before it closes a connection.
 	time.Sleep(time.Minute)
+}
+
+// deferClose calls closeServer at the end of Run.
+func (c *Cluster) deferClose(closeServer func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closers = append(c.closers, closeServer)
 }
 
 // Logf adds a line to the nodes' log.

@@ -15,6 +15,8 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport/transporttest"
 	"github.com/kavrel/kavrel/internal/node"
+	"github.com/kavrel/kavrel/internal/replication/destination"
+	"github.com/kavrel/kavrel/internal/storage/disk"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 )
 
@@ -42,6 +44,7 @@ func newProcessLocked(m *Machine) *process {
 	birthTime := m.disks.birthTime
 	p.environment = node.Environment{
 		Network: m.host, ServerNetwork: m.host, BodyFileSystem: m.disks.Bodies, BootID: strconv.Itoa(m.Index) + "-" + strconv.Itoa(m.bootCount),
+		Dial:               m.dialOutside,
 		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, metadataVolume{m.disks.Metadata, p}),
 		RuntimeFileSystem:  p.wrapFileSystem(VolumeRuntime, m.runtime),
 		ReadBirthTime:      func(string) (time.Time, error) { return birthTime, nil },
@@ -51,7 +54,20 @@ func newProcessLocked(m *Machine) *process {
 			runtime.Goexit()
 		},
 	}
+	if m.cluster.config.HasSeparateMetadataDisk {
+		p.environment.BodyFileSystem = separateBodyDisks{m.disks.Bodies}
+	}
 	return p
+}
+
+// separateBodyDisks gives DataDirectory a device of its own.
+type separateBodyDisks struct{ *disktest.FileSystem }
+
+func (d separateBodyDisks) GetUsage(directory string) (disk.Usage, error) {
+	if directory == DataDirectory {
+		return disk.Usage{DeviceNumber: 1}, nil
+	}
+	return d.FileSystem.GetUsage(directory)
 }
 
 func (p *process) wrapFileSystem(volume Volume, fileSystem vfs.FS) vfs.FS {
@@ -92,6 +108,7 @@ func (p *process) makeNodeConfig() node.Config {
 		MemoryBytes: nodeMemoryBytes, RepairBytesPerSecond: repairBytesPerSecond, RetainedEntryCount: m.cluster.config.RetainedEntryCount,
 		ClusterSecrets: [][]byte{[]byte("simulated cluster secret")}, RootKeys: []cluster.AccessKey{{ID: AccessKey, Secret: SecretKey}},
 		Logger: m.cluster.log.newLogger(m.Name, &p.isDetached), Clock: m.ReadClock,
+		Destinations: map[string]destination.Destination{ModelRemoteName: &m.cluster.Destination},
 	}
 	for index := range m.cluster.config.BodyDirectoryCount {
 		config.BodyDirectories = append(config.BodyDirectories, GetBodyDirectory(index))

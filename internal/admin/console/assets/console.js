@@ -1,9 +1,13 @@
 // Login and polling of the overview.
-import { createProse, formatBytes, formatCount, formatSeconds, getElement, updateChildren } from "./format.js";
+import "./actions.js";
+import { clearBrowser } from "./browse.js";
+import { closeDialog } from "./dialog.js";
+import { createProse, describeFailure, formatBytes, formatCount, formatSeconds, getElement, onAction, updateChildren } from "./format.js";
 import { refreshHistory, renderHistory, selectSamples } from "./history.js";
 import { clearLookup, clearOutdatedLookup } from "./lookup.js";
 import { renderMaps } from "./maps.js";
 import { drawPlot, plotWindowMillis } from "./plot.js";
+import { renderPrivilege, savePrivilege } from "./privilege.js";
 import { renderSummary } from "./summary.js";
 import { renderTables } from "./tables.js";
 import { computeSample } from "./traffic.js";
@@ -17,14 +21,17 @@ let pollIntervalMillis = 2000;
 let samples = [];
 const errorMessages = { session: "", poll: "" };
 
+// Rounding to an integer would repeat a label of a small axis, and show a low rate of errors as zero.
+const formatPlotValue = (value) => (value < 10 ? String(Number(value.toPrecision(2))) : formatCount(value));
+
 function renderPlots() {
   const timeline = selectSamples(samples, overview.unix_milli);
   renderHistory(overview.status);
   drawPlot(getElement("request-latency-plot"), timeline, { p50: "requestP50", p99: "requestP99" }, formatSeconds);
-  drawPlot(getElement("requests-plot"), timeline, { all: "requests", "5xx": "errors" }, (rate) => `${formatCount(rate)}/s`);
+  drawPlot(getElement("requests-plot"), timeline, { all: "requests", "5xx": "errors" }, (rate) => `${formatPlotValue(rate)}/s`);
   drawPlot(getElement("throughput-plot"), timeline, { in: "received", out: "sent", repair: "repairBytes" }, (rate) => `${formatBytes(rate)}/s`);
   drawPlot(getElement("latency-plot"), timeline, { p50: "p50", p99: "p99" }, formatSeconds);
-  drawPlot(getElement("backlog-plot"), timeline, { "missing bodies": "missing" }, formatCount);
+  drawPlot(getElement("backlog-plot"), timeline, { "missing bodies": "missing" }, formatPlotValue);
 }
 
 function renderAge() {
@@ -39,6 +46,7 @@ function renderAge() {
 function renderOverview() {
   if (!overview) return;
   renderAge();
+  renderPrivilege();
   renderSummary(overview.status);
   renderPlots();
   renderMaps(overview.status);
@@ -59,11 +67,11 @@ function setLoggedIn(isLoggedIn) {
   if (getElement("overview").hidden === isLoggedIn) showError("session", "");
   getElement("login").hidden = isLoggedIn;
   for (const id of ["overview", "logout", "health", "age"]) getElement(id).hidden = !isLoggedIn;
-  if (!isLoggedIn) clearLookup();
+  if (isLoggedIn) return;
+  clearLookup();
+  clearBrowser();
+  closeDialog();
 }
-
-// describeFailure replaces the browser's own text for a request that got no response.
-const describeFailure = (error) => (error instanceof TypeError || error instanceof DOMException ? "the node does not answer." : error.message);
 
 // suggestOtherNodes names nodes that answered last. The cluster does not know their admin addresses, only their hosts.
 function suggestOtherNodes() {
@@ -106,6 +114,7 @@ async function changeSession(method, body) {
   try {
     const response = await fetch("console/session", { method, body });
     if (!response.ok) throw new Error(await response.text());
+    savePrivilege(response.headers);
     getElement("login").reset();
     showError("session", "");
     await pollOverview();
@@ -129,6 +138,8 @@ getElement("login").onsubmit = (event) => {
 };
 getElement("logout").onclick = () => changeSession("DELETE");
 for (const id of ["nodes", "disks", "buckets", "keys"]) getElement(`${id}-filter`).oninput = () => renderTables(overview);
+// A link with a fragment would be taken for a login.
+onAction("scroll-to", (id) => getElement(id).closest("section").scrollIntoView());
 getElement("range").onchange = () => {
   renderPlots();
   updateHistory(0);

@@ -29,6 +29,26 @@ export function createProse(tag, text, className) {
   return element;
 }
 
+// createButton returns a button that calls the handler of onAction with argument. Both are attributes, so updateChildren compares them.
+export function createButton(text, action, argument, className) {
+  const button = Object.assign(createElement("button", text, className), { type: "button" });
+  Object.assign(button.dataset, { action, argument });
+  return button;
+}
+
+export function onAction(action, handler) {
+  document.addEventListener("click", ({ target }) => target.dataset?.action === action && handler(target.dataset.argument));
+}
+
+// escapeInvisible spells out the characters that would hide or reorder a part of a name.
+export const escapeInvisible = (text) =>
+  text.replace(/[\p{Cc}\p{Bidi_Control}\u200b\u2028\u2029\ufeff]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
+// describeFailure replaces the browser's own text for a request that got no response.
+export const describeFailure = (error) => (error instanceof TypeError || error instanceof DOMException ? "the node does not answer." : error.message);
+
+export const formatDate = (unixMilli) => (unixMilli ? new Date(unixMilli).toLocaleString() : "never");
+
 export const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");

@@ -1,5 +1,5 @@
 // The lookup of one object's shard and copies.
-import { fillTable, formatBytes, formatCount, formatHealth, getElement } from "./format.js";
+import { describeFailure, fillTable, formatBytes, formatCount, formatHealth, getElement } from "./format.js";
 import { describeShard } from "./maps.js";
 
 let pendingLookup;
@@ -24,10 +24,19 @@ export function clearOutdatedLookup(status) {
   }
 }
 
+function describeStripes(chunks) {
+  const stripes = chunks.flatMap((chunk) => chunk.stripe ?? []);
+  if (stripes.length === 0) return "";
+  const badNodes = new Set(stripes.flatMap((stripe) => stripe.fragments).filter((fragment) => fragment.state !== "good").map((fragment) => fragment.node));
+  const fragments = badNodes.size > 0 ? `Fragments on ${[...badNodes].join(", ")} are not good.` : "Every fragment is good.";
+  return ` Coded chunks: ${formatCount(stripes.length)}, readable: ${formatCount(stripes.filter((stripe) => stripe.readable).length)}. ${fragments}`;
+}
+
 function renderLocation({ shard, error, version_id: versionID, size, chunks, next_offset: nextOffset }) {
   if (error) return clearLookup(`${error.replace(/\.?$/, ".")} ${describeShard(shard)}`);
   const scope = nextOffset ? ` The table covers the first ${formatBytes(nextOffset)}.` : "";
-  clearLookup(`${formatBytes(size)}, version ${versionID}. ${describeShard(shard)}${scope}`);
+  clearLookup(`${formatBytes(size)}, version ${versionID}. ${describeShard(shard)}${describeStripes(chunks)}${scope}`);
+  if (chunks.length > 0 && chunks.every((chunk) => chunk.stripe)) return;
   const countCopies = (state) => (index) => formatCount(chunks.filter((chunk) => chunk.copies[index] === state).length);
   const states = new Set(["good", ...chunks.flatMap((chunk) => chunk.copies)]);
   fillTable(getElement("copies"), {
@@ -48,6 +57,6 @@ getElement("lookup").onsubmit = async (event) => {
     getElement("location").append(` Checked at ${new Date().toLocaleTimeString()}.`);
     shownShardIndex = Number(result.shard.group);
   } catch (error) {
-    if (!signal.aborted) clearLookup(error.message);
+    if (!signal.aborted) clearLookup(`The lookup failed: ${describeFailure(error)}`);
   }
 };

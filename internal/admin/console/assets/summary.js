@@ -1,5 +1,6 @@
 // The health badge, the figures and the list of problems.
 import { describeDiskState, formatPercent, listDisks } from "./disks.js";
+import { listFeedFigures } from "./feeds.js";
 import { createElement, createProse, formatBytes, formatCount, formatHealth, formatSeconds, getElement, updateChildren, updateText } from "./format.js";
 
 // These problems stop clients whatever the health of the shards is, so each has its own badge.
@@ -17,13 +18,26 @@ function buildDiskFigure(status) {
   };
 }
 
+function buildCodingFigure(coding, isPartial) {
+  const spareCount = coding.spare_holder_count;
+  const notes = [
+    coding.code || "the cluster is too small",
+    coding.logical_bytes > 0 && `${(coding.stored_bytes / coding.logical_bytes).toFixed(2)} per byte`,
+    spareCount !== undefined && `${formatCount(Math.max(spareCount, 0))} spare holders`,
+    coding.queued_bytes > 0 && `${formatBytes(coding.queued_bytes)} queued`,
+  ];
+  return { label: "Coded data", value: formatBytes(coding.logical_bytes), isPartial, note: notes.filter(Boolean).join(", "), severity: spareCount <= 0 && "critical" };
+}
+
 // listFigures returns objects of the form {label, value, note, isPartial, severity}.
 function listFigures(status) {
   const { repair, redundancy, space, moves } = status;
   const isPartial = status.unconfirmed_shard_count > 0;
   const missingCount = repair.missing_bodies + redundancy.absent_bodies;
   const minimumTime = repair.minimum_seconds > 0 && `at least ${formatSeconds(repair.minimum_seconds)} left`;
-  const missingNotes = [redundancy.absent_bodies > 0 && `${formatCount(redundancy.absent_bodies)} on absent nodes`, repair.missing_bodies > 0 && minimumTime];
+  const timeLeft = repair.estimated_seconds > 0 ? `about ${formatSeconds(repair.estimated_seconds)} left` : minimumTime;
+  const repairNotes = repair.missing_bodies > 0 ? [repair.missing_bytes > 0 && formatBytes(repair.missing_bytes), timeLeft] : [];
+  const missingNotes = [redundancy.absent_bodies > 0 && `${formatCount(redundancy.absent_bodies)} on absent nodes`, ...repairNotes];
   return [
     {
       label: "Nodes answering", value: `${formatCount(status.answering_node_count)} / ${formatCount(status.node_count)}`,
@@ -39,6 +53,7 @@ function listFigures(status) {
       label: "Data", value: formatBytes(status.logical_bytes), isPartial,
       note: status.usage?.unreleased_bytes > 0 && `${formatBytes(status.usage.unreleased_bytes)} deleted or unfinished`,
     },
+    status.coding && buildCodingFigure(status.coding, isPartial),
     {
       label: "Free for uploads", value: formatBytes(space.upload_bytes), isPartial: space.partial,
       note: space.capacity_bytes > 0 && `${formatPercent(1 - space.free_bytes / space.capacity_bytes)} of ${formatBytes(space.capacity_bytes)} used`,
@@ -50,6 +65,11 @@ function listFigures(status) {
       note: `${formatBytes(moves.remaining_bytes)} of ${formatBytes(moves.total_bytes)} left` +
         (moves.waiting_count > 0 ? `, at least ${formatCount(moves.waiting_count)} more to start` : ""),
     },
+    status.splits.running_count + status.splits.missing_shard_count > 0 && {
+      label: "Splits", value: `${formatCount(status.splits.running_count)} running`,
+      note: status.splits.missing_shard_count > 0 && `${formatCount(status.splits.missing_shard_count)} shards to add`,
+    },
+    ...listFeedFigures(status),
     status.scrub.paused && { label: "Scrub", value: "paused", note: "only reads find corruption", severity: "warning" },
     repair.unreachable_chunks > 0 && { label: "Unreachable chunks", value: formatCount(repair.unreachable_chunks), note: "on absent nodes", severity: "critical" },
     repair.unreadable_chunks > 0 && { label: "Unreadable chunks", value: formatCount(repair.unreadable_chunks), note: "on failing disks", severity: "critical" },

@@ -14,12 +14,16 @@ import (
 	"github.com/kavrel/kavrel/internal/base/async"
 )
 
-// Conditions slow down what a host sends.
+// Conditions slow down what a host sends, except for ReceiveBytesPerSecond.
 type Conditions struct {
 	// Each write is delayed by Delay plus a random duration of up to Jitter. Bytes keep their order.
 	Delay, Jitter time.Duration
 	// BytesPerSecond is shared by all connections of the host. Zero is unlimited.
 	BytesPerSecond int64
+	// ReceiveBytesPerSecond, unless zero, makes all that the host receives wait in one queue, as at a switch's port.
+	ReceiveBytesPerSecond int64
+	// MaxWriteBytes, unless zero, models a path that drops large packets: a longer write stalls its direction of the connection.
+	MaxWriteBytes int
 }
 
 // link is a direction between two host names.
@@ -158,9 +162,9 @@ type Host struct {
 	name      string
 	listeners map[string]*listener
 	sockets   map[*socket]struct{}
-	// transmitEndTime is when the bytes written so far have left the host.
-	transmitEndTime     time.Time
-	isCrashed, isSilent bool
+	// transmitEndTime is when the bytes written so far have left the host, and receiveEndTime when those for it have arrived.
+	transmitEndTime, receiveEndTime time.Time
+	isCrashed, isSilent             bool
 }
 
 // StartHost starts the named host. An earlier run of that name ends as by CrashSilently: its Host stays unusable,

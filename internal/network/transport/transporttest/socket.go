@@ -25,6 +25,9 @@ type segment struct {
 
 // socket is one end of a connection.
 type socket struct {
+	// hasDroppedWrite means that a write exceeded Conditions.MaxWriteBytes, so no later byte arrives.
+	hasDroppedWrite bool
+
 	host    *Host
 	address address
 	peer    *socket
@@ -122,6 +125,19 @@ func (s *socket) isPartitionedLocked() bool {
 }
 
 func (s *socket) transmitLocked(data []byte, sendTime time.Time) {
+	maxWriteBytes := s.host.network.getConditionsLocked(s.host.name).MaxWriteBytes
+	if s.hasDroppedWrite = s.hasDroppedWrite || maxWriteBytes > 0 && len(data) > maxWriteBytes; s.hasDroppedWrite {
+		return
+	}
+	receiver := s.peer.host
+	if bandwidth := receiver.network.getConditionsLocked(receiver.name).ReceiveBytesPerSecond; bandwidth > 0 {
+		if now := time.Now(); receiver.receiveEndTime.Before(now) {
+			receiver.receiveEndTime = now
+		}
+		if receiver.receiveEndTime = receiver.receiveEndTime.Add(time.Duration(int64(len(data)) * int64(time.Second) / bandwidth)); receiver.receiveEndTime.After(sendTime) {
+			sendTime = receiver.receiveEndTime
+		}
+	}
 	arrivalTime := sendTime.Add(s.host.network.drawDelayLocked(s.host.name, s.peer.host.name))
 	s.peer.incoming = append(s.peer.incoming, segment{data, arrivalTime})
 	s.peer.incomingBytes += len(data)

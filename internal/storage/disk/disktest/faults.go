@@ -62,6 +62,16 @@ func (f *FileSystem) ListFiles(suffix string) (paths []string) {
 	return slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, suffix) })
 }
 
+// GetUsedBytes returns the space that a file occupies, or zero if it is absent.
+func (f *FileSystem) GetUsedBytes(path string) (usedBytes int64) {
+	f.withLock(func() {
+		if node := f.files[path]; node != nil {
+			usedBytes = node.getUsedBytes()
+		}
+	})
+	return usedBytes
+}
+
 // damageFile durably applies damage to a file, bypassing the injector, and reports whether it changed anything.
 func (f *FileSystem) damageFile(path string, damage func(*inode) bool) (isDamaged bool) {
 	f.withLock(func() {
@@ -84,6 +94,19 @@ func (f *FileSystem) CorruptByte(path string, offset int64) bool {
 			node.setBlock(offset/blockSize, newBlock(data[:]))
 		}
 		return value.isWritten
+	})
+}
+
+// FillHoles writes zeros to each hole of a file, as if it had been copied without them or its punches had been lost.
+func (f *FileSystem) FillHoles(path string) bool {
+	return f.damageFile(path, func(node *inode) (isFilled bool) {
+		for index := range node.size / blockSize {
+			if !node.blocks[index].isAllocated {
+				node.setBlock(index, newBlock(nil))
+				isFilled = true
+			}
+		}
+		return isFilled
 	})
 }
 

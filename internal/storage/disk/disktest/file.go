@@ -76,9 +76,15 @@ func (f *file) run(operation Operation, action func() error) error {
 	})
 }
 
+// maxMetadataSize is the largest single buffer that SetTimingOnly still transfers, so that the footers of segments stay valid.
+const maxMetadataSize = 128 << 10
+
 // splitBlocks returns the blocks of buffers. It panics on what direct I/O would refuse.
-func splitBlocks(offset int64, buffers [][]byte) (blocks [][]byte) {
+func (f *file) splitBlocks(offset int64, buffers [][]byte) (blocks [][]byte) {
 	for _, data := range buffers {
+		if f.fileSystem.isTimingOnly && len(data) > 0 && (len(buffers) > 1 || len(data) > maxMetadataSize) {
+			return [][]byte{data[:blockSize]}
+		}
 		address := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
 		if len(data) > 0 && (offset%blockSize != 0 || len(data)%blockSize != 0 || address%blockSize != 0) {
 			panic(fmt.Sprintf("unaligned I/O: offset %d, length %d, address %#x", offset, len(data), address))
@@ -93,7 +99,7 @@ func splitBlocks(offset int64, buffers [][]byte) (blocks [][]byte) {
 func (f *file) ReadAt(offset int64, buffers ...[]byte) error {
 	f.fileSystem.waitForDevice(OpRead, f.path, offset, buffers...)
 	return f.run(OpRead, func() error {
-		for index, target := range splitBlocks(offset, buffers) {
+		for index, target := range f.splitBlocks(offset, buffers) {
 			position := offset + int64(index)*blockSize
 			if position+blockSize > f.node.size {
 				return io.ErrUnexpectedEOF
@@ -107,7 +113,7 @@ func (f *file) ReadAt(offset int64, buffers ...[]byte) error {
 // allocate reserves the holes in a range and extends the file over it.
 func (f *file) allocate(offset, length int64) error {
 	var holes []int64
-	for index := offset / blockSize; index < (offset+length)/blockSize; index++ {
+	for index := offset / blockSize; index < (offset+length)/blockSize && !f.fileSystem.isTimingOnly; index++ {
 		if !f.node.blocks[index].isAllocated {
 			holes = append(holes, index)
 		}
@@ -125,7 +131,7 @@ func (f *file) allocate(offset, length int64) error {
 func (f *file) WriteAt(offset int64, buffers ...[]byte) error {
 	f.fileSystem.waitForDevice(OpWrite, f.path, offset, buffers...)
 	return f.run(OpWrite, func() error {
-		blocks := splitBlocks(offset, buffers)
+		blocks := f.splitBlocks(offset, buffers)
 		if err := f.allocate(offset, int64(len(blocks))*blockSize); err != nil {
 			return err
 		}
@@ -162,7 +168,7 @@ func (f *file) Truncate(size int64) error {
 
 func (f *file) PunchHole(offset, length int64) error {
 	return f.run(OpWrite, func() error {
-		for index := offset / blockSize; index < (offset+length)/blockSize; index++ {
+		for index := offset / blockSize; index < (offset+length)/blockSize && !f.fileSystem.ignoresPunches; index++ {
 			f.node.setBlock(index, block{})
 		}
 		return nil

@@ -69,14 +69,15 @@ type FileSystem struct {
 	directories       map[string]uint64
 	mounts            map[string]*FileSystem
 	// files is the visible namespace, and durableFiles the one that SyncDirectory has saved.
-	files, durableFiles               map[string]*inode
-	capacityBytes                     int64
-	hasVolumePerDirectory             bool
-	injector                          Injector
-	latency                           time.Duration
-	openFileCount, openDirectoryCount int
-	model                             Model
-	rateLimits                        disk.RateLimits
+	files, durableFiles                   map[string]*inode
+	capacityBytes                         int64
+	hasVolumePerDirectory, ignoresPunches bool
+	isTimingOnly                          bool
+	injector                              Injector
+	latency                               time.Duration
+	openFileCount, openDirectoryCount     int
+	model                                 Model
+	rateLimits                            disk.RateLimits
 }
 
 // New returns an empty volume of 8 GiB.
@@ -108,6 +109,15 @@ func (f *FileSystem) waitForDevice(operation Operation, path string, offset int6
 		}
 	})
 	time.Sleep(delay)
+}
+
+// SetTimingOnly makes files transfer only the first block of each large call and take no space in advance,
+// so that a Model can time many gigabytes.
+func (f *FileSystem) SetTimingOnly() { f.withLock(func() { f.isTimingOnly = true }) }
+
+// SetIgnoresPunches makes PunchHole succeed without an effect, as on a volume without holes. A clone punches again.
+func (f *FileSystem) SetIgnoresPunches(ignoresPunches bool) {
+	f.withLock(func() { f.ignoresPunches = ignoresPunches })
 }
 
 // SetCapacity resizes the volume. Writes and allocations beyond it fail with disk.ErrNoSpace.

@@ -53,6 +53,46 @@ func (d *SeekingDisk) Serve(now time.Time, access Access) time.Time {
 	return d.idleTime
 }
 
+// CachingDisk is a SeekingDisk with a write cache. A write ends once it fits into the cache, a sync waits for all
+// cached writes, and a read overtakes them.
+type CachingDisk struct {
+	*SeekingDisk
+	CacheBytes int64
+
+	readEndTime time.Time
+}
+
+// Serve implements Model.
+func (d *CachingDisk) Serve(now time.Time, access Access) time.Time {
+	endTime := d.SeekingDisk.Serve(now, access)
+	switch access.Operation {
+	case OpWrite:
+		const linkBytesPerSecond = 550 << 20
+		return getLater(now.Add(getTransferTime(access.Size, linkBytesPerSecond)), endTime.Add(-getTransferTime(d.CacheBytes, d.BytesPerSecond)))
+	case OpRead:
+		if d.readEndTime = getLater(now, d.readEndTime).Add(d.SeekTime + getTransferTime(access.Size, d.BytesPerSecond)); endTime.Before(d.readEndTime) {
+			d.readEndTime = endTime
+		}
+		return d.readEndTime
+	}
+	return endTime
+}
+
+// BurstDisk is a fast disk that slows to BytesPerSecond once it has transferred BurstBytes beyond that rate.
+type BurstDisk struct {
+	BurstBytes, BytesPerSecond int64
+	Backend                    Model
+
+	// refillTime is when the whole burst is available again.
+	refillTime time.Time
+}
+
+// Serve implements Model.
+func (d *BurstDisk) Serve(now time.Time, access Access) time.Time {
+	d.refillTime = getLater(now, d.refillTime).Add(getTransferTime(access.Size, d.BytesPerSecond))
+	return d.Backend.Serve(getLater(now, d.refillTime.Add(-getTransferTime(d.BurstBytes, d.BytesPerSecond))), access)
+}
+
 // ParallelDisk is an SSD: accesses share its bandwidth, and their latencies overlap.
 type ParallelDisk struct {
 	Latency        time.Duration

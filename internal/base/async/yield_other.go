@@ -1,0 +1,6 @@
+//go:build !linux
+
+package async
+
+// YieldCore does nothing on this system.
+func YieldCore() {}

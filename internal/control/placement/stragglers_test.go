@@ -1,0 +1,148 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+)
+
+const (
+	modelShardBytes = 1 << 20
+	// modelShardTime is the time in which a node with the relative rate 1 receives a shard.
+	modelShardTime = 4 * time.Second
+	modelStep      = 250 * time.Millisecond
+)
+
+// modelTarget describes the targets of one shard. All others have the rate 1 and are timely.
+type modelTarget struct {
+	rate                        float64
+	snapshotTime                time.Duration
+	isLate, isSilent, isStalled bool
+}
+
+// newModelRebuild returns a map that rebuilds the shards of one of 30 nodes.
+func newModelRebuild() *cluster.Map {
+	m := newTestMap(30, 6, 60)
+	setCapacities(m, func(cluster.NodeID) int64 { return 1 << 30 })
+	setState(m, 1, cluster.NodeGone)
+	applyPlan(m, Options{})
+	*m.Control = *m.Control.Settle()
+	return m
+}
+
+// runModelRebuild follows newModelRebuild. targets describes the first targets of one of its shards, whose sources may be late.
+// It returns the time until that shard settles, up to a minute, and the number of all changes of a target.
+func runModelRebuild(targets []modelTarget, areSourcesLate bool) (duration time.Duration, changeCount int) {
+	m := newModelRebuild()
+	observed := slices.IndexFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() })
+	options := Options{Progress: RebuildProgress{}, IsRebalanceDeferred: true}
+	startTimes := map[int]time.Duration{}
+	for ; duration < time.Minute && !m.Shards[observed].IsSettled(); duration += modelStep {
+		now, answers := time.Unix(0, 0).Add(duration), map[cluster.NodeID]*Usage{}
+		options.Usages, options.LateNodes = makeUsages(m, modelShardBytes), map[cluster.NodeID]bool{}
+		for index, shard := range m.Shards {
+			if shard.IsSettled() {
+				continue
+			}
+			id, target := subtract(shard.Nodes, shard.SourceNodes)[0], modelTarget{rate: 1}
+			if index == observed && countTargetChanges(shard) < len(targets) {
+				target = targets[countTargetChanges(shard)]
+			}
+			share := target.rate * float64(duration-startTimes[index]-target.snapshotTime) / float64(modelShardTime)
+			m.Nodes[id].IsDown = target.isSilent
+			if options.LateNodes[id] = target.isLate; share >= 1 {
+				*shard = *shard.Settle()
+			} else if !target.isSilent {
+				if answers[id] = options.Usages[id]; share >= 0 {
+					answers[id].Replicas[cluster.GroupID(index)] = ReplicaUsage{
+						ByteCount: modelShardBytes, MissingBytes: int64((1 - share) * modelShardBytes), IsStalled: target.isStalled,
+					}
+				}
+			}
+		}
+		for _, id := range m.Shards[observed].SourceNodes {
+			options.LateNodes[id] = areSourcesLate
+		}
+		options.Progress.RecordTargets(m, options.Usages, now)
+		options.Progress.RecordUsages(answers, now)
+		for _, move := range applyPlan(m, options) {
+			changeCount, startTimes[int(move.Group)] = changeCount+1, duration
+		}
+		options.Progress.RecordTargets(m, options.Usages, now)
+	}
+	return duration - modelStep, changeCount
+}
+
+func TestStragglersLoseTheirShardsABoundedNumberOfTimes(t *testing.T) {
+	slow, late := modelTarget{rate: 0.25}, modelTarget{rate: 0.25, isLate: true}
+	for name, test := range map[string]struct {
+		targets        []modelTarget
+		areSourcesLate bool
+		seconds        float64
+		changeCount    int
+	}{
+		"equal rates":               {nil, false, 4, 0},
+		"timely at half the rate":   {[]modelTarget{{rate: 0.5}}, false, 8, 0},
+		"timely at a quarter":       {[]modelTarget{slow}, false, 5, 1},
+		"late at 40%":               {[]modelTarget{{rate: 0.4, isLate: true}}, false, 5, 1},
+		"silent and down":           {[]modelTarget{{isSilent: true}}, false, 5, 1},
+		"two late":                  {[]modelTarget{late, late}, false, 6.25, 2},
+		"all late":                  {slices.Repeat([]modelTarget{late}, 9), false, 19.5, maxTargetChangeCount},
+		"all timely and slow":       {slices.Repeat([]modelTarget{slow}, 9), false, 17, 1},
+		"late sources":              {[]modelTarget{late}, true, 16, 0},
+		"slow snapshot":             {[]modelTarget{{rate: 1, snapshotTime: 6 * time.Second, isLate: true}}, false, 10, 0},
+		"chunks without any source": {[]modelTarget{{rate: 0.1, isStalled: true}}, false, 40, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			duration, changeCount := runModelRebuild(test.targets, test.areSourcesLate)
+			require.Equal(t, test.changeCount, changeCount)
+			require.InDelta(t, test.seconds, duration.Seconds(), modelStep.Seconds())
+		})
+	}
+}
+
+func TestNewControlLeaderJudgesOnlyTheProgressThatItHasMeasured(t *testing.T) {
+	const shardTime = time.Hour
+	for name, test := range map[string]struct {
+		// These describe one target. The others have 90% of their shards, and the rate 1.
+		initialShare, rate float64
+		isSilent           bool
+		expectsChange      bool
+	}{
+		"restarting":    {0.9, 1, true, false},
+		"started later": {0.1, 1, false, false},
+		"slow":          {0.1, 0.1, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModelRebuild()
+			observed := slices.IndexFunc(m.Shards, func(shard *cluster.Placement) bool { return !shard.IsSettled() })
+			startTime, changeCount := time.Unix(0, 0), 0
+			options := Options{Progress: InheritProgress(m, startTime), IsRebalanceDeferred: true, LateNodes: map[cluster.NodeID]bool{}}
+			for duration := modelStep; duration < shardTime/2 && changeCount == 0; duration += duration / 2 {
+				answers := map[cluster.NodeID]*Usage{}
+				options.Usages = makeUsages(m, modelShardBytes)
+				for index, shard := range m.Shards {
+					share := 0.9 + float64(duration)/float64(shardTime)
+					if index == observed {
+						share = test.initialShare + test.rate*float64(duration)/float64(shardTime)
+					}
+					if share >= 1 {
+						*shard = *shard.Settle()
+					} else if !shard.IsSettled() && (index != observed || !test.isSilent || duration > 20*time.Second) {
+						id := subtract(shard.Nodes, shard.SourceNodes)[0]
+						answers[id] = options.Usages[id]
+						answers[id].Replicas[cluster.GroupID(index)] = ReplicaUsage{ByteCount: modelShardBytes, MissingBytes: int64((1 - share) * modelShardBytes)}
+					}
+				}
+				options.Progress.RecordTargets(m, options.Usages, startTime.Add(duration))
+				options.Progress.RecordUsages(answers, startTime.Add(duration))
+				changeCount += len(applyPlan(m, options))
+			}
+			require.Equal(t, test.expectsChange, changeCount > 0)
+		})
+	}
+}

@@ -1,0 +1,115 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/replication/destination"
+)
+
+const (
+	coordinatorInterval = time.Second
+	// checkTimeout bounds a call to a destination that concerns no version.
+	checkTimeout = 10 * time.Second
+)
+
+// publication is what the coordinator knows of one replication.
+type publication struct {
+	// results has the outcome of the call in progress, which is for callRevision. It is nil between calls.
+	results      chan error
+	callRevision uint64
+	// revision is that of the settings which the destination has.
+	revision uint64
+	err      error
+	// progress is the latest exact one, so that the lag grows while a shard does not answer.
+	progress Progress
+}
+
+// runCoordinator does, on the control leader, what needs the progress of all shards. Two of them at once do no harm.
+func (s *Service) runCoordinator(ctx context.Context) {
+	publications := map[object.FeedQueueID]*publication{}
+	for async.WaitForTick(ctx, coordinatorInterval) {
+		m := s.config.Control.GetMap()
+		s.webhooks.retain(func(name string) bool { return m != nil && m.Webhooks[name] != nil })
+		s.remotes.retain(func(name string) bool {
+			return m != nil && m.Buckets[name] != nil && m.Buckets[name].Replication != nil
+		})
+		var samples []sample
+		previous := maps.Clone(publications)
+		if clear(publications); IsInUse(m) && s.config.Control.IsLeader() {
+			survey := s.SurveyQueues(ctx, m, 0)
+			for name, record := range m.Webhooks {
+				progress := survey.GetWebhookProgress(name)
+				samples = append(samples, sample{label: name, gauges: webhookGauges, progress: progress, lag: survey.GetLag(progress, record.CreatedUnixMilli)})
+			}
+			for _, bucket := range ListReplicatedBuckets(m) {
+				id := object.GetReplicationQueueID(bucket)
+				if publications[id] = previous[id]; previous[id] == nil {
+					publications[id] = &publication{}
+				}
+				samples = append(samples, s.publishInBackground(ctx, m, bucket, survey, publications[id]))
+			}
+		}
+		if s.config.Control.IsLeader() {
+			samples = append(samples, s.sampleReplicas(ctx, m)...)
+		}
+		s.metrics.samples.Store(&samples)
+	}
+}
+
+// followDestination acts on err, which it returns, if that says that the destination of bucket has a new incarnation or has been promoted.
+func (s *Service) followDestination(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, err error) error {
+	if changed, isChanged := errors.AsType[destination.IncarnationError](err); isChanged {
+		if scanErr := s.startScans(ctx, m, bucket, true); scanErr != nil {
+			return errors.Join(err, scanErr)
+		}
+		return errors.Join(err, s.config.Objects.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
+			if IsReplicatedBy(current, object.GetReplicationQueueID(bucket)) {
+				current.Replication = new(*current.Replication)
+				current.Replication.RemoteIncarnation, current.Term = changed.Incarnation, max(current.Term, changed.MinTerm)
+			}
+			return nil
+		}))
+	}
+	if !errors.Is(err, destination.ErrPromoted) || bucket.Replica != nil {
+		return err
+	}
+	s.config.Logger.Warn("the destination of a replication has been promoted, so the bucket becomes read-only", "bucket", bucket.Name)
+	return errors.Join(err, s.config.Objects.UpdateBucket(ctx, nil, bucket.Name, func(current *cluster.Bucket) error {
+		if IsReplicatedBy(current, object.GetReplicationQueueID(bucket)) && current.Replica == nil {
+			current.Replica = &cluster.Replica{}
+		}
+		return nil
+	}))
+}
+
+// publishInBackground starts a call of PublishProgress unless one is running, so that a dead remote delays only itself.
+func (s *Service) publishInBackground(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, p *publication) sample {
+	select {
+	case err := <-p.results:
+		if err != nil && p.err == nil {
+			s.config.Logger.Warn("the destination of a replication fails", "bucket", bucket.Name, "remote", bucket.Replication.Remote, "error", err)
+		}
+		// A destination that has failed may have lost the settings too.
+		if p.results, p.err, p.revision = nil, err, 0; err == nil {
+			p.revision = p.callRevision
+		}
+	default:
+	}
+	if p.results == nil {
+		results, includesSettings := make(chan error, 1), p.revision != bucket.Revision
+		p.results, p.callRevision = results, bucket.Revision
+		s.tasks.Go(func() {
+			results <- s.PublishProgress(ctx, m, bucket, survey, includesSettings)
+		})
+	}
+	if progress := survey.GetReplicationProgress(bucket); survey.IsExact(progress) {
+		p.progress = progress
+	}
+	return sample{s.getBucketLabel(bucket), replicationGauges, p.progress, survey.GetLag(p.progress, bucket.CreatedUnixMilli), p.err != nil}
+}

@@ -1,0 +1,106 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/shardclient"
+)
+
+// PrepareReplication returns the replication of bucket to the destination in template, once that is ready for it. It keeps
+// the ID of an existing one to that destination. Only an operator may create and approve the remote bucket.
+func (s *Service) PrepareReplication(ctx context.Context, bucket *cluster.Bucket, template cluster.Replication, isOperator bool) (*cluster.Replication, error) {
+	m, err := s.config.Control.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	template.ID = rand.Uint32N(math.MaxUint32) + 1
+	next := *bucket
+	if err := object.SetReplication(&next, &template); err != nil {
+		return nil, err
+	}
+	opened, err := s.config.OpenDestination(m, &next)
+	if err == nil {
+		defer opened.Close()
+		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+		defer cancel()
+		switch {
+		case isOperator:
+			err = opened.Prepare(ctx)
+		case bucket.Replication == nil && opened.OrdersByArrival():
+			return nil, object.ErrAccessDenied.WithMessage("Remote %s cannot approve a source, so only the root key may replicate to it.", template.Remote)
+		default:
+			err = opened.Check(ctx)
+		}
+	}
+	if err != nil {
+		return nil, object.ErrInvalidRequest.WithMessage("Bucket %q of remote %.200q cannot be the destination: %v.", template.RemoteBucket, template.Remote, err)
+	}
+	return next.Replication, nil
+}
+
+// CheckDestination returns the reason for which the destination of bucket, a replicated bucket of m, would refuse a version.
+func (s *Service) CheckDestination(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket) error {
+	remote, err := s.openRemoteBucket(m, bucket)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return remote.Check(ctx)
+}
+
+// PublishProgress sends the destination of bucket its complete time and, if includesSettings, first the bucket's settings.
+// It acts on a refusal that says that the destination has changed, and returns that too.
+func (s *Service) PublishProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, includesSettings bool) error {
+	return s.followDestination(ctx, m, bucket, s.sendProgress(ctx, m, bucket, survey, includesSettings))
+}
+
+func (s *Service) sendProgress(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, survey *Survey, includesSettings bool) error {
+	remote, err := s.openRemoteBucket(m, bucket)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if includesSettings {
+		if err := remote.PutSettings(ctx, bucket); err != nil {
+			return err
+		}
+	}
+	progress := survey.GetReplicationProgress(bucket)
+	if !survey.IsExact(progress) {
+		// The last complete time stays in place. A failing source is the one that most needs to learn of a promotion.
+		return remote.Check(ctx)
+	}
+	var completeTime time.Time
+	if progress.CompleteUnixMilli != 0 {
+		completeTime = time.UnixMilli(progress.CompleteUnixMilli)
+	}
+	return remote.PutCompleteTime(ctx, completeTime)
+}
+
+// StartScan makes every shard compare its versions of a replicated bucket with the destination, and send those that differ.
+func (s *Service) StartScan(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket) error {
+	return s.startScans(ctx, m, bucket, false)
+}
+
+// startScans withdraws the complete time until the scans have ended if isRequired.
+func (s *Service) startScans(ctx context.Context, m *cluster.Map, bucket *cluster.Bucket, isRequired bool) error {
+	return s.config.Shards.RunOnEachShard(ctx, shardclient.MaxParallelShardCount, func(ctx context.Context, target shardclient.Target) error {
+		update := &object.UpdateFeed{Queue: object.GetReplicationQueueID(bucket), StartsScan: !isRequired, RequiresScan: isRequired}
+		result, err := s.config.Shards.ProposeCommand(ctx, target, &object.Command{UpdateFeed: update})
+		if err == nil {
+			err = result.Error.AsError()
+		}
+		if err != nil {
+			return fmt.Errorf("start the scan of shard %s: %w", s.config.Shards.Resolve(target).GetShard(), err)
+		}
+		return nil
+	})
+}

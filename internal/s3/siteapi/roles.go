@@ -1,0 +1,121 @@
+package siteapi
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+	"github.com/kavrel/kavrel/internal/s3/policy"
+)
+
+// CheckSource returns the reason for which bucket refuses the bucket with the global ID source, or nil.
+func CheckSource(bucket *cluster.Bucket, source string) error {
+	switch {
+	case source != "" && bucket.GetSource() == source:
+		return nil
+	case source != "" && bucket.FormerSource == source:
+		return RefusalPromoted
+	case bucket.GetTargetVersioning() != cluster.VersioningEnabled:
+		return RefusalUnversioned
+	}
+	return RefusalForeign.WithMessage("To make it one, run `kavrel replication approve %s --source %.100s` at that site", bucket.Name, source)
+}
+
+// ComputeIncarnation returns a number that changes whenever replica, a bucket of m, may have lost versions: with a
+// recovery, a new approval, and a new cluster or bucket. An import of an export keeps only the approval and the bucket's ID.
+func ComputeIncarnation(m *cluster.Map, replica *cluster.Bucket) uint64 {
+	return xxh3.HashString(fmt.Sprintf("%s/%d/%s", replica.GetGlobalID(m.ClusterID), replica.Replica.Approval, m.RecoveryID))
+}
+
+// Approve makes bucket a replica of source. It ends a replication of bucket, so no chain and no loop can form.
+// sourceTerm is a cluster.Bucket.Term that the operator accepts for source.
+func Approve(bucket *cluster.Bucket, source string, sourceTerm uint32) error {
+	if bucket.GetTargetVersioning() != cluster.VersioningEnabled {
+		return RefusalUnversioned
+	}
+	if bucket.GetSource() != source {
+		awaitsComparison := bucket.Replication != nil || bucket.Replica != nil && bucket.Replica.AwaitsComparison
+		bucket.Replica = &cluster.Replica{Source: source, Approval: rand.Uint32N(math.MaxUint32) + 1, AwaitsComparison: awaitsComparison}
+	}
+	replica := *bucket.Replica
+	replica.MaxTerm = max(replica.MaxTerm, min(max(bucket.Term, sourceTerm), cluster.MaxSourceTerm)+cluster.TermsPerApproval)
+	bucket.Replica, bucket.Replication, bucket.FormerSource = &replica, nil, ""
+	return nil
+}
+
+// getSequenceLimit returns a bound for the sequences that a source may write to replica. Together with Replica.MaxTerm,
+// it leaves later terms their sequences whatever the source sends. A sequence also grows with its shard's membership generation.
+func getSequenceLimit(replica *cluster.Bucket) object.Sequence {
+	return object.Sequence(replica.Term+cluster.TermsPerApproval) << object.TermShift
+}
+
+// ApproveIfSafe is Approve without an operator's confirmation. bucket, whose global ID is ownID, must be empty and unused,
+// or the former source of the bucket with the global ID source and the given record.
+func ApproveIfSafe(bucket *cluster.Bucket, ownID string, isEmpty bool, source string, record *cluster.Bucket) error {
+	switch isFailback := record.FormerSource == ownID && (bucket.FormerSource != source || record.Term > bucket.Term); {
+	case source == ownID:
+		return RefusalLoop.WithMessage("A bucket cannot be its own replica")
+	case bucket.GetSource() == source, isFailback && bucket.GetSource() == "":
+	case bucket.FormerSource == source:
+		return RefusalPromoted
+	case bucket.Replication != nil:
+		return RefusalLoop.WithMessage("It is itself replicated, to remote %s", bucket.Replication.Remote)
+	case !isEmpty || bucket.Replica != nil:
+		return CheckSource(bucket, source)
+	}
+	return Approve(bucket, source, record.Term)
+}
+
+// AdoptSettings gives a replica the settings of its source, unless it has newer ones. The undelete period, the quota
+// and the notifications belong to each site.
+func AdoptSettings(bucket, source *cluster.Bucket) error {
+	if source.Revision <= bucket.Replica.SettingsRevision {
+		return nil
+	}
+	term := min(source.Term, cluster.MaxSourceTerm)
+	if term > bucket.Replica.MaxTerm {
+		return RefusalTerm.WithMessage("The source has term %d, expected at most %d. Each `kavrel replication approve %s --source %s` at that site allows %d more",
+			source.Term, bucket.Replica.MaxTerm, bucket.Name, bucket.Replica.Source, cluster.TermsPerApproval)
+	}
+	replica := *bucket.Replica
+	replica.SettingsRevision, bucket.Replica = source.Revision, &replica
+	bucket.Term = max(bucket.Term, term)
+	if source.ObjectLock.IsEnabled {
+		bucket.ObjectLock = source.ObjectLock
+	}
+	bucket.LifecycleRules, bucket.CORSRules, bucket.Tags = source.LifecycleRules, source.CORSRules, source.Tags
+	bucket.IsPublicList, bucket.IsPublicRead, bucket.PublicPrefixes = source.IsPublicList, source.IsPublicRead, source.PublicPrefixes
+	bucket.Policy, bucket.PolicyKind = policy.RenameBucket(source.Policy, source.Name, bucket.Name), source.PolicyKind
+	bucket.HasPublicObjects = bucket.HasPublicObjects || source.HasPublicObjects
+	bucket.PublicAccessBlock, bucket.ObjectOwnership = source.PublicAccessBlock, source.ObjectOwnership
+	bucket.EncryptsByDefault, bucket.HasBucketKey = source.EncryptsByDefault, source.HasBucketKey
+	return nil
+}
+
+// Promote makes bucket writable. It then refuses its source, and its next versions sort above all that the source has
+// written or will write.
+func Promote(bucket *cluster.Bucket) error {
+	if bucket.Replica == nil {
+		return object.ErrInvalidRequest.WithMessage("Bucket %q is not a replica, and is writable already.", bucket.Name)
+	}
+	bucket.FormerSource, bucket.Term = cmp.Or(bucket.GetSource(), bucket.FormerSource), bucket.Term+1
+	bucket.Replica = nil
+	return nil
+}
+
+// DisableExpiry disables the lifecycle rules that delete versions, and returns their IDs.
+func DisableExpiry(bucket *cluster.Bucket) (ruleIDs []string) {
+	bucket.LifecycleRules = slices.Clone(bucket.LifecycleRules)
+	for index, rule := range bucket.LifecycleRules {
+		if rule.IsEnabled && (rule.ExpirationDays > 0 || rule.ExpirationUnixMilli != 0 || rule.NoncurrentDays > 0) {
+			bucket.LifecycleRules[index].IsEnabled, ruleIDs = false, append(ruleIDs, rule.ID)
+		}
+	}
+	return ruleIDs
+}

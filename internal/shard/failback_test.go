@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+)
+
+func (f *fixture) becomeReplica() {
+	f.bucket.Replication, f.bucket.Replica = nil, &cluster.Replica{Source: "source", Approval: 1, AwaitsComparison: true}
+	f.bucket.Term++
+	f.syncBucket()
+}
+
+func TestFencedQueueKeepsEachDeletionBeforeAnyVersionArrives(t *testing.T) {
+	f := newFixture(t)
+	queue := f.startReplication()
+	id := f.put(importedKey, 10).VersionID
+	for index := range object.MaxPageSize {
+		f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: fmt.Sprint(index)}}}})
+	}
+	f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: importedKey, VersionID: id}}}})
+	f.becomeReplica()
+	require.ErrorIs(t, f.sendImport(newImport(object.Sequence(id), 1), true), object.ErrServiceUnavailable)
+	f.updateFeed(object.UpdateFeed{Queue: queue, KeepsDeletions: true})
+	require.Zero(t, f.machine.GetState().FeedQueueCount)
+
+	f.now = f.now.AddDate(1, 0, 0)
+	f.runMaintenance()
+	require.Nil(t, f.sendImport(newImport(object.Sequence(id), 1), true))
+	require.ErrorIs(t, f.get(importedKey, id).Error, object.ErrNoSuchVersion)
+
+	updated := newImport(object.Sequence(id), 2)
+	updated.Updates.LegalHold = f.bucket.Term + 1
+	require.Nil(t, f.sendImport(updated, true))
+	require.Nil(t, f.get(importedKey, id).Error)
+	f.requireConsistentRows()
+}
+
+func TestVersionThatPrecedesTheFenceIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.startReplication()
+	id := f.put(importedKey, 10).VersionID
+	f.run("", object.Command{Delete: &object.Delete{Items: []object.DeleteItem{{Key: importedKey, VersionID: id}}}})
+	require.ErrorIs(t, f.sendImport(newImport(object.Sequence(id), 1), true), object.ErrServiceUnavailable)
+	f.becomeReplica()
+	require.Nil(t, f.sendImport(newImport(object.Sequence(id), 1), true))
+	require.ErrorIs(t, f.get(importedKey, id).Error, object.ErrNoSuchVersion)
+}
+
+func TestEachPartOfAStateKeepsItsChangeOfTheLaterTerm(t *testing.T) {
+	for sourceMask := range 16 {
+		f := newReplicaFixture(t)
+		require.Nil(t, f.sendImport(newImport(5, 1), true))
+		retention := object.Retention{Mode: cluster.RetentionGovernance, UntilUnixMilli: f.now.AddDate(1, 0, 0).UnixMilli()}
+		f.run(importedKey, object.Command{UpdateVersion: &object.UpdateVersion{
+			ReplacesTags: true, Tags: []object.Tag{{Key: "own"}}, IsPrivate: new(true), Retention: &retention, LegalHold: object.LegalHoldOn,
+		}})
+		expected, operation := f.get(importedKey, 5).Version.Attributes, newImport(5, 2)
+		if sourceMask&1 != 0 {
+			operation.Updates.Tags, expected.Tags = 2, nil
+		}
+		if sourceMask&2 != 0 {
+			operation.Updates.ACL, expected.IsPrivate = 2, false
+		}
+		if sourceMask&4 != 0 {
+			operation.Updates.Retention, expected.Lock.Retention = 2, object.Retention{}
+		}
+		if sourceMask&8 != 0 {
+			operation.Updates.LegalHold, expected.Lock.LegalHold = 2, ""
+		}
+		require.Nil(t, f.sendImport(operation, false))
+		require.Equal(t, expected, f.get(importedKey, 5).Version.Attributes, "sourceMask %04b", sourceMask)
+	}
+}
+
+func TestFirstWriteOfATermRefusesTheFormerSource(t *testing.T) {
+	f := newReplicaFixture(t)
+	require.Nil(t, f.sendImport(newImport(5, 1), true))
+	deletion := newImport(5, 2)
+	deletion.IsDeletion = true
+	late := f.newCommand(importedKey, object.Command{Import: deletion})
+	f.bucket.Revision++
+	put := f.newPut(importedKey, 1)
+	put.Term = 1
+	require.Greater(t, f.requireSuccess(put).VersionID, object.VersionID(1<<object.TermShift))
+	f.requireFailure(late, object.ErrStaleBucket)
+}
+
+func TestTransferSurvivesARequestWithAnotherOffset(t *testing.T) {
+	f := newReplicaFixture(t)
+	const id = object.TransferID(7)
+	newAppend := func(transfer object.Transfer) *object.Command {
+		content := f.newContent(4)
+		content.TransferID, content.Attempt, content.Offset = transfer.ID, transfer.Attempt, transfer.Offset
+		return f.newCommand(importedKey, object.Command{AppendChunks: &content})
+	}
+	findTransfer := func(key string) object.Transfer { return *f.query(key, object.Query{Transfer: new(id)}).Transfer }
+	f.requireSuccess(newAppend(findTransfer(importedKey)))
+	outdated := findTransfer(importedKey)
+	f.requireSuccess(newAppend(outdated))
+	f.requireFailure(newAppend(outdated), object.ErrTransferOffset)
+	require.Equal(t, object.Transfer{ID: id, Attempt: outdated.Attempt, Offset: 8}, findTransfer(importedKey))
+	require.Equal(t, object.Transfer{ID: id}, findTransfer("other"))
+	f.requireFailure(newAppend(object.Transfer{ID: id + 1, Attempt: outdated.Attempt, Offset: 8}), object.ErrNoSuchAttempt)
+	f.requireConsistentRows()
+}
+
+func TestPurgeOfHiddenVersionsSparesComplianceAndCountsNoTombstone(t *testing.T) {
+	f := newReplicaFixture(t)
+	locked := newImport(5, 1)
+	locked.Version.Attributes.Lock.Retention = object.Retention{Mode: cluster.RetentionCompliance, UntilUnixMilli: f.now.AddDate(1, 0, 0).UnixMilli()}
+	require.Nil(t, f.sendImport(locked, true))
+	require.Nil(t, f.sendImport(newImport(6, 1), true))
+	purge := &object.PurgeHidden{UntilUnixMilli: math.MaxInt64, ReportsResults: true}
+	for sequence := object.Sequence(5); sequence <= 7; sequence++ {
+		f.hideImported(sequence, 2)
+		purge.Versions = append(purge.Versions, object.VersionName{Key: importedKey, Sequence: sequence})
+	}
+	require.Equal(t, []object.DeleteResult{{Error: errLocked}, {}}, f.run("", object.Command{PurgeHidden: purge}).Deleted)
+	require.Len(t, f.query("", object.Query{Hidden: &object.HiddenQuery{Limit: 10}}).Entries, 1)
+}

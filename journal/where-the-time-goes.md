@@ -1,0 +1,121 @@
+# Where the time goes when one of 90 nodes is rebuilt
+
+**Question.** With [timely targets](late-rebuild-targets.md), how long do 300,000 bodies of one of 90 nodes take, what do the receivers wait for, and why are the last ones last?
+Does the tail shrink with the shards that automatic splits add, and what happens at 15,000 PUT/s?
+One machine cannot answer: 90 servers under 6,000 PUT/s need more than its 32 cores, and share one disk.
+
+## Method
+
+Ninety four-core virtual machines held 720 shards and 9 million objects of 56 KiB, with `--reserve 256MiB` and `pause-rebalance`. At 64 KiB their volumes fill after two wipes.
+Fifteen generators sent the PUTs and 3,000 Zipf GET/s (`kavrel-bench load --least-busy --fault-at`). Each case is one wipe.
+
+Twice a second each server recorded its metrics and the kernel's counters of processor time, network bytes and disk time. A receiver also saved a goroutine profile, in which each running batch of bodies was classified by its stack.
+This sampling took processor time itself. Times are from the kill, in steps of 0.5 s.
+
+**The limit.** Plain TCP from two machines to a third delivered 126 to 444 MB/s, with a median of 331; the tunnels between the machines use their cores. Direct writes ran at 900 MB/s or more, so links are the limit.
+Clients take 17 MB/s of a link at 6,000 PUT/s, and 41 at 15,000. The lost 17.7 GB over the rest of 89 median links take **0.63 s**. With one receiver for each of 24 shards they take **2.3 s**.
+With more shards from splits, the 48 sources set 1.3 s.
+
+## At 3d37c63
+
+| Shards, PUT/s | 720, 6,000 | 720, 15,000 | 2,880, 6,000 | The same again |
+|---|---|---|---|---|
+| Lost bodies | 308,000 | 322,000 | 354,000 | 371,000 |
+| **Rebuilt, s** | **13** | **over 30**; healed 2 s after the load | **18.0** | **17.2** |
+| Limit of this placement, s; of any | 2.3; 0.63 | 2.7; 0.72 | 1.3; 0.73 | 1.4; 0.76 |
+| New placements committed, s | 0.2 | 0.2 | 0.4 | 0.4 |
+| Snapshot installed: half, 90%, last, s | 0.5, 1, 1 | not known | 1, 1, 1 | 1, 1, 5 |
+| First bodies stored: the same | 1, 1, 1.5 | not known | 1, 2, 3.5 | 1, 1.5, 5 |
+| **Shards rebuilt: half, 90%, last, s** | **5, 11, 13** | **12, over 20, over 30** | **6, 9, 18** | **6, 12, 17** |
+| Receivers up to 90%: cores busy, withheld by the host, idle | 58, 10, 32% | not known | 50, 13, 37% | 48, 7, 45% |
+| Their links, of the median; their disks, time with a request | 60, 30% | not known | 25, 34% | 27, 29% |
+| Sources up to 90%: cores busy, withheld, idle | 36, 11, 53% | 50, 11, 38% | 50, 11, 39% | 43, 9, 48% |
+| Started batches that wait for a source, the disk, the receiver's pacer; that compute | 62, 28, 8; 1% | not known | 55, 24, 20; 1% | 64, 4, 31; 1% |
+| Sources whose pacer lowered its rate | 6 of 47 | **40 of 43** | 24 of 37 | 24 of 37 |
+| Changes of target; uploaded over lost bytes | 2; 1.05 | 7; 1.18 | 20; 1.19 | 16; 1.16 |
+| PUT p50 and p99 before, ms | 16, 104 | 19, 205 | 21, 169 | 17, 117 |
+| The same during the rebuild | 18, 123 | 22, 224 | 23, 226 | 21, 155 |
+| GET p99 before and during, ms | 93, 100 | 136, 178 | 137, 160 | 114, 110 |
+
+No answer was wrong. A control run had p50 and p99 ratios of 1.32 and 0.98. Without any load, a rebuild took 9.1 s.
+
+- In the first run, another node was down because of a fault in the test script. So the cluster never counted as healed, 13 s is when the last placement settled, and the latency ratios cover 30 s.
+- The records of 24 machines are missing for the last three runs: they exceeded the size that was collected, and the machines were released before that was noticed. They include 21 of the 24 receivers at 15,000 PUT/s. The counts of rebuilt shards and the clients' figures are complete.
+- In the last run the volumes were full, and 33 PUTs got 507.
+
+### Why the last ones were last
+
+The machines mostly waited, so the remedy is coordination and not less work.
+
+1. **The pacer reacts to noise.** A tenth of the hosts withheld 33 to 64% of their machines' time, so the usual p99 was six to ten times the p50. A node sees some hundred operations a second.
+   At 15,000 PUT/s sources fell to 8 to 15 MB/s, with up to 23 decreases, even one with 2% withheld and half of its cores idle. Meanwhile the p99 ratio was 1.09, against a bound of 2.
+2. **A shard has two sources,** and the children of a split share those of their parent. If both are slow, a new target repeats the bytes and gains nothing. So the guess that more shards shorten the tail was wrong, at least before moves have spread them.
+3. **Slower machines.** Receivers with 35 to 50% withheld peaked at 40 to 130 MB/s, against 330.
+
+The automatic splits from 720 to 2,880 shards had a tail too: without load, 90% had ended after 55 s, and the last after 125 s, eight at a time.
+
+## After the changes
+
+**Question.** What do the [replacement of slow targets](rebuild-tail.md) and the [pacer's new reference](pace-on-noisy-hosts.md) gain on the same machines, and does P4 still hold?
+Do the promises hold in a recorded history while nodes, disks, links and the whole site of 90 machines fail? One machine cannot cut the power of another.
+
+Commit 993c6f3c, with the same method and a baseline of 24 s. The last two columns are the build before the removal of the pacer's excuses, after a restart of all nodes.
+**These hosts were more crowded:** they withheld 16 to 21% on average against 12 to 16%, and 39 to 68% on the worst tenth. So the two tables do not alternate, and a small gain could not show.
+
+| PUT/s | 6,000 | 6,000 | 15,000 | 6,000, excuses | The same again |
+|---|---|---|---|---|---|
+| Lost bodies | 303,000 | 314,000 | 330,000 | 375,000 | 368,000 |
+| **Healed, s** | **over 22** | **over 22** | **22.7** | over 24 | over 24 |
+| Limit of this placement, s; of any (earlier link rates) | 2.3; 0.62 | 2.4; 0.64 | 2.7; 0.73 | 2.7; 0.77 | 2.8; 0.76 |
+| New placements committed, s | 0.3 | 1.6 | 0.3 | under 1 | under 1 |
+| First bodies stored: half, 90%, s | 1, 2 | 2, 2.5 | 1, 5.5 | 1.5, 6.5 | 2, 5.5 |
+| **Shards rebuilt: half, 90%, last, s** | **7, 12, over 22** | **8, 16, over 22** | **10, 16, 23** | 10, 20, over 24 | 9, over 24 |
+| Receivers up to 90%: busy, withheld, idle | 48, 17, 36% | 51, 12, 37% | 57, 12, 32% | 47, 22, 32% | 50, 15, 36% |
+| Their links, of the earlier median; their disks | 40, 31% | 46, 29% | 35, 36% | 36, 35% | 42, 31% |
+| Started batches that wait for a source, the disk, the pacer; that compute | 53, 44, 1; 1% | 62, 36, 1; 1% | 29, 65, 4; 1% | not analyzed | not analyzed |
+| Sources whose pacer lowered its rate | 3 of 48 | 6 of 47 | **6 of 50** | 6 of 52 | 10 of 74 |
+| Changes of target; uploaded over lost bytes | 9; 1.14 | 3; 1.02 | 8; 1.10 | not counted; 1.18 | not counted; 1.38 |
+| PUT p50 and p99 before, ms | 21, 133 | 45, 262 | 28, 211 | 21, 113 | 36, 193 |
+| The same during the rebuild | 29, 180 | 29, 209 | 29, 191 | 29, 205 | 27, 233 |
+| Highest p99 ratio of PUT or GET in any 5 s | 1.47 | 1.71 | 1.73 | **10.6** | **5.7** |
+
+No answer was wrong, and in the first three runs no request failed. The control run had p99 ratios of 1.31 and 1.64, and 1.85 in its slowest 5 s.
+In the last two the volumes were nearly full: 49 and 2,270 PUTs failed, and every listed failure was a 507. Their high ratios are the second of the kill, with a p99 of 1.4 to 1.7 s, whose cause is unknown.
+
+- **With its reference, the pacer was no longer the cause.** At 15,000 PUT/s, 6 of 50 sources slowed down instead of 40 of 43, and the rebuild took 23 s instead of over 30. The excuses gained nothing visible, which supports their removal.
+- **At 6,000 PUT/s nothing was gained, and the tail was longer:** one and two shards remained after 22 s, against none after 13 s before. The more crowded hosts may explain that; a slower build is not excluded.
+
+## At 6a4b53bc, without the pacer's reference
+
+The reference was [removed](pace-on-noisy-hosts.md#the-reference-and-the-lost-voters-exemption-are-removed-too), because it can break P4. This is a new cluster on the same machines, whose hosts withheld 17 to 21%.
+
+| PUT/s | 6,000 | 6,000 | 15,000 |
+|---|---|---|---|
+| Lost bodies | 305,000 | 315,000 | 332,000 |
+| **Healed, s** | **19.3** | **over 30** | **42.0** |
+| Limit of this placement, s; of any | 2.3; 0.63 | 2.4; 0.65 | 2.7; 0.74 |
+| Snapshot installed: half, 90%, s | 0.5, 2.5 | 1, 1.5 | 1.5, 4 |
+| First bodies stored: the same | 1, 3 | 1.5, 4 | 1.5, 4 |
+| **Shards rebuilt: half, 90%, last, s** | **6, 11, 19** | **11, 18, over 30** | **20, 41, 42** |
+| Receivers up to 90%: busy, withheld, idle | 53, 12, 35% | 46, 19, 35% | 49, 18, 33% |
+| Their links, of the earlier median; their disks | 48, 31% | 32, 33% | 24, 39% |
+| Started batches that wait for a source, the disk, the pacer; that compute | 56, 35, 8; 2% | 44, 33, 22; 2% | 22, 45, 32; 1% |
+| Sources whose pacer lowered its rate | 16 of 48 | 15 of 48 | 45 of 47 |
+| PUT p50 and p99 before, ms | 20, 120 | 23, 127 | 29, 224 |
+| The same during the rebuild | 24, 117 | 26, 185 | 34, 287 |
+| PUT and GET p99 ratio in the slowest 5 s | 1.23, 1.30 | 1.87, **2.28** | **2.05, 2.42** |
+
+No request failed, and no answer was wrong. The last receivers had paced themselves down to 8 MB/s, with 10 to 45 decreases; 16 to 57% of their time was withheld.
+**The removal costs about half of the speed at 15,000 PUT/s** (42 s against 23, one run each), and nothing visible at 6,000. The latency was no better without the reference, so these machines did not show the harm that the model does.
+
+## What stands in the way
+
+The pacer's reaction to noise is the first obstacle again. The runs with the reference show the next ones:
+
+1. **A shard moves at the rate of its slowest stage, and has only two sources.** In the second run the last two shards had healthy receivers, with 6 and 14% withheld and a third to a half of their cores idle.
+   Two of the three sources that still sent had 57 and 61% withheld, and peaked at 39 and 72 MB/s. A shard of 740 MB then needs 10 to 20 s, whatever the receiver. Only smaller shards on different pairs of nodes can spread that,
+   which is what splits give once moves have followed them. That case is not measured.
+2. **A slow receiver is not always replaced.** In the first run the last one had 55% withheld, and its own pacer had fallen to the minimum with 1,244 bodies left. A replacement starts from zero, so it comes too late for such a remainder.
+3. **Even the median shard takes three times the limit of its placement,** with a third of its receiver's cores idle. Its batches wait for round trips and disk writes on machines that are descheduled for milliseconds at a time.
+
+`cluster init` reached its timeout of two minutes, with 557 of 720 shards counted as serving. The test script had let fourteen generators saturate the cluster from the third second on, and their requests succeeded. Without load it took seconds.

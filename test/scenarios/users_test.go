@@ -1,0 +1,71 @@
+package scenarios
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/admin/adminapi"
+	"github.com/kavrel/kavrel/test/simulation/simcluster"
+)
+
+func (f *fixture) denyAction(m *machine, action string) {
+	f.requireStatus(http.StatusNoContent, m, http.MethodPut, "?policy",
+		fmt.Appendf(nil, `{"Statement":{"Effect":"Deny","Principal":"*","Action":%q,"Resource":"arn:aws:s3:::%s/key"}}`, action, bucketName))
+}
+
+func TestGatewayWithAStaleMapAppliesTheNewDeny(t *testing.T) {
+	// In some runs, the new map arrives before the gateway sends its requests.
+	for range 6 {
+		runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+			leader, gateway, _ := f.getShardMachines()
+			f.putObject(leader, "key", objectSize)
+			responses := f.sendWithStaleMap(gateway, func() { f.denyAction(leader, "s3:*") },
+				simcluster.Request{Method: http.MethodGet, Target: "key"},
+				simcluster.Request{Method: http.MethodPut, Target: "key", Body: makeBody(objectSize)},
+				simcluster.Request{Method: http.MethodDelete, Target: "key"},
+				simcluster.Request{Method: http.MethodPut, Target: "copy", Header: http.Header{"X-Amz-Copy-Source": {bucketName + "/key"}}})
+			for _, response := range responses {
+				require.Contains(t, []int{http.StatusForbidden, http.StatusServiceUnavailable}, response.Status, "%s", response.Body)
+			}
+			responses = f.sendWithStaleMap(gateway, func() { f.denyAction(leader, "s3:GetObjectAcl") },
+				simcluster.Request{Method: http.MethodDelete, Target: "key?tagging"})
+			require.NotEqual(t, http.StatusForbidden, responses[0].Status, "a Deny that has been removed refuses nothing")
+			f.requireObjects(leader, gateway)
+		})
+	}
+}
+
+func TestQuotaCountsEarlierObjectsAndOutlastsALeader(t *testing.T) {
+	runScenario(t, simcluster.Config{}, func(t *testing.T, f *fixture) {
+		leader, first, second := f.getShardMachines()
+		f.putObject(leader, "alice/a", objectSize)
+		usage := requireAdminCall(t, first, adminapi.SetQuota, adminapi.QuotaRequest{Bucket: bucketName, PrefixBytes: new(int64(2 * objectSize))})
+		require.EqualValues(t, objectSize, usage.Bytes)
+		sendAttempt := func(m *machine, invocationID string, attemptNumber int) *simcluster.Response {
+			response, err := m.SendS3Request(t.Context(), simcluster.Request{
+				Method: http.MethodPut, Target: "/" + bucketName + "/alice/b", Body: make([]byte, objectSize), Header: http.Header{
+					"Amz-Sdk-Invocation-Id": {invocationID}, "Amz-Sdk-Request": {fmt.Sprint("attempt=", attemptNumber)}, "User-Agent": {"Botocore/1"},
+				},
+			})
+			require.NoError(t, err)
+			return response
+		}
+		require.Equal(t, http.StatusOK, sendAttempt(first, "filling", 1).Status)
+		f.Partition(leader)
+		time.Sleep(10 * time.Second)
+
+		// The first attempt has filled the quota, and its retry must not report a failure.
+		require.Equal(t, http.StatusOK, sendAttempt(second, "filling", 2).Status)
+		require.Contains(t, string(sendAttempt(second, "refused", 1).Body), "QuotaExceeded")
+		f.putObject(second, "bob/a", objectSize)
+		f.deleteObject(second, "alice/a")
+		require.Contains(t, string(sendAttempt(first, "refused", 2).Body), "QuotaExceeded")
+		f.putObject(second, "alice/c", objectSize)
+		usage = requireAdminCall(t, first, adminapi.GetUsage, adminapi.UsageRequest{Bucket: bucketName, Prefix: "alice/"})
+		require.EqualValues(t, 2*objectSize, usage.Bytes)
+	})
+}
