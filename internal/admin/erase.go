@@ -39,8 +39,8 @@ func (s *Server) PollErasure(ctx context.Context, request *adminapi.Erasure) (*a
 		m, err := s.config.Control.SyncMap(ctx)
 		if err != nil {
 			return nil, err
-		} else if m.ClusterVersion < cluster.Version4 {
-			return nil, newBadRequest("an erasure requires cluster version %d", cluster.Version4)
+		} else if m.ClusterVersion < cluster.Version5 {
+			return nil, newBadRequest("an erasure requires cluster version %d", cluster.Version5)
 		}
 		nodes := slices.DeleteFunc(slices.Collect(maps.Values(m.Nodes)), func(node *cluster.Node) bool { return node.IsGatewayOnly || node.State == cluster.NodeGone })
 		slices.SortFunc(nodes, func(a, b *cluster.Node) int { return cmp.Compare(a.Name, b.Name) })

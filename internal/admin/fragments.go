@@ -169,7 +169,7 @@ func (k *keyShard) locateStripes(ctx context.Context, extents []object.Extent) (
 
 // rescueCopies has the leader restore the copies that only a fragment without a stripe has, so that none counts as lost.
 func (k *keyShard) rescueCopies(ctx context.Context) error {
-	if k.clusterMap.ClusterVersion < cluster.Version4 {
+	if k.clusterMap.ClusterVersion < cluster.Version5 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
@@ -182,7 +182,7 @@ func (k *keyShard) rescueCopies(ctx context.Context) error {
 
 // listLostMembers returns the coded chunks of request.Key that every storage node has confirmed to be undecodable.
 func (k *keyShard) listLostMembers(ctx context.Context, request *adminapi.WriteOffRequest) (ids []chunk.ID, err error) {
-	if k.clusterMap.ClusterVersion < cluster.Version4 {
+	if k.clusterMap.ClusterVersion < cluster.Version5 {
 		return nil, nil
 	}
 	var lostReferences []chunk.Reference

@@ -18,8 +18,8 @@ func (s *Server) CreateKey(ctx context.Context, request *adminapi.Key) (*adminap
 	if err := validateKey(request); err != nil {
 		return nil, err
 	}
-	if m := s.config.Control.GetMap(); request.CanReplicate && (m == nil || m.ClusterVersion < cluster.Version4) {
-		return nil, newBadRequest("--replicate requires cluster version %d", cluster.Version4)
+	if m := s.config.Control.GetMap(); request.CanReplicate && (m == nil || m.ClusterVersion < cluster.Version5) {
+		return nil, newBadRequest("--replicate requires cluster version %d", cluster.Version5)
 	}
 	var compactPolicy string
 	if request.Policy != "" {

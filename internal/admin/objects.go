@@ -275,7 +275,7 @@ func (k *keyShard) findLostOwners(ctx context.Context, request *adminapi.WriteOf
 			return nil, newError(http.StatusConflict, "%[1]s may have a copy that it cannot read; make its disk readable (see `kavrel status`), "+
 				"or give that disk up by mounting an empty one or dropping its --body-dir", health.GetNodeName(k.clusterMap, nodes[index]))
 		}
-		if k.clusterMap.ClusterVersion >= cluster.Version4 {
+		if k.clusterMap.ClusterVersion >= cluster.Version5 {
 			// Its copies may have been released since the missing set was read.
 			result, err := k.runQuery(ctx, &object.Query{ChunkStripe: &missing.ID})
 			if err != nil {

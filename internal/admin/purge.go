@@ -48,7 +48,7 @@ func (s *Server) ListOrphanedBuckets(ctx context.Context, _ *adminapi.Empty) (*[
 
 // findOrphanedHiddenVersions returns the lost buckets with hidden versions, which no usage counts.
 func (s *Server) findOrphanedHiddenVersions(ctx context.Context, o *health.Observation) (hasHidden map[cluster.BucketID]bool, isPartial bool) {
-	if !control.IsRecovered(o.Map) || o.Map.ClusterVersion < cluster.Version4 {
+	if !control.IsRecovered(o.Map) || o.Map.ClusterVersion < cluster.Version5 {
 		return nil, false
 	}
 	var queries []shardclient.ShardQuery
@@ -83,7 +83,7 @@ func (s *Server) PurgeBucket(ctx context.Context, request *adminapi.PurgeRequest
 	total := &adminapi.PurgeResult{}
 	return total, s.config.Shards.RunOnEachShard(ctx, maxConcurrentQueries, func(ctx context.Context, target shardclient.Target) error {
 		result, err := s.purgeShard(ctx, target, cluster.BucketID(id))
-		if err == nil && s.config.Control.GetMap().ClusterVersion >= cluster.Version4 {
+		if err == nil && s.config.Control.GetMap().ClusterVersion >= cluster.Version5 {
 			err = s.purgeHiddenVersions(ctx, target, cluster.BucketID(id), &result)
 		}
 		mutex.Lock()
@@ -124,7 +124,7 @@ func (s *Server) purgeShard(ctx context.Context, target shardclient.Target, buck
 		if err := s.checkBucketOrphaned(ctx, bucket); err != nil {
 			return total, err
 		}
-		deletion := &object.Delete{IsPurge: s.config.Control.GetMap().ClusterVersion >= cluster.Version4}
+		deletion := &object.Delete{IsPurge: s.config.Control.GetMap().ClusterVersion >= cluster.Version5}
 		for _, entry := range page.Entries {
 			// The condition spares a null version that replaces this one after an import.
 			deletion.Items = append(deletion.Items, object.DeleteItem{Key: entry.Key, VersionID: entry.Version.GetVersionID(), Conditions: object.Conditions{IfMatch: entry.Version.ETag}})

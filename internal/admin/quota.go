@@ -52,8 +52,8 @@ func (s *Server) GetUsage(ctx context.Context, request *adminapi.UsageRequest) (
 
 func (s *Server) updateQuota(ctx context.Context, request *adminapi.QuotaRequest) (*cluster.Bucket, error) {
 	return s.config.Control.UpdateBucket(ctx, nil, request.Bucket, func(bucket *cluster.Bucket) error {
-		if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version4 {
-			return newError(http.StatusConflict, "usage and quotas require cluster version %d, and the cluster has version %d", cluster.Version4, version)
+		if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version5 {
+			return newError(http.StatusConflict, "usage and quotas require cluster version %d, and the cluster has version %d", cluster.Version5, version)
 		}
 		bucket.Quota.IsCounted = true
 		assignIfSet(&bucket.Quota.BucketBytes, request.BucketBytes)

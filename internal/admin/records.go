@@ -113,8 +113,8 @@ func (s *Server) setErasureCode(settings *cluster.Settings, text *string) (err e
 	if settings.ErasureCode, err = erasure.ParseSetting(*text); err != nil {
 		return newBadRequest("%v", err)
 	}
-	if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version4 && settings.ErasureCode != 0 {
-		return newError(http.StatusConflict, "erasure-code requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version5 && settings.ErasureCode != 0 {
+		return newError(http.StatusConflict, "erasure-code requires cluster version %d, and the cluster has version %d", cluster.Version5, version)
 	}
 	return nil
 }
@@ -127,8 +127,8 @@ func (s *Server) setAutoSplit(settings *cluster.Settings, text *string) (err err
 	if settings.AutoSplitNodeCount, err = splitplan.ParseSetting(*text); err != nil {
 		return newBadRequest("%v", err)
 	}
-	if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version4 && settings.AutoSplitNodeCount != 0 {
-		return newError(http.StatusConflict, "auto-split requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	if version := s.config.Control.GetMap().ClusterVersion; version < cluster.Version5 && settings.AutoSplitNodeCount != 0 {
+		return newError(http.StatusConflict, "auto-split requires cluster version %d, and the cluster has version %d", cluster.Version5, version)
 	}
 	return nil
 }
@@ -140,8 +140,8 @@ func (s *Server) setSkipAbsentAfter(settings *cluster.Settings, millis *int64) e
 	case millis == nil:
 	case *millis != 0 && (*millis < minTimeout.Milliseconds() || *millis > maxTimeout.Milliseconds()):
 		return newBadRequest("skip-absent-after is %d ms, expected 0, or from 30 seconds to 30 days", *millis)
-	case *millis != 0 && version < cluster.Version4:
-		return newError(http.StatusConflict, "skip-absent-after requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	case *millis != 0 && version < cluster.Version5:
+		return newError(http.StatusConflict, "skip-absent-after requires cluster version %d, and the cluster has version %d", cluster.Version5, version)
 	default:
 		settings.SkipAbsentAfter = time.Duration(*millis) * time.Millisecond
 	}
@@ -233,7 +233,7 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if exported.ClusterVersion >= cluster.Version4 && current.ClusterVersion < cluster.Version4 {
+	if exported.ClusterVersion >= cluster.Version5 && current.ClusterVersion < cluster.Version5 {
 		return nil, newError(http.StatusConflict, "the export has cluster version %d, and version %d would drop its restrictions; finish the upgrade", exported.ClusterVersion, current.ClusterVersion)
 	}
 	result := &adminapi.ImportResult{

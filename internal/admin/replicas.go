@@ -29,11 +29,11 @@ const (
 
 var globalIDPattern = regexp.MustCompile(`^[0-9a-f]{16}/[0-9a-f]{16}$`)
 
-// findUpgradedBucket is findBucket for an operation that needs cluster.Version4.
+// findUpgradedBucket is findBucket for an operation that needs cluster.Version5.
 func (s *Server) findUpgradedBucket(ctx context.Context, name string) (*cluster.Map, *cluster.Bucket, error) {
 	m, bucket, err := s.findBucket(ctx, name)
-	if err == nil && m.ClusterVersion < cluster.Version4 {
-		err = newError(http.StatusConflict, "replication requires cluster version %d, and the cluster has version %d", cluster.Version4, m.ClusterVersion)
+	if err == nil && m.ClusterVersion < cluster.Version5 {
+		err = newError(http.StatusConflict, "replication requires cluster version %d, and the cluster has version %d", cluster.Version5, m.ClusterVersion)
 	}
 	return m, bucket, err
 }

@@ -120,8 +120,8 @@ func (s *Server) setFeedLimit(settings *cluster.Settings, byteCount *int64) erro
 	case byteCount == nil || *byteCount == cluster.DefaultMaxFeedBytes && settings.MaxFeedBytes == 0:
 	case *byteCount < minBytes || *byteCount > maxBytes:
 		return newBadRequest("feed-limit is %d bytes, expected 1 MiB to 1 TiB", *byteCount)
-	case version < cluster.Version4:
-		return newError(http.StatusConflict, "feed-limit requires cluster version %d, and the cluster has version %d", cluster.Version4, version)
+	case version < cluster.Version5:
+		return newError(http.StatusConflict, "feed-limit requires cluster version %d, and the cluster has version %d", cluster.Version5, version)
 	default:
 		settings.MaxFeedBytes = *byteCount
 	}

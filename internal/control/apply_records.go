@@ -76,10 +76,10 @@ func (u *update) putSettings(settings cluster.Settings) *refusal {
 	}
 	if u.m.ClusterVersion < cluster.Version4 {
 		// An export may have a field that the previous release skips.
-		settings.ScrubPeriod, settings.MaxFeedBytes, settings.SkipAbsentAfter, settings.AutoSplitNodeCount = 0, 0, 0, 0
+		settings.ScrubPeriod = 0
 	}
-	if u.m.ClusterVersion < cluster.Version4 {
-		settings.ErasureCode = 0
+	if u.m.ClusterVersion < cluster.Version5 {
+		settings.ErasureCode, settings.MaxFeedBytes, settings.SkipAbsentAfter, settings.AutoSplitNodeCount = 0, 0, 0, 0
 	} else if err := erasure.NewCode(settings.ErasureCode).Validate(); err != nil && settings.ErasureCode != 0 {
 		return newRefusal(ErrInvalidArgument, "%v", err)
 	}

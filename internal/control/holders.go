@@ -23,7 +23,7 @@ type holderChange struct {
 }
 
 func newHolderCommand(changes ...holderChange) *command {
-	return &command{ChangeHolders: changes, RequiredVersion: cluster.Version4}
+	return &command{ChangeHolders: changes, RequiredVersion: cluster.Version5}
 }
 
 // changeHolders skips each change that was planned for other holders.

@@ -12,7 +12,7 @@ import (
 
 // newMapWithHolders has the nodes 1 to nodeCount in as many zones. The first six hold a code 4+2 of the only shard.
 func newMapWithHolders(nodeCount int) *cluster.Map {
-	m := &cluster.Map{Version: 1, ClusterVersion: cluster.Version4, Nodes: map[cluster.NodeID]*cluster.Node{}, Control: &cluster.Placement{}}
+	m := &cluster.Map{Version: 1, ClusterVersion: cluster.Version5, Nodes: map[cluster.NodeID]*cluster.Node{}, Control: &cluster.Placement{}}
 	set := cluster.HolderSet{Code: cluster.NewCodeID(1, 4, 2)}
 	for index := range nodeCount {
 		id := cluster.NodeID(index + 1)

@@ -214,7 +214,7 @@ func (i *initializer) buildFirstMap(nodes map[cluster.NodeID]*cluster.Node) *clu
 	nodeCount := splitplan.CountStorageNodes(nodes)
 	first.Control, first.Shards = placement.BuildInitial(nodes, cmp.Or(i.options.ShardCount, splitplan.ComputeInitialCount(nodeCount)))
 	switch {
-	case first.ClusterVersion < cluster.Version4:
+	case first.ClusterVersion < cluster.Version5:
 	case i.options.AutoSplit == "" && i.options.ShardCount != 0:
 		first.Settings.AutoSplitNodeCount = 2 * nodeCount
 	default:

@@ -21,13 +21,13 @@ func (c *Client) CreateAccessKey(ctx context.Context, template cluster.AccessKey
 	template.ID = cmp.Or(template.ID, ("KV" + rand.Text())[:accessKeyIDLength])
 	template.Secret = cmp.Or(template.Secret, (rand.Text() + rand.Text())[:secretLength])
 	template.CreatedUnixMilli = time.Now().UnixMilli()
-	if template.AllowsAmbiguousSigV2 || template.Policy != "" || template.WebIdentity != (cluster.WebIdentity{}) {
+	if requiredVersion, feature := getRequiredKeyVersion(&template); requiredVersion != 0 {
 		m, err := c.SyncMap(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if m.ClusterVersion < cluster.Version4 {
-			return nil, newRefusal(ErrUnsupported, "a key with a policy, an identity provider or ambiguous SigV2 URLs needs version %d, and the cluster has %d", cluster.Version4, m.ClusterVersion)
+		if m.ClusterVersion < requiredVersion {
+			return nil, newRefusal(ErrUnsupported, "a key %s needs version %d, and the cluster has %d", feature, requiredVersion, m.ClusterVersion)
 		}
 	}
 	if err := c.executeAndConfirm(ctx, &command{CreateAccessKey: &template}); err != nil {
@@ -48,4 +48,16 @@ func (c *Client) RevokeAccessKey(ctx context.Context, id string) (unconfirmedNam
 	}
 	slices.Sort(unconfirmedNames)
 	return unconfirmedNames, nil
+}
+
+// getRequiredKeyVersion returns the lowest cluster version that stores all fields of key, and the feature that needs it.
+// The version is zero if every serving version does.
+func getRequiredKeyVersion(key *cluster.AccessKey) (version uint32, feature string) {
+	switch {
+	case key.Policy != "" || key.WebIdentity != (cluster.WebIdentity{}):
+		return cluster.Version5, "with a policy or an identity provider"
+	case key.AllowsAmbiguousSigV2:
+		return cluster.Version4, "for ambiguous SigV2 URLs"
+	}
+	return 0, ""
 }

@@ -23,7 +23,7 @@ func TestRecoveryLiftsNoDenyAndNoBlock(t *testing.T) {
 			require.NoError(t, err)
 			document.StoreIn(&bucket, text)
 		}
-		return &cluster.Map{ClusterVersion: cluster.Version4, Buckets: map[string]*cluster.Bucket{bucket.Name: &bucket}}
+		return &cluster.Map{ClusterVersion: cluster.Version5, Buckets: map[string]*cluster.Bucket{bucket.Name: &bucket}}
 	}
 	var plain cluster.Bucket
 	for name, testCase := range map[string]struct {

@@ -236,7 +236,7 @@ func (s *recoveryMachine) computeFirstMap(m *cluster.Map) (*cluster.Map, error) 
 		m = mergeSplits(m, other)
 	}
 	// No earlier version can record a recovery.
-	changes := listForcedUpgradeCommands(m)
+	changes := listForcedUpgradeCommands(m, cluster.Version4)
 	for _, node := range recovery.AnsweringNodes {
 		changes = append(changes, command{SetLiveness: []livenessChange{{Node: node}}})
 	}

@@ -21,12 +21,12 @@ type remoteChange struct {
 
 // PutRemote stores a remote, and returns once every live node knows it. If isNew, a name in use gets ErrConflict.
 func (c *Client) PutRemote(ctx context.Context, remote *cluster.Remote, isNew bool) error {
-	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version4, SetRemote: &remoteChange{remote.Name, remote, isNew}})
+	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version5, SetRemote: &remoteChange{remote.Name, remote, isNew}})
 }
 
 // RemoveRemote deletes a remote. It returns ErrConflict while a bucket is replicated to it.
 func (c *Client) RemoveRemote(ctx context.Context, name string) error {
-	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version4, SetRemote: &remoteChange{Name: name}})
+	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version5, SetRemote: &remoteChange{Name: name}})
 }
 
 func (u *update) setRemote(change *remoteChange) *refusal {

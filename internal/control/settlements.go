@@ -24,7 +24,7 @@ type settlementRequest struct {
 // other node hosts a member. A report for another version is ignored. Concurrent calls share one command.
 func (c *Client) ReportSettled(ctx context.Context, group cluster.GroupID, placementVersion uint64) error {
 	request := settlementRequest{settlement{Group: group, Version: placementVersion}, make(chan error, 1)}
-	if m := c.GetMap(); m == nil || m.ClusterVersion < cluster.Version4 {
+	if m := c.GetMap(); m == nil || m.ClusterVersion < cluster.Version5 {
 		return c.execute(ctx, &command{Settle: &request.settlement})
 	}
 	for requests := c.settlementRequests; ; requests = nil {
@@ -46,7 +46,7 @@ func (c *Client) runSettlements() {
 		if requests == nil {
 			return
 		}
-		change := &command{RequiredVersion: cluster.Version4}
+		change := &command{RequiredVersion: cluster.Version5}
 		for _, request := range requests {
 			change.SettleMany = append(change.SettleMany, request.settlement)
 		}

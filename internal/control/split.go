@@ -37,12 +37,12 @@ func (c *Client) RequestSplit(ctx context.Context, shard cluster.GroupID) (clust
 
 // newSplitCommand returns the command that requests a split of each of shards. If one cannot be split, none is.
 func newSplitCommand(shards ...cluster.GroupID) *command {
-	return &command{RequiredVersion: cluster.Version4, RequestSplits: shards}
+	return &command{RequiredVersion: cluster.Version5, RequestSplits: shards}
 }
 
 // AdvanceSplit commits step. The node's map then shows whether it had an effect.
 func (c *Client) AdvanceSplit(ctx context.Context, step SplitStep) error {
-	return c.execute(ctx, &command{RequiredVersion: cluster.Version4, AdvanceSplit: &step})
+	return c.execute(ctx, &command{RequiredVersion: cluster.Version5, AdvanceSplit: &step})
 }
 
 // CheckSplit returns the reason why m allows no split of shard now, or nil.

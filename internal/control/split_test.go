@@ -13,7 +13,7 @@ import (
 
 func newSplittableMap(shardCount int) *cluster.Map {
 	m := newTestMap(4, shardCount)
-	m.ClusterVersion = cluster.Version4
+	m.ClusterVersion = cluster.Version5
 	return m
 }
 

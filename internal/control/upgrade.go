@@ -14,7 +14,7 @@ import (
 )
 
 // A map below cluster.MinServingVersion is obsolete. This release serves no client with one, and runs beside no earlier
-// release. Its first control leader raises the version directly to cluster.Version4.
+// release. Its first control leader raises the version directly to the one that it supports.
 
 var (
 	// ErrObsoleteVersion means that the control group has not yet raised the version of an obsolete map.
@@ -91,7 +91,7 @@ func (n *localNode) fetchRelease(ctx context.Context, endpoint *peer.Endpoint, a
 	case found.Node.SupportedVersion >= n.self.SupportedVersion:
 		return peerRelease{isServing: found.HasServingVersion}, nil
 	}
-	// The previous release may be held at an obsolete version, which only its map shows.
+	// An earlier release may have an obsolete version, which only its map shows.
 	response, err := fetchMethod.CallAddress(ctx, endpoint, address, &fetchRequest{})
 	if err != nil || response.Delta == nil {
 		return peerRelease{}, err
@@ -126,7 +126,7 @@ func (r *reconciler) raiseObsoleteVersion(ctx context.Context, m *cluster.Map) e
 		r.config.Logger.Warn("clearing hold-upgrade, because this release serves no cluster of this version", "cluster_version", m.ClusterVersion)
 	}
 	r.config.Logger.Info("opening the data of an earlier release", "cluster_version", m.ClusterVersion)
-	for _, change := range listForcedUpgradeCommands(m) {
+	for _, change := range listForcedUpgradeCommands(m, r.self.SupportedVersion) {
 		if err := propose(ctx, r.group, change); err != nil {
 			return err
 		}
@@ -134,25 +134,25 @@ func (r *reconciler) raiseObsoleteVersion(ctx context.Context, m *cluster.Map) e
 	return nil
 }
 
-// listForcedUpgradeCommands returns the commands that raise m to cluster.Version4, whatever its absent nodes support.
+// listForcedUpgradeCommands returns the commands that raise m to version, whatever its absent nodes support.
 // Each earlier release applies them alike, so a replica of one stops after the last.
-func listForcedUpgradeCommands(m *cluster.Map) (changes []command) {
-	if m.ClusterVersion >= cluster.Version4 {
+func listForcedUpgradeCommands(m *cluster.Map, version uint32) (changes []command) {
+	if m.ClusterVersion >= version {
 		return nil
 	}
-	for _, id := range listNodes(m, func(node *cluster.Node) bool { return node.SupportedVersion < cluster.Version4 }) {
+	for _, id := range listNodes(m, func(node *cluster.Node) bool { return node.SupportedVersion < version }) {
 		// The record becomes true, because the raise excludes each earlier release. A running node corrects its other fields.
 		record := *m.Nodes[id]
-		record.SupportedVersion = cluster.Version4
+		record.SupportedVersion = version
 		changes = append(changes, command{Register: &registration{Node: record, HasJoined: true}})
 	}
 	settings := &settingsChange{Expected: m.Settings, Next: m.Settings}
 	settings.Next.IsUpgradeHeld = false
-	return append(changes, command{SetSettings: settings}, command{RaiseVersion: new(uint32(cluster.Version4))})
+	return append(changes, command{SetSettings: settings}, command{RaiseVersion: &version})
 }
 
-// fenceObsoleteCalls sets Map.CallFenceUnixMilli if the update ends an obsolete version. No earlier release raises a
-// version to cluster.Version4, so the entries of those keep their effect.
+// fenceObsoleteCalls sets Map.CallFenceUnixMilli if the update ends an obsolete version. No release before that of
+// cluster.Version4 raises a version that far, so the entries of those keep their effect.
 func (u *update) fenceObsoleteCalls() {
 	if u.m.IsObsolete() && u.Header.ClusterVersion >= cluster.Version4 {
 		// A signature has whole seconds.

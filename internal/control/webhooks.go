@@ -20,12 +20,12 @@ type webhookChange struct {
 
 // PutWebhook stores a webhook, and returns once every live node knows it. If isNew, a name in use gets ErrConflict.
 func (c *Client) PutWebhook(ctx context.Context, webhook *cluster.Webhook, isNew bool) error {
-	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version4, SetWebhook: &webhookChange{webhook.Name, webhook, isNew}})
+	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version5, SetWebhook: &webhookChange{webhook.Name, webhook, isNew}})
 }
 
 // RemoveWebhook deletes a webhook. It returns ErrConflict while a bucket names it.
 func (c *Client) RemoveWebhook(ctx context.Context, name string) error {
-	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version4, SetWebhook: &webhookChange{Name: name}})
+	return c.executeAndConfirm(ctx, &command{RequiredVersion: cluster.Version5, SetWebhook: &webhookChange{Name: name}})
 }
 
 func (u *update) setWebhook(change *webhookChange) *refusal {

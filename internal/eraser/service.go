@@ -1,7 +1,7 @@
 // Package eraser removes the names, metadata and chunk keys of deleted versions from a node's files.
 //
 // A pass truncates the Raft logs and rewrites the database. The periodic pass gives the bound, and a job proves the
-// result for `kavrel cluster erase-deleted`. Both need cluster.Version4.
+// result for `kavrel cluster erase-deleted`. Both need cluster.Version5.
 package eraser
 
 import (
@@ -106,7 +106,7 @@ func (s *Service) Close() {
 
 // runPeriodicPass waits until the next pass is due, and runs it.
 func (s *Service) runPeriodicPass(ctx context.Context) error {
-	if m := s.config.Maps.GetMap(); m == nil || m.ClusterVersion < cluster.Version4 {
+	if m := s.config.Maps.GetMap(); m == nil || m.ClusterVersion < cluster.Version5 {
 		return nil
 	}
 	var stored schedule

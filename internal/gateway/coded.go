@@ -16,7 +16,7 @@ import (
 // since its lookup. This node's map may be too old to have the holders, so a refusal of all replicas suffices.
 func (g *Gateway) mayBeCoded(shard cluster.GroupID, failure error) bool {
 	m := g.GetMap()
-	return g.fragments != nil && m.ClusterVersion >= cluster.Version4 && (isBodyRefusal(failure) || len(m.GetPlacement(shard).HolderSets) > 0)
+	return g.fragments != nil && m.ClusterVersion >= cluster.Version5 && (isBodyRefusal(failure) || len(m.GetPlacement(shard).HolderSets) > 0)
 }
 
 // fetchCoded is fetchVerified from the chunk's stripe. The error is fragments.ErrNotCoded if the chunk has none.

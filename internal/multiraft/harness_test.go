@@ -85,7 +85,7 @@ type testCluster struct {
 
 // newTestCluster starts nodeCount nodes, of which the first voterCount form testGroup.
 func newTestCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
-	return newClusterOfVersion(t, nodeCount, voterCount, cluster.Version4)
+	return newClusterOfVersion(t, nodeCount, voterCount, cluster.SupportedVersion)
 }
 
 func (c *testCluster) setClusterVersion(version uint32) {

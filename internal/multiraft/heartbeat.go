@@ -67,7 +67,7 @@ type unansweredCounts struct {
 }
 
 func (h *Host) hasNodeHeartbeats() bool {
-	return h.config.Endpoint.GetClusterVersion() >= cluster.Version4
+	return h.config.Endpoint.GetClusterVersion() >= cluster.Version5
 }
 
 func (h *Host) runTicker() {

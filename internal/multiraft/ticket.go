@@ -99,7 +99,7 @@ func (h *Host) updateTicket(node cluster.NodeID, update func(redemption) redempt
 
 // requestTickets returns nil if fewer than minWitnessCount nodes issue one.
 func (h *Host) requestTickets() ticketSet {
-	if !h.hasClusterVersion(cluster.Version4) {
+	if !h.hasClusterVersion(cluster.Version5) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, stopProbeTimeout)

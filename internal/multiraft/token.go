@@ -24,7 +24,7 @@ type token struct {
 	Holders map[cluster.NodeID]uint64 `cbor:"2,keyasint,omitempty"`
 	// IsSealed means that the marker was written after the token, so no earlier copy of the disk can continue Lineage.
 	IsSealed bool `cbor:"3,keyasint,omitempty"`
-	// Tickets needs cluster.Version4. It is empty if a voter was absent at the stop.
+	// Tickets needs cluster.Version5. It is empty if a voter was absent at the stop.
 	Tickets ticketSet `cbor:"190,keyasint,omitempty"`
 	// HasMarker means that the token has Tickets, and that every start of this disk since the stop has matched the marker.
 	// A holder then counts in any lineage, as it does for a marker alone.

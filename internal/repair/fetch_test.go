@@ -32,7 +32,7 @@ func runWithNodes(t *testing.T, nodeCount int, test func(*testing.T, []testNode)
 	synctest.Test(t, func(t *testing.T) {
 		c := transporttest.NewCluster(t, nodeCount)
 		clusterMap := *c.Maps.GetMap()
-		clusterMap.Version, clusterMap.ClusterVersion = clusterMap.Version+1, cluster.Version4
+		clusterMap.Version, clusterMap.ClusterVersion = clusterMap.Version+1, cluster.Version5
 		c.Maps.SetMap(&clusterMap)
 		var nodes []testNode
 		for _, endpoint := range c.Endpoints {

@@ -40,8 +40,8 @@ type fetchRequest struct {
 	// IsCiphertext means that every body is sealed, so that the link need not encrypt them.
 	IsCiphertext bool `cbor:"6,keyasint,omitempty"`
 	// ByteCount and MaxDelay are those of the source's pace.Work.
-	ByteCount int64         `cbor:"190,keyasint,omitempty" since:"4"`
-	MaxDelay  time.Duration `cbor:"191,keyasint,omitempty" since:"4"`
+	ByteCount int64         `cbor:"190,keyasint,omitempty" since:"5"`
+	MaxDelay  time.Duration `cbor:"191,keyasint,omitempty" since:"5"`
 }
 
 // fetchResponse comes with one body per requested ID, which is empty if the source lacks it or cannot read it.

@@ -58,5 +58,5 @@ type Status struct {
 	// MeasuredBytesPerSecond is BytesPerSecond in the node's latest backfill of a second or more. It is zero before the first.
 	MeasuredBytesPerSecond float64 `cbor:"7,keyasint,omitempty"`
 	// SampleDuration is the time over which BytesPerSecond is averaged. It is zero while the node is idle.
-	SampleDuration time.Duration `cbor:"190,keyasint,omitempty" since:"4"`
+	SampleDuration time.Duration `cbor:"190,keyasint,omitempty" since:"5"`
 }

@@ -31,7 +31,7 @@ func (s *Service) handleListFailedLinks(ctx context.Context, _ cluster.NodeID, r
 // selectByLinks returns the candidates for leadership that have no more failed links to the members than this leader.
 // After a lasting failure it adds the voters that have fewer. Leadership therefore does not oscillate.
 func (s *Service) selectByLinks(ctx context.Context, status *multiraft.Status, candidates []cluster.ReplicaID) []cluster.ReplicaID {
-	if s.config.Control.GetMap().ClusterVersion < cluster.Version4 {
+	if s.config.Control.GetMap().ClusterVersion < cluster.Version5 {
 		return candidates
 	}
 	var request linkRequest

@@ -37,7 +37,7 @@ type ReportRequest struct {
 	RequiredIndex uint64 `cbor:"2,keyasint,omitempty"`
 	// Leader, unless nil, is the caller. A replica that has applied its index in its term needs no ReadIndex.
 	// The caller must confirm its leadership before a decision takes effect: by a commit, or by the reports of a quorum.
-	Leader *multiraft.ReplicaTerm `cbor:"190,keyasint,omitzero" since:"4"`
+	Leader *multiraft.ReplicaTerm `cbor:"190,keyasint,omitzero" since:"5"`
 }
 
 // Report describes one replica of a shard or of the control group.

@@ -16,7 +16,7 @@ type attemptRow struct {
 	Key       string           `cbor:"2,keyasint,omitempty"`
 	Size      int64            `cbor:"3,keyasint,omitempty"`
 	LastEpoch chunk.Epoch      `cbor:"4,keyasint,omitempty"`
-	// TransferID needs cluster.Version4.
+	// TransferID needs cluster.Version5.
 	TransferID object.TransferID `cbor:"222,keyasint,omitempty"`
 }
 

@@ -75,7 +75,7 @@ func (t *transaction) storeBucket() {
 }
 
 func (t *transaction) syncBucket() *object.Result {
-	if t.state.Version >= cluster.Version4 && t.command.Bucket.Revision >= t.bucket.DeliveredRevision {
+	if t.state.Version >= cluster.Version5 && t.command.Bucket.Revision >= t.bucket.DeliveredRevision {
 		t.syncSubscriptions(t.command.SyncBucket)
 		t.raiseTerm(t.command.SyncBucket.Term)
 	}

@@ -16,7 +16,7 @@ type table byte
 // Tables, with the fields of their keys. A name is a bucket ID followed by an escaped object key.
 // Each table has an element of tableDescriptors.
 const (
-	// tableRoute maps (bucket ID) to a cluster.Routing, from the first split on. It needs cluster.Version4.
+	// tableRoute maps (bucket ID) to a cluster.Routing, from the first split on. It needs cluster.Version5.
 	tableRoute table = 'R'
 	// tableDeletion maps (slot) to a deletionRow. It needs cluster.Version4.
 	tableDeletion table = 'T'
@@ -30,7 +30,7 @@ const (
 	tableCompletion table = 'd'
 	// tableExtent maps (attempt ID, end offset) to a chunk reference.
 	tableExtent table = 'e'
-	// tableEvent maps (bucket ID, target, position) to an object.FeedEvent. It needs cluster.Version4.
+	// tableEvent maps (bucket ID, target, position) to an object.FeedEvent. It needs cluster.Version5.
 	tableEvent table = 'f'
 	// tableGarbage maps (due epoch, sequence) to a garbageRow.
 	tableGarbage table = 'g'
@@ -39,13 +39,13 @@ const (
 	// tablePin maps (content ID) to the object.Pin of a version's content, until its collection starts.
 	tablePin table = 'i'
 	// tableQueue maps (bucket ID, target) to an object.FeedQueue, and (bucket ID, subscriptionsTarget) to the bucket's
-	// subscriptions. It needs cluster.Version4.
+	// subscriptions. It needs cluster.Version5.
 	tableQueue table = 'k'
 	// tableStripe maps (stripe ID) to an object.Stripe. It and the three other tables of erasure coding need
-	// cluster.Version4.
+	// cluster.Version5.
 	tableStripe table = 'j'
 	// tableHidden maps (name, sequence) to the versionRow of a version that a replica's source has deleted. It needs
-	// cluster.Version4.
+	// cluster.Version5.
 	tableHidden table = 'l'
 	// tableManifest maps (content ID, end offset, page index) to a page of a multipart version's parts.
 	tableManifest table = 'm'
@@ -57,7 +57,7 @@ const (
 	// tablePart maps (upload ID, part number) to a partRow.
 	tablePart table = 'p'
 	// tablePrefixUsage maps (first position, last position, bucket ID) to a countRow, and those and a top-level prefix
-	// to an object.Usage. It needs cluster.Version4.
+	// to an object.Usage. It needs cluster.Version5.
 	tablePrefixUsage table = 'q'
 	// tableRequest maps (epoch, request ID) to an object.Result.
 	tableRequest table = 'r'

@@ -45,7 +45,7 @@ var operationDescriptors = []operationDescriptor{
 		execute: withEmptyResult((*transaction).countUsage), minVersion: cluster.Version2,
 	}, {
 		isSet: func(c *object.Command) bool { return c.CountPrefixes != nil }, scope: scopeShard, getSpaceUse: useBoundedSpace,
-		execute: withEmptyResult((*transaction).countPrefixes), minVersion: cluster.Version4,
+		execute: withEmptyResult((*transaction).countPrefixes), minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.ExpireAttempts != nil }, scope: scopeShard, getSpaceUse: useBoundedSpace,
 		execute: func(t *transaction) *object.Result { return t.expireAttempts(t.command.ExpireAttempts) },
@@ -57,31 +57,31 @@ var operationDescriptors = []operationDescriptor{
 		execute: withEmptyResult(func(t *transaction) { t.abortAttempt(t.command.AbortAttempt.Attempt) }),
 	}, {
 		isSet: func(c *object.Command) bool { return c.CommitStripe != nil }, scope: scopeShard, getSpaceUse: useUnboundedSpace,
-		execute: func(t *transaction) *object.Result { return t.commitStripe(t.command.CommitStripe) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.commitStripe(t.command.CommitStripe) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.Split != nil }, scope: scopeShard, getSpaceUse: getSplitSpaceUse,
-		execute: func(t *transaction) *object.Result { return t.executeSplit(t.command.Split) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.executeSplit(t.command.Split) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.AdvanceCoding != nil }, scope: scopeShard, getSpaceUse: useBoundedSpace,
-		execute: func(t *transaction) *object.Result { return t.advanceCoding(t.command.AdvanceCoding) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.advanceCoding(t.command.AdvanceCoding) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.Transition != nil }, scope: scopeBucket, getSpaceUse: useUnboundedSpace,
-		execute: func(t *transaction) *object.Result { return t.transitionVersions(t.command.Transition) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.transitionVersions(t.command.Transition) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.UpdateFeed != nil }, scope: scopeShard, getSpaceUse: useBoundedSpace,
-		execute: func(t *transaction) *object.Result { return t.updateFeed(t.command.UpdateFeed) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.updateFeed(t.command.UpdateFeed) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.Import != nil }, scope: scopeKey, getSpaceUse: useUnboundedSpace,
-		execute: func(t *transaction) *object.Result { return t.importVersion(t.command.Import, nil) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.importVersion(t.command.Import, nil) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.Undelete != nil }, scope: scopeBucket, getSpaceUse: useUnboundedSpace,
-		execute: func(t *transaction) *object.Result { return t.undelete(t.command.Undelete) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.undelete(t.command.Undelete) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.PurgeHidden != nil }, scope: scopeBucket, getSpaceUse: getPurgeSpaceUse,
-		execute: func(t *transaction) *object.Result { return t.purgeHidden(t.command.PurgeHidden) }, minVersion: cluster.Version4,
+		execute: func(t *transaction) *object.Result { return t.purgeHidden(t.command.PurgeHidden) }, minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.SetCompleteTime != nil }, scope: scopeWrite, getSpaceUse: useBoundedSpace,
-		execute: withEmptyResult((*transaction).storeCompleteTime), minVersion: cluster.Version4,
+		execute: withEmptyResult((*transaction).storeCompleteTime), minVersion: cluster.Version5,
 	}, {
 		isSet: func(c *object.Command) bool { return c.SyncBucket != nil }, scope: scopeBucket, getSpaceUse: useBoundedSpace,
 		execute: (*transaction).syncBucket,

@@ -70,7 +70,7 @@ func (v *view) scanCountRows(prefix []byte) iter.Seq2[countID, countRow] {
 
 func (t *transaction) getCountRow(id countID) countRow {
 	row, isCached := t.counts[id]
-	if !isCached && t.state.Version >= cluster.Version4 {
+	if !isCached && t.state.Version >= cluster.Version5 {
 		if len(t.counts) >= maxCachedBuckets {
 			clear(t.counts)
 		}

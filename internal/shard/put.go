@@ -32,7 +32,7 @@ func (t *transaction) prepareConditionalWrite(conditions *object.Conditions) (ve
 }
 
 func (t *transaction) put(operation *object.Put) *object.Result {
-	if operation.Import != nil && t.state.Version >= cluster.Version4 {
+	if operation.Import != nil && t.state.Version >= cluster.Version5 {
 		return t.importVersion(operation.Import, operation)
 	}
 	size, failure := t.checkPutContent(operation)
@@ -94,8 +94,8 @@ func (t *transaction) storePutContent(operation *object.Put, row *versionRow) {
 
 // checkPartSizes returns the reason why parts cannot divide content of size bytes, or nil. Only the last may be empty.
 func (t *transaction) checkPartSizes(parts []object.Part, size int64) *object.Error {
-	if t.state.Version < cluster.Version4 {
-		return object.ErrServiceUnavailable.WithMessage("A Put with parts needs cluster version 4.")
+	if t.state.Version < cluster.Version5 {
+		return object.ErrServiceUnavailable.WithMessage("A Put with parts needs cluster version 5.")
 	}
 	for index := range parts {
 		partSize := parts[index].Size
@@ -177,7 +177,7 @@ func (t *transaction) updateVersion(operation *object.UpdateVersion) *object.Res
 	if operation.IsPrivate != nil {
 		row.Attributes.IsPrivate, row.Attributes.IsPublic = *operation.IsPrivate, operation.IsPublic
 	}
-	if t.state.Version >= cluster.Version4 {
+	if t.state.Version >= cluster.Version5 {
 		row.Updates.RecordUpdate(operation, t.getUpdateTerm())
 	}
 	row.Revision++

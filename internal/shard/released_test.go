@@ -12,7 +12,7 @@ import (
 )
 
 func TestReleasedEntriesGiveTheRowsOfTheirRelease(t *testing.T) {
-	for version := cluster.Version1; version < cluster.SupportedVersion; version++ {
+	for version := cluster.Version1; version <= cluster.Version3; version++ {
 		for logIndex, entries := range releasedlog.ReadLogs(t, fmt.Sprintf("testdata/version%d-logs.cbor.gz", version)) {
 			t.Run(fmt.Sprintf("version %d/log %d", version, logIndex), func(t *testing.T) {
 				f := newFixture(t)

@@ -91,7 +91,7 @@ func (t *transaction) advanceEpoch(operation *object.AdvanceEpoch) {
 	t.state.Epoch++
 	t.rotateCalls()
 	// A deletion can end the count, which leaves the name of a key in the cursor.
-	if t.state.Version >= cluster.Version4 && t.state.IsUsageExact() {
+	if t.state.Version >= cluster.Version5 && t.state.IsUsageExact() {
 		t.state.UsageCursor = ""
 	}
 	t.filters[t.state.Epoch] = &keyFilter{}

@@ -15,7 +15,7 @@ var testCode = cluster.NewCodeID(1, 3, 2)
 
 func newCodingFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.requireSuccess(&object.Command{Version: cluster.Version4, CollectGarbage: &object.CollectGarbage{}})
+	f.requireSuccess(&object.Command{Version: cluster.Version5, CollectGarbage: &object.CollectGarbage{}})
 	return f
 }
 

@@ -30,7 +30,7 @@ type versionRow struct {
 	// HiddenUnixMilli is set in tableHidden. IsTombstone means that the deletion has arrived without its version.
 	HiddenUnixMilli int64 `cbor:"224,keyasint,omitempty"`
 	IsTombstone     bool  `cbor:"225,keyasint,omitempty"`
-	// Updates need cluster.Version4. DeletionTerm, in the same unit, is set in the tombstone of an unreplicated deletion.
+	// Updates need cluster.Version5. DeletionTerm, in the same unit, is set in the tombstone of an unreplicated deletion.
 	Updates      object.UpdateTerms `cbor:"226,keyasint,omitzero"`
 	DeletionTerm uint32             `cbor:"227,keyasint,omitempty"`
 }

@@ -18,7 +18,7 @@ func (c *Client) BroadcastCommand(ctx context.Context, command object.Command) (
 	var remaining []cluster.GroupID
 	clusterMap, shardsByNode := c.maps.GetMap(), map[cluster.NodeID][]cluster.GroupID{}
 	for shard := range clusterMap.IterateShards {
-		if node, _ := c.getRouter(shard).selectPath(); node == 0 || c.IsAvoided(node) || clusterMap.ClusterVersion < cluster.Version4 {
+		if node, _ := c.getRouter(shard).selectPath(); node == 0 || c.IsAvoided(node) || clusterMap.ClusterVersion < cluster.Version5 {
 			remaining = append(remaining, shard)
 		} else {
 			shardsByNode[node] = append(shardsByNode[node], shard)

@@ -22,7 +22,7 @@ import (
 	"github.com/kavrel/kavrel/internal/shard"
 )
 
-// childMethod is served by the leader of a child. It needs cluster.Version4.
+// childMethod is served by the leader of a child. It needs cluster.Version5.
 var childMethod = peer.Method[childRequest, childResponse]{Name: "split.child", Class: transport.ClassBody}
 
 type childRequest struct {

@@ -73,7 +73,7 @@ func (s *Service) startDriver(task *multiraft.Task) multiraft.Step {
 func (d *driver) runStep() time.Duration {
 	m := d.config.Control.GetMap()
 	switch {
-	case !d.shard.GetStatus().IsLeader || m == nil || m.ClusterVersion < cluster.Version4:
+	case !d.shard.GetStatus().IsLeader || m == nil || m.ClusterVersion < cluster.Version5:
 		d.progress = progress{}
 		return 0
 	case !d.hasWork(m, d.shard.GetShardState().Split) && d.shard.GetTermView().IsLeading:

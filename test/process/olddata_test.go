@@ -72,7 +72,7 @@ func TestRecoveryOpensTheDataOfVersion1FromOneNode(t *testing.T) {
 		require.NoError(t, nodes[0].Start(ctx))
 		_, err := nodes[0].RunAdminCommand(ctx, "cluster", "recover", nodes[1].Name, nodes[2].Name, "--yes")
 		require.NoError(t, err)
-		return errors.Join(checkClusterVersion(ctx, bed, cluster.SupportedVersion), stored.check(nodes[0]))
+		return errors.Join(waitForSupportedVersion(ctx, bed), stored.check(nodes[0]))
 	}))
 }
 

@@ -94,7 +94,7 @@ func TestUpgradeContinuesAfterARecoveryByThePreviousRelease(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, waitUntil("the version rises", func() (bool, error) {
 			status, err := fetchNodeStatus(ctx, outsider)
-			return err == nil && status.ClusterVersion == cluster.Version4, nil
+			return err == nil && status.ClusterVersion == cluster.SupportedVersion, nil
 		}))
 		requireOneCluster()
 		return nil
@@ -141,7 +141,8 @@ func TestRecoveryOfTheControlGroupEndsAHeldUpgrade(t *testing.T) {
 		require.True(t, plan.IsUpgrade)
 		status, err := fetchNodeStatus(ctx, running[1])
 		require.NoError(t, err)
-		require.EqualValues(t, cluster.Version4, status.ClusterVersion)
+		// The recovery sets version 4, and the control leader raises that at once.
+		require.GreaterOrEqual(t, status.ClusterVersion, uint32(cluster.Version4))
 		require.False(t, isRefusingRequests(ctx, t, running[1], plan.RecoveryID))
 
 		// The previous release knows neither the ID nor the header.

@@ -90,6 +90,13 @@ func checkClusterVersion(ctx context.Context, bed *testbed.Testbed, expected int
 	return nil
 }
 
+func waitForSupportedVersion(ctx context.Context, bed *testbed.Testbed) error {
+	return waitUntil("the cluster version rises", func() (bool, error) {
+		status, err := readStatus(ctx, bed)
+		return status.ClusterVersion == cluster.SupportedVersion, err
+	})
+}
+
 // extendArchive stores every kind of data that a cluster of version accepts.
 func extendArchive(stored *archive, name string, node *localcluster.Node, version int) error {
 	if err := stored.extend(name, node); err != nil || version < cluster.Version2 {
@@ -140,10 +147,7 @@ func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 	}
 	raiseVersion := func() error {
 		version = cluster.SupportedVersion
-		return errors.Join(setUpgradeHold(ctx, bed, false), waitUntil("the cluster version rises", func() (bool, error) {
-			status, err := readStatus(ctx, bed)
-			return int(status.ClusterVersion) == version, err
-		}))
+		return errors.Join(setUpgradeHold(ctx, bed, false), waitForSupportedVersion(ctx, bed))
 	}
 	for _, step := range []struct {
 		name string

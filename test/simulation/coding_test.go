@@ -71,7 +71,7 @@ func newCodedWorkload(r *run) *codedWorkload {
 	return w
 }
 
-// configureCoding fails until the cluster has version 4. It may change the code.
+// configureCoding fails until the cluster has version 5. It may change the code.
 func (w *codedWorkload) configureCoding() error {
 	_, err := runCommand(w.ctx, w.run, adminapi.UpdateSettings, adminapi.Settings{ErasureCode: new(choose(w.random, w.schedule.codes...))})
 	for _, bucket := range []string{registerBucket, versionBucket} {

@@ -45,7 +45,7 @@ type NodeReport struct {
 	// SlowNodes are the peers that the node avoids as slow.
 	SlowNodes map[cluster.NodeID]transport.SlowNode `cbor:"50,keyasint,omitempty"`
 	// FailedLinks are the nodes with which the node cannot exchange full-sized packets.
-	FailedLinks []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"4"`
+	FailedLinks []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"5"`
 	// Duplicates are the peers of which the node has refused a second process.
 	Duplicates map[cluster.NodeID]transport.Duplicate `cbor:"51,keyasint,omitempty"`
 	// IsMetadataDiskHung means that the node fails its liveness probes because a log sync does not end.
@@ -55,10 +55,10 @@ type NodeReport struct {
 	// MetadataEncryption is nil on a node without a metadata key.
 	MetadataEncryption *adminapi.MetadataEncryption `cbor:"230,keyasint,omitempty" since:"4"`
 	// RecentAuditDropCount is the result of audit.Log.CountRecentDrops.
-	RecentAuditDropCount int64 `cbor:"231,keyasint,omitempty" since:"4"`
+	RecentAuditDropCount int64 `cbor:"231,keyasint,omitempty" since:"5"`
 	// Slots are those that the node holds, and CodedShards its replicas that use erasure coding.
-	Slots       []holder.SlotReport   `cbor:"200,keyasint,omitempty" since:"4"`
-	CodedShards []encoder.ShardReport `cbor:"201,keyasint,omitempty" since:"4"`
+	Slots       []holder.SlotReport   `cbor:"200,keyasint,omitempty" since:"5"`
+	CodedShards []encoder.ShardReport `cbor:"201,keyasint,omitempty" since:"5"`
 	// IsExcluded means that a recovery has excluded the node.
 	IsExcluded bool `cbor:"151,keyasint,omitempty" since:"4"`
 }

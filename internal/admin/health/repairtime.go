@@ -110,7 +110,7 @@ func (o *Observation) estimateRepairSeconds(groups []*Group) float64 {
 
 // smoothRate moves the rate of a short sample towards meanRate, because nodes take turns at shared sources.
 func smoothRate(status *repair.Status, meanRate float64) float64 {
-	// Before cluster version 4, a rate has no SampleDuration.
+	// Before cluster version 5, a rate has no SampleDuration.
 	if status.SampleDuration == 0 && status.BytesPerSecond > 0 {
 		return status.BytesPerSecond
 	}

@@ -61,7 +61,7 @@ func describeAbandonedSplit(m *cluster.Map) string {
 
 func describeSplitAction(m *cluster.Map, summary *adminapi.SplitSummary) string {
 	switch {
-	case m.ClusterVersion < cluster.Version4:
+	case m.ClusterVersion < cluster.Version5:
 		return "Finish the upgrade, and then run `kavrel config set auto-split on`."
 	case m.Settings.AutoSplitNodeCount == 0:
 		return "Run `kavrel config set auto-split on`, and the cluster splits its shards while it serves."

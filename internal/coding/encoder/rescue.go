@@ -38,7 +38,7 @@ func (s *Service) handleRescue(ctx context.Context, _ cluster.NodeID, request *f
 // state can bring back a chunk as it was before its coding, after its copies were released.
 func (s *Service) runRescues() {
 	for async.WaitForTick(s.ctx, rescueInterval) {
-		if m := s.config.Control.GetMap(); m == nil || m.ClusterVersion < cluster.Version4 {
+		if m := s.config.Control.GetMap(); m == nil || m.ClusterVersion < cluster.Version5 {
 			continue
 		}
 		for _, group := range s.config.Host.ListGroups() {

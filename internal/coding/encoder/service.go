@@ -127,7 +127,7 @@ func getState(group *multiraft.Group) shard.State {
 func (s *Service) runRounds() {
 	for async.WaitForTick(s.ctx, roundInterval) {
 		m := s.config.Control.GetMap()
-		if m == nil || m.ClusterVersion < cluster.Version4 {
+		if m == nil || m.ClusterVersion < cluster.Version5 {
 			continue
 		}
 		for _, group := range s.config.Host.ListGroups() {

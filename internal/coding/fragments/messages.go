@@ -1,5 +1,5 @@
 // Package fragments has the peer methods of erasure coding, and a client that locates, reads and decodes fragments.
-// The methods are called only for shards that have stripes, and so never below cluster.Version4.
+// The methods are called only for shards that have stripes, and so never below cluster.Version5.
 package fragments
 
 import (

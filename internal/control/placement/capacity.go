@@ -35,11 +35,11 @@ type Usage struct {
 	// MetadataCapacityBytes is the size of the metadata volume.
 	MetadataCapacityBytes int64 `cbor:"9,keyasint,omitempty"`
 	// Slots are those of which the node is the holder or the incoming holder.
-	Slots []SlotUsage `cbor:"200,keyasint,omitempty" since:"4"`
+	Slots []SlotUsage `cbor:"200,keyasint,omitempty" since:"5"`
 	// IsThrottled means that the latency of the node's clients has just delayed its background work.
-	IsThrottled bool `cbor:"191,keyasint,omitempty" since:"4"`
+	IsThrottled bool `cbor:"191,keyasint,omitempty" since:"5"`
 	// UnreachableNodes are up, and their links to the node have failed for at least cluster.Settings.ReplaceAfter.
-	UnreachableNodes []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"4"`
+	UnreachableNodes []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"5"`
 }
 
 // SlotUsage is the size on disk of the fragments of one slot, and of those that the node lacks.
@@ -72,13 +72,13 @@ type ReplicaUsage struct {
 	ByteCount    int64 `cbor:"1,keyasint,omitempty"`
 	MissingBytes int64 `cbor:"2,keyasint,omitempty"`
 	// IsStalled means that the replica's latest pass has obtained nothing, or has found a chunk without a source.
-	IsStalled bool `cbor:"190,keyasint,omitempty" since:"4"`
+	IsStalled bool `cbor:"190,keyasint,omitempty" since:"5"`
 	// ReferenceCount is the larger of the numbers of its chunks and of its versions.
-	ReferenceCount int64 `cbor:"245,keyasint,omitempty" since:"4"`
+	ReferenceCount int64 `cbor:"245,keyasint,omitempty" since:"5"`
 	// LastPosition ends the replica's range, unless the shard has had no part in a split.
-	LastPosition uint64 `cbor:"246,keyasint,omitempty" since:"4"`
+	LastPosition uint64 `cbor:"246,keyasint,omitempty" since:"5"`
 	// HasForeignRows means that ReferenceCount includes the other side of a split, and that ByteCount is an estimate.
-	HasForeignRows bool `cbor:"247,keyasint,omitempty" since:"4"`
+	HasForeignRows bool `cbor:"247,keyasint,omitempty" since:"5"`
 }
 
 type spaceLevel int

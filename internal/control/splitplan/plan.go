@@ -41,7 +41,7 @@ type Options struct {
 // FindObstacle returns the reason why no automatic split starts in m, or "". It does not include IsEnabled.
 func FindObstacle(m *cluster.Map) string {
 	switch {
-	case m.ClusterVersion < cluster.Version4 || m.Settings.IsUpgradeHeld:
+	case m.ClusterVersion < cluster.Version5 || m.Settings.IsUpgradeHeld:
 		return "an upgrade is held or unfinished"
 	case len(m.Shards) >= maxUsedIDCount:
 		return "too many splits were abandoned"

@@ -24,7 +24,7 @@ type model struct {
 
 func newModel(nodeCount, zoneCount, shardCount int) *model {
 	m := &model{
-		Map:       &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}, ClusterVersion: cluster.Version4, Settings: cluster.Settings{AutoSplitNodeCount: 1}},
+		Map:       &cluster.Map{Nodes: map[cluster.NodeID]*cluster.Node{}, ClusterVersion: cluster.Version5, Settings: cluster.Settings{AutoSplitNodeCount: 1}},
 		zoneCount: zoneCount, usages: map[cluster.NodeID]*placement.Usage{},
 	}
 	m.addNodes(nodeCount)

@@ -3,7 +3,7 @@ package cluster
 // PolicyKind says how the policy of a bucket is evaluated.
 type PolicyKind uint8
 
-// Kinds of a bucket policy. All but PrefixPolicy need Version4.
+// Kinds of a bucket policy. All but PrefixPolicy need Version5.
 const (
 	// PrefixPolicy means that Bucket.PublicPrefixes is the whole meaning of the policy, if there is one.
 	PrefixPolicy PolicyKind = iota

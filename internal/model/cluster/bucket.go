@@ -43,20 +43,20 @@ type Bucket struct {
 	// HasPublicObjects is set before the first object becomes public by its own ACL, and is never cleared.
 	HasPublicObjects bool `cbor:"22,keyasint,omitempty"`
 
-	// The next five fields need Version4.
+	// The next five fields need Version5.
 	PolicyKind        PolicyKind        `cbor:"231,keyasint,omitempty"`
 	PublicAccessBlock PublicAccessBlock `cbor:"232,keyasint,omitzero"`
 	ObjectOwnership   string            `cbor:"233,keyasint,omitempty"`
 	// EncryptsByDefault gives each new version object.Attributes.IsEncrypted. HasBucketKey is only read back.
 	EncryptsByDefault bool `cbor:"234,keyasint,omitempty"`
 	HasBucketKey      bool `cbor:"235,keyasint,omitempty"`
-	// Quota needs Version4.
+	// Quota needs Version5.
 	Quota Quota `cbor:"236,keyasint,omitzero"`
-	// Notifications and Replication subscribe to the change feed, and need Version4.
+	// Notifications and Replication subscribe to the change feed, and need Version5.
 	Notifications []NotificationRule `cbor:"215,keyasint,omitempty"`
 	Replication   *Replication       `cbor:"216,keyasint,omitzero"`
 
-	// The remaining fields need Version4. Replica is nil in a bucket that takes client writes.
+	// The remaining fields need Version5. Replica is nil in a bucket that takes client writes.
 	Replica *Replica `cbor:"222,keyasint,omitzero"`
 	// Term rises with each promotion and import. The versions of a higher term have higher sequences.
 	Term uint32 `cbor:"223,keyasint,omitempty"`
@@ -144,7 +144,7 @@ type LifecycleRule struct {
 	IsEmptyFilterConfirmed bool `cbor:"30,keyasint,omitempty"`
 	// Form needs Version4.
 	Form LifecycleRuleForm `cbor:"180,keyasint,omitempty"`
-	// Transitions need Version4. The first that is due codes a version.
+	// Transitions need Version5. The first that is due codes a version.
 	Transitions []LifecycleTransition `cbor:"200,keyasint,omitempty"`
 }
 
@@ -210,12 +210,12 @@ type AccessKey struct {
 	CanPublish bool `cbor:"10,keyasint,omitempty"`
 	// CanConfigure allows changing a bucket's settings and deleting the bucket. It implies CanPublish.
 	CanConfigure bool `cbor:"11,keyasint,omitempty"`
-	// CanReplicate lets an approved source write to a replica. It comes with IsReadOnly, and needs Version4.
+	// CanReplicate lets an approved source write to a replica. It comes with IsReadOnly, and needs Version5.
 	CanReplicate bool `cbor:"222,keyasint,omitempty"`
 	// AllowsAmbiguousSigV2 accepts the SigV2 URLs that could have been signed for another request. It needs Version4.
 	AllowsAmbiguousSigV2 bool `cbor:"120,keyasint,omitempty"`
-	// Policy, unless empty, narrows the rights that the other fields give. It needs Version4.
+	// Policy, unless empty, narrows the rights that the other fields give. It needs Version5.
 	Policy string `cbor:"231,keyasint,omitempty"`
-	// WebIdentity, unless zero, lets the users of an identity provider get sessions of the key. It needs Version4.
+	// WebIdentity, unless zero, lets the users of an identity provider get sessions of the key. It needs Version5.
 	WebIdentity WebIdentity `cbor:"232,keyasint,omitzero"`
 }

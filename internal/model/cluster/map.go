@@ -36,9 +36,9 @@ type Map struct {
 	Recoveries map[RecoveryID]*Recovery `cbor:"152,keyasint,omitempty"`
 	// Revocations has the most recently revoked access keys by ID, even if the ID is in use again. It needs Version4.
 	Revocations map[string]*Revocation `cbor:"153,keyasint,omitempty"`
-	// Webhooks is keyed by name. It needs Version4.
+	// Webhooks is keyed by name. It needs Version5.
 	Webhooks map[string]*Webhook `cbor:"215,keyasint,omitempty"`
-	// Remotes is keyed by name. It needs Version4.
+	// Remotes is keyed by name. It needs Version5.
 	Remotes map[string]*Remote `cbor:"222,keyasint,omitempty"`
 
 	// Epoch is the last of Epochs, which are keyed by their first versions. Like Changes, they exist only at Version3.
@@ -72,13 +72,13 @@ type Settings struct {
 	IsUpgradeHeld bool `cbor:"6,keyasint,omitempty"`
 	// ScrubPeriod is zero until an operator sets it. See GetScrubPeriod.
 	ScrubPeriod time.Duration `cbor:"130,keyasint,omitempty"`
-	// SkipAbsentAfter, unless zero, is how long a start-up check waits for an absent voter if nothing suggests a restore. It needs Version4.
+	// SkipAbsentAfter, unless zero, is how long a start-up check waits for an absent voter if nothing suggests a restore. It needs Version5.
 	SkipAbsentAfter time.Duration `cbor:"190,keyasint,omitempty"`
-	// ErasureCode is the code of new stripes. Zero selects it by the nodes and zones. It needs Version4.
+	// ErasureCode is the code of new stripes. Zero selects it by the nodes and zones. It needs Version5.
 	ErasureCode CodeID `cbor:"200,keyasint,omitempty"`
-	// MaxFeedBytes bounds the undelivered events on an average node. Zero selects DefaultMaxFeedBytes. It needs Version4.
+	// MaxFeedBytes bounds the undelivered events on an average node. Zero selects DefaultMaxFeedBytes. It needs Version5.
 	MaxFeedBytes int64 `cbor:"215,keyasint,omitempty"`
-	// AutoSplitNodeCount is the number of storage nodes from which the control leader splits shards. With zero it never does. It needs Version4.
+	// AutoSplitNodeCount is the number of storage nodes from which the control leader splits shards. With zero it never does. It needs Version5.
 	AutoSplitNodeCount int `cbor:"245,keyasint,omitempty"`
 }
 

@@ -35,7 +35,7 @@ func (p SplitPhase) String() string {
 	return [...]string{"none", "pending", "inheriting", "finished", "abandoned", "unknown"}[min(p, SplitAbandoned+1)]
 }
 
-// Split says where a shard comes from that cluster init has not created. It needs Version4.
+// Split says where a shard comes from that cluster init has not created. It needs Version5.
 type Split struct {
 	Parent GroupID    `cbor:"1,keyasint,omitempty"`
 	Phase  SplitPhase `cbor:"2,keyasint,omitempty"`

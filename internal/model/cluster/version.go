@@ -8,11 +8,12 @@ const (
 	Version2 = 2
 	Version3 = 3
 	Version4 = 4
+	Version5 = 5
 
 	// MinServingVersion is the lowest version at which this release serves clients, and the lowest that a peer must support.
 	MinServingVersion = Version3
 	// SupportedVersion is the highest version that this release implements.
-	SupportedVersion = Version4
+	SupportedVersion = Version5
 )
 
 // IsObsolete reports whether m, which may be nil, has a version at which no client is served.

@@ -14,7 +14,7 @@ type StorageClass uint8
 const (
 	// ClassStandard keeps a full copy on each voter.
 	ClassStandard StorageClass = iota
-	// ClassCoded replaces the copies with fragments in the background. It needs cluster.Version4.
+	// ClassCoded replaces the copies with fragments in the background. It needs cluster.Version5.
 	ClassCoded
 )
 

@@ -63,9 +63,9 @@ type Command struct {
 	// Call is nil unless the client identified its call.
 	Call *Call `cbor:"60,keyasint,omitzero"`
 	// Origin is set only in a bucket with notifications.
-	Origin *Origin `cbor:"215,keyasint,omitzero" since:"4"`
+	Origin *Origin `cbor:"215,keyasint,omitzero" since:"5"`
 	// Term is cluster.Bucket.Term, for a shard that has lost or never received its SyncBucket.
-	Term uint32 `cbor:"226,keyasint,omitempty" since:"4"`
+	Term uint32 `cbor:"226,keyasint,omitempty" since:"5"`
 	// Position is the highest that the command concerns. It is zero if the sender's map has no split of the shard. See ErrWrongShard.
 	Position uint64 `cbor:"245,keyasint,omitempty"`
 
@@ -97,18 +97,18 @@ type Command struct {
 	ExpireAttempts *ExpireAttempts `cbor:"23,keyasint,omitempty"`
 	Expire         *Expire         `cbor:"24,keyasint,omitempty"`
 	CountUsage     *CountUsage     `cbor:"70,keyasint,omitzero"`
-	CountPrefixes  *CountPrefixes  `cbor:"231,keyasint,omitzero" since:"4"`
+	CountPrefixes  *CountPrefixes  `cbor:"231,keyasint,omitzero" since:"5"`
 	CommitStripe   *CommitStripe   `cbor:"200,keyasint,omitzero"`
 	AdvanceCoding  *AdvanceCoding  `cbor:"201,keyasint,omitzero"`
 	Transition     *Transition     `cbor:"202,keyasint,omitzero"`
 	DecideIntents  *DecideIntents  `cbor:"82,keyasint,omitzero"`
-	UpdateFeed     *UpdateFeed     `cbor:"216,keyasint,omitzero" since:"4"`
+	UpdateFeed     *UpdateFeed     `cbor:"216,keyasint,omitzero" since:"5"`
 
-	Import          *Import       `cbor:"222,keyasint,omitzero" since:"4"`
-	Undelete        *Undelete     `cbor:"223,keyasint,omitzero" since:"4"`
-	PurgeHidden     *PurgeHidden  `cbor:"224,keyasint,omitzero" since:"4"`
-	SetCompleteTime *CompleteTime `cbor:"225,keyasint,omitzero" since:"4"`
-	Split           *Split        `cbor:"246,keyasint,omitzero" since:"4"`
+	Import          *Import       `cbor:"222,keyasint,omitzero" since:"5"`
+	Undelete        *Undelete     `cbor:"223,keyasint,omitzero" since:"5"`
+	PurgeHidden     *PurgeHidden  `cbor:"224,keyasint,omitzero" since:"5"`
+	SetCompleteTime *CompleteTime `cbor:"225,keyasint,omitzero" since:"5"`
+	Split           *Split        `cbor:"246,keyasint,omitzero" since:"5"`
 }
 
 // SetClientTime records the time that the client's clock showed when it sent the request.
@@ -172,7 +172,7 @@ type Content struct {
 	// Chunks may be empty. No chunk may have size zero.
 	Chunks []chunk.Stored `cbor:"3,keyasint,omitempty"`
 	// TransferID is equal in all commands of an attempt, and zero in a client's.
-	TransferID TransferID `cbor:"222,keyasint,omitempty" since:"4"`
+	TransferID TransferID `cbor:"222,keyasint,omitempty" since:"5"`
 }
 
 // Put makes Content the current version of the key. The result has VersionID and ModifiedUnixMilli.
@@ -196,9 +196,9 @@ type Put struct {
 	// that much before its commit.
 	TransferMillis int64 `cbor:"31,keyasint,omitempty"`
 	// Parts, unless empty, divide Content into the parts of a multipart version. Only their Size and Checksum count.
-	Parts []Part `cbor:"190,keyasint,omitempty" since:"4"`
+	Parts []Part `cbor:"190,keyasint,omitempty" since:"5"`
 	// Import, unless nil, replaces every field but Content and Parts.
-	Import *Import `cbor:"222,keyasint,omitzero" since:"4"`
+	Import *Import `cbor:"222,keyasint,omitzero" since:"5"`
 }
 
 // ReserveVersion allocates the ID of a version before its commit, and stores nothing.
@@ -216,7 +216,7 @@ type Delete struct {
 	// IsContinuation means that an earlier command has executed the request's items before Items.
 	IsContinuation bool `cbor:"187,keyasint,omitempty"`
 	// IsPurge means that no client asked for the deletion, so it is no event and is never replicated.
-	IsPurge bool `cbor:"215,keyasint,omitempty" since:"4"`
+	IsPurge bool `cbor:"215,keyasint,omitempty" since:"5"`
 }
 
 // Truncate returns a copy of d that omits the items after the first itemCount.
@@ -323,14 +323,14 @@ type AbortUpload struct {
 // SyncBucket delivers Command.Bucket. The shard then refuses requests of earlier revisions with ErrStaleBucket.
 type SyncBucket struct {
 	// Subscriptions replace those of an earlier revision. BucketName is set along with them.
-	Subscriptions []Subscription `cbor:"215,keyasint,omitempty" since:"4"`
-	BucketName    string         `cbor:"216,keyasint,omitempty" since:"4"`
+	Subscriptions []Subscription `cbor:"215,keyasint,omitempty" since:"5"`
+	BucketName    string         `cbor:"216,keyasint,omitempty" since:"5"`
 	// IsRepair means that the revision had been delivered, so a shard that lacks a subscription has lost it.
-	IsRepair bool `cbor:"217,keyasint,omitempty" since:"4"`
+	IsRepair bool `cbor:"217,keyasint,omitempty" since:"5"`
 	// Term is cluster.Bucket.Term.
-	Term uint32 `cbor:"222,keyasint,omitempty" since:"4"`
+	Term uint32 `cbor:"222,keyasint,omitempty" since:"5"`
 	// HasSource means that another bucket is replicated to this one.
-	HasSource bool `cbor:"223,keyasint,omitempty" since:"4"`
+	HasSource bool `cbor:"223,keyasint,omitempty" since:"5"`
 }
 
 // SealBucket makes the shard refuse writes to the bucket. It fails with ErrBucketNotEmpty if the shard holds a

@@ -30,18 +30,18 @@ type Query struct {
 	Extents *ExtentsQuery `cbor:"4,keyasint,omitzero"`
 	List    *ListQuery    `cbor:"5,keyasint,omitzero"`
 	Parts   *PartsQuery   `cbor:"6,keyasint,omitzero"`
-	// Usage is sent only for a bucket with a cluster.Quota, which the sender's map has only at cluster.Version4.
-	Usage *UsageQuery `cbor:"231,keyasint,omitzero" since:"4"`
+	// Usage is sent only for a bucket with a cluster.Quota, which the sender's map has only at cluster.Version5.
+	Usage *UsageQuery `cbor:"231,keyasint,omitzero" since:"5"`
 	// ChunkOwner asks what refers to a chunk. The result has ChunkOwner, or ErrNoSuchKey for an unknown chunk.
 	ChunkOwner *chunk.ID `cbor:"7,keyasint,omitzero"`
 	// ChunkStripe asks where a chunk is. The result has Stripe unless the chunk has copies, or ErrContentCollected.
 	ChunkStripe *chunk.ID  `cbor:"200,keyasint,omitzero"`
-	Feed        *FeedQuery `cbor:"215,keyasint,omitzero" since:"4"`
+	Feed        *FeedQuery `cbor:"215,keyasint,omitzero" since:"5"`
 	// ReadsCompleteTime, in place of an operation, asks for QueryResult.CompleteTime.
-	ReadsCompleteTime bool         `cbor:"222,keyasint,omitempty" since:"4"`
-	Hidden            *HiddenQuery `cbor:"223,keyasint,omitzero" since:"4"`
+	ReadsCompleteTime bool         `cbor:"222,keyasint,omitempty" since:"5"`
+	Hidden            *HiddenQuery `cbor:"223,keyasint,omitzero" since:"5"`
 	// Transfer asks for the longest pending attempt of Key with that ID, in QueryResult.Transfer.
-	Transfer *TransferID `cbor:"224,keyasint,omitzero" since:"4"`
+	Transfer *TransferID `cbor:"224,keyasint,omitzero" since:"5"`
 }
 
 // GetQuery reads a version and the first extents of the selected bytes. The result has Version, Offset, Length,
@@ -225,7 +225,7 @@ type QueryResult struct {
 	IsBucketSealed bool `cbor:"12,keyasint,omitempty"`
 	// Bucket is the newest state that the shard has applied.
 	Bucket *BucketState `cbor:"30,keyasint,omitempty"`
-	// The following fields answer only a query of cluster.Version4, so they need no since tag.
+	// The following fields answer only a query of cluster.Version5, so they need no since tag.
 	FeedQueues        []FeedQueue        `cbor:"215,keyasint,omitempty"`
 	Usage             *UsageResult       `cbor:"231,keyasint,omitzero"`
 	ReplicationStatus ReplicationStatus  `cbor:"216,keyasint,omitempty"`

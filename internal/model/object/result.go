@@ -29,8 +29,8 @@ type Result struct {
 	// It is set only for a call with a shared ID.
 	IsEquivalent bool `cbor:"110,keyasint,omitempty" since:"4"`
 	// IsEncrypted is that of the version which a CompleteUpload has made.
-	IsEncrypted bool `cbor:"231,keyasint,omitempty" since:"4"`
-	// Undeleted answers only a command of cluster.Version4, so it needs no since tag.
+	IsEncrypted bool `cbor:"231,keyasint,omitempty" since:"5"`
+	// Undeleted answers only a command of cluster.Version5, so it needs no since tag.
 	Undeleted *UndeleteResult `cbor:"222,keyasint,omitzero"`
 	// CallExpiryGeneration is the Call.ExpiryGeneration that a RenewCall grants.
 	CallExpiryGeneration uint64 `cbor:"20,keyasint,omitempty"`

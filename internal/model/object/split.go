@@ -41,7 +41,7 @@ const (
 	SplitForceActivate
 )
 
-// Split is one step of a split. It needs cluster.Version4.
+// Split is one step of a split. It needs cluster.Version5.
 type Split struct {
 	Step    SplitStep             `cbor:"1,keyasint,omitempty"`
 	Attempt uint64                `cbor:"2,keyasint,omitempty"`

@@ -88,8 +88,8 @@ type Attributes struct {
 	IsPrivate bool `cbor:"4,keyasint,omitempty"`
 	// IsPublic lets everyone read the version while it is current, even in a private bucket. It excludes IsPrivate.
 	IsPublic bool `cbor:"5,keyasint,omitempty"`
-	// IsEncrypted means that the request or the bucket asked for encryption. All chunks are then sealed. It needs cluster.Version4.
-	IsEncrypted  bool         `cbor:"231,keyasint,omitempty" since:"4"`
+	// IsEncrypted means that the request or the bucket asked for encryption. All chunks are then sealed. It needs cluster.Version5.
+	IsEncrypted  bool         `cbor:"231,keyasint,omitempty" since:"5"`
 	StorageClass StorageClass `cbor:"201,keyasint,omitempty"`
 }
 

@@ -35,7 +35,7 @@ var errCutOff = errors.New("node cannot exchange full-sized packets with other n
 
 type probeResponse struct {
 	HasUsableDisk bool `cbor:"1,keyasint,omitempty"`
-	IsCutOff      bool `cbor:"190,keyasint,omitempty" since:"4"`
+	IsCutOff      bool `cbor:"190,keyasint,omitempty" since:"5"`
 }
 
 var probeMethod = peer.Method[peer.Empty, probeResponse]{Name: "liveness.probe", Class: transport.ClassMetadata}

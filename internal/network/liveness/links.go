@@ -76,7 +76,7 @@ func (l *Links) setEndpoint(endpoint *peer.Endpoint) {
 // which is what a control leader at the other end of a failed link concludes.
 func (l *Links) isEligible(node cluster.NodeID) bool {
 	m, endpoint := l.maps.GetMap(), l.endpoint.Load()
-	return m != nil && m.ClusterVersion >= cluster.Version4 && endpoint != nil && node != endpoint.Node() && m.Nodes[node] != nil && !m.IsGone(node)
+	return m != nil && m.ClusterVersion >= cluster.Version5 && endpoint != nil && node != endpoint.Node() && m.Nodes[node] != nil && !m.IsGone(node)
 }
 
 func (l *Links) isUp(node cluster.NodeID) bool {

@@ -7,7 +7,7 @@ import (
 	"github.com/kavrel/kavrel/internal/network/transport"
 )
 
-// ProposeMany is Propose of one idempotent command in several shards of one node. It needs cluster.Version4.
+// ProposeMany is Propose of one idempotent command in several shards of one node. It needs cluster.Version5.
 var ProposeMany = peer.Method[ProposeManyRequest, ProposeManyResponse]{Name: "shard.propose-many", Class: transport.ClassMetadata}
 
 // ProposeManyRequest is the argument of ProposeMany. Each leader sets Command.Epoch.

@@ -66,7 +66,7 @@ type Route struct {
 	Epoch           chunk.Epoch       `cbor:"3,keyasint,omitempty"`
 	OldestOpenEpoch chunk.Epoch       `cbor:"4,keyasint,omitempty"`
 	// AwaitedNodes are those that the replica's start-up check waits for.
-	AwaitedNodes []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"4"`
+	AwaitedNodes []cluster.NodeID `cbor:"190,keyasint,omitempty" since:"5"`
 }
 
 // IsEpochOpen reports whether the replica accepted chunks of epoch.
@@ -135,7 +135,7 @@ type ReadRequest struct {
 	// IsSealed means that the body has format 2, so that the connection need not encrypt it.
 	IsSealed bool `cbor:"4,keyasint,omitempty"`
 	// IsBackground means that no client waits for the body.
-	IsBackground bool `cbor:"215,keyasint,omitempty" since:"4"`
+	IsBackground bool `cbor:"215,keyasint,omitempty" since:"5"`
 }
 
 // BodyRequest is the argument of ReportBadBody.

@@ -61,7 +61,7 @@ func getPublicAccessBlock(r *request) error {
 
 func putPublicAccessBlock(r *request) error {
 	var document accessBlockConfiguration
-	if err := cmp.Or(r.readXML(maxConfigurationBytes, &document), r.checkClusterVersion(cluster.Version4, "A public access block")); err != nil {
+	if err := cmp.Or(r.readXML(maxConfigurationBytes, &document), r.checkClusterVersion(cluster.Version5, "A public access block")); err != nil {
 		return err
 	}
 	return r.setPublicAccessBlock(http.StatusOK, cluster.PublicAccessBlock{
@@ -97,7 +97,7 @@ func getBucketOwnershipControls(r *request) error {
 
 func putBucketOwnershipControls(r *request) error {
 	var document ownershipControls
-	if err := cmp.Or(r.readXML(maxConfigurationBytes, &document), r.checkClusterVersion(cluster.Version4, "An ownership control")); err != nil {
+	if err := cmp.Or(r.readXML(maxConfigurationBytes, &document), r.checkClusterVersion(cluster.Version5, "An ownership control")); err != nil {
 		return err
 	}
 	ownership := document.Rule.ObjectOwnership
@@ -122,7 +122,7 @@ func setObjectOwnership(bucket *cluster.Bucket, ownership string) error {
 // parseOwnershipHeader returns the element of objectOwnerships that a new bucket gets, or "". Version 3 stores none.
 func (r *request) parseOwnershipHeader() string {
 	for _, ownership := range objectOwnerships {
-		if strings.EqualFold(r.getHeader(ownershipHeader), ownership) && r.hasClusterVersion(cluster.Version4) {
+		if strings.EqualFold(r.getHeader(ownershipHeader), ownership) && r.hasClusterVersion(cluster.Version5) {
 			return ownership
 		}
 	}

@@ -53,7 +53,7 @@ func putBucketPolicy(r *request) error {
 			return r.refuseAttempt(object.ErrAccessDenied.WithMessage("The policy is public, and the bucket's public access block has BlockPublicPolicy."))
 		}
 		if bucket.PolicyKind != cluster.PrefixPolicy {
-			if err := r.checkClusterVersion(cluster.Version4, "A policy with more than public reads of prefixes"); err != nil {
+			if err := r.checkClusterVersion(cluster.Version5, "A policy with more than public reads of prefixes"); err != nil {
 				return err
 			}
 		}

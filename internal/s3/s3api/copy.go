@@ -314,7 +314,7 @@ func (r *request) copyStoredContent(c *objectCopy, put *object.Put) (*object.Res
 	switch {
 	case version.Size > maxUploadBytes:
 		return nil, errSourceTooLarge
-	case c.needsNewChecksum(version), c.needsSealing(version), version.PartCount > 0 && !r.hasClusterVersion(cluster.Version4):
+	case c.needsNewChecksum(version), c.needsSealing(version), version.PartCount > 0 && !r.hasClusterVersion(cluster.Version5):
 		return nil, errNeedsDigests
 	}
 	if put.Parts, err = r.listSourceParts(c.source, version); err != nil {

@@ -44,7 +44,7 @@ func (r *request) parseEncryption(header http.Header) (isEncrypted bool, err err
 	if getFirstValue(header, encryptionHeader) == "" {
 		return r.bucket.EncryptsByDefault, nil
 	}
-	return true, r.checkClusterVersion(cluster.Version4, "Header x-amz-server-side-encryption")
+	return true, r.checkClusterVersion(cluster.Version5, "Header x-amz-server-side-encryption")
 }
 
 func (r *response) setEncryptionHeader(isEncrypted bool) {
@@ -64,7 +64,7 @@ func getBucketEncryption(r *request) error {
 
 func putBucketEncryption(r *request) error {
 	var document encryptionConfiguration
-	if err := cmp.Or(r.readXML(maxConfigurationBytes, &document), r.checkClusterVersion(cluster.Version4, "A default encryption")); err != nil {
+	if err := cmp.Or(r.readXML(maxConfigurationBytes, &document), r.checkClusterVersion(cluster.Version5, "A default encryption")); err != nil {
 		return err
 	}
 	rule := document.Rule.ApplyServerSideEncryptionByDefault

@@ -261,7 +261,7 @@ func putBucketLifecycle(r *request) error {
 	}
 	hasForms, minimum := r.hasClusterVersion(cluster.Version4), r.getHeader(transitionMinimumHeader)
 	if slices.ContainsFunc(rules, func(rule cluster.LifecycleRule) bool { return len(rule.Transitions) > 0 }) {
-		if err := r.checkClusterVersion(cluster.Version4, "A transition"); err != nil {
+		if err := r.checkClusterVersion(cluster.Version5, "A transition"); err != nil {
 			return err
 		}
 		// A small object gains as much from coding as a large one, so only a client that asks for the minimum gets it.

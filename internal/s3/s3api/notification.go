@@ -128,7 +128,7 @@ func putBucketNotifications(r *request) error {
 		return err
 	}
 	for _, rule := range rules {
-		// No webhook exists below cluster.Version4.
+		// No webhook exists below cluster.Version5.
 		errAbsent := object.ErrInvalidArgument.WithMessage("Webhook %.200q does not exist. The operator defines one with `kavrel webhook add`.", rule.Webhook)
 		if _, err := findInMap(r, errAbsent, func(m *cluster.Map) *cluster.Webhook { return m.Webhooks[rule.Webhook] }); err != nil {
 			return err

@@ -19,14 +19,14 @@ import (
 
 const maxParallelComparisonCount = 16
 
-var errSiteNeedsUpgrade = errNotImplemented.WithMessage("Replication needs cluster version %d at both sites.", cluster.Version4)
+var errSiteNeedsUpgrade = errNotImplemented.WithMessage("Replication needs cluster version %d at both sites.", cluster.Version5)
 
 // describeSite answers every key, whatever its policy. A refusal would make the caller treat this cluster as another S3 store.
 func describeSite(r *request) error {
 	if r.accessKey == nil {
 		return object.ErrAccessDenied
 	}
-	if !r.hasClusterVersion(cluster.Version4) {
+	if !r.hasClusterVersion(cluster.Version5) {
 		return object.ErrServiceUnavailable.WithMessage("%s", errSiteNeedsUpgrade.Message)
 	}
 	r.setHeader(siteapi.ClusterHeader, fmt.Sprintf("%016x", uint64(r.server.backend.GetMap().ClusterID)))
@@ -35,7 +35,7 @@ func describeSite(r *request) error {
 
 // readSiteRequest reads the start of the body, whose digest the signature covers as the value of the route's selector.
 func (r *request) readSiteRequest() (*siteapi.Request, error) {
-	if !r.hasClusterVersion(cluster.Version4) {
+	if !r.hasClusterVersion(cluster.Version5) {
 		return nil, errSiteNeedsUpgrade
 	}
 	call, encoded, err := siteapi.ReadRequest(&r.body)

@@ -32,7 +32,7 @@ func checkStorageClass(_, value string) error {
 func (r *request) parseStorageClass(name string) (object.StorageClass, error) {
 	class, err := findStorageClass(name)
 	if class != object.ClassStandard {
-		err = r.checkClusterVersion(cluster.Version4, "The storage class "+class.String())
+		err = r.checkClusterVersion(cluster.Version5, "The storage class "+class.String())
 	}
 	return class, err
 }

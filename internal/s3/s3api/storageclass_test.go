@@ -46,7 +46,7 @@ func TestTransitionsAreReturnedAsSent(t *testing.T) {
 	}
 }
 
-func TestCodedClassNeedsClusterVersion4(t *testing.T) {
+func TestCodedClassNeedsClusterVersion5(t *testing.T) {
 	f := newFixture(t)
 	f.setClusterVersion(cluster.Version3)
 	f.requireSuccess("PUT", "/photos/a", "data")

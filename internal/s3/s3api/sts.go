@@ -198,7 +198,7 @@ func assumeRoleWithWebIdentity(r *request, parameters url.Values) (any, error) {
 
 // issueSession completes session from parameters, and makes it the principal that the audit log names.
 func (r *request) issueSession(parent *cluster.AccessKey, session token.Session, parameters url.Values) (*sessionResult, error) {
-	if err := r.checkClusterVersion(cluster.Version4, r.route.name); err != nil {
+	if err := r.checkClusterVersion(cluster.Version5, r.route.name); err != nil {
 		return nil, err
 	}
 	lifetime := defaultSessionLifetime
