@@ -17,12 +17,21 @@ import (
 	"github.com/kavrel/kavrel/internal/localcluster"
 )
 
+// binaryPath is set once by TestMain.
+var binaryPath string
+
+func TestMain(m *testing.M) {
+	localcluster.RunWithBinary(func(binary string) error {
+		binaryPath = binary
+		m.Run()
+		return nil
+	})
+}
+
 func TestLocalClusterCommands(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds kavrel and starts processes")
+		t.Skip("starts processes")
 	}
-	binary, err := localcluster.BuildBinary(t.Context(), t.TempDir())
-	require.NoError(t, err)
 	for name, test := range map[string]struct{ commandLine, expectedPattern string }{
 		"heal": {
 			"heal --objects 200 --size 4KiB --put-rate 50 --get-rate 50 --baseline 1s --settle 0s",
@@ -43,7 +52,7 @@ func TestLocalClusterCommands(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			output, err := runForOutput(t, test.commandLine+" --nodes 3 --shards 3 --binary "+binary+" --dir "+t.TempDir())
+			output, err := runForOutput(t, test.commandLine+" --nodes 3 --shards 3 --binary "+binaryPath+" --dir "+t.TempDir())
 			require.NoError(t, err)
 			require.Regexp(t, test.expectedPattern, output)
 		})

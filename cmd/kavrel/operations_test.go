@@ -55,7 +55,7 @@ func startTestCluster(t *testing.T, nodeCount int) testCluster {
 	require.NoError(t, err)
 	config := localcluster.Config{
 		Binary: binary, Directory: t.TempDir(), NodeCount: nodeCount, ShardCount: 4,
-		ServerFlags: []string{"--memory", "256MiB"}, Environment: []string{runMainVariable + "=1"},
+		ServerFlags: []string{"--memory", "256MiB"}, Environment: []string{runMainVariable + "=1", localcluster.SmallReserveVariable},
 	}
 	require.NoError(t, config.ChooseFreeAddresses())
 	local, err := localcluster.New(config)

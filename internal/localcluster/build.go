@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,6 +27,7 @@ func BuildBinary(ctx context.Context, outputDirectory string) (string, error) {
 
 // RunWithBinary is the body of a TestMain. It builds the kavrel command in a temporary directory, which run may also
 // use, and deletes that directory when run returns. After an error it prints the error and exits with status 1.
+// `go test` does not cache the result, whose key would lack the server's sources.
 func RunWithBinary(run func(binary string) error) {
 	directory, err := os.MkdirTemp("", "kavrel-test-")
 	if err == nil {
@@ -38,5 +40,9 @@ func RunWithBinary(run func(binary string) error) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
+	}
+	// `go test` caches only a run whose log of opened files exists.
+	if path := flag.Lookup("test.testlogfile").Value.String(); path != "" {
+		_ = os.Remove(path)
 	}
 }

@@ -26,6 +26,8 @@ import (
 const (
 	// PortRangeSize is the distance between the S3, peer and admin port ranges, and so the node count limit.
 	PortRangeSize = 2000
+	// SmallReserveVariable is for the Environment of a temporary cluster. The default reserve refuses uploads while up to 8 GiB are free.
+	SmallReserveVariable = "KAVREL_RESERVE=256MiB"
 
 	defaultHost          = "127.0.0.1"
 	defaultBasePort      = 9000

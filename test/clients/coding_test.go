@@ -16,6 +16,7 @@ func TestDocumentedTransitionsSurviveFourWipedBodyDisks(t *testing.T) {
 	requireProgram(t, "aws", "--version")
 	t.Parallel()
 	config := localcluster.Config{Binary: sharedCluster.GetConfig().Binary, Directory: t.TempDir(), NodeCount: 8, ShardCount: 2}
+	config.Environment = []string{localcluster.SmallReserveVariable}
 	require.NoError(t, config.ChooseFreeAddresses())
 	cluster, err := localcluster.New(config)
 	require.NoError(t, err)

@@ -43,6 +43,7 @@ func TestMain(m *testing.M) {
 func runWithCluster(m *testing.M, binary string) (err error) {
 	directory := filepath.Dir(binary)
 	config := localcluster.Config{Binary: binary, Directory: filepath.Join(directory, "cluster"), NodeCount: 3, ServerFlags: []string{"--s3-domain", virtualHostDomain}}
+	config.Environment = []string{localcluster.SmallReserveVariable}
 	if err := config.ChooseFreeAddresses(); err != nil {
 		return err
 	}

@@ -150,14 +150,15 @@ func TestRestic(t *testing.T) {
 }
 
 func TestAWSCLIWithTheCRTClient(t *testing.T) {
-	requireProgram(t, "aws", "--version")
+	requireProgram(t, "python3", "-c", "import awscli.clidriver")
 	for _, validation := range []string{"when_supported", "when_required"} {
 		t.Run(validation, func(test *testing.T) {
 			t := newTarget(test, "http://"+sharedCluster.GetNode(0).S3Address)
 			t.createBucket()
 			runSync := func(transferClient, source, destination string) {
 				config := "[default]\nresponse_checksum_validation = " + validation + "\ns3 =\n  preferred_transfer_client = " + transferClient + "\n"
-				command := t.newCommand("aws", "s3", "sync", "--only-show-errors", "--endpoint-url", t.endpoint, source, destination)
+				command := t.newCommand("python3", filepath.Join("testdata", "aws_without_crt_race.py"),
+					"s3", "sync", "--only-show-errors", "--endpoint-url", t.endpoint, source, destination)
 				command.Env = append(command.Env, "AWS_CONFIG_FILE="+filepath.Join(t.writeDirectory(map[string][]byte{"config": []byte(config)}), "config"))
 				output, err := command.CombinedOutput()
 				require.NoError(t, err, "%s: %s", command, output)

@@ -24,6 +24,7 @@ type site struct {
 
 func startSite(t *testing.T, directory string, serverFlags ...string) site {
 	config := localcluster.Config{Binary: sharedCluster.GetConfig().Binary, Directory: t.TempDir(), NodeCount: 1, ShardCount: 2, ServerFlags: serverFlags}
+	config.Environment = []string{localcluster.SmallReserveVariable}
 	require.NoError(t, config.ChooseFreeAddresses())
 	cluster, err := localcluster.New(config)
 	require.NoError(t, err)

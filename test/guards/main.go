@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -59,13 +60,30 @@ func checkGuards(ctx context.Context, guards []guard) error {
 	if len(guards) == 0 {
 		return errors.New("no guard is selected; expected arguments such as I1 or P2")
 	}
+	cacheDirectory, err := os.MkdirTemp("", "kavrel-guards-cache-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(cacheDirectory)
+	// No later build can use the packages that were compiled without a guard.
+	if err := os.Setenv("GOCACHE", cacheDirectory); err != nil {
+		return err
+	}
+	// Otherwise each of the first tests would compile all dependencies.
+	if output, err := newGoCommand(ctx, nil, "list", "-export", "-deps", "-test", "./...").CombinedOutput(); err != nil {
+		return fmt.Errorf("compile the module: %w: %s", err, output)
+	}
+	requirePass := map[testName]func() error{}
+	for _, g := range guards {
+		requirePass[g.test] = sync.OnceValue(func() error { return g.test.requireOutcome(ctx, "PASS") })
+	}
 	failures := make([]error, len(guards))
 	var group errgroup.Group
 	group.SetLimit(max(runtime.NumCPU()/coresPerTest, 1))
 	for index, g := range guards {
 		group.Go(func() error {
 			status := "ok  "
-			if err := g.check(ctx); err != nil {
+			if err := g.check(ctx, requirePass[g.test]); err != nil {
 				status, failures[index] = "FAIL", fmt.Errorf("%s, %s: %w", g.invariant, g.description, err)
 			}
 			fmt.Printf("%s %s %-62s %s\n", status, g.invariant, g.description, g.test.name)
@@ -75,7 +93,7 @@ func checkGuards(ctx context.Context, guards []guard) error {
 	return errors.Join(append(failures, group.Wait())...)
 }
 
-func (g guard) check(ctx context.Context) error {
+func (g guard) check(ctx context.Context, requirePass func() error) error {
 	directory, err := os.MkdirTemp("", "kavrel-guard-")
 	if err != nil {
 		return err
@@ -85,10 +103,10 @@ func (g guard) check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := g.test.requireOutcome(ctx, "PASS"); err != nil {
+	if err := requirePass(); err != nil {
 		return fmt.Errorf("with the guard: %w", err)
 	}
-	if err := g.test.requireOutcome(ctx, "FAIL", "-count=1", "-vet=off", "-overlay="+overlayPath); err != nil {
+	if err := g.test.requireOutcome(ctx, "FAIL", "-overlay="+overlayPath); err != nil {
 		return fmt.Errorf("without the guard: %w", err)
 	}
 	return nil
@@ -117,13 +135,17 @@ func (g guard) writeOverlay(directory string) (overlayPath string, err error) {
 	return overlayPath, errors.Join(err, pathErr, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
 }
 
+// newGoCommand passes buildFlags in GOFLAGS, which also reaches the builds with which a test makes its server.
+func newGoCommand(ctx context.Context, buildFlags []string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "go", arguments...)
+	command.Env = append(os.Environ(), strings.Join(append([]string{"GOFLAGS=" + os.Getenv("GOFLAGS"), compilerFlags}, buildFlags...), " "))
+	return command
+}
+
 // requireOutcome runs the test and requires its own result line, so a compile error or a timeout is neither outcome.
 func (n testName) requireOutcome(ctx context.Context, outcome string, flags ...string) error {
 	pattern := "^" + strings.ReplaceAll(n.name, "/", "$/^") + "$"
-	command := exec.CommandContext(ctx, "go", "test", "-v", "-timeout", testTimeout, "-run", pattern, "./"+n.directory)
-	// GOFLAGS also reaches the builds with which a test makes its server.
-	command.Env = append(os.Environ(), strings.Join(append([]string{"GOFLAGS=" + os.Getenv("GOFLAGS"), compilerFlags}, flags...), " "))
-	output, err := command.CombinedOutput()
+	output, err := newGoCommand(ctx, flags, "test", "-v", "-count=1", "-vet=off", "-timeout", testTimeout, "-run", pattern, "./"+n.directory).CombinedOutput()
 	if !bytes.Contains(output, []byte("--- "+outcome+": "+n.name+" ")) {
 		return errors.Join(fmt.Errorf("expected %s of %s; the output ends with:\n%s", outcome, n.name, output[max(len(output)-1000, 0):]), err)
 	}

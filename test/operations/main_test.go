@@ -38,6 +38,7 @@ func TestMain(m *testing.M) {
 // newCluster completes config and returns a cluster that is not started yet.
 func newCluster(t *testing.T, config localcluster.Config) *localcluster.Cluster {
 	config.Binary, config.ServerFlags = binaryPath, append(config.ServerFlags, "--memory", "256MiB")
+	config.Environment = append(config.Environment, localcluster.SmallReserveVariable)
 	if config.Directory == "" {
 		config.Directory = t.TempDir()
 	}

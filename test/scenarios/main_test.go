@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// resultLinePattern matches the last line of a test binary's output, which `go test -json` prefixes with ^V.
-var resultLinePattern = regexp.MustCompile(`(?m)^\x16?(PASS|FAIL)\n\z`)
+// resultLinePattern matches the last line of a test binary's output, which `go test -json` prefixes with ^V, and the warning of -skip.
+var resultLinePattern = regexp.MustCompile(`(?m)^(testing: warning: no tests to run\n)?\x16?(PASS|FAIL)\n\z`)
 
 // TestMain runs the tests in parallel, each in its own process, because calls of simcluster.Run must not overlap.
 // With -run, -list or -cover, it runs them in this process.

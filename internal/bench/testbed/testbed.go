@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config, benchmark func(context.Context, *Te
 
 func (b *Testbed) startCluster(ctx context.Context) (err error) {
 	config := localcluster.Config{
-		Binary: b.config.Binary, Directory: b.directory,
+		Binary: b.config.Binary, Directory: b.directory, Environment: []string{localcluster.SmallReserveVariable},
 		NodeCount: b.config.NodeCount, ShardCount: b.config.ShardCount, ServerFlags: b.config.ServerFlags, ServerLauncher: b.config.ServerLauncher,
 	}
 	if config.Binary == "" {
