@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/base/audit"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/transport"
@@ -91,6 +92,10 @@ type Environment struct {
 	// ExitProcess is OnFatalError for a goroutine of Pebble. In a simulation it returns, once the process can no
 	// longer affect a disk or a peer.
 	ExitProcess func(error)
+	// DelayRetry separates the attempts of an operation on MetadataFileSystem. Nil sleeps.
+	DelayRetry async.Delayer
+	// DrawRandom returns the random number of a new node ID, which decides placements and the order of campaigns.
+	DrawRandom func() uint64
 	// stopProgress, unless nil, is signalled while a graceful stop waits for transfers.
 	stopProgress chan<- struct{}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,14 +24,14 @@ type identity struct {
 func makeIdentityKey() []byte { return metastore.SpaceNode.MakeNamedKey("identity") }
 
 // loadIdentity returns the node's ID. New metadata gets a new one, so a wiped node never reuses a replica ID.
-func loadIdentity(store *metastore.Store, config Config) (cluster.NodeID, error) {
+func loadIdentity(store *metastore.Store, config Config, drawRandom func() uint64) (cluster.NodeID, error) {
 	key := makeIdentityKey()
 	var stored identity
 	switch isFound, err := metastore.GetRow(store, key, &stored); {
 	case err != nil:
 		return 0, err
 	case !isFound:
-		stored = identity{ID: cluster.NewNodeID(rand.Uint64()), Name: config.Name}
+		stored = identity{ID: cluster.NewNodeID(drawRandom()), Name: config.Name}
 		return stored.ID, store.Set(key, codec.Marshal(stored), pebble.Sync)
 	case stored.Name != config.Name:
 		return 0, fmt.Errorf("data directory %s belongs to node %q, not %q; pass --name %q or use another directory",

@@ -116,7 +116,7 @@ func newNode(config Config, environment Environment) *Node {
 	n.Registry.MustRegister(n.activity, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Space = freespace.NewGuard(freespace.Config{
 		FileSystem: environment.MetadataFileSystem, DataDirectory: config.DataDirectory, Reserve: config.Reserve,
-		Logger: config.Logger, ExitProcess: environment.ExitProcess,
+		Logger: config.Logger, ExitProcess: environment.ExitProcess, DelayRetry: environment.DelayRetry,
 	})
 	n.Space.RegisterMetrics(n.Registry)
 	n.environment.MetadataFileSystem = n.Space
@@ -177,7 +177,7 @@ func (n *Node) openMetadata() (err error) {
 
 func (n *Node) openTransport() error {
 	config := n.config
-	id, err := loadIdentity(n.Metadata, config)
+	id, err := loadIdentity(n.Metadata, config, n.environment.DrawRandom)
 	if err != nil {
 		return err
 	}

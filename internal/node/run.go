@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -60,7 +61,8 @@ func Run(ctx context.Context, config Config, exit func(status int)) error {
 		exit(1)
 	}
 	return runIncarnations(ctx, config, Environment{
-		Network: &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
+		DrawRandom: rand.Uint64,
+		Network:    &transport.OSNetwork{}, ServerNetwork: &transport.OSNetwork{},
 		MetadataFileSystem: inodeAwareFileSystem{vfs.Default}, RuntimeFileSystem: vfs.Default, BodyFileSystem: mountGuard{disk.OS{}, mounts},
 		BootID: strings.TrimSpace(bootID), ReadBirthTime: readBirthTime,
 		OnFatalError: exitProcess, ExitProcess: exitProcess, stopProgress: stopProgress,

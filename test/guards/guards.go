@@ -123,7 +123,7 @@ func listElectionGuards() []guard {
 			checkPath, "term := max(state.Term, result.term)", "term := state.Term",
 			namePackageTest("multiraft", "TestCheckMovesPastEveryTermThatMayHoldAForgottenVote")},
 		{"I6", "empty metadata gets a new node ID",
-			"internal/node/identity.go", "cluster.NewNodeID(rand.Uint64())", "cluster.NewNodeID(rand.Uint64N(1) + uint64(config.Name[len(config.Name)-1])*0x9e3779b97f4a7c15)",
+			"internal/node/identity.go", "cluster.NewNodeID(drawRandom())", "cluster.NewNodeID(uint64(config.Name[len(config.Name)-1])*0x9e3779b97f4a7c15)",
 			nameScenario("TestWipedNodeRejoinsUnderANewReplicaID")},
 		{"I6", "damaged metadata is quarantined",
 			"internal/node/node.go", "errors.Is(err, metastore.ErrCorrupt) || ", "",

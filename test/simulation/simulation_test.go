@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +18,8 @@ import (
 )
 
 const (
-	schedulesPerCore = 12
+	// defaultScheduleCount does not depend on the machine, so every run has the same seeds.
+	defaultScheduleCount = 384
 	// processTimeout is real time. It ends a schedule whose simulated clock has stopped, with the watchdog's report.
 	processTimeout = 4 * time.Minute
 	// maxReportedLineCount bounds the output of one failed schedule.
@@ -28,7 +28,7 @@ const (
 
 var (
 	firstSeed     = flag.Uint64("simulation.first-seed", 1, "seed of the first schedule")
-	scheduleCount = flag.Uint64("simulation.count", uint64(schedulesPerCore*runtime.GOMAXPROCS(0)),
+	scheduleCount = flag.Uint64("simulation.count", defaultScheduleCount,
 		"number of schedules; 1 runs the schedule in the test's own process")
 	// hasAutomaticSplits is off because 32 or more shards make a schedule five times as expensive. Set it after a change to splits (journal/simulation.md).
 	hasAutomaticSplits = flag.Bool("simulation.auto-split", false, "let the cluster split its shards by itself during the faults")

@@ -71,7 +71,7 @@ func (g *Guard) runWithBallast(category vfs.DiskWriteCategory, operation func() 
 			return err
 		case errors.Is(err, errReserved), isRecent(g.deferrableWriteTime.Load()):
 			g.exhaustionTime.Store(new(time.Now()))
-			time.Sleep(exhaustionRetryInterval)
+			g.config.DelayRetry.Delay(exhaustionRetryInterval)
 		default:
 			// Pebble would repeat a failed flush forever, and block every commit and Close meanwhile.
 			g.config.ExitProcess(fmt.Errorf("--data-dir %s: %w: %w", g.config.DataDirectory, ErrExhausted, err))

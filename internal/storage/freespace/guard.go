@@ -69,6 +69,8 @@ type Config struct {
 	Logger        *slog.Logger
 	// ExitProcess receives ErrExhausted. If it returns, the failed operation is repeated.
 	ExitProcess func(error)
+	// DelayRetry separates the attempts of a write of Pebble, which may hold a mutex meanwhile. Nil sleeps.
+	DelayRetry async.Delayer
 }
 
 // Guard is the file system of the metadata. It repeats an operation that lacks space after releasing some ballast.

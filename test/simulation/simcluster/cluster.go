@@ -5,6 +5,7 @@ package simcluster
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -26,9 +27,11 @@ import (
 // ClientHostName is the network host from which all S3 and admin requests come.
 const ClientHostName = "client"
 
+var seedOffset = flag.Uint64("simcluster.seed-offset", 0, "added to the seed of each cluster, so that a test meets other placements and leaders")
+
 // Config configures Run. Each zero field selects the default in parentheses.
 type Config struct {
-	// Seed determines the network's jitter and which unsynced writes survive a power loss.
+	// Seed determines the node IDs, and so the placements, the network's jitter and which unsynced writes survive a power loss.
 	Seed uint64
 	// NodeCount (3) machines, each in a zone of its own, host ShardCount (2) shards.
 	NodeCount, ShardCount int
@@ -81,6 +84,7 @@ func Run(t *testing.T, config Config, test func(t *testing.T, c *Cluster)) {
 	config.NodeCount, config.ShardCount = cmp.Or(config.NodeCount, 3), cmp.Or(config.ShardCount, 2)
 	config.ChunkSize, config.RetainedEntryCount = cmp.Or(config.ChunkSize, 8<<10), cmp.Or(config.RetainedEntryCount, 16)
 	config.BodyDirectoryCount = cmp.Or(config.BodyDirectoryCount, 1)
+	config.Seed += *seedOffset
 	// Two collections empty every sync.Pool.
 	runtime.GC()
 	runtime.GC()

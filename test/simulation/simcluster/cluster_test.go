@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/storage/disk/disktest"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -57,4 +58,18 @@ func TestObjectSurvivesEachMachineFault(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSeedDeterminesThePlacement(t *testing.T) {
+	listPlacedNodes := func(seed uint64) (nodes [][]cluster.NodeID) {
+		simcluster.Run(t, simcluster.Config{Seed: seed, NodeCount: 6, ShardCount: 4}, func(_ *testing.T, c *simcluster.Cluster) {
+			for _, placement := range c.GetMap().IteratePlacements {
+				nodes = append(nodes, placement.Nodes)
+			}
+		})
+		return nodes
+	}
+	expected := listPlacedNodes(1)
+	require.Equal(t, expected, listPlacedNodes(1))
+	require.NotEqual(t, expected, listPlacedNodes(2))
 }

@@ -3,6 +3,7 @@ package simcluster
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -52,10 +53,21 @@ type Machine struct {
 	host          *transporttest.Host
 	process       *process
 	exitError     error
+	// random gives the machine's node IDs, whatever the other machines draw meanwhile.
+	random *rand.Rand
 }
 
 func newMachine(c *Cluster, index int) *Machine {
-	return &Machine{Index: index, Name: transporttest.GetHostName(index), cluster: c, disks: NewDisks(), runtime: vfs.NewMem(), unusedRuntime: vfs.NewMem()}
+	return &Machine{
+		Index: index, Name: transporttest.GetHostName(index), cluster: c, disks: NewDisks(), runtime: vfs.NewMem(), unusedRuntime: vfs.NewMem(),
+		random: rand.New(rand.NewPCG(c.config.Seed, 2+uint64(index))),
+	}
+}
+
+func (m *Machine) drawRandom() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.random.Uint64()
 }
 
 func (m *Machine) String() string { return m.Name }

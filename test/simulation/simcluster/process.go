@@ -48,6 +48,8 @@ func newProcessLocked(m *Machine) *process {
 		MetadataFileSystem: p.wrapFileSystem(VolumeMetadata, metadataVolume{m.disks.Metadata, p}),
 		RuntimeFileSystem:  p.wrapFileSystem(VolumeRuntime, m.runtime),
 		ReadBirthTime:      func(string) (time.Time, error) { return birthTime, nil },
+		DelayRetry:         newRetryDelayer(),
+		DrawRandom:         m.drawRandom,
 		ExitProcess:        func(err error) { m.recordExit(p, err) },
 		OnFatalError: func(err error) {
 			m.recordExit(p, err)

@@ -1,0 +1,48 @@
+# Making CI dependable
+
+**Problem.** CI refused three submissions in a row, each for another test that fails now and then. An independent review of eea5d304
+named seven causes. 1,000 tests that each fail once in 2,000 runs refuse 39% of the submissions, so fixing single tests cannot end this.
+
+## Sleeps under Pebble's mutexes
+
+`synctest` does not advance its clock while a goroutine waits for a mutex. Four delays of the metadata's file system can run while Pebble holds one:
+the confirmation of a bad sector, the pacing of a failed table operation, that of a corrupt block, and the wait for space.
+[Seed 369](bug-simulation-stalls-in-a-media-retry.md) met the first.
+
+| Option | Result |
+|---|---|
+| No delay in the simulation | Rejected by reading. Pebble repeats a failed compaction at once, so the clock would stop in a busy loop instead. |
+| Sleep only below a list of Pebble's functions that hold no mutex | Rejected. The list depends on Pebble's private names, and the table writer's queue has a goroutine of its own. |
+| Wake the sleeper from outside when the clock has stopped | Impossible. The runtime ends a process that touches a bubble's channel, condition or timer from outside. |
+| Let the runtime count a mutex wait as idle | Rejected. It needs an overlay of the runtime, so a plain `go test` would still stall. |
+| Yield, and sleep only for a call stack that has asked 100 times at one instant | Chosen. A bounded retry never sleeps, and an unbounded loop cannot stop the clock. |
+
+An unbounded loop under a mutex still stalls a schedule. That is a hang of the real server too, so the failure is right.
+The stall could not be shown again: without the earlier workaround, seed 369 passed 16 of 16 runs with sleeps and 16 of 16 with yields,
+because its schedule has changed since. `TestOnlyAnUnboundedRetryLoopSleeps` tests the rule.
+
+## Seeds
+
+Six nodes and five groups, 40 runs of one seed:
+
+| Seeded | Different placements | Different sets of first leaders |
+|---|---|---|
+| only the network and the faults | 40 | 40 |
+| the node IDs too (chosen) | 1 | 8 and 11 in two series; the most frequent in 25 runs |
+| the election jitter too | not counted | 13; the most frequent in 23 runs |
+
+Seeding the jitter gained nothing, because the order of goroutines decides which message draws which network delay. The other 50 random draws
+of the server select among peers, spread retries or name things. A shared seeded stream would hand them out in that same random order, so they stay as they are.
+All scenarios passed with their fixed IDs at the first attempt. The number of schedules no longer depends on the cores.
+
+## The rest
+
+| Cause | Cure | Evidence |
+|---|---|---|
+| The AWS CLI stores a CRT request after it has started it. | The test starts the CLI through a wrapper whose result waits for that. Its files and checks are unchanged. | With 0.3 s injected before the store, 10 downloads failed without the wait and none with it. |
+| Clients and linters were not pinned. | `.ci/run` pins each package from conda-forge. Debian keeps only the newest build of nginx, Chromium and s3cmd, so those are fixed by its release alone. | |
+| Every pool was sized for the whole machine, and they ran side by side. | `test/run` runs the simulation, then the other simulated tests, then each package with real processes alone. The guards and the race tests no longer overlap. | |
+| `go test` reused a pass of the process tests after the server had changed. | `-count=1`, and `RunWithBinary` makes its result uncacheable for a plain `go test` too. | A second run printed `(cached)` before, and builds the server now. |
+| Each guard added its packages to the shared build cache. | The guards use a temporary cache, and run each passing test once. | |
+| Test nodes refused uploads while 8 GiB were free. | Temporary clusters reserve 256 MiB, and `.ci/run` checks the free space first. | |
+| Expected failures ran three times, and could only fail the run. | They run once. | |
