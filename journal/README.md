@@ -227,6 +227,8 @@ One entry per bug: how it showed, its cause, and its fix or why it has none. The
 - [A large DeleteObjects never fits on a small full volume](bug-large-delete-never-fits.md)
 - [Retried bulk deletes fill a leader whose followers are full](bug-retried-deletes-fill-the-leader.md)
 - [Damage in a write-ahead log was taken for an unfinished write](bug-log-damage-taken-for-unfinished-write.md)
+- [Object keys were parsed as chunks of the write-ahead log](bug-object-key-parsed-as-log-chunk.md)
+- [An object key passed as an encryption header](bug-object-key-passed-as-encryption-header.md)
 - [A medium error stopped a node instead of starting a salvage](bug-medium-error-stops-a-node.md)
 - [The state that a snapshot replaced kept a volume critical](bug-replaced-state-keeps-a-volume-critical.md)
 

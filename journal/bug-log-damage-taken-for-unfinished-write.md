@@ -27,7 +27,16 @@ Pebble tells damage from a torn write by the sync offset in later chunks. Its so
 
 Two distinct offsets are too few, because the second's sync may have begun before the invalid chunk was written. Pebble runs one sync at a time, so that of a third began after it.
 
+## The sync record
+
+That left truncation, damage that fewer than three synced writes follow, and the first log of an earlier release's database. A single node lost those objects under `HEALED`.
+The search also [took object keys for chunks](bug-object-key-parsed-as-log-chunk.md).
+
+Each sync now appends the log's size to `synced.N`, without a sync of its own, and a log with fewer intact bytes is damaged.
+`TestLossOfAnySyncedByteOfTheNewestLogIsCorruption` truncates and changes a log at every offset.
+
 ## What remains
 
-Truncation, and damage that fewer than three synced writes follow, can still look like an unfinished write. So does damage in the first log of a database that an earlier release created.
-The start-up check handles those as a rollback.
+A power loss drops the entries that the kernel had not written back, about 30 s of them. If the disk also damages the last three syncs or the last block of those seconds, that looks like an unfinished write.
+Syncing the record would double the syncs of each commit, and a record that is synced together with its log proves nothing about that sync.
+The same holds once for the log that an earlier release left. The start-up check handles these cases as a rollback.

@@ -23,7 +23,7 @@ func (n *Node) getRowFileSystem() vfs.FS {
 	if n.encryptedFileSystem != nil {
 		return n.encryptedFileSystem
 	}
-	return metastore.GuardLogSyncs(n.environment.MetadataFileSystem, n.environment.ExitProcess)
+	return metastore.GuardLogSyncs(metastore.PrefillLogs(n.environment.MetadataFileSystem), n.environment.ExitProcess)
 }
 
 func (n *Node) makeEncryptionConfig() (cryptfs.Config, error) {

@@ -8,7 +8,7 @@ func listEraseGuards() []guard {
 	return []guard{
 		{"erasure", "an erasure rewrites the last level", store, "level < lastLevel || table.Virtual || !c.rewrittenTables[table.FileNum]", "level < lastLevel", noFile},
 		{"erasure", "an erasure replaces the manifest", store, " s.replaceManifest,", "", noFile},
-		{"erasure", "an erasure replaces the write-ahead logs", store, ", s.replaceLogs}", "}", noFile},
+		{"erasure", "an erasure replaces the write-ahead logs", store, ", s.replaceLogs}", "}", namePackageTest("storage/metastore", "TestEraseDeletedRowsRemovesALogThatPebbleHasLeft")},
 		{"erasure", "an erasure waits for snapshots", store, "snapshots.Count == 0 ||", "snapshots.Count >= 0 ||", readers},
 		{"erasure", "an erasure waits for iterators", store, " s.waitForObsoleteTables,", "", readers},
 		{"erasure", "an erasure truncates the Raft logs", job, "indexes := s.readAppliedIndexes(j.ctx)", "indexes := map[*multiraft.Group]uint64{}", everyFile},

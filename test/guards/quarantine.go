@@ -3,7 +3,19 @@ package main
 func listQuarantineGuards() []guard {
 	const decisionPath = "internal/repair/deletion/decide.go"
 	suspension := nameScenario("TestOrphanDeletionStaysSuspendedOnLaterReplicasUntilItIsResumed")
+	const chunks, header = "internal/storage/metastore/logdamage.go", "internal/storage/cryptfs/header.go"
+	nameStoreTest := func(name string) testName { return namePackageTest("storage/metastore", name) }
+	plainFile := namePackageTest("storage/cryptfs", "TestPlainFileWithTheBytesOfAHeaderStaysPlain")
 	return []guard{
+		{"I14", "no write-ahead log is recycled",
+			"internal/storage/metastore/store.go", "nonRecyclingCleaner{},", "pebble.DeleteCleaner{},", nameStoreTest("TestNoLogHasThePayloadOfAnEarlierOne")},
+		{"I14", "no chunk is sought inside a torn payload",
+			chunks, "case l.mayBeRecycled:", "case true:", nameStoreTest("TestChunksInsideATornPayloadAreIgnored")},
+		{"I14", "Pebble reads nothing after the intact chunks",
+			chunks, "l.content[index] = 0xff", "break", nameStoreTest("TestRecycledLogIsNotReplayedBeyondItsEnd")},
+		{"I14", "the second copy of a header names a given key", header, "findKey(keys, h.keyID); err == nil", "findKey(keys, h.keyID); err == nil || true", plainFile},
+		{"I6", "a log has all the bytes that its sync record counts",
+			chunks, "intactSize < l.syncedSize", "false", nameStoreTest("TestLossOfAnySyncedByteOfTheNewestLogIsCorruption")},
 		{"P1", "a recreated group outranks older quarantined logs",
 			"internal/multiraft/lifecycle.go", "getGenerationTerm(membership)", "uint64(0)",
 			nameScenario("TestRecoveryPrefersARecreatedGroupToAnOlderQuarantinedReplica")},

@@ -82,7 +82,7 @@ func (f *FileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 }
 
 func (f *FileSystem) wrapInput(path string, file vfs.File) (vfs.File, error) {
-	h, err := readHeader(file)
+	h, err := readHeader(file, f.keys)
 	if err == nil {
 		key, err := findKey(f.keys, h.keyID)
 		if err != nil {
@@ -133,7 +133,7 @@ func (f *FileSystem) Stat(path string) (vfs.FileInfo, error) {
 		return info, err
 	}
 	if f.mayBePlain(path) {
-		if _, err := readFileHeader(f.FS, path); errors.Is(err, errNoHeader) {
+		if _, err := readFileHeader(f.FS, path, f.keys); errors.Is(err, errNoHeader) {
 			return info, nil
 		} else if err != nil {
 			return nil, err
@@ -156,11 +156,11 @@ func (f *FileSystem) List(directory string) ([]string, error) {
 	return slices.DeleteFunc(names, isMarkerName), err
 }
 
-func readFileHeader(fileSystem vfs.FS, path string) (header, error) {
+func readFileHeader(fileSystem vfs.FS, path string, keys []Key) (header, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return header{}, err
 	}
 	defer file.Close()
-	return readHeader(file)
+	return readHeader(file, keys)
 }

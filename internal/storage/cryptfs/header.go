@@ -97,17 +97,25 @@ func parseHeader(encoded []byte) (h header, isValid bool) {
 }
 
 // readHeader returns the first intact copy. Without one, an I/O error takes precedence over errNoHeader.
-func readHeader(file io.ReaderAt) (header, error) {
-	failure := errNoHeader
-	for offset := int64(0); offset < ContentOffset; offset += sectorBytes {
-		encoded := make([]byte, headerBytes)
-		count, err := file.ReadAt(encoded, offset)
-		if h, isValid := parseHeader(encoded[:count]); isValid {
+//
+// No plain file starts like a header, but clients choose its later bytes. So the second copy counts only if it names one
+// of keys and has its whole sector to itself.
+func readHeader(file io.ReaderAt, keys []Key) (header, error) {
+	sector := make([]byte, sectorBytes)
+	count, firstErr := file.ReadAt(sector[:headerBytes], 0)
+	if h, isValid := parseHeader(sector[:count]); isValid {
+		return h, nil
+	}
+	count, secondErr := file.ReadAt(sector, sectorBytes)
+	if h, isValid := parseHeader(sector[:headerBytes]); isValid && bytes.Equal(sector[:count], h.encodeSectors()[sectorBytes:]) {
+		if _, err := findKey(keys, h.keyID); err == nil {
 			return h, nil
 		}
+	}
+	for _, err := range []error{secondErr, firstErr} {
 		if err != nil && !errors.Is(err, io.EOF) {
-			failure = err
+			return header{}, err
 		}
 	}
-	return header{}, failure
+	return header{}, errNoHeader
 }

@@ -100,7 +100,7 @@ func (c Config) scanDirectory(directory string) (state directoryState, subdirect
 		} else if err == nil && info.Size() == 0 {
 			continue
 		}
-		switch h, err := readFileHeader(c.FileSystem, path); {
+		switch h, err := readFileHeader(c.FileSystem, path, c.Keys); {
 		case err == nil:
 			if _, err := findKey(c.Keys, h.keyID); err != nil {
 				return state, nil, fmt.Errorf("%s: %w", path, err)

@@ -54,7 +54,7 @@ func TestRewriteResumesAfterAPowerLossAtEachWrite(t *testing.T) {
 		require.Greater(t, len(images), 60)
 		requireTestFiles(t, encryptDisk(t, disk.CrashClone(vfs.CrashCloneCfg{}), secondKey))
 		for _, image := range images {
-			if _, err := readFileHeader(image, "/db/1.log"); err == nil {
+			if _, err := readFileHeader(image, "/db/1.log", nil); err == nil {
 				_, err = CheckKeys(makeConfig(image))
 				require.ErrorIs(t, err, ErrWrongKey)
 			}
@@ -83,6 +83,31 @@ func TestMissingOrWrongKeyWritesNothing(t *testing.T) {
 	require.NoError(t, disk.Remove("/db/"+completeMarkerName))
 	_, err = CheckKeys(makeConfig(readOnly))
 	require.ErrorContains(t, err, "MANIFEST-3")
+}
+
+// A manifest, a log and a table can all have an object key at the offset of the header's second copy.
+func TestPlainFileWithTheBytesOfAHeaderStaysPlain(t *testing.T) {
+	for name, forged := range map[string][]byte{
+		"unknown key":       generateHeader(secondKey).encodeSectors(),
+		"ID of a given key": append(generateHeader(firstKey).encodeSectors()[:headerBytes], bytes.Repeat([]byte("row"), sectorBytes)...),
+	} {
+		disk, expected := newDisk(t), append(bytes.Repeat([]byte("k"), sectorBytes), forged...)
+		paths := []string{"/db/MANIFEST-1", "/db/2.log", "/db/3.sst"}
+		for _, path := range paths {
+			writeFile(t, disk, path, expected)
+		}
+		for _, keys := range [][]Key{nil, {firstKey}} {
+			encryptedDirectories, err := CheckKeys(makeConfig(disk, keys...))
+			require.NoError(t, err, name)
+			require.Empty(t, encryptedDirectories, name)
+			require.Equal(t, expected, readFile(t, NewReader(disk, keys), paths[1]), name)
+		}
+		fileSystem := encryptDisk(t, disk, firstKey)
+		for _, path := range paths {
+			require.Equal(t, expected, readFile(t, fileSystem, path), name)
+			require.NotContains(t, string(readFile(t, disk, path)), "kkkkkkkk", name)
+		}
+	}
 }
 
 func TestPebbleRefusesAMarkedDirectory(t *testing.T) {

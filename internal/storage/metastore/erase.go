@@ -311,14 +311,8 @@ func (s *Store) replaceManifest(ctx context.Context) error {
 	return s.removeFiles(append(checksumNames, names...))
 }
 
-// replaceLogs deletes the existing write-ahead logs. Pebble would keep them for reuse, which overwrites only their start.
+// replaceLogs deletes the existing write-ahead logs, which Pebble would do only after the flush has returned.
 func (s *Store) replaceLogs(ctx context.Context) error {
-	s.logs.isReuseSuspended.Store(true)
-	defer s.logs.isReuseSuspended.Store(false)
-	// The first flush waits for a reuse that has begun.
-	if err := s.flushMemtables(ctx); err != nil {
-		return err
-	}
 	names, err := s.listFiles(func(name string) bool { return strings.HasSuffix(name, logSuffix) })
 	if err = errors.Join(err, s.flushMemtables(ctx)); err != nil {
 		return err

@@ -2,9 +2,11 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -120,6 +122,25 @@ func TestEraseDeletedRowsLeavesThemInNoFileAndKeepsAllOthers(t *testing.T) {
 			require.NoError(t, store.Close())
 		})
 	}
+}
+
+func TestEraseDeletedRowsRemovesALogThatPebbleHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, toggle := vfs.NewCrashableMem(), &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, logSuffix) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})}
+		store := openErasableStore(t, errorfs.Wrap(disk, toggle))
+		defer store.Close()
+		toggle.On()
+		require.NoError(t, errors.Join(store.Set([]byte(deletedText), nil, pebble.Sync), store.Delete([]byte(deletedText), pebble.Sync), store.Flush()))
+		synctest.Wait()
+		toggle.Off()
+		require.NoError(t, store.EraseDeletedRows(t.Context(), runStepNow))
+		require.Empty(t, findDeletedText(t, disk))
+	})
 }
 
 func TestEraseDeletedRowsWaitsForTheReadersThatKeepThem(t *testing.T) {

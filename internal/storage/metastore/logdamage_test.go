@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
 	"github.com/stretchr/testify/require"
@@ -70,7 +71,7 @@ func TestDamageAmongSyncedLogRecordsIsCorruption(t *testing.T) {
 	}
 }
 
-// A power loss may keep any of the unsynced pages, also in a recycled log.
+// A power loss may keep any of the unsynced pages.
 func TestPowerLossAmongConcurrentLogWritesIsNoCorruption(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	store, err := Open(makeDamageConfig(fileSystem))
@@ -104,9 +105,16 @@ func TestPowerLossAmongConcurrentLogWritesIsNoCorruption(t *testing.T) {
 
 func FuzzFindSyncedDamage(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x00\x01\x00\x09\x02\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00payload"))
+	f.Add(slices.Concat(encodeChunk(minSyncChunkType, 2, 0, make([]byte, 12)), []byte("torn"), encodeChunk(minSyncChunkType, 2, 32, make([]byte, 12))))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if offset, isFound := findSyncedDamage(content, 2); isFound {
-			require.Less(t, offset+logChunkHeaderBytes, len(content))
+		for _, mayBeRecycled := range []bool{false, true} {
+			image := logImage{content: slices.Clone(content), number: 2, mayBeRecycled: mayBeRecycled}
+			intactSize, isFound := image.findSyncedDamage()
+			if isFound {
+				require.Less(t, intactSize+logChunkHeaderBytes, len(content))
+			}
+			size, _ := measureIntactRecords(record.NewReader, image.eraseAfter(intactSize), 2)
+			require.LessOrEqual(t, size, int64(intactSize))
 		}
 	})
 }

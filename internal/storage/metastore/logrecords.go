@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 const (
@@ -28,8 +28,6 @@ const (
 type logRecordingFileSystem struct {
 	vfs.FS
 	directory string
-	// isReuseSuspended makes ReuseForWrite delete the old log and create an empty one.
-	isReuseSuspended atomic.Bool
 
 	mutex sync.Mutex
 	// minimumSizes has the name of each recorded log.
@@ -118,34 +116,24 @@ func (f *logRecordingFileSystem) removeRecord(path string) error {
 func (f *logRecordingFileSystem) Unwrap() vfs.FS { return f.FS }
 
 func (f *logRecordingFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasSuffix(path, logSuffix) {
-		if err := f.recordClosedLog(); err != nil {
-			return nil, err
-		}
+	number, _, isLog := wal.ParseLogFilename(f.PathBase(path))
+	if !isLog {
+		return f.FS.Create(path, category)
 	}
-	return f.FS.Create(path, category)
-}
-
-func (f *logRecordingFileSystem) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := errors.Join(f.recordClosedLog(), f.removeRecord(oldPath)); err != nil {
+	if err := f.recordClosedLog(); err != nil {
 		return nil, err
 	}
-	if f.isReuseSuspended.Load() {
-		if err := ignoreAbsence(f.FS.Remove(oldPath)); err != nil {
-			return nil, err
-		}
-		return f.FS.Create(newPath, category)
-	}
-	file, err := f.FS.ReuseForWrite(oldPath, newPath, category)
-	if errors.Is(err, fs.ErrNotExist) {
-		return f.FS.Create(newPath, category)
-	}
-	return file, err
+	return createLog(f.FS, path, number, category)
 }
 
 func (f *logRecordingFileSystem) Remove(path string) error {
 	if err := f.removeRecord(path); err != nil {
 		return err
+	}
+	if strings.HasSuffix(path, logSuffix) {
+		if err := ignoreAbsence(f.FS.Remove(makeSyncRecordPath(f.FS, path))); err != nil {
+			return err
+		}
 	}
 	return f.FS.Remove(path)
 }

@@ -54,6 +54,10 @@ func (f *prefixFileSystem) List(directory string) ([]string, error) {
 }
 
 func (f *prefixFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(path), syncRecordPrefix) {
+		// openDatabase would refuse a log that ends before its synced size.
+		return vfs.NewMemFile(nil), nil
+	}
 	number, _, isLog := wal.ParseLogFilename(f.PathBase(path))
 	if !isLog && !strings.HasPrefix(f.PathBase(path), manifestPrefix) {
 		return f.FS.Open(path, options...)
@@ -72,6 +76,14 @@ func (f *prefixFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.Fil
 	content, err := io.ReadAll(file)
 	if err != nil && !isDamage(err) {
 		return nil, err
+	}
+	if isLog {
+		image := logImage{content: content, number: uint32(number)}
+		if err := image.applySyncRecord(f.FS, path); err != nil {
+			return nil, err
+		}
+		intactSize, _ := image.measureIntactChunks()
+		content = image.eraseAfter(intactSize)
 	}
 	size, isComplete := measureIntactRecords(record.NewReader, content, number)
 	if !isComplete || err != nil {

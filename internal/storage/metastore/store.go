@@ -56,7 +56,6 @@ type Store struct {
 	// eraseLock has an element during EraseDeletedRows.
 	eraseLock   chan struct{}
 	compactions compactionTracker
-	logs        *logRecordingFileSystem
 }
 
 // Open opens or creates the database.
@@ -83,6 +82,7 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	memtableBytes := min(config.MemoryBytes/8, cmp.Or(config.MaxMemtableBytes, math.MaxInt64))
 	options := &pebble.Options{
 		Logger:                      logger,
+		Cleaner:                     nonRecyclingCleaner{},
 		ReadOnly:                    isSalvage,
 		DisableConsistencyCheck:     isSalvage || config.isLinkedCopy,
 		DisableAutomaticCompactions: config.isLinkedCopy,
@@ -109,13 +109,16 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	logs, err := loadLogRecords(config.FileSystem, config.Directory)
+	if err == nil && !isSalvage {
+		err = removeOrphanedSyncRecords(logs, config.Directory)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", config.Directory, err)
 	}
 	options.FS = guardedFileSystem{backoffFileSystem{logs}}
 	store := &Store{
 		Options: options, Directory: config.Directory, corruption: corruptionReport{errors: make(chan error, 1)},
-		excisionLock: make(chan struct{}, 1), eraseLock: make(chan struct{}, 1), logs: logs,
+		excisionLock: make(chan struct{}, 1), eraseLock: make(chan struct{}, 1),
 	}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		if !isSalvage {
@@ -146,6 +149,16 @@ func openDatabase(config Config, isSalvage bool) (*Store, error) {
 	}
 	return store, nil
 }
+
+// nonRecyclingCleaner deletes obsolete files, and keeps Pebble from writing a log over an earlier one. After a crash it would
+// parse that one's payloads, which clients chose, as the log's next chunk.
+type nonRecyclingCleaner struct {
+	pebble.DeleteCleaner
+	contentCleaner
+}
+
+// contentCleaner contributes the unexported method that turns recycling off. Its other methods are nested too deeply to be promoted.
+type contentCleaner struct{ pebble.ArchiveCleaner }
 
 // limitCompactionSize shrinks the base level and the tables for a maxMemtableBytes below defaultBaseLevelBytes.
 // With Pebble's defaults, one compaction rewrites a whole small database, for which a full volume has no space.

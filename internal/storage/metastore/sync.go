@@ -31,11 +31,6 @@ func (g syncGuard) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	return g.wrapLog(file, path), err
 }
 
-func (g syncGuard) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := g.FS.ReuseForWrite(oldPath, newPath, category)
-	return g.wrapLog(file, newPath), err
-}
-
 func (g syncGuard) wrapLog(file vfs.File, path string) vfs.File {
 	if file == nil || !strings.HasSuffix(path, logSuffix) {
 		return file

@@ -93,7 +93,7 @@ func (v metadataVolume) OpenReadWrite(path string, category vfs.DiskWriteCategor
 	return v.wrapFile(v.FS.OpenReadWrite(path, category, options...))
 }
 
-// volumeFile is a file that grows with each Write. A recycled log is none, because it has its space.
+// volumeFile is a file that grows with each Write.
 type volumeFile struct {
 	vfs.File
 	volume metadataVolume
