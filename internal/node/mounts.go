@@ -37,6 +37,8 @@ type expectedMounts struct {
 	fstab      []string
 	recorded   map[string]string
 	recordPath string
+	// dataDirectory describes the directory of recordPath at the start. It is nil if that was absent.
+	dataDirectory fs.FileInfo
 }
 
 // checkMounts refuses a data directory that would be on the wrong file system, and records the mount points of
@@ -45,6 +47,7 @@ func checkMounts(config Config, fstabPath string) (*expectedMounts, error) {
 	mounts := &expectedMounts{
 		fstab: readFstab(fstabPath), recorded: map[string]string{}, recordPath: filepath.Join(config.DataDirectory, mountRecordName),
 	}
+	mounts.dataDirectory, _ = os.Stat(config.DataDirectory)
 	if err := mounts.checkDirectory(config.DataDirectory); err != nil || len(config.BodyDirectories) == 0 {
 		return mounts, err
 	}
@@ -141,6 +144,11 @@ func checkDefaultBodyDirectory(config Config) error {
 }
 
 func (m *expectedMounts) checkDirectory(directory string) error {
+	if path := filepath.Dir(m.recordPath); m.dataDirectory != nil && strings.HasPrefix(filepath.Clean(directory)+"/", path+"/") {
+		if current, _ := os.Stat(path); !os.SameFile(current, m.dataDirectory) {
+			return fmt.Errorf("--data-dir %s is no longer the directory with which the node started, so its volume is %w", path, disk.ErrNotMounted)
+		}
+	}
 	for _, mountPoint := range m.fstab {
 		if strings.HasPrefix(directory+"/", mountPoint+"/") && isUnmounted(mountPoint) {
 			return fmt.Errorf("%s is on %s, which %s lists but which is %w; mount it", directory, mountPoint, fstabPath, disk.ErrNotMounted)

@@ -118,3 +118,20 @@ func TestBodyDirectoryIsLockedUnlessItIsTheDataDirectory(t *testing.T) {
 		require.NoError(t, errors.Join(opened.Close(), lock.Close()))
 	}
 }
+
+// A rename leaves the path as a lazy unmount does.
+func TestBodyDirectoryIsNotCreatedInPlaceOfAnUnmountedDataDirectory(t *testing.T) {
+	dataDirectory := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	mounts, err := checkMounts(Config{DataDirectory: dataDirectory}, "")
+	require.NoError(t, err)
+	guard, directory := mountGuard{disk.OS{}, mounts}, filepath.Join(dataDirectory, defaultBodyDirectoryName)
+	require.NoError(t, guard.MakeDirectory(directory))
+	require.NoError(t, os.Rename(dataDirectory, dataDirectory+".unmounted"))
+	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	require.ErrorIs(t, guard.MakeDirectory(directory), disk.ErrNotMounted)
+	require.NoError(t, guard.MakeDirectory(dataDirectory+"-bodies"))
+	require.NoError(t, os.Remove(dataDirectory))
+	require.NoError(t, os.Rename(dataDirectory+".unmounted", dataDirectory))
+	require.NoError(t, guard.MakeDirectory(directory))
+}
