@@ -22,6 +22,13 @@ func (s *Service) RecordReferences(batch *pebble.Batch, shard cluster.GroupID, l
 	return err
 }
 
+// ReleaseBodies is deletion.Deleter.QueueReleased. It leaves the bodies to the reference scan until the replica has a worker.
+func (s *Service) ReleaseBodies(shard cluster.GroupID, placementVersion uint64, ids []chunk.ID) {
+	if w := s.getWorker(shard); w != nil {
+		s.Deleter.QueueReleased(w.group, placementVersion, ids)
+	}
+}
+
 // RecordLostBody is the chunk store's OnBodyLost hook.
 func (s *Service) RecordLostBody(batch *pebble.Batch, space chunkstore.SpaceID, id chunk.ID) {
 	s.metrics.lostBodies.Inc()

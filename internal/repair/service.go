@@ -107,7 +107,7 @@ func New(config Config) *Service {
 		Node: config.Endpoint.Node(), Store: s.store, Maps: config.Maps, IsCompleteVoter: config.IsCompleteVoter,
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
-	s.Inspector = &inspection.Inspector{Store: s.store, Deleter: s.Deleter, Backfill: s}
+	s.Inspector = &inspection.Inspector{Store: s.store, Backfill: s}
 	s.scrubber = bodyscrub.New(bodyscrub.Config{
 		Store: s.store, Maps: config.Maps, HasClientLoad: s.HasClientLoad, Logger: config.Logger, Registerer: config.Registerer,
 	})

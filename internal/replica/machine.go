@@ -23,6 +23,8 @@ type stateMachine struct {
 	repair   *repair.Service
 	intents  *intents.Table
 	mismatch scrub.MismatchCache
+	// placementVersion is that of the latest entry's membership.
+	placementVersion uint64
 	// changes are those of the current batch.
 	changes     shard.ChunkChanges
 	journal     atomic.Pointer[Journal]
@@ -60,6 +62,7 @@ func (m *stateMachine) Apply(batch *pebble.Batch, entry multiraft.Entry) (any, e
 		return nil, err
 	}
 	m.changes.Added, m.changes.Removed = append(m.changes.Added, changes.Added...), append(m.changes.Removed, changes.Removed...)
+	m.placementVersion = entry.Membership.PlacementVersion
 	m.intents.RecordEntry(entry.Index, command)
 	return result, m.repair.RecordReferences(batch, m.shard, entry.Index, changes.Added)
 }
@@ -79,7 +82,7 @@ func (m *stateMachine) NotifyCommitted() {
 	m.notifyFeedWatcher()
 	m.publishIntents()
 	if len(m.changes.Removed) > 0 {
-		m.repair.Deleter.QueueReleased(m.shard, m.changes.Removed)
+		m.repair.ReleaseBodies(m.shard, m.placementVersion, m.changes.Removed)
 	}
 	m.changes = shard.ChunkChanges{}
 }

@@ -3,7 +3,29 @@ package main
 func listDiskGuards() []guard {
 	const unreadableCopy = "TestUnreadableOnlyCopyIsNotLostAndCannotBeWrittenOff/"
 	readOnlyDisk := nameScenario("TestSingleNodeMovesBodiesOffItsReadOnlyDisk")
+	const examinationPath = "internal/storage/chunkstore/examine.go"
+	corruptDuplicate := namePackageTest("storage/chunkstore", "TestIntactCopySurvivesACorruptOneOnAnotherDisk")
 	return []guard{
+		{"I5", "a disk that is attached costs no intact copy of a disk in service",
+			examinationPath, "isIndexed && v.prefersIndexedCopy(*found)", "false",
+			namePackageTest("storage/chunkstore", "TestDiskThatStaysOutOfServiceCostsNoCopyOfAHealthyDisk")},
+		{"I5", "the indexed copy is hashed before another is freed",
+			examinationPath, " && v.catalog.isIntactCopy(tableIndex, indexRow{found.key, found.indexed})", "", corruptDuplicate},
+		{"I5", "an unproven copy frees no other",
+			"internal/storage/chunkstore/transaction.go", "isHashed && t.catalog.isDiskEligible(row.entry.DiskID)", "true",
+			namePackageTest("storage/chunkstore", "TestCorruptLinkCostsNoQuarantinedCopy")},
+		{"I5", "a release needs the evidence of an orphan",
+			"internal/repair/deletion/decide.go", " && shard.canProveGarbage():", ":",
+			namePackageTest("repair/deletion", "TestReleasedBodyIsDeletedOnlyWithAllEvidence")},
+		{"P5", "a copy that differs from its reference stays in the quarantine",
+			"internal/storage/chunkstore/verify.go", "readErr == nil && check != nil", "false",
+			namePackageTest("repair/inspection", "TestWrongReferenceCostsNoCopy")},
+		{"P5", "a checked segment gets a size that no earlier image has",
+			"internal/storage/chunkstore/damage.go", "err == nil && isWritable && isOpenSize(size)", "false",
+			namePackageTest("storage/chunkstore", "TestEachRestoreOfAnOpenSegmentIsNoticed")},
+		{"P5", "an I/O error counts although its reader has left",
+			"internal/storage/chunkstore/device.go", "d.lateErrors.record(rows, result.err)", "",
+			namePackageTest("storage/chunkstore", "TestBadSectorThatFailsAfterItsReaderHasLeftIsQuarantined")},
 		{"I3", "a disk that leaves service requires a scan",
 			"internal/storage/chunkstore/volume.go", "v.catalog.update((*transaction).notifyBodiesLost)", "error(nil)", readOnlyDisk},
 		{"I3", "a disk that is out of service at the start requires a scan",
@@ -37,7 +59,7 @@ func listDiskGuards() []guard {
 			"internal/storage/chunkstore/directory.go", "_, err = v.checkLabel()", "",
 			namePackageTest("storage/chunkstore", "TestDiskThatReplacesADrainedOneIsNotModified")},
 		{"P1", "a disk with a pending write does not return to service",
-			"internal/storage/chunkstore/attach.go", " v.detached.checkDisk(found.Disk),", "",
+			"internal/storage/chunkstore/attach.go", " v.detached.checkDisk(a.label.Disk),", "",
 			namePackageTest("storage/chunkstore", "TestHungDiskIsReplacedWithoutARestart")},
 		{"P5", "a former voter's disk that is out of service is a source",
 			"internal/repair/holders/holders.go", "|| isOutOfService", "|| isOutOfService && false", nameScenario("TestBodiesAreFetchedFromAFormerVotersReadOnlyDisk")},

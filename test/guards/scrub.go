@@ -42,7 +42,7 @@ func listScrubGuards() []guard {
 		{"P1", "a recovery accepts no wrong rows while a silent voter may be intact",
 			"internal/admin/health/mismatch.go", "return g.isSilent(voter)", "return false", nameScenario("TestRecoveryIncludesAShardWhoseIntactVotersAreGoneOrBehind")},
 		{"P5", "a body from a footer is hashed before it counts",
-			"internal/storage/chunkstore/recovery.go", "isFromFooter && hook != nil", "false", nameScenario("TestBodiesOfAReturnedDiskAreHashed")},
+			"internal/storage/chunkstore/examine.go", "isFromFooter && hook != nil", "false", nameScenario("TestBodiesOfAReturnedDiskAreHashed")},
 		{"I7", "a new replica hashes the bodies that its node already has",
 			"internal/repair/inventory/unverified.go", "scanned.Replica != replica", "scanned.Replica != replica && false", nameScenario("TestMoveHashesTheBodiesOfAnEarlierReplica")},
 		{"I7", "an inherited body is hashed before its replica is complete",

@@ -85,19 +85,27 @@ func (f *fault) bootWithoutBodyDisk() {
 	})
 }
 
-// hangBodyDisk blocks all operations or those of one kind. They take effect when it ends.
+// hangBodyDisk blocks all operations or those of one kind. They take effect when it ends, except that the reads may
+// then fail, as at a bad sector. The process may be stopped meanwhile.
 func (f *fault) hangBodyDisk() {
 	released := make(chan struct{})
 	kind, isTotal := choose(f.random, disktest.OpRead, disktest.OpWrite, disktest.OpSync), f.random.IntN(2) == 0
+	hangTime, shouldStop := choose(f.random, 0, hangDetectionTime), f.random.IntN(3) == 0
+	failsReads := f.random.IntN(2) == 0 && f.beginVolumeDamage(simcluster.VolumeBodies)
 	f.impairBodyDisks(func(operation disktest.Operation, _ string) error {
 		if isTotal || operation == kind {
-			<-released
+			if <-released; failsReads && operation == disktest.OpRead {
+				return disktest.ErrInjected
+			}
 		}
 		return nil
 	}, func() {
 		f.wait()
-		time.Sleep(choose(f.random, 0, hangDetectionTime))
-		close(released)
+		time.AfterFunc(hangTime, func() { close(released) })
+		if shouldStop {
+			f.target.Stop()
+		}
+		<-released
 	})
 }
 

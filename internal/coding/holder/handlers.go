@@ -229,10 +229,7 @@ func (s *Service) rehashFragments(ctx context.Context, shard cluster.GroupID, re
 			s.config.Repair.GetStore().GetFragments(shard).InheritBody(reference.ID)
 			err := s.rehashFragment(ctx, shard, reference)
 			if err == nil {
-				var entry chunkstore.IndexEntry
-				if entry, err = chunkstore.GetIndexEntry(s.config.Repair.GetStore().Metadata, space, reference.ID); err == nil && entry.Hash != reference.Hash {
-					err = chunk.ErrCorrupt
-				}
+				err = s.bodies.QuarantineIfMismatched(space, reference)
 			}
 			states[index] = convertReadError(err)
 			return nil

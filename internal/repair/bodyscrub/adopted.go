@@ -46,7 +46,7 @@ func (s *Scrubber) verifyAdoptedBody(ctx context.Context, bodies inventory.Inven
 		return err
 	}
 	// The chunk store removes a bad copy from the index and records it as missing.
-	if isCounted && bodies.Bodies.Verify(ctx, bodies.Space, id) == nil {
+	if isCounted && isIntactAndExpected(ctx, bodies, id) {
 		return bodies.ClearUnverified(bodies.Metadata, id)
 	}
 	// Another copy may be linked or adopted at any time, and needs the row.
@@ -60,4 +60,13 @@ func (s *Scrubber) verifyAdoptedBody(ctx context.Context, bodies inventory.Inven
 		return err
 	}
 	return bodies.ClearUnverified(bodies.Metadata, id)
+}
+
+// isIntactAndExpected hashes the copy of id, and compares it with its reference if there is one.
+func isIntactAndExpected(ctx context.Context, bodies inventory.Inventory, id chunk.ID) bool {
+	if bodies.Bodies.Verify(ctx, bodies.Space, id) != nil {
+		return false
+	}
+	expected, isReferenced, err := bodies.Expected.FindBody(bodies.Metadata, id)
+	return err == nil && (!isReferenced || bodies.Bodies.QuarantineIfMismatched(bodies.Space, expected.Reference) == nil)
 }

@@ -154,3 +154,15 @@ func TestRateOfADiskOf20TB(t *testing.T) {
 		})
 	}
 }
+
+func TestAdoptedCopyThatDiffersFromItsReferenceIsMissing(t *testing.T) {
+	runWithScrubber(t, cluster.Settings{}, func(t *testing.T, f fixture) {
+		body := f.AddBodies(1, 10)[0]
+		body.Hash[0]++
+		f.Expect(body)
+		require.NoError(t, f.AddUnverified(f.Metadata, body.ID))
+		require.NoError(t, f.VerifyAdoptedBodies(t.Context(), f.Inventory))
+		require.False(t, f.HasUnverifiedBodies())
+		require.Equal(t, []inventory.Body{body}, f.ListMissing())
+	})
+}

@@ -18,8 +18,6 @@ const (
 	Keep Verdict = iota
 	// DeleteReleased follows an applied entry that has removed the body's reference.
 	DeleteReleased
-	// DeleteMismatched is for a body that is not the one that its committed reference describes.
-	DeleteMismatched
 	// DeleteOrphan is for a body that has no reference and cannot get one.
 	DeleteOrphan
 	// DeleteMoved is for a body of a shard that is complete on other nodes.
@@ -32,8 +30,6 @@ type Body struct {
 	inventory.ReferenceState
 	// IsReleased means that the local replica has applied and committed the removal of the reference.
 	IsReleased bool
-	// IsMismatched means that the body has another size or hash than the local replica's reference.
-	IsMismatched bool
 	// Fragment is nil for a full copy. Of the other fields, only the ID applies to a fragment.
 	Fragment *Fragment
 }
@@ -70,7 +66,7 @@ func Decide(shard Shard, body Body) Verdict {
 	switch {
 	case shard.isAbandoned() && shard.Replica == nil:
 		return DeleteMoved
-	case !body.IsReleased && !body.IsMismatched && shard.mayBeNeededByDescendant(body.ID):
+	case !body.IsReleased && shard.mayBeNeededByDescendant(body.ID):
 		return Keep
 	case body.Fragment != nil && body.Fragment.isOrphan(shard):
 		return DeleteOrphan
@@ -78,10 +74,8 @@ func Decide(shard Shard, body Body) Verdict {
 		return DeleteMoved
 	case body.Fragment != nil:
 		return Keep
-	case body.IsReleased:
+	case body.IsReleased && shard.canProveGarbage():
 		return DeleteReleased
-	case body.IsMismatched:
-		return DeleteMismatched
 	case body.IsOrphan() && shard.canProveOrphans():
 		return DeleteOrphan
 	case shard.isSettledElsewhere() && shard.HasCompleteVoter:
@@ -118,11 +112,14 @@ func (s Shard) getCollectablePlacement() *cluster.Placement {
 	return nil
 }
 
-// canProveOrphans requires a map that is not older than the replica's membership, or it could predate a suspension.
-func (s Shard) canProveOrphans() bool {
+// canProveGarbage reports whether the replica's rows are evidence against a body. Wrong rows can release a live one.
+// It requires a map that is not older than the replica's membership, or it could predate a suspension.
+func (s Shard) canProveGarbage() bool {
 	placement := s.getCollectablePlacement()
-	return placement != nil && s.Replica != nil && s.Replica.IsTrusted && s.Replica.IsBodyTarget && placement.Version >= s.Replica.PlacementVersion
+	return placement != nil && s.Replica != nil && s.Replica.IsTrusted && placement.Version >= s.Replica.PlacementVersion
 }
+
+func (s Shard) canProveOrphans() bool { return s.canProveGarbage() && s.Replica.IsBodyTarget }
 
 // isSettledElsewhere reports whether the control log has recorded the shard as settled on other nodes that are all in service.
 func (s Shard) isSettledElsewhere() bool {

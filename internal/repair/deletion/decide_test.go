@@ -70,10 +70,22 @@ func TestMovedShardIsDeletedOnlyWithAllEvidence(t *testing.T) {
 	}
 }
 
-func TestLocalLogSufficesForAReleasedOrMismatchedBody(t *testing.T) {
-	require.Equal(t, Keep, Decide(Shard{}, Body{}))
-	require.Equal(t, DeleteReleased, Decide(Shard{}, Body{IsReleased: true}))
-	require.Equal(t, DeleteMismatched, Decide(Shard{}, Body{IsMismatched: true}))
+func TestReleasedBodyIsDeletedOnlyWithAllEvidence(t *testing.T) {
+	for name, removeEvidence := range map[string]func(*Shard, *Body){
+		"not released":      func(_ *Shard, b *Body) { b.IsReleased = false },
+		"no map":            func(s *Shard, _ *Body) { s.Map = nil },
+		"no replica":        func(s *Shard, _ *Body) { s.Replica = nil },
+		"untrusted replica": func(s *Shard, _ *Body) { s.Replica.IsTrusted = false },
+		"unproven log":      func(s *Shard, _ *Body) { s.HasUnprovenLog = true },
+		"outdated map":      func(s *Shard, _ *Body) { s.Replica.PlacementVersion++ },
+		"suspended":         func(s *Shard, _ *Body) { s.Map.GetPlacement(0).IsOrphanDeletionSuspended = true },
+	} {
+		shard, body := newShard(1), Body{IsReleased: true}
+		shard.Replica = &Replica{IsTrusted: true, PlacementVersion: 5}
+		require.Equal(t, DeleteReleased, Decide(shard, body))
+		removeEvidence(&shard, &body)
+		require.Equal(t, Keep, Decide(shard, body), name)
+	}
 }
 
 func TestNoOtherPackageDeletesBodies(t *testing.T) {

@@ -77,22 +77,14 @@ func describeBodies(ids []chunk.ID, facts Body) []Body {
 	return bodies
 }
 
-// QueueReleased takes the chunks whose references a committed batch of apply has removed. It never blocks.
-// It is a hint: the reference scan finds the bodies whose hint is dropped.
-func (d *Deleter) QueueReleased(shardID cluster.GroupID, ids []chunk.ID) {
-	ids = d.selectDeletable(Shard{ID: shardID}, describeBodies(ids, Body{IsReleased: true}))
-	d.config.Store.Bodies.DeleteLater(chunkstore.GetShardSpace(shardID), ids...)
-}
-
-// DeleteIfMismatched compares a stored body with its committed reference. If they differ, it deletes the body,
-// records it as missing, and returns an error that wraps chunk.ErrCorrupt.
-func (d *Deleter) DeleteIfMismatched(ctx context.Context, bodies inventory.Inventory, reference chunk.Reference) error {
-	entry, err := chunkstore.GetIndexEntry(bodies.Metadata, bodies.Space, reference.ID)
-	if err != nil || entry.Size == reference.Size && entry.Hash == reference.Hash {
-		return err
-	}
-	_, err = d.deleteNow(ctx, Shard{ID: bodies.Group}, describeBodies([]chunk.ID{reference.ID}, Body{IsMismatched: true}))
-	return errors.Join(chunk.ErrCorrupt, err, bodies.RecordMissing(reference.ID))
+// QueueReleased takes the chunks whose references a committed batch of group has removed, and the placement version of the
+// membership in that batch, which the status of group may still lack. It waits for no body disk and no peer.
+// It is a hint: the reference scan finds the bodies whose hint is dropped or refused.
+func (d *Deleter) QueueReleased(group *multiraft.Group, placementVersion uint64, ids []chunk.ID) {
+	shard := d.observeShard(group.Context(), group.ID(), group)
+	shard.Replica.PlacementVersion = max(shard.Replica.PlacementVersion, placementVersion)
+	ids = d.selectDeletable(shard, describeBodies(ids, Body{IsReleased: true}))
+	d.config.Store.Bodies.DeleteLater(chunkstore.GetShardSpace(shard.ID), ids...)
 }
 
 // DeleteOrphans takes states that were read from the rows of group.

@@ -13,7 +13,6 @@ import (
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/peer"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
-	"github.com/kavrel/kavrel/internal/repair/deletion"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 )
 
@@ -59,7 +58,6 @@ type Backfill interface {
 // Inspector examines the bodies of one node.
 type Inspector struct {
 	Store    *inventory.Store
-	Deleter  *deletion.Deleter
 	Backfill Backfill
 }
 
@@ -183,7 +181,7 @@ func (n *Inspector) rehashBody(ctx context.Context, bodies inventory.Inventory, 
 	if err := n.Store.Bodies.Verify(ctx, bodies.Space, reference.ID); err != nil {
 		return err
 	}
-	return n.Deleter.DeleteIfMismatched(ctx, bodies, reference)
+	return n.Store.Bodies.QuarantineIfMismatched(bodies.Space, reference)
 }
 
 // HandleBadBodyReport serves shardrpc.ReportBadBody. It trusts only its own verification, against its committed reference if it has one.

@@ -10,7 +10,6 @@ import (
 	"github.com/kavrel/kavrel/internal/model/chunk"
 	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/network/shardrpc"
-	"github.com/kavrel/kavrel/internal/repair/deletion"
 	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/inventory/inventorytest"
 )
@@ -26,7 +25,7 @@ func (*fakeBackfill) GetSettledIndex(cluster.GroupID) (uint64, bool) { return 10
 func runWithInspector(t *testing.T, test func(*testing.T, *inventorytest.Fixture, *Inspector, *fakeBackfill)) {
 	synctest.Test(t, func(t *testing.T) {
 		f, backfill := inventorytest.New(t, "/a"), &fakeBackfill{}
-		test(t, f, &Inspector{f.Store, deletion.New(deletion.Config{Store: f.Store}), backfill}, backfill)
+		test(t, f, &Inspector{f.Store, backfill}, backfill)
 	})
 }
 
@@ -83,5 +82,21 @@ func TestReportOfABadBodyRemovesOnlyABadOne(t *testing.T) {
 			require.Equal(t, index == 0, f.HasBody(body))
 		}
 		require.Equal(t, []chunk.ID{bodies[1].ID}, backfill.prioritized)
+	})
+}
+
+func TestWrongReferenceCostsNoCopy(t *testing.T) {
+	runWithInspector(t, func(t *testing.T, f *inventorytest.Fixture, inspector *Inspector, _ *fakeBackfill) {
+		body := f.AddBodies(1, 10)[0]
+		wrong := body
+		wrong.Hash[0]++
+		for _, expected := range []inventory.Body{wrong, body} {
+			f.Expect(expected)
+			result, err := inspector.Inspect(t.Context(), &Request{Shard: f.Group, IsRehash: true})
+			require.NoError(t, err)
+			require.Equal(t, expected == body, len(result.Damaged) == 0)
+			time.Sleep(time.Hour)
+			require.Equal(t, expected == body, f.HasBody(body))
+		}
 	})
 }

@@ -69,6 +69,15 @@ func (i Inventory) FindMissing(id chunk.ID) (Body, bool, error) {
 	return body, !hasBody && err == nil, err
 }
 
+// CheckReference implements chunkstore.Config.CheckReference. It accepts a body that has no reference.
+func (s *Store) CheckReference(space chunkstore.SpaceID, stored chunk.Reference) error {
+	expected, isReferenced, err := s.GetTable(space.GetShard()).FindBody(s.Metadata, stored.ID)
+	if err != nil || !isReferenced {
+		return err
+	}
+	return chunkstore.CompareReferences(stored, expected.Reference)
+}
+
 // Page is a run of expected bodies in ID order.
 type Page struct {
 	Bodies []Body

@@ -39,13 +39,17 @@ func (s *Store) recover() error {
 			return identified.err
 		}
 	}
-	err = errors.Join(async.Map(identifications, func(identified identification) error {
-		err := identified.err
-		if err == nil {
-			err = identified.volume.attachDisk(identified.label)
+	// The choice between the copies of two disks depends on isEligible of both.
+	attachments := async.Map(identifications, func(identified identification) attachment {
+		if identified.err != nil {
+			return attachment{volume: identified.volume, err: identified.err}
 		}
+		return identified.volume.prepareAttachment(identified.label)
+	})
+	err = errors.Join(async.Map(attachments, func(prepared attachment) error {
+		err := prepared.attachDisk()
 		if isDeviceError(err) {
-			identified.volume.recordAttachFailure(err)
+			prepared.volume.recordAttachFailure(err)
 			return nil
 		}
 		return err
@@ -80,7 +84,7 @@ func (v *volume) reattachDisk() {
 	v.device.unbindDirectory()
 	found, err := v.identifyDisk()
 	if err == nil {
-		err = v.attachDisk(found)
+		err = v.prepareAttachment(found).attachDisk()
 	}
 	if err != nil && v.lifetime.Err() == nil {
 		v.recordAttachFailure(err)
@@ -89,6 +93,7 @@ func (v *volume) reattachDisk() {
 
 func (v *volume) recordAttachFailure(cause error) {
 	v.device.unbindDirectory()
+	v.isEligible.Store(false)
 	v.mutex.Lock()
 	isRepeated := v.failure != nil && v.failure.Error() == cause.Error()
 	v.failure = cause
@@ -121,13 +126,16 @@ func (v *volume) identifyDisk() (*label, error) {
 	if found == nil {
 		return v.inferLabel()
 	}
-	if found.Cluster == 0 && found.Node != v.config.Node {
-		// The label gets its cluster at the first check after the join, which segments may precede.
+	if found.Cluster == 0 {
+		// The label gets its cluster at the first check after the join, which segments may precede. An old release may also have removed it.
 		files, err := v.listSegmentFiles()
 		if err != nil {
 			return nil, err
 		}
-		found.Cluster = v.findOwnCluster(files, nil)
+		if found.Cluster = cmp.Or(v.findOwnCluster(files, v.getMap()), v.findOwnCluster(files, nil)); found.Cluster != 0 && v.getMap() == nil {
+			// The segments are those of an earlier incarnation, whichever the label names.
+			found.Node = 0
+		}
 	}
 	if err := v.checkOwnership(found); err != nil {
 		return nil, err
@@ -156,36 +164,52 @@ func (v *volume) claimDisk(id DiskID) error {
 	return nil
 }
 
-// attachDisk makes the index agree with the disk and puts the volume into service. found is the result of identifyDisk.
-// A disk that cannot or must not be written stays out of service, but is indexed once, so that it serves its bodies.
-func (v *volume) attachDisk(found *label) (err error) {
+// attachment is a disk whose label has been examined, and which is not yet indexed.
+type attachment struct {
+	volume *volume
+	label  *label
+	// writeErr says why the disk cannot or must not be written, and err why it cannot be indexed either.
+	writeErr, err error
+}
+
+// prepareAttachment labels the disk, and finds out whether it is writable. found is the result of identifyDisk.
+func (v *volume) prepareAttachment(found *label) (a attachment) {
+	a = attachment{volume: v, label: found}
 	if found == nil {
-		if found, err = v.createDirectory(); err != nil {
-			return err
+		if a.label, a.err = v.createDirectory(); a.err != nil {
+			return a
 		}
 	}
-	adoptionErr := v.checkAdoption(found)
-	if found.isInferred() {
-		if found, err = v.claimUnlabeledDisk(found, adoptionErr == nil); err != nil {
-			return err
+	adoptionErr := v.checkAdoption(a.label)
+	var labelErr error
+	if a.label.isInferred() {
+		if a.label, labelErr, a.err = v.claimUnlabeledDisk(a.label, adoptionErr == nil); a.err != nil {
+			return a
 		}
 	}
-	if err := v.recordOwnership(adoptionErr == nil); err != nil {
-		return err
+	if a.err = v.recordOwnership(adoptionErr == nil); a.err != nil {
+		return a
 	}
 	// A disk that has failed a write is not trusted again by this process.
-	writeErr := cmp.Or(v.device.getWriteError(), v.detached.checkDisk(found.Disk), adoptionErr)
-	if writeErr == nil {
-		writeErr = v.updateLabel(found)
+	if a.writeErr = cmp.Or(v.device.getWriteError(), v.detached.checkDisk(a.label.Disk), adoptionErr, labelErr); a.writeErr == nil {
+		a.writeErr = v.updateLabel(a.label)
 	}
-	if writeErr != nil && v.isIndexed.Load() {
-		return writeErr
+	v.isEligible.Store(a.writeErr == nil)
+	return a
+}
+
+// attachDisk makes the index agree with the disk and puts the volume into service.
+// A disk that cannot or must not be written stays out of service, but is indexed once, so that it serves its bodies.
+func (a attachment) attachDisk() error {
+	v := a.volume
+	if a.err != nil || a.writeErr != nil && v.isIndexed.Load() {
+		return cmp.Or(a.err, a.writeErr)
 	}
-	if err := v.recoverSegments(found, writeErr == nil); err != nil {
+	if err := v.recoverSegments(a.label, a.writeErr == nil); err != nil {
 		return err
 	}
-	if v.isIndexed.Store(true); writeErr != nil {
-		return writeErr
+	if v.isIndexed.Store(true); a.writeErr != nil {
+		return a.writeErr
 	}
 	if _, err := v.refreshUsage(classMaintenance); err != nil {
 		return err
@@ -207,11 +231,11 @@ func (v *volume) createDirectory() (*label, error) {
 }
 
 // claimUnlabeledDisk completes a result of inferLabel with a disk ID, and writes a label if the disk isOwned.
-// It is a new disk unless it holds a segment of the volume.
-func (v *volume) claimUnlabeledDisk(inferred *label, isOwned bool) (*label, error) {
+// It is a new disk unless it holds a segment of the volume. One with segments is claimed despite labelErr, so that it serves them.
+func (v *volume) claimUnlabeledDisk(inferred *label, isOwned bool) (_ *label, labelErr, err error) {
 	files, err := v.listSegmentFiles()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	claimed := *inferred
 	if claimed.Disk = v.getDiskID(); !slices.ContainsFunc(files, func(file segmentName) bool {
@@ -222,9 +246,9 @@ func (v *volume) claimUnlabeledDisk(inferred *label, isOwned bool) (*label, erro
 	}
 	if isOwned {
 		claimed = v.makeLabel(claimed.Disk, inferred)
-		if err := v.writeLabel(claimed); err != nil {
-			return nil, err
+		if labelErr = v.writeLabel(claimed); labelErr != nil && len(files) == 0 {
+			return nil, nil, labelErr
 		}
 	}
-	return &claimed, v.claimDisk(claimed.Disk)
+	return &claimed, labelErr, v.claimDisk(claimed.Disk)
 }

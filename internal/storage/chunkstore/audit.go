@@ -55,6 +55,9 @@ func (m *maintenance) isAuditDue(segment *segment) bool {
 	if !row.IsSealed || row.isEmpty() || segment.isActive.Load() || !m.isModifiable(segment) || !m.mayCompact() || m.compactedSegment.Load() == segment {
 		return false
 	}
+	if segment.hasHungAudit.Load() {
+		return false
+	}
 	return last == nil || last.hasAddedGarbage || (last.copyCount-row.getCopyCount())*auditDivisor >= last.copyCount
 }
 
@@ -65,6 +68,7 @@ func (m *maintenance) auditSegment(segment *segment) error {
 		return err
 	}
 	audit, err := m.readAudit(segment, *row)
+	segment.hasHungAudit.Store(errors.Is(err, errHung))
 	if isMediaError(err) {
 		// Bad sectors must not take the disk out of service for work that only frees space.
 		m.recordReadError(err)

@@ -75,8 +75,8 @@ func (f *deviceFile) readIndexBytes(offset int64, size int) (*buffer.Buffer, err
 	return data, nil
 }
 
-// readLabelUnlessBad is readLabel, except that a bad block counts as a damaged label on a disk whose segments the
-// catalog knows. The label is then written again.
+// readLabelUnlessBad is readLabel, except that a bad block counts as a damaged label on a disk with a segment that
+// names its owner or that the catalog knows. inferLabel then decides whether the label is written again.
 func (v *volume) readLabelUnlessBad() (found *label, err error) {
 	read := func() (err error) {
 		found, err = v.readLabel()
@@ -84,7 +84,7 @@ func (v *volume) readLabelUnlessBad() (found *label, err error) {
 	}
 	_, err = confirmBadBlock(read(), read, func() error {
 		files, err := v.listSegmentFiles()
-		index := slices.IndexFunc(files, func(file segmentName) bool { return v.catalog.getSegment(file.id) != nil })
+		index := slices.IndexFunc(files, func(file segmentName) bool { return file.hasOwner() || v.catalog.getSegment(file.id) != nil })
 		if err != nil || index < 0 {
 			return fmt.Errorf("%s has no known segment", v.device.directory)
 		}

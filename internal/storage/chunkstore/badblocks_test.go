@@ -20,6 +20,8 @@ type badSectorFileSystem struct {
 	offset int64
 	// replaced is closed by that rename.
 	replaced chan struct{}
+	// delay precedes each failure.
+	delay time.Duration
 }
 
 func (s badSectorFileSystem) OpenDirectory(path string) (disk.Directory, error) {
@@ -41,7 +43,7 @@ func (d badSectorDirectory) wrapFile(name string, open func(string) (disk.File, 
 	case <-d.sector.replaced:
 	default:
 		if err == nil && name == filepath.Base(d.sector.path) {
-			file = badSectorFile{file, d.sector.offset}
+			file = badSectorFile{file, d.sector.offset, d.sector.delay}
 		}
 	}
 	return file, err
@@ -65,18 +67,22 @@ func (d badSectorDirectory) Rename(oldName, newName string) error {
 type badSectorFile struct {
 	disk.File
 	badOffset int64
+	delay     time.Duration
 }
 
 func (f badSectorFile) ReadAt(offset int64, buffers ...[]byte) error {
 	if offset <= f.badOffset && f.badOffset < offset+sumLengths(buffers) {
+		time.Sleep(f.delay)
 		return syscall.EIO
 	}
 	return f.File.ReadAt(offset, buffers...)
 }
 
-func (f *fixture) setBadSector(path string, offset int64) {
+func (f *fixture) setBadSector(path string, offset int64) { f.setSlowBadSector(path, offset, 0) }
+
+func (f *fixture) setSlowBadSector(path string, offset int64, delay time.Duration) {
 	f.wrapBodyFiles = func(fileSystem disk.FileSystem) disk.FileSystem {
-		return badSectorFileSystem{fileSystem, path, offset, make(chan struct{})}
+		return badSectorFileSystem{fileSystem, path, offset, make(chan struct{}), delay}
 	}
 }
 

@@ -145,6 +145,11 @@ func (c *catalog) isDiskInService(disk DiskID) bool {
 	return owner != nil && owner.isInService.Load()
 }
 
+func (c *catalog) isDiskEligible(disk DiskID) bool {
+	owner := c.getOwner(disk)
+	return owner != nil && owner.isEligible.Load()
+}
+
 // locateDisk returns the owner of disk. Without one, isRemoved says whether every directory is known to hold another disk.
 func (c *catalog) locateDisk(disk DiskID) (owner *volume, isRemoved bool) {
 	c.mutex.RLock()
@@ -222,7 +227,7 @@ func (c *catalog) dropRows(table table, rows []indexRow, shouldQuarantine bool) 
 				continue
 			}
 			if t.removeRow(table, row); shouldQuarantine {
-				t.quarantine(row)
+				t.quarantine(row, true)
 			}
 		}
 		if table == tableIndex && len(rows) > 0 {

@@ -83,6 +83,8 @@ type Config struct {
 	// OnBodiesLost is called in every batch that drops index rows of a lost disk or a damaged segment,
 	// and after a disk has left service.
 	OnBodiesLost func(batch *pebble.Batch)
+	// CheckReference is called before an intact copy leaves the quarantine, which an error prevents.
+	CheckReference func(space SpaceID, stored chunk.Reference) error
 	// OnBodyAdopted is called in the batch that indexes a body from a footer, possibly without hashing it.
 	OnBodyAdopted func(batch *pebble.Batch, space SpaceID, id chunk.ID)
 }

@@ -51,7 +51,7 @@ func (v *volume) withSegmentFile(segment *segment, isWritable bool, use func(*de
 	}
 	var file *deviceFile
 	if isWritable {
-		file, err = useSegmentFile(v, segment.id, func(name string) (*deviceFile, error) { return v.device.openWritable(classMaintenance, name) })
+		file, err = v.openWritableSegment(segment.id)
 	} else {
 		file, err = v.openSegment(v.lifetime, classMaintenance, segment.id)
 	}
@@ -77,7 +77,7 @@ func (v *volume) checkMounted(ctx context.Context, class Class) error {
 
 // resolveDamage drops the rows of segments that are gone, and rehashes the bodies of the other damaged segments.
 // It reads the whole index at most twice, however many segments are damaged. After an error it can be repeated.
-func (v *volume) resolveDamage() error {
+func (v *volume) resolveDamage(isWritable bool) error {
 	v.mutex.Lock()
 	damaged := slices.Collect(maps.Keys(v.damagedSegments))
 	v.mutex.Unlock()
@@ -108,7 +108,7 @@ func (v *volume) resolveDamage() error {
 		return err
 	}
 	for _, segment := range present {
-		if err := v.acceptSize(segment); err != nil && !isFileDamage(err) {
+		if err := v.acceptSize(segment, isWritable); err != nil && !isFileDamage(err) {
 			return err
 		}
 	}
@@ -149,8 +149,13 @@ func (v *volume) quarantineBadRows(rows []indexRow) error {
 }
 
 // acceptSize ends the check of a damaged segment. If its file was lost meanwhile, maintenance repeats the check.
-func (v *volume) acceptSize(segment *segment) error {
+func (v *volume) acceptSize(segment *segment, isWritable bool) error {
 	size, err := v.getSegmentSize(segment.id)
+	if err == nil && isWritable && isOpenSize(size) {
+		// Every earlier image with this size would pass for the checked file.
+		size += blockSize
+		err = v.extendSegment(segment, size)
+	}
 	if v.handleSegmentError(segment, err); err == nil {
 		err = v.markSealed(segment, size)
 	}
@@ -162,6 +167,23 @@ func (v *volume) acceptSize(segment *segment) error {
 	}
 	v.reportGarbage()
 	return nil
+}
+
+// extendSegment durably sets the size of a segment that closeDamagedSegment has closed.
+func (v *volume) extendSegment(segment *segment, size int64) error {
+	// A crash must not restore a row that happens to expect size.
+	if err := v.config.Metadata.Sync(); err != nil {
+		return err
+	}
+	file, err := v.openWritableSegment(segment.id)
+	if err != nil {
+		return err
+	}
+	defer file.release()
+	if err := file.truncate(size); err != nil {
+		return err
+	}
+	return file.sync()
 }
 
 func (v *volume) clearDamage(segments ...*segment) {

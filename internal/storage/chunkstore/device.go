@@ -91,6 +91,8 @@ type operation struct {
 	file      *deviceFile
 	directory *sharedDirectory
 	buffers   []*buffer.Buffer
+	// rows are the copies that an operationRead covers.
+	rows []indexRow
 }
 
 // makeRequest returns nil for the kinds that the kernel usually serves from memory, which are not scheduled.
@@ -126,6 +128,7 @@ type device struct {
 	admission  admission
 	detached   *detachedCalls
 	workers    *async.Pool
+	lateErrors lateErrors
 
 	mutex sync.Mutex
 	// bound is nil while the disk is drained or out of service. directoryID outlasts it.
@@ -187,11 +190,18 @@ func runOperation[Value any](ctx context.Context, d *device, o operation, call f
 	case <-done:
 		return result.value, result.err
 	case <-running.hung:
-		return value, deviceError{errHung}
+		err = deviceError{errHung}
 	case <-ctx.Done():
 		d.markAbandoned(running)
-		return value, ctx.Err()
+		err = ctx.Err()
 	}
+	if rows := o.rows; len(rows) > 0 {
+		go func() {
+			<-done
+			d.lateErrors.record(rows, result.err)
+		}()
+	}
+	return value, err
 }
 
 func (d *device) markAbandoned(running *runningOperation) {

@@ -104,6 +104,11 @@ func (f *deviceFile) describeOperation(kind operationKind, size int64, buffers .
 
 // readAt fills buffers, including their padding. After an error the caller may only release them.
 func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buffers ...*buffer.Buffer) error {
+	return f.readRows(ctx, class, nil, offset, buffers...)
+}
+
+// readRows is readAt for bytes of the copies that rows name, in ascending order. It reports to device.lateErrors.
+func (f *deviceFile) readRows(ctx context.Context, class Class, rows []indexRow, offset int64, buffers ...*buffer.Buffer) error {
 	vectors := make([][]byte, len(buffers))
 	for index, data := range buffers {
 		vectors[index] = data.AlignedBytes()
@@ -112,6 +117,7 @@ func (f *deviceFile) readAt(ctx context.Context, class Class, offset int64, buff
 		piece, rest := f.splitVectors(class, iosched.Read, vectors)
 		o, pieceOffset := f.describeOperation(operationRead, sumLengths(piece), buffers...), offset
 		o.class, o.hasSuccessor, o.isSuccessor = class, len(rest) > 0, isSuccessor
+		o.rows = selectRows(rows, offset, offset+o.size)
 		if err := f.device.runAction(ctx, o, func() error { return f.file.ReadAt(pieceOffset, piece...) }); err != nil {
 			return err
 		}

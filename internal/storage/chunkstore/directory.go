@@ -53,11 +53,15 @@ func (d *device) bindDirectory() error {
 }
 
 // unbindDirectory closes the directory after its running calls, because it would keep the disk from being unmounted.
+// It releases the lock at once, since a hung call would keep this node from starting again, even after its process has exited.
 func (d *device) unbindDirectory() {
 	d.mutex.Lock()
 	previous := d.bound
 	d.bound = nil
 	d.mutex.Unlock()
+	if previous != nil {
+		_ = previous.Unlock() // Close releases the lock too.
+	}
 	previous.release()
 }
 

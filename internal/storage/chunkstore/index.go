@@ -22,6 +22,7 @@ const (
 	// tableIndex maps (space, chunk ID) to an IndexEntry.
 	tableIndex = table(metastore.SpaceBodyIndex)
 	// tableQuarantine maps (space, chunk ID) to the IndexEntry of a copy that failed verification.
+	// tableIndex has another copy of the same body only until that has been hashed on an eligible disk.
 	tableQuarantine = table(metastore.SpaceDisk) + "q"
 	// tableSegment maps a segment ID to a segmentRow.
 	tableSegment = table(metastore.SpaceDisk) + "s"

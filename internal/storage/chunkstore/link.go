@@ -125,7 +125,7 @@ func (t *transaction) linkRow(source SpaceID, row indexRow, spaces []SpaceID) bo
 		t.editRow(segment).LinkCount++
 	}
 	t.recordError(t.batch.Set(makeLinkKey(row.entry.segment, row.entry.offset), codec.Marshal(append(spaces, row.key.space)), nil))
-	t.putBody(row)
+	t.adoptBody(row, false)
 	return true
 }
 

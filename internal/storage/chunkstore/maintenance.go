@@ -70,7 +70,7 @@ func (m *maintenance) runRound(isCheckDue bool) (pause time.Duration, err error)
 	if !m.isInService.Load() {
 		return 0, err
 	}
-	err = errors.Join(err, m.checkDeferredSegments(), m.resolveDamage(), m.sealRetiredSegments())
+	err = errors.Join(err, m.quarantineLateErrors(), m.checkDeferredSegments(), m.resolveDamage(true), m.sealRetiredSegments())
 	pause, reclaimErr := m.reclaimRound()
 	return pause, errors.Join(err, reclaimErr)
 }

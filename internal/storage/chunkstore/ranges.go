@@ -75,7 +75,7 @@ func (c *locatedCopy) readRanges(ctx context.Context, class Class, ranges []chun
 		}
 	}
 	runRead := func(read contiguousRead) error {
-		return file.readAt(ctx, class, c.entry.offset+int64(read.offset), read.parts...)
+		return file.readRows(ctx, class, []indexRow{c.indexRow}, c.entry.offset+int64(read.offset), read.parts...)
 	}
 	if len(reads) == 1 {
 		err = runRead(reads[0])

@@ -174,7 +174,9 @@ func (v *volume) readMerged(ctx context.Context, class Class, reads []plannedRea
 	}
 	defer file.release()
 	buffers, offset := make([]*buffer.Buffer, 0, 2*len(reads)), first.offset
-	for _, read := range reads {
+	rows := make([]indexRow, len(reads))
+	for index, read := range reads {
+		rows[index] = read.indexRow
 		if gap := read.entry.offset - offset; gap > 0 {
 			buffers = append(buffers, buffer.Get(int(gap)))
 		}
@@ -182,7 +184,7 @@ func (v *volume) readMerged(ctx context.Context, class Class, reads []plannedRea
 		buffers, offset = append(buffers, *read.result), read.entry.getEnd()
 	}
 	defer buffer.ReleaseAll(buffers)
-	err := file.readAt(ctx, class, first.offset, buffers...)
+	err := file.readRows(ctx, class, rows, first.offset, buffers...)
 	for _, read := range reads {
 		if err == nil {
 			trimPadding(*read.result).Retain()

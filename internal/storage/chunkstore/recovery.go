@@ -1,13 +1,5 @@
 package chunkstore
 
-import (
-	"bytes"
-	"errors"
-	"slices"
-
-	"github.com/kavrel/kavrel/internal/model/chunk"
-)
-
 // recoverSegments makes the index agree with the disk. Unless the disk lost data or the metadata is new,
 // it lists the directory and reads the records that the index lacks. It leaves all but a sample of the sealed
 // segments to checkDeferredSegments. No writer may own a segment.
@@ -25,20 +17,23 @@ func (v *volume) recoverSegments(found *label, isWritable bool) error {
 	}
 	var deferred []*segment
 	for index, segment := range v.catalog.listSegments(v.getDiskID()) {
-		if row := segment.getRow(); index >= segmentsPerCheck && row.IsSealed && row.End >= 0 {
+		if row := segment.getRow(); isWritable && row.IsSealed && isOpenSize(row.End) {
+			// acceptSize could not extend the file, or is that of an earlier release.
+			v.reportDamage(segment)
+		} else if index >= segmentsPerCheck && row.IsSealed && row.End >= 0 {
 			deferred = append(deferred, segment)
 		} else if err := v.checkSegmentAge(segment); err != nil && !isFileDamage(err) {
 			return err
 		}
 	}
 	v.deferredSegments.Store(&deferred)
-	if err := v.resolveDamage(); err != nil {
+	if err := v.resolveDamage(isWritable); err != nil {
 		return err
 	}
 	if err := v.indexNewRecords(files, isWritable); err != nil {
 		return err
 	}
-	return v.resolveDamage()
+	return v.resolveDamage(isWritable)
 }
 
 // checkDeferredSegments ends the check that recoverSegments began. After an error it can be repeated.
@@ -156,105 +151,4 @@ func (v *volume) indexSegment(segment *segment, file *deviceFile, offset int64, 
 			row.NewestRecord, row.End = header.offset, min(header.link, size-size%blockSize)
 		})
 	})
-}
-
-// copyState is the result of examining a body during recovery.
-type copyState uint8
-
-const (
-	copyGood copyState = iota
-	// copyIncomplete is punched, or was never written in full.
-	copyIncomplete
-	// copyBad is complete but wrong or unreadable.
-	copyBad
-)
-
-// indexEntries examines entries and commits their rows together with updateRow.
-func (v *volume) indexEntries(
-	segment *segment, file *deviceFile, entries []blockEntry, isFromFooter, isWritable bool, updateRow func(*segmentRow),
-) error {
-	states := make([]copyState, len(entries))
-	for index, entry := range entries {
-		var err error
-		row := segment.makeIndexRow(entry)
-		states[index], err = v.examineCopy(file, row, isFromFooter)
-		if states[index] == copyIncomplete && !isFromFooter && isWritable {
-			err = eraseTornCopy(file, row.entry)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return v.catalog.update(func(t *transaction) {
-		updateRow(t.editRow(segment))
-		for index, entry := range entries {
-			row := segment.makeIndexRow(entry)
-			switch _, isIndexed := t.getEntry(tableIndex, row.key); {
-			case states[index] == copyGood:
-				t.putBody(row)
-				if hook := v.config.OnBodyAdopted; isFromFooter && hook != nil {
-					hook(t.batch, row.key.space, row.key.id)
-				}
-			case states[index] == copyBad && !isIndexed:
-				t.quarantine(row)
-			default:
-				t.addGarbage(row.entry)
-			}
-		}
-	})
-}
-
-// eraseTornCopy makes sure that a copy has a hole before a footer lists it. If its garbage row were lost with the
-// metadata, examineCopy would otherwise take it for a good one.
-func eraseTornCopy(file *deviceFile, entry IndexEntry) error {
-	if hole, err := file.findHole(entry.offset); err != nil || hole < entry.getEnd() {
-		return err
-	}
-	if err := file.punchHole(entry.offset, entry.getEnd()-entry.offset); err != nil {
-		return err
-	}
-	return file.sync()
-}
-
-// examineCopy hashes a body, unless a footer lists it, it has no hole, and it would replace no other copy.
-// Such a body is left to Config.OnBodyAdopted, because hashing every sealed segment would delay the start by days.
-func (v *volume) examineCopy(file *deviceFile, row indexRow, isFromFooter bool) (copyState, error) {
-	hole, err := file.findHole(row.entry.offset)
-	if err != nil {
-		return copyBad, err
-	}
-	hasHole := hole < row.entry.getEnd()
-	if isFromFooter && !hasHole {
-		if isIndexed, err := HasBody(v.config.Metadata, row.key.space, row.key.id); err != nil || !isIndexed {
-			return copyGood, err
-		}
-	}
-	// A hole is not proof of deletion: some file systems and copy tools store zeros as holes.
-	body, err := readAndHash(v.lifetime, classMaintenance, file, row)
-	body.Release()
-	switch {
-	case err == nil:
-		return copyGood, nil
-	case isMediaError(err):
-	case !errors.Is(err, chunk.ErrCorrupt) && !isFileDamage(err):
-		return copyBad, err
-	case hasHole, !isFromFooter && v.hasZeroBlock(file, row.entry):
-		return copyIncomplete, nil
-	}
-	return copyBad, nil
-}
-
-// hasZeroBlock reports whether a body may have been written in part over the zeros of writer.getPrefillEnd.
-func (v *volume) hasZeroBlock(file *deviceFile, entry IndexEntry) bool {
-	body, err := readWithRetry(v.lifetime, classMaintenance, file, entry.offset, int(entry.Size))
-	if err != nil {
-		return false
-	}
-	defer body.Release()
-	for block := range slices.Chunk(body.AlignedBytes(), blockSize) {
-		if bytes.Equal(block, getZeros()[:blockSize]) {
-			return true
-		}
-	}
-	return false
 }

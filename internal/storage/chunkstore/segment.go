@@ -45,6 +45,9 @@ func (r segmentRow) isSizeExpected(size int64) bool {
 	return size == r.End || (!r.IsSealed && size > r.End)
 }
 
+// isOpenSize reports whether an open segment can have the given size. See encodeFooter.
+func isOpenSize(size int64) bool { return size%(2*blockSize) == 0 }
+
 // segment is one append-only file of bodies.
 type segment struct {
 	id   segmentID
@@ -57,6 +60,8 @@ type segment struct {
 	isActive atomic.Bool
 	// lastAudit is nil until the first audit after the disk was attached.
 	lastAudit atomic.Pointer[auditRecord]
+	// hasHungAudit means that the disk hung during an audit, as each one would at a bad sector that fails slowly.
+	hasHungAudit atomic.Bool
 }
 
 func (s *segment) getRow() segmentRow { return *s.row.Load() }

@@ -123,6 +123,10 @@ func (v *volume) openSegment(ctx context.Context, class Class, id segmentID) (*d
 	return useSegmentFile(v, id, func(name string) (*deviceFile, error) { return v.device.openReadOnly(ctx, class, name) })
 }
 
+func (v *volume) openWritableSegment(id segmentID) (*deviceFile, error) {
+	return useSegmentFile(v, id, func(name string) (*deviceFile, error) { return v.device.openWritable(classMaintenance, name) })
+}
+
 func (v *volume) getSegmentSize(id segmentID) (int64, error) {
 	return useSegmentFile(v, id, func(name string) (int64, error) { return v.device.getFileSize(v.lifetime, classMaintenance, name) })
 }

@@ -156,9 +156,15 @@ func (t *transaction) addGarbageRange(disk DiskID, garbage extent) {
 // freeRow deletes the row of key, if there is one, and frees its space.
 func (t *transaction) freeRow(table table, key bodyKey) {
 	if entry, isFound := t.getEntry(table, key); isFound {
-		if t.removeRow(table, indexRow{key, entry}); !t.unlinkRow(indexRow{key, entry}) {
-			t.addGarbage(entry)
-		}
+		t.removeRow(table, indexRow{key, entry})
+		t.freeSpace(indexRow{key, entry})
+	}
+}
+
+// freeSpace takes a row that is in no table.
+func (t *transaction) freeSpace(row indexRow) {
+	if !t.unlinkRow(row) {
+		t.addGarbage(row.entry)
 	}
 }
 
@@ -176,8 +182,31 @@ func (t *transaction) putBody(row indexRow) {
 	t.insertRow(tableIndex, row)
 }
 
+// adoptBody indexes a copy that was stored earlier. Unless it isHashed and its disk is eligible, another copy may yet
+// turn out to be the better one, and is therefore kept in the quarantine.
+func (t *transaction) adoptBody(row indexRow, isHashed bool) {
+	indexed, isIndexed := t.getEntry(tableIndex, row.key)
+	if isIndexed && t.catalog.isDiskInService(indexed.DiskID) && !t.catalog.isDiskInService(row.entry.DiskID) {
+		t.notifyBodyLost(row.key)
+	}
+	if isHashed && t.catalog.isDiskEligible(row.entry.DiskID) {
+		t.putBody(row)
+		return
+	}
+	if isIndexed {
+		t.removeRow(tableIndex, indexRow{row.key, indexed})
+		t.quarantine(indexRow{row.key, indexed}, false)
+	}
+	t.insertRow(tableIndex, row)
+}
+
 // quarantine keeps a bad copy, which no row names, until a good copy arrives or the body is deleted.
-func (t *transaction) quarantine(row indexRow) {
+// There is one row for each body, so a copy that isCorrupt yields to an earlier one, which may be merely unreadable.
+func (t *transaction) quarantine(row indexRow, isCorrupt bool) {
+	if _, isQuarantined := t.getEntry(tableQuarantine, row.key); isQuarantined && isCorrupt {
+		t.freeSpace(row)
+		return
+	}
 	t.freeRow(tableQuarantine, row.key)
 	t.insertRow(tableQuarantine, row)
 }
@@ -186,7 +215,7 @@ func (t *transaction) quarantine(row indexRow) {
 func (t *transaction) restoreBody(row indexRow) {
 	if segment := t.catalog.getSegment(row.entry.segment); segment != nil && !segment.getRow().IsLost {
 		t.removeRow(tableQuarantine, row)
-		t.putBody(row)
+		t.adoptBody(row, true)
 	}
 }
 

@@ -36,6 +36,41 @@ func (s *Store) Verify(ctx context.Context, space SpaceID, id chunk.ID) error {
 	return err
 }
 
+// QuarantineIfMismatched quarantines the indexed copy if its size or hash is not that of reference, and then returns an error
+// that wraps chunk.ErrCorrupt. The copy is kept because reference may be the wrong one, and returns once Config.CheckReference
+// accepts it. The error is chunk.ErrMissing without a copy.
+func (s *Store) QuarantineIfMismatched(space SpaceID, reference chunk.Reference) error {
+	if err := s.beginTask(); err != nil {
+		return err
+	}
+	defer s.tasks.Done()
+	entry, err := GetIndexEntry(s.config.Metadata, space, reference.ID)
+	if err != nil {
+		return err
+	}
+	mismatch := CompareReferences(entry.getReference(reference.ID), reference)
+	if mismatch == nil {
+		return nil
+	}
+	row := indexRow{bodyKey{space, reference.ID}, entry}
+	err = s.catalog.update(func(t *transaction) {
+		if t.hasRow(tableIndex, row) {
+			t.removeRow(tableIndex, row)
+			t.quarantine(row, false)
+			t.notifyBodyLost(row.key)
+		}
+	})
+	return errors.Join(mismatch, err)
+}
+
+// CompareReferences returns an error that wraps chunk.ErrCorrupt unless the size and the hash of stored are those of expected.
+func CompareReferences(stored, expected chunk.Reference) error {
+	if stored.Size != expected.Size || stored.Hash != expected.Hash {
+		return fmt.Errorf("the size or hash of chunk %s differs from its reference: %w", stored.ID, chunk.ErrCorrupt)
+	}
+	return nil
+}
+
 // FindIntact reports for each of references whether the indexed copy has been reread from the device and matches it.
 // It costs less than Verify, but changes nothing and does not tell why a body has failed. It holds all bodies in memory at once.
 func (s *Store) FindIntact(ctx context.Context, space SpaceID, references []chunk.Reference) []bool {
@@ -102,12 +137,28 @@ func (s *Store) ListQuarantinedChunks(maxCount int) (map[SpaceID][]chunk.ID, err
 func (s *Store) readVerified(ctx context.Context, class Class, key bodyKey) (*buffer.Buffer, error) {
 	for range maxVerifyAttemptCount {
 		located, err := s.locateAnyCopy(key)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			body, isCurrent, readErr := located.volume.verifyCopy(ctx, class, located.table, located.indexRow)
+			if err = readErr; !isCurrent {
+				continue
+			} else if err == nil {
+				return body, nil
+			}
 		}
-		if body, isCurrent, err := located.volume.verifyCopy(ctx, class, located.table, located.indexRow); isCurrent {
-			return body, err
+		// The quarantine may have a second copy.
+		other, otherErr := s.locateCopy(tableQuarantine, key)
+		if other != nil && (located == nil || other.entry != located.entry) {
+			body, isCurrent, readErr := other.volume.verifyCopy(ctx, class, tableQuarantine, other.indexRow)
+			if otherErr = readErr; !isCurrent {
+				continue
+			} else if otherErr == nil {
+				return body, nil
+			}
 		}
+		if otherErr != nil && !IsAbsentOrCorrupt(otherErr) {
+			return nil, otherErr
+		}
+		return nil, err
 	}
 	return nil, fmt.Errorf("verify chunk %s of body space %s: replaced %d times during the read",
 		key.id, key.space, maxVerifyAttemptCount)
@@ -136,6 +187,12 @@ func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row i
 	if readErr == nil && table == tableIndex {
 		return body, true, nil
 	}
+	if check := v.config.CheckReference; readErr == nil && check != nil {
+		if readErr = check(row.key.space, row.entry.getReference(row.key.id)); readErr != nil {
+			body.Release()
+			body = nil
+		}
+	}
 	// A cached descriptor of a removed file would keep serving the copy that cannot be verified.
 	v.files.evict(v.catalog.getSegment(row.entry.segment))
 	// The bodies of a disk that is out of service are repaired anyway, and count again when it returns.
@@ -143,12 +200,7 @@ func (v *volume) verifyCopy(ctx context.Context, class Class, table table, row i
 	err = v.catalog.update(func(t *transaction) {
 		switch isCurrent = t.hasRow(table, row); {
 		case isCurrent && isBad:
-			// The other links have the same bytes, which would count as a copy there and be linked here again.
-			for _, badRow := range t.listIndexedLinks(row) {
-				t.removeRow(tableIndex, badRow)
-				t.quarantine(badRow)
-				t.notifyBodyLost(badRow.key)
-			}
+			t.quarantineIndexed(row, errors.Is(readErr, chunk.ErrCorrupt))
 		case isCurrent && readErr == nil:
 			t.restoreBody(row)
 		}
@@ -194,7 +246,12 @@ func (v *volume) readCopy(ctx context.Context, class Class, row indexRow) (body 
 }
 
 func readAndHash(ctx context.Context, class Class, file *deviceFile, row indexRow) (*buffer.Buffer, error) {
-	body, err := readWithRetry(ctx, class, file, row.entry.offset, int(row.entry.Size))
+	if class == classMaintenance {
+		if err := file.device.lateErrors.get(row.entry); err != nil {
+			return nil, err
+		}
+	}
+	body, err := readWithRetry(ctx, class, file, row.entry.offset, int(row.entry.Size), row)
 	if err != nil {
 		return nil, err
 	}
@@ -205,12 +262,12 @@ func readAndHash(ctx context.Context, class Class, file *deviceFile, row indexRo
 	return body, nil
 }
 
-// readWithRetry returns size bytes from offset. It tolerates one transient I/O error.
-func readWithRetry(ctx context.Context, class Class, file *deviceFile, offset int64, size int) (*buffer.Buffer, error) {
+// readWithRetry returns size bytes from offset, which belong to rows if there are any. It tolerates one transient I/O error.
+func readWithRetry(ctx context.Context, class Class, file *deviceFile, offset int64, size int, rows ...indexRow) (*buffer.Buffer, error) {
 	data := buffer.Get(size)
-	err := file.readAt(ctx, class, offset, data)
+	err := file.readRows(ctx, class, rows, offset, data)
 	if isMediaError(err) {
-		err = file.readAt(ctx, class, offset, data)
+		err = file.readRows(ctx, class, rows, offset, data)
 	}
 	if err != nil {
 		data.Release()
@@ -231,11 +288,48 @@ func (v *volume) retryQuarantine(cursor []byte) ([]byte, error) {
 		return len(rows) < maxRowCount, err
 	})
 	for _, row := range rows {
-		// A copy that fails again stays quarantined.
-		body, _, _ := v.verifyCopy(v.lifetime, classMaintenance, tableQuarantine, row)
-		body.Release()
+		err = errors.Join(err, v.retryQuarantinedCopy(row))
 	}
 	return next, err
+}
+
+// retryQuarantinedCopy frees the copy if the index has an intact one that counts. Otherwise it restores the copy if that is intact.
+func (v *volume) retryQuarantinedCopy(row indexRow) error {
+	indexed, isIndexed, err := tableIndex.getEntry(v.config.Metadata, row.key)
+	if err != nil {
+		return err
+	}
+	if !isIndexed || !v.catalog.isDiskInService(indexed.DiskID) || !v.catalog.isIntactCopy(tableIndex, indexRow{row.key, indexed}) {
+		// A copy that fails again stays quarantined.
+		v.catalog.isIntactCopy(tableQuarantine, row)
+		return nil
+	}
+	return v.catalog.update(func(t *transaction) {
+		if t.hasRow(tableIndex, indexRow{row.key, indexed}) {
+			t.freeRow(tableQuarantine, row.key)
+		}
+	})
+}
+
+// isIntactCopy is verifyCopy for maintenance, on whichever volume has the copy.
+func (c *catalog) isIntactCopy(table table, row indexRow) bool {
+	owner := c.getOwner(row.entry.DiskID)
+	if owner == nil {
+		return false
+	}
+	body, _, err := owner.verifyCopy(c.lifetime, classMaintenance, table, row)
+	body.Release()
+	return err == nil
+}
+
+// quarantineIndexed moves a row of tableIndex to the quarantine.
+func (t *transaction) quarantineIndexed(row indexRow, isCorrupt bool) {
+	// The other links have the same bytes, which would count as a copy there and be linked here again.
+	for _, badRow := range t.listIndexedLinks(row) {
+		t.removeRow(tableIndex, badRow)
+		t.quarantine(badRow, isCorrupt)
+		t.notifyBodyLost(badRow.key)
+	}
 }
 
 // listIndexedLinks returns row, which is indexed, and the index rows of other spaces for the same location.

@@ -26,6 +26,8 @@ type volume struct {
 	badCopyCount atomic.Int64
 	// isInService is written under mutex.
 	isInService, isDraining atomic.Bool
+	// isEligible means that the volume is in service, or accepts writes and awaits only its indexing.
+	isEligible atomic.Bool
 	// isDiskAbsent means that the volume is out of service and did not find its disk, which another volume may then claim.
 	isDiskAbsent atomic.Bool
 	// isIndexed means that the index has been compared with the disk, so a body without a row is not on it.
@@ -140,6 +142,7 @@ func (v *volume) leaveService(cause error) {
 		v.mutex.Unlock()
 		return
 	}
+	v.isEligible.Store(false)
 	v.failure = cause
 	v.pendingLossCount++
 	v.mutex.Unlock()
@@ -161,7 +164,8 @@ func (v *volume) logFailure(cause error) {
 func (v *volume) hasUnresolvedDamage() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.pendingLossCount > 0 || (v.isInService.Load() && len(v.damagedSegments)+len(v.getDeferredSegments()) > 0)
+	_, hasLateError := v.device.lateErrors.getPending()
+	return v.pendingLossCount > 0 || v.isInService.Load() && (hasLateError || len(v.damagedSegments)+len(v.getDeferredSegments()) > 0)
 }
 
 // isIntact reports whether no damage to segment is known. The caller holds v.mutex.

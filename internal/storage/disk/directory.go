@@ -82,6 +82,10 @@ func (d *osDirectory) Lock() error {
 	return err
 }
 
+func (d *osDirectory) Unlock() error {
+	return d.run("unlock", ".", func(directory int) error { return unix.Flock(directory, unix.LOCK_UN) })
+}
+
 // List uses a descriptor of its own, since a listing moves its offset.
 func (d *osDirectory) List() ([]string, error) {
 	descriptor, err := d.openDescriptor(".", unix.O_RDONLY)

@@ -37,8 +37,10 @@ type DirectoryID struct{ DeviceNumber, Inode uint64 }
 // It is safe for concurrent use. A creation, rename or removal is durable after Sync.
 type Directory interface {
 	GetID() DirectoryID
-	// Lock excludes other processes until Close, or returns ErrLocked.
+	// Lock excludes other processes until Unlock or Close, or returns ErrLocked.
 	Lock() error
+	// Unlock takes effect even while other calls are running.
+	Unlock() error
 	// List returns the sorted names.
 	List() ([]string, error)
 	Sync() error

@@ -3,6 +3,7 @@ package simcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"strconv"
 	"sync"
@@ -29,6 +30,7 @@ const (
 type process struct {
 	machine     *Machine
 	environment node.Environment
+	bodies      *disktest.FileSystem
 	node        atomic.Pointer[node.Node]
 	// isDetached is set once the process has ended as far as the machine is concerned.
 	isDetached atomic.Bool
@@ -38,7 +40,7 @@ type process struct {
 }
 
 func newProcessLocked(m *Machine) *process {
-	p := &process{machine: m, done: make(chan struct{})}
+	p := &process{machine: m, bodies: m.disks.Bodies, done: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	m.disks.Bodies.SetInjector(func(operation disktest.Operation, path string) error { return p.inject(VolumeBodies, operation, path) })
 	birthTime := m.disks.birthTime
@@ -151,5 +153,9 @@ func (p *process) run(started chan<- error) {
 		reportOnce.Do(func() { started <- nil })
 		err = n.Serve(p.ctx)
 		p.node.Store(nil)
+		// The next process gets a copy of the disks, but a real one would meet the lock of a call that still hangs.
+		if p.bodies.GetLockCount() > 0 {
+			err = errors.New("the stopped node has left a body directory locked")
+		}
 	}
 }

@@ -57,6 +57,7 @@ func New(t *testing.T, directories ...string) *Fixture {
 		OnBodyLost: func(batch *pebble.Batch, _ chunkstore.SpaceID, id chunk.ID) {
 			assert.NoError(t, f.AddMissing(batch, id, 0))
 		},
+		CheckReference: store.CheckReference,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(store.Bodies.Close(), metadata.Close())) })

@@ -70,7 +70,27 @@ func (d *directory) GetID() disk.DirectoryID {
 	return disk.DirectoryID{DeviceNumber: d.volume.number, Inode: d.inode}
 }
 
-func (*directory) Lock() error                             { return nil }
+// Lock excludes every other open directory, as flock does.
+func (d *directory) Lock() (err error) {
+	d.volume.withLock(func() {
+		if holder := d.volume.lockHolders[d.inode]; holder != nil && holder != d {
+			err = fmt.Errorf("%s: %w", d.path, disk.ErrLocked)
+		} else {
+			d.volume.lockHolders[d.inode] = d
+		}
+	})
+	return err
+}
+
+func (d *directory) Unlock() error {
+	d.volume.withLock(func() {
+		if d.volume.lockHolders[d.inode] == d {
+			delete(d.volume.lockHolders, d.inode)
+		}
+	})
+	return nil
+}
+
 func (d *directory) List() ([]string, error)               { return d.volume.List(d.getPath("")) }
 func (d *directory) Sync() error                           { return d.volume.SyncDirectory(d.getPath("")) }
 func (d *directory) Create(name string) (disk.File, error) { return d.volume.Create(d.getPath(name)) }
@@ -91,5 +111,5 @@ func (d *directory) Close() error {
 		panic(d.path + " closed twice")
 	}
 	d.volume.withLock(func() { d.volume.openDirectoryCount-- })
-	return nil
+	return d.Unlock()
 }

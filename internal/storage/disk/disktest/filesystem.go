@@ -68,6 +68,8 @@ type FileSystem struct {
 	number, lastInode uint64
 	directories       map[string]uint64
 	mounts            map[string]*FileSystem
+	// lockHolders is keyed by inode number.
+	lockHolders map[uint64]*directory
 	// files is the visible namespace, and durableFiles the one that SyncDirectory has saved.
 	files, durableFiles                   map[string]*inode
 	capacityBytes                         int64
@@ -83,7 +85,7 @@ type FileSystem struct {
 // New returns an empty volume of 8 GiB.
 func New() *FileSystem {
 	return &FileSystem{
-		number: rand.Uint64(), directories: map[string]uint64{}, mounts: map[string]*FileSystem{},
+		number: rand.Uint64(), directories: map[string]uint64{}, mounts: map[string]*FileSystem{}, lockHolders: map[uint64]*directory{},
 		files: map[string]*inode{}, durableFiles: map[string]*inode{},
 		capacityBytes: defaultCapacityBytes,
 	}
@@ -137,6 +139,12 @@ func (f *FileSystem) GetOpenFileCount() (count int) {
 // GetOpenDirectoryCount returns the number of directories that are not yet closed.
 func (f *FileSystem) GetOpenDirectoryCount() (count int) {
 	f.withLock(func() { count = f.openDirectoryCount })
+	return count
+}
+
+// GetLockCount returns the number of locked directories.
+func (f *FileSystem) GetLockCount() (count int) {
+	f.withLock(func() { count = len(f.lockHolders) })
 	return count
 }
 
