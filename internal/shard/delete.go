@@ -41,7 +41,7 @@ func (t *transaction) deleteVersion(n name, row *versionRow, bypassesGovernance 
 	if !row.Attributes.Lock.AllowsDeletion(t.getReachedUnixMilli(), bypassesGovernance) {
 		return errLocked
 	}
-	if t.bucket.Versioning == cluster.VersioningOff {
+	if t.ignoresHistory() {
 		t.removeRow(n, row, t.getRetentionEnd(row))
 	} else {
 		t.removeVersion(n, row, t.getRetentionEnd(row))

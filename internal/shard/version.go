@@ -124,9 +124,15 @@ func (t *transaction) findCurrent(n name) *versionRow {
 	return t.findByID(n, 0)
 }
 
+// ignoresHistory reports whether a delete may assume that the command's bucket has no row in tableHistory. A shard that
+// has lost its bucketRow can have one, and the releases before cluster.Version5 then make it current.
+func (t *transaction) ignoresHistory() bool {
+	return t.bucket.Versioning == cluster.VersioningOff && t.state.Version >= cluster.Version5
+}
+
 // findNamedVersion is findByID for a key of the command's bucket.
 func (t *transaction) findNamedVersion(n name, id object.VersionID) *versionRow {
-	if id == 0 {
+	if id == 0 && t.ignoresHistory() {
 		return t.findCurrent(n)
 	}
 	return t.findByID(n, id)
