@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kavrel/kavrel/internal/base/buffer"
+	"github.com/kavrel/kavrel/internal/repair/inventory"
 	"github.com/kavrel/kavrel/internal/repair/pace"
+	"github.com/kavrel/kavrel/internal/repair/schedule"
 )
 
 // overload shows the node's pacer late commits beside background work, so that it falls to 8 MiB/s and owes 16 MiB.
@@ -34,6 +37,27 @@ func TestBatchWaitsForThePacerOfItsReceiverAndOfItsSource(t *testing.T) {
 			require.EqualValues(t, 3, nodes[0].runBatch(t, bodies, 2).storedCount)
 			require.Equal(t, expected, time.Since(startTime).Round(time.Second), "overloadedIndex=%d", overloadedIndex)
 			require.Equal(t, expected > 0, nodes[overloadedIndex].GetStatus().IsThrottled)
+		})
+	}
+}
+
+func TestFetchBelowVersion5WaitsForThePacerOfItsSourceDownToTheFloor(t *testing.T) {
+	for _, test := range []struct {
+		isOverloaded bool
+		priority     schedule.Priority
+		expected     time.Duration
+	}{{true, schedule.PriorityTwoCopies, 100 * time.Millisecond}, {true, schedule.PriorityReader, 0}, {false, schedule.PriorityTwoCopies, 0}} {
+		runWithNodes(t, 2, func(t *testing.T, nodes []testNode) {
+			source := nodes[1]
+			request := &fetchRequest{Shard: source.Inventory.Group, IDs: inventory.ListIDs(source.AddBodies(10, 1<<20)), Priority: test.priority}
+			if test.isOverloaded {
+				source.overload(t)
+			}
+			startTime := time.Now()
+			_, bodies, err := source.handleFetch(t.Context(), 1, request, nil)
+			require.NoError(t, err)
+			buffer.ReleaseAll(bodies)
+			require.Equal(t, test.expected, time.Since(startTime).Round(50*time.Millisecond), "%+v", test)
 		})
 	}
 }

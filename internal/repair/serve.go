@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
@@ -110,9 +111,8 @@ func (s *Service) handleFetch(ctx context.Context, receiver cluster.NodeID, requ
 	s.applyPace(receiver, request.Pace)
 	var response *fetchResponse
 	var bodies []*buffer.Buffer
-	work := pace.Work{Class: getDiskClass(request.Priority), ByteCount: request.ByteCount, BodyCount: int64(len(request.IDs)), MaxDelay: request.MaxDelay}
 	stopwatch := async.StartStopwatch()
-	err := s.Pacer.Run(ctx, work, func() (err error) {
+	err := s.Pacer.Run(ctx, s.describeFetchWork(request), func() (err error) {
 		stopwatch.EndLap(s.metrics.paceSeconds)
 		defer stopwatch.EndLap(s.metrics.readSeconds)
 		response, bodies, err = s.readForFetch(ctx, request)
@@ -122,6 +122,27 @@ func (s *Service) handleFetch(ctx context.Context, receiver cluster.NodeID, requ
 		return nil, nil, fmt.Errorf("%w: the body disks did not answer within %s: %w", transport.ErrOverloaded, sourceReadTimeout, err)
 	}
 	return response, bodies, nil
+}
+
+// describeFetchWork derives what a request below cluster.Version5 omits, so that this node's clients can delay it too.
+func (s *Service) describeFetchWork(request *fetchRequest) pace.Work {
+	work := pace.Work{Class: getDiskClass(request.Priority), ByteCount: request.ByteCount, BodyCount: int64(len(request.IDs)), MaxDelay: request.MaxDelay}
+	if work.ByteCount > 0 || request.Priority == schedule.PriorityReader {
+		return work
+	}
+	// readForFetch reports any error of the index.
+	bodies := s.store.Bodies.OpenCursor(s.config.Metadata, chunkstore.GetShardSpace(request.Shard), chunk.ID{})
+	defer bodies.Close()
+	for _, id := range slices.SortedFunc(slices.Values(request.IDs), chunk.ID.Compare) {
+		if bodies.AdvanceTo(id) {
+			entry, _ := chunkstore.ParseIndexValue(bodies.GetValue())
+			work.ByteCount += int64(entry.Size)
+		}
+	}
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	work.MaxDelay = s.uploads.AssignMaxDelay(time.Now(), work.ByteCount)
+	return work
 }
 
 // readForFetch returns even if a disk hangs, so that the source continues to serve from its other disks.
