@@ -337,7 +337,7 @@ func printRecoveryPlan(output io.Writer, plan *adminapi.RecoveryPlan) {
 	}
 	printDiscardedMaps(output, plan)
 	if plan.IsUpgrade {
-		fmt.Fprintln(output, "The cluster version rises to 4 and hold-upgrade ends, so no node can return to the previous release.")
+		fmt.Fprintln(output, "The cluster version rises and hold-upgrade ends, so no node can return to its previous release.")
 	}
 	if len(plan.LostNodes) > 0 {
 		fmt.Fprintf(output, "These nodes are removed permanently, and must never start with their old data: %s\n", strings.Join(plan.LostNodes, " "))

@@ -27,6 +27,8 @@ type setting struct {
 	format        func() string
 	// getValue is exact, whereas format may round.
 	getValue func() any
+	// isPresent is false in the document of a node whose release lacks the setting.
+	isPresent bool
 }
 
 func listSettings(s *adminapi.Settings) []setting {
@@ -56,7 +58,7 @@ func newRateSetting(name, meaning string, field **int64) setting {
 			return humanize.Bytes(uint64(**field)) + "/s"
 		}
 		return formatBytes(**field) + "/s"
-	}, func() any { return **field }}
+	}, func() any { return **field }, *field != nil}
 }
 
 func newSizeSetting(name, meaning string, field **int64) setting {
@@ -66,7 +68,7 @@ func newSizeSetting(name, meaning string, field **int64) setting {
 		err := size.UnmarshalText([]byte(text))
 		*field = new(int64(size))
 		return err
-	}, func() string { return formatBytes(getBytes()) }, func() any { return getBytes() }}
+	}, func() string { return formatBytes(getBytes()) }, func() any { return getBytes() }, *field != nil}
 }
 
 func newDurationSetting(name, meaning string, field **int64) setting {
@@ -77,7 +79,7 @@ func newDurationSetting(name, meaning string, field **int64) setting {
 		err := value.UnmarshalText([]byte(text))
 		*field = new(time.Duration(value).Milliseconds())
 		return err
-	}, func() string { return (time.Duration(getMillis()) * time.Millisecond).String() }, func() any { return getMillis() }}
+	}, func() string { return (time.Duration(getMillis()) * time.Millisecond).String() }, func() any { return getMillis() }, *field != nil}
 }
 
 // newTextSetting leaves the check of the value to the cluster.
@@ -86,7 +88,7 @@ func newTextSetting(name, meaning string, field **string) setting {
 	return setting{name, meaning, func(text string) error {
 		*field = &text
 		return nil
-	}, getText, func() any { return getText() }}
+	}, getText, func() any { return getText() }, *field != nil}
 }
 
 func newSwitchSetting(name, meaning string, field **bool) setting {
@@ -97,7 +99,7 @@ func newSwitchSetting(name, meaning string, field **bool) setting {
 		}
 		*field = new(index%2 == 1)
 		return nil
-	}, func() string { return strconv.FormatBool(**field) }, func() any { return **field }}
+	}, func() string { return strconv.FormatBool(**field) }, func() any { return **field }, *field != nil}
 }
 
 func findSetting(settings *adminapi.Settings, name string) (setting, error) {
@@ -160,6 +162,9 @@ func (c *configSetCommand) Run(ctx context.Context, t *terminal) error {
 	updated, err := callAdmin(ctx, &c.adminFlags, adminapi.UpdateSettings, settings)
 	if err != nil {
 		return err
+	}
+	if stored, _ := findSetting(updated, c.Name); !stored.isPresent {
+		return fmt.Errorf("the node's release lacks the setting %s, so nothing has changed; finish the upgrade", c.Name)
 	}
 	return t.printMessage(updated, "%s is now %s.", c.Name, selected.format())
 }

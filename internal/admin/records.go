@@ -233,7 +233,7 @@ func (s *Server) Import(ctx context.Context, request *adminapi.ImportRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if exported.ClusterVersion >= cluster.Version5 && current.ClusterVersion < cluster.Version5 {
+	if exported.ClusterVersion > current.ClusterVersion {
 		return nil, newError(http.StatusConflict, "the export has cluster version %d, and version %d would drop its restrictions; finish the upgrade", exported.ClusterVersion, current.ClusterVersion)
 	}
 	result := &adminapi.ImportResult{
