@@ -251,6 +251,37 @@ func (a *archive) extendWithVersion2Data(name string, node *localcluster.Node) e
 	return a.err
 }
 
+// extendWithVersion4Data is like extend, for the kinds of data that cluster version 4 adds or version 5 treats differently.
+func (a *archive) extendWithVersion4Data(name string, node *localcluster.Node) error {
+	a.node = node
+	bucket := name + "-suspended"
+	a.buckets = append(a.buckets, bucket)
+	a.put(bucket, "<CreateBucketConfiguration><Tags><Tag><Key>team</Key><Value>archive</Value></Tag></Tags></CreateBucketConfiguration>")
+	a.record(bucket+"?tagging", "archive")
+	a.putConfiguration(bucket+"?lifecycle", "LifecycleConfiguration", "<Rule><ID>form</ID><Status>Enabled</Status><Filter><Prefix>tmp/</Prefix></Filter>"+
+		"<Expiration><Days>30</Days><ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker></Expiration></Rule>", "ExpiredObjectDeleteMarker")
+	a.put(bucket+"/key", "replaced null version")
+	a.put(bucket+"?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	tagged := a.putObject(bucket+"/key", 1000)
+	a.put(bucket+"/tagged", "body")
+	a.putConfiguration(bucket+"/tagged?tagging", "Tagging", "<TagSet><Tag><Key>state</Key><Value>updated</Value></Tag></TagSet>", "updated")
+	a.putConfiguration(bucket+"?versioning", "VersioningConfiguration", "<Status>Suspended</Status>", "Suspended")
+	a.putObject(bucket+"/key", 2000)
+
+	_, complete := a.uploadParts(bucket+"/parts", 5<<20, 10)
+	complete()
+	for target, source := range map[string]string{bucket + "/copied-parts": bucket + "/parts", bucket + "/copied-version": tagged} {
+		a.put(target, "", "X-Amz-Copy-Source: "+source)
+		a.record(target, string(a.getAs(a.root, http.StatusOK, source).body))
+	}
+	a.put(bucket+"/checksum", "123456789", "X-Amz-Checksum-Crc32: y/Q5Jg==")
+	a.put(bucket+"/checksum", "", "X-Amz-Copy-Source: "+bucket+"/checksum", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-State: replaced")
+	a.record(bucket+"/checksum", "123456789")
+	a.record(bucket+"?versions", "<VersionId>null</VersionId>")
+	a.recordAs(a.createKey("--bucket", bucket, "--ambiguous-sigv2"), http.StatusOK, tagged, "")
+	return a.err
+}
+
 func (a *archive) createKey(flags ...string) aws.Credentials {
 	var key adminapi.Key
 	output, err := a.node.RunAdminCommand(a.ctx, append([]string{"key", "create", "--json"}, flags...)...)

@@ -59,6 +59,34 @@ func TestOldDataOpensAfterAnOrderlyStop(t *testing.T) {
 	}))
 }
 
+func TestDataOfThePreviousReleaseOpensAfterARebootOfAllNodes(t *testing.T) {
+	t.Parallel()
+	const version = cluster.SupportedVersion - 1
+	for name, isCrash := range map[string]bool{"stop": false, "crash": true} {
+		t.Run(name, func(t *testing.T) {
+			config := buildConfig(t, 4)
+			config.Binary = buildRelease(t, version)
+			require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+				nodes, stored := bed.ListNodes(), newArchive(ctx, bed)
+				require.NoError(t, encryptMetadata(ctx, t, bed, nodes[1]))
+				generator, err := newGenerator(ctx, bed, bed.ListEndpoints(), load.DefaultMaxAttempts)
+				require.NoError(t, err)
+				require.NoError(t, runUnderLoad(ctx, generator, func() error { return extendArchive(stored, "old", nodes[0], version) }))
+				if isCrash {
+					require.NoError(t, crashAfterWrites(ctx, bed, generator, binaryPath))
+				}
+				for _, node := range nodes {
+					require.NoError(t, errors.Join(node.Stop(), os.RemoveAll(node.RuntimeDirectory)))
+					node.Binary = binaryPath
+				}
+				require.NoError(t, errors.Join(bed.Start(ctx), bed.WaitHealed(ctx, healTimeout), waitForSupportedVersion(ctx, bed)))
+				require.NoError(t, errors.Join(generator.ReadBack(ctx, readBackWorkers).Check(), stored.check(nodes[1]), wipeAndHeal(ctx, bed, nodes[0])))
+				return errors.Join(generator.ReadBack(ctx, readBackWorkers).Check(), stored.check(nodes[0]), stored.checkContinuedUse(nodes[2]), bed.VerifyHealed(ctx))
+			}))
+		})
+	}
+}
+
 func TestRecoveryOpensTheDataOfVersion1FromOneNode(t *testing.T) {
 	config := buildConfig(t, 3)
 	config.Binary = buildRelease(t, cluster.Version1)

@@ -174,3 +174,39 @@ func TestRecoveryOpensTheDataOfVersion2WithoutAMajority(t *testing.T) {
 		return errors.Join(survivor.WaitReady(ctx), generator.ReadBack(ctx, readBackWorkers).Check())
 	}))
 }
+
+// Either release can recover the control group at version 4, and the other one follows it.
+func TestRecoveryOfTheControlGroupKeepsAnUpgradeHeldAtVersion4(t *testing.T) {
+	t.Parallel()
+	for name, isSurvivorUpgraded := range map[string]bool{"upgraded survivor": true, "released survivor": false} {
+		t.Run(name, func(t *testing.T) {
+			config := buildConfig(t, 4)
+			config.Binary = buildRelease(t, cluster.Version4)
+			require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+				voters, outsider := holdUpgrade(ctx, t, bed)
+				lost, upgraded, released := voters[1:], outsider, voters[0]
+				if isSurvivorUpgraded {
+					upgraded, released = released, upgraded
+				}
+				generator, err := newGenerator(ctx, bed, []string{upgraded.GetEndpoint(), released.GetEndpoint()}, 10)
+				require.NoError(t, err)
+				require.NoError(t, restartWithBinary(ctx, bed, upgraded, binaryPath))
+				for _, node := range lost {
+					node.Kill()
+				}
+				require.NoError(t, waitUntil("the control group is recovered", func() (bool, error) {
+					var plan adminapi.RecoveryPlan
+					output, err := upgraded.RunAdminCommand(ctx, "cluster", "recover", lost[0].Name, lost[1].Name, "--yes", "--json")
+					return err == nil && json.Unmarshal(output, &plan) == nil && len(plan.Groups) > 0, nil
+				}))
+				require.NoError(t, generator.ReadBack(ctx, readBackWorkers).Check())
+
+				for _, node := range lost {
+					require.NoError(t, errors.Join(node.Wipe(), node.Start(ctx)))
+				}
+				require.NoError(t, errors.Join(bed.WaitHealed(ctx, healTimeout), restartWithBinary(ctx, bed, upgraded, config.Binary)))
+				return errors.Join(checkClusterVersion(ctx, bed, cluster.Version4), generator.ReadBack(ctx, readBackWorkers).Check(), bed.VerifyHealed(ctx))
+			}))
+		})
+	}
+}

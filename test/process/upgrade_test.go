@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +22,7 @@ import (
 )
 
 // releasedCommits maps each released cluster version to its commit.
-var releasedCommits = map[int]string{cluster.Version1: "f128536", cluster.Version2: "1d27b62", cluster.Version3: "ff7e82e"}
+var releasedCommits = map[int]string{cluster.Version1: "f128536", cluster.Version2: "1d27b62", cluster.Version3: "ff7e82e", cluster.Version4: "eea5d304"}
 
 // buildRelease returns the executable of the release that supports version.
 func buildRelease(t *testing.T, version int) string {
@@ -102,7 +104,10 @@ func extendArchive(stored *archive, name string, node *localcluster.Node, versio
 	if err := stored.extend(name, node); err != nil || version < cluster.Version2 {
 		return err
 	}
-	return stored.extendWithVersion2Data(name, node)
+	if err := stored.extendWithVersion2Data(name, node); err != nil || version < cluster.Version4 {
+		return err
+	}
+	return stored.extendWithVersion4Data(name, node)
 }
 
 // checkLossOfNodes rebuilds the first node of a cluster of this build, codes all objects, and reads everything without the last
@@ -127,21 +132,39 @@ func checkLossOfNodes(ctx context.Context, bed *testbed.Testbed, generator *load
 }
 
 func TestReleasedClusterUpgradesAndReturnsUnderLoad(t *testing.T) {
-	config := buildConfig(t, 4)
-	config.Binary = buildRelease(t, cluster.MinServingVersion)
-	require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
-		return checkUpgrade(ctx, t, bed, config.Binary)
-	}))
+	t.Parallel()
+	for version := cluster.MinServingVersion; version < cluster.SupportedVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			config := buildConfig(t, 4)
+			config.Binary = buildRelease(t, version)
+			require.NoError(t, testbed.Run(t.Context(), config, func(ctx context.Context, bed *testbed.Testbed) error {
+				if version >= cluster.Version4 {
+					require.NoError(t, encryptMetadata(ctx, t, bed, bed.GetNode(0), bed.GetNode(2)))
+				}
+				return checkUpgrade(ctx, t, bed, config.Binary, version)
+			}))
+		})
+	}
 }
 
-// checkUpgrade takes a cluster of the executable released to this build and back, and then raises its cluster version.
+// encryptMetadata restarts each of nodes with a metadata key, which it keeps.
+func encryptMetadata(ctx context.Context, t *testing.T, bed *testbed.Testbed, nodes ...*localcluster.Node) error {
+	keyPath := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(keyPath, []byte(strings.Repeat("1", 64)+"\n"), 0o600))
+	for _, node := range nodes {
+		node.ExtraFlags = append(node.ExtraFlags, "--metadata-key-file", keyPath)
+	}
+	return restartNodes(ctx, bed, nodes, nodes[0].Binary)
+}
+
+// checkUpgrade takes a cluster of the executable released, which has version, to this build and back, and then raises its cluster version.
 // Each step stores every kind of data, and is followed by a read-back of all of it and a comparison of the replicas.
-func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, released string) error {
+func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, released string, version int) error {
 	generator, err := newGenerator(ctx, bed, bed.ListEndpoints(), load.DefaultMaxAttempts)
 	if err != nil {
 		return err
 	}
-	nodes, stored, version := bed.ListNodes(), newArchive(ctx, bed), cluster.MinServingVersion
+	nodes, stored := bed.ListNodes(), newArchive(ctx, bed)
 	newRestart := func(binary string, nodes []*localcluster.Node) func() error {
 		return func() error { return restartNodes(ctx, bed, nodes, binary) }
 	}
@@ -158,7 +181,12 @@ func checkUpgrade(ctx context.Context, t *testing.T, bed *testbed.Testbed, relea
 		run           func() error
 	}{
 		{name: "released", run: func() error { return setUpgradeHold(ctx, bed, true) }},
-		{name: "mixed", run: newRestart(binaryPath, nodes[:2])},
+		{name: "mixed", run: func() error {
+			if err := restartNodes(ctx, bed, nodes[:2], binaryPath); err != nil {
+				return err
+			}
+			return stored.checkVersion5Refusals(t, nodes[0], nodes[3])
+		}},
 		{name: "held", run: newRestart(binaryPath, nodes[2:])},
 		{name: "half-returned", run: newRestart(released, nodes[:2])},
 		{name: "mixed-rebuilt", run: func() error { return errors.Join(wipeAndHeal(ctx, bed, nodes[1]), wipeAndHeal(ctx, bed, nodes[2])) }},

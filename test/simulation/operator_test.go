@@ -10,7 +10,6 @@ import (
 
 	"github.com/kavrel/kavrel/internal/admin/adminapi"
 	"github.com/kavrel/kavrel/internal/base/async"
-	"github.com/kavrel/kavrel/internal/model/cluster"
 	"github.com/kavrel/kavrel/internal/node"
 	"github.com/kavrel/kavrel/test/simulation/simcluster"
 )
@@ -27,7 +26,7 @@ type nodeOverrides struct {
 	nodeNames sync.Map
 	// addressSource is set once a stable seed is retired. Every --join list then has the current addresses.
 	addressSource atomic.Pointer[simcluster.Cluster]
-	// hasPreviousRelease makes a node that starts support only cluster.MinServingVersion.
+	// hasPreviousRelease makes a node that starts support only the result of getInitialVersion.
 	hasPreviousRelease atomic.Bool
 	// encryption is nil in a schedule without metadata keys.
 	encryption *encryptionPlan
@@ -38,7 +37,7 @@ func (o *nodeOverrides) configureNode(machine *simcluster.Machine, config *node.
 		config.Name, config.Zone = name.(string), name.(string)
 	}
 	if o.hasPreviousRelease.Load() {
-		config.MaxClusterVersion = cluster.MinServingVersion
+		config.MaxClusterVersion = getInitialVersion(*firstSeed)
 	}
 	if o.encryption != nil {
 		config.MetadataKeys = o.encryption.getNextKeys(machine)

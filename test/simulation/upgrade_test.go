@@ -5,12 +5,22 @@ import (
 	"time"
 
 	"github.com/kavrel/kavrel/internal/base/async"
+	"github.com/kavrel/kavrel/internal/model/cluster"
 )
 
-// One in upgradeRatio schedules starts at cluster.MinServingVersion, and is upgraded node by node during its faults.
+// One in upgradeRatio schedules starts at an earlier cluster version, and is upgraded node by node during its faults.
 const upgradeRatio = 4
 
 func hasUpgrade(seed uint64) bool { return seed%upgradeRatio == upgradeRatio-1 }
+
+// getInitialVersion returns the version that the nodes of a schedule support before its upgrade, or zero without one.
+// The schedules with an upgrade take each earlier serving version in turn.
+func getInitialVersion(seed uint64) uint32 {
+	if !hasUpgrade(seed) {
+		return 0
+	}
+	return uint32(cluster.MinServingVersion + seed/upgradeRatio%(cluster.SupportedVersion-cluster.MinServingVersion))
+}
 
 // drawUpgrade returns a step that starts within the first two thirds of scheduleDuration.
 func drawUpgrade(random *rand.Rand, scheduleDuration time.Duration) step {
