@@ -49,7 +49,7 @@ func TestFetchBelowVersion5WaitsForThePacerOfItsSourceDownToTheFloor(t *testing.
 	}{{true, schedule.PriorityTwoCopies, 100 * time.Millisecond}, {true, schedule.PriorityReader, 0}, {false, schedule.PriorityTwoCopies, 0}} {
 		runWithNodes(t, 2, func(t *testing.T, nodes []testNode) {
 			source := nodes[1]
-			request := &fetchRequest{Shard: source.Inventory.Group, IDs: inventory.ListIDs(source.AddBodies(10, 1<<20)), Priority: test.priority}
+			request := &fetchRequest{Shard: source.Group, IDs: inventory.ListIDs(source.AddBodies(10, 1<<20)), Priority: test.priority}
 			if test.isOverloaded {
 				source.overload(t)
 			}
