@@ -13,6 +13,7 @@ import (
 
 	"github.com/kavrel/kavrel/internal/base/async"
 	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
 	"github.com/kavrel/kavrel/internal/network/peer"
 )
 
@@ -122,7 +123,7 @@ func (c *Client) callLeader(ctx context.Context, request leaderRequest) error {
 		if err == nil {
 			return nil
 		}
-		if c.ctx.Err() != nil || c.IsRemoved() || !async.Sleep(ctx, delay) {
+		if c.ctx.Err() != nil || c.IsRemoved() || errors.Is(err, object.ErrRequestAbandoned) || !async.Sleep(ctx, delay) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
@@ -143,6 +144,11 @@ func (c *Client) tryControlNodes(ctx context.Context, request leaderRequest) (*l
 			continue
 		}
 		tried = append(tried, node)
+		if request.Command != nil {
+			if err := object.CheckAbandonment(ctx); err != nil {
+				return nil, err
+			}
+		}
 		response, err := callNode(ctx, c.localNode, leaderMethod, node, attemptTimeout, &request)
 		if err == nil && !response.IsServed && response.Leader != 0 && c.services.Endpoint.IsSuspected(response.Leader) {
 			response, err = callNode(peer.WithRelay(ctx, response.Leader, node), c.localNode, leaderMethod, response.Leader, attemptTimeout, &request)

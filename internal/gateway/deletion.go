@@ -31,7 +31,7 @@ func (g *Gateway) DeleteBucket(ctx context.Context, call *object.Call, name stri
 			return err
 		}
 		// Seals block writes, so the attempt is finished or undone even if the client disconnects.
-		if bucket, err = g.control.BeginBucketDeletion(g.tasks.Context(), bucket, step.DeletionAttempt); err == nil {
+		if bucket, err = g.control.BeginBucketDeletion(context.WithoutCancel(ctx), bucket, step.DeletionAttempt); err == nil {
 			err = g.finishDeletion(g.tasks.Context(), bucket)
 		}
 		switch {

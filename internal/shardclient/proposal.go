@@ -69,6 +69,11 @@ func (c *Client) sendProposal(ctx context.Context, p *Proposal) (result *object.
 		}
 		p.Command.UnixMilli, p.Command.Version = c.clock.Now().UnixMilli(), c.maps.GetMap().ClusterVersion
 		p.Command.Position = c.getPosition(p.Target, shard)
+		if p.Command.IsClientWrite() {
+			if err := object.CheckAbandonment(ctx); err != nil {
+				return 0, nil, err
+			}
+		}
 		response, err := shardrpc.Propose.Call(ctx, c.endpoint, node, &shardrpc.ProposeRequest{Shard: shard, Command: p.Command, HasUnknownOutcome: p.hasUnknownOutcome})
 		if err != nil {
 			p.hasUnknownOutcome = p.hasUnknownOutcome || !errors.Is(err, transport.ErrUnreachable)

@@ -132,6 +132,9 @@ func (c *Client) callLeader(ctx context.Context, target Target, call leaderCall)
 				s.recordSuccess()
 				return nil
 			}
+			if errors.Is(cause, object.ErrRequestAbandoned) {
+				return cause
+			}
 			if errors.Is(cause, object.ErrWrongShard) {
 				if isMoved, err := c.followSplit(ctx, target, s); err != nil {
 					return err

@@ -10,6 +10,7 @@ import (
 // Backend is the store behind a Server. Its methods are called concurrently, for authorized and validated requests.
 //
 // The context ends when the client disconnects and has no deadline, so the backend bounds its own retries.
+// It calls object.CheckAbandonment before each attempt to propose a write.
 // An error that wraps an *object.Error is sent to the client as that error; any other error is logged and sent as
 // 503. The Error field of a result need not be repeated as the returned error. The server never modifies results.
 type Backend interface {

@@ -28,8 +28,6 @@ const (
 	maxLargeDiscardCount                         = 32
 	// deadlineRefreshInterval lets most reads skip updating the deadline.
 	deadlineRefreshInterval = time.Second
-	// defaultDisconnectTimeout lets a write outlast an election.
-	defaultDisconnectTimeout = 10 * time.Second
 )
 
 // connectionReader reads the raw request body under stallTimeout and turns transport failures into S3 errors.
@@ -41,6 +39,7 @@ type connectionReader struct {
 	awaitsContinue bool
 	refreshTime    time.Time
 	byteCount      int64
+	age            requestAge
 	// err is sticky. The deadline must not be set after io.EOF: net/http then reads to detect a disconnect,
 	// and a timeout of that read would cancel the request.
 	err error
@@ -71,11 +70,14 @@ func (c *connectionReader) Read(destination []byte) (int, error) {
 	if c.err != nil {
 		return 0, c.err
 	}
-	if time.Since(c.refreshTime) > deadlineRefreshInterval {
+	now := time.Now()
+	if now.Sub(c.refreshTime) > deadlineRefreshInterval {
 		c.setDeadline(stallTimeout)
 	}
 	c.awaitsContinue = false
+	c.age.startRead(now)
 	count, err := c.transfers.trackIO(c.request.Body.Read, destination)
+	c.age.finishRead(time.Now(), count)
 	c.byteCount += int64(count)
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
@@ -138,27 +140,6 @@ func (r *request) removeImpliedCacheControl() {
 		if connection, isLimited := r.ctx.Value(headerLimitKey{}).(*headerlimit.Connection); isLimited {
 			connection.RemoveImpliedCacheControl(r.http.Header)
 		}
-	}
-}
-
-// delayCancellation makes r.ctx end disconnectTimeout after the client's end of stream, at a shutdown, or with release.
-// net/http cancels it at once, but a client may close its connection, or only its sending side, after a complete write.
-// An incomplete body still fails its next read.
-func (r *request) delayCancellation() (release func()) {
-	server, parent := r.server, r.ctx
-	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
-	stop := context.AfterFunc(parent, func() {
-		defer cancel()
-		select {
-		case <-ctx.Done():
-		case <-server.requestsCanceled:
-		case <-time.After(server.disconnectTimeout):
-		}
-	})
-	r.ctx = ctx
-	return func() {
-		stop()
-		cancel()
 	}
 }
 

@@ -3,6 +3,7 @@ package s3api
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,9 +38,29 @@ func hasQueuedConnection(listener net.Listener) bool {
 	})
 }
 
-// testSocket returns the result of test for the descriptor of listener, or false if it has no open one.
-func testSocket(listener net.Listener, test func(descriptor int) bool) (result bool) {
-	if socket, isSocket := listener.(syscall.Conn); isSocket {
+// getQueuedDuration returns the time since the handshake of connection, on which nothing has been sent yet.
+func getQueuedDuration(connection net.Conn) (duration time.Duration) {
+	testSocket(connection, func(descriptor int) bool {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			duration = time.Duration(info.Last_data_sent) * time.Millisecond
+		}
+		return err == nil
+	})
+	return duration
+}
+
+// hasPeerClosed reports whether the kernel has received the end of the stream or a reset, even behind unread data.
+func hasPeerClosed(connection net.Conn) bool {
+	return testSocket(connection, func(descriptor int) bool {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err == nil && info.State != unix.BPF_TCP_ESTABLISHED
+	})
+}
+
+// testSocket returns the result of test for the descriptor of a listener or connection, or false if it has no open one.
+func testSocket(endpoint any, test func(descriptor int) bool) (result bool) {
+	if socket, isSocket := endpoint.(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) { result = test(int(descriptor)) })
 		}

@@ -2,10 +2,17 @@
 
 package s3api
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func blockHandshakes(net.Listener) bool { return false }
 
 func limitUnsentBytes(net.Listener) {}
 
 func hasQueuedConnection(net.Listener) bool { return false }
+
+func getQueuedDuration(net.Conn) time.Duration { return 0 }
+
+func hasPeerClosed(net.Conn) bool { return false }

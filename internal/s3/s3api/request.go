@@ -33,6 +33,9 @@ type request struct {
 	id        string
 	startTime time.Time
 	body      connectionReader
+	client    *clientConnection
+	// isProxied means that a mutation has proxyRequestIDHeader.
+	isProxied bool
 	// signedTime is the time in a header signature, and otherwise startTime.
 	signedTime time.Time
 	// isTimeAmbiguous means that startTime may be far ahead of the true time.
@@ -85,6 +88,9 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	r.writer, r.responseHeader, r.transfers = writer, writer.Header(), &s.transfers
 	defer r.logPanic()
 	defer r.releaseDocumentMemory()
+	r.client, _ = r.ctx.Value(clientConnectionKey{}).(*clientConnection)
+	defer r.client.finishRequest(&s.pauses)
+	r.body.age.initialize(&s.pauses, r.client, receivedTime)
 	if r.isMutation() {
 		release := r.delayCancellation()
 		defer release()

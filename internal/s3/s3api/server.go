@@ -111,6 +111,9 @@ type Server struct {
 	connectionCount  atomic.Int64
 	connections      connectionTracker
 	transfers        transferTracker
+	pauses           pauseMeter
+	// startPauseMeter starts the one goroutine of pauses, which ends in Shutdown.
+	startPauseMeter func()
 
 	isKeepAliveDisabled atomic.Bool
 
@@ -162,7 +165,7 @@ func NewServer(config Config) (*Server, error) {
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,
 		Protocols:                    new(http.Protocols),
-		ConnContext:                  addConnectionToContext,
+		ConnContext:                  server.newConnectionContext,
 		ConnState:                    server.countConnection,
 		ErrorLog:                     slog.NewLogLogger(server.logger.Handler(), slog.LevelDebug),
 	}
@@ -181,12 +184,14 @@ func NewServer(config Config) (*Server, error) {
 	baseContext, cancel := context.WithCancel(context.Background())
 	server.httpServer.BaseContext = func(net.Listener) context.Context { return baseContext }
 	server.cancelRequests, server.requestsCanceled = cancel, baseContext.Done()
+	server.startPauseMeter = sync.OnceFunc(func() { go server.pauses.measurePauses(baseContext) })
 	return server, nil
 }
 
 // Serve accepts connections from listener, which it closes. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	defer s.connections.addListener(listener)()
+	s.startPauseMeter()
 	limitUnsentBytes(listener)
 	if s.usesTLS {
 		listener = tls.NewListener(listener, s.httpServer.TLSConfig)

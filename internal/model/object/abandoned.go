@@ -1,0 +1,35 @@
+package object
+
+import "context"
+
+// ErrRequestAbandoned ends a write whose client may have left so long ago that the write could undo newer ones.
+// An earlier proposal of it may have taken effect.
+var ErrRequestAbandoned = newRefusal("RequestAbandoned", "The client may have stopped waiting for the request.")
+
+// AbandonmentChecker knows the client of a write.
+type AbandonmentChecker interface {
+	// CheckAbandonment returns ErrRequestAbandoned or nil. It may be called concurrently.
+	CheckAbandonment() error
+}
+
+type abandonmentCheckerKey struct{}
+
+// WithAbandonmentChecker returns a context for which CheckAbandonment asks checker.
+func WithAbandonmentChecker(ctx context.Context, checker AbandonmentChecker) context.Context {
+	return context.WithValue(ctx, abandonmentCheckerKey{}, checker)
+}
+
+// CheckAbandonment precedes each attempt to propose a client's write. A cancellation of ctx cannot replace it: after a
+// pause of the process, the goroutine that cancels would race with the proposal.
+func CheckAbandonment(ctx context.Context) error {
+	if checker, hasChecker := ctx.Value(abandonmentCheckerKey{}).(AbandonmentChecker); hasChecker {
+		return checker.CheckAbandonment()
+	}
+	return nil
+}
+
+// IsClientWrite reports whether the command can change what clients read. Chunks and renewals precede the end of an
+// upload, and a command without a request ID finishes or undoes what an earlier one began.
+func (c *Command) IsClientWrite() bool {
+	return c.RequestID != RequestID{} && c.AppendChunks == nil && c.RenewCall == nil
+}

@@ -1,0 +1,155 @@
+package s3api
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kavrel/kavrel/internal/model/object"
+)
+
+// A client may close its connection after a complete write, which must then still take effect. But it may also have given
+// up and written again elsewhere. So the write is proposed only within 10 s of the earliest time at which it can have been sent.
+// journal/bug-abandoned-write-undoes-newer-ones.md has the alternatives.
+
+const (
+	// defaultDisconnectTimeout lets a write outlast an election. The rest of the 10 s covers a pause below minPause.
+	defaultDisconnectTimeout = 9 * time.Second
+	// proxyRetryTimeout is the proxy_next_upstream_timeout of deploy/nginx.conf, which a repeated request has already used.
+	proxyRetryTimeout = 3 * time.Second
+	// maxBufferedBytes exceeds what the sockets and a proxy between a client and the node hold with Linux's defaults.
+	maxBufferedBytes = 32 << 20
+)
+
+// clientConnection is the state that the consecutive requests of a connection share. Its methods accept nil.
+type clientConnection struct {
+	// socket is the connection below TLS.
+	socket net.Conn
+	// startPausedDuration excludes the pauses of the node that the next request cannot have waited for.
+	startPausedDuration time.Duration
+}
+
+// clientConnectionKey is the context key of a request's *clientConnection.
+type clientConnectionKey struct{}
+
+func (s *Server) newConnectionContext(ctx context.Context, connection net.Conn) context.Context {
+	ctx = addConnectionToContext(ctx, connection)
+	client := &clientConnection{socket: ctx.Value(connectionKey{}).(net.Conn), startPausedDuration: s.pauses.getPausedDuration(time.Now())}
+	// The kernel establishes connections and receives their requests during a pause.
+	if queuedDuration := getQueuedDuration(client.socket); queuedDuration >= minPause {
+		client.startPausedDuration -= queuedDuration
+	}
+	return context.WithValue(ctx, clientConnectionKey{}, client)
+}
+
+// finishRequest forgets the pauses so far, unless the client has left. Its pipelined requests may then precede them.
+func (c *clientConnection) finishRequest(pauses *pauseMeter) {
+	if pausedDuration := pauses.getPausedDuration(time.Now()); c != nil && pausedDuration != c.startPausedDuration && !c.hasEndOfStream() {
+		c.startPausedDuration = pausedDuration
+	}
+}
+
+func (c *clientConnection) hasEndOfStream() bool { return c != nil && hasPeerClosed(c.socket) }
+
+// requestAge bounds the time since the client has passed the received part of a request to its socket.
+type requestAge struct {
+	pauses *pauseMeter
+	mutex  sync.Mutex
+	// readTime is the start of the request or the end of its latest read, and readPausedDuration is from that time.
+	readTime           time.Time
+	readPausedDuration time.Duration
+	// previous and current together cover at least the latest maxBufferedBytes. No earlier delay has held the latest byte back.
+	previous, current readWindow
+}
+
+// readWindow has the delays that the node has caused while it read byteCount consecutive bytes.
+type readWindow struct {
+	byteCount           int
+	startPausedDuration time.Duration
+	// longestGap is the longest time between two reads, without pauses.
+	longestGap time.Duration
+}
+
+func (a *requestAge) initialize(pauses *pauseMeter, client *clientConnection, now time.Time) {
+	a.pauses, a.readTime, a.readPausedDuration = pauses, now, pauses.getPausedDuration(now)
+	if a.current.startPausedDuration = a.readPausedDuration; client != nil {
+		a.current.startPausedDuration = client.startPausedDuration
+	}
+	a.previous = a.current
+}
+
+func (a *requestAge) startRead(now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	pausedDuration := a.pauses.getPausedDuration(now) - a.readPausedDuration
+	a.current.longestGap = max(a.current.longestGap, now.Sub(a.readTime)-pausedDuration)
+}
+
+func (a *requestAge) finishRead(now time.Time, byteCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.readTime, a.readPausedDuration = now, a.pauses.getPausedDuration(now)
+	if a.current.byteCount += byteCount; a.current.byteCount >= maxBufferedBytes {
+		a.previous, a.current = a.current, readWindow{startPausedDuration: a.readPausedDuration}
+	}
+}
+
+// measureAge returns the age, and the part of it in which the node was paused.
+func (a *requestAge) measureAge(now time.Time) (age, pausedDuration time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	readDelay := a.readPausedDuration - a.previous.startPausedDuration + max(a.previous.longestGap, a.current.longestGap)
+	return now.Sub(a.readTime) + readDelay, a.pauses.getPausedDuration(now) - a.previous.startPausedDuration
+}
+
+// getMaxAge returns the age up to which the request is proposed although its client may have left.
+func (r *request) getMaxAge() time.Duration {
+	if r.isProxied {
+		return r.server.disconnectTimeout - proxyRetryTimeout
+	}
+	return r.server.disconnectTimeout
+}
+
+// mayRunLong reports whether the request can rightly take longer than getMaxAge. No client sends it without reading the
+// response, so deploy/nginx.conf passes its end of stream on.
+func (o *route) mayRunLong() bool {
+	return o.flags&isCopy != 0 || o.name == "UploadPart" || o.name == "DeleteObjects" || o.name == "Replicate"
+}
+
+// CheckAbandonment implements object.AbandonmentChecker.
+func (r *request) CheckAbandonment() error {
+	age, pausedDuration := r.body.age.measureAge(time.Now())
+	switch maxAge := r.getMaxAge(); {
+	case age <= maxAge:
+	case r.http.Context().Err() != nil || r.client.hasEndOfStream():
+		return object.ErrRequestAbandoned.WithMessage("The request has waited for %s, and its client has closed the connection.", age.Round(time.Millisecond))
+	case r.isProxied && (pausedDuration > maxAge || !r.route.mayRunLong()):
+		// nginx also misses an end of stream that arrives while it waits for the node to read.
+		return object.ErrRequestAbandoned.WithMessage("The request has waited for %s behind a proxy, which hides whether its client has left.", age.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// delayCancellation makes r.ctx end once the client's stream has ended and the request has getMaxAge, at a shutdown, or with
+// release. net/http cancels it at once, but a client may close its connection, or only its sending side, after a complete write.
+// An incomplete body still fails its next read.
+func (r *request) delayCancellation() (release func()) {
+	server, parent := r.server, r.ctx
+	r.isProxied = r.getHeader(proxyRequestIDHeader) != ""
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	stop := context.AfterFunc(parent, func() {
+		defer cancel()
+		age, _ := r.body.age.measureAge(time.Now())
+		select {
+		case <-ctx.Done():
+		case <-server.requestsCanceled:
+		case <-time.After(r.getMaxAge() - age):
+		}
+	})
+	r.ctx = object.WithAbandonmentChecker(ctx, r)
+	return func() {
+		stop()
+		cancel()
+	}
+}

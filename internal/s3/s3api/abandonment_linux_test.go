@@ -1,0 +1,59 @@
+package s3api
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kavrel/kavrel/internal/model/cluster"
+	"github.com/kavrel/kavrel/internal/model/object"
+)
+
+// checkingBackend asks whether the client has left, as a gateway does before it proposes a command.
+type checkingBackend struct{ Backend }
+
+func (b checkingBackend) Mutate(ctx context.Context, bucket *cluster.Bucket, command *object.Command) (*object.Result, error) {
+	if err := object.CheckAbandonment(ctx); err != nil {
+		return nil, err
+	}
+	return b.Backend.Mutate(ctx, bucket, command)
+}
+
+// sendIntoAcceptQueue returns the statuses of two pipelined deletions that outlast disconnectTimeout in the queue of a listener.
+func sendIntoAcceptQueue(t *testing.T, closesStream bool) (statuses []int) {
+	f := newFixture(t, func(config *Config) { config.Backend = checkingBackend{config.Backend} })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	for range 2 {
+		require.NoError(t, f.newRequest("DELETE", "/photos/a", "").Write(connection))
+	}
+	if closesStream {
+		require.NoError(t, connection.(*net.TCPConn).CloseWrite())
+	}
+	time.Sleep(2 * minPause)
+	f.server.mutex.Lock()
+	f.server.disconnectTimeout = minPause
+	f.server.mutex.Unlock()
+	go func() { _ = f.server.Serve(listener) }() // The fixture shuts the server down.
+	responses := bufio.NewReader(connection)
+	for range 2 {
+		response, err := http.ReadResponse(responses, nil)
+		require.NoError(t, err)
+		statuses = append(statuses, readResponse(t, response).status)
+	}
+	return statuses
+}
+
+func TestWriteThatHasWaitedInASocketIsRefusedIfItsClientMayHaveLeft(t *testing.T) {
+	refused := []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable}
+	require.Equal(t, refused, sendIntoAcceptQueue(t, true))
+	require.Equal(t, []int{http.StatusNoContent, http.StatusNoContent}, sendIntoAcceptQueue(t, false))
+}

@@ -1,0 +1,58 @@
+package s3api
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPauseCountsBeforeTheNextTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter pauseMeter
+		ctx, cancel := context.WithCancel(t.Context())
+		go meter.measurePauses(ctx)
+		time.Sleep(time.Minute + pauseTickInterval/2)
+		require.Zero(t, meter.getPausedDuration(time.Now()))
+		cancel()
+		time.Sleep(time.Minute)
+		require.Equal(t, time.Minute+pauseTickInterval/2, meter.getPausedDuration(time.Now()))
+		go meter.measurePauses(t.Context())
+		time.Sleep(time.Minute)
+		require.Equal(t, time.Minute+pauseTickInterval/2, meter.getPausedDuration(time.Now()))
+	})
+}
+
+func TestRequestAgeHasOnlyTheDelaysThatMayHaveHeldItsEndBack(t *testing.T) {
+	var meter pauseMeter
+	var age requestAge
+	now, pausedDuration := time.Now(), time.Duration(0)
+	advanceTime := func(running, paused time.Duration) {
+		now, pausedDuration = now.Add(running+paused), pausedDuration+paused
+		meter.lastTick.Store(&pauseTick{now, pausedDuration})
+	}
+	readBytes := func(byteCount int, clientDelay, paused time.Duration) {
+		age.startRead(now)
+		advanceTime(clientDelay, paused)
+		age.finishRead(now, byteCount)
+	}
+	requireAge := func(expected time.Duration) {
+		t.Helper()
+		actual, _ := age.measureAge(now)
+		require.Equal(t, expected, actual)
+	}
+	age.initialize(&meter, nil, now)
+	readBytes(1, time.Minute, 0)
+	requireAge(0)
+	advanceTime(2*time.Second, 3*time.Second)
+	requireAge(5 * time.Second)
+	readBytes(1, 0, 20*time.Second)
+	requireAge(25 * time.Second)
+	readBytes(maxBufferedBytes, 0, 0)
+	readBytes(maxBufferedBytes-1, 0, 0)
+	requireAge(25 * time.Second)
+	readBytes(1, 0, 0)
+	requireAge(0)
+}
